@@ -1,0 +1,3 @@
+//! The `heronfield` binary.
+
+fn main() {}

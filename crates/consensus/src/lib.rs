@@ -1,0 +1,1 @@
+//! Views, timers, the block tree, the request pool and checkpoint votes.

@@ -1,0 +1,1 @@
+//! HTTP/JSON, CSV and ISO 20022 in front of the SDK.

@@ -1,0 +1,1 @@
+//! Accounts, operations, history records and the root of the tables.

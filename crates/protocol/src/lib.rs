@@ -1,0 +1,1 @@
+//! Identifiers, messages, canonical encoding, signatures and certificates.

@@ -1,0 +1,1 @@
+//! The start-up handshake, readiness and the ordering stage.

@@ -1,0 +1,1 @@
+//! The threads and queues that connect the stages of a replica.

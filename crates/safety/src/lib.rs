@@ -1,0 +1,1 @@
+//! The consensus key, the voting record and the voting rules.

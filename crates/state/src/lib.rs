@@ -1,0 +1,1 @@
+//! Execution, checkpoints, history segments, base images and state transfer.

@@ -1,0 +1,1 @@
+//! The file-system trait, the data directory and the write-ahead log.

@@ -1,0 +1,1 @@
+//! Simulator, fault harness and history checker.

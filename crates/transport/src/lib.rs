@@ -1,0 +1,1 @@
+//! Mutually authenticated TLS connections, framing and flow control.

@@ -1,1 +1,1 @@
-//! Simulator, fault harness and history checker.
+//! Tools that check the ledger's promises from outside. Never linked into `heronfield`.

@@ -1,1 +1,16 @@
-//! A Byzantine fault tolerant settlement ledger.
+//! The commands of the `heronfield` binary.
+//!
+//! Each command is a module with a clap argument struct and a function that takes those arguments
+//! and an [`Output`]. The crate is a library so that tests and `heronfield-testkit` reuse the
+//! same options, test-network set-up and process management.
+
+pub mod cluster;
+mod command;
+mod global_options;
+mod output;
+pub mod progress;
+pub mod system;
+
+pub use command::{Command, CommandLine};
+pub use global_options::GlobalOptions;
+pub use output::{Output, format_table};

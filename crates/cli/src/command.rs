@@ -1,0 +1,78 @@
+//! The command tree and its dispatch.
+
+use anyhow::Result;
+use clap::{CommandFactory, Parser, Subcommand};
+
+use crate::{GlobalOptions, Output};
+
+/// A Byzantine fault tolerant settlement ledger.
+#[derive(Debug, Parser)]
+#[command(
+    name = "heronfield",
+    version,
+    after_help = "Example:\n  heronfield demo"
+)]
+pub struct CommandLine {
+    /// The options that every command accepts.
+    #[command(flatten)]
+    pub options: GlobalOptions,
+    /// The command to run.
+    #[command(subcommand)]
+    pub command: Command,
+}
+
+/// The top-level commands. Every command has an example in `after_help`.
+#[derive(Debug, Subcommand)]
+pub enum Command {
+    /// Print a shell completion script
+    #[command(after_help = "Example:\n  source <(heronfield completions bash)")]
+    Completions {
+        /// The shell that loads the script
+        shell: clap_complete::Shell,
+    },
+}
+
+impl Command {
+    /// Runs the command and prints its result to `output`.
+    pub fn run_command(self, output: &Output) -> Result<()> {
+        match self {
+            Self::Completions { shell } => print_completions(shell, output),
+        }
+    }
+}
+
+fn print_completions(shell: clap_complete::Shell, output: &Output) -> Result<()> {
+    let mut script = Vec::new();
+    clap_complete::generate(
+        shell,
+        &mut CommandLine::command(),
+        "heronfield",
+        &mut script,
+    );
+    let script = String::from_utf8(script)?;
+    output.print_result(&serde_json::json!({ "script": script }), &script)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn assert_has_example(command: &clap::Command) {
+        let after_help = command
+            .get_after_help()
+            .map(ToString::to_string)
+            .unwrap_or_default();
+        assert!(
+            after_help.contains("heronfield "),
+            "command {} has no example",
+            command.get_name()
+        );
+        command.get_subcommands().for_each(assert_has_example);
+    }
+
+    #[test]
+    fn validate_command_tree() {
+        assert_has_example(&CommandLine::command());
+        CommandLine::command().debug_assert();
+    }
+}

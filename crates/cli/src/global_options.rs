@@ -1,0 +1,57 @@
+//! The options that every command accepts, and the process set-up that they control.
+
+use std::io::{self, IsTerminal};
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::{Args, ValueEnum};
+use tracing::level_filters::LevelFilter;
+use tracing_subscriber::EnvFilter;
+
+use crate::Output;
+
+/// Output and logging options.
+#[derive(Debug, Args)]
+#[command(next_help_heading = "Global options")]
+pub struct GlobalOptions {
+    /// Print the result as one JSON object on the last line of standard output
+    #[arg(long, global = true)]
+    json: bool,
+    /// Format of the log on standard error; RUST_LOG selects the level
+    #[arg(long, global = true, value_name = "FORMAT", default_value = "text")]
+    log_format: LogFormat,
+}
+
+#[derive(Clone, Copy, Debug, ValueEnum)]
+enum LogFormat {
+    Text,
+    Json,
+}
+
+impl GlobalOptions {
+    /// Starts logging, runs `command` and converts its result to the exit code of the process.
+    pub fn run_main(&self, command: impl FnOnce(&Output) -> Result<()>) -> ExitCode {
+        self.start_logging();
+        let output = Output::new(self.json);
+        match command(&output) {
+            Ok(()) => ExitCode::SUCCESS,
+            Err(error) => {
+                output.print_error(&error);
+                ExitCode::FAILURE
+            }
+        }
+    }
+
+    fn start_logging(&self) {
+        let filter = EnvFilter::builder()
+            .with_default_directive(LevelFilter::INFO.into())
+            .from_env_lossy();
+        let builder = tracing_subscriber::fmt()
+            .with_env_filter(filter)
+            .with_writer(io::stderr);
+        match self.log_format {
+            LogFormat::Text => builder.with_ansi(io::stderr().is_terminal()).init(),
+            LogFormat::Json => builder.json().init(),
+        }
+    }
+}

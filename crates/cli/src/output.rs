@@ -1,0 +1,88 @@
+//! Standard output of a command: text for a terminal, or one JSON object as the last line.
+
+use std::fmt::Display;
+use std::io::{self, Write};
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use anyhow::{Context, Result};
+use comfy_table::{Table, presets};
+use serde::Serialize;
+
+/// Prints the result of a command in the format that `--json` selects.
+#[derive(Debug)]
+pub struct Output {
+    is_json: bool,
+    has_result: AtomicBool,
+}
+
+impl Output {
+    /// Creates an output that prints JSON if `is_json` is set and text otherwise.
+    pub fn new(is_json: bool) -> Self {
+        Self {
+            is_json,
+            has_result: AtomicBool::new(false),
+        }
+    }
+
+    /// Returns whether `--json` was given.
+    pub fn is_json(&self) -> bool {
+        self.is_json
+    }
+
+    /// Prints `value` as one line of JSON with `--json`, and `text` without it.
+    ///
+    /// A command that has a result and fails, such as a rejected transfer, calls this and then
+    /// returns an error: the result stays the last line of standard output.
+    pub fn print_result(&self, value: &impl Serialize, text: impl Display) -> Result<()> {
+        self.has_result.store(true, Ordering::Relaxed);
+        if self.is_json {
+            print_line(serde_json::to_string(value)?)
+        } else {
+            print_line(text)
+        }
+    }
+
+    /// Prints an intermediate step: to standard output, or to standard error with `--json`.
+    pub fn print_message(&self, text: impl Display) {
+        // A closed stream must not abort the work that the message describes.
+        let _ = if self.is_json {
+            writeln!(io::stderr(), "{text}")
+        } else {
+            writeln!(io::stdout(), "{text}")
+        };
+    }
+
+    /// Prints `error` with its causes to standard error. With `--json` and no result, also prints
+    /// `{"error": …}` to standard output.
+    pub(crate) fn print_error(&self, error: &anyhow::Error) {
+        let message = format!("{error:#}");
+        let _ = writeln!(io::stderr(), "error: {message}");
+        if self.is_json && !self.has_result.load(Ordering::Relaxed) {
+            let _ = print_line(serde_json::json!({ "error": message }));
+        }
+    }
+}
+
+/// Formats `rows` as left-aligned columns below `header`.
+pub fn format_table<const N: usize>(
+    header: [&str; N],
+    rows: impl IntoIterator<Item = [String; N]>,
+) -> String {
+    let mut table = Table::new();
+    table
+        .load_preset(presets::NOTHING)
+        .set_header(header)
+        .add_rows(rows);
+    table.column_iter_mut().for_each(|column| {
+        column.set_padding((0, 2));
+    });
+    table.trim_fmt()
+}
+
+/// Writes one line to standard output. A reader that exits early, such as `head`, is no error.
+fn print_line(line: impl Display) -> Result<()> {
+    match writeln!(io::stdout(), "{line}") {
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+        result => result.context("cannot write to standard output"),
+    }
+}

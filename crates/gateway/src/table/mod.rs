@@ -1,0 +1,160 @@
+//! A streaming reader for CSV tables as spreadsheets save them.
+//!
+//! The header is the first row that names every required column. Rows above it, empty rows and
+//! unknown columns are ignored. Column names match regardless of case, spaces and punctuation.
+//! The separator is whichever of `,`, `;`, tab and `|` yields a header. Row numbers are those that
+//! a spreadsheet displays. A value that has two plausible readings is refused.
+//!
+//! ```
+//! use heronfield_gateway::table::{Column, TableOptions, TableReader};
+//!
+//! const COLUMNS: [Column; 2] = [Column::required("account_id"), Column::optional("note")];
+//! let text = "Accounts, January\n\nNote;Account ID\nfirst;7\n";
+//! let mut reader = TableReader::new(text.as_bytes(), COLUMNS, TableOptions::default())?;
+//! while let Some([account_id, note]) = reader.read_row()? {
+//!     assert_eq!((account_id.parse_u64()?, note.text), (7, "first"));
+//! }
+//! # Ok::<(), heronfield_gateway::table::TableError>(())
+//! ```
+
+mod cell;
+mod error;
+mod header;
+mod number;
+mod record;
+#[cfg(test)]
+mod tests;
+mod time;
+
+use std::fs::File;
+use std::io::{BufReader, Chain, Cursor, Read};
+use std::path::Path;
+
+pub use cell::Cell;
+pub use encoding_rs::Encoding;
+use encoding_rs_io::{DecodeReaderBytes, DecodeReaderBytesBuilder};
+pub use error::TableError;
+use header::Header;
+pub use number::DecimalSeparator;
+use record::RecordReader;
+pub use time::{DateOrder, TimeError, parse_time};
+
+/// The header must end within this many bytes of the start of the text.
+const HEADER_SEARCH_BYTES: u64 = 64 * 1024;
+const READ_BUFFER_BYTES: usize = 256 * 1024;
+
+/// A column to find by name.
+#[derive(Clone, Copy, Debug)]
+pub struct Column {
+    name: &'static str,
+    is_required: bool,
+}
+
+impl Column {
+    /// A column that the header must name.
+    pub const fn required(name: &'static str) -> Self {
+        Self {
+            name,
+            is_required: true,
+        }
+    }
+
+    /// A column whose cells are empty if the header does not name it.
+    pub const fn optional(name: &'static str) -> Self {
+        Self {
+            name,
+            is_required: false,
+        }
+    }
+}
+
+/// The user's statements about a file that is otherwise ambiguous.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct TableOptions {
+    /// The encoding of a file without a byte-order mark. The default is UTF-8.
+    pub encoding: Option<&'static Encoding>,
+    /// Resolves amounts such as `1,250`.
+    pub decimal_separator: Option<DecimalSeparator>,
+    /// Resolves dates such as `03/04/2027`.
+    pub date_order: Option<DateOrder>,
+}
+
+type DecodedInput<R> = BufReader<Chain<Cursor<Vec<u8>>, DecodeReaderBytes<R, Vec<u8>>>>;
+
+/// Reads the `N` requested columns of each data row, without allocating per row.
+pub struct TableReader<R, const N: usize> {
+    records: RecordReader<DecodedInput<R>>,
+    columns: [Column; N],
+    header: Header<N>,
+    options: TableOptions,
+}
+
+impl<const N: usize> TableReader<File, N> {
+    /// Opens `path` with the default options. Errors do not name the path; the caller adds it.
+    pub fn open(path: &Path, columns: [Column; N]) -> Result<Self, TableError> {
+        Self::new(File::open(path)?, columns, TableOptions::default())
+    }
+}
+
+impl<R: Read, const N: usize> TableReader<R, N> {
+    /// Reads `input` up to the end of the header.
+    pub fn new(input: R, columns: [Column; N], options: TableOptions) -> Result<Self, TableError> {
+        let mut decoder = DecodeReaderBytesBuilder::new()
+            .encoding(options.encoding)
+            .bom_override(true)
+            .strip_bom(true)
+            .utf8_passthru(true)
+            .build(input);
+        let mut prefix = Vec::new();
+        (&mut decoder)
+            .take(HEADER_SEARCH_BYTES)
+            .read_to_end(&mut prefix)?;
+        let header = Header::find(&prefix, &columns)?;
+
+        let text = BufReader::with_capacity(READ_BUFFER_BYTES, Cursor::new(prefix).chain(decoder));
+        let mut records = RecordReader::new(text, header.separator);
+        while records.row_number() < header.row_number && records.read_record()? {}
+        Ok(Self {
+            records,
+            columns,
+            header,
+            options,
+        })
+    }
+
+    /// Returns the cells of the next non-empty row in the order of the requested columns, or
+    /// `None` at the end. Reading may continue after an error for which
+    /// [`TableError::is_confined_to_row`] holds.
+    pub fn read_row(&mut self) -> Result<Option<[Cell<'_>; N]>, TableError> {
+        loop {
+            if !self.records.read_record()? {
+                return Ok(None);
+            }
+            if !self.records.is_blank() {
+                break;
+            }
+        }
+        let row_number = self.records.row_number();
+        // An unquoted separator inside a value shifts every later value into the wrong column.
+        if self.records.field_count() > self.header.field_count {
+            return Err(TableError::TooManyFields {
+                row_number,
+                field_count: self.records.field_count(),
+                header_field_count: self.header.field_count,
+                separator: char::from(self.header.separator),
+            });
+        }
+        let mut cells = self.columns.map(|column| Cell {
+            text: "",
+            row_number,
+            column_name: column.name,
+            separator: self.header.separator,
+            options: &self.options,
+        });
+        for (cell, field_index) in cells.iter_mut().zip(self.header.field_indexes) {
+            let bytes = field_index.map_or(&[][..], |index| self.records.get_field(index));
+            cell.set_text(bytes)?;
+        }
+        Ok(Some(cells))
+    }
+}

@@ -1,0 +1,132 @@
+//! Parses dates and times as spreadsheets format them.
+
+use jiff::Timestamp;
+use jiff::civil::{Date, Time};
+use jiff::fmt::strtime;
+use jiff::fmt::temporal::{DateTimeParser, Pieces};
+use jiff::tz::Offset;
+
+/// The order of day and month in a date such as `03/04/2027`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DateOrder {
+    /// 3 April.
+    DayFirst,
+    /// March 4.
+    MonthFirst,
+}
+
+/// Why a date was refused. The message continues a sentence that starts with the value.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum TimeError {
+    /// No supported format matches.
+    #[error("is not a date and time; expected a value such as 2027-01-31T09:30:00Z")]
+    Malformed,
+    /// Day and month can be exchanged.
+    #[error("is ambiguous: it may be {0} or {1}; write the date as YYYY-MM-DD")]
+    Ambiguous(Date, Date),
+}
+
+const UNAMBIGUOUS_DATE_FORMATS: [&str; 12] = [
+    "%Y-%m-%d",
+    "%Y/%m/%d",
+    "%Y.%m.%d",
+    "%d.%m.%Y",
+    "%d %b %Y",
+    "%d %B %Y",
+    "%d-%b-%Y",
+    "%b %d, %Y",
+    "%B %d, %Y",
+    "%b %d %Y",
+    "%B %d %Y",
+    "%a, %d %b %Y",
+];
+const DAY_FIRST_FORMATS: [&str; 2] = ["%d/%m/%Y", "%d-%m-%Y"];
+const MONTH_FIRST_FORMATS: [&str; 2] = ["%m/%d/%Y", "%m-%d-%Y"];
+const TIME_FORMATS: [&str; 4] = ["%I:%M:%S%.f %p", "%I:%M %p", "%H:%M:%S%.f", "%H:%M"];
+const OFFSET_FORMATS: [&str; 3] = ["%:z", "%z", "%:::z"];
+/// `%Y` also matches a two-digit year, whose century and position would be a guess.
+const MIN_YEAR: i16 = 1970;
+
+/// Parses an ISO 8601 or spreadsheet date with an optional time and offset.
+///
+/// A value without an offset is in UTC, never in the local time zone: the same file must yield the
+/// same instants on every machine. A value without a time is at midnight.
+pub fn parse_time(text: &str, date_order: Option<DateOrder>) -> Result<Timestamp, TimeError> {
+    let (date, time, offset) = match DateTimeParser::new().parse_pieces(text) {
+        Ok(pieces) => split_iso_pieces(&pieces)?,
+        Err(_) => {
+            let (date, remainder) = parse_date(text, date_order)?;
+            let (time, remainder) =
+                parse_time_of_day(remainder.trim_start_matches([' ', ',', 'T']));
+            (date, time, parse_offset(remainder.trim())?)
+        }
+    };
+    if date.year() < MIN_YEAR {
+        return Err(TimeError::Malformed);
+    }
+    offset
+        .to_timestamp(date.to_datetime(time))
+        .map_err(|_| TimeError::Malformed)
+}
+
+fn split_iso_pieces(pieces: &Pieces) -> Result<(Date, Time, Offset), TimeError> {
+    let offset = match (pieces.to_numeric_offset(), pieces.time_zone_annotation()) {
+        (Some(offset), _) => offset,
+        (None, None) => Offset::UTC,
+        (None, Some(_)) => return Err(TimeError::Malformed),
+    };
+    Ok((
+        pieces.date(),
+        pieces.time().unwrap_or(Time::midnight()),
+        offset,
+    ))
+}
+
+fn parse_date(text: &str, date_order: Option<DateOrder>) -> Result<(Date, &str), TimeError> {
+    let try_formats = |formats: &[&str]| {
+        formats.iter().find_map(|format| {
+            let (fields, length) = strtime::BrokenDownTime::parse_prefix(format, text).ok()?;
+            let date = fields
+                .to_date()
+                .ok()
+                .filter(|date| date.year() >= MIN_YEAR)?;
+            Some((date, text.get(length..)?))
+        })
+    };
+    if let Some(result) = try_formats(&UNAMBIGUOUS_DATE_FORMATS) {
+        return Ok(result);
+    }
+    match (
+        date_order,
+        try_formats(&DAY_FIRST_FORMATS),
+        try_formats(&MONTH_FIRST_FORMATS),
+    ) {
+        (Some(DateOrder::DayFirst), result, _) | (Some(DateOrder::MonthFirst), _, result) => result,
+        (None, Some((first, _)), Some((second, _))) if first != second => {
+            return Err(TimeError::Ambiguous(first, second));
+        }
+        (None, day_first, month_first) => day_first.or(month_first),
+    }
+    .ok_or(TimeError::Malformed)
+}
+
+/// Returns the time at the start of `text`, or midnight, and the remaining text.
+fn parse_time_of_day(text: &str) -> (Time, &str) {
+    let result = TIME_FORMATS.iter().find_map(|format| {
+        let (fields, length) = strtime::BrokenDownTime::parse_prefix(format, text).ok()?;
+        Some((fields.to_time().ok()?, text.get(length..)?))
+    });
+    result.unwrap_or((Time::midnight(), text))
+}
+
+fn parse_offset(text: &str) -> Result<Offset, TimeError> {
+    if ["", "Z", "UTC", "GMT"]
+        .iter()
+        .any(|name| text.eq_ignore_ascii_case(name))
+    {
+        return Ok(Offset::UTC);
+    }
+    (OFFSET_FORMATS.iter())
+        .find_map(|format| strtime::parse(format, text).ok()?.offset())
+        .ok_or(TimeError::Malformed)
+}

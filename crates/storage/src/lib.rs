@@ -1,1 +1,21 @@
 //! The file-system trait, the data directory and the write-ahead log.
+//!
+//! All storage code in the replica goes through [`FileSystem`], so the same code runs on the
+//! operating system ([`OsFileSystem`]) and on a simulated disk.
+
+mod aligned_buffer;
+mod atomic_file;
+mod data_directory;
+mod file_system;
+mod os_file_system;
+mod wal;
+
+pub use aligned_buffer::{AlignedBuffer, SECTOR_SIZE};
+pub use atomic_file::{
+    ChecksummedFile, create_directory_durably, read_checksummed_file, read_file,
+    replace_checksummed_file, replace_file,
+};
+pub use data_directory::{DataDirectory, DataDirectoryError, Identity};
+pub use file_system::{File, FileLock, FileSystem, IoError, IoOperation, OpenMode};
+pub use os_file_system::OsFileSystem;
+pub use wal::{Wal, WalAppend, WalConfig, WalError, WalLoss, WalRecovery};

@@ -1,0 +1,58 @@
+//! Memory that is suitable for direct I/O.
+
+use std::fmt::{self, Debug};
+use std::ops::{Deref, DerefMut};
+
+use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
+
+/// The alignment of direct I/O, and the largest unit that a torn write is assumed to affect.
+pub const SECTOR_SIZE: usize = 4096;
+
+#[derive(Clone, FromBytes, IntoBytes, Immutable)]
+#[repr(C, align(4096))]
+struct Sector([u8; SECTOR_SIZE]);
+
+/// A byte buffer whose address is a multiple of [`SECTOR_SIZE`].
+#[derive(Clone, Default)]
+pub struct AlignedBuffer {
+    sectors: Vec<Sector>,
+    length: usize,
+}
+
+impl AlignedBuffer {
+    /// Returns a buffer of `length` zero bytes.
+    pub fn new(length: usize) -> Self {
+        let mut buffer = Self::default();
+        buffer.set_length(length);
+        buffer
+    }
+
+    /// Changes the length and keeps the allocation. Added bytes are zero or left from earlier use.
+    pub fn set_length(&mut self, length: usize) {
+        let sector_count = length.div_ceil(SECTOR_SIZE);
+        if sector_count > self.sectors.len() {
+            self.sectors.resize_with(sector_count, Sector::new_zeroed);
+        }
+        self.length = length;
+    }
+}
+
+impl Deref for AlignedBuffer {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.sectors.as_bytes()[..self.length]
+    }
+}
+
+impl DerefMut for AlignedBuffer {
+    fn deref_mut(&mut self) -> &mut [u8] {
+        &mut self.sectors.as_mut_bytes()[..self.length]
+    }
+}
+
+impl Debug for AlignedBuffer {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "AlignedBuffer({} bytes)", self.length)
+    }
+}

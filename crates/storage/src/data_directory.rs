@@ -1,0 +1,191 @@
+//! A replica's data directory.
+//!
+//! ```text
+//! lock       held while a process uses the directory
+//! identity   format version, cluster id and replica index
+//! wal/       the write-ahead log
+//! state/     base images and history
+//! archive/   history that has left the state
+//! ```
+
+use std::fmt::{self, Display};
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{
+    ChecksummedFile, FileLock, FileSystem, IoError, create_directory_durably,
+    read_checksummed_file, replace_checksummed_file, wal,
+};
+
+const FORMAT_VERSION: u32 = 1;
+const LOCK_NAME: &str = "lock";
+const IDENTITY_NAME: &str = "identity";
+const WAL_NAME: &str = "wal";
+const STATE_NAME: &str = "state";
+const ARCHIVE_NAME: &str = "archive";
+
+/// The replica that a data directory belongs to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Identity {
+    /// The id of the cluster.
+    pub cluster_id: [u8; 32],
+    /// The index of the replica in the cluster.
+    pub replica_index: u32,
+}
+
+impl Display for Identity {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let cluster_id = hex::encode(self.cluster_id);
+        let replica_index = self.replica_index;
+        write!(formatter, "replica {replica_index} of cluster {cluster_id}")
+    }
+}
+
+/// Why a data directory cannot be used.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum DataDirectoryError {
+    #[error("data directory {} is in use by another process", path.display())]
+    Locked { path: PathBuf },
+    #[error("data directory {} belongs to {actual}, not to {expected}", path.display())]
+    ForeignIdentity {
+        path: PathBuf,
+        expected: Identity,
+        actual: Identity,
+    },
+    #[error(
+        "data directory {} has format version {version}; this build supports version {FORMAT_VERSION}",
+        path.display()
+    )]
+    UnsupportedVersion { path: PathBuf, version: u32 },
+    #[error(
+        "cannot initialize data directory {}: it already contains {entry_name:?}",
+        path.display()
+    )]
+    NotEmpty { path: PathBuf, entry_name: String },
+    #[error(transparent)]
+    Io(#[from] IoError),
+}
+
+/// An open data directory. It stays locked until this value is dropped.
+#[derive(Debug)]
+pub struct DataDirectory {
+    path: PathBuf,
+    was_adopted: bool,
+    _lock: Box<dyn FileLock>,
+}
+
+impl DataDirectory {
+    /// Initializes the directory `path` for a new replica. The caller then creates the WAL.
+    ///
+    /// Refuses a directory that has an identity file or a WAL, since creating a WAL there would
+    /// erase a voting record.
+    pub fn create(
+        file_system: &dyn FileSystem,
+        path: &Path,
+        identity: Identity,
+    ) -> Result<Self, DataDirectoryError> {
+        let directory = Self::lock_directory(file_system, path)?;
+        let mut entry_names = file_system.list_directory(path)?.into_iter();
+        if let Some(entry_name) = entry_names.find(|name| name == IDENTITY_NAME || name == WAL_NAME)
+        {
+            let path = directory.path;
+            return Err(DataDirectoryError::NotEmpty { path, entry_name });
+        }
+        directory.write_identity(file_system, identity)?;
+        directory.create_subdirectories(file_system)?;
+        Ok(directory)
+    }
+
+    /// Opens the directory `path` of the replica `identity`.
+    ///
+    /// A directory that is missing, or whose identity file is missing or damaged, is adopted as a
+    /// lost disk. A WAL in it may be another replica's, so [`Wal::open`](crate::Wal::open) then
+    /// reports a loss. The state is kept, because it is verified against a certificate before use.
+    pub fn open(
+        file_system: &dyn FileSystem,
+        path: &Path,
+        identity: Identity,
+    ) -> Result<Self, DataDirectoryError> {
+        let mut directory = Self::lock_directory(file_system, path)?;
+        match read_checksummed_file(file_system, &path.join(IDENTITY_NAME), FORMAT_VERSION)? {
+            ChecksummedFile::Intact(actual) if actual == identity => {}
+            ChecksummedFile::Intact(actual) => {
+                return Err(DataDirectoryError::ForeignIdentity {
+                    path: directory.path,
+                    expected: identity,
+                    actual,
+                });
+            }
+            ChecksummedFile::UnsupportedVersion(version) => {
+                let path = directory.path;
+                return Err(DataDirectoryError::UnsupportedVersion { path, version });
+            }
+            ChecksummedFile::Missing | ChecksummedFile::Damaged => {
+                wal::invalidate_wal(file_system, &directory.get_wal_path())?;
+                directory.write_identity(file_system, identity)?;
+                directory.was_adopted = true;
+            }
+        }
+        directory.create_subdirectories(file_system)?;
+        Ok(directory)
+    }
+
+    /// Returns whether [`DataDirectory::open`] adopted the directory as a lost disk.
+    pub fn was_adopted(&self) -> bool {
+        self.was_adopted
+    }
+
+    /// Returns the directory of the write-ahead log.
+    pub fn get_wal_path(&self) -> PathBuf {
+        self.path.join(WAL_NAME)
+    }
+
+    /// Returns the directory of the base images and the history.
+    pub fn get_state_path(&self) -> PathBuf {
+        self.path.join(STATE_NAME)
+    }
+
+    /// Returns the directory of the history that has left the state.
+    pub fn get_archive_path(&self) -> PathBuf {
+        self.path.join(ARCHIVE_NAME)
+    }
+
+    fn lock_directory(
+        file_system: &dyn FileSystem,
+        path: &Path,
+    ) -> Result<Self, DataDirectoryError> {
+        create_directory_durably(file_system, path)?;
+        let path = path.to_owned();
+        match file_system.lock_file(&path.join(LOCK_NAME)) {
+            Ok(lock) => Ok(Self {
+                path,
+                was_adopted: false,
+                _lock: lock,
+            }),
+            Err(error) if error.cause.kind() == ErrorKind::WouldBlock => {
+                Err(DataDirectoryError::Locked { path })
+            }
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    fn write_identity(
+        &self,
+        file_system: &dyn FileSystem,
+        identity: Identity,
+    ) -> Result<(), IoError> {
+        let path = self.path.join(IDENTITY_NAME);
+        replace_checksummed_file(file_system, &path, FORMAT_VERSION, &identity)
+    }
+
+    /// Also syncs an identity file that a killed process renamed but did not sync.
+    fn create_subdirectories(&self, file_system: &dyn FileSystem) -> Result<(), IoError> {
+        for name in [WAL_NAME, STATE_NAME, ARCHIVE_NAME] {
+            file_system.create_directory(&self.path.join(name))?;
+        }
+        file_system.sync_directory(&self.path)
+    }
+}

@@ -1,1 +1,44 @@
 //! Identifiers, messages, canonical encoding, signatures and certificates.
+//!
+//! Everything that is hashed, signed, sent or stored is encoded with borsh, which gives each value
+//! exactly one encoding. This crate performs no I/O, except that [`Genesis`] and [`SigningKey`]
+//! can read and write their own files.
+
+pub mod bank_message;
+pub mod block;
+pub mod certificate;
+pub mod committee;
+pub mod digest;
+pub mod encoding;
+pub mod genesis;
+pub mod identifiers;
+pub mod keys;
+pub mod peer_message;
+pub mod pipeline;
+pub mod request;
+pub mod statement;
+pub mod status;
+pub mod time;
+pub mod view_change;
+
+pub use bank_message::{BankMessage, RefusalReason, Reply};
+pub use block::{Block, BlockHeader, BlockRef, Slot};
+pub use certificate::{Certificate, CertificateError, StableCertificate};
+pub use committee::Committee;
+pub use digest::Digest;
+pub use encoding::{DecodeError, decode, encode};
+pub use genesis::{Genesis, GenesisBank, GenesisReplica, Parameters};
+pub use identifiers::{BankId, ClusterId, Height, ReplicaIndex, SessionId, View};
+pub use keys::{PublicKey, Signature, SigningKey};
+pub use peer_message::PeerMessage;
+pub use pipeline::{CommittedBlock, StateCommand, StateEvent};
+pub use request::{Request, RequestHeader, VerifiedRequest};
+pub use statement::{
+    Checkpoint, Commit, Prepare, Signed, SignedStatement, Statement, Suspect, Timeout,
+};
+pub use status::ReplicaStatus;
+pub use time::{Now, Timestamp};
+pub use view_change::{Evidence, TimeoutCertificate, TimeoutMessage};
+
+/// The version of the wire and file formats.
+pub const FORMAT_VERSION: u32 = 1;

@@ -1,0 +1,82 @@
+//! The messages from a replica to a bank. In the other direction a frame is one [`crate::Request`].
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+
+use crate::{BankId, Digest, Request, SessionId};
+
+/// A message from a replica to a bank. The connection authenticates the replica.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum BankMessage {
+    /// The request was committed and executed.
+    Reply(Reply),
+    /// This replica did not accept the request. Others may still order it.
+    Refusal {
+        /// The digest of the request.
+        request_digest: Digest,
+        /// Why it was not accepted.
+        reason: RefusalReason,
+    },
+}
+
+/// The outcomes of a request. Honest replicas send identical bytes for one execution.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Reply {
+    /// The digest of the request.
+    pub request_digest: Digest,
+    /// The encoded outcomes.
+    pub payload: Bytes,
+}
+
+/// Why a replica did not accept a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum RefusalReason {
+    /// The replica is recovering.
+    NotReady,
+    /// The bank's window or the request pool is full.
+    Busy,
+    /// `expires_at` has passed or is too far ahead, by the replica's clock.
+    InvalidExpiry,
+    /// The signature is invalid, or the request names another bank than the connection does.
+    Unauthorized,
+}
+
+/// A [`BankMessage`] with its destination.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct AddressedMessage {
+    /// The receiving bank.
+    pub bank_id: BankId,
+    /// The receiving client of that bank.
+    pub session_id: SessionId,
+    /// The message.
+    pub message: BankMessage,
+}
+
+impl AddressedMessage {
+    /// Addresses the encoded outcomes of `request` to its sender.
+    pub fn build_reply(request: &Request, payload: Bytes) -> Self {
+        let reply = Reply {
+            request_digest: request.get_digest(),
+            payload,
+        };
+        Self::address_to_sender(request, BankMessage::Reply(reply))
+    }
+
+    /// Addresses a refusal of `request` to its sender.
+    pub fn build_refusal(request: &Request, reason: RefusalReason) -> Self {
+        let refusal = BankMessage::Refusal {
+            request_digest: request.get_digest(),
+            reason,
+        };
+        Self::address_to_sender(request, refusal)
+    }
+
+    fn address_to_sender(request: &Request, message: BankMessage) -> Self {
+        let header = request.get_header();
+        Self {
+            bank_id: header.bank_id,
+            session_id: header.session_id,
+            message,
+        }
+    }
+}

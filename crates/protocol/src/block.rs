@@ -1,0 +1,149 @@
+//! Hash-chained blocks of request digests.
+
+use std::io;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{Digest, Height, Timestamp, View};
+
+/// The largest number of operations in one block.
+pub const MAX_BLOCK_OPERATIONS: usize = 8192;
+/// The largest total size of the requests of one block.
+pub const MAX_BLOCK_BYTES: usize = 2 << 20;
+
+/// The position of a vote. Certificates rank by slot.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+)]
+pub struct Slot {
+    /// The view; the more significant field.
+    pub view: View,
+    /// The height within the chain.
+    pub height: Height,
+}
+
+/// The identity of a block.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+pub struct BlockRef {
+    /// The view in which the block was proposed.
+    pub view: View,
+    /// The height of the block.
+    pub height: Height,
+    /// The digest of the block's header.
+    pub digest: Digest,
+}
+
+impl BlockRef {
+    /// Returns the slot of the block.
+    pub fn get_slot(&self) -> Slot {
+        Slot {
+            view: self.view,
+            height: self.height,
+        }
+    }
+}
+
+/// The content of a block.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BlockHeader {
+    /// The generation of the replica set.
+    pub epoch: u32,
+    /// The view in which the block was proposed.
+    pub view: View,
+    /// The parent's height plus one.
+    pub height: Height,
+    /// The digest of the parent block.
+    pub parent_digest: Digest,
+    /// Block time, strictly later than the parent's.
+    pub timestamp: Timestamp,
+    /// The requests, in execution order.
+    pub request_digests: Vec<Digest>,
+}
+
+/// A [`BlockHeader`] with its digest. Cloning is cheap.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Block {
+    header: Arc<BlockHeader>,
+    digest: Digest,
+}
+
+impl Block {
+    /// Computes the digest of `header`.
+    pub fn new(header: BlockHeader) -> Self {
+        Self {
+            digest: Digest::compute_encoded("heronfield/block", &header),
+            header: Arc::new(header),
+        }
+    }
+
+    /// Returns the digest of the header.
+    pub fn get_digest(&self) -> Digest {
+        self.digest
+    }
+
+    /// Returns the identity of the block.
+    pub fn get_ref(&self) -> BlockRef {
+        BlockRef {
+            view: self.view,
+            height: self.height,
+            digest: self.digest,
+        }
+    }
+
+    /// Returns whether this block directly follows `parent`.
+    pub fn is_child_of(&self, parent: &BlockRef) -> bool {
+        self.parent_digest == parent.digest
+            && self.height == parent.height.get_next()
+            && self.view >= parent.view
+    }
+}
+
+impl std::ops::Deref for Block {
+    type Target = BlockHeader;
+
+    fn deref(&self) -> &BlockHeader {
+        &self.header
+    }
+}
+
+impl BorshSerialize for Block {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.header.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Block {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let header = BlockHeader::deserialize_reader(reader)?;
+        let request_count = header.request_digests.len();
+        if request_count > MAX_BLOCK_OPERATIONS {
+            return Err(io::Error::other(format!(
+                "request_count {request_count} exceeds {MAX_BLOCK_OPERATIONS}"
+            )));
+        }
+        Ok(Self::new(header))
+    }
+}

@@ -1,0 +1,96 @@
+//! The replica set and its quorum sizes.
+
+use std::sync::Arc;
+
+use crate::keys::{Message, SignatureClaim};
+use crate::{
+    BlockRef, ClusterId, Digest, Height, PublicKey, ReplicaIndex, Signature, Statement, View,
+};
+
+/// The generation of the replica set. The set is fixed at genesis.
+pub const EPOCH: u32 = 0;
+
+/// The consensus keys of n = 3f+1 replicas. Cloning is cheap.
+#[derive(Clone, Debug)]
+pub struct Committee {
+    cluster_id: ClusterId,
+    keys: Arc<[PublicKey]>,
+}
+
+impl Committee {
+    /// Creates a committee from the consensus keys in replica order.
+    ///
+    /// # Panics
+    /// If the number of keys is not 3f+1. [`crate::Genesis::validate`] checks that.
+    pub fn new(cluster_id: ClusterId, keys: Vec<PublicKey>) -> Self {
+        assert_eq!(keys.len() % 3, 1, "replica_count must be 3f+1");
+        Self {
+            cluster_id,
+            keys: keys.into(),
+        }
+    }
+
+    /// Returns the digest of the genesis file.
+    pub fn get_cluster_id(&self) -> ClusterId {
+        self.cluster_id
+    }
+
+    /// Returns n.
+    pub fn get_replica_count(&self) -> usize {
+        self.keys.len()
+    }
+
+    /// Returns f, the number of faulty replicas that the cluster tolerates.
+    pub fn get_fault_limit(&self) -> usize {
+        self.keys.len() / 3
+    }
+
+    /// Returns q = 2f+1.
+    pub fn get_quorum_size(&self) -> usize {
+        2 * self.get_fault_limit() + 1
+    }
+
+    /// Returns every replica index in order.
+    pub fn list_replicas(&self) -> impl Iterator<Item = ReplicaIndex> + use<> {
+        (0..).map(ReplicaIndex).take(self.keys.len())
+    }
+
+    /// Returns the leader of `view`.
+    pub fn get_leader(&self, view: View) -> ReplicaIndex {
+        ReplicaIndex((view.0 % self.keys.len() as u64) as u16)
+    }
+
+    /// Returns the consensus key of `replica`, if it is a member.
+    pub fn get_key(&self, replica: ReplicaIndex) -> Option<PublicKey> {
+        self.keys.get(usize::from(replica)).copied()
+    }
+
+    /// Returns the block at height 0, whose digest is the cluster id.
+    pub fn get_genesis_block(&self) -> BlockRef {
+        BlockRef {
+            view: View(0),
+            height: Height(0),
+            digest: self.cluster_id.0,
+        }
+    }
+
+    /// Returns what a replica signs for `statement`: its kind, the cluster, the epoch and its fields.
+    pub fn build_message<S: Statement>(&self, statement: &S) -> Message {
+        let digest = Digest::compute_encoded(S::DOMAIN, &(EPOCH, statement));
+        Message::new(S::DOMAIN, self.cluster_id, digest)
+    }
+
+    /// Returns the claim that `signer` signed `message`, if `signer` is a member.
+    pub fn build_claim(
+        &self,
+        signer: ReplicaIndex,
+        message: Message,
+        signature: Signature,
+    ) -> Option<SignatureClaim> {
+        Some(SignatureClaim {
+            public_key: self.get_key(signer)?,
+            message,
+            signature,
+        })
+    }
+}

@@ -1,0 +1,238 @@
+//! The genesis file: everything that all members must agree on before the first block.
+
+use std::collections::HashSet;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    BankId, Checkpoint, ClusterId, Committee, Digest, FORMAT_VERSION, PublicKey, Timestamp,
+};
+
+/// The largest supported number of replicas.
+pub const MAX_REPLICA_COUNT: usize = 100;
+
+/// The public keys of one replica.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GenesisReplica {
+    /// Signs votes.
+    pub consensus_key: PublicKey,
+    /// Authenticates connections.
+    pub tls_key: PublicKey,
+    /// Approves governance operations. The replica does not hold its private half.
+    pub operator_key: PublicKey,
+}
+
+/// A founding member bank.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GenesisBank {
+    /// The member id.
+    pub bank_id: BankId,
+    /// The bank's first key, for requests and connections.
+    pub public_key: PublicKey,
+    /// The ISO 9362 business identifier code.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub bic: Option<String>,
+}
+
+/// Settings that affect replicated state, and so must be equal on all replicas.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(deny_unknown_fields)]
+pub struct Parameters {
+    /// A checkpoint follows the first block that completes this many operations since the last.
+    pub checkpoint_operation_count: u64,
+    /// A checkpoint also follows this much block time.
+    pub checkpoint_interval_us: u64,
+    /// A checkpoint also follows this many blocks.
+    pub checkpoint_block_count: u64,
+    /// How far a request's `expires_at` may be ahead of the block that contains it.
+    pub max_request_lifetime_us: u64,
+    /// The size of the history that stays in the state.
+    pub retention_bytes: u64,
+    /// History younger than this stays in the state whatever its size.
+    pub min_retention_us: u64,
+    /// The size of one history segment.
+    pub segment_bytes: u64,
+}
+
+impl Default for Parameters {
+    fn default() -> Self {
+        Self {
+            checkpoint_operation_count: 4096,
+            checkpoint_interval_us: 1_000_000,
+            checkpoint_block_count: 1024,
+            max_request_lifetime_us: 300_000_000,
+            retention_bytes: 60_000_000_000,
+            min_retention_us: 3_600_000_000,
+            segment_bytes: 64 << 20,
+        }
+    }
+}
+
+impl Parameters {
+    /// Returns how far a request's `expires_at` may be ahead of its block.
+    pub fn get_max_request_lifetime(&self) -> Duration {
+        Duration::from_micros(self.max_request_lifetime_us)
+    }
+}
+
+/// The content of the genesis file. Its digest is the [`ClusterId`].
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Genesis {
+    /// Must be [`FORMAT_VERSION`].
+    pub format_version: u32,
+    /// The timestamp of the genesis block.
+    pub timestamp: Timestamp,
+    /// The root of the opening state.
+    pub state_root: Digest,
+    /// The replicated settings.
+    pub parameters: Parameters,
+    /// The replicas, in index order.
+    pub replicas: Vec<GenesisReplica>,
+    /// The founding banks.
+    pub banks: Vec<GenesisBank>,
+}
+
+/// Why a genesis file cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub enum GenesisError {
+    /// The file cannot be read, written or parsed.
+    #[error("genesis file {path}: {error}")]
+    File {
+        /// The path of the file.
+        path: PathBuf,
+        /// The cause.
+        error: io::Error,
+    },
+    /// The file is from another version of the software.
+    #[error("genesis format_version is {0}, but this program supports {FORMAT_VERSION}")]
+    FormatVersion(u32),
+    /// The number of replicas is not 3f+1.
+    #[error(
+        "replica_count is {0}, expected 3f+1 between 4 and {MAX_REPLICA_COUNT} (4, 7, 10, ...)"
+    )]
+    ReplicaCount(usize),
+    /// One key has two roles or two owners.
+    #[error("public key {0} appears twice in the genesis file")]
+    DuplicateKey(PublicKey),
+    /// A bank id is reserved or repeated.
+    #[error("bank_id {0} is reserved or appears twice in the genesis file")]
+    BankId(BankId),
+    /// A parameter is zero.
+    #[error("genesis parameter {0} must be positive")]
+    ZeroParameter(&'static str),
+}
+
+impl Genesis {
+    /// Reads and validates a genesis file.
+    pub fn read_file(path: &Path) -> Result<Self, GenesisError> {
+        #[derive(Deserialize)]
+        struct Version {
+            format_version: u32,
+        }
+        let add_path = |error| GenesisError::File {
+            path: path.to_owned(),
+            error,
+        };
+        let bytes = std::fs::read(path).map_err(add_path)?;
+        if let Ok(Version { format_version }) = serde_json::from_slice(&bytes) {
+            check_format_version(format_version)?;
+        }
+        let genesis: Self =
+            serde_json::from_slice(&bytes).map_err(|error| add_path(error.into()))?;
+        genesis.validate()?;
+        Ok(genesis)
+    }
+
+    /// Validates the content and writes it as JSON.
+    pub fn write_file(&self, path: &Path) -> Result<(), GenesisError> {
+        self.validate()?;
+        serde_json::to_vec_pretty(self)
+            .map_err(io::Error::from)
+            .and_then(|bytes| std::fs::write(path, bytes))
+            .map_err(|error| GenesisError::File {
+                path: path.to_owned(),
+                error,
+            })
+    }
+
+    /// Checks the version, the replica count, the parameters and that keys and ids are unique.
+    pub fn validate(&self) -> Result<(), GenesisError> {
+        check_format_version(self.format_version)?;
+        let replica_count = self.replicas.len();
+        if replica_count % 3 != 1 || !(4..=MAX_REPLICA_COUNT).contains(&replica_count) {
+            return Err(GenesisError::ReplicaCount(replica_count));
+        }
+        let parameters = &self.parameters;
+        for (name, value) in [
+            (
+                "checkpoint_operation_count",
+                parameters.checkpoint_operation_count,
+            ),
+            ("checkpoint_interval_us", parameters.checkpoint_interval_us),
+            ("checkpoint_block_count", parameters.checkpoint_block_count),
+            (
+                "max_request_lifetime_us",
+                parameters.max_request_lifetime_us,
+            ),
+            ("retention_bytes", parameters.retention_bytes),
+            ("segment_bytes", parameters.segment_bytes),
+        ] {
+            if value == 0 {
+                return Err(GenesisError::ZeroParameter(name));
+            }
+        }
+        let mut bank_ids = HashSet::from([BankId::OPERATORS]);
+        if let Some(bank) = self
+            .banks
+            .iter()
+            .find(|bank| !bank_ids.insert(bank.bank_id))
+        {
+            return Err(GenesisError::BankId(bank.bank_id));
+        }
+        let mut keys = HashSet::new();
+        self.replicas
+            .iter()
+            .flat_map(|replica| [replica.consensus_key, replica.tls_key, replica.operator_key])
+            .chain(self.banks.iter().map(|bank| bank.public_key))
+            .find(|&key| !keys.insert(key))
+            .map_or(Ok(()), |key| Err(GenesisError::DuplicateKey(key)))
+    }
+
+    /// Hashes the content. The result is the fingerprint that members compare.
+    pub fn compute_cluster_id(&self) -> ClusterId {
+        ClusterId(Digest::compute_encoded("heronfield/genesis", self))
+    }
+
+    /// Builds the committee. This hashes the whole content, so keep the result.
+    pub fn build_committee(&self) -> Committee {
+        let keys = self.replicas.iter().map(|replica| replica.consensus_key);
+        Committee::new(self.compute_cluster_id(), keys.collect())
+    }
+
+    /// Builds checkpoint 0, which describes the opening state.
+    pub fn build_checkpoint(&self) -> Checkpoint {
+        Checkpoint {
+            number: 0,
+            block: self.build_committee().get_genesis_block(),
+            timestamp: self.timestamp,
+            state_root: self.state_root,
+        }
+    }
+}
+
+fn check_format_version(format_version: u32) -> Result<(), GenesisError> {
+    if format_version == FORMAT_VERSION {
+        Ok(())
+    } else {
+        Err(GenesisError::FormatVersion(format_version))
+    }
+}

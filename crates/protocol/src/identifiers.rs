@@ -1,0 +1,85 @@
+//! Identifiers and counters.
+
+use std::fmt;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::Digest;
+
+macro_rules! define_identifier {
+    ($(#[$documentation:meta])* $name:ident($inner:ty)) => {
+        $(#[$documentation])*
+        #[derive(
+            Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash,
+            BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+        )]
+        pub struct $name(pub $inner);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                self.0.fmt(formatter)
+            }
+        }
+    };
+}
+
+define_identifier! {
+    /// A member bank. Members are numbered from 1.
+    BankId(u32)
+}
+
+define_identifier! {
+    /// A random number that tells the clients of one bank apart, so that replies reach the sender.
+    SessionId(u64)
+}
+
+define_identifier! {
+    /// A replica's index in the genesis file, from 0.
+    ReplicaIndex(u16)
+}
+
+define_identifier! {
+    /// A period with one leader.
+    View(u64)
+}
+
+define_identifier! {
+    /// A block's distance from the genesis block.
+    Height(u64)
+}
+
+define_identifier! {
+    /// The digest of the genesis file. Every signature covers it.
+    ClusterId(Digest)
+}
+
+impl BankId {
+    /// The operators, acting together as the owner of the issuance accounts.
+    pub const OPERATORS: Self = Self(0);
+}
+
+impl From<ReplicaIndex> for usize {
+    fn from(index: ReplicaIndex) -> Self {
+        index.0.into()
+    }
+}
+
+impl View {
+    /// Returns the following view.
+    pub fn get_next(self) -> Self {
+        Self(self.0.saturating_add(1))
+    }
+}
+
+impl Height {
+    /// Returns the height of a child block.
+    pub fn get_next(self) -> Self {
+        Self(self.0.saturating_add(1))
+    }
+
+    /// Returns the number of blocks from `lower` up to this height, or 0 if `lower` is higher.
+    pub fn count_since(self, lower: Self) -> u64 {
+        self.0.saturating_sub(lower.0)
+    }
+}

@@ -1,0 +1,205 @@
+//! Ed25519 keys and signatures under the ZIP-215 validity rule.
+//!
+//! A signature covers a [`Message`]: `varint(domain length) ‖ domain ‖ cluster id ‖ digest`.
+
+use std::fmt;
+use std::io::{self, Write as _};
+use std::os::unix::fs::OpenOptionsExt as _;
+use std::path::Path;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use commonware_codec::{Copying, DecodeExt as _, Encode as _};
+use commonware_cryptography::{BatchEntry, BatchVerifier as _};
+use commonware_cryptography_curve25519::signing as ed25519;
+use rand::SeedableRng as _;
+use serde::{Deserialize, Serialize};
+
+use crate::{ClusterId, Digest};
+
+/// Below this size, separate verification is faster than a batch.
+const MIN_BATCH_SIZE: usize = 3;
+
+/// An Ed25519 public key.
+#[derive(
+    Clone,
+    Copy,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+pub struct PublicKey(#[serde(with = "hex")] pub [u8; 32]);
+
+/// An Ed25519 signature.
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Signature(#[serde(with = "hex")] pub [u8; 64]);
+
+/// What a signature covers.
+#[derive(Clone, Copy, Debug, BorshSerialize)]
+pub struct Message {
+    domain: &'static str,
+    content: [[u8; 32]; 2],
+}
+
+impl Message {
+    /// Binds `digest` to one purpose, `domain`, and one cluster.
+    pub fn new(domain: &'static str, cluster_id: ClusterId, digest: Digest) -> Self {
+        Self {
+            domain,
+            content: [cluster_id.0.0, digest.0],
+        }
+    }
+}
+
+/// An Ed25519 private key. It is zeroized on drop and never printed.
+#[derive(Clone)]
+pub struct SigningKey(ed25519::SigningKey);
+
+impl SigningKey {
+    /// Generates a key from a cryptographically secure random source.
+    pub fn generate() -> Self {
+        Self::from_seed(rand::random())
+    }
+
+    /// Expands the 32-byte secret of RFC 8032.
+    pub fn from_seed(seed: [u8; 32]) -> Self {
+        Self(ed25519::SigningKey::decode(Copying(&seed)).expect("every 32-byte seed is valid"))
+    }
+
+    /// Returns the 32-byte secret of RFC 8032.
+    pub fn expose_seed(&self) -> [u8; 32] {
+        convert_to_array(&self.0.encode())
+    }
+
+    /// Reads a key file: the seed in hexadecimal.
+    pub fn read_file(path: &Path) -> io::Result<Self> {
+        let read_seed = || {
+            let text = std::fs::read_to_string(path)?;
+            hex::FromHex::from_hex(text.trim())
+                .map_err(|_| io::Error::other("expected 64 hexadecimal digits"))
+        };
+        read_seed()
+            .map(Self::from_seed)
+            .map_err(|error| describe_file_error("read", path, &error))
+    }
+
+    /// Creates a key file that only its owner can read. Fails if `path` exists.
+    pub fn write_file(&self, path: &Path) -> io::Result<()> {
+        std::fs::File::options()
+            .write(true)
+            .create_new(true)
+            .mode(0o600)
+            .open(path)
+            .and_then(|mut file| writeln!(file, "{}", hex::encode(self.expose_seed())))
+            .map_err(|error| describe_file_error("create", path, &error))
+    }
+
+    /// Returns the matching public key.
+    pub fn get_public_key(&self) -> PublicKey {
+        PublicKey(convert_to_array(&self.0.verifying_key()))
+    }
+
+    /// Signs `message`. The same message always gives the same signature.
+    pub fn sign(&self, message: &Message) -> Signature {
+        let content = message.content.as_flattened();
+        Signature(convert_to_array(
+            &self.0.sign(message.domain.as_bytes(), content),
+        ))
+    }
+}
+
+fn describe_file_error(operation: &str, path: &Path, error: &io::Error) -> io::Error {
+    let text = format!("cannot {operation} key file {}: {error}", path.display());
+    io::Error::new(error.kind(), text)
+}
+
+fn convert_to_array<const LENGTH: usize>(bytes: &[u8]) -> [u8; LENGTH] {
+    bytes.try_into().expect("Ed25519 values have fixed sizes")
+}
+
+/// The claim that `public_key` signed `message`.
+#[derive(Clone, Copy, Debug, BorshSerialize)]
+pub struct SignatureClaim {
+    /// The signer's key.
+    pub public_key: PublicKey,
+    /// The signed message.
+    pub message: Message,
+    /// The signature.
+    pub signature: Signature,
+}
+
+impl SignatureClaim {
+    /// Returns whether the signature is valid.
+    pub fn verify(&self) -> bool {
+        let (public_key, signature) = self.parse();
+        let Message { domain, content } = &self.message;
+        public_key.verify(domain.as_bytes(), content.as_flattened(), &signature)
+    }
+
+    fn parse(&self) -> (ed25519::VerifyingKey, ed25519::Signature) {
+        (
+            ed25519::VerifyingKey::decode(Copying(&self.public_key.0))
+                .expect("any 32 bytes decode"),
+            ed25519::Signature::decode(Copying(&self.signature.0)).expect("any 64 bytes decode"),
+        )
+    }
+}
+
+/// Returns whether every claim is valid, with the same verdict as [`SignatureClaim::verify`].
+pub fn verify_all(claims: &[SignatureClaim]) -> bool {
+    if claims.len() < MIN_BATCH_SIZE {
+        return claims.iter().all(SignatureClaim::verify);
+    }
+    // The coefficients come from a hash of the whole batch (Fiat-Shamir), so whoever chooses the
+    // batch cannot choose them, and verification needs no random source.
+    let seed = Digest::compute_encoded("heronfield/batch", &claims);
+    let parsed: Vec<_> = claims.iter().map(SignatureClaim::parse).collect();
+    ed25519::VerifyingKey::verify_batch(
+        &mut chacha20::ChaCha20Rng::from_seed(seed.0),
+        &parsed,
+        |index, (public_key, signature)| BatchEntry {
+            namespace: claims[index].message.domain.as_bytes(),
+            message: claims[index].message.content.as_flattened(),
+            public_key,
+            signature,
+        },
+        &commonware_parallel::Sequential,
+    )
+}
+
+/// Returns the validity of each claim. A batch without invalid claims is verified only once.
+pub fn verify_each(claims: &[SignatureClaim]) -> Vec<bool> {
+    if claims.len() >= MIN_BATCH_SIZE && verify_all(claims) {
+        return vec![true; claims.len()];
+    }
+    claims.iter().map(SignatureClaim::verify).collect()
+}
+
+impl fmt::Display for PublicKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(&hex::encode(self.0))
+    }
+}
+
+impl fmt::Debug for PublicKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{self:.12}")
+    }
+}
+
+impl fmt::Debug for Signature {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&hex::encode(&self.0[..6]))
+    }
+}
+
+impl fmt::Debug for SigningKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "SigningKey(for {:?})", self.get_public_key())
+    }
+}

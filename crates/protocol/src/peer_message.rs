@@ -1,0 +1,215 @@
+//! The messages on the consensus connection between two replicas.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{
+    Block, BlockRef, Certificate, Checkpoint, Commit, Digest, Evidence, Height, Prepare, Request,
+    Signed, SignedStatement, StableCertificate, Suspect, Timeout, TimeoutCertificate,
+    TimeoutMessage, View,
+};
+
+/// The largest encoded [`PeerMessage`].
+pub const MAX_PEER_MESSAGE_BYTES: usize = 4 << 20;
+
+/// A message between replicas. The connection authenticates the sender.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum PeerMessage {
+    /// The leader's next block.
+    Proposal(Box<Proposal>),
+    /// A prepare vote.
+    Prepare(Signed<Prepare>),
+    /// A commit vote.
+    Commit(Signed<Commit>),
+    /// A wish to end a view.
+    Suspect(Signed<Suspect>),
+    /// The sender has stopped voting in a view.
+    Timeout(Box<TimeoutMessage>),
+    /// A checkpoint vote.
+    Checkpoint(Signed<Checkpoint>),
+    /// Brings a replica from an earlier view into the sender's.
+    NewView(Box<TimeoutCertificate>),
+    /// The sender's progress, sent periodically.
+    Heartbeat(Box<Heartbeat>),
+    /// Echoes [`Heartbeat::sent_at_us`], to measure the round trip.
+    HeartbeatEcho(u64),
+    /// Overdue requests from a follower to the leader, or bodies that the leader sends ahead of the
+    /// proposal that names them.
+    Requests(Vec<Request>),
+    /// Asks for a block and its ancestors down to `min_height`.
+    GetBlocks {
+        /// The digest of the highest block.
+        digest: Digest,
+        /// The lowest height of interest.
+        min_height: Height,
+    },
+    /// Answers [`Self::GetBlocks`], highest block first. Empty if the sender lacks the block.
+    Blocks {
+        /// The digest that was asked for.
+        digest: Digest,
+        /// The block and some of its ancestors.
+        blocks: Vec<Block>,
+    },
+    /// Asks for requests of a block, by their index in it.
+    GetBodies {
+        /// The digest of the block.
+        block_digest: Digest,
+        /// Strictly increasing indexes.
+        indexes: Vec<u16>,
+    },
+    /// Answers [`Self::GetBodies`] with those of the requests that the sender holds, in order.
+    Bodies {
+        /// The digest of the block.
+        block_digest: Digest,
+        /// The requests.
+        requests: Vec<Request>,
+    },
+    /// Opens the start-up handshake with a fresh nonce.
+    HandshakeRequest(u64),
+    /// Answers [`Self::HandshakeRequest`].
+    HandshakeResponse(Box<HandshakeResponse>),
+    /// The sender has lost its voting record and can vote again only after this view.
+    ViewChangeRequest(View),
+}
+
+/// A block with the leader's prepare vote for it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Proposal {
+    /// The proposed block.
+    pub block: Block,
+    /// The leader's prepare vote.
+    pub vote: Signed<Prepare>,
+    /// The certificate that opened the view, attached until a block of the view is certified.
+    pub view_proof: Option<TimeoutCertificate>,
+}
+
+/// A replica's progress.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Heartbeat {
+    /// The sender's monotonic clock, which the receiver echoes.
+    pub sent_at_us: u64,
+    /// The sender's view.
+    pub view: View,
+    /// Whether the sender votes and answers banks.
+    pub is_ready: bool,
+    /// The lowest height of the committed blocks that the sender still serves.
+    pub tail_start: Height,
+    /// The sender's newest certificates.
+    pub certificates: LatestCertificates,
+}
+
+/// The newest certificates that a replica holds.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LatestCertificates {
+    /// The commit certificate of the highest block.
+    pub commit: Option<Certificate<Commit>>,
+    /// The stable certificate with the highest number.
+    pub stable: Option<StableCertificate>,
+}
+
+impl LatestCertificates {
+    /// Returns the highest block that the certificates prove committed.
+    pub fn get_committed_block(&self) -> Option<BlockRef> {
+        let commit = self.commit.iter().map(|commit| commit.statement.0);
+        let stable = self.stable.iter().map(|stable| stable.statement.block);
+        commit.chain(stable).max_by_key(|block| block.height)
+    }
+
+    fn list_votes(&self) -> impl Iterator<Item = SignedStatement> {
+        let commits = self.commit.iter().flat_map(Certificate::list_votes);
+        let checkpoints = self.stable.iter().flat_map(Certificate::list_votes);
+        commits.map(Into::into).chain(checkpoints.map(Into::into))
+    }
+}
+
+/// The latest statements that one replica has seen from another.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct WitnessedVotes {
+    /// The latest proposal or prepare vote.
+    pub prepare: Option<Signed<Prepare>>,
+    /// The latest commit vote.
+    pub commit: Option<Signed<Commit>>,
+    /// The latest timeout.
+    pub timeout: Option<Signed<Timeout>>,
+}
+
+impl WitnessedVotes {
+    /// Returns the statements that are present.
+    pub fn list_votes(&self) -> impl Iterator<Item = SignedStatement> + use<> {
+        let prepare = self.prepare.map(Into::into);
+        let commit = self.commit.map(Into::into);
+        [prepare, commit, self.timeout.map(Into::into)]
+            .into_iter()
+            .flatten()
+    }
+}
+
+/// What a peer knows that a starting replica may have forgotten.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct HandshakeResponse {
+    /// The nonce of the request.
+    pub nonce: u64,
+    /// The certificate that opened the sender's view; `None` for view 0.
+    pub view_proof: Option<TimeoutCertificate>,
+    /// Evidence against the sender's view.
+    pub evidence: Option<Evidence>,
+    /// The latest statements that the sender holds signed by the asker.
+    pub witnessed: WitnessedVotes,
+    /// Whether the sender has lost its own voting record and not yet passed its fence.
+    pub is_record_lost: bool,
+    /// The sender's newest certificates.
+    pub certificates: LatestCertificates,
+}
+
+impl PeerMessage {
+    /// Returns the statement that the message exists to deliver, if any.
+    pub fn get_statement(&self) -> Option<SignedStatement> {
+        match self {
+            Self::Proposal(proposal) => Some(proposal.vote.into()),
+            Self::Prepare(vote) => Some((*vote).into()),
+            Self::Commit(vote) => Some((*vote).into()),
+            Self::Suspect(suspect) => Some((*suspect).into()),
+            Self::Timeout(message) => Some(message.timeout.into()),
+            Self::Checkpoint(vote) => Some((*vote).into()),
+            _ => None,
+        }
+    }
+
+    /// Returns every signed statement in the message, those inside certificates included.
+    pub fn list_statements(&self) -> Vec<SignedStatement> {
+        let mut statements = Vec::from_iter(self.get_statement());
+        let (view_proof, evidence) = match self {
+            Self::Proposal(proposal) => (proposal.view_proof.as_ref(), None),
+            Self::NewView(view_proof) => (Some(&**view_proof), None),
+            Self::Timeout(message) => {
+                statements.extend(
+                    message
+                        .high_certificate
+                        .list_votes()
+                        .map(SignedStatement::from),
+                );
+                (message.view_proof.as_ref(), Some(&message.evidence))
+            }
+            Self::Heartbeat(heartbeat) => {
+                statements.extend(heartbeat.certificates.list_votes());
+                (None, None)
+            }
+            Self::HandshakeResponse(response) => {
+                statements.extend(response.witnessed.list_votes());
+                statements.extend(response.certificates.list_votes());
+                (response.view_proof.as_ref(), response.evidence.as_ref())
+            }
+            _ => (None, None),
+        };
+        if let Some(view_proof) = view_proof {
+            statements.extend(view_proof.list_timeouts().map(SignedStatement::from));
+            statements.extend(
+                view_proof
+                    .high_certificate
+                    .list_votes()
+                    .map(SignedStatement::from),
+            );
+        }
+        statements.extend(evidence.into_iter().flat_map(Evidence::list_statements));
+        statements
+    }
+}

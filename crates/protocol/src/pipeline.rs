@@ -1,0 +1,82 @@
+//! The boundary between the ordering stage and the state stages of one replica.
+//!
+//! Each direction is FIFO. The state starts unloaded. Every [`StateEvent::Loaded`] opens a new
+//! *generation*, and [`StateEvent::Unavailable`] closes it. Commands that were in flight meanwhile
+//! name the old generation, and the state ignores them.
+
+use crate::status::RecoveryProgress;
+use crate::{Block, Checkpoint, Height, Request, StableCertificate};
+
+/// A committed block with its requests.
+#[derive(Clone, Debug)]
+pub struct CommittedBlock {
+    /// The block.
+    pub block: Block,
+    /// Its requests, in order.
+    pub requests: Vec<Request>,
+    /// Whether banks get replies: false while the replica is not ready.
+    pub should_reply: bool,
+}
+
+/// From ordering to state.
+#[derive(Clone, Debug)]
+pub enum StateCommand {
+    /// Execute the next block. Heights are consecutive within a generation.
+    Execute {
+        /// The generation of the last [`StateEvent::Loaded`].
+        generation: u64,
+        /// The block.
+        block: CommittedBlock,
+    },
+    /// A verified certificate, newer than any sent before in this process. It may be ahead of local
+    /// execution, may skip numbers, and is also sent while the state is not loaded.
+    Stable(StableCertificate),
+    /// The next block is no longer available: reach the newest stable certificate by state
+    /// transfer, then report [`StateEvent::Loaded`]. No more blocks of this generation follow.
+    Synchronize {
+        /// The generation of the last [`StateEvent::Loaded`].
+        generation: u64,
+    },
+}
+
+/// From state to ordering.
+#[derive(Clone, Debug)]
+pub enum StateEvent {
+    /// The state is verified and durable at `checkpoint`, and expects the next height.
+    Loaded {
+        /// Higher than every earlier generation in this process.
+        generation: u64,
+        /// The checkpoint that the state is at.
+        checkpoint: Checkpoint,
+        /// Its verified certificate. `None` only for the opening state, verified against the
+        /// genesis file; ordering then signs checkpoint 0.
+        certificate: Option<StableCertificate>,
+    },
+    /// Execution has finished every block up to this height. Ordering bounds the bytes in flight by
+    /// it, so it must stall when any state stage has a backlog.
+    Executed {
+        /// The generation of the block.
+        generation: u64,
+        /// The height of the block.
+        height: Height,
+    },
+    /// The state at this checkpoint is computed and synced. Sent for every checkpoint, in order.
+    CheckpointReady(Checkpoint),
+    /// The local state at this checkpoint equals its stable certificate.
+    Matched(Checkpoint),
+    /// The matched certificate is on disk too: a restart needs no block at or below its height.
+    Durable(Checkpoint),
+    /// The state has diverged or is damaged. It sends no more replies, repairs itself, and then
+    /// reports [`Self::Loaded`].
+    Unavailable,
+    /// Progress of loading or state transfer.
+    Progress(RecoveryProgress),
+    /// A condition that needs an operator's attention. It replaces the last one of its `kind`;
+    /// a `text` of `None` clears it.
+    Alarm {
+        /// A stable snake-case name.
+        kind: &'static str,
+        /// A description with the values involved.
+        text: Option<String>,
+    },
+}

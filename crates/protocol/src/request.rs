@@ -1,0 +1,212 @@
+//! A bank's signed request: `header ‖ payload ‖ signature`.
+//!
+//! The digest covers the header and the payload but not the signature, so a second valid
+//! signature does not make a second request. Ordering never reads the payload.
+
+use std::io;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::keys::{self, Message, SignatureClaim};
+use crate::{BankId, ClusterId, Digest, PublicKey, SessionId, Signature, SigningKey, Timestamp};
+
+/// The largest number of operations in one request.
+pub const MAX_REQUEST_OPERATIONS: usize = 4096;
+/// The largest size of one request, header and signature included.
+pub const MAX_REQUEST_BYTES: usize = 512 << 10;
+/// The size of the header and the signature.
+pub const REQUEST_OVERHEAD_BYTES: usize = HEADER_BYTES + SIGNATURE_BYTES;
+/// The most bytes of unanswered requests that a replica holds for one bank.
+pub const BANK_WINDOW_BYTES: usize = 8 << 20;
+
+const HEADER_BYTES: usize = 62;
+const SIGNATURE_BYTES: usize = 64;
+const DOMAIN: &str = "heronfield/request";
+
+/// The part of a request that ordering reads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RequestHeader {
+    /// The sending bank.
+    pub bank_id: BankId,
+    /// The key that signed the request. Execution checks that it belongs to `bank_id`.
+    pub public_key: PublicKey,
+    /// The client that receives the replies.
+    pub session_id: SessionId,
+    /// Distinguishes requests of one session that have equal payloads.
+    pub nonce: u64,
+    /// No block with a later timestamp may contain the request.
+    pub expires_at: Timestamp,
+    /// The number of operations in the payload.
+    pub operation_count: u16,
+}
+
+/// Why bytes are not a request.
+#[derive(Debug, thiserror::Error)]
+pub enum RequestError {
+    /// The size is out of range.
+    #[error("request size {0} is outside {REQUEST_OVERHEAD_BYTES}..={MAX_REQUEST_BYTES} bytes")]
+    Size(usize),
+    /// The operation count is out of range.
+    #[error("operation_count {0} is outside 1..={MAX_REQUEST_OPERATIONS}")]
+    OperationCount(u16),
+}
+
+/// A well-formed request whose signature may be invalid. Cloning is cheap.
+#[derive(Clone)]
+pub struct Request(Arc<Content>);
+
+struct Content {
+    header: RequestHeader,
+    digest: Digest,
+    bytes: Box<[u8]>,
+}
+
+impl Request {
+    /// Builds and signs a request.
+    pub fn sign(
+        header: RequestHeader,
+        payload: &[u8],
+        cluster_id: ClusterId,
+        key: &SigningKey,
+    ) -> Result<Self, RequestError> {
+        let mut bytes = Vec::with_capacity(REQUEST_OVERHEAD_BYTES + payload.len());
+        crate::encoding::encode_into(&header, &mut bytes);
+        bytes.extend_from_slice(payload);
+        let digest = Digest::compute(DOMAIN, &bytes);
+        bytes.extend_from_slice(&key.sign(&Message::new(DOMAIN, cluster_id, digest)).0);
+        Ok(Self(Arc::new(Content {
+            header: Self::parse_header(&bytes)?,
+            digest,
+            bytes: bytes.into(),
+        })))
+    }
+
+    /// Checks the size limits of `bytes` and computes the digest.
+    pub fn parse(bytes: impl Into<Box<[u8]>>) -> Result<Self, RequestError> {
+        let bytes = bytes.into();
+        Ok(Self(Arc::new(Content {
+            header: Self::parse_header(&bytes)?,
+            digest: Digest::compute(DOMAIN, &bytes[..bytes.len() - SIGNATURE_BYTES]),
+            bytes,
+        })))
+    }
+
+    fn parse_header(bytes: &[u8]) -> Result<RequestHeader, RequestError> {
+        if !(REQUEST_OVERHEAD_BYTES..=MAX_REQUEST_BYTES).contains(&bytes.len()) {
+            return Err(RequestError::Size(bytes.len()));
+        }
+        let header: RequestHeader =
+            crate::decode(&bytes[..HEADER_BYTES]).expect("every bit pattern is a header");
+        if !(1..=MAX_REQUEST_OPERATIONS).contains(&header.operation_count.into()) {
+            return Err(RequestError::OperationCount(header.operation_count));
+        }
+        Ok(header)
+    }
+
+    /// Returns the header.
+    pub fn get_header(&self) -> &RequestHeader {
+        &self.0.header
+    }
+
+    /// Returns the digest that blocks and replies name.
+    pub fn get_digest(&self) -> Digest {
+        self.0.digest
+    }
+
+    /// Returns the encoded operations.
+    pub fn get_payload(&self) -> &[u8] {
+        &self.0.bytes[HEADER_BYTES..self.0.bytes.len() - SIGNATURE_BYTES]
+    }
+
+    /// Returns the whole request, as a bank sends it.
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.0.bytes
+    }
+
+    /// Returns the number of operations that the header declares.
+    pub fn get_operation_count(&self) -> usize {
+        self.0.header.operation_count.into()
+    }
+
+    /// Returns the approximate heap memory that the request and its index entries occupy.
+    pub fn get_memory_bytes(&self) -> usize {
+        self.0.bytes.len() + 2 * size_of::<Content>()
+    }
+
+    fn get_claim(&self, cluster_id: ClusterId) -> SignatureClaim {
+        let signature = self.0.bytes.last_chunk().expect("the size was checked");
+        SignatureClaim {
+            public_key: self.0.header.public_key,
+            message: Message::new(DOMAIN, cluster_id, self.0.digest),
+            signature: Signature(*signature),
+        }
+    }
+}
+
+/// A request whose signature is valid for the key in its header.
+#[derive(Clone, Debug)]
+pub struct VerifiedRequest(Request);
+
+impl VerifiedRequest {
+    /// Verifies `requests` as one batch. Returns the valid and the invalid ones, each in order.
+    pub fn verify_batch(
+        requests: Vec<Request>,
+        cluster_id: ClusterId,
+    ) -> (Vec<Self>, Vec<Request>) {
+        let claims: Vec<_> = requests
+            .iter()
+            .map(|request| request.get_claim(cluster_id))
+            .collect();
+        let mut valid = Vec::with_capacity(requests.len());
+        let mut invalid = Vec::new();
+        for (request, is_valid) in requests.into_iter().zip(keys::verify_each(&claims)) {
+            if is_valid {
+                valid.push(Self(request));
+            } else {
+                invalid.push(request);
+            }
+        }
+        (valid, invalid)
+    }
+
+    /// Discards the proof of verification.
+    pub fn into_request(self) -> Request {
+        self.0
+    }
+}
+
+impl std::ops::Deref for VerifiedRequest {
+    type Target = Request;
+
+    fn deref(&self) -> &Request {
+        &self.0
+    }
+}
+
+impl PartialEq for Request {
+    fn eq(&self, other: &Self) -> bool {
+        self.as_bytes() == other.as_bytes()
+    }
+}
+
+impl Eq for Request {}
+
+impl std::fmt::Debug for Request {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let bank_id = self.0.header.bank_id;
+        write!(formatter, "Request({:?}, bank {bank_id})", self.0.digest)
+    }
+}
+
+impl BorshSerialize for Request {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.as_bytes().serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Request {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        Self::parse(Vec::<u8>::deserialize_reader(reader)?).map_err(io::Error::other)
+    }
+}

@@ -1,0 +1,93 @@
+//! What a replica reports about itself. It contains no bank's data.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::Serialize;
+
+use crate::statement::Equivocation;
+use crate::{Checkpoint, Height, ReplicaIndex, View};
+
+/// The step that a replica is in.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum Phase {
+    /// Reading and verifying the state on disk.
+    #[default]
+    Verifying,
+    /// Fetching state from peers.
+    Transferring,
+    /// Waiting for peers to answer the start-up handshake.
+    Handshake,
+    /// Executing missed blocks, or waiting for a stable certificate to match.
+    CatchingUp,
+    /// The voting record was lost; waiting for a view that the replica cannot have voted in.
+    Fenced,
+    /// Voting and answering banks.
+    Ready,
+    /// Handing over before a planned stop.
+    Stopping,
+}
+
+/// Progress within a [`Phase`].
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize,
+)]
+pub struct RecoveryProgress {
+    /// The current step.
+    pub phase: Phase,
+    /// Work done: bytes, or blocks while catching up.
+    pub completed: u64,
+    /// All work of this phase, in the same unit; 0 if unknown.
+    pub total: u64,
+    /// An estimate of the time left in this phase.
+    pub remaining_ms: Option<u64>,
+}
+
+/// How one replica sees another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct PeerStatus {
+    /// The peer.
+    pub index: ReplicaIndex,
+    /// Whether the connection is open and heartbeats arrive.
+    pub is_connected: bool,
+    /// Whether the peer reports that it is ready.
+    pub is_ready: bool,
+    /// The smoothed round trip between the ordering stages.
+    pub round_trip_us: Option<u64>,
+}
+
+/// A snapshot of one replica.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ReplicaStatus {
+    /// The replica.
+    pub index: ReplicaIndex,
+    /// Whether it votes and answers banks.
+    pub is_ready: bool,
+    /// Its phase and progress.
+    pub progress: RecoveryProgress,
+    /// Its view.
+    pub view: View,
+    /// Whether it leads that view.
+    pub is_leader: bool,
+    /// The highest committed block that it holds.
+    pub height: Height,
+    /// The highest block that it has executed.
+    pub executed_height: Height,
+    /// The highest block for which it has signed a prepare vote.
+    pub voted_height: Height,
+    /// Operations in the blocks committed since the process started.
+    pub committed_operation_count: u64,
+    /// The newest stable checkpoint that its state has matched.
+    pub stable_checkpoint: Option<Checkpoint>,
+    /// Memory held by requests that wait to be ordered.
+    pub pool_bytes: u64,
+    /// The other replicas.
+    pub peers: Vec<PeerStatus>,
+    /// Conditions that need an operator's attention, by kind.
+    pub alarms: BTreeMap<String, String>,
+    /// At most one proof for each replica that has signed conflicting statements.
+    pub equivocations: Vec<Equivocation>,
+}

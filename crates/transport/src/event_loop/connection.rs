@@ -1,0 +1,178 @@
+//! One established connection: its socket, TLS session, send queue and delayed input.
+
+use std::collections::VecDeque;
+use std::io::{BufRead, ErrorKind, Read, Write};
+use std::time::Instant;
+
+use bytes::{Buf, BytesMut};
+use mio::net::TcpStream;
+
+use super::liveness::Liveness;
+use crate::CloseReason;
+use crate::frame::{FrameDecoder, HEADER_SIZE, RETAINED_CAPACITY, encode_header};
+use crate::handshake::Established;
+use crate::link::Link;
+
+/// The most plaintext that one connection writes per flush, so that bulk data delays no other.
+const MAX_FLUSH_SIZE: usize = 512 * 1024;
+/// Reading stops while this much input waits for its injected delay.
+const MAX_DELAYED_SIZE: usize = 8 * 1024 * 1024;
+
+pub(super) struct Connection {
+    stream: TcpStream,
+    session: rustls::Connection,
+    pub link: Link,
+    pub liveness: Liveness,
+    /// Taken out while its frames are delivered, so that the handler can borrow the connection.
+    pub decoder: Option<FrameDecoder>,
+    /// Frames that are not encrypted yet.
+    send_queue: BytesMut,
+    /// TLS records that wait for the injected delay, with the time at which they are due.
+    delayed_input: VecDeque<(Instant, Vec<u8>)>,
+    delayed_size: usize,
+    /// The socket may have input. Readiness is edge-triggered, so this is remembered.
+    pub is_readable: bool,
+    /// The poller has reported the end of input, so a short read does not drain the socket.
+    pub is_hung_up: bool,
+    /// The last write would have blocked.
+    pub is_write_blocked: bool,
+    pub is_paused: bool,
+    pub is_read_scheduled: bool,
+    pub is_flush_scheduled: bool,
+    /// Set once the connection is to be closed; nothing is read or written afterwards.
+    pub close_reason: Option<CloseReason>,
+}
+
+impl Connection {
+    pub fn new(established: Established, liveness: Liveness) -> Self {
+        let Established {
+            stream,
+            session,
+            link,
+        } = established;
+        Self {
+            decoder: Some(FrameDecoder::new(link.limits.max_frame_size)),
+            stream,
+            session,
+            link,
+            liveness,
+            send_queue: BytesMut::new(),
+            delayed_input: VecDeque::new(),
+            delayed_size: 0,
+            is_readable: false,
+            is_hung_up: false,
+            is_write_blocked: false,
+            is_paused: false,
+            is_read_scheduled: false,
+            is_flush_scheduled: false,
+            close_reason: None,
+        }
+    }
+
+    pub fn get_queued_size(&self) -> usize {
+        self.send_queue.len()
+    }
+
+    pub fn queue_frame(&mut self, payload: &[u8], now: Instant) -> Result<(), CloseReason> {
+        let max_queued_size = self.link.limits.max_queued_size;
+        if self.send_queue.len() + HEADER_SIZE + payload.len() > max_queued_size {
+            return Err(CloseReason::SendQueueFull { max_queued_size });
+        }
+        self.send_queue.reserve(HEADER_SIZE + payload.len());
+        self.send_queue.extend_from_slice(&encode_header(payload));
+        self.send_queue.extend_from_slice(payload);
+        self.liveness.record_send(now);
+        Ok(())
+    }
+
+    pub fn needs_flush(&self) -> bool {
+        let has_output = !self.send_queue.is_empty() || self.session.wants_write();
+        has_output && !self.is_write_blocked && self.close_reason.is_none() && self.link.is_open()
+    }
+
+    /// Encrypts and writes queued frames, in one system call if they are small.
+    pub fn flush(&mut self) -> Result<(), CloseReason> {
+        let mut flushed_size = 0;
+        while flushed_size < MAX_FLUSH_SIZE && self.needs_flush() {
+            let size = self.session.writer().write(&self.send_queue)?;
+            flushed_size += size;
+            if size < self.send_queue.len() {
+                self.send_queue.advance(size);
+            } else if self.send_queue.try_reclaim(RETAINED_CAPACITY) {
+                self.send_queue = BytesMut::new();
+            } else {
+                self.send_queue.clear();
+            }
+            match self.session.write_tls(&mut self.stream) {
+                Err(error) if error.kind() == ErrorKind::WouldBlock => self.is_write_blocked = true,
+                // The read side reports the close, after the input that precedes it.
+                Err(error)
+                    if matches!(
+                        error.kind(),
+                        ErrorKind::BrokenPipe | ErrorKind::ConnectionReset
+                    ) =>
+                {
+                    (self.is_write_blocked, self.is_paused) = (true, false);
+                }
+                result => drop(result?),
+            }
+        }
+        Ok(())
+    }
+
+    pub fn needs_read(&self) -> bool {
+        let is_stopped = self.is_paused || self.delayed_size >= MAX_DELAYED_SIZE;
+        self.is_readable && !is_stopped && self.close_reason.is_none() && self.link.is_open()
+    }
+
+    /// Reads once. Returns the size read, which is zero at the end of input, or `None`.
+    pub fn read(&mut self, buffer: &mut [u8]) -> Result<Option<usize>, CloseReason> {
+        let size = match self.stream.read(buffer) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => None,
+            Err(error) if error.kind() == ErrorKind::ConnectionReset => Some(0),
+            result => Some(result?),
+        };
+        // A short read has drained a stream socket (see epoll(7)), which saves a second call.
+        self.is_readable =
+            size.is_some_and(|size| size == buffer.len() || (size > 0 && self.is_hung_up));
+        Ok(size)
+    }
+
+    /// Stores `records` until `due_at`. Empty `records` stand for the end of input.
+    pub fn delay_input(&mut self, records: &[u8], due_at: Instant) {
+        self.delayed_size += records.len();
+        self.delayed_input.push_back((due_at, records.to_vec()));
+    }
+
+    pub fn take_due_input(&mut self, now: Instant) -> Option<Vec<u8>> {
+        let (_, records) = self
+            .delayed_input
+            .pop_front_if(|(due_at, _)| *due_at <= now)?;
+        self.delayed_size -= records.len();
+        Some(records)
+    }
+
+    /// Decrypts `records` and appends all available plaintext to `plaintext`.
+    pub fn decrypt(
+        &mut self,
+        mut records: &[u8],
+        plaintext: &mut Vec<u8>,
+    ) -> Result<(), CloseReason> {
+        loop {
+            let mut reader = self.session.reader();
+            loop {
+                let size = match reader.fill_buf() {
+                    Ok([]) => return Err(CloseReason::ClosedByRemote),
+                    Err(error) if error.kind() == ErrorKind::WouldBlock => break,
+                    result => plaintext.write(result?)?,
+                };
+                reader.consume(size);
+            }
+            if records.is_empty() {
+                return Ok(());
+            }
+            self.session.read_tls(&mut records)?;
+            self.session.process_new_packets()?;
+        }
+    }
+}

@@ -1,0 +1,334 @@
+//! The body of an event loop's thread: moves bytes between sockets and the handler.
+
+use std::cmp::Reverse;
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use mio::{Events, Interest, Poll, Token};
+
+use super::connection::Connection;
+use super::connections::TimerKind;
+use super::handle::{Arrival, Message};
+use super::liveness::{CHECK_INTERVAL, Liveness, Role, Verdict};
+use super::timer::{Timer, poll_events};
+use super::{ConnectionId, Connections, Handler};
+use crate::CloseReason;
+use crate::handshake::Established;
+use crate::mailbox::Mailbox;
+
+/// The most bytes read from one connection per iteration.
+const READ_BUFFER_SIZE: usize = 128 * 1024;
+/// The most bytes read per iteration. The remaining connections are first in the next one.
+const MAX_ITERATION_INPUT_SIZE: usize = 1024 * 1024;
+/// Delayed input that is due within this time is delivered now, which saves a wake-up.
+const DELAY_TOLERANCE: Duration = Duration::from_micros(50);
+
+pub(super) struct Driver<H: Handler> {
+    poll: Poll,
+    timer: Timer,
+    mailbox: Arc<Mailbox<Message<H::Command>>>,
+    connections: Connections,
+    handler: H,
+    read_buffer: Vec<u8>,
+    plaintext: Vec<u8>,
+    /// An empty vector that is swapped with the queue being processed, to keep both allocations.
+    spare_ids: Vec<ConnectionId>,
+    next_check_at: Instant,
+}
+
+impl<H: Handler> Driver<H> {
+    pub fn new(
+        poll: Poll,
+        mailbox: Arc<Mailbox<Message<H::Command>>>,
+        connections: Connections,
+        handler: H,
+    ) -> io::Result<Self> {
+        Ok(Self {
+            timer: Timer::new(&poll)?,
+            poll,
+            mailbox,
+            connections,
+            handler,
+            read_buffer: vec![0; READ_BUFFER_SIZE],
+            plaintext: Vec::new(),
+            spare_ids: Vec::new(),
+            next_check_at: Instant::now(),
+        })
+    }
+
+    pub fn run(mut self) -> io::Result<()> {
+        let (mut events, mut messages) = (Events::with_capacity(1024), Vec::new());
+        let (mut handler_deadline, mut is_running) = (None, true);
+        while is_running {
+            self.wait_for_events(&mut events, handler_deadline)?;
+            is_running = self.mailbox.receive(&mut messages);
+            for message in messages.drain(..) {
+                match message {
+                    Message::Command(command) => {
+                        self.handler.handle_command(&mut self.connections, command)
+                    }
+                    Message::Arrival(arrival) => self.handle_arrival(arrival),
+                }
+            }
+            self.flush_connections();
+            self.read_connections();
+            self.fire_timers();
+            self.check_liveness();
+            self.close_connections();
+            handler_deadline = self.handler.finish_iteration(&mut self.connections);
+            self.flush_connections();
+        }
+        Ok(())
+    }
+
+    fn wait_for_events(
+        &mut self,
+        events: &mut Events,
+        handler_deadline: Option<Instant>,
+    ) -> io::Result<()> {
+        let connections = &mut self.connections;
+        let queues = [
+            &connections.read_queue,
+            &connections.flush_queue,
+            &connections.close_queue,
+        ];
+        let timeout = if queues.iter().all(|queue| queue.is_empty()) && self.mailbox.prepare_sleep()
+        {
+            let timer_deadline = connections
+                .timers
+                .peek()
+                .map(|Reverse((deadline, ..))| *deadline);
+            let deadline = timer_deadline
+                .into_iter()
+                .chain(handler_deadline)
+                .fold(self.next_check_at, Instant::min);
+            self.timer.arm(deadline, Instant::now())?
+        } else {
+            Some(Duration::ZERO)
+        };
+        poll_events(&mut self.poll, events, timeout)?;
+        connections.now = Instant::now();
+        for event in &*events {
+            if let Some(entry) = connections.entries.get_mut(event.token().0)
+                && let Some(connection) = &mut entry.connection
+            {
+                connection.is_hung_up |= event.is_read_closed() || event.is_error();
+                connection.is_readable |= event.is_readable() || connection.is_hung_up;
+                connection.is_write_blocked &= !event.is_writable();
+                let id = entry.id;
+                connections.schedule_io(id);
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_arrival(&mut self, arrival: Arrival) {
+        let (id, result, is_dialled) = match arrival {
+            Arrival::Accepted { tag, established } => (
+                self.connections.insert_entry(tag, None),
+                Ok(established),
+                false,
+            ),
+            Arrival::Dialled { id, result } => (id, result, true),
+        };
+        if self.connections.get_entry(id).is_none() {
+            return;
+        }
+        if let Err(reason) =
+            result.and_then(|established| self.add_connection(id, *established, is_dialled))
+        {
+            self.connections.schedule_redial(id);
+            if is_dialled {
+                self.handler
+                    .handle_dial_failed(&mut self.connections, id, &reason);
+            }
+        }
+    }
+
+    fn add_connection(
+        &mut self,
+        id: ConnectionId,
+        mut established: Established,
+        is_dialled: bool,
+    ) -> Result<(), CloseReason> {
+        let interest = Interest::READABLE | Interest::WRITABLE;
+        self.poll
+            .registry()
+            .register(&mut established.stream, Token(id.index), interest)?;
+        let (peer, now) = (established.link.peer, self.connections.now);
+        let role = match (peer.hello.kind.is_between_replicas(), is_dialled) {
+            (true, _) => Role::Replica,
+            (false, true) => Role::Client,
+            (false, false) => Role::Server,
+        };
+        let jitter = self.connections.compute_jitter(id);
+        let liveness = Liveness::new(role, peer.hello.get_injected_delay(), jitter, now);
+        let entry = &mut self.connections.entries[id.index];
+        entry.connection = Some(Box::new(Connection::new(established, liveness)));
+        entry.connected_at = Some(now);
+        self.handler
+            .handle_connected(&mut self.connections, id, &peer);
+        // The handshake may have decrypted frames that followed the answer to the hello.
+        let result = self.deliver_records(id, &[]);
+        self.connections.finish_operation(id, result);
+        Ok(())
+    }
+
+    fn flush_connections(&mut self) {
+        let mut ids = std::mem::replace(
+            &mut self.connections.flush_queue,
+            std::mem::take(&mut self.spare_ids),
+        );
+        for id in ids.drain(..) {
+            if let Some(connection) = self.connections.get_open_connection(id) {
+                connection.is_flush_scheduled = false;
+                let result = connection.flush();
+                self.connections.finish_operation(id, result);
+            }
+        }
+        self.spare_ids = ids;
+    }
+
+    fn read_connections(&mut self) {
+        let mut buffer = std::mem::take(&mut self.read_buffer);
+        let (scheduled_count, mut read_count, mut input_size) =
+            (self.connections.read_queue.len(), 0, 0);
+        while read_count < scheduled_count && input_size < MAX_ITERATION_INPUT_SIZE {
+            let id = self.connections.read_queue[read_count];
+            read_count += 1;
+            let result = self
+                .read_connection(id, &mut buffer)
+                .map(|size| input_size += size);
+            self.connections.finish_operation(id, result);
+        }
+        self.connections.read_queue.drain(..read_count);
+        self.read_buffer = buffer;
+    }
+
+    /// Reads once, and delivers or delays the input. Returns its size.
+    fn read_connection(
+        &mut self,
+        id: ConnectionId,
+        buffer: &mut [u8],
+    ) -> Result<usize, CloseReason> {
+        let now = self.connections.now;
+        let Some(connection) = self.connections.get_open_connection(id) else {
+            return Ok(0);
+        };
+        connection.is_read_scheduled = false;
+        if !connection.needs_read() {
+            return Ok(0);
+        }
+        let Some(size) = connection.read(buffer)? else {
+            return Ok(0);
+        };
+        connection.liveness.record_input(now);
+        let injected_delay = connection.link.peer.hello.get_injected_delay();
+        if injected_delay.is_zero() {
+            self.deliver_input(id, &buffer[..size])?;
+        } else {
+            let due_at = now + injected_delay;
+            connection.delay_input(&buffer[..size], due_at);
+            self.connections
+                .timers
+                .push(Reverse((due_at, TimerKind::DelayedInput, id)));
+        }
+        Ok(size)
+    }
+
+    /// Delivers the result of one read, which is empty at the end of input.
+    fn deliver_input(&mut self, id: ConnectionId, records: &[u8]) -> Result<(), CloseReason> {
+        if records.is_empty() {
+            return Err(CloseReason::ClosedByRemote);
+        }
+        self.deliver_records(id, records)
+    }
+
+    fn deliver_records(&mut self, id: ConnectionId, records: &[u8]) -> Result<(), CloseReason> {
+        let Some(connection) = self.connections.get_open_connection(id) else {
+            return Ok(());
+        };
+        self.plaintext.clear();
+        let decrypt_result = connection.decrypt(records, &mut self.plaintext);
+        let mut decoder = connection.decoder.take().expect("deliveries do not nest");
+        let decode_result = decoder.decode(&self.plaintext, |frame| {
+            if self.connections.get_open_connection(id).is_some() {
+                self.handler.handle_frame(&mut self.connections, id, frame);
+            }
+        });
+        if let Some(connection) = self.connections.get_open_connection(id) {
+            connection.decoder = Some(decoder);
+        }
+        decode_result.and(decrypt_result)
+    }
+
+    fn fire_timers(&mut self) {
+        if self.connections.timers.is_empty() {
+            return;
+        }
+        let horizon = Instant::now() + DELAY_TOLERANCE;
+        while let Some(&Reverse((deadline, kind, id))) = self.connections.timers.peek()
+            && deadline <= horizon
+        {
+            self.connections.timers.pop();
+            if kind == TimerKind::Redial {
+                self.connections.submit_dial(id);
+            } else if let Some(connection) = self.connections.get_open_connection(id)
+                && let Some(records) = connection.take_due_input(horizon)
+            {
+                let result = self.deliver_input(id, &records);
+                self.connections.finish_operation(id, result);
+            }
+        }
+    }
+
+    fn check_liveness(&mut self) {
+        let now = self.connections.now;
+        if now < self.next_check_at {
+            return;
+        }
+        // After a stall of this thread, input may be waiting that the poller has yet to report.
+        let was_stalled = now > self.next_check_at + CHECK_INTERVAL;
+        self.next_check_at = now + CHECK_INTERVAL;
+        let mut pending_verdicts = Vec::new();
+        for (_, entry) in &mut self.connections.entries {
+            let Some(connection) = &mut entry.connection else {
+                continue;
+            };
+            if connection.is_readable && connection.link.is_open() {
+                // Input that the local end has not read yet is not silence.
+                connection.liveness.record_input(now);
+            }
+            let verdict = connection.liveness.check(now);
+            if verdict != Verdict::Healthy || connection.link.gate.is_some() {
+                pending_verdicts.push((entry.id, verdict));
+            }
+        }
+        for (id, verdict) in pending_verdicts {
+            match verdict {
+                Verdict::Silent(timeout) if !was_stalled => {
+                    self.connections
+                        .finish_operation(id, Err(CloseReason::Silent(timeout)));
+                }
+                Verdict::HeartbeatDue => drop(self.connections.send(id, &[])),
+                // Resumes the traffic of a gate that has opened.
+                _ => self.connections.schedule_io(id),
+            }
+        }
+    }
+
+    fn close_connections(&mut self) {
+        while let Some(id) = self.connections.close_queue.pop() {
+            let connection = self
+                .connections
+                .get_entry(id)
+                .and_then(|entry| entry.connection.take());
+            if let Some(reason) = connection.and_then(|connection| connection.close_reason) {
+                self.connections.schedule_redial(id);
+                self.handler
+                    .handle_disconnected(&mut self.connections, id, &reason);
+            }
+        }
+    }
+}

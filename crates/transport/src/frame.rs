@@ -1,0 +1,126 @@
+//! Length-prefixed frames: `length: u32` (little-endian), then `length` bytes.
+
+use crate::CloseReason;
+
+pub(crate) const HEADER_SIZE: usize = 4;
+
+/// A buffer above this capacity is released once it is empty, so idle connections stay small.
+pub(crate) const RETAINED_CAPACITY: usize = 16 * 1024;
+
+/// Returns the header of a frame that carries `payload`.
+pub(crate) fn encode_header(payload: &[u8]) -> [u8; HEADER_SIZE] {
+    // Every `max_frame_size` is below `u32::MAX`, so the receiver rejects a saturated length.
+    u32::try_from(payload.len())
+        .unwrap_or(u32::MAX)
+        .to_le_bytes()
+}
+
+/// Splits a byte stream into frames. Memory grows with the bytes received, never with a header.
+pub(crate) struct FrameDecoder {
+    max_frame_size: usize,
+    /// The received prefix of an incomplete frame, with its header.
+    partial_frame: Vec<u8>,
+}
+
+impl FrameDecoder {
+    pub fn new(max_frame_size: usize) -> Self {
+        Self {
+            max_frame_size,
+            partial_frame: Vec::new(),
+        }
+    }
+
+    /// Calls `deliver` for every frame that `input` completes, except heartbeats.
+    pub fn decode(
+        &mut self,
+        mut input: &[u8],
+        mut deliver: impl FnMut(&[u8]),
+    ) -> Result<(), CloseReason> {
+        let mut deliver_payload = |frame: &[u8]| {
+            if frame.len() > HEADER_SIZE {
+                deliver(&frame[HEADER_SIZE..]);
+            }
+        };
+        while !input.is_empty() {
+            if self.partial_frame.is_empty() {
+                let required_size = self.get_required_size(input)?;
+                if let Some((frame, rest)) = input.split_at_checked(required_size) {
+                    deliver_payload(frame);
+                    input = rest;
+                    continue;
+                }
+            }
+            let (part, rest) = input.split_at(self.get_missing_size()?.min(input.len()));
+            self.partial_frame.extend_from_slice(part);
+            input = rest;
+            if self.get_missing_size()? == 0 {
+                deliver_payload(&self.partial_frame);
+                self.partial_frame.clear();
+                self.partial_frame.shrink_to(RETAINED_CAPACITY);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns how many bytes complete the current header or, after it, the current frame.
+    pub fn get_missing_size(&self) -> Result<usize, CloseReason> {
+        Ok(self.get_required_size(&self.partial_frame)? - self.partial_frame.len())
+    }
+
+    /// Returns the total size of the frame that starts with `prefix`, as far as it is known.
+    fn get_required_size(&self, prefix: &[u8]) -> Result<usize, CloseReason> {
+        let Some(header) = prefix.first_chunk() else {
+            return Ok(HEADER_SIZE);
+        };
+        let frame_size = u32::from_le_bytes(*header) as usize;
+        if frame_size > self.max_frame_size {
+            return Err(CloseReason::FrameTooLarge {
+                frame_size,
+                max_frame_size: self.max_frame_size,
+            });
+        }
+        Ok(HEADER_SIZE + frame_size)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn decode_returns_same_frames_for_every_chunk_size() {
+        let payloads = [vec![1], vec![], vec![2; 40], vec![], vec![], vec![3; 4]];
+        let stream: Vec<u8> = payloads
+            .iter()
+            .flat_map(|payload| [&encode_header(payload)[..], payload].concat())
+            .collect();
+        let expected: Vec<_> = payloads
+            .into_iter()
+            .filter(|payload| !payload.is_empty())
+            .collect();
+        for chunk_size in 1..=stream.len() {
+            let (mut decoder, mut actual) = (FrameDecoder::new(40), Vec::new());
+            for chunk in stream.chunks(chunk_size) {
+                decoder
+                    .decode(chunk, |frame| actual.push(frame.to_vec()))
+                    .unwrap();
+            }
+            assert_eq!(actual, expected, "chunk_size={chunk_size}");
+        }
+    }
+
+    #[test]
+    fn decode_rejects_oversized_header_before_the_payload() {
+        for chunk_size in 1..=HEADER_SIZE {
+            let mut decoder = FrameDecoder::new(40);
+            let header = 41u32.to_le_bytes();
+            let result = header
+                .chunks(chunk_size)
+                .try_for_each(|chunk| decoder.decode(chunk, |_| ()));
+            assert!(matches!(
+                result,
+                Err(CloseReason::FrameTooLarge { frame_size: 41, .. })
+            ));
+        }
+    }
+}

@@ -1,0 +1,70 @@
+//! The dial queue and the resolved socket addresses of one `host:port`.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use super::DialRequest;
+
+/// The most concurrent handshakes from one dial thread to one destination. It paces a process
+/// with many banks, and keeps an unresponsive destination from delaying the others.
+const MAX_HANDSHAKE_COUNT: usize = 32;
+
+/// The age at which a host name is resolved again. The old addresses stay in use meanwhile.
+const RESOLUTION_LIFETIME: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(super) struct Destination {
+    pub waiting_requests: VecDeque<DialRequest>,
+    /// The first address is the one in use; a failed connect rotates the list.
+    socket_addresses: VecDeque<SocketAddr>,
+    resolved_at: Option<Instant>,
+    is_resolving: bool,
+    handshake_count: usize,
+}
+
+impl Destination {
+    /// Returns whether the caller must resolve the host name and call `finish_resolution`.
+    pub fn start_resolution(&mut self, now: Instant) -> bool {
+        let is_stale = self.socket_addresses.is_empty()
+            || self
+                .resolved_at
+                .is_none_or(|resolved_at| now >= resolved_at + RESOLUTION_LIFETIME);
+        is_stale && !std::mem::replace(&mut self.is_resolving, true)
+    }
+
+    /// Stores the result of a resolution. An empty result keeps the previous addresses.
+    /// Returns whether any address is known.
+    pub fn finish_resolution(&mut self, socket_addresses: Vec<SocketAddr>, now: Instant) -> bool {
+        (self.is_resolving, self.resolved_at) = (false, Some(now));
+        if !socket_addresses.is_empty() {
+            let current_address = self.socket_addresses.front();
+            let current_index = socket_addresses
+                .iter()
+                .position(|address| Some(address) == current_address);
+            self.socket_addresses = socket_addresses.into();
+            self.socket_addresses
+                .rotate_left(current_index.unwrap_or(0));
+        }
+        !self.socket_addresses.is_empty()
+    }
+
+    /// Returns the next request that may start its handshake, and the address to connect to.
+    pub fn start_handshake(&mut self) -> Option<(DialRequest, SocketAddr)> {
+        let socket_address = *self.socket_addresses.front()?;
+        if self.handshake_count >= MAX_HANDSHAKE_COUNT {
+            return None;
+        }
+        let request = self.waiting_requests.pop_front()?;
+        self.handshake_count += 1;
+        Some((request, socket_address))
+    }
+
+    /// Records the end of a handshake with `socket_address`.
+    pub fn finish_handshake(&mut self, socket_address: SocketAddr, is_success: bool) {
+        self.handshake_count -= 1;
+        if !is_success && self.socket_addresses.front() == Some(&socket_address) {
+            self.socket_addresses.rotate_left(1);
+        }
+    }
+}

@@ -1,0 +1,369 @@
+//! Outbound handshakes: name resolution, TCP connect, TLS and the hello.
+
+use std::collections::HashMap;
+use std::io::{self, ErrorKind};
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
+
+use mio::net::TcpStream;
+use mio::{Events, Interest, Poll, Token};
+use slab::Slab;
+use socket2::{Domain, Socket, Type};
+
+use super::destination::Destination;
+use super::exchange::Exchange;
+use super::{
+    CLIENT_SERVER_NAME, EXPIRY_INTERVAL, Established, HANDSHAKE_TIMEOUT, REPLICA_SERVER_NAME,
+};
+use crate::link::Link;
+use crate::mailbox::Mailbox;
+use crate::{
+    CloseReason, ConnectionId, ConnectionLimits, Hello, Identity, LinkGate, LoopAddress, Peer,
+    RawPublicKey, Refusal, ThreadGuard, TransportError,
+};
+
+/// The time limit for the TCP connect. A new attempt avoids the kernel's exponential back-off.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Describes an outbound connection.
+#[derive(Clone)]
+pub struct DialOptions {
+    /// `host:port`. A host name is resolved again when the connection is redialled.
+    pub address: String,
+    /// The local key.
+    pub identity: Identity,
+    /// The only key that the listener may have.
+    pub remote_key: RawPublicKey,
+    /// The cluster, the kind of connection and the injected delay.
+    pub hello: Hello,
+    /// The memory limits of the local end.
+    pub limits: ConnectionLimits,
+    /// Any value; [`ConnectionId::get_tag`] returns it.
+    pub tag: u64,
+    /// `None` lets all traffic through.
+    pub gate: Option<Arc<dyn LinkGate>>,
+}
+
+impl DialOptions {
+    fn build_link(&self) -> Link {
+        let peer = Peer {
+            public_key: self.remote_key,
+            hello: self.hello,
+        };
+        Link {
+            peer,
+            limits: self.limits,
+            gate: self.gate.clone(),
+        }
+    }
+}
+
+/// Threads that perform outbound handshakes for any number of event loops. Clones share the
+/// threads, which stop with the last clone.
+#[derive(Clone)]
+pub struct Dialer(Arc<DialThreads>);
+
+struct DialThreads {
+    threads: Vec<(Arc<Mailbox<Message>>, ThreadGuard)>,
+    request_count: AtomicUsize,
+}
+
+/// One connection attempt. Exactly one result is sent to `event_loop`.
+pub(crate) struct DialRequest {
+    pub id: ConnectionId,
+    pub options: Arc<DialOptions>,
+    pub event_loop: LoopAddress,
+}
+
+enum Message {
+    Dial(DialRequest),
+    Resolved {
+        address: String,
+        result: io::Result<Vec<SocketAddr>>,
+    },
+}
+
+impl Dialer {
+    /// Starts `thread_count` threads (at least one). One thread completes about 2,000 handshakes
+    /// per second.
+    pub fn start(thread_count: usize) -> Result<Self, TransportError> {
+        let start_thread = |index| {
+            let poll = Poll::new()?;
+            let mailbox = Mailbox::new(&poll)?;
+            let worker = DialWorker {
+                poll,
+                mailbox: mailbox.clone(),
+                destinations: HashMap::new(),
+                attempts: Slab::new(),
+            };
+            let guard = mailbox.spawn_receiver(&format!("dial-{index}"), || worker.run())?;
+            Ok((mailbox, guard))
+        };
+        let threads = (0..thread_count.max(1))
+            .map(start_thread)
+            .collect::<io::Result<_>>()?;
+        Ok(Self(Arc::new(DialThreads {
+            threads,
+            request_count: AtomicUsize::new(0),
+        })))
+    }
+
+    pub(crate) fn submit(&self, request: DialRequest) {
+        let index = self.0.request_count.fetch_add(1, Ordering::Relaxed) % self.0.threads.len();
+        self.0.threads[index].0.send([Message::Dial(request)]);
+    }
+}
+
+struct Attempt {
+    request: DialRequest,
+    socket_address: SocketAddr,
+    stream: TcpStream,
+    /// `None` until TCP is connected, so a refused connect costs no key generation.
+    exchange: Option<Exchange>,
+    started_at: Instant,
+}
+
+impl Attempt {
+    /// Returns whether the listener has accepted the hello.
+    fn advance(&mut self) -> Result<bool, CloseReason> {
+        let options = &self.request.options;
+        if !options.build_link().is_open() {
+            return Ok(false);
+        }
+        let exchange = match &mut self.exchange {
+            Some(exchange) => exchange,
+            None if is_connected(&self.stream)? => self.exchange.insert(start_exchange(options)?),
+            None => return Ok(false),
+        };
+        match exchange.receive_frame(&mut self.stream) {
+            Ok(Some(answer)) => {
+                borsh::from_slice::<Result<(), Refusal>>(&answer)??;
+                Ok(true)
+            }
+            Ok(None) => Ok(false),
+            Err(CloseReason::ClosedByRemote) if exchange.is_closed_cleanly() => {
+                Err(CloseReason::UnknownLocalKey)
+            }
+            Err(reason) => Err(reason),
+        }
+    }
+
+    fn get_timeout(&self) -> Duration {
+        if self.exchange.is_some() {
+            HANDSHAKE_TIMEOUT
+        } else {
+            CONNECT_TIMEOUT
+        }
+    }
+}
+
+fn is_connected(stream: &TcpStream) -> io::Result<bool> {
+    if let Some(error) = stream.take_error()? {
+        return Err(error);
+    }
+    match stream.peer_addr() {
+        Err(error) if error.kind() == ErrorKind::NotConnected => Ok(false),
+        result => result.map(|_| true),
+    }
+}
+
+fn start_exchange(options: &DialOptions) -> Result<Exchange, CloseReason> {
+    let is_replica = options.hello.kind.is_between_replicas();
+    let server_name = if is_replica {
+        REPLICA_SERVER_NAME
+    } else {
+        CLIENT_SERVER_NAME
+    };
+    let server_name = server_name
+        .try_into()
+        .expect("the constant is a valid DNS name");
+    let config = options.identity.build_client_config(options.remote_key)?;
+    let mut exchange = Exchange::new(rustls::ClientConnection::new(
+        Arc::new(config),
+        server_name,
+    )?);
+    exchange.queue_frame(&options.hello.encode())?;
+    Ok(exchange)
+}
+
+fn start_connect(socket_address: SocketAddr) -> io::Result<TcpStream> {
+    let socket = Socket::new(Domain::for_address(socket_address), Type::STREAM, None)?;
+    socket.set_nonblocking(true)?;
+    socket.set_tcp_nodelay(true)?;
+    // Lets a restarting listener on this host bind its port even if it became this socket's
+    // ephemeral port meanwhile.
+    socket.set_reuse_address(true)?;
+    match socket.connect(&socket_address.into()) {
+        Err(error)
+            if error.raw_os_error() == Some(rustix::io::Errno::INPROGRESS.raw_os_error()) => {}
+        result => result?,
+    }
+    Ok(TcpStream::from_std(socket.into()))
+}
+
+struct DialWorker {
+    poll: Poll,
+    mailbox: Arc<Mailbox<Message>>,
+    destinations: HashMap<String, Destination>,
+    attempts: Slab<Attempt>,
+}
+
+impl DialWorker {
+    fn run(mut self) -> io::Result<()> {
+        let (mut events, mut messages) = (Events::with_capacity(256), Vec::new());
+        loop {
+            let timeout = match self.mailbox.prepare_sleep() {
+                true => (!self.attempts.is_empty()).then_some(EXPIRY_INTERVAL),
+                false => Some(Duration::ZERO),
+            };
+            crate::event_loop::poll_events(&mut self.poll, &mut events, timeout)?;
+            // Attempts expire against the time of the poll, so a stalled thread causes no timeout.
+            let polled_at = Instant::now();
+            if !self.mailbox.receive(&mut messages) {
+                return Ok(());
+            }
+            for event in &events {
+                self.advance_attempt(event.token().0);
+            }
+            for message in messages.drain(..) {
+                self.handle_message(message);
+            }
+            self.expire_attempts(polled_at);
+            self.start_attempts();
+        }
+    }
+
+    fn handle_message(&mut self, message: Message) {
+        match message {
+            Message::Dial(request) => {
+                let address = request.options.address.clone();
+                let destination = self.destinations.entry(address.clone()).or_default();
+                destination.waiting_requests.push_back(request);
+                if destination.start_resolution(Instant::now()) {
+                    self.resolve_address(address);
+                }
+            }
+            Message::Resolved { address, result } => {
+                let cause = result
+                    .as_ref()
+                    .map_or_else(ToString::to_string, |_| "no address".into());
+                let destination = self.destinations.entry(address.clone()).or_default();
+                if !destination.finish_resolution(result.unwrap_or_default(), Instant::now()) {
+                    for request in destination.waiting_requests.drain(..) {
+                        let reason = CloseReason::Unresolved {
+                            address: address.clone(),
+                            cause: cause.clone(),
+                        };
+                        request.event_loop.send_dial_result(request.id, Err(reason));
+                    }
+                }
+            }
+        }
+    }
+
+    /// Resolves a host name on a thread of its own, because the system resolver blocks.
+    fn resolve_address(&mut self, address: String) {
+        if let Ok(socket_address) = address.parse() {
+            return self.handle_message(Message::Resolved {
+                address,
+                result: Ok(vec![socket_address]),
+            });
+        }
+        let (mailbox, host_address) = (self.mailbox.clone(), address.clone());
+        let spawn_result = std::thread::Builder::new()
+            .name("resolve".into())
+            .spawn(move || {
+                let result = host_address.to_socket_addrs().map(Iterator::collect);
+                mailbox.send([Message::Resolved {
+                    address: host_address,
+                    result,
+                }]);
+            });
+        if let Err(error) = spawn_result {
+            self.handle_message(Message::Resolved {
+                address,
+                result: Err(error),
+            });
+        }
+    }
+
+    fn start_attempts(&mut self) {
+        for destination in self.destinations.values_mut() {
+            while let Some((request, socket_address)) = destination.start_handshake() {
+                let token = Token(self.attempts.vacant_key());
+                let connect_result = start_connect(socket_address).and_then(|mut stream| {
+                    self.poll.registry().register(
+                        &mut stream,
+                        token,
+                        Interest::READABLE | Interest::WRITABLE,
+                    )?;
+                    Ok(stream)
+                });
+                match connect_result {
+                    Ok(stream) => {
+                        let started_at = Instant::now();
+                        self.attempts.insert(Attempt {
+                            request,
+                            socket_address,
+                            stream,
+                            exchange: None,
+                            started_at,
+                        });
+                    }
+                    Err(error) => {
+                        destination.finish_handshake(socket_address, false);
+                        request
+                            .event_loop
+                            .send_dial_result(request.id, Err(error.into()));
+                    }
+                }
+            }
+        }
+    }
+
+    fn advance_attempt(&mut self, index: usize) {
+        match self.attempts.get_mut(index).map(Attempt::advance) {
+            None | Some(Ok(false)) => {}
+            Some(result) => self.finish_attempt(index, result.map(drop)),
+        }
+    }
+
+    fn expire_attempts(&mut self, now: Instant) {
+        let expired_attempts: Vec<_> = self
+            .attempts
+            .iter()
+            .filter(|(_, attempt)| now >= attempt.started_at + attempt.get_timeout())
+            .map(|(index, attempt)| (index, attempt.get_timeout()))
+            .collect();
+        for (index, timeout) in expired_attempts {
+            self.finish_attempt(index, Err(CloseReason::HandshakeTimeout(timeout)));
+        }
+    }
+
+    fn finish_attempt(&mut self, index: usize, result: Result<(), CloseReason>) {
+        let Attempt {
+            request,
+            socket_address,
+            mut stream,
+            exchange,
+            ..
+        } = self.attempts.remove(index);
+        if let Some(destination) = self.destinations.get_mut(&request.options.address) {
+            destination.finish_handshake(socket_address, result.is_ok());
+        }
+        let result = result.and_then(|()| {
+            self.poll.registry().deregister(&mut stream)?;
+            let session = exchange
+                .expect("an accepted attempt has an exchange")
+                .session;
+            Ok(Box::new(Established {
+                stream,
+                session,
+                link: request.options.build_link(),
+            }))
+        });
+        request.event_loop.send_dial_result(request.id, result);
+    }
+}

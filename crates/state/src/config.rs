@@ -1,0 +1,63 @@
+//! The local settings of the state stages. None of them affects replicated state.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use heronfield_protocol::ReplicaIndex;
+
+/// The local settings of the state stages.
+#[derive(Clone, Debug)]
+pub struct StateConfig {
+    /// This replica.
+    pub replica_index: ReplicaIndex,
+    /// Holds the certificate, the base images and the retained segments. Created if missing.
+    pub state_directory: PathBuf,
+    /// Receives the segments that leave the state. With `None` they are deleted.
+    pub archive_directory: Option<PathBuf>,
+    /// The secret key of the in-memory hash tables. Draw it at random for each process.
+    pub hash_seed: [u8; 32],
+    /// Whether loading uses the rayon thread pool. With `false` a stage starts no thread.
+    pub is_parallel: bool,
+    /// The limit on writing base images.
+    pub image_bytes_per_second: u64,
+    /// The limit on serving state transfer. Twice the commit rate applies if that is higher.
+    pub serve_bytes_per_second: u64,
+    /// The limit on re-reading files to find damage. Zero disables scrubbing.
+    pub scrub_bytes_per_second: u64,
+    /// The size of the newest records that stay in memory after they are written.
+    pub history_cache_bytes: u64,
+    /// The shortest time between two writes of the certificate file.
+    pub certificate_interval: Duration,
+    /// How long files stay after they leave the state, so that peers can finish fetching them.
+    pub removal_delay: Duration,
+    /// How long a peer has to answer a transfer request before another one is asked.
+    pub request_timeout: Duration,
+    /// Free disk space below this size raises the `disk_space` alarm.
+    pub low_disk_bytes: u64,
+}
+
+impl StateConfig {
+    /// Returns the default settings.
+    pub fn new(
+        replica_index: ReplicaIndex,
+        state_directory: PathBuf,
+        archive_directory: Option<PathBuf>,
+        hash_seed: [u8; 32],
+    ) -> Self {
+        Self {
+            replica_index,
+            state_directory,
+            archive_directory,
+            hash_seed,
+            is_parallel: true,
+            image_bytes_per_second: 100_000_000,
+            serve_bytes_per_second: 200_000_000,
+            scrub_bytes_per_second: 4_000_000,
+            history_cache_bytes: 32 << 20,
+            certificate_interval: Duration::from_millis(250),
+            removal_delay: Duration::from_secs(2),
+            request_timeout: Duration::from_millis(500),
+            low_disk_bytes: 2_000_000_000,
+        }
+    }
+}

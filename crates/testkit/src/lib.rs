@@ -1,1 +1,3 @@
 //! Tools that check the ledger's promises from outside. Never linked into `heronfield`.
+
+pub mod check;

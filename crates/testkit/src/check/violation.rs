@@ -1,0 +1,117 @@
+//! What a check reports when a promise is broken.
+
+use std::fmt;
+
+use serde::Serialize;
+
+/// Number of violations of one kind whose message is kept. One bug can break millions of calls.
+const MAX_MESSAGES_PER_KIND: usize = 10;
+
+/// The check that failed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ViolationKind {
+    /// Two different transfers were saved at one sequence number.
+    SequenceReused,
+    /// A saved transfer was later reported with another result.
+    ResultChanged,
+    /// A look-up did not find a transfer that was saved before it.
+    LostTransfer,
+    /// A call is ordered before one that completed earlier than it was invoked.
+    RealTimeOrder,
+    /// A result differs from the model's.
+    WrongResult,
+    /// A balance differs from the model's.
+    WrongBalance,
+    /// A replica signed two different messages of one kind for one view or slot.
+    ConflictingSignatures,
+    /// Transfers were waiting and none was saved for too long.
+    CommitStall,
+    /// One transfer was saved at two sequence numbers.
+    DuplicateExecution,
+    /// The order holds more writes than the clients submitted.
+    UnexplainedWrites,
+    /// A replica exited although no injected fault explains it.
+    UnexpectedExit,
+    /// A replica was not ready and voting after the faults had ended.
+    NotRecovered,
+    /// The load generator's own verification failed.
+    LoadNotVerified,
+}
+
+impl ViolationKind {
+    /// Returns the promise that this check belongs to, as `docs/promises.md` names it.
+    pub fn get_promise(self) -> &'static str {
+        match self {
+            Self::SequenceReused | Self::ResultChanged | Self::LostTransfer => "P1",
+            Self::RealTimeOrder | Self::WrongResult | Self::WrongBalance => "P2",
+            Self::ConflictingSignatures => "P3",
+            Self::CommitStall => "P5",
+            Self::DuplicateExecution | Self::UnexplainedWrites | Self::LoadNotVerified => "P8",
+            Self::UnexpectedExit | Self::NotRecovered => "recovery",
+        }
+    }
+}
+
+/// One broken promise, with the evidence.
+#[derive(Clone, Debug, Serialize)]
+pub struct Violation {
+    /// The promise that was broken.
+    pub promise: &'static str,
+    /// The check that failed.
+    pub kind: ViolationKind,
+    /// The calls or messages involved.
+    pub message: String,
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} {:?}: {}", self.promise, self.kind, self.message)
+    }
+}
+
+/// A count of all violations, and the first few of each kind.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Violations {
+    violations: Vec<Violation>,
+    violation_count: u64,
+}
+
+impl Violations {
+    /// Counts a violation. `message` is formatted only if it is kept.
+    pub fn add(&mut self, kind: ViolationKind, message: impl fmt::Display) {
+        self.violation_count += 1;
+        if self.iter().filter(|kept| kept.kind == kind).count() < MAX_MESSAGES_PER_KIND {
+            let (promise, message) = (kind.get_promise(), message.to_string());
+            self.violations.push(Violation { promise, kind, message });
+        }
+    }
+
+    /// Adds all of `other`.
+    pub fn merge(&mut self, other: Self) {
+        self.violation_count += other.violation_count;
+        self.violations.extend(other.violations);
+    }
+
+    /// Returns whether every check passed.
+    pub fn is_empty(&self) -> bool {
+        self.violation_count == 0
+    }
+
+    /// Returns whether a check of `kind` failed.
+    pub fn contains(&self, kind: ViolationKind) -> bool {
+        self.iter().any(|violation| violation.kind == kind)
+    }
+
+    /// Iterates over the violations whose message was kept.
+    pub fn iter(&self) -> impl Iterator<Item = &Violation> {
+        self.violations.iter()
+    }
+}
+
+impl fmt::Display for Violations {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} violations", self.violation_count)?;
+        self.iter().try_for_each(|violation| write!(formatter, "\n  {violation}"))
+    }
+}

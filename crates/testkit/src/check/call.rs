@@ -23,7 +23,12 @@ pub struct Call {
 #[expect(missing_docs, reason = "the fields are the columns of history.csv")]
 pub enum CallOperation {
     /// Moves `amount` between two accounts, at most once per bank and `id`.
-    Transfer { id: u128, debit_account: u64, credit_account: u64, amount: i64 },
+    Transfer {
+        id: u128,
+        debit_account: u64,
+        credit_account: u64,
+        amount: i64,
+    },
     /// Reads a balance.
     GetAccount { account_id: u64 },
     /// Looks up the outcome of the bank's transfer `id`.
@@ -129,7 +134,12 @@ impl Row {
             result: call.answer.map(|answer| answer.result),
         };
         match call.operation {
-            CallOperation::Transfer { id, debit_account, credit_account, amount } => {
+            CallOperation::Transfer {
+                id,
+                debit_account,
+                credit_account,
+                amount,
+            } => {
                 (row.id, row.amount) = (id, amount);
                 row.debit_index = intern_account(debit_account);
                 row.credit_index = intern_account(credit_account);
@@ -161,7 +171,11 @@ impl fmt::Display for Row {
         }
         write!(formatter, ", invoke_us={}", self.invoke_us)?;
         if let Some(result) = self.result {
-            write!(formatter, ", complete_us={}, result={result:?}", self.complete_us)?;
+            write!(
+                formatter,
+                ", complete_us={}, result={result:?}",
+                self.complete_us
+            )?;
             write!(formatter, ", sequence={}", self.sequence)?;
         }
         write!(formatter, ")")

@@ -31,7 +31,7 @@ pub(super) fn merge_attempts(
             counts.saved_count += 1;
             check_attempts(&saved, attempts, violations);
             check_lookups_of_saved(&saved, lookups, violations);
-            replace_attempts(saved, attempts);
+            replace_attempts(saved, attempts, violations);
         } else {
             counts.unresolved_count += u64::from(register_unresolved(attempts, model));
             check_calls_of_unsaved(attempts, lookups, violations);
@@ -75,14 +75,22 @@ fn check_lookups_of_saved(saved: &Row, lookups: &[Row], violations: &mut Violati
 
 /// Replaces `attempts` with one row. The write took effect after the first attempt with its
 /// parameters was invoked, and before any attempt that observed it completed.
-fn replace_attempts(mut saved: Row, attempts: &mut [Row]) {
+fn replace_attempts(mut saved: Row, attempts: &mut [Row], violations: &mut Violations) {
     for attempt in attempts.iter_mut() {
         if attempt.has_same_parameters(&saved) {
             saved.invoke_us = saved.invoke_us.min(attempt.invoke_us);
         }
-        if attempt.result.take().is_some_and(|result| !result.is_inconclusive()) {
+        if attempt
+            .result
+            .take()
+            .is_some_and(|result| !result.is_inconclusive())
+        {
             saved.complete_us = saved.complete_us.min(attempt.complete_us);
         }
+    }
+    if saved.complete_us < saved.invoke_us {
+        let message = format_args!("an id conflict revealed {saved} before it was invoked");
+        violations.add(ViolationKind::RealTimeOrder, message);
     }
     attempts[0] = saved;
 }
@@ -106,10 +114,14 @@ fn register_unresolved(attempts: &[Row], model: &mut Model) -> bool {
 
 /// Checks the calls with an id for which no attempt learned a position.
 fn check_calls_of_unsaved(attempts: &[Row], lookups: &[Row], violations: &mut Violations) {
-    let first_invoke_us =
-        attempts.iter().filter(|row| is_unresolved(row)).map(|row| row.invoke_us).min();
+    let first_invoke_us = attempts
+        .iter()
+        .filter(|row| is_unresolved(row))
+        .map(|row| row.invoke_us)
+        .min();
     let is_found = |row: &&Row| {
-        row.result.is_some_and(|result| !result.is_inconclusive() && result != CallResult::NotFound)
+        row.result
+            .is_some_and(|result| !result.is_inconclusive() && result != CallResult::NotFound)
     };
     for row in attempts.iter().chain(lookups).filter(is_found) {
         if first_invoke_us.is_none_or(|invoke_us| row.complete_us < invoke_us) {
@@ -117,7 +129,11 @@ fn check_calls_of_unsaved(attempts: &[Row], lookups: &[Row], violations: &mut Vi
             violations.add(ViolationKind::WrongResult, message);
         }
     }
-    if let Some(first_found) = lookups.iter().filter(is_found).min_by_key(|row| row.sequence) {
+    if let Some(first_found) = lookups
+        .iter()
+        .filter(is_found)
+        .min_by_key(|row| row.sequence)
+    {
         check_lookups_of_saved(first_found, lookups, violations);
     }
 }

@@ -90,7 +90,10 @@ pub(crate) fn read_records(
     let mut reader = csv::Reader::from_path(path).with_context(describe_file)?;
     let header = reader.headers().with_context(describe_file)?.clone();
     let mut record = csv::StringRecord::new();
-    while reader.read_record(&mut record).with_context(describe_file)? {
+    while reader
+        .read_record(&mut record)
+        .with_context(describe_file)?
+    {
         let line = record.position().map_or(0, csv::Position::line);
         visit(&record, &header).with_context(|| format!("{}, line {line}", path.display()))?;
     }
@@ -112,9 +115,15 @@ fn parse_account(record: &AccountRecord) -> Result<(OpeningAccount, u32)> {
 }
 
 fn parse_call(record: &HistoryRecord, exponents: &HashMap<u64, u32>) -> Result<Call> {
-    let parse_id = || Uuid::try_parse(record.id).map(|id| id.as_u128()).context("id");
+    let parse_id = || {
+        Uuid::try_parse(record.id)
+            .map(|id| id.as_u128())
+            .context("id")
+    };
     let get_debit_account = || record.debit_account.context("debit_account is empty");
-    let exponent = record.debit_account.and_then(|account_id| exponents.get(&account_id));
+    let exponent = record
+        .debit_account
+        .and_then(|account_id| exponents.get(&account_id));
     let exponent = exponent.copied().unwrap_or(MAX_EXPONENT);
     let operation = match record.operation {
         OperationName::Transfer => CallOperation::Transfer {
@@ -123,11 +132,18 @@ fn parse_call(record: &HistoryRecord, exponents: &HashMap<u64, u32>) -> Result<C
             credit_account: record.credit_account.context("credit_account is empty")?,
             amount: parse_amount(record.amount, exponent).context("amount")?,
         },
-        OperationName::GetAccount => CallOperation::GetAccount { account_id: get_debit_account()? },
+        OperationName::GetAccount => CallOperation::GetAccount {
+            account_id: get_debit_account()?,
+        },
         OperationName::GetTransfer => CallOperation::GetTransfer { id: parse_id()? },
     };
     let answer = parse_answer(record, exponent)?;
-    Ok(Call { invoke_us: record.invoke_us, bank_id: record.bank_id, operation, answer })
+    Ok(Call {
+        invoke_us: record.invoke_us,
+        bank_id: record.bank_id,
+        operation,
+        answer,
+    })
 }
 
 fn parse_answer(record: &HistoryRecord, exponent: u32) -> Result<Option<Answer>> {
@@ -136,30 +152,52 @@ fn parse_answer(record: &HistoryRecord, exponent: u32) -> Result<Option<Answer>>
         (None, None) => return Ok(None),
         _ => bail!("complete_us and result must both be set or both be empty"),
     };
-    ensure!(record.invoke_us <= complete_us, "complete_us={complete_us} is before invoke_us");
-    ensure!(record.sequence.is_some() || !result.is_recorded(), "sequence is empty");
+    ensure!(
+        record.invoke_us <= complete_us,
+        "complete_us={complete_us} is before invoke_us"
+    );
+    ensure!(
+        record.sequence.is_some() || !result.is_recorded(),
+        "sequence is empty"
+    );
     let balance = match (&record.operation, result) {
         (OperationName::GetAccount, CallResult::Ok) => {
             parse_amount(record.balance, exponent).context("balance")?
         }
         _ => 0,
     };
-    Ok(Some(Answer { complete_us, result, sequence: record.sequence.unwrap_or(0), balance }))
+    Ok(Some(Answer {
+        complete_us,
+        result,
+        sequence: record.sequence.unwrap_or(0),
+        balance,
+    }))
 }
 
 /// Converts a decimal string in major units to minor units. This is deliberately not the
 /// product's parser, so that an error in that one shows.
 pub(super) fn parse_amount(text: &str, exponent: u32) -> Result<i64> {
-    let (sign, digits) = text.strip_prefix('-').map_or((1, text), |digits| (-1, digits));
+    let (sign, digits) = text
+        .strip_prefix('-')
+        .map_or((1, text), |digits| (-1, digits));
     let (whole, fraction) = digits.split_once('.').unwrap_or((digits, ""));
     let fraction = fraction.trim_end_matches('0');
-    let padding = exponent.checked_sub(fraction.len() as u32).filter(|_| !whole.is_empty());
+    let padding = exponent
+        .checked_sub(fraction.len() as u32)
+        .filter(|_| !whole.is_empty());
     let append_digit = |value: i64, digit: char| {
-        value.checked_mul(10)?.checked_add(sign * i64::from(digit.to_digit(10)?))
+        value
+            .checked_mul(10)?
+            .checked_add(sign * i64::from(digit.to_digit(10)?))
     };
-    let value = whole.chars().chain(fraction.chars()).try_fold(0, append_digit);
+    let value = whole
+        .chars()
+        .chain(fraction.chars())
+        .try_fold(0, append_digit);
     value
         .zip(padding)
         .and_then(|(value, padding)| value.checked_mul(10_i64.pow(padding)))
-        .with_context(|| format!("{text:?} is not an amount with at most {exponent} decimal places"))
+        .with_context(|| {
+            format!("{text:?} is not an amount with at most {exponent} decimal places")
+        })
 }

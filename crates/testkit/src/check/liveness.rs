@@ -23,7 +23,10 @@ pub struct LivenessOptions {
 
 impl Default for LivenessOptions {
     fn default() -> Self {
-        Self { max_stall_us: 5_000_000, outages_us: Vec::new() }
+        Self {
+            max_stall_us: 5_000_000,
+            outages_us: Vec::new(),
+        }
     }
 }
 
@@ -48,7 +51,11 @@ pub(super) fn check_liveness(
     // Walks backwards in time, so the earliest invocation among later answers is a running minimum.
     let mut gap_end_us = rows.last().map_or(0, get_time_us);
     let (mut answered_invoke_us, mut waiting_since_us) = (u64::MAX, u64::MAX);
-    for row in rows.iter().rev().filter(|row| row.kind == RowKind::Transfer) {
+    for row in rows
+        .iter()
+        .rev()
+        .filter(|row| row.kind == RowKind::Transfer)
+    {
         if row.result.is_some() {
             check_gap(waiting_since_us.max(row.complete_us)..gap_end_us);
             gap_end_us = row.complete_us;

@@ -56,7 +56,10 @@ pub struct HistoryReport {
 impl HistoryChecker {
     /// Creates a checker for a history that starts from the balances in `accounts`.
     pub fn new(accounts: impl IntoIterator<Item = OpeningAccount>) -> Self {
-        Self { model: Model::new(accounts), rows: Vec::new() }
+        Self {
+            model: Model::new(accounts),
+            rows: Vec::new(),
+        }
     }
 
     /// Adds one call as the client saw it.
@@ -67,12 +70,20 @@ impl HistoryChecker {
 
     /// Checks the calls added so far.
     pub fn finish(self, liveness: &LivenessOptions) -> HistoryReport {
-        let Self { mut model, mut rows } = self;
+        let Self {
+            mut model,
+            mut rows,
+        } = self;
         let mut violations = Violations::default();
         let calls_checked = rows.len() as u64;
         let longest_stall_us = liveness::check_liveness(&mut rows, liveness, &mut violations);
         let transfers = exactly_once::merge_attempts(&mut rows, &mut model, &mut violations);
-        order::check_order(&mut rows, &mut model, transfers.unresolved_count, &mut violations);
+        order::check_order(
+            &mut rows,
+            &mut model,
+            transfers.unresolved_count,
+            &mut violations,
+        );
         HistoryReport {
             calls_checked,
             saved_transfer_count: transfers.saved_count,

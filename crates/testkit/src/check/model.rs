@@ -47,7 +47,11 @@ pub(super) struct Model {
 
 impl Model {
     pub fn new(openings: impl IntoIterator<Item = OpeningAccount>) -> Self {
-        let mut model = Self { indexes: HashMap::new(), accounts: Vec::new(), gap_count: 0 };
+        let mut model = Self {
+            indexes: HashMap::new(),
+            accounts: Vec::new(),
+            gap_count: 0,
+        };
         for opening in openings {
             if model.intern_account(opening.account_id) as usize == model.accounts.len() {
                 model.accounts.push(Account {
@@ -107,7 +111,9 @@ impl Model {
     /// Checks the result and the balance of the read `row`.
     pub fn check_read(&mut self, row: &Row, violations: &mut Violations) {
         let account = self.get_account(row.debit_index);
-        let is_owner = account.as_ref().is_some_and(|own| own.opening.bank_id == row.bank_id);
+        let is_owner = account
+            .as_ref()
+            .is_some_and(|own| own.opening.bank_id == row.bank_id);
         match (row.result, account) {
             (Some(CallResult::Ok), Some(account)) if is_owner => {
                 let balance = i128::from(row.amount);
@@ -122,7 +128,10 @@ impl Model {
             (Some(CallResult::UnknownAccount | CallResult::NotAccountOwner), _) if !is_owner => {}
             (_, account) => {
                 let expected = describe_account(account.copied());
-                violations.add(ViolationKind::WrongResult, format_args!("{row} on {expected}"));
+                violations.add(
+                    ViolationKind::WrongResult,
+                    format_args!("{row} on {expected}"),
+                );
             }
         }
     }
@@ -139,7 +148,11 @@ impl Model {
     }
 }
 
-fn is_transfer_result_possible(row: &Row, debit: Option<&Account>, credit: Option<&Account>) -> bool {
+fn is_transfer_result_possible(
+    row: &Row,
+    debit: Option<&Account>,
+    credit: Option<&Account>,
+) -> bool {
     let amount = i128::from(row.amount);
     let is_owner = debit.is_some_and(|debit| debit.opening.bank_id == row.bank_id);
     let is_same_account = row.debit_index == row.credit_index;
@@ -171,7 +184,13 @@ fn is_transfer_result_possible(row: &Row, debit: Option<&Account>, credit: Optio
 }
 
 fn describe_account(account: Option<Account>) -> String {
-    let Some(Account { opening, minimum, maximum, .. }) = account else {
+    let Some(Account {
+        opening,
+        minimum,
+        maximum,
+        ..
+    }) = account
+    else {
         return "an account that does not exist".to_owned();
     };
     format!(

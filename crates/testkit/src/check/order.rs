@@ -27,16 +27,27 @@ fn check_real_time(rows: &[Row], violations: &mut Violations) {
     let mut last_invoked: Option<&Row> = None;
     for group in rows.chunk_by(|a, b| get_position(a) == get_position(b)) {
         if let Some(earlier) = last_invoked {
-            for row in group.iter().filter(|row| row.complete_us < earlier.invoke_us) {
+            for row in group
+                .iter()
+                .filter(|row| row.complete_us < earlier.invoke_us)
+            {
                 let message = format_args!("{earlier} is ordered before {row}, which preceded it");
                 violations.add(ViolationKind::RealTimeOrder, message);
             }
         }
-        last_invoked = last_invoked.into_iter().chain(group).max_by_key(|row| row.invoke_us);
+        last_invoked = last_invoked
+            .into_iter()
+            .chain(group)
+            .max_by_key(|row| row.invoke_us);
     }
 }
 
-fn replay_rows(rows: &[Row], model: &mut Model, unresolved_count: u64, violations: &mut Violations) {
+fn replay_rows(
+    rows: &[Row],
+    model: &mut Model,
+    unresolved_count: u64,
+    violations: &mut Violations,
+) {
     // The history may start at any sequence number, so unresolved transfers may precede it.
     model.skip_unclaimed_positions();
     let mut unclaimed_count = 0_u64;
@@ -44,8 +55,10 @@ fn replay_rows(rows: &[Row], model: &mut Model, unresolved_count: u64, violation
         let is_write = row.kind == RowKind::Transfer;
         if let Some(previous) = index.checked_sub(1).map(|index| &rows[index]) {
             match (row.sequence - previous.sequence).checked_sub(u64::from(is_write)) {
-                None => violations
-                    .add(ViolationKind::SequenceReused, format_args!("{previous} and {row}")),
+                None => violations.add(
+                    ViolationKind::SequenceReused,
+                    format_args!("{previous} and {row}"),
+                ),
                 Some(0) => {}
                 Some(gap_count) => {
                     model.skip_unclaimed_positions();

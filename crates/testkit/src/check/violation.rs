@@ -66,7 +66,11 @@ pub struct Violation {
 
 impl fmt::Display for Violation {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{} {:?}: {}", self.promise, self.kind, self.message)
+        write!(
+            formatter,
+            "{} {:?}: {}",
+            self.promise, self.kind, self.message
+        )
     }
 }
 
@@ -83,7 +87,11 @@ impl Violations {
         self.violation_count += 1;
         if self.iter().filter(|kept| kept.kind == kind).count() < MAX_MESSAGES_PER_KIND {
             let (promise, message) = (kind.get_promise(), message.to_string());
-            self.violations.push(Violation { promise, kind, message });
+            self.violations.push(Violation {
+                promise,
+                kind,
+                message,
+            });
         }
     }
 
@@ -112,6 +120,7 @@ impl Violations {
 impl fmt::Display for Violations {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{} violations", self.violation_count)?;
-        self.iter().try_for_each(|violation| write!(formatter, "\n  {violation}"))
+        self.iter()
+            .try_for_each(|violation| write!(formatter, "\n  {violation}"))
     }
 }

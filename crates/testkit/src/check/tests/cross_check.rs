@@ -25,14 +25,24 @@ impl SequentialLedger {
     fn execute_operation(&mut self, operation: CallOperation) -> (CallResult, u64, i64) {
         let last_sequence = self.transfers.len() as u64;
         match operation {
-            CallOperation::GetAccount { account_id } => {
-                (CallResult::Ok, last_sequence, self.balances[account_id as usize - 1])
-            }
+            CallOperation::GetAccount { account_id } => (
+                CallResult::Ok,
+                last_sequence,
+                self.balances[account_id as usize - 1],
+            ),
             CallOperation::GetTransfer { id } => {
-                let result = self.transfers.get(&id).map_or(CallResult::NotFound, |saved| saved.1);
+                let result = self
+                    .transfers
+                    .get(&id)
+                    .map_or(CallResult::NotFound, |saved| saved.1);
                 (result, last_sequence, 0)
             }
-            CallOperation::Transfer { id, debit_account, credit_account, amount } => {
+            CallOperation::Transfer {
+                id,
+                debit_account,
+                credit_account,
+                amount,
+            } => {
                 let saved = *self.transfers.entry(id).or_insert_with(|| {
                     if self.balances[debit_account as usize - 1] - amount < -10 {
                         return (amount, CallResult::InsufficientFunds, last_sequence + 1);
@@ -41,7 +51,11 @@ impl SequentialLedger {
                     self.balances[credit_account as usize - 1] += amount;
                     (amount, CallResult::Ok, last_sequence + 1)
                 });
-                if saved.0 == amount { (saved.1, saved.2, 0) } else { (CallResult::IdConflict, 0, 0) }
+                if saved.0 == amount {
+                    (saved.1, saved.2, 0)
+                } else {
+                    (CallResult::IdConflict, 0, 0)
+                }
             }
         }
     }
@@ -53,7 +67,10 @@ impl Model for SequentialLedger {
     type Metadata = ();
 
     fn init() -> Self {
-        Self { balances: [100; 2], transfers: BTreeMap::new() }
+        Self {
+            balances: [100; 2],
+            transfers: BTreeMap::new(),
+        }
     }
 
     fn step(state: &Self, call: &Call) -> (bool, Self) {
@@ -69,9 +86,16 @@ fn draw_operation(random: &mut StdRng) -> CallOperation {
     let debit_account = 1 + id as u64 % 2;
     let amount = if random.random_ratio(1, 8) { 40 } else { 70 };
     match random.random_range(0..5) {
-        0 => CallOperation::GetAccount { account_id: debit_account },
+        0 => CallOperation::GetAccount {
+            account_id: debit_account,
+        },
         1 => CallOperation::GetTransfer { id },
-        _ => CallOperation::Transfer { id, debit_account, credit_account: 3 - debit_account, amount },
+        _ => CallOperation::Transfer {
+            id,
+            debit_account,
+            credit_account: 3 - debit_account,
+            amount,
+        },
     }
 }
 
@@ -81,20 +105,40 @@ fn draw_history(random: &mut StdRng) -> Vec<Call> {
     let mut ledger = SequentialLedger::init();
     let mut create_call = |operation, invoke_us, complete_us| {
         let (result, sequence, balance) = ledger.execute_operation(operation);
-        let answer = Some(Answer { complete_us, result, sequence, balance });
-        Call { invoke_us, bank_id: 1, operation, answer }
+        let answer = Some(Answer {
+            complete_us,
+            result,
+            sequence,
+            balance,
+        });
+        Call {
+            invoke_us,
+            bank_id: 1,
+            operation,
+            answer,
+        }
     };
-    let mut calls = vec![create_call(CallOperation::GetAccount { account_id: 1 }, 0, 0)];
+    let mut calls = vec![create_call(
+        CallOperation::GetAccount { account_id: 1 },
+        0,
+        0,
+    )];
     for time_us in (0..CALL_COUNT).map(|index| 100 + 10 * index) {
         let operation = draw_operation(random);
         let (before_us, after_us) = (random.random_range(0..25), random.random_range(0..25));
-        calls.push(create_call(operation, time_us - before_us, time_us + after_us));
+        calls.push(create_call(
+            operation,
+            time_us - before_us,
+            time_us + after_us,
+        ));
     }
     calls
 }
 
 fn corrupt_call(call: &mut Call, random: &mut StdRng) {
-    let Some(answer) = &mut call.answer else { return };
+    let Some(answer) = &mut call.answer else {
+        return;
+    };
     match (random.random_range(0..4), answer.result, call.operation) {
         (0, CallResult::Ok, CallOperation::GetAccount { .. }) => answer.balance += 70,
         (0, CallResult::Ok, _) => answer.result = CallResult::InsufficientFunds,
@@ -111,7 +155,9 @@ fn is_linearizable(calls: &[Call]) -> bool {
     let convert_call = |call: &Call| Operation::<SequentialLedger> {
         client_id: None,
         call_time: call.invoke_us as i64,
-        return_time: call.answer.map_or(i64::MAX, |answer| answer.complete_us as i64),
+        return_time: call
+            .answer
+            .map_or(i64::MAX, |answer| answer.complete_us as i64),
         op: *call,
         metadata: None,
     };
@@ -127,15 +173,27 @@ fn agree_with_porcupine() {
         if seed % 4 == 0 {
             calls[random.random_range(1..=CALL_COUNT) as usize].answer = None;
         }
-        corrupt_call(&mut calls[random.random_range(1..=CALL_COUNT) as usize], &mut random);
+        corrupt_call(
+            &mut calls[random.random_range(1..=CALL_COUNT) as usize],
+            &mut random,
+        );
         let expected = is_linearizable(&calls);
         let report = check_calls(&calls, &LivenessOptions::default());
         // With an unresolved transfer the checker may accept more than Porcupine, never less.
         if expected || report.unresolved_transfer_count == 0 {
             let violations = report.violations;
-            assert_eq!(violations.is_empty(), expected, "seed={seed}: {violations}\n{calls:#?}");
+            assert_eq!(
+                violations.is_empty(),
+                expected,
+                "seed={seed}: {violations}\n{calls:?}"
+            );
             verdict_counts[usize::from(expected)] += 1;
         }
     }
-    assert!(verdict_counts.iter().all(|count| *count > HISTORY_COUNT / 10), "{verdict_counts:?}");
+    assert!(
+        verdict_counts
+            .iter()
+            .all(|count| *count > HISTORY_COUNT / 10),
+        "{verdict_counts:?}"
+    );
 }

@@ -7,8 +7,7 @@ const ACCOUNTS: &str = "account_id,bank_id,currency,balance,credit_limit
 1,1,EUR,10.00,0
 2,2,EUR,-0.5,1
 ";
-const HEADER: &str =
-    "invoke_us,complete_us,bank_id,operation,id,debit_account,credit_account,amount,result,sequence,balance";
+const HEADER: &str = "invoke_us,complete_us,bank_id,operation,id,debit_account,credit_account,amount,result,sequence,balance";
 
 fn read_rows(rows: &str) -> anyhow::Result<HistoryReport> {
     let directory = tempfile::tempdir()?;
@@ -28,14 +27,25 @@ fn read_every_kind_of_row() {
         );
         let report = read_rows(&rows).unwrap();
         assert_eq!((report.calls_checked, report.saved_transfer_count), (4, 1));
-        assert_eq!(report.violations.is_empty(), is_correct, "{}", report.violations);
+        assert_eq!(
+            report.violations.is_empty(),
+            is_correct,
+            "{}",
+            report.violations
+        );
     }
 }
 
 #[test]
 fn name_line_of_malformed_row() {
-    let error = format!("{:#}", read_rows("5,6,2,get_account,,2,,,ok,,1.00\n").unwrap_err());
-    assert!(error.ends_with("h.csv, line 2: sequence is empty"), "{error}");
+    let error = format!(
+        "{:#}",
+        read_rows("5,6,2,get_account,,2,,,ok,,1.00\n").unwrap_err()
+    );
+    assert!(
+        error.ends_with("h.csv, line 2: sequence is empty"),
+        "{error}"
+    );
 }
 
 #[test]
@@ -43,7 +53,15 @@ fn parse_amounts_exactly() {
     assert_eq!(parse_amount("-92233720368547758.08", 2).unwrap(), i64::MIN);
     assert_eq!(parse_amount("100", 0).unwrap(), 100);
     assert_eq!(parse_amount("1.0", 3).unwrap(), 1000);
-    for text in ["", "-", ".5", "1.001", "1,250", "1e3", "92233720368547758.08"] {
+    for text in [
+        "",
+        "-",
+        ".5",
+        "1.001",
+        "1,250",
+        "1e3",
+        "92233720368547758.08",
+    ] {
         assert!(parse_amount(text, 2).is_err(), "text={text:?}");
     }
 }

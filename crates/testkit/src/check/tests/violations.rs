@@ -9,25 +9,62 @@ use super::*;
 const OK: CallResult = CallResult::Ok;
 const SECOND_US: u64 = 1_000_000;
 
-fn create_call(time_us: Range<u64>, operation: CallOperation, result: CallResult, sequence: u64) -> Call {
-    let answer = Some(Answer { complete_us: time_us.end, result, sequence, balance: 0 });
-    Call { invoke_us: time_us.start, bank_id: 1, operation, answer }
+fn create_call(
+    time_us: Range<u64>,
+    operation: CallOperation,
+    result: CallResult,
+    sequence: u64,
+) -> Call {
+    let answer = Some(Answer {
+        complete_us: time_us.end,
+        result,
+        sequence,
+        balance: 0,
+    });
+    Call {
+        invoke_us: time_us.start,
+        bank_id: 1,
+        operation,
+        answer,
+    }
 }
 
 /// A transfer from account 1 to account 2.
-fn create_transfer(time_us: Range<u64>, id: u128, amount: i64, result: CallResult, sequence: u64) -> Call {
-    let operation = CallOperation::Transfer { id, debit_account: 1, credit_account: 2, amount };
+fn create_transfer(
+    time_us: Range<u64>,
+    id: u128,
+    amount: i64,
+    result: CallResult,
+    sequence: u64,
+) -> Call {
+    let operation = CallOperation::Transfer {
+        id,
+        debit_account: 1,
+        credit_account: 2,
+        amount,
+    };
     create_call(time_us, operation, result, sequence)
 }
 
 fn create_unanswered(invoke_us: u64, id: u128, amount: i64) -> Call {
-    Call { answer: None, ..create_transfer(invoke_us..invoke_us, id, amount, OK, 0) }
+    Call {
+        answer: None,
+        ..create_transfer(invoke_us..invoke_us, id, amount, OK, 0)
+    }
 }
 
 /// A read of account 1.
 fn create_read(time_us: Range<u64>, balance: i64, sequence: u64) -> Call {
-    let call = create_call(time_us, CallOperation::GetAccount { account_id: 1 }, OK, sequence);
-    Call { answer: call.answer.map(|answer| Answer { balance, ..answer }), ..call }
+    let call = create_call(
+        time_us,
+        CallOperation::GetAccount { account_id: 1 },
+        OK,
+        sequence,
+    );
+    Call {
+        answer: call.answer.map(|answer| Answer { balance, ..answer }),
+        ..call
+    }
 }
 
 fn create_lookup(time_us: Range<u64>, id: u128, result: CallResult, sequence: u64) -> Call {
@@ -59,39 +96,65 @@ fn accept_retries_conflicts_and_concurrent_reads() {
 
 #[test]
 fn detect_two_transfers_at_one_sequence() {
-    let calls = [create_transfer(0..1, 1, 5, OK, 1), create_transfer(2..3, 2, 5, OK, 1)];
+    let calls = [
+        create_transfer(0..1, 1, 5, OK, 1),
+        create_transfer(2..3, 2, 5, OK, 1),
+    ];
     assert_violations(&calls, &[SequenceReused]);
 }
 
 #[test]
 fn detect_lost_transfer() {
     let saved = create_transfer(0..1, 1, 5, OK, 1);
-    assert_violations(&[saved, create_lookup(2..3, 1, NotFound, 1)], &[LostTransfer]);
-    assert_violations(&[saved, create_lookup(2..3, 1, NotFound, 0)], &[RealTimeOrder]);
+    assert_violations(
+        &[saved, create_lookup(2..3, 1, NotFound, 1)],
+        &[LostTransfer],
+    );
+    assert_violations(
+        &[saved, create_lookup(2..3, 1, NotFound, 0)],
+        &[RealTimeOrder],
+    );
     assert_violations(&[saved, create_read(2..3, 100, 1)], &[WrongBalance]);
     let found = create_lookup(2..3, 1, OK, 1);
-    let calls = [create_unanswered(0, 1, 5), found, create_lookup(4..5, 1, NotFound, 1)];
+    let calls = [
+        create_unanswered(0, 1, 5),
+        found,
+        create_lookup(4..5, 1, NotFound, 1),
+    ];
     assert_violations(&calls, &[LostTransfer]);
 }
 
 #[test]
 fn detect_changed_result() {
     let saved = create_transfer(0..1, 1, 5, OK, 1);
-    assert_violations(&[saved, create_transfer(2..3, 1, 5, InsufficientFunds, 1)], &[ResultChanged]);
-    assert_violations(&[saved, create_lookup(2..3, 1, InsufficientFunds, 1)], &[ResultChanged]);
+    assert_violations(
+        &[saved, create_transfer(2..3, 1, 5, InsufficientFunds, 1)],
+        &[ResultChanged],
+    );
+    assert_violations(
+        &[saved, create_lookup(2..3, 1, InsufficientFunds, 1)],
+        &[ResultChanged],
+    );
 }
 
 #[test]
 fn detect_reordered_transfers() {
     let second = create_transfer(2..3, 2, 5, OK, 1);
-    assert_violations(&[create_transfer(0..1, 1, 5, OK, 2), second], &[RealTimeOrder]);
+    assert_violations(
+        &[create_transfer(0..1, 1, 5, OK, 2), second],
+        &[RealTimeOrder],
+    );
     assert_violations(&[create_transfer(0..2, 1, 5, OK, 2), second], &[]);
 }
 
 #[test]
 fn detect_stale_read() {
     let slow_transfer = create_transfer(0..9, 1, 5, OK, 1);
-    let calls = [slow_transfer, create_read(1..2, 95, 1), create_read(3..4, 100, 0)];
+    let calls = [
+        slow_transfer,
+        create_read(1..2, 95, 1),
+        create_read(3..4, 100, 0),
+    ];
     assert_violations(&calls, &[RealTimeOrder]);
 }
 
@@ -100,17 +163,40 @@ fn detect_read_of_transfer_not_yet_submitted() {
     let calls = [create_read(0..1, 95, 1), create_transfer(2..3, 1, 5, OK, 1)];
     assert_violations(&calls, &[RealTimeOrder]);
     assert_violations(&[create_lookup(0..1, 1, OK, 1)], &[WrongResult]);
-    assert_violations(&[create_transfer(0..1, 1, 5, IdConflict, 0)], &[WrongResult]);
+    assert_violations(
+        &[create_transfer(0..1, 1, 5, IdConflict, 0)],
+        &[WrongResult],
+    );
 }
 
 #[test]
 fn detect_wrong_result() {
     assert_violations(&[create_transfer(0..1, 1, 111, OK, 1)], &[WrongResult]);
-    assert_violations(&[create_transfer(0..1, 1, 110, InsufficientFunds, 1)], &[WrongResult]);
-    assert_violations(&[Call { bank_id: 2, ..create_transfer(0..1, 1, 5, OK, 1) }], &[WrongResult]);
-    assert_violations(&[Call { bank_id: 2, ..create_read(0..1, 100, 0) }], &[WrongResult]);
+    assert_violations(
+        &[create_transfer(0..1, 1, 110, InsufficientFunds, 1)],
+        &[WrongResult],
+    );
+    assert_violations(
+        &[Call {
+            bank_id: 2,
+            ..create_transfer(0..1, 1, 5, OK, 1)
+        }],
+        &[WrongResult],
+    );
+    assert_violations(
+        &[Call {
+            bank_id: 2,
+            ..create_read(0..1, 100, 0)
+        }],
+        &[WrongResult],
+    );
     for credit_account in [1, 4, 5] {
-        let operation = CallOperation::Transfer { id: 1, debit_account: 1, credit_account, amount: 5 };
+        let operation = CallOperation::Transfer {
+            id: 1,
+            debit_account: 1,
+            credit_account,
+            amount: 5,
+        };
         assert_violations(&[create_call(0..1, operation, OK, 1)], &[WrongResult]);
     }
 }
@@ -118,22 +204,44 @@ fn detect_wrong_result() {
 #[test]
 fn detect_wrong_conflict() {
     let saved = create_transfer(0..1, 1, 5, OK, 1);
-    assert_violations(&[saved, create_transfer(2..3, 1, 5, IdConflict, 0)], &[WrongResult]);
+    assert_violations(
+        &[saved, create_transfer(2..3, 1, 5, IdConflict, 0)],
+        &[WrongResult],
+    );
     assert_violations(&[saved, create_transfer(2..3, 1, 6, OK, 1)], &[WrongResult]);
 }
 
 #[test]
 fn detect_duplicate_execution() {
     let first = create_transfer(0..1, 1, 5, OK, 1);
-    assert_violations(&[first, create_transfer(2..3, 1, 5, OK, 2)], &[DuplicateExecution]);
-    assert_violations(&[first, create_transfer(2..3, 2, 5, OK, 3)], &[UnexplainedWrites]);
-    assert_violations(&[first, Call { bank_id: 2, ..create_lookup(2..3, 1, NotFound, 1) }], &[]);
+    assert_violations(
+        &[first, create_transfer(2..3, 1, 5, OK, 2)],
+        &[DuplicateExecution],
+    );
+    assert_violations(
+        &[first, create_transfer(2..3, 2, 5, OK, 3)],
+        &[UnexplainedWrites],
+    );
+    assert_violations(
+        &[
+            first,
+            Call {
+                bank_id: 2,
+                ..create_lookup(2..3, 1, NotFound, 1)
+            },
+        ],
+        &[],
+    );
 }
 
 #[test]
 fn bound_balances_by_unresolved_transfers() {
     let create_calls = |balance, sequence| {
-        [create_read(0..1, 100, 0), create_unanswered(2, 1, 5), create_read(3..4, balance, sequence)]
+        [
+            create_read(0..1, 100, 0),
+            create_unanswered(2, 1, 5),
+            create_read(3..4, balance, sequence),
+        ]
     };
     assert_violations(&create_calls(100, 0), &[]);
     assert_violations(&create_calls(95, 1), &[]);
@@ -152,7 +260,10 @@ fn detect_commit_stall() {
     let late = create_second(9 * SECOND_US..9 * SECOND_US);
     assert_violations(&[first, late], &[]);
     assert_violations(&[first, create_unanswered(2, 3, 5), late], &[CommitStall]);
-    let unanswered = [create_unanswered(0, 1, 5), create_unanswered(6 * SECOND_US, 2, 5)];
+    let unanswered = [
+        create_unanswered(0, 1, 5),
+        create_unanswered(6 * SECOND_US, 2, 5),
+    ];
     assert_violations(&unanswered, &[CommitStall]);
 }
 
@@ -160,8 +271,17 @@ fn detect_commit_stall() {
 fn measure_stall_from_end_of_outage() {
     let calls = [create_transfer(0..20 * SECOND_US, 1, 5, OK, 1)];
     for (outage_end_s, is_violated) in [(16, false), (14, true)] {
-        let outages_us = vec![SECOND_US..9 * SECOND_US, 8 * SECOND_US..outage_end_s * SECOND_US];
-        let report = check_calls(&calls, &LivenessOptions { outages_us, ..Default::default() });
+        let outages_us = vec![
+            SECOND_US..9 * SECOND_US,
+            8 * SECOND_US..outage_end_s * SECOND_US,
+        ];
+        let report = check_calls(
+            &calls,
+            &LivenessOptions {
+                outages_us,
+                ..Default::default()
+            },
+        );
         assert_eq!(report.longest_stall_us, (20 - outage_end_s) * SECOND_US);
         assert_eq!(report.violations.contains(CommitStall), is_violated);
     }

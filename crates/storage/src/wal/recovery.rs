@@ -109,6 +109,8 @@ fn recover_appends(mut wal: Wal) -> Result<WalRecovery, RecoveryFailure> {
     if had_torn_tail {
         reader.erase_sectors(wal.end_position..newest_sector.position.get() + 1)?;
     }
+    reader.erase_invalid_sectors()?;
+    let had_torn_tail = had_torn_tail || !reader.invalid_sectors.is_empty();
 
     let end_segment_number = wal.end_position.div_ceil(wal.manifest.sectors_per_segment);
     for (segment_number, file) in reader.segment_files {
@@ -150,6 +152,8 @@ struct SectorReader {
     manifest: Manifest,
     /// The file of each segment, by segment number.
     segment_files: BTreeMap<u64, Arc<dyn File>>,
+    /// The file and offset of each sector that is neither valid nor zero.
+    invalid_sectors: Vec<(Arc<dyn File>, u64)>,
     buffer: AlignedBuffer,
     buffered_positions: Range<u64>,
 }
@@ -159,6 +163,7 @@ impl SectorReader {
         Self {
             manifest,
             segment_files: BTreeMap::new(),
+            invalid_sectors: Vec::new(),
             buffer: AlignedBuffer::default(),
             buffered_positions: 0..0,
         }
@@ -170,7 +175,7 @@ impl SectorReader {
         let mut newest_sectors = Vec::new();
         for file_index in 0..self.manifest.file_count {
             let file = open_segment_file(wal, file_index)?;
-            let Some(sector) = self.find_newest_sector(&*file)? else {
+            let Some(sector) = self.scan_file(&file)? else {
                 wal.free_files.push(file);
                 continue;
             };
@@ -185,18 +190,44 @@ impl SectorReader {
         Ok(newest_sector.ok_or(WalLoss::DamagedSector { position: 0 })?)
     }
 
-    fn find_newest_sector(&mut self, file: &dyn File) -> Result<Option<SectorHeader>, IoError> {
+    /// Returns the newest valid sector of `file`, and records its invalid sectors.
+    fn scan_file(&mut self, file: &Arc<dyn File>) -> Result<Option<SectorHeader>, IoError> {
         let segment_size = self.manifest.get_segment_size();
-        let mut newest_sector = None;
-        for offset in (0..segment_size).step_by(BULK_TRANSFER_SIZE as usize) {
-            self.fill_buffer(file, offset)?;
-            let sectors = self.buffer.chunks_exact(SECTOR_SIZE);
-            newest_sector = sectors
-                .filter_map(|sector| Some(decode_sector(sector)?.0))
-                .chain(newest_sector)
-                .max_by_key(|header| header.position.get());
+        let mut newest_sector: Option<SectorHeader> = None;
+        for chunk_offset in (0..segment_size).step_by(BULK_TRANSFER_SIZE as usize) {
+            self.fill_buffer(&**file, chunk_offset)?;
+            let offsets = (chunk_offset..).step_by(SECTOR_SIZE);
+            for (offset, sector) in offsets.zip(self.buffer.chunks_exact(SECTOR_SIZE)) {
+                if sector == [0; SECTOR_SIZE] {
+                    continue;
+                }
+                let Some((header, _)) = decode_sector(sector) else {
+                    self.invalid_sectors.push((Arc::clone(file), offset));
+                    continue;
+                };
+                if newest_sector.is_none_or(|newest| newest.position.get() < header.position.get())
+                {
+                    newest_sector = Some(header);
+                }
+            }
         }
         Ok(newest_sector)
+    }
+
+    /// Zeroes and syncs the partly written sectors. A later torn write could otherwise supply the
+    /// missing bytes, for example padding, and make a dropped append valid.
+    fn erase_invalid_sectors(&self) -> Result<(), IoError> {
+        for sectors in self
+            .invalid_sectors
+            .chunk_by(|a, b| Arc::ptr_eq(&a.0, &b.0))
+        {
+            let file = &*sectors[0].0;
+            for (_, offset) in sectors {
+                write_zeros(file, *offset, offset + SECTOR_SIZE as u64)?;
+            }
+            file.sync()?;
+        }
+        Ok(())
     }
 
     /// Returns `newest_append` if it is complete, and otherwise its predecessor and `true`.

@@ -1,0 +1,89 @@
+//! Why a call has no outcome. No error is a rejection: rejections are outcomes.
+
+use std::time::Duration;
+
+use heronfield_protocol::RefusalReason;
+use heronfield_protocol::request::{MAX_REQUEST_BYTES, MAX_REQUEST_OPERATIONS};
+
+/// Why a call has no outcome. In both cases it is safe to submit the same operation again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ClientError {
+    /// This call never left the process, so it had no effect.
+    #[error("not sent: {0}")]
+    NotSent(#[from] NotSent),
+    /// A write with this id may have been applied, or may still be.
+    #[error("outcome unknown: {0}")]
+    OutcomeUnknown(#[from] OutcomeUnknown),
+}
+
+/// Why a call was not sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum NotSent {
+    /// The operations that wait for the in-flight window fill the queue.
+    #[error("the send queue is full (max_queued_bytes={max_queued_bytes})")]
+    QueueFull {
+        /// The limit of the queue.
+        max_queued_bytes: usize,
+    },
+    /// The operations of one submission do not fit in one request.
+    #[error(
+        "a submission holds 1 to {MAX_REQUEST_OPERATIONS} operations within {MAX_REQUEST_BYTES} bytes, \
+         but operation_count={operation_count} and byte_count={byte_count}"
+    )]
+    Size {
+        /// The number of operations submitted.
+        operation_count: usize,
+        /// The size of a request with only these operations.
+        byte_count: usize,
+    },
+    /// The timeout passed while the call waited for the in-flight window.
+    #[error("the in-flight window stayed full for {0:?}")]
+    Timeout(Duration),
+    /// The client was shut down.
+    #[error("the client is closed")]
+    Closed,
+}
+
+/// Why the outcome of a call is unknown.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum OutcomeUnknown {
+    /// No f+1 replicas sent matching replies in time.
+    #[error(
+        "no matching replies within {timeout:?}; {connected_count} replicas are connected{}",
+        describe_refusal(*last_refusal)
+    )]
+    Timeout {
+        /// The configured timeout.
+        timeout: Duration,
+        /// How many replicas were connected at the deadline.
+        connected_count: usize,
+        /// The newest refusal of the request by any one replica.
+        last_refusal: Option<RefusalReason>,
+    },
+    /// `created_at` is at or below the bank's horizon, so an earlier outcome may have been archived.
+    #[error("too_old: created_at is outside the ledger's duplicate window")]
+    TooOld,
+    /// This attempt was not authorized, which says nothing about another attempt with the same id.
+    #[error("unauthorized: the key may not perform this operation")]
+    Unauthorized,
+    /// The replicas agree on a reply that this version cannot decode.
+    #[error("the reply does not match the request; the SDK and the replicas may differ in version")]
+    MalformedReply,
+    /// The client was shut down before the replies arrived.
+    #[error("the client was closed before the replies arrived")]
+    Closed,
+}
+
+fn describe_refusal(reason: Option<RefusalReason>) -> &'static str {
+    match reason {
+        None => "",
+        Some(RefusalReason::NotReady) => "; the last refusal was not_ready",
+        Some(RefusalReason::Busy) => "; the last refusal was busy",
+        Some(RefusalReason::InvalidExpiry) => {
+            "; the last refusal was invalid_expiry (check this machine's clock)"
+        }
+        Some(RefusalReason::Unauthorized) => {
+            "; the last refusal was unauthorized (check bank_id and key_file)"
+        }
+    }
+}

@@ -1,0 +1,412 @@
+//! The SDK's protocol logic, without sockets, clocks, threads or a random source.
+//!
+//! ```text
+//! submit ─► queue ── pacer, window ─► in flight ── f+1 matching replies ─► Complete
+//!                                       │ refusal, reconnect: send the same bytes again
+//!                                       │ no progress: sign the same operations again
+//!                                       └ deadline ─► Complete, outcome unknown
+//! ```
+//!
+//! Every accepted submission appears in exactly one [`Completion`]. Requests go to all replicas in
+//! one order. Signing again is safe because writes are deduplicated by id and reads have no effect.
+
+mod in_flight;
+mod pacer;
+mod queue;
+mod reply_quorum;
+#[cfg(test)]
+mod tests;
+
+use std::time::Duration;
+
+use borsh::BorshSerialize;
+use bytes::Bytes;
+use heronfield_protocol::request::BANK_WINDOW_BYTES;
+use heronfield_protocol::{
+    BankId, BankMessage, ClusterId, Genesis, Now, PublicKey, ReplicaIndex, Reply, Request,
+    RequestHeader, SessionId, SigningKey,
+};
+
+use self::in_flight::InFlightBatch;
+use self::pacer::Pacer;
+use self::queue::BatchQueue;
+use crate::{ClientError, NotSent, OutcomeUnknown};
+
+/// Half of what a replica holds for a bank, which leaves room for requests signed again.
+const WINDOW_BYTES: usize = BANK_WINDOW_BYTES / 2;
+const MAX_IN_FLIGHT_BATCHES: usize = 64;
+/// The time without progress after which a batch is signed again, while latency is low.
+const MIN_RETRY_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_RETRY_TIMEOUT: Duration = Duration::from_secs(8);
+/// The time from signing a request to its `expires_at`, unless the genesis file allows less.
+pub const REQUEST_LIFETIME: Duration = Duration::from_secs(30);
+
+/// The limits that a caller may choose.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// The time from a submission until it completes with an error.
+    pub timeout: Duration,
+    /// Submissions are refused while this many bytes of operations wait to be sent.
+    pub max_queued_bytes: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            timeout: Duration::from_secs(10),
+            max_queued_bytes: 32 << 20,
+        }
+    }
+}
+
+/// What a session needs to know about the cluster.
+#[derive(Clone, Copy, Debug)]
+pub struct ClusterParameters {
+    /// The digest of the genesis file.
+    pub cluster_id: ClusterId,
+    /// n = 3f+1.
+    pub replica_count: usize,
+    /// How far `expires_at` may be ahead of a block.
+    pub max_request_lifetime: Duration,
+}
+
+impl From<&Genesis> for ClusterParameters {
+    fn from(genesis: &Genesis) -> Self {
+        Self {
+            cluster_id: genesis.compute_cluster_id(),
+            replica_count: genesis.replicas.len(),
+            max_request_lifetime: genesis.parameters.get_max_request_lifetime(),
+        }
+    }
+}
+
+/// An event for [`Session::handle`].
+#[derive(Clone, Debug)]
+pub enum Input {
+    /// The connection to a replica opened. It gets every request in flight.
+    Connected(ReplicaIndex),
+    /// The connection to a replica closed.
+    Disconnected(ReplicaIndex),
+    /// A replica sent a message.
+    Message(ReplicaIndex, BankMessage),
+    /// The time of [`Session::get_next_deadline`] has come.
+    Tick,
+}
+
+/// What the driver of a [`Session`] must do.
+#[derive(Debug)]
+pub enum Action<Token> {
+    /// Send a request to a connected replica. It may be dropped if that replica's queue is full.
+    Send(ReplicaIndex, Request),
+    /// Report the end of a batch to its callers.
+    Complete(Completion<Token>),
+}
+
+/// The end of one batch.
+#[derive(Debug)]
+pub struct Completion<Token> {
+    /// The token and the operation count of each submission, in the order of the operations.
+    pub submissions: Vec<(Token, usize)>,
+    /// The payload that f+1 replicas sent.
+    pub result: Result<Bytes, ClientError>,
+}
+
+/// One client of one bank. `Token` identifies a submission to its caller.
+pub struct Session<Token> {
+    cluster: ClusterParameters,
+    bank_id: BankId,
+    session_id: SessionId,
+    key: SigningKey,
+    public_key: PublicKey,
+    timeout: Duration,
+    /// The nonce of the next request.
+    request_count: u64,
+    connected_replicas: Vec<ReplicaIndex>,
+    queue: BatchQueue<Token>,
+    pacer: Pacer,
+    /// In order of first signing.
+    in_flight: Vec<InFlightBatch<Token>>,
+    in_flight_bytes: usize,
+}
+
+impl<Token> Session<Token> {
+    /// Creates a session with no connection. `session_id` must be new for `bank_id`.
+    pub fn new(
+        cluster: ClusterParameters,
+        bank_id: BankId,
+        session_id: SessionId,
+        key: SigningKey,
+        limits: Limits,
+    ) -> Self {
+        Self {
+            cluster,
+            bank_id,
+            session_id,
+            public_key: key.get_public_key(),
+            key,
+            timeout: limits.timeout,
+            request_count: 0,
+            connected_replicas: Vec::new(),
+            queue: BatchQueue::new(limits.max_queued_bytes),
+            pacer: Pacer::default(),
+            in_flight: Vec::new(),
+            in_flight_bytes: 0,
+        }
+    }
+
+    /// Queues `operations`, which stay together and in order in one request, or returns `token`
+    /// with the reason why not. `now` is monotonic time. A later [`Input::Tick`] sends them.
+    pub fn submit(
+        &mut self,
+        operations: &[impl BorshSerialize],
+        token: Token,
+        now: Duration,
+    ) -> Result<(), (Token, NotSent)> {
+        self.queue.push_submission(operations, token, now)
+    }
+
+    /// Applies `input`, performs all work that is due at `now`, and appends to `actions`.
+    pub fn handle(&mut self, input: Input, now: Now, actions: &mut Vec<Action<Token>>) {
+        match input {
+            Input::Connected(replica) => {
+                self.connected_replicas.retain(|&other| other != replica);
+                self.connected_replicas.push(replica);
+                actions.extend(
+                    self.in_flight
+                        .iter()
+                        .map(|batch| Action::Send(replica, batch.request.clone())),
+                );
+            }
+            Input::Disconnected(replica) => {
+                self.connected_replicas.retain(|&other| other != replica)
+            }
+            Input::Message(replica, BankMessage::Reply(reply)) => {
+                self.count_reply(replica, reply, now.monotonic, actions)
+            }
+            Input::Message(
+                replica,
+                BankMessage::Refusal {
+                    request_digest,
+                    reason,
+                },
+            ) => {
+                if let Some(batch) = self
+                    .in_flight
+                    .iter_mut()
+                    .find(|batch| batch.request.get_digest() == request_digest)
+                {
+                    batch.record_refusal(replica, reason, now.monotonic);
+                }
+            }
+            Input::Tick => {}
+        }
+        self.expire_batches(now.monotonic, actions);
+        self.retry_batches(now, actions);
+        self.send_batches(now, actions);
+    }
+
+    /// Returns the monotonic time of the next [`Input::Tick`], which may be in the past.
+    pub fn get_next_deadline(&self) -> Option<Duration> {
+        let retry_timeout = self.get_retry_timeout();
+        let timers = self.in_flight.iter().map(|batch| {
+            batch
+                .deadline
+                .min(batch.get_resend_time())
+                .min(batch.get_retry_time(retry_timeout))
+        });
+        timers.chain(self.get_queue_deadline()).min()
+    }
+
+    /// Returns the part of [`Self::get_next_deadline`] that [`Self::submit`] can change.
+    pub(crate) fn get_queue_deadline(&self) -> Option<Duration> {
+        let expires_at = self.queue.get_oldest()?.opened_at + self.timeout;
+        Some(
+            self.get_send_time()
+                .map_or(expires_at, |send_time| send_time.min(expires_at)),
+        )
+    }
+
+    /// Completes every pending submission with an error.
+    pub fn abort_submissions(&mut self, actions: &mut Vec<Action<Token>>) {
+        self.in_flight_bytes = 0;
+        for batch in self.in_flight.drain(..) {
+            push_completion(
+                batch.submissions,
+                Err(OutcomeUnknown::Closed.into()),
+                actions,
+            );
+        }
+        while let Some(batch) = self.queue.pop_oldest_if(|_| true) {
+            push_completion(batch.submissions, Err(NotSent::Closed.into()), actions);
+        }
+    }
+
+    /// Returns how many replicas are connected.
+    pub fn get_connected_count(&self) -> usize {
+        self.connected_replicas.len()
+    }
+
+    /// Returns how many requests have been signed, including those signed again.
+    pub fn get_request_count(&self) -> u64 {
+        self.request_count
+    }
+
+    fn count_reply(
+        &mut self,
+        replica: ReplicaIndex,
+        reply: Reply,
+        now: Duration,
+        actions: &mut Vec<Action<Token>>,
+    ) {
+        let find_attempt = |(index, batch): (usize, &InFlightBatch<Token>)| {
+            Some((index, batch.find_attempt(reply.request_digest)?))
+        };
+        let Some((index, signed_at)) = self.in_flight.iter().enumerate().find_map(find_attempt)
+        else {
+            return;
+        };
+        let fault_limit = self.cluster.replica_count / 3;
+        if self.in_flight[index]
+            .quorum
+            .add_reply(replica, &reply.payload)
+            <= fault_limit
+        {
+            return;
+        }
+        let batch = self.in_flight.remove(index);
+        self.in_flight_bytes -= batch.request.as_bytes().len();
+        // A bank's requests are ordered first in, first out, so later ones are queued and not lost.
+        self.in_flight[index..]
+            .iter_mut()
+            .for_each(|later| later.progress_at = now);
+        self.pacer.record_latency(now - signed_at, now);
+        push_completion(batch.submissions, Ok(reply.payload), actions);
+    }
+
+    fn expire_batches(&mut self, now: Duration, actions: &mut Vec<Action<Token>>) {
+        let (timeout, connected_count) = (self.timeout, self.connected_replicas.len());
+        for batch in self.in_flight.extract_if(.., |batch| batch.deadline <= now) {
+            self.in_flight_bytes -= batch.request.as_bytes().len();
+            let cause = OutcomeUnknown::Timeout {
+                timeout,
+                connected_count,
+                last_refusal: batch.last_refusal,
+            };
+            push_completion(batch.submissions, Err(cause.into()), actions);
+        }
+        while let Some(batch) = self
+            .queue
+            .pop_oldest_if(|batch| batch.opened_at + timeout <= now)
+        {
+            push_completion(
+                batch.submissions,
+                Err(NotSent::Timeout(timeout).into()),
+                actions,
+            );
+        }
+    }
+
+    fn get_retry_timeout(&self) -> Duration {
+        (2 * self.pacer.get_smoothed_latency()).clamp(MIN_RETRY_TIMEOUT, MAX_RETRY_TIMEOUT)
+    }
+
+    fn retry_batches(&mut self, now: Now, actions: &mut Vec<Action<Token>>) {
+        let retry_timeout = self.get_retry_timeout();
+        for index in 0..self.in_flight.len() {
+            let batch = &mut self.in_flight[index];
+            if batch.get_retry_time(retry_timeout) <= now.monotonic {
+                let previous = batch.request.clone();
+                let request = self.broadcast_request(
+                    previous.get_payload(),
+                    previous.get_operation_count(),
+                    now,
+                    actions,
+                );
+                self.in_flight[index].replace_request(request, now.monotonic);
+            } else if batch.get_resend_time() <= now.monotonic {
+                let mut replicas = batch.take_refusing_replicas();
+                replicas.retain(|replica| self.connected_replicas.contains(replica));
+                actions.extend(
+                    replicas
+                        .into_iter()
+                        .map(|replica| Action::Send(replica, batch.request.clone())),
+                );
+            }
+        }
+    }
+
+    /// Returns when the oldest queued batch is due, or `None` if it must wait for the window.
+    fn get_send_time(&self) -> Option<Duration> {
+        let batch = self.queue.get_oldest()?;
+        let fits_in_window = self.in_flight.len() < MAX_IN_FLIGHT_BATCHES
+            && self.in_flight_bytes + batch.get_request_bytes() <= WINDOW_BYTES;
+        fits_in_window.then(|| {
+            if self.queue.is_oldest_sealed() {
+                batch.opened_at
+            } else {
+                self.pacer.get_next_send_time()
+            }
+        })
+    }
+
+    fn send_batches(&mut self, now: Now, actions: &mut Vec<Action<Token>>) {
+        loop {
+            let is_due = self
+                .get_send_time()
+                .is_some_and(|send_time| send_time <= now.monotonic);
+            let Some(batch) = self.queue.pop_oldest_if(|_| is_due) else {
+                return;
+            };
+            let request =
+                self.broadcast_request(&batch.payload, batch.operation_count, now, actions);
+            self.pacer.record_send(now.monotonic);
+            self.in_flight_bytes += request.as_bytes().len();
+            self.in_flight.push(InFlightBatch::new(
+                request,
+                batch.submissions,
+                batch.opened_at + self.timeout,
+                now.monotonic,
+            ));
+        }
+    }
+
+    /// Signs a new request and sends it to every connected replica.
+    fn broadcast_request(
+        &mut self,
+        payload: &[u8],
+        operation_count: usize,
+        now: Now,
+        actions: &mut Vec<Action<Token>>,
+    ) -> Request {
+        let header = RequestHeader {
+            bank_id: self.bank_id,
+            public_key: self.public_key,
+            session_id: self.session_id,
+            nonce: self.request_count,
+            expires_at: now
+                .wall
+                .saturating_add(REQUEST_LIFETIME.min(self.cluster.max_request_lifetime / 2)),
+            operation_count: operation_count as u16,
+        };
+        self.request_count += 1;
+        let request = Request::sign(header, payload, self.cluster.cluster_id, &self.key)
+            .expect("the queue keeps a batch within the request limits");
+        actions.extend(
+            self.connected_replicas
+                .iter()
+                .map(|&replica| Action::Send(replica, request.clone())),
+        );
+        request
+    }
+}
+
+fn push_completion<Token>(
+    submissions: Vec<(Token, usize)>,
+    result: Result<Bytes, ClientError>,
+    actions: &mut Vec<Action<Token>>,
+) {
+    actions.push(Action::Complete(Completion {
+        submissions,
+        result,
+    }));
+}

@@ -1,0 +1,64 @@
+//! The interval between a session's requests, which decides how many operations share one.
+//!
+//! A request costs the cluster one signature, n verifications and 2n TLS messages whatever its
+//! size, and a bank sees the load of the cluster only in the latency of its own requests. So the
+//! interval is a fraction of the base latency plus a multiple of the queueing delay. An idle bank
+//! sends at once; when queues grow, every bank sends fewer and larger requests, which drains them.
+//! `journal/sdk-batching.md` has the measurements behind the constants.
+
+use std::time::Duration;
+
+const BASE_LATENCY_FRACTION: f64 = 0.125;
+const QUEUEING_DELAY_GAIN: f64 = 0.5;
+const MAX_INTERVAL: Duration = Duration::from_millis(200);
+/// The weight of a higher sample in the smoothed latency. A lower sample replaces it.
+const RISE_WEIGHT: f64 = 0.25;
+/// The base latency is the lowest sample of the current and the previous window.
+const BASE_WINDOW: Duration = Duration::from_secs(60);
+
+/// Estimates latency and derives the time of the next request from it.
+#[derive(Debug, Default)]
+pub(super) struct Pacer {
+    smoothed_latency: Duration,
+    /// The lowest samples of the previous and the current window.
+    window_minima: [Option<Duration>; 2],
+    window_end: Duration,
+    interval: Duration,
+    last_sent_at: Duration,
+}
+
+impl Pacer {
+    /// Records that a request was answered at `now`, `latency` after it was signed.
+    pub(super) fn record_latency(&mut self, latency: Duration, now: Duration) {
+        self.smoothed_latency = match latency.checked_sub(self.smoothed_latency) {
+            Some(rise) if !self.smoothed_latency.is_zero() => {
+                self.smoothed_latency + rise.mul_f64(RISE_WEIGHT)
+            }
+            _ => latency,
+        };
+        if now >= self.window_end {
+            self.window_minima = [self.window_minima[1], None];
+            self.window_end = now + BASE_WINDOW;
+        }
+        let [previous, current] = &mut self.window_minima;
+        let current = *current.insert(current.unwrap_or(latency).min(latency));
+        let base_latency = previous.unwrap_or(current).min(current);
+        let queueing_delay = self.smoothed_latency.saturating_sub(base_latency);
+        self.interval = (base_latency.mul_f64(BASE_LATENCY_FRACTION)
+            + queueing_delay.mul_f64(QUEUEING_DELAY_GAIN))
+        .min(MAX_INTERVAL);
+    }
+
+    pub(super) fn record_send(&mut self, now: Duration) {
+        self.last_sent_at = now;
+    }
+
+    /// Returns the earliest time at which a batch that is not full may be sent.
+    pub(super) fn get_next_send_time(&self) -> Duration {
+        self.last_sent_at + self.interval
+    }
+
+    pub(super) fn get_smoothed_latency(&self) -> Duration {
+        self.smoothed_latency
+    }
+}

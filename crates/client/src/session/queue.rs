@@ -1,0 +1,139 @@
+//! Encoded operations that wait to be signed, already cut into batches that fit in a request.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use borsh::BorshSerialize;
+use heronfield_protocol::encoding::encode_into;
+use heronfield_protocol::request::{
+    MAX_REQUEST_BYTES, MAX_REQUEST_OPERATIONS, REQUEST_OVERHEAD_BYTES,
+};
+
+use crate::NotSent;
+
+/// The callers of one batch, each with its number of operations, in order.
+pub(super) type Submissions<Token> = Vec<(Token, usize)>;
+
+/// The content of one future request.
+pub(super) struct Batch<Token> {
+    pub payload: Vec<u8>,
+    pub operation_count: usize,
+    pub submissions: Submissions<Token>,
+    /// When the first submission arrived. The timeout of the whole batch starts then.
+    pub opened_at: Duration,
+}
+
+impl<Token> Batch<Token> {
+    pub(super) fn get_request_bytes(&self) -> usize {
+        REQUEST_OVERHEAD_BYTES + self.payload.len()
+    }
+}
+
+/// A batch accepts submissions for this long, so that none loses more of its timeout.
+const MAX_OPEN_TIME: Duration = Duration::from_millis(250);
+
+/// Batches in order of submission. Only the last one still grows.
+pub(super) struct BatchQueue<Token> {
+    batches: VecDeque<Batch<Token>>,
+    queued_bytes: usize,
+    max_queued_bytes: usize,
+}
+
+impl<Token> BatchQueue<Token> {
+    pub(super) fn new(max_queued_bytes: usize) -> Self {
+        Self {
+            batches: VecDeque::new(),
+            queued_bytes: 0,
+            max_queued_bytes,
+        }
+    }
+
+    /// Appends `operations` to one batch, or returns `token` with the reason why not.
+    pub(super) fn push_submission(
+        &mut self,
+        operations: &[impl BorshSerialize],
+        token: Token,
+        now: Duration,
+    ) -> Result<(), (Token, NotSent)> {
+        if self.queued_bytes >= self.max_queued_bytes {
+            return Err((
+                token,
+                NotSent::QueueFull {
+                    max_queued_bytes: self.max_queued_bytes,
+                },
+            ));
+        }
+        let operation_count = operations.len();
+        let encode_operations = |buffer: &mut Vec<u8>| {
+            operations
+                .iter()
+                .for_each(|operation| encode_into(operation, buffer))
+        };
+        let payload = match self
+            .batches
+            .back_mut()
+            .filter(|batch| now < batch.opened_at + MAX_OPEN_TIME)
+        {
+            Some(batch) => {
+                let start = batch.payload.len();
+                encode_operations(&mut batch.payload);
+                if operation_count > 0
+                    && fits_in_request(batch.operation_count + operation_count, batch.payload.len())
+                {
+                    self.queued_bytes += batch.payload.len() - start;
+                    batch.operation_count += operation_count;
+                    batch.submissions.push((token, operation_count));
+                    return Ok(());
+                }
+                batch.payload.split_off(start)
+            }
+            None => {
+                let mut payload =
+                    Vec::with_capacity(128 * operation_count.min(MAX_REQUEST_OPERATIONS));
+                encode_operations(&mut payload);
+                payload
+            }
+        };
+        if !fits_in_request(operation_count, payload.len()) {
+            let byte_count = REQUEST_OVERHEAD_BYTES + payload.len();
+            return Err((
+                token,
+                NotSent::Size {
+                    operation_count,
+                    byte_count,
+                },
+            ));
+        }
+        self.queued_bytes += payload.len();
+        self.batches.push_back(Batch {
+            payload,
+            operation_count,
+            submissions: vec![(token, operation_count)],
+            opened_at: now,
+        });
+        Ok(())
+    }
+
+    pub(super) fn get_oldest(&self) -> Option<&Batch<Token>> {
+        self.batches.front()
+    }
+
+    /// Returns whether the oldest batch can no longer grow.
+    pub(super) fn is_oldest_sealed(&self) -> bool {
+        self.batches.len() > 1
+    }
+
+    pub(super) fn pop_oldest_if(
+        &mut self,
+        predicate: impl FnOnce(&Batch<Token>) -> bool,
+    ) -> Option<Batch<Token>> {
+        let batch = self.batches.pop_front_if(|batch| predicate(batch))?;
+        self.queued_bytes -= batch.payload.len();
+        Some(batch)
+    }
+}
+
+fn fits_in_request(operation_count: usize, payload_bytes: usize) -> bool {
+    (1..=MAX_REQUEST_OPERATIONS).contains(&operation_count)
+        && REQUEST_OVERHEAD_BYTES + payload_bytes <= MAX_REQUEST_BYTES
+}

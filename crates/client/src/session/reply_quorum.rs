@@ -1,0 +1,52 @@
+//! Counts matching replies to one batch.
+//!
+//! A batch may execute more than once, so an honest replica may send several payloads for it. Any
+//! payload that f+1 distinct replicas have sent comes from an honest one and so from a real execution.
+
+use bytes::Bytes;
+use heronfield_protocol::ReplicaIndex;
+
+/// A replica's oldest payload is forgotten beyond this count, which bounds what a faulty one costs.
+const MAX_PAYLOADS_PER_REPLICA: usize = 3;
+
+/// Distinct pairs of replica and payload, oldest first.
+#[derive(Debug, Default)]
+pub(super) struct ReplyQuorum(Vec<(ReplicaIndex, Bytes)>);
+
+impl ReplyQuorum {
+    /// Records a reply and returns how many distinct replicas have sent `payload`.
+    pub(super) fn add_reply(&mut self, replica: ReplicaIndex, payload: &Bytes) -> usize {
+        let other_count = self
+            .0
+            .iter()
+            .filter(|(sender, known)| *sender != replica && known == payload)
+            .count();
+        self.0
+            .retain(|(sender, known)| *sender != replica || known != payload);
+        let mut own_indexes = (0..self.0.len()).filter(|&index| self.0[index].0 == replica);
+        if let Some(oldest_index) = own_indexes.next()
+            && own_indexes.count() + 1 == MAX_PAYLOADS_PER_REPLICA
+        {
+            self.0.remove(oldest_index);
+        }
+        self.0.push((replica, payload.clone()));
+        other_count + 1
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn bound_payloads_of_one_replica() {
+        let mut quorum = ReplyQuorum::default();
+        let honest_payload = Bytes::from_static(b"honest");
+        quorum.add_reply(ReplicaIndex(1), &honest_payload);
+        for byte in 0..=u8::MAX {
+            assert_eq!(quorum.add_reply(ReplicaIndex(0), &vec![byte].into()), 1);
+        }
+        assert_eq!(quorum.0.len(), 1 + MAX_PAYLOADS_PER_REPLICA);
+        assert_eq!(quorum.add_reply(ReplicaIndex(2), &honest_payload), 2);
+    }
+}

@@ -1,0 +1,310 @@
+use heronfield_protocol::request::{MAX_REQUEST_BYTES, MAX_REQUEST_OPERATIONS};
+use heronfield_protocol::{RefusalReason, Timestamp, VerifiedRequest};
+
+use super::*;
+
+const MILLISECOND: Duration = Duration::from_millis(1);
+
+/// A session of a seven-replica cluster on a virtual clock. Operations are `u64`s.
+struct Harness {
+    session: Session<u64>,
+    time: Duration,
+    sent: Vec<(ReplicaIndex, Request)>,
+    completions: Vec<Completion<u64>>,
+}
+
+impl Harness {
+    fn connect_session(limits: Limits) -> Self {
+        let cluster = ClusterParameters {
+            cluster_id: ClusterId::default(),
+            replica_count: 7,
+            max_request_lifetime: Duration::from_secs(300),
+        };
+        let session = Session::new(
+            cluster,
+            BankId(1),
+            SessionId(1),
+            SigningKey::from_seed([1; 32]),
+            limits,
+        );
+        let mut harness = Self {
+            session,
+            time: Duration::ZERO,
+            sent: Vec::new(),
+            completions: Vec::new(),
+        };
+        (0..7).for_each(|index| harness.apply_input(Input::Connected(ReplicaIndex(index))));
+        harness
+    }
+
+    fn apply_input(&mut self, input: Input) {
+        let mut actions = Vec::new();
+        let now = Now {
+            monotonic: self.time,
+            wall: Timestamp(0).saturating_add(self.time),
+        };
+        self.session.handle(input, now, &mut actions);
+        for action in actions {
+            match action {
+                Action::Send(replica, request) => self.sent.push((replica, request)),
+                Action::Complete(completion) => self.completions.push(completion),
+            }
+        }
+    }
+
+    /// Advances the clock by `duration`, with a tick at each deadline.
+    fn advance_time(&mut self, duration: Duration) {
+        let end = self.time + duration;
+        while let Some(deadline) = self
+            .session
+            .get_next_deadline()
+            .filter(|&deadline| deadline <= end)
+        {
+            self.time = self.time.max(deadline);
+            self.apply_input(Input::Tick);
+        }
+        self.time = end;
+    }
+
+    fn submit_operation(&mut self, operation: u64) {
+        self.session
+            .submit(&[operation], operation, self.time)
+            .unwrap();
+        self.advance_time(Duration::ZERO);
+    }
+
+    /// Returns the requests that replica 0 was sent since the last call.
+    fn take_requests(&mut self) -> Vec<Request> {
+        self.sent
+            .drain(..)
+            .filter(|(replica, _)| replica.0 == 0)
+            .map(|(_, request)| request)
+            .collect()
+    }
+
+    fn send_replies(&mut self, replicas: &[u16], request: &Request, payload: &'static [u8]) {
+        for &index in replicas {
+            let reply = Reply {
+                request_digest: request.get_digest(),
+                payload: payload.into(),
+            };
+            self.apply_input(Input::Message(
+                ReplicaIndex(index),
+                BankMessage::Reply(reply),
+            ));
+        }
+    }
+
+    /// Sends one operation and answers it after `latency`.
+    fn complete_round_trip(&mut self, latency: Duration) {
+        self.submit_operation(0);
+        let request = self.take_requests().remove(0);
+        self.advance_time(latency);
+        self.send_replies(&[0, 1, 2], &request, b"ok");
+    }
+}
+
+fn start_one_request() -> (Harness, Request) {
+    let mut harness = Harness::connect_session(Limits::default());
+    harness.submit_operation(7);
+    let request = harness.take_requests().remove(0);
+    (harness, request)
+}
+
+#[test]
+fn send_signed_request_to_all_replicas_at_once_when_idle() {
+    let mut harness = Harness::connect_session(Limits::default());
+    harness.submit_operation(7);
+    let requests = Vec::from_iter(harness.sent.iter().map(|(_, request)| request.clone()));
+    assert_eq!(requests[0].get_payload(), 7_u64.to_le_bytes());
+    assert_eq!(
+        VerifiedRequest::verify_batch(requests, ClusterId::default())
+            .0
+            .len(),
+        7
+    );
+}
+
+#[test]
+fn require_three_distinct_replicas_with_one_payload() {
+    let (mut harness, request) = start_one_request();
+    harness.send_replies(&[5, 6, 5, 6, 5], &request, b"forged");
+    harness.send_replies(&[0, 1, 1], &request, b"ok");
+    assert!(harness.completions.is_empty());
+    harness.send_replies(&[2, 3, 4], &request, b"ok");
+    let [completion] = &harness.completions[..] else {
+        panic!("completions={:?}", harness.completions)
+    };
+    assert_eq!(
+        (&completion.submissions[..], &completion.result),
+        (&[(7, 1)][..], &Ok(Bytes::from_static(b"ok")))
+    );
+    assert_eq!(harness.session.get_next_deadline(), None);
+}
+
+#[test]
+fn count_second_execution_separately() {
+    let (mut harness, request) = start_one_request();
+    harness.send_replies(&[0, 1], &request, b"first");
+    harness.send_replies(&[2, 0], &request, b"second");
+    assert!(harness.completions.is_empty());
+    harness.send_replies(&[1], &request, b"second");
+    assert_eq!(
+        harness.completions[0].result,
+        Ok(Bytes::from_static(b"second"))
+    );
+}
+
+#[test]
+fn resend_same_bytes_after_refusal_and_reconnect() {
+    let (mut harness, request) = start_one_request();
+    let refusal = BankMessage::Refusal {
+        request_digest: request.get_digest(),
+        reason: RefusalReason::NotReady,
+    };
+    (0..3).for_each(|_| harness.apply_input(Input::Message(ReplicaIndex(3), refusal.clone())));
+    harness.apply_input(Input::Disconnected(ReplicaIndex(4)));
+    harness.advance_time(500 * MILLISECOND);
+    harness.apply_input(Input::Connected(ReplicaIndex(4)));
+    assert_eq!(
+        harness.sent,
+        [
+            (ReplicaIndex(3), request.clone()),
+            (ReplicaIndex(4), request)
+        ]
+    );
+}
+
+#[test]
+fn sign_again_without_replies_and_accept_replies_to_the_first_request() {
+    let (mut harness, first) = start_one_request();
+    harness.advance_time(MIN_RETRY_TIMEOUT);
+    let second = harness.take_requests().remove(0);
+    assert_ne!(first.get_digest(), second.get_digest());
+    assert_eq!(first.get_payload(), second.get_payload());
+    harness.send_replies(&[0, 1, 2], &first, b"ok");
+    harness.send_replies(&[0, 1, 2], &second, b"ok");
+    assert_eq!(harness.completions.len(), 1);
+}
+
+#[test]
+fn postpone_retry_only_while_earlier_requests_are_answered() {
+    let (mut harness, _lost) = start_one_request();
+    (8..10).for_each(|operation| harness.submit_operation(operation));
+    let answered = harness.take_requests().remove(0);
+    harness.advance_time(400 * MILLISECOND);
+    harness.send_replies(&[0, 1, 2], &answered, b"ok");
+    harness.advance_time(700 * MILLISECOND);
+    let payloads = Vec::from_iter(
+        harness
+            .take_requests()
+            .iter()
+            .map(|request| request.get_payload()[0]),
+    );
+    assert_eq!(payloads, [7]);
+}
+
+#[test]
+fn report_unknown_outcome_at_the_deadline() {
+    let (mut harness, request) = start_one_request();
+    harness.send_replies(&[0, 1], &request, b"ok");
+    let timeout = Limits::default().timeout;
+    harness.advance_time(timeout - MILLISECOND);
+    assert!(harness.completions.is_empty());
+    harness.advance_time(MILLISECOND);
+    let expected = OutcomeUnknown::Timeout {
+        timeout,
+        connected_count: 7,
+        last_refusal: None,
+    };
+    assert_eq!(harness.completions[0].result, Err(expected.into()));
+    assert_eq!(harness.session.get_next_deadline(), None);
+}
+
+#[test]
+fn batch_more_as_latency_rises() {
+    let count_requests = |latency_ms: u32| {
+        let mut harness = Harness::connect_session(Limits::default());
+        harness.complete_round_trip(40 * MILLISECOND);
+        (0..10).for_each(|_| harness.complete_round_trip(latency_ms * MILLISECOND));
+        for operation in 0..200 {
+            harness.submit_operation(operation);
+            harness.advance_time(MILLISECOND);
+        }
+        harness.take_requests().len()
+    };
+    let (unloaded_count, loaded_count) = (count_requests(40), count_requests(200));
+    assert!(
+        unloaded_count < 64 && loaded_count * 5 < unloaded_count,
+        "unloaded_count={unloaded_count}, loaded_count={loaded_count}"
+    );
+}
+
+#[test]
+fn bound_window_and_queue_and_complete_each_submission_once() {
+    let mut harness = Harness::connect_session(Limits {
+        max_queued_bytes: 2 << 20,
+        ..Limits::default()
+    });
+    let operations = [[0_u8; 100]; 1000];
+    let mut accepted_count = 0;
+    let refusal = loop {
+        match harness
+            .session
+            .submit(&operations, accepted_count, harness.time)
+        {
+            Ok(()) => accepted_count += 1,
+            Err((_, refusal)) => break refusal,
+        }
+        harness.advance_time(Duration::ZERO);
+    };
+    assert_eq!(
+        refusal,
+        NotSent::QueueFull {
+            max_queued_bytes: 2 << 20
+        }
+    );
+    assert!(
+        harness
+            .take_requests()
+            .iter()
+            .map(|request| request.as_bytes().len())
+            .sum::<usize>()
+            <= WINDOW_BYTES
+    );
+
+    harness.advance_time(Duration::from_secs(60));
+    let tokens = harness
+        .completions
+        .iter()
+        .flat_map(|completion| &completion.submissions)
+        .map(|&(token, _)| token);
+    assert!(tokens.eq(0..accepted_count));
+    assert!(matches!(
+        harness.completions[0].result,
+        Err(ClientError::OutcomeUnknown(_))
+    ));
+    assert!(matches!(
+        harness.completions.last().unwrap().result,
+        Err(ClientError::NotSent(_))
+    ));
+}
+
+#[test]
+fn refuse_submissions_outside_request_limits_and_keep_the_open_batch() {
+    let mut harness = Harness::connect_session(Limits::default());
+    let session = &mut harness.session;
+    session.submit(&[7_u8], 0, Duration::ZERO).unwrap();
+    for result in [
+        session.submit(&[0_u8; 0], 1, Duration::ZERO),
+        session.submit(&[0_u8; MAX_REQUEST_OPERATIONS + 1], 2, Duration::ZERO),
+        session.submit(&[vec![0_u8; MAX_REQUEST_BYTES]], 3, Duration::ZERO),
+    ] {
+        assert!(
+            matches!(result, Err((_, NotSent::Size { .. }))),
+            "result={result:?}"
+        );
+    }
+    harness.advance_time(Duration::ZERO);
+    assert_eq!(harness.take_requests()[0].get_payload(), [7]);
+}

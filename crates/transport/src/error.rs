@@ -1,6 +1,7 @@
 //! Errors of set-up calls, and the reasons for which a connection ends.
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use crate::Refusal;
@@ -36,7 +37,7 @@ pub enum TransportError {
 }
 
 /// Why a connection closed or a connection attempt failed.
-#[derive(Debug, thiserror::Error)]
+#[derive(Clone, Debug, thiserror::Error)]
 pub enum CloseReason {
     /// The remote end closed the connection.
     #[error("closed by the remote end")]
@@ -89,5 +90,11 @@ pub enum CloseReason {
     Tls(#[from] rustls::Error),
     /// A socket call failed.
     #[error("{0}")]
-    Io(#[from] io::Error),
+    Io(Arc<io::Error>),
+}
+
+impl From<io::Error> for CloseReason {
+    fn from(error: io::Error) -> Self {
+        Self::Io(Arc::new(error))
+    }
 }

@@ -21,6 +21,7 @@ mod handshake;
 mod hello;
 mod link;
 mod mailbox;
+mod query;
 mod tls;
 
 pub use error::{CloseReason, TransportError};
@@ -30,4 +31,5 @@ pub use handshake::{Admission, Authorizer, DialOptions, Dialer, Listener, Listen
 pub use hello::{ConnectionKind, FORMAT_VERSION, Hello, MAX_INJECTED_DELAY, Refusal};
 pub use link::{ConnectionLimits, LinkGate, Peer};
 pub use mailbox::ThreadGuard;
+pub use query::{QueryError, query_each};
 pub use tls::{Identity, RawPublicKey};

@@ -1,0 +1,56 @@
+//! The client side of a status connection: any frame is answered with a [`ReplicaStatus`].
+
+use std::time::Duration;
+
+use heronfield_protocol::{DecodeError, Genesis, ReplicaStatus, SigningKey, decode};
+use heronfield_transport::{
+    ConnectionKind, ConnectionLimits, DialOptions, Hello, Identity, QueryError, TransportError,
+    query_each,
+};
+
+const LIMITS: ConnectionLimits = ConnectionLimits {
+    max_frame_size: 1 << 20,
+    max_queued_size: 1 << 10,
+};
+
+/// Why a replica's status is not available.
+#[derive(Debug, thiserror::Error)]
+pub enum StatusQueryError {
+    /// No answer arrived.
+    #[error(transparent)]
+    Unreachable(#[from] QueryError),
+    /// The answer is not a status.
+    #[error(transparent)]
+    Malformed(#[from] DecodeError),
+}
+
+/// Asks every replica for its status, in parallel, and blocks for at most `timeout`.
+///
+/// `addresses` and the results are in index order. `key` is a bank's key, an operator's key or a
+/// replica's TLS key.
+pub fn query_statuses(
+    genesis: &Genesis,
+    addresses: impl IntoIterator<Item = impl Into<String>>,
+    key: &SigningKey,
+    timeout: Duration,
+) -> Result<Vec<Result<ReplicaStatus, StatusQueryError>>, TransportError> {
+    let identity = Identity::from_seed(&key.expose_seed())?;
+    let hello = Hello::new(genesis.compute_cluster_id().0.0, ConnectionKind::Status);
+    let targets = addresses
+        .into_iter()
+        .zip(&genesis.replicas)
+        .map(|(address, replica)| DialOptions {
+            address: address.into(),
+            identity: identity.clone(),
+            remote_key: replica.tls_key.0,
+            hello,
+            limits: LIMITS,
+            tag: 0,
+            gate: None,
+        });
+    let answers = query_each(targets.collect(), &[0], timeout)?;
+    Ok(answers
+        .into_iter()
+        .map(|answer| Ok(decode(&answer?)?))
+        .collect())
+}

@@ -1,0 +1,158 @@
+use std::time::{Duration, Instant};
+
+use heronfield_transport::{CloseReason, ConnectionKind};
+
+use crate::support::{BANK, LIMITS, Server};
+
+#[test]
+fn frames_of_every_size_arrive_in_order_in_both_directions() {
+    for injected_delay in [Duration::ZERO, Duration::from_millis(3)] {
+        let server = Server::start();
+        let mut options = server.build_dial_options(BANK);
+        options.hello = options.hello.with_injected_delay(injected_delay);
+        let (client, client_id, server_id) = server.connect_client(options);
+        let sizes = (1..300).chain([
+            16_380,
+            16_384,
+            65_536,
+            300_000,
+            LIMITS.max_frame_size,
+            1,
+            LIMITS.max_frame_size,
+        ]);
+        let frames: Vec<Vec<u8>> = sizes
+            .map(|size| (0..size).map(|index| (index % 251 + size) as u8).collect())
+            .collect();
+        for frame in &frames {
+            assert!(client.send_frame(client_id, frame));
+            assert!(server.node.send_frame(server_id, frame));
+        }
+        for frame in &frames {
+            assert!(
+                server.node.wait_for_frame() == *frame,
+                "frame_size={}",
+                frame.len()
+            );
+            assert!(
+                client.wait_for_frame() == *frame,
+                "frame_size={}",
+                frame.len()
+            );
+        }
+    }
+}
+
+#[test]
+fn oversized_frame_closes_connection_and_dialer_reconnects_with_same_id() {
+    let server = Server::start();
+    let (client, client_id, server_id) = server.connect_client(server.build_dial_options(BANK));
+    client.send_frame(client_id, &vec![0; LIMITS.max_frame_size + 1]);
+    assert!(matches!(
+        server.node.wait_for_close(),
+        CloseReason::FrameTooLarge { .. }
+    ));
+    assert!(matches!(
+        client.wait_for_close(),
+        CloseReason::ClosedByRemote
+    ));
+    assert_eq!(client.wait_for_connection().0, client_id);
+    assert_ne!(server.node.wait_for_connection().0, server_id);
+    assert!(
+        !server
+            .node
+            .send_frame(server_id, b"for the closed connection")
+    );
+}
+
+#[test]
+fn peer_that_stops_reading_is_disconnected_while_others_are_served() {
+    let server = Server::start();
+    let (stalled_client, stalled_id, stalled_server_id) =
+        server.connect_client(server.build_dial_options(BANK));
+    let (client, _, server_id) = server.connect_client(server.build_dial_options(BANK));
+    stalled_client.run_command(move |connections| connections.set_paused(stalled_id, true));
+    while server.node.send_frame(stalled_server_id, &[0; 100_000]) {
+        server.node.send_frame(server_id, b"still served");
+        assert_eq!(client.wait_for_frame(), b"still served");
+    }
+    assert!(matches!(
+        server.node.wait_for_close(),
+        CloseReason::SendQueueFull { .. }
+    ));
+}
+
+#[test]
+fn paused_and_idle_connections_outlive_the_silence_timeout() {
+    let server = Server::start();
+    let (replica, ..) = server.connect_client(server.build_dial_options(ConnectionKind::Consensus));
+    let (client, client_id, server_id) = server.connect_client(server.build_dial_options(BANK));
+    server
+        .node
+        .run_command(move |connections| connections.set_paused(server_id, true));
+    client.send_frame(client_id, b"held back");
+    std::thread::sleep(Duration::from_millis(2500));
+    for node in [&replica, &client, &server.node] {
+        assert!(node.events.try_recv().is_err());
+    }
+    server
+        .node
+        .run_command(move |connections| connections.set_paused(server_id, false));
+    assert_eq!(server.node.wait_for_frame(), b"held back");
+}
+
+#[test]
+fn silent_link_is_closed_and_redialled_once_it_carries_traffic() {
+    for kind in [ConnectionKind::Consensus, BANK] {
+        let server = Server::start();
+        let (client, client_id, _) = server.connect_client(server.build_dial_options(kind));
+        server.gate.set_blocked(true);
+        client.send_frame(client_id, b"unanswered");
+        // Between replicas both ends time out, and either may be first.
+        assert!(matches!(
+            client.wait_for_close(),
+            CloseReason::Silent(_) | CloseReason::ClosedByRemote
+        ));
+        assert!(matches!(
+            client.wait_for_close(),
+            CloseReason::HandshakeTimeout(_) | CloseReason::ClosedByRemote
+        ));
+        server.gate.set_blocked(false);
+        assert_eq!(client.wait_for_connection().0, client_id);
+    }
+}
+
+#[test]
+fn injected_delay_applies_to_both_directions_and_to_the_close() {
+    let injected_delay = Duration::from_millis(40);
+    let min_delay = injected_delay - Duration::from_micros(100);
+    let server = Server::start();
+    let mut options = server.build_dial_options(BANK);
+    options.hello = options.hello.with_injected_delay(injected_delay);
+    let (client, client_id, server_id) = server.connect_client(options);
+    for (sender, id, receiver) in [
+        (&client, client_id, &server.node),
+        (&server.node, server_id, &client),
+    ] {
+        let sent_at = Instant::now();
+        sender.send_frame(id, b"delayed");
+        assert_eq!(receiver.wait_for_frame(), b"delayed");
+        assert!(
+            sent_at.elapsed() >= min_delay,
+            "elapsed={:?}",
+            sent_at.elapsed()
+        );
+    }
+    client.send_frame(client_id, b"last");
+    let closed_at = Instant::now();
+    drop(client);
+    assert_eq!(server.node.wait_for_frame(), b"last");
+    assert!(matches!(
+        server.node.wait_for_close(),
+        CloseReason::ClosedByRemote
+    ));
+    assert!(
+        closed_at.elapsed() >= min_delay,
+        "elapsed={:?}",
+        closed_at.elapsed()
+    );
+}

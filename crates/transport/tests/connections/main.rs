@@ -1,0 +1,5 @@
+//! Connections over real loopback sockets.
+
+mod authentication;
+mod delivery;
+mod support;

@@ -58,8 +58,20 @@ pub struct Parameters {
     pub retention_bytes: u64,
     /// History younger than this stays in the state whatever its size.
     pub min_retention_us: u64,
-    /// The size of one history segment.
-    pub segment_bytes: u64,
+    /// The number of records in one history segment, the unit of retention.
+    pub segment_record_count: u64,
+    /// This many of the newest records count as recent, and are cheap to read.
+    pub recent_record_count: u64,
+    /// What a duplicate or look-up of a recent record takes from its bank's read budget.
+    pub recent_read_cost_us: u64,
+    /// What a duplicate or look-up of an older record takes from its bank's read budget.
+    pub old_read_cost_us: u64,
+    /// The size of each bank's read budget, which refills at the speed of block time.
+    pub read_budget_us: u64,
+    /// How many accounts a bank may open, on top of its opening ones, until governance changes it.
+    pub account_quota: u32,
+    /// How many open holds a bank may have, until governance changes it.
+    pub hold_quota: u32,
 }
 
 impl Default for Parameters {
@@ -71,7 +83,13 @@ impl Default for Parameters {
             max_request_lifetime_us: 300_000_000,
             retention_bytes: 60_000_000_000,
             min_retention_us: 3_600_000_000,
-            segment_bytes: 64 << 20,
+            segment_record_count: 1 << 18,
+            recent_record_count: 1 << 22,
+            recent_read_cost_us: 20,
+            old_read_cost_us: 200,
+            read_budget_us: 500_000,
+            account_quota: 10_000,
+            hold_quota: 10_000,
         }
     }
 }
@@ -184,7 +202,8 @@ impl Genesis {
                 parameters.max_request_lifetime_us,
             ),
             ("retention_bytes", parameters.retention_bytes),
-            ("segment_bytes", parameters.segment_bytes),
+            ("segment_record_count", parameters.segment_record_count),
+            ("read_budget_us", parameters.read_budget_us),
         ] {
             if value == 0 {
                 return Err(GenesisError::ZeroParameter(name));

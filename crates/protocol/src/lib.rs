@@ -1,20 +1,27 @@
 //! Identifiers, messages, canonical encoding, signatures and certificates.
 //!
 //! Everything that is hashed, signed, sent or stored is encoded with borsh, which gives each value
-//! exactly one encoding. This crate performs no I/O, except that [`Genesis`] and [`SigningKey`]
+//! exactly one encoding; the values that exist once per transfer use the [`compact`] encoding.
+//! This crate performs no I/O, except that [`Genesis`] and [`SigningKey`]
 //! can read and write their own files.
 
 pub mod bank_message;
 pub mod block;
 pub mod certificate;
 pub mod committee;
+pub mod compact;
 pub mod digest;
 pub mod encoding;
 pub mod genesis;
 pub mod identifiers;
 pub mod keys;
+pub mod merkle;
+pub mod money;
+pub mod operation;
+pub mod outcome;
 pub mod peer_message;
 pub mod pipeline;
+pub mod record;
 pub mod request;
 pub mod statement;
 pub mod status;
@@ -25,13 +32,18 @@ pub use bank_message::{BankMessage, RefusalReason, Reply};
 pub use block::{Block, BlockHeader, BlockRef, Slot};
 pub use certificate::{Certificate, CertificateError, StableCertificate};
 pub use committee::Committee;
+pub use compact::{Compact, FormatError};
 pub use digest::Digest;
 pub use encoding::{DecodeError, decode, encode};
 pub use genesis::{Genesis, GenesisBank, GenesisReplica, Parameters};
 pub use identifiers::{BankId, ClusterId, Height, ReplicaIndex, SessionId, View};
 pub use keys::{PublicKey, Signature, SigningKey};
+pub use money::{Amount, Currency};
+pub use operation::{AccountId, Command, Operation, OperationId, Reference, Transfer, Write};
+pub use outcome::{AccountState, Detail, Outcome, ResultCode, StoredWrite};
 pub use peer_message::PeerMessage;
 pub use pipeline::{CommittedBlock, StateCommand, StateEvent};
+pub use record::{Event, Record, WriteEvent};
 pub use request::{Request, RequestHeader, VerifiedRequest};
 pub use statement::{
     Checkpoint, Commit, Prepare, Signed, SignedStatement, Statement, Suspect, Timeout,

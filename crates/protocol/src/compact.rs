@@ -1,0 +1,300 @@
+//! The compact encoding of operations, outcomes and history records.
+//!
+//! These values exist once per transfer on the wire, in the WAL and in the history, so their size
+//! bounds throughput. The encoding differs from borsh in two ways: integers have a variable length,
+//! and decoded text borrows from the input. Each value still has exactly one encoding.
+//!
+//! | Type | Encoding |
+//! |---|---|
+//! | Unsigned integer below 2^56 | The fewest bytes `n` (1 to 8) that hold `(2 * value + 1) << (n - 1)`, little-endian |
+//! | Larger unsigned integer | A zero byte, then 8 bytes, little-endian |
+//! | Signed integer | Zigzag, then as unsigned |
+//! | Text, list | The length, then the elements |
+//! | `Option` | A byte 0, or a byte 1 and the value |
+//! | Struct | The fields in order |
+//! | Enum | A tag byte, then the fields |
+
+use crate::{BankId, Digest, PublicKey, Signature, Timestamp};
+
+/// Why bytes are not a compact encoding.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum FormatError {
+    /// The input ends inside a value.
+    #[error("the input ends inside a value")]
+    Truncated,
+    /// The input continues after the last value.
+    #[error("{0} bytes follow the last value")]
+    TrailingBytes(usize),
+    /// A field has a value outside its domain.
+    #[error("invalid {field}: {value}")]
+    Invalid {
+        /// The name of the field.
+        field: &'static str,
+        /// The value, or for text and lists its length.
+        value: u64,
+    },
+}
+
+impl FormatError {
+    pub(crate) fn reject<T>(field: &'static str, value: u64) -> Result<T, Self> {
+        Err(Self::Invalid { field, value })
+    }
+}
+
+/// A value with a compact encoding, which may borrow from input that lives for `'a`.
+pub trait Compact<'a>: Sized {
+    /// Appends the encoding to `output`.
+    fn encode(&self, output: &mut Vec<u8>);
+
+    /// Decodes one value from the front of `input` and advances `input` past it.
+    fn decode(input: &mut &'a [u8]) -> Result<Self, FormatError>;
+
+    /// Returns the encoding.
+    fn encode_to_vec(&self) -> Vec<u8> {
+        let mut output = Vec::new();
+        self.encode(&mut output);
+        output
+    }
+
+    /// Decodes a value that occupies all of `input`.
+    #[inline]
+    fn decode_exact(mut input: &'a [u8]) -> Result<Self, FormatError> {
+        let value = Self::decode(&mut input)?;
+        require_end(input)?;
+        Ok(value)
+    }
+}
+
+#[inline]
+pub(crate) fn require_end(input: &[u8]) -> Result<(), FormatError> {
+    match input.len() {
+        0 => Ok(()),
+        length => Err(FormatError::TrailingBytes(length)),
+    }
+}
+
+#[inline]
+pub(crate) fn take_bytes<'a>(input: &mut &'a [u8], length: usize) -> Result<&'a [u8], FormatError> {
+    input.split_off(..length).ok_or(FormatError::Truncated)
+}
+
+/// Decodes the length of a text or list that may be at most `max_length`.
+#[inline]
+pub(crate) fn decode_length(
+    input: &mut &[u8],
+    field: &'static str,
+    max_length: usize,
+) -> Result<usize, FormatError> {
+    match u64::decode(input)? {
+        length if length <= max_length as u64 => Ok(length as usize),
+        length => FormatError::reject(field, length),
+    }
+}
+
+/// Returns the size of the encoding of `value`, in bytes.
+#[inline]
+fn measure_integer(value: u64) -> usize {
+    ((value | 1).ilog2() as usize / 7 + 1).min(9)
+}
+
+impl Compact<'_> for u64 {
+    #[inline]
+    fn encode(&self, output: &mut Vec<u8>) {
+        let length = measure_integer(*self);
+        if length == 9 {
+            output.push(0);
+            output.extend_from_slice(&self.to_le_bytes());
+        } else {
+            // A fixed-size store and a truncation avoid a branch on the length.
+            let end = output.len() + length;
+            output.extend_from_slice(&((self << 1 | 1) << (length - 1)).to_le_bytes());
+            output.truncate(end);
+        }
+    }
+
+    #[inline]
+    fn decode(input: &mut &[u8]) -> Result<Self, FormatError> {
+        let word = match input.first_chunk() {
+            Some(bytes) => Self::from_le_bytes(*bytes),
+            None => (input.iter().rev()).fold(0, |word, &byte| word << 8 | Self::from(byte)),
+        };
+        let length = (word as u8).trailing_zeros() as usize + 1;
+        let mut bytes = take_bytes(input, length)?;
+        let value = if length == 9 {
+            bytes = &bytes[1..];
+            Self::from_le_bytes(Compact::decode(&mut bytes)?)
+        } else {
+            word << (64 - 8 * length) >> (64 - 7 * length)
+        };
+        if measure_integer(value) != length {
+            return FormatError::reject("overlong integer", value);
+        }
+        Ok(value)
+    }
+}
+
+impl Compact<'_> for i64 {
+    #[inline]
+    fn encode(&self, output: &mut Vec<u8>) {
+        (self << 1 ^ self >> 63).cast_unsigned().encode(output);
+    }
+
+    #[inline]
+    fn decode(input: &mut &[u8]) -> Result<Self, FormatError> {
+        let zigzag = u64::decode(input)?;
+        Ok((zigzag >> 1).cast_signed() ^ -(zigzag & 1).cast_signed())
+    }
+}
+
+impl Compact<'_> for u32 {
+    #[inline]
+    fn encode(&self, output: &mut Vec<u8>) {
+        u64::from(*self).encode(output);
+    }
+
+    #[inline]
+    fn decode(input: &mut &[u8]) -> Result<Self, FormatError> {
+        let value = u64::decode(input)?;
+        Self::try_from(value).or(FormatError::reject("32-bit integer", value))
+    }
+}
+
+impl Compact<'_> for u8 {
+    #[inline]
+    fn encode(&self, output: &mut Vec<u8>) {
+        output.push(*self);
+    }
+
+    #[inline]
+    fn decode(input: &mut &[u8]) -> Result<Self, FormatError> {
+        let byte = input.split_off_first().ok_or(FormatError::Truncated)?;
+        Ok(*byte)
+    }
+}
+
+impl Compact<'_> for bool {
+    #[inline]
+    fn encode(&self, output: &mut Vec<u8>) {
+        output.push((*self).into());
+    }
+
+    #[inline]
+    fn decode(input: &mut &[u8]) -> Result<Self, FormatError> {
+        match u8::decode(input)? {
+            byte @ 0..=1 => Ok(byte == 1),
+            byte => FormatError::reject("boolean", byte.into()),
+        }
+    }
+}
+
+impl<const LENGTH: usize> Compact<'_> for [u8; LENGTH] {
+    #[inline]
+    fn encode(&self, output: &mut Vec<u8>) {
+        output.extend_from_slice(self);
+    }
+
+    #[inline]
+    fn decode(input: &mut &[u8]) -> Result<Self, FormatError> {
+        let (bytes, rest) = input.split_first_chunk().ok_or(FormatError::Truncated)?;
+        *input = rest;
+        Ok(*bytes)
+    }
+}
+
+impl<'a, T: Compact<'a>> Compact<'a> for Option<T> {
+    #[inline]
+    fn encode(&self, output: &mut Vec<u8>) {
+        self.is_some().encode(output);
+        if let Some(value) = self {
+            value.encode(output);
+        }
+    }
+
+    #[inline]
+    fn decode(input: &mut &'a [u8]) -> Result<Self, FormatError> {
+        bool::decode(input)?.then(|| T::decode(input)).transpose()
+    }
+}
+
+impl<'a, T: Compact<'a>> Compact<'a> for Box<T> {
+    fn encode(&self, output: &mut Vec<u8>) {
+        T::encode(self, output);
+    }
+
+    fn decode(input: &mut &'a [u8]) -> Result<Self, FormatError> {
+        T::decode(input).map(Self::new)
+    }
+}
+
+/// Implements [`Compact`] for tuple structs with one field.
+macro_rules! implement_compact_newtypes {
+    ($($name:ty),*) => {$(
+        impl $crate::compact::Compact<'_> for $name {
+            #[inline]
+            fn encode(&self, output: &mut Vec<u8>) {
+                $crate::compact::Compact::encode(&self.0, output);
+            }
+
+            #[inline]
+            fn decode(input: &mut &[u8]) -> Result<Self, $crate::compact::FormatError> {
+                $crate::compact::Compact::decode(input).map(Self)
+            }
+        }
+    )*};
+}
+
+/// Implements [`Compact`] for a struct, given its fields in the order of the encoding.
+macro_rules! implement_compact_struct {
+    (<$input:lifetime> $name:ty { $($field:ident),* $(,)? }) => {
+        impl<$input> $crate::compact::Compact<$input> for $name {
+            #[inline]
+            fn encode(&self, output: &mut Vec<u8>) {
+                $($crate::compact::Compact::encode(&self.$field, output);)*
+            }
+
+            #[inline]
+            fn decode(input: &mut &$input [u8]) -> Result<Self, $crate::compact::FormatError> {
+                Ok(Self { $($field: $crate::compact::Compact::decode(input)?),* })
+            }
+        }
+    };
+}
+
+/// Implements [`Compact`] for an enum, given each variant's tag and fields.
+macro_rules! implement_compact_enum {
+    (<$input:lifetime> $name:ty {
+        $($tag:literal => $variant:ident $(($value:ident))? $({ $($field:ident),* })?),* $(,)?
+    }) => {
+        impl<$input> $crate::compact::Compact<$input> for $name {
+            #[inline]
+            fn encode(&self, output: &mut Vec<u8>) {
+                match self {$(
+                    Self::$variant $(($value))? $({ $($field),* })? => {
+                        output.push($tag);
+                        $($crate::compact::Compact::encode($value, output);)?
+                        $($($crate::compact::Compact::encode($field, output);)*)?
+                    }
+                )*}
+            }
+
+            #[inline]
+            fn decode(input: &mut &$input [u8]) -> Result<Self, $crate::compact::FormatError> {
+                match <u8 as $crate::compact::Compact>::decode(input)? {
+                    $($tag => {
+                        $(let $value = $crate::compact::Compact::decode(input)?;)?
+                        $($(let $field = $crate::compact::Compact::decode(input)?;)*)?
+                        Ok(Self::$variant $(($value))? $({ $($field),* })?)
+                    })*
+                    tag => $crate::compact::FormatError::reject(
+                        concat!("tag of ", stringify!($name)),
+                        tag.into(),
+                    ),
+                }
+            }
+        }
+    };
+}
+
+pub(crate) use {implement_compact_enum, implement_compact_newtypes, implement_compact_struct};
+
+implement_compact_newtypes!(BankId, Digest, PublicKey, Signature, Timestamp);

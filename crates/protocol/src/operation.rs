@@ -1,0 +1,124 @@
+//! What a bank asks of the ledger. A request's payload is its operations, one after the other, in
+//! the [compact encoding](crate::compact).
+//!
+//! A decoded operation borrows its text from the payload; one that a client builds is `'static`.
+
+mod identifiers;
+
+pub use identifiers::{AccountId, MAX_REFERENCE_BYTES, OperationId, Reference, ReferenceError};
+
+use crate::compact::{
+    Compact, FormatError, implement_compact_enum, implement_compact_struct, require_end,
+};
+use crate::{Amount, Currency, Timestamp};
+
+/// One ordered step.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Operation<'a> {
+    /// A change that takes effect at most once.
+    Write(Write<'a>),
+    /// Reads one of the bank's accounts.
+    GetAccount(AccountId),
+    /// Looks up the outcome of one of the bank's earlier writes, of any kind.
+    GetTransfer {
+        /// The id of the write.
+        id: OperationId,
+        /// Its `created_at`, which tells `not_found` from `too_old`.
+        created_at: Timestamp,
+    },
+}
+
+implement_compact_enum!(<'a> Operation<'a> {
+    0 => Write(write),
+    1 => GetAccount(account_id),
+    2 => GetTransfer { id, created_at },
+});
+
+impl<'a> Operation<'a> {
+    /// Builds a write.
+    pub fn build_write(id: OperationId, created_at: Timestamp, command: Command<'a>) -> Self {
+        Self::Write(Write {
+            id,
+            created_at,
+            command,
+        })
+    }
+}
+
+/// A command with the identity that makes it exactly-once.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Write<'a> {
+    /// Unique among the bank's writes.
+    pub id: OperationId,
+    /// When the id was first used. Every resend must repeat it unchanged.
+    pub created_at: Timestamp,
+    /// The change.
+    pub command: Command<'a>,
+}
+
+implement_compact_struct!(<'a> Write<'a> { id, created_at, command });
+
+/// A change to the ledger.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Command<'a> {
+    /// Moves money from one of the bank's accounts to any account.
+    Transfer(Transfer<'a>),
+}
+
+implement_compact_enum!(<'a> Command<'a> {
+    0 => Transfer(transfer),
+});
+
+/// A movement of money between two accounts of one currency.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Transfer<'a> {
+    /// The paying account.
+    pub debit_account: AccountId,
+    /// The receiving account.
+    pub credit_account: AccountId,
+    /// Minor units; must be positive.
+    pub amount: Amount,
+    /// If given, must be the currency of both accounts. A record names the debit account's
+    /// currency where the operation named none.
+    pub currency: Option<Currency>,
+    /// Text for the receiver.
+    pub reference: Reference<'a>,
+}
+
+implement_compact_struct!(<'a> Transfer<'a> {
+    debit_account, credit_account, amount, currency, reference,
+});
+
+impl Transfer<'_> {
+    /// Copies the borrowed text.
+    pub fn into_owned(self) -> Transfer<'static> {
+        Transfer {
+            reference: self.reference.into_owned(),
+            ..self
+        }
+    }
+}
+
+/// Returns the payload of a request that holds `operations`.
+pub fn encode_operations(operations: &[Operation<'_>]) -> Vec<u8> {
+    let mut payload = Vec::new();
+    for operation in operations {
+        operation.encode(&mut payload);
+    }
+    payload
+}
+
+/// Appends the operations of `payload` to `operations`, which is unchanged on an error.
+///
+/// The payload must hold exactly `operation_count` operations.
+pub fn decode_operations<'a>(
+    mut payload: &'a [u8],
+    operation_count: usize,
+    operations: &mut Vec<Operation<'a>>,
+) -> Result<(), FormatError> {
+    let original_length = operations.len();
+    (0..operation_count)
+        .try_for_each(|_| Operation::decode(&mut payload).map(|value| operations.push(value)))
+        .and_then(|()| require_end(payload))
+        .inspect_err(|_| operations.truncate(original_length))
+}

@@ -1,0 +1,171 @@
+//! What the ledger answers. A reply's payload is one outcome per operation, in order, in the
+//! [compact encoding](crate::compact).
+//!
+//! An outcome is `result ‖ sequence ‖ detail`, with `sequence` as the signed difference from the
+//! previous outcome's (from 0 for the first), so that a transfer usually costs three bytes.
+
+mod result_code;
+
+pub use result_code::{ResultCode, UnknownResultError};
+
+use crate::compact::{
+    Compact, FormatError, implement_compact_enum, implement_compact_struct, require_end,
+};
+use crate::{AccountId, Amount, Currency, Timestamp, Transfer};
+
+/// An upper bound on the encoded size of one outcome.
+pub const MAX_OUTCOME_BYTES: usize = 256;
+
+/// The answer to one operation.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Outcome {
+    /// The result. For a look-up that finds its id, the stored result.
+    pub result: ResultCode,
+    /// For a recorded write, its position in the total order of writes, from 1; for a retry or an
+    /// `id_conflict`, the original's. Otherwise the position of the last write before it, or 0
+    /// where the whole request was refused.
+    pub sequence: u64,
+    /// What a successful read returns.
+    pub detail: Detail,
+}
+
+impl Outcome {
+    /// Builds an outcome without detail.
+    #[inline]
+    pub fn new(result: ResultCode, sequence: u64) -> Self {
+        Self {
+            result,
+            sequence,
+            detail: Detail::None,
+        }
+    }
+}
+
+/// What a successful read returns.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Detail {
+    /// The operation is a write, or the read failed.
+    None,
+    /// The answer to [`Operation::GetAccount`](crate::Operation::GetAccount).
+    Account(AccountState),
+    /// The answer to [`Operation::GetTransfer`](crate::Operation::GetTransfer).
+    StoredWrite(Box<StoredWrite>),
+}
+
+implement_compact_enum!(<'a> Detail {
+    0 => None,
+    1 => Account(account),
+    2 => StoredWrite(write),
+});
+
+/// An account as its bank sees it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct AccountState {
+    /// The account.
+    pub account_id: AccountId,
+    /// Its currency.
+    pub currency: Currency,
+    /// Credits less debits. Open holds do not change it.
+    pub balance: Amount,
+    /// How far below zero a debit may take `balance - held`.
+    pub credit_limit: Amount,
+    /// The sum of the open holds on the account.
+    pub held: Amount,
+    /// Whether debits are refused.
+    pub is_debit_blocked: bool,
+    /// Whether credits are refused.
+    pub is_credit_blocked: bool,
+    /// Whether the account is closed, which is final.
+    pub is_closed: bool,
+}
+
+implement_compact_struct!(<'a> AccountState {
+    account_id, currency, balance, credit_limit, held, is_debit_blocked, is_credit_blocked, is_closed,
+});
+
+/// The record of an earlier write, in short.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct StoredWrite {
+    /// The index of the record in the history, by which a receipt is requested.
+    pub record_index: u64,
+    /// The write's position in the total order.
+    pub sequence: u64,
+    /// The timestamp of the block that executed it.
+    pub timestamp: Timestamp,
+    /// Its terms, if it is a transfer.
+    pub transfer: Option<Transfer<'static>>,
+}
+
+impl Compact<'_> for StoredWrite {
+    fn encode(&self, output: &mut Vec<u8>) {
+        self.record_index.encode(output);
+        self.sequence.encode(output);
+        self.timestamp.encode(output);
+        self.transfer.encode(output);
+    }
+
+    fn decode(input: &mut &[u8]) -> Result<Self, FormatError> {
+        Ok(Self {
+            record_index: Compact::decode(input)?,
+            sequence: Compact::decode(input)?,
+            timestamp: Compact::decode(input)?,
+            transfer: Option::decode(input)?.map(Transfer::into_owned),
+        })
+    }
+}
+
+/// Appends the outcomes of one request to a buffer.
+pub struct OutcomeEncoder<'a> {
+    output: &'a mut Vec<u8>,
+    previous_sequence: u64,
+}
+
+impl<'a> OutcomeEncoder<'a> {
+    /// Starts a reply payload at the end of `output`.
+    pub fn new(output: &'a mut Vec<u8>) -> Self {
+        Self {
+            output,
+            previous_sequence: 0,
+        }
+    }
+
+    /// Appends the outcome of the next operation.
+    #[inline]
+    pub fn push_outcome(&mut self, outcome: &Outcome) {
+        let difference = outcome.sequence.wrapping_sub(self.previous_sequence);
+        self.previous_sequence = outcome.sequence;
+        outcome.result.encode(self.output);
+        difference.cast_signed().encode(self.output);
+        outcome.detail.encode(self.output);
+    }
+}
+
+/// Returns the payload of a reply that holds `outcomes`.
+pub fn encode_outcomes(outcomes: &[Outcome]) -> Vec<u8> {
+    let mut payload = Vec::new();
+    let mut encoder = OutcomeEncoder::new(&mut payload);
+    for outcome in outcomes {
+        encoder.push_outcome(outcome);
+    }
+    payload
+}
+
+/// Decodes a reply payload that must hold exactly `operation_count` outcomes.
+pub fn decode_outcomes(
+    mut payload: &[u8],
+    operation_count: usize,
+) -> Result<Vec<Outcome>, FormatError> {
+    let mut outcomes = Vec::with_capacity(operation_count.min(payload.len()));
+    let mut sequence = 0_u64;
+    for _ in 0..operation_count {
+        let result = Compact::decode(&mut payload)?;
+        sequence = sequence.wrapping_add_signed(Compact::decode(&mut payload)?);
+        outcomes.push(Outcome {
+            result,
+            sequence,
+            detail: Compact::decode(&mut payload)?,
+        });
+    }
+    require_end(payload)?;
+    Ok(outcomes)
+}

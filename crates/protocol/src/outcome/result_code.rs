@@ -1,0 +1,104 @@
+//! The result of an operation, with its wire value and its snake-case name.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::compact::implement_compact_enum;
+
+macro_rules! define_result_codes {
+    ($($(#[$documentation:meta])* $variant:ident = $tag:literal $name:literal,)*) => {
+        /// The result of an operation.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        pub enum ResultCode {
+            $($(#[$documentation])* #[serde(rename = $name)] $variant,)*
+        }
+
+        implement_compact_enum!(<'a> ResultCode { $($tag => $variant),* });
+
+        impl ResultCode {
+            /// Every result.
+            pub const ALL: &[Self] = &[$(Self::$variant),*];
+
+            /// Returns the snake-case name.
+            pub fn as_str(self) -> &'static str {
+                match self {
+                    $(Self::$variant => $name,)*
+                }
+            }
+        }
+    };
+}
+
+define_result_codes! {
+    /// The write took effect, or the read succeeded.
+    Ok = 0 "ok",
+    /// The debit would take the available balance below the credit limit.
+    InsufficientFunds = 1 "insufficient_funds",
+    /// An account does not exist.
+    UnknownAccount = 2 "unknown_account",
+    /// The accounts and the operation do not all have one currency.
+    CurrencyMismatch = 3 "currency_mismatch",
+    /// The debit account is the credit account.
+    SameAccount = 4 "same_account",
+    /// The amount is out of range for the operation; for a transfer, zero or negative.
+    InvalidAmount = 5 "invalid_amount",
+    /// A balance would leave the range of a signed 64-bit integer.
+    BalanceOverflow = 6 "balance_overflow",
+
+    /// The id belongs to an earlier write with other terms. That write stands; this one is ignored.
+    IdConflict = 64 "id_conflict",
+    /// No write has this id, as of this read.
+    NotFound = 65 "not_found",
+    /// The id is not in the retained history, and `created_at` is at or below the bank's horizon.
+    TooOld = 66 "too_old",
+    /// `created_at` is later than the request's `expires_at`.
+    TooNew = 67 "too_new",
+    /// The key is not the bank's, or the account or the command is not the bank's to use.
+    Unauthorized = 68 "unauthorized",
+    /// The bank has used up its budget of history reads. Send the operation again later.
+    Throttled = 69 "throttled",
+    /// The request's payload cannot be decoded. None of its operations was executed.
+    Malformed = 70 "malformed",
+}
+
+impl ResultCode {
+    /// Returns whether the result leaves the outcome of the id unknown.
+    ///
+    /// Such a result is not recorded and says nothing about another attempt with the same id, so it
+    /// must never be reported as a rejection.
+    pub fn is_indeterminate(self) -> bool {
+        matches!(
+            self,
+            Self::TooOld | Self::TooNew | Self::Unauthorized | Self::Throttled | Self::Malformed
+        )
+    }
+
+    /// Returns whether a write with this result has a record, which makes the result final.
+    pub fn is_recorded(self) -> bool {
+        !self.is_indeterminate() && !matches!(self, Self::IdConflict | Self::NotFound)
+    }
+}
+
+impl fmt::Display for ResultCode {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(self.as_str())
+    }
+}
+
+/// Text that is not the name of a [`ResultCode`].
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("unknown result {0:?}")]
+pub struct UnknownResultError(String);
+
+impl FromStr for ResultCode {
+    type Err = UnknownResultError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let result = Self::ALL.iter().find(|result| result.as_str() == text);
+        result
+            .copied()
+            .ok_or_else(|| UnknownResultError(text.to_owned()))
+    }
+}

@@ -1,0 +1,158 @@
+//! History records: the ledger's audit trail and the redo log of its tables.
+//!
+//! A record is `length ‖ sequence ‖ timestamp ‖ event` in the [compact encoding](crate::compact),
+//! where `length` counts the bytes after it. Records are therefore self-delimiting, and a run of
+//! zeros is not a record. A record holds no balance, so a receipt reveals none.
+//!
+//! Two numbers locate a record. Its *index* counts all records, from 0, and is implicit. Its
+//! *sequence* counts only writes, from 1; a record that is not a write repeats the last write's.
+
+use crate::compact::{
+    Compact, FormatError, decode_length, implement_compact_enum, implement_compact_struct,
+    require_end, take_bytes,
+};
+use crate::{BankId, Command, OperationId, ResultCode, Timestamp};
+
+/// An upper bound on the size of one record, with its length prefix.
+pub const MAX_RECORD_BYTES: usize = 8 << 10;
+
+/// One entry of the history.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Record<'a> {
+    /// The number of writes up to and including this record.
+    pub sequence: u64,
+    /// The timestamp of the block that produced the record.
+    pub timestamp: Timestamp,
+    /// What happened.
+    pub event: Event<'a>,
+}
+
+/// What a record says.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Event<'a> {
+    /// A bank's write has its final outcome.
+    Write(WriteEvent<'a>),
+    /// Records of a bank are about to leave the state.
+    HorizonAdvanced {
+        /// The bank.
+        bank_id: BankId,
+        /// The highest `created_at` among them.
+        horizon: Timestamp,
+    },
+    /// A segment has left the state.
+    RetentionAdvanced {
+        /// The index of the oldest record that stays.
+        first_retained_index: u64,
+    },
+    /// A bank's look-ups and duplicates were charged to its budget of history reads.
+    ReadsCharged {
+        /// The bank.
+        bank_id: BankId,
+        /// The block time at which the budget is full again.
+        refilled_at: Timestamp,
+    },
+}
+
+implement_compact_enum!(<'a> Event<'a> {
+    0 => Write(write),
+    1 => HorizonAdvanced { bank_id, horizon },
+    2 => RetentionAdvanced { first_retained_index },
+    3 => ReadsCharged { bank_id, refilled_at },
+});
+
+/// A write with its final outcome.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct WriteEvent<'a> {
+    /// The bank that sent the write.
+    pub bank_id: BankId,
+    /// The id of the write.
+    pub id: OperationId,
+    /// The record's timestamp less the write's `created_at`, in microseconds, modulo 2^64.
+    pub age_us: i64,
+    /// The result. The command took effect only if it is [`ResultCode::Ok`].
+    pub result: ResultCode,
+    /// The bank of the credited account, if the command moved money.
+    pub credit_bank_id: Option<BankId>,
+    /// The command.
+    pub command: Command<'a>,
+}
+
+implement_compact_struct!(<'a> WriteEvent<'a> {
+    bank_id, id, age_us, result, credit_bank_id, command,
+});
+
+impl WriteEvent<'_> {
+    /// Returns the `age_us` of a write created at `created_at` and executed at `timestamp`.
+    #[inline]
+    pub fn compute_age(created_at: Timestamp, timestamp: Timestamp) -> i64 {
+        timestamp.0.wrapping_sub(created_at.0).cast_signed()
+    }
+
+    /// Returns the write's `created_at`, given the `timestamp` of its record.
+    #[inline]
+    pub fn get_created_at(&self, timestamp: Timestamp) -> Timestamp {
+        Timestamp(timestamp.0.wrapping_sub(self.age_us.cast_unsigned()))
+    }
+}
+
+impl<'a> Compact<'a> for Record<'a> {
+    #[inline]
+    fn encode(&self, output: &mut Vec<u8>) {
+        // Reserve the one-byte length that most records need.
+        let start = output.len();
+        output.push(0);
+        self.sequence.encode(output);
+        self.timestamp.encode(output);
+        self.event.encode(output);
+        let end = output.len();
+        ((end - start - 1) as u64).encode(output);
+        output[start] = output[end];
+        let extra_length = output.len() - end - 1;
+        if extra_length > 0 {
+            output[start + 1..].rotate_right(extra_length);
+        }
+        output.pop();
+    }
+
+    #[inline]
+    fn decode(input: &mut &'a [u8]) -> Result<Self, FormatError> {
+        let mut body = take_body(input)?;
+        let record = Self {
+            sequence: Compact::decode(&mut body)?,
+            timestamp: Compact::decode(&mut body)?,
+            event: Compact::decode(&mut body)?,
+        };
+        require_end(body)?;
+        Ok(record)
+    }
+}
+
+#[inline]
+fn take_body<'a>(input: &mut &'a [u8]) -> Result<&'a [u8], FormatError> {
+    let length = decode_length(input, "record length", MAX_RECORD_BYTES - 2)?;
+    take_bytes(input, length)
+}
+
+/// Removes the first record from `input` and returns its bytes, checking only the length prefix.
+#[inline]
+pub fn take_record<'a>(input: &mut &'a [u8]) -> Result<&'a [u8], FormatError> {
+    let mut rest = *input;
+    take_body(&mut rest)?;
+    take_bytes(input, input.len() - rest.len())
+}
+
+/// Splits `bytes` into encoded records, checking only the length prefixes. An error is the last item.
+#[inline]
+pub fn split_records(mut bytes: &[u8]) -> impl Iterator<Item = Result<&[u8], FormatError>> {
+    std::iter::from_fn(move || {
+        (!bytes.is_empty()).then(|| take_record(&mut bytes).inspect_err(|_| bytes = &[]))
+    })
+}
+
+/// Decodes the records of `bytes`. An error is the last item.
+#[inline]
+pub fn decode_records(mut bytes: &[u8]) -> impl Iterator<Item = Result<Record<'_>, FormatError>> {
+    std::iter::from_fn(move || {
+        (!bytes.is_empty()).then(|| Record::decode(&mut bytes).inspect_err(|_| bytes = &[]))
+    })
+}

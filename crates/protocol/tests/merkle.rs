@@ -1,0 +1,105 @@
+//! The batched and incremental Merkle code against a plain reference.
+
+use heronfield_protocol::Digest;
+use heronfield_protocol::merkle::{self, MerkleTree};
+use rand::rngs::StdRng;
+use rand::{RngExt as _, SeedableRng as _};
+
+fn compute_reference_leaf(bytes: &[u8]) -> Digest {
+    let mut padded = bytes.to_vec();
+    padded.resize(bytes.len().max(1).next_multiple_of(64), 0);
+    Digest::compute("heronfield/merkle/leaf", &padded)
+}
+
+fn compute_reference_root(nodes: &[Digest]) -> Digest {
+    if nodes.len() <= 1 {
+        return nodes.first().copied().unwrap_or_default();
+    }
+    let hash_children = |children: &[Digest]| {
+        let mut bytes: Vec<u8> = children.iter().flat_map(|child| child.0).collect();
+        bytes.resize(128, 0);
+        Digest::compute("heronfield/merkle/node", &bytes)
+    };
+    compute_reference_root(&nodes.chunks(4).map(hash_children).collect::<Vec<_>>())
+}
+
+fn generate_digests(random: &mut StdRng, count: usize) -> Vec<Digest> {
+    (0..count).map(|_| Digest(random.random())).collect()
+}
+
+#[test]
+fn hash_leaves_of_every_length_like_keyed_blake3() {
+    let mut random = StdRng::seed_from_u64(1);
+    let mut lengths: Vec<usize> = (0..1200).collect();
+    lengths.extend((0..2000).map(|_| random.random_range(0..300)));
+    let leaves: Vec<Vec<u8>> = lengths
+        .iter()
+        .map(|&length| (0..length).map(|_| random.random()).collect())
+        .collect();
+    let mut digests = Vec::new();
+    merkle::hash_leaves(leaves.iter().map(Vec::as_slice), &mut digests);
+    assert_eq!(digests.len(), leaves.len());
+    for (leaf, digest) in leaves.iter().zip(digests) {
+        assert_eq!(
+            digest,
+            compute_reference_leaf(leaf),
+            "length={}",
+            leaf.len()
+        );
+        assert_eq!(digest, merkle::hash_leaf(leaf), "length={}", leaf.len());
+    }
+}
+
+#[test]
+fn separate_leaf_and_node_domains() {
+    let children = [Digest([7; 32]); 4];
+    assert_ne!(merkle::hash_node(&children), merkle::hash_leaf(&[7; 128]));
+}
+
+#[test]
+fn verify_paths_only_for_the_right_node_and_index() {
+    let mut random = StdRng::seed_from_u64(2);
+    for leaf_count in (0..70).chain([255, 256, 257]) {
+        let leaves = generate_digests(&mut random, leaf_count);
+        let root = compute_reference_root(&leaves);
+        let tree = MerkleTree::new(leaves.clone());
+        assert_eq!(
+            (tree.get_root(), merkle::compute_root(&leaves)),
+            (root, root)
+        );
+        for height in 0..=tree.get_height() {
+            let level = tree.get_level(height);
+            let node_count = level.len() as u64;
+            for (index, &node) in level.iter().enumerate() {
+                let path = tree.build_path(height, index);
+                let index = index as u64;
+                assert!(path.verify(node, index, node_count, root));
+                assert!(!path.verify(node, index + 1, node_count, root));
+                assert!(!path.verify(node, index, node_count * 4 + 1, root));
+                assert!(!path.verify(Digest([1; 32]), index, node_count, root));
+            }
+        }
+    }
+}
+
+#[test]
+fn update_incrementally_like_a_rebuild() {
+    for seed in 0..50 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let (mut leaves, mut tree) = (Vec::new(), MerkleTree::default());
+        for _ in 0..20 {
+            let old_count = leaves.len();
+            let added_count = [0, 1, 3, 4, 60][random.random_range(0..5)];
+            leaves.extend(generate_digests(&mut random, added_count));
+            let mut changes = Vec::new();
+            for (index, leaf) in leaves.iter_mut().enumerate() {
+                if index >= old_count || random.random_ratio(1, 30) {
+                    *leaf = Digest(random.random());
+                    changes.push((index, *leaf));
+                }
+            }
+            tree.set_leaves(changes);
+            assert_eq!(tree, MerkleTree::new(leaves.clone()), "seed={seed}");
+        }
+    }
+}

@@ -15,6 +15,7 @@ use std::path::{Path, PathBuf};
 
 use heronfield_protocol::BankId;
 use heronfield_protocol::genesis::GenesisError;
+use heronfield_transport::TransportError;
 use serde::{Deserialize, Serialize};
 
 /// The content of `bank.toml`.
@@ -70,7 +71,10 @@ pub enum ConfigError {
         /// The number of replicas in the genesis file.
         expected_count: usize,
     },
-    /// The key file cannot be read, or a thread cannot be started.
+    /// A network thread or the TLS identity cannot be created.
+    #[error(transparent)]
+    Transport(#[from] TransportError),
+    /// The key file cannot be read.
     #[error(transparent)]
     Io(#[from] io::Error),
 }

@@ -2,8 +2,11 @@
 
 use std::time::Duration;
 
-use heronfield_protocol::RefusalReason;
 use heronfield_protocol::request::{MAX_REQUEST_BYTES, MAX_REQUEST_OPERATIONS};
+use heronfield_protocol::{Outcome, RefusalReason, ResultCode};
+
+/// The end of one operation. An [`Outcome`] is final, whether its result is `ok` or a rejection.
+pub type CallResult = Result<Outcome, ClientError>;
 
 /// Why a call has no outcome. In both cases it is safe to submit the same operation again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -14,6 +17,16 @@ pub enum ClientError {
     /// A write with this id may have been applied, or may still be.
     #[error("outcome unknown: {0}")]
     OutcomeUnknown(#[from] OutcomeUnknown),
+}
+
+impl ClientError {
+    /// Returns the ledger's result, if the error is an indeterminate one.
+    pub fn get_result_code(self) -> Option<ResultCode> {
+        match self {
+            Self::OutcomeUnknown(OutcomeUnknown::Indeterminate(result)) => Some(result),
+            _ => None,
+        }
+    }
 }
 
 /// Why a call was not sent.
@@ -60,12 +73,10 @@ pub enum OutcomeUnknown {
         /// The newest refusal of the request by any one replica.
         last_refusal: Option<RefusalReason>,
     },
-    /// `created_at` is at or below the bank's horizon, so an earlier outcome may have been archived.
-    #[error("too_old: created_at is outside the ledger's duplicate window")]
-    TooOld,
-    /// This attempt was not authorized, which says nothing about another attempt with the same id.
-    #[error("unauthorized: the key may not perform this operation")]
-    Unauthorized,
+    /// The ledger answered with a result that it does not record, such as `too_old` or
+    /// `unauthorized`, which says nothing about another attempt with the same id.
+    #[error("the ledger answered {0}, which says nothing about another attempt with this id")]
+    Indeterminate(ResultCode),
     /// The replicas agree on a reply that this version cannot decode.
     #[error("the reply does not match the request; the SDK and the replicas may differ in version")]
     MalformedReply,

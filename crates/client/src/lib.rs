@@ -1,9 +1,44 @@
 //! The SDK of a member bank.
+//!
+//! A [`Client`] batches and signs operations, sends them to every replica and reports an outcome
+//! once f+1 replicas agree on it. An outcome is final. An error is never a rejection: submit the
+//! same operation again, with the same [`WriteId`], and it takes effect at most once.
+//!
+//! ```no_run
+//! use heronfield_client::{BankConfig, Client, WriteId};
+//! use heronfield_protocol::{AccountId, Amount, Command, Reference, Transfer};
+//!
+//! # async fn run_example() -> Result<(), Box<dyn std::error::Error>> {
+//! let client = Client::connect(&BankConfig::load("network/bank-1/bank.toml")?)?;
+//! let operation = WriteId::generate().build_write(Command::Transfer(Transfer {
+//!     debit_account: AccountId(1),
+//!     credit_account: AccountId(2),
+//!     amount: Amount(1250),
+//!     currency: None,
+//!     reference: Reference::new("invoice 2291")?,
+//! }));
+//! match client.execute(operation).await {
+//!     Ok(outcome) => println!("{} at sequence {}", outcome.result, outcome.sequence),
+//!     Err(error) => println!("retry with the same id: {error}"),
+//! }
+//! # Ok(())
+//! # }
+//! ```
+//!
+//! [`ClientPool`] shares network threads among many banks. [`Session`] is the same logic without
+//! I/O, for simulation or another runtime.
 
+mod client;
 mod config;
 mod error;
+mod network_thread;
+mod pool;
 pub mod session;
+mod write_id;
 
+pub use client::Client;
 pub use config::{BankConfig, ConfigError, ReplicaEndpoint};
-pub use error::{ClientError, NotSent, OutcomeUnknown};
+pub use error::{CallResult, ClientError, NotSent, OutcomeUnknown};
+pub use pool::ClientPool;
 pub use session::{Limits, Session};
+pub use write_id::{MissingCreatedAt, WriteId};

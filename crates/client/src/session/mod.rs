@@ -19,21 +19,21 @@ mod tests;
 
 use std::time::Duration;
 
-use borsh::BorshSerialize;
 use bytes::Bytes;
+use heronfield_protocol::outcome::decode_outcomes;
 use heronfield_protocol::request::BANK_WINDOW_BYTES;
 use heronfield_protocol::{
-    BankId, BankMessage, ClusterId, Genesis, Now, PublicKey, ReplicaIndex, Reply, Request,
-    RequestHeader, SessionId, SigningKey,
+    BankId, BankMessage, ClusterId, Compact, Genesis, Now, Outcome, PublicKey, ReplicaIndex, Reply,
+    Request, RequestHeader, SessionId, SigningKey,
 };
 
 use self::in_flight::InFlightBatch;
 use self::pacer::Pacer;
 use self::queue::BatchQueue;
-use crate::{ClientError, NotSent, OutcomeUnknown};
+use crate::{CallResult, ClientError, NotSent, OutcomeUnknown};
 
 /// Half of what a replica holds for a bank, which leaves room for requests signed again.
-const WINDOW_BYTES: usize = BANK_WINDOW_BYTES / 2;
+pub(crate) const WINDOW_BYTES: usize = BANK_WINDOW_BYTES / 2;
 const MAX_IN_FLIGHT_BATCHES: usize = 64;
 /// The time without progress after which a batch is signed again, while latency is low.
 const MIN_RETRY_TIMEOUT: Duration = Duration::from_secs(1);
@@ -111,6 +111,33 @@ pub struct Completion<Token> {
     pub result: Result<Bytes, ClientError>,
 }
 
+impl<Token> Completion<Token> {
+    /// Calls `deliver` for each submission, with one result per operation.
+    pub fn deliver_results(self, mut deliver: impl FnMut(Token, &[CallResult])) {
+        let operation_count = self.submissions.iter().map(|(_, count)| count).sum();
+        let outcomes = self.result.and_then(|payload| {
+            decode_outcomes(&payload, operation_count)
+                .or(Err(OutcomeUnknown::MalformedReply.into()))
+        });
+        let results: Vec<_> = match outcomes {
+            Ok(outcomes) => outcomes.into_iter().map(require_determinate).collect(),
+            Err(error) => vec![Err(error); operation_count],
+        };
+        let mut remaining = &results[..];
+        for (token, count) in self.submissions {
+            deliver(token, &remaining[..count]);
+            remaining = &remaining[count..];
+        }
+    }
+}
+
+fn require_determinate(outcome: Outcome) -> CallResult {
+    if outcome.result.is_indeterminate() {
+        return Err(OutcomeUnknown::Indeterminate(outcome.result).into());
+    }
+    Ok(outcome)
+}
+
 /// One client of one bank. `Token` identifies a submission to its caller.
 pub struct Session<Token> {
     cluster: ClusterParameters,
@@ -156,9 +183,9 @@ impl<Token> Session<Token> {
 
     /// Queues `operations`, which stay together and in order in one request, or returns `token`
     /// with the reason why not. `now` is monotonic time. A later [`Input::Tick`] sends them.
-    pub fn submit(
+    pub fn submit<'a>(
         &mut self,
-        operations: &[impl BorshSerialize],
+        operations: &[impl Compact<'a>],
         token: Token,
         now: Duration,
     ) -> Result<(), (Token, NotSent)> {
@@ -227,18 +254,20 @@ impl<Token> Session<Token> {
     }
 
     /// Completes every pending submission with an error.
-    pub fn abort_submissions(&mut self, actions: &mut Vec<Action<Token>>) {
+    pub fn abort_submissions(&mut self) -> Vec<Completion<Token>> {
         self.in_flight_bytes = 0;
-        for batch in self.in_flight.drain(..) {
-            push_completion(
-                batch.submissions,
-                Err(OutcomeUnknown::Closed.into()),
-                actions,
-            );
-        }
-        while let Some(batch) = self.queue.pop_oldest_if(|_| true) {
-            push_completion(batch.submissions, Err(NotSent::Closed.into()), actions);
-        }
+        let sent = self
+            .in_flight
+            .drain(..)
+            .map(|batch| (batch.submissions, OutcomeUnknown::Closed.into()));
+        let queued = std::iter::from_fn(|| self.queue.pop_oldest_if(|_| true))
+            .map(|batch| (batch.submissions, NotSent::Closed.into()));
+        sent.chain(queued)
+            .map(|(submissions, error)| Completion {
+                submissions,
+                result: Err(error),
+            })
+            .collect()
     }
 
     /// Returns how many replicas are connected.

@@ -3,8 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use borsh::BorshSerialize;
-use heronfield_protocol::encoding::encode_into;
+use heronfield_protocol::Compact;
 use heronfield_protocol::request::{
     MAX_REQUEST_BYTES, MAX_REQUEST_OPERATIONS, REQUEST_OVERHEAD_BYTES,
 };
@@ -49,9 +48,9 @@ impl<Token> BatchQueue<Token> {
     }
 
     /// Appends `operations` to one batch, or returns `token` with the reason why not.
-    pub(super) fn push_submission(
+    pub(super) fn push_submission<'a>(
         &mut self,
-        operations: &[impl BorshSerialize],
+        operations: &[impl Compact<'a>],
         token: Token,
         now: Duration,
     ) -> Result<(), (Token, NotSent)> {
@@ -67,7 +66,7 @@ impl<Token> BatchQueue<Token> {
         let encode_operations = |buffer: &mut Vec<u8>| {
             operations
                 .iter()
-                .for_each(|operation| encode_into(operation, buffer))
+                .for_each(|operation| operation.encode(buffer))
         };
         let payload = match self
             .batches

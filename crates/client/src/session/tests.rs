@@ -1,5 +1,5 @@
 use heronfield_protocol::request::{MAX_REQUEST_BYTES, MAX_REQUEST_OPERATIONS};
-use heronfield_protocol::{RefusalReason, Timestamp, VerifiedRequest};
+use heronfield_protocol::{RefusalReason, ResultCode, Timestamp, VerifiedRequest};
 
 use super::*;
 
@@ -116,7 +116,7 @@ fn send_signed_request_to_all_replicas_at_once_when_idle() {
     let mut harness = Harness::connect_session(Limits::default());
     harness.submit_operation(7);
     let requests = Vec::from_iter(harness.sent.iter().map(|(_, request)| request.clone()));
-    assert_eq!(requests[0].get_payload(), 7_u64.to_le_bytes());
+    assert_eq!(requests[0].get_payload(), [7]);
     assert_eq!(
         VerifiedRequest::verify_batch(requests, ClusterId::default())
             .0
@@ -298,7 +298,11 @@ fn refuse_submissions_outside_request_limits_and_keep_the_open_batch() {
     for result in [
         session.submit(&[0_u8; 0], 1, Duration::ZERO),
         session.submit(&[0_u8; MAX_REQUEST_OPERATIONS + 1], 2, Duration::ZERO),
-        session.submit(&[vec![0_u8; MAX_REQUEST_BYTES]], 3, Duration::ZERO),
+        session.submit(
+            &vec![[0_u8; 1024]; MAX_REQUEST_BYTES / 1024],
+            3,
+            Duration::ZERO,
+        ),
     ] {
         assert!(
             matches!(result, Err((_, NotSent::Size { .. }))),
@@ -307,4 +311,35 @@ fn refuse_submissions_outside_request_limits_and_keep_the_open_batch() {
     }
     harness.advance_time(Duration::ZERO);
     assert_eq!(harness.take_requests()[0].get_payload(), [7]);
+}
+
+#[test]
+fn deliver_rejections_as_outcomes_and_indeterminate_results_as_unknown() {
+    let codes = [
+        ResultCode::InsufficientFunds,
+        ResultCode::TooOld,
+        ResultCode::Unauthorized,
+    ];
+    let payload =
+        heronfield_protocol::outcome::encode_outcomes(&codes.map(|code| Outcome::new(code, 5)));
+    let deliver = |submissions| {
+        let mut delivered = Vec::new();
+        let completion = Completion {
+            submissions,
+            result: Ok(payload.clone().into()),
+        };
+        completion
+            .deliver_results(|token: char, results| delivered.push((token, results.to_vec())));
+        delivered
+    };
+    let unknown = |code| Err(OutcomeUnknown::Indeterminate(code).into());
+    let expected = [
+        ('a', vec![Ok(Outcome::new(codes[0], 5))]),
+        ('b', vec![unknown(codes[1]), unknown(codes[2])]),
+    ];
+    assert_eq!(deliver(vec![('a', 1), ('b', 2)]), expected);
+    assert_eq!(
+        deliver(vec![('a', 1)]),
+        [('a', vec![Err(OutcomeUnknown::MalformedReply.into())])]
+    );
 }

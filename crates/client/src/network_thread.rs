@@ -1,0 +1,214 @@
+//! Drives the sessions of any number of banks on one event loop.
+//!
+//! A session is shared with its callers under a mutex. A caller only appends to the queue, and
+//! wakes this thread only if that moves the session's deadline forward, so a busy bank costs one
+//! wake-up per request, not per operation. Signing, sending and callbacks happen here.
+
+use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use heronfield_protocol::{Now, ReplicaIndex, decode};
+use heronfield_transport::{CloseReason, ConnectionId, Connections, DialOptions, Handler, Peer};
+use parking_lot::Mutex;
+
+use crate::CallResult;
+use crate::session::{Action, Input, Session, WINDOW_BYTES};
+
+/// Receives the results of one submission.
+pub(crate) type Callback = Box<dyn FnOnce(&[CallResult]) + Send>;
+
+/// The state that a client shares with its network thread.
+pub(crate) struct SharedSession {
+    pub session: Mutex<Session<Callback>>,
+    /// Why each replica is not connected.
+    pub connection_errors: Mutex<Vec<Option<String>>>,
+}
+
+/// What a client asks of its network thread. A client is named by its index within the pool.
+pub(crate) enum Command {
+    Open {
+        client_index: u32,
+        shared: Arc<SharedSession>,
+        replicas: Vec<DialOptions>,
+    },
+    Wake {
+        client_index: u32,
+    },
+    Close {
+        client_index: u32,
+    },
+}
+
+struct ClientEntry {
+    shared: Arc<SharedSession>,
+    /// By replica index.
+    connection_ids: Vec<ConnectionId>,
+    /// This client's entry in `NetworkThread::timers`.
+    deadline: Option<Duration>,
+}
+
+pub(crate) struct NetworkThread {
+    /// The zero of monotonic time.
+    origin: Instant,
+    clients: HashMap<u32, ClientEntry>,
+    timers: BTreeSet<(Duration, u32)>,
+    actions: Vec<Action<Callback>>,
+}
+
+fn build_tag(client_index: u32, replica_index: usize) -> u64 {
+    u64::from(client_index) << 16 | replica_index as u64
+}
+
+fn split_tag(id: ConnectionId) -> (u32, ReplicaIndex) {
+    (
+        (id.get_tag() >> 16) as u32,
+        ReplicaIndex(id.get_tag() as u16),
+    )
+}
+
+impl NetworkThread {
+    pub(crate) fn new(origin: Instant) -> Self {
+        Self {
+            origin,
+            clients: HashMap::new(),
+            timers: BTreeSet::new(),
+            actions: Vec::new(),
+        }
+    }
+
+    fn apply_input(&mut self, connections: &mut Connections, client_index: u32, input: Input) {
+        let Some(client) = self.clients.get_mut(&client_index) else {
+            return;
+        };
+        let mut session = client.shared.session.lock();
+        session.handle(input, Now::read_clocks(self.origin), &mut self.actions);
+        let deadline = session.get_next_deadline();
+        drop(session);
+        if deadline != client.deadline {
+            if let Some(previous) = std::mem::replace(&mut client.deadline, deadline) {
+                self.timers.remove(&(previous, client_index));
+            }
+            self.timers
+                .extend(deadline.map(|deadline| (deadline, client_index)));
+        }
+        for action in self.actions.drain(..) {
+            match action {
+                Action::Send(replica, request) => {
+                    // A replica that reads too slowly misses the request and fetches it from a peer.
+                    let id = client.connection_ids[usize::from(replica)];
+                    if connections
+                        .get_queued_size(id)
+                        .is_some_and(|size| size <= WINDOW_BYTES)
+                    {
+                        connections.send(id, request.as_bytes());
+                    }
+                }
+                Action::Complete(completion) => {
+                    completion.deliver_results(|callback, results| callback(results))
+                }
+            }
+        }
+    }
+
+    fn set_connection_error(&self, id: ConnectionId, reason: Option<&CloseReason>) {
+        let (client_index, replica) = split_tag(id);
+        if let Some(client) = self.clients.get(&client_index) {
+            client.shared.connection_errors.lock()[usize::from(replica)] =
+                reason.map(ToString::to_string);
+        }
+    }
+
+    fn close_client(&mut self, connections: &mut Connections, client_index: u32) {
+        let Some(client) = self.clients.remove(&client_index) else {
+            return;
+        };
+        client
+            .connection_ids
+            .into_iter()
+            .for_each(|id| connections.remove(id));
+        if let Some(deadline) = client.deadline {
+            self.timers.remove(&(deadline, client_index));
+        }
+        let completions = client.shared.session.lock().abort_submissions();
+        for completion in completions {
+            completion.deliver_results(|callback, results| callback(results));
+        }
+    }
+}
+
+impl Handler for NetworkThread {
+    type Command = Command;
+
+    fn handle_command(&mut self, connections: &mut Connections, command: Command) {
+        match command {
+            Command::Open {
+                client_index,
+                shared,
+                replicas,
+            } => {
+                let dial_replica = |(index, options)| {
+                    connections.dial(DialOptions {
+                        tag: build_tag(client_index, index),
+                        ..options
+                    })
+                };
+                let connection_ids = replicas.into_iter().enumerate().map(dial_replica).collect();
+                self.clients.insert(
+                    client_index,
+                    ClientEntry {
+                        shared,
+                        connection_ids,
+                        deadline: None,
+                    },
+                );
+            }
+            Command::Wake { client_index } => {
+                self.apply_input(connections, client_index, Input::Tick)
+            }
+            Command::Close { client_index } => self.close_client(connections, client_index),
+        }
+    }
+
+    fn handle_connected(&mut self, connections: &mut Connections, id: ConnectionId, _: &Peer) {
+        let (client_index, replica) = split_tag(id);
+        self.set_connection_error(id, None);
+        self.apply_input(connections, client_index, Input::Connected(replica));
+    }
+
+    fn handle_frame(&mut self, connections: &mut Connections, id: ConnectionId, frame: &[u8]) {
+        let (client_index, replica) = split_tag(id);
+        match decode(frame) {
+            Ok(message) => {
+                self.apply_input(connections, client_index, Input::Message(replica, message))
+            }
+            Err(_) => connections.disconnect(id),
+        }
+    }
+
+    fn handle_disconnected(
+        &mut self,
+        connections: &mut Connections,
+        id: ConnectionId,
+        reason: &CloseReason,
+    ) {
+        let (client_index, replica) = split_tag(id);
+        self.set_connection_error(id, Some(reason));
+        self.apply_input(connections, client_index, Input::Disconnected(replica));
+    }
+
+    fn handle_dial_failed(&mut self, _: &mut Connections, id: ConnectionId, reason: &CloseReason) {
+        self.set_connection_error(id, Some(reason));
+    }
+
+    fn finish_iteration(&mut self, connections: &mut Connections) -> Option<Instant> {
+        let now = self.origin.elapsed();
+        // A tick performs all work that is due, so it moves the client's deadline past `now`.
+        while let Some(&(_, client_index)) = self.timers.first().filter(|timer| timer.0 <= now) {
+            self.apply_input(connections, client_index, Input::Tick);
+        }
+        self.timers
+            .first()
+            .and_then(|timer| self.origin.checked_add(timer.0))
+    }
+}

@@ -1,0 +1,60 @@
+//! The identity that makes a write exactly-once.
+
+use heronfield_protocol::{Command, Operation, OperationId, Timestamp};
+use uuid::Uuid;
+
+/// The `id` and `created_at` of a write. Store it before sending, and reuse it for every retry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct WriteId {
+    /// Unique among the bank's writes.
+    pub id: OperationId,
+    /// When `id` was first used.
+    pub created_at: Timestamp,
+}
+
+/// An id that is not a UUIDv7 came without its `created_at`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("id {0} is not a UUIDv7, so created_at is required")]
+pub struct MissingCreatedAt(pub OperationId);
+
+impl WriteId {
+    /// Generates a UUIDv7 from the system clock and a secure random source.
+    pub fn generate() -> Self {
+        Self::from_parts(Uuid::now_v7().into(), None).expect("a UUIDv7 contains a time")
+    }
+
+    /// Combines a caller's `id` with `created_at`, which defaults to the time inside a UUIDv7.
+    /// The current time is never substituted: a retry with a newer time could be applied twice.
+    ///
+    /// ```
+    /// use heronfield_client::WriteId;
+    ///
+    /// let generated = WriteId::generate();
+    /// assert_eq!(WriteId::from_parts(generated.id, None), Ok(generated));
+    ///
+    /// let uetr = "8a562c67-ca16-48ba-b074-65581be6f011".parse().unwrap();
+    /// assert!(WriteId::from_parts(uetr, None).is_err());
+    /// ```
+    pub fn from_parts(
+        id: OperationId,
+        created_at: Option<Timestamp>,
+    ) -> Result<Self, MissingCreatedAt> {
+        let created_at = created_at
+            .or_else(|| id.get_created_at())
+            .ok_or(MissingCreatedAt(id))?;
+        Ok(Self { id, created_at })
+    }
+
+    /// Builds the operation that executes `command` under this identity.
+    pub fn build_write(self, command: Command<'_>) -> Operation<'_> {
+        Operation::build_write(self.id, self.created_at, command)
+    }
+
+    /// Builds the operation that looks up the outcome of this write.
+    pub fn build_lookup(self) -> Operation<'static> {
+        Operation::GetTransfer {
+            id: self.id,
+            created_at: self.created_at,
+        }
+    }
+}

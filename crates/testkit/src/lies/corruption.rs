@@ -1,0 +1,127 @@
+//! Wrong data for peers that catch up, and wrong replies for banks.
+
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use heronfield_protocol::peer_message::LatestCertificates;
+use heronfield_protocol::{Height, PeerMessage, Reply, Request, decode, encode};
+use heronfield_state::TransferMessage;
+use rand::{Rng, RngExt};
+
+use super::{Delayed, Liar};
+
+/// Flips a bit, or overwrites up to eight bytes with 0xFF, which makes a length or an index huge.
+fn corrupt_bytes(bytes: &mut [u8], random: &mut impl Rng) {
+    if bytes.is_empty() {
+        return;
+    }
+    // Lengths and indexes are mostly near the start.
+    let max_offset = [bytes.len(), bytes.len().min(32)][random.random_range(0..2)];
+    let rest = &mut bytes[random.random_range(0..max_offset)..];
+    if random.random() {
+        rest[0] ^= 1 << random.random_range(0..8);
+    } else {
+        rest.iter_mut().take(8).for_each(|byte| *byte = 0xFF);
+    }
+}
+
+/// Corrupts the encoding of `value`, and returns the result if it still decodes.
+pub fn corrupt_encoding<T: BorshSerialize + BorshDeserialize>(
+    value: &T,
+    random: &mut impl Rng,
+) -> Option<T> {
+    let mut bytes = encode(value);
+    corrupt_bytes(&mut bytes, random);
+    decode(&bytes).ok()
+}
+
+/// Returns a reply with other outcomes. It depends only on `reply`, so that liars agree.
+pub fn falsify_reply(reply: Reply) -> Reply {
+    let mut payload = reply.payload.to_vec();
+    if let Some(byte) = payload.last_mut() {
+        *byte ^= 1;
+    }
+    Reply {
+        payload: payload.into(),
+        ..reply
+    }
+}
+
+/// Returns `request` with an invalid signature and the same digest.
+fn invalidate_signature(request: &Request) -> Request {
+    let mut bytes = request.as_bytes().to_vec();
+    let signature_offset = bytes.len() - 64;
+    bytes[signature_offset] ^= 1;
+    Request::parse(bytes).expect("the header and the size are unchanged")
+}
+
+impl Liar {
+    /// Falsifies what a peer uses to catch up by blocks.
+    pub(super) fn corrupt_served_data(&mut self, mut message: PeerMessage) -> Option<PeerMessage> {
+        match &mut message {
+            PeerMessage::Bodies { requests, .. } | PeerMessage::Requests(requests)
+                if self.random.random() =>
+            {
+                *requests = requests.iter().map(invalidate_signature).collect();
+            }
+            PeerMessage::Blocks { .. } | PeerMessage::Bodies { .. } => {
+                let corrupted = corrupt_encoding(&message, &mut self.random);
+                return corrupted.filter(|_| self.random.random());
+            }
+            PeerMessage::Heartbeat(heartbeat) => {
+                heartbeat.tail_start = Height([0, u64::MAX][self.random.random_range(0..2)]);
+                self.falsify_certificates(&mut heartbeat.certificates);
+            }
+            PeerMessage::HandshakeResponse(response) => {
+                self.falsify_certificates(&mut response.certificates);
+            }
+            _ => {}
+        }
+        Some(message)
+    }
+
+    /// Substitutes genuine old certificates, or forged ones that are far ahead.
+    fn falsify_certificates(&mut self, certificates: &mut LatestCertificates) {
+        let oldest = self
+            .oldest_certificates
+            .get_or_insert_with(|| certificates.clone());
+        if self.random.random() {
+            certificates.clone_from(oldest);
+            return;
+        }
+        if let Some(commit) = &mut certificates.commit {
+            commit.statement.0.height.0 += 1 << 40;
+        }
+        if let Some(stable) = &mut certificates.stable {
+            stable.statement.number += 1 << 40;
+            stable.statement.block.height.0 += 1 << 40;
+        }
+    }
+
+    /// Falsifies, delays or withholds one piece of a state transfer.
+    pub(super) fn corrupt_response(
+        &mut self,
+        mut message: TransferMessage,
+    ) -> Option<Delayed<TransferMessage>> {
+        let random = &mut self.random;
+        let old_payload = match self.old_responses.choose_item(random) {
+            Some(TransferMessage::Response { payload, .. }) => payload.clone(),
+            _ => None,
+        };
+        self.old_responses.add_item(message.clone(), random);
+        let mut delay = Duration::ZERO;
+        if let TransferMessage::Response { payload, .. } = &mut message {
+            let mut bytes = payload.take().unwrap_or_default().to_vec();
+            match random.random_range(0..8) {
+                0 => return None,
+                1 => delay = Duration::from_millis(random.random_range(100..2_000)),
+                2 => bytes.truncate(random.random_range(0..=bytes.len())),
+                3 => bytes.extend_from_within(..bytes.len().min(128)),
+                4 => bytes = old_payload.unwrap_or_default().to_vec(),
+                _ => corrupt_bytes(&mut bytes, random),
+            }
+            *payload = Some(bytes.into());
+        }
+        Some((delay, message))
+    }
+}

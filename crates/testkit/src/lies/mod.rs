@@ -1,0 +1,312 @@
+//! Byzantine replicas, built by rewriting the messages of an honest one.
+//!
+//! A [`Liar`] sits between the real stages and the network and holds a copy of the consensus key.
+//! It performs no I/O, so the simulator and the chaos harness share it.
+
+mod corruption;
+mod flood;
+mod forks;
+mod history;
+#[cfg(test)]
+mod tests;
+
+use std::time::Duration;
+
+use clap::ValueEnum;
+use heronfield_protocol::peer_message::{LatestCertificates, WitnessedVotes};
+use heronfield_protocol::{
+    BankId, BankMessage, Certificate, Commit, Committee, Digest, PeerMessage, Prepare,
+    ReplicaIndex, Signed, SigningKey, Statement, Timeout,
+};
+use heronfield_state::TransferMessage;
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
+use serde::{Deserialize, Serialize};
+
+use self::forks::{ForkKind, Forks};
+use self::history::RecentItems;
+
+/// How long [`Lie::SlowLeader`] delays a proposal: just below the default view timeout.
+const PROPOSAL_DELAY: Duration = Duration::from_millis(400);
+
+/// A way in which a replica deviates from the protocol.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum, Serialize, Deserialize)]
+#[value(rename_all = "snake_case")]
+#[serde(rename_all = "snake_case")]
+pub enum Lie {
+    /// Proposes different chains to different peers, echoes every peer's vote as its own, and
+    /// names the genesis certificate in its timeouts.
+    Equivocate,
+    /// Sends banks wrong outcomes. All liars send the same ones.
+    WrongReply,
+    /// Corrupts, replays, delays or withholds state, blocks and requests that peers fetch, and
+    /// advertises old or forged certificates.
+    BadState,
+    /// Ignores the requests of the banks for which [`is_censored`] holds, even when forwarded.
+    Censor,
+    /// Delays each proposal by 400 ms.
+    SlowLeader,
+    /// Keeps its connections open and sends nothing.
+    Silent,
+    /// Sends no checkpoint votes.
+    WithholdCheckpoints,
+    /// Signs checkpoints with a wrong state root.
+    WrongCheckpoint,
+    /// Sends validly signed messages for ever higher views, heights and checkpoint numbers.
+    Flood,
+    /// Answers handshakes as if it had seen nothing, and keeps asking for view changes.
+    UnderstateHandshake,
+    /// Hides its proposals from f peers, serves them no blocks, and sends banks no replies.
+    HideProposals,
+    /// Proposes a chain that branches off below the highest certificate.
+    RevertChain,
+    /// Proposes blocks with replayed, repeated or unknown requests, or with wrong timestamps.
+    InvalidProposal,
+    /// Sends old messages again, its own and its peers'.
+    Replay,
+    /// Changes random bytes of its messages.
+    Corrupt,
+}
+
+impl std::str::FromStr for Lie {
+    type Err = String;
+
+    fn from_str(name: &str) -> Result<Self, String> {
+        ValueEnum::from_str(name, true).map_err(|_| {
+            let values = Self::value_variants().iter();
+            let values = values.filter_map(Self::to_possible_value);
+            let names: Vec<_> = values.map(|value| value.get_name().to_owned()).collect();
+            format!("unknown lie {name:?}, expected one of {}", names.join(", "))
+        })
+    }
+}
+
+/// Returns whether [`Lie::Censor`] ignores the requests of `bank_id`.
+pub fn is_censored(bank_id: BankId) -> bool {
+    bank_id.0 % 100 == 1
+}
+
+/// A message to send after an extra delay.
+pub type Delayed<M> = (Duration, M);
+
+/// The identity and the consensus key of a lying replica.
+#[derive(Debug)]
+struct Signer {
+    committee: Committee,
+    index: ReplicaIndex,
+    key: SigningKey,
+}
+
+impl Signer {
+    fn sign_statement<S: Statement>(&self, statement: S) -> Signed<S> {
+        Signed::sign(statement, self.index, &self.key, &self.committee)
+    }
+
+    /// Returns whether `peer` is one of the `peer_count` replicas that follow this one.
+    fn is_among_next_peers(&self, peer: ReplicaIndex, peer_count: usize) -> bool {
+        let replica_count = self.committee.get_replica_count();
+        (usize::from(peer) + replica_count - usize::from(self.index)) % replica_count <= peer_count
+    }
+}
+
+/// Rewrites the traffic of one replica. Its memory is bounded.
+#[derive(Debug)]
+pub struct Liar {
+    lie: Lie,
+    signer: Signer,
+    random: Xoshiro256PlusPlus,
+    forks: Forks,
+    /// For each peer, the votes to send with the next message.
+    echoed_votes: Vec<Vec<PeerMessage>>,
+    old_messages: RecentItems<PeerMessage>,
+    old_responses: RecentItems<TransferMessage>,
+    oldest_certificates: Option<LatestCertificates>,
+    flood_count: u64,
+}
+
+impl Liar {
+    /// Creates a liar for the replica `index`. `seed` determines its random choices.
+    pub fn new(
+        lie: Lie,
+        committee: Committee,
+        index: ReplicaIndex,
+        consensus_key: SigningKey,
+        seed: u64,
+    ) -> Self {
+        Self {
+            lie,
+            random: Xoshiro256PlusPlus::seed_from_u64(seed),
+            forks: Forks::default(),
+            echoed_votes: vec![Vec::new(); committee.get_replica_count()],
+            old_messages: RecentItems::default(),
+            old_responses: RecentItems::default(),
+            oldest_certificates: None,
+            flood_count: 0,
+            signer: Signer {
+                committee,
+                index,
+                key: consensus_key,
+            },
+        }
+    }
+
+    /// Returns whether the stages receive the requests of `bank_id`.
+    pub fn accepts_bank(&self, bank_id: BankId) -> bool {
+        self.lie != Lie::Censor || !is_censored(bank_id)
+    }
+
+    /// Observes a message from `sender`, and returns what the stages receive instead.
+    pub fn filter_inbound_message(
+        &mut self,
+        sender: ReplicaIndex,
+        mut message: PeerMessage,
+    ) -> Option<PeerMessage> {
+        match (self.lie, &mut message) {
+            (Lie::Censor, PeerMessage::Requests(requests)) => {
+                requests.retain(|request| !is_censored(request.get_header().bank_id));
+            }
+            (Lie::Equivocate, PeerMessage::Prepare(vote)) => self.echo_vote(sender, vote.statement),
+            (Lie::Equivocate, PeerMessage::Proposal(proposal)) => {
+                self.echo_vote(sender, proposal.vote.statement);
+            }
+            (Lie::RevertChain | Lie::InvalidProposal, PeerMessage::Proposal(proposal)) => {
+                self.forks.record_block(&proposal.block);
+            }
+            (Lie::HideProposals, PeerMessage::GetBlocks { .. } | PeerMessage::GetBodies { .. }) => {
+                return None;
+            }
+            (Lie::Replay, _) => self
+                .old_messages
+                .add_item(message.clone(), &mut self.random),
+            _ => {}
+        }
+        Some(message)
+    }
+
+    /// Returns what `receiver` gets instead of `message`. Call it for each receiver of a broadcast.
+    pub fn rewrite_peer_message(
+        &mut self,
+        receiver: ReplicaIndex,
+        message: PeerMessage,
+    ) -> Vec<Delayed<PeerMessage>> {
+        let fault_limit = self.signer.committee.get_fault_limit();
+        let messages = match (self.lie, message) {
+            (Lie::SlowLeader, message @ PeerMessage::Proposal(_)) => {
+                return vec![(PROPOSAL_DELAY, message)];
+            }
+            (Lie::Silent, _) | (Lie::WithholdCheckpoints, PeerMessage::Checkpoint(_)) => vec![],
+            (Lie::HideProposals, PeerMessage::Proposal(_))
+                if self.signer.is_among_next_peers(receiver, fault_limit) =>
+            {
+                vec![]
+            }
+            (Lie::WrongCheckpoint, PeerMessage::Checkpoint(mut vote)) => {
+                vote.statement.state_root = Digest([0xBA; 32]);
+                let vote = self.signer.sign_statement(vote.statement);
+                vec![PeerMessage::Checkpoint(vote)]
+            }
+            (Lie::Equivocate, message) => self.equivocate_message(receiver, message),
+            (Lie::RevertChain, message) => vec![self.fork_message(ForkKind::Reverted, message)],
+            (Lie::InvalidProposal, message) => vec![self.fork_message(ForkKind::Invalid, message)],
+            (Lie::BadState, message) => Vec::from_iter(self.corrupt_served_data(message)),
+            (Lie::UnderstateHandshake, message) => self.understate_handshake(message),
+            (Lie::Flood, message) => self.add_flood_messages(message),
+            (Lie::Replay, message) => self.add_old_message(message),
+            (Lie::Corrupt, message) if self.random.random_bool(0.3) => {
+                Vec::from_iter(corruption::corrupt_encoding(&message, &mut self.random))
+            }
+            (_, message) => vec![message],
+        };
+        let messages = messages.into_iter();
+        messages.map(|message| (Duration::ZERO, message)).collect()
+    }
+
+    /// Returns what a peer gets instead of the state-transfer message `message`.
+    pub fn rewrite_transfer_message(
+        &mut self,
+        message: TransferMessage,
+    ) -> Option<Delayed<TransferMessage>> {
+        match (self.lie, &message) {
+            (Lie::Silent, _) => None,
+            (Lie::BadState, TransferMessage::Response { .. }) => self.corrupt_response(message),
+            (Lie::Corrupt, _) => corruption::corrupt_encoding(&message, &mut self.random)
+                .map(|message| (Duration::ZERO, message)),
+            _ => Some((Duration::ZERO, message)),
+        }
+    }
+
+    /// Returns what a bank gets instead of `message`.
+    pub fn rewrite_bank_message(&mut self, message: BankMessage) -> Option<BankMessage> {
+        match (self.lie, message) {
+            (Lie::Silent | Lie::HideProposals, _) => None,
+            (Lie::WrongReply, BankMessage::Reply(reply)) => {
+                Some(BankMessage::Reply(corruption::falsify_reply(reply)))
+            }
+            (Lie::Corrupt, message) => corruption::corrupt_encoding(&message, &mut self.random),
+            (_, message) => Some(message),
+        }
+    }
+
+    /// Prepares to tell `peer` that this replica supports the block for which `peer` has voted.
+    fn echo_vote(&mut self, peer: ReplicaIndex, prepare: Prepare) {
+        let Some(votes) = self.echoed_votes.get_mut(usize::from(peer)) else {
+            return;
+        };
+        if votes.len() < history::MAX_ITEM_COUNT {
+            votes.push(PeerMessage::Prepare(self.signer.sign_statement(prepare)));
+            let commit = self.signer.sign_statement(Commit(prepare.0));
+            votes.push(PeerMessage::Commit(commit));
+        }
+    }
+
+    fn equivocate_message(
+        &mut self,
+        receiver: ReplicaIndex,
+        mut message: PeerMessage,
+    ) -> Vec<PeerMessage> {
+        let half_peer_count = self.signer.committee.get_replica_count() / 2;
+        if let PeerMessage::Timeout(timeout) = &mut message {
+            timeout.high_certificate = Certificate::for_genesis(&self.signer.committee);
+            timeout.timeout = self.signer.sign_statement(Timeout {
+                view: timeout.timeout.statement.view,
+                high_slot: timeout.high_certificate.get_slot(),
+            });
+        } else if self.signer.is_among_next_peers(receiver, half_peer_count) {
+            message = self.fork_message(ForkKind::Sibling, message);
+        }
+        let mut messages = std::mem::take(&mut self.echoed_votes[usize::from(receiver)]);
+        messages.push(message);
+        messages
+    }
+
+    fn fork_message(&mut self, kind: ForkKind, message: PeerMessage) -> PeerMessage {
+        self.forks
+            .rewrite_message(kind, message, &self.signer, &mut self.random)
+    }
+
+    fn understate_handshake(&mut self, mut message: PeerMessage) -> Vec<PeerMessage> {
+        match &mut message {
+            PeerMessage::HandshakeResponse(response) => {
+                response.view_proof = None;
+                response.evidence = None;
+                response.witnessed = WitnessedVotes::default();
+                response.is_record_lost = false;
+                response.certificates = LatestCertificates::default();
+            }
+            PeerMessage::Heartbeat(heartbeat) => {
+                return vec![PeerMessage::ViewChangeRequest(heartbeat.view), message];
+            }
+            _ => {}
+        }
+        vec![message]
+    }
+
+    fn add_old_message(&mut self, message: PeerMessage) -> Vec<PeerMessage> {
+        let mut messages = vec![message.clone()];
+        if self.random.random_bool(0.5) {
+            messages.extend(self.old_messages.choose_item(&mut self.random).cloned());
+        }
+        self.old_messages.add_item(message, &mut self.random);
+        messages
+    }
+}

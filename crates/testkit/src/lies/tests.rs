@@ -1,0 +1,60 @@
+use heronfield_protocol::peer_message::Proposal;
+use heronfield_protocol::{Block, BlockHeader, BlockRef, ClusterId, Timestamp};
+
+use super::*;
+
+fn create_liar(lie: Lie) -> Liar {
+    let keys: Vec<_> = (0..4)
+        .map(|byte| SigningKey::from_seed([byte; 32]))
+        .collect();
+    let public_keys = keys.iter().map(SigningKey::get_public_key).collect();
+    let committee = Committee::new(ClusterId::default(), public_keys);
+    Liar::new(lie, committee, ReplicaIndex(0), keys[0].clone(), 1)
+}
+
+/// Passes an honest proposal of a child of `parent` through `liar`. Returns the honest block, and
+/// the proposal that `receiver` gets.
+fn propose_child(liar: &mut Liar, parent: BlockRef, receiver: u16) -> (BlockRef, Proposal) {
+    let block = Block::new(BlockHeader {
+        epoch: 0,
+        view: parent.view,
+        height: parent.height.get_next(),
+        parent_digest: parent.digest,
+        timestamp: Timestamp(parent.height.0 + 1),
+        request_digests: Vec::new(),
+    });
+    let block_ref = block.get_ref();
+    let message = PeerMessage::Proposal(Box::new(Proposal {
+        vote: liar.signer.sign_statement(Prepare(block_ref)),
+        block,
+        view_proof: None,
+    }));
+    match liar
+        .rewrite_peer_message(ReplicaIndex(receiver), message)
+        .pop()
+    {
+        Some((_, PeerMessage::Proposal(proposal))) => (block_ref, *proposal),
+        other => panic!("expected a proposal, got {other:?}"),
+    }
+}
+
+#[test]
+fn propose_two_validly_signed_chains() {
+    let mut liar = create_liar(Lie::Equivocate);
+    let committee = liar.signer.committee.clone();
+    let genesis_block = committee.get_genesis_block();
+    let (honest_block, forked) = propose_child(&mut liar, genesis_block, 1);
+    let (_, unchanged) = propose_child(&mut liar, genesis_block, 3);
+    assert!(forked.vote.conflicts_with(&unchanged.vote));
+    assert!(forked.vote.verify(&committee) && unchanged.vote.verify(&committee));
+    let (_, forked_child) = propose_child(&mut liar, honest_block, 2);
+    assert!(forked_child.block.is_child_of(&forked.block.get_ref()));
+    assert!(forked_child.block.timestamp > forked.block.timestamp);
+}
+
+#[test]
+fn parse_snake_case_names() {
+    assert_eq!("slow_leader".parse(), Ok(Lie::SlowLeader));
+    let error = "slow".parse::<Lie>().unwrap_err();
+    assert!(error.contains("equivocate, wrong_reply"), "{error}");
+}

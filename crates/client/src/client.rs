@@ -11,7 +11,7 @@ use crate::network_thread::{Command, SharedSession};
 use crate::{BankConfig, CallResult, ClientError, ClientPool, ConfigError, Limits, OutcomeUnknown};
 
 /// [`Client::execute_batch`] submits this many operations at a time, which always fit in a request.
-const CHUNK_OPERATION_COUNT: usize = 64;
+const CHUNK_OPERATION_COUNT: usize = 32;
 /// The time until an operation that was answered `throttled` is sent again.
 const THROTTLE_DELAY: Duration = Duration::from_millis(50);
 

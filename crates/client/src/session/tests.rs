@@ -116,7 +116,7 @@ fn send_signed_request_to_all_replicas_at_once_when_idle() {
     let mut harness = Harness::connect_session(Limits::default());
     harness.submit_operation(7);
     let requests = Vec::from_iter(harness.sent.iter().map(|(_, request)| request.clone()));
-    assert_eq!(requests[0].get_payload(), [7]);
+    assert_eq!(requests[0].get_payload(), 7_u64.encode_to_vec());
     assert_eq!(
         VerifiedRequest::verify_batch(requests, ClusterId::default())
             .0
@@ -201,7 +201,7 @@ fn postpone_retry_only_while_earlier_requests_are_answered() {
             .iter()
             .map(|request| request.get_payload()[0]),
     );
-    assert_eq!(payloads, [7]);
+    assert_eq!(payloads, 7_u64.encode_to_vec());
 }
 
 #[test]

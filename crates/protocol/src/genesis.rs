@@ -1,6 +1,6 @@
 //! The genesis file: everything that all members must agree on before the first block.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -9,7 +9,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BankId, Checkpoint, ClusterId, Committee, Digest, FORMAT_VERSION, PublicKey, Timestamp,
+    AccountId, BankId, Checkpoint, ClusterId, Committee, Currency, Digest, FORMAT_VERSION,
+    PublicKey, Timestamp,
 };
 
 /// The largest supported number of replicas.
@@ -38,6 +39,9 @@ pub struct GenesisBank {
     /// The ISO 9362 business identifier code.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub bic: Option<String>,
+    /// Per currency, the account that settles ISO 20022 payments which name only the bank.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub settlement_accounts: BTreeMap<Currency, AccountId>,
 }
 
 /// Settings that affect replicated state, and so must be equal on all replicas.

@@ -3,6 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
+use borsh::BorshSerialize;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::compact::{Compact, FormatError, implement_compact_newtypes};
@@ -36,7 +37,7 @@ pub enum MoneyError {
 ///
 /// Parsing text checks the ISO table. Decoding checks only for three capital letters, so that
 /// execution never depends on a replica's edition of that table.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize)]
 pub struct Currency([u8; 3]);
 
 impl Currency {

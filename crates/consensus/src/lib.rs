@@ -1,1 +1,25 @@
 //! Views, timers, the block tree, the request pool and checkpoint votes.
+//!
+//! [`Consensus`] runs PBFT's three phases under a stable leader, on pipelined, hash-chained blocks,
+//! with the one-certificate view change of two-chain HotStuff. It performs no I/O and knows nothing
+//! of money. Whether a statement may be signed is decided in the `safety` crate alone: a mistake
+//! here can cost progress, but cannot make the replica contradict itself.
+
+mod block_tree;
+mod committed_tail;
+mod config;
+mod engine;
+mod fetcher;
+mod inline_policy;
+mod leader_monitor;
+mod log_entry;
+mod peers;
+mod recent_requests;
+mod request_pool;
+mod token_bucket;
+mod validation;
+mod vote_log;
+
+pub use config::ConsensusConfig;
+pub use engine::{Consensus, ConsensusSetup, Outbox, Participation};
+pub use log_entry::{FullBlock, LogEntry};

@@ -1,1 +1,16 @@
-//! The start-up handshake, readiness and the ordering stage.
+//! The start-up handshake, readiness, and the ordering and WAL stages.
+//!
+//! [`OrderingStage`] wraps the consensus protocol with the decisions that make a restart safe: when
+//! the replica may sign, when it may answer banks, and when it needs a state transfer. [`WalStage`]
+//! makes its output durable and releases the signatures.
+
+mod execution_feed;
+mod handshake;
+mod ordering_stage;
+mod wal_stage;
+
+pub use heronfield_consensus::ConsensusConfig;
+pub use ordering_stage::{OrderingAction, OrderingInput, OrderingSetup, OrderingStage};
+pub use wal_stage::{
+    Persisted, RecoveredLog, WalCommand, WalStage, WalStageError, create_voting_record,
+};

@@ -1,0 +1,243 @@
+//! The blocks above the committed tip, and which of them are known to be committed.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hashbrown::HashMap;
+use heronfield_protocol::{Block, BlockRef, Digest, Height, Request, View};
+
+use crate::FullBlock;
+use crate::request_pool::RequestPool;
+
+#[derive(Debug)]
+enum Bodies {
+    Partial {
+        requests: Vec<Option<Request>>,
+        /// Every request below this index is present.
+        first_missing_index: usize,
+    },
+    Complete(FullBlock),
+}
+
+/// A block with the requests collected so far.
+///
+/// A request enters only with a verified signature, or when the block is known to be committed.
+#[derive(Debug)]
+pub(crate) struct Node {
+    pub(crate) block: Block,
+    bodies: Bodies,
+    /// The block is in the WAL or on its way there.
+    pub(crate) is_logged: bool,
+    /// Set once the block and its uncommitted ancestors are validated and logged: the memory of all
+    /// blocks up to this one, on the scale of [`crate::committed_tail::CommittedTail`].
+    pub(crate) accepted_offset: Option<u64>,
+}
+
+impl Node {
+    /// Takes missing requests from `pool`, up to the first that it lacks. Returns the block if it is
+    /// complete.
+    pub(crate) fn complete_from_pool(&mut self, pool: &mut RequestPool) -> Option<&FullBlock> {
+        if let Bodies::Partial {
+            requests,
+            first_missing_index,
+        } = &mut self.bodies
+        {
+            while let Some(request) = requests.get_mut(*first_missing_index) {
+                if request.is_none() {
+                    let digest = &self.block.request_digests[*first_missing_index];
+                    *request = Some(pool.claim(digest, self.block.view)?);
+                }
+                *first_missing_index += 1;
+            }
+            self.bodies = Bodies::Complete(FullBlock {
+                block: self.block.clone(),
+                requests: requests.drain(..).flatten().collect(),
+            });
+        }
+        self.get_full_block()
+    }
+
+    pub(crate) fn get_full_block(&self) -> Option<&FullBlock> {
+        match &self.bodies {
+            Bodies::Partial { .. } => None,
+            Bodies::Complete(full) => Some(full),
+        }
+    }
+
+    /// Takes every missing request that `pool` has, and returns the indexes of the others.
+    pub(crate) fn list_missing(&mut self, pool: &mut RequestPool) -> Vec<u16> {
+        let Bodies::Partial { requests, .. } = &mut self.bodies else {
+            return Vec::new();
+        };
+        let mut indexes = Vec::new();
+        for ((index, request), digest) in (0..).zip(requests).zip(&self.block.request_digests) {
+            if request.is_none() {
+                *request = pool.claim(digest, self.block.view);
+            }
+            indexes.extend(request.is_none().then_some(index));
+        }
+        indexes
+    }
+
+    /// Adds those of `fetched` that the block names and lacks.
+    pub(crate) fn add_requests(&mut self, fetched: Vec<Request>) {
+        let Bodies::Partial { requests, .. } = &mut self.bodies else {
+            return;
+        };
+        let fetched: HashMap<_, _> = fetched
+            .into_iter()
+            .map(|request| (request.get_digest(), request))
+            .collect();
+        for (request, digest) in requests.iter_mut().zip(&self.block.request_digests) {
+            if request.is_none() {
+                *request = fetched.get(digest).cloned();
+            }
+        }
+    }
+
+    /// Returns the size of the requests collected so far.
+    pub(crate) fn count_collected_bytes(&self) -> usize {
+        let indexes = 0..self.block.request_digests.len();
+        let requests = indexes.filter_map(|index| self.get_request(index));
+        requests.map(|request| request.as_bytes().len()).sum()
+    }
+
+    pub(crate) fn get_request(&self, index: usize) -> Option<&Request> {
+        match &self.bodies {
+            Bodies::Partial { requests, .. } => requests.get(index)?.as_ref(),
+            Bodies::Complete(full) => full.requests.get(index),
+        }
+    }
+}
+
+/// Identifies a block, ordered by height.
+pub(crate) type BlockKey = (Height, Digest);
+
+pub(crate) fn get_key(block: &BlockRef) -> BlockKey {
+    (block.height, block.digest)
+}
+
+pub(crate) fn get_parent_key(block: &Block) -> BlockKey {
+    (
+        Height(block.height.0.saturating_sub(1)),
+        block.parent_digest,
+    )
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct BlockTree {
+    nodes: BTreeMap<BlockKey, Node>,
+    heights: HashMap<Digest, Height>,
+    /// The digests known to be committed, by height.
+    decided: BTreeMap<Height, Digest>,
+    /// The decided blocks whose header is missing.
+    unlinked: BTreeSet<BlockKey>,
+    /// Nothing at or below this height is kept.
+    floor: Height,
+}
+
+impl BlockTree {
+    pub(crate) fn get(&self, key: &BlockKey) -> Option<&Node> {
+        self.nodes.get(key)
+    }
+
+    pub(crate) fn get_mut(&mut self, key: &BlockKey) -> Option<&mut Node> {
+        self.nodes.get_mut(key)
+    }
+
+    pub(crate) fn find_key(&self, digest: Digest) -> Option<BlockKey> {
+        Some((*self.heights.get(&digest)?, digest))
+    }
+
+    pub(crate) fn insert_header(&mut self, block: Block) {
+        let bodies = Bodies::Partial {
+            requests: vec![None; block.request_digests.len()],
+            first_missing_index: 0,
+        };
+        self.insert_node(block, bodies, false);
+    }
+
+    pub(crate) fn insert_full_block(&mut self, full: FullBlock, is_logged: bool) {
+        self.insert_node(full.block.clone(), Bodies::Complete(full), is_logged);
+    }
+
+    fn insert_node(&mut self, block: Block, bodies: Bodies, is_logged: bool) {
+        let key = get_key(&block.get_ref());
+        if key.0 <= self.floor || self.heights.insert(key.1, key.0).is_some() {
+            return;
+        }
+        let parent_key = get_parent_key(&block);
+        let node = Node {
+            block,
+            bodies,
+            is_logged,
+            accepted_offset: None,
+        };
+        self.nodes.insert(key, node);
+        if self.unlinked.remove(&key) {
+            self.mark_decided(parent_key);
+        }
+    }
+
+    /// Marks the block and its ancestors as committed.
+    pub(crate) fn mark_decided(&mut self, mut key: BlockKey) {
+        while key.0 > self.floor && !self.decided.contains_key(&key.0) {
+            self.decided.insert(key.0, key.1);
+            match self.nodes.get(&key) {
+                Some(node) => key = get_parent_key(&node.block),
+                None => drop(self.unlinked.insert(key)),
+            }
+        }
+    }
+
+    pub(crate) fn is_decided(&self, key: &BlockKey) -> bool {
+        self.decided.get(&key.0) == Some(&key.1)
+    }
+
+    /// Returns the decided blocks among the next `block_count` heights.
+    pub(crate) fn list_decided(&self, block_count: u64) -> impl Iterator<Item = BlockKey> {
+        let decided = self
+            .decided
+            .range(..=Height(self.floor.0.saturating_add(block_count)));
+        decided.map(|(&height, &digest)| (height, digest))
+    }
+
+    /// Returns the lowest and the highest decided block whose header is missing.
+    pub(crate) fn get_unlinked_range(&self) -> Option<(BlockKey, BlockKey)> {
+        Some((*self.unlinked.first()?, *self.unlinked.last()?))
+    }
+
+    /// Drops everything at or below `height`.
+    pub(crate) fn raise_floor(&mut self, height: Height) {
+        self.floor = height;
+        while let Some(entry) = self
+            .nodes
+            .first_entry()
+            .filter(|entry| entry.key().0 <= height)
+        {
+            self.heights.remove(&entry.remove_entry().0.1);
+        }
+        while let Some(entry) = self
+            .decided
+            .first_entry()
+            .filter(|entry| *entry.key() <= height)
+        {
+            self.unlinked.remove(&entry.remove_entry());
+        }
+    }
+
+    /// Drops the blocks from views before `view` that are neither logged nor decided.
+    ///
+    /// Logged blocks stay: a certificate that this replica has never seen can make one of them the
+    /// parent of a later view, and then its voters must serve it.
+    pub(crate) fn drop_abandoned(&mut self, view: View) {
+        self.nodes.retain(|key, node| {
+            let should_keep = node.block.view >= view
+                || node.is_logged
+                || self.decided.get(&key.0) == Some(&key.1);
+            if !should_keep {
+                self.heights.remove(&key.1);
+            }
+            should_keep
+        });
+    }
+}

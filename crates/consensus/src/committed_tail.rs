@@ -1,0 +1,110 @@
+//! The newest committed blocks: an in-memory copy of the WAL's tail that feeds execution and
+//! serves lagging peers.
+
+use std::collections::VecDeque;
+
+use hashbrown::HashMap;
+use heronfield_protocol::{BlockRef, Digest, Height, Timestamp};
+
+use crate::FullBlock;
+
+#[derive(Debug)]
+pub(crate) struct TailBlock {
+    pub(crate) full: FullBlock,
+    /// The block is in the WAL or on its way there.
+    pub(crate) is_logged: bool,
+    /// The memory of all blocks pushed before this one.
+    start_offset: u64,
+}
+
+/// Committed blocks at consecutive heights that end at the tip.
+#[derive(Debug)]
+pub(crate) struct CommittedTail {
+    tip: BlockRef,
+    tip_timestamp: Timestamp,
+    blocks: VecDeque<TailBlock>,
+    heights: HashMap<Digest, Height>,
+    end_offset: u64,
+}
+
+impl CommittedTail {
+    pub(crate) fn new(tip: BlockRef, tip_timestamp: Timestamp) -> Self {
+        Self {
+            tip,
+            tip_timestamp,
+            blocks: VecDeque::new(),
+            heights: HashMap::new(),
+            end_offset: 0,
+        }
+    }
+
+    /// Forgets all blocks and continues after `tip`.
+    pub(crate) fn reset(&mut self, tip: BlockRef, tip_timestamp: Timestamp) {
+        *self = Self {
+            end_offset: self.end_offset,
+            ..Self::new(tip, tip_timestamp)
+        };
+    }
+
+    pub(crate) fn get_tip(&self) -> BlockRef {
+        self.tip
+    }
+
+    pub(crate) fn get_tip_timestamp(&self) -> Timestamp {
+        self.tip_timestamp
+    }
+
+    /// Returns the height of the oldest block, or the height after the tip if there is none.
+    pub(crate) fn get_start_height(&self) -> Height {
+        Height(self.tip.height.get_next().0 - self.blocks.len() as u64)
+    }
+
+    pub(crate) fn get_end_offset(&self) -> u64 {
+        self.end_offset
+    }
+
+    /// Returns the offset at which the blocks above `height` start.
+    pub(crate) fn get_offset_after(&self, height: Height) -> u64 {
+        let index = height.get_next().count_since(self.get_start_height());
+        let block = self.blocks.get(index as usize);
+        block.map_or(self.end_offset, |block| block.start_offset)
+    }
+
+    pub(crate) fn push(&mut self, full: FullBlock, is_logged: bool) {
+        self.tip = full.block.get_ref();
+        self.tip_timestamp = full.block.timestamp;
+        self.heights.insert(self.tip.digest, self.tip.height);
+        let start_offset = self.end_offset;
+        self.end_offset += full.get_memory_bytes() as u64;
+        self.blocks.push_back(TailBlock {
+            full,
+            is_logged,
+            start_offset,
+        });
+    }
+
+    pub(crate) fn get_mut(&mut self, height: Height) -> Option<&mut TailBlock> {
+        let index = self.get_index(height)?;
+        self.blocks.get_mut(index)
+    }
+
+    pub(crate) fn find_block(&self, digest: &Digest) -> Option<&FullBlock> {
+        let index = self.get_index(*self.heights.get(digest)?)?;
+        Some(&self.blocks.get(index)?.full)
+    }
+
+    /// Evicts blocks at or below `max_height` while the tail is larger than `byte_limit`.
+    pub(crate) fn evict(&mut self, max_height: Height, byte_limit: usize) {
+        while let Some(oldest) = self.blocks.front()
+            && oldest.full.block.height <= max_height
+            && self.end_offset - oldest.start_offset > byte_limit as u64
+        {
+            self.heights.remove(&oldest.full.block.get_digest());
+            self.blocks.pop_front();
+        }
+    }
+
+    fn get_index(&self, height: Height) -> Option<usize> {
+        usize::try_from(height.0.checked_sub(self.get_start_height().0)?).ok()
+    }
+}

@@ -1,0 +1,51 @@
+//! Local limits and timers. Replicas need not agree on them.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// The period of heartbeats.
+pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
+/// A leader without requests proposes an empty block this often.
+pub(crate) const IDLE_BLOCK_INTERVAL: Duration = Duration::from_millis(100);
+/// While nothing commits, the last signed messages are repeated this often.
+pub(crate) const RESEND_INTERVAL: Duration = Duration::from_millis(250);
+/// The period of the pool scan that forwards overdue requests and drops expired ones.
+pub(crate) const POOL_SCAN_INTERVAL: Duration = Duration::from_millis(25);
+/// A fresh proposal further than this from the voter's clock gets no vote.
+pub(crate) const MAX_CLOCK_SKEW: Duration = Duration::from_secs(10);
+/// The WAL space that the appends of one block take beyond its requests.
+pub(crate) const WAL_BYTES_PER_BLOCK: usize = 16 << 10;
+
+/// The limits of the ordering stage.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ConsensusConfig {
+    /// The most uncommitted blocks that a leader has in flight.
+    pub window_block_count: u64,
+    /// The shortest time between two blocks that are not full.
+    pub min_block_interval_us: u64,
+    /// The WAL bytes beyond the stable checkpoint at which a leader stops ordering requests.
+    /// Followers accept requests up to 1.5 times this, and empty blocks up to twice this.
+    pub run_ahead_bytes: usize,
+    /// The memory for committed blocks that lagging peers can fetch. Blocks that this replica has
+    /// not executed stay up to three times this.
+    pub tail_bytes: usize,
+    /// The memory for waiting requests, beyond which only banks with few of them are admitted.
+    pub pool_bytes: usize,
+    /// The bytes that may wait for a WAL sync, and those that may wait for execution.
+    pub in_flight_bytes: usize,
+}
+
+impl Default for ConsensusConfig {
+    fn default() -> Self {
+        Self {
+            window_block_count: 64,
+            min_block_interval_us: 400,
+            run_ahead_bytes: 64 << 20,
+            tail_bytes: 96 << 20,
+            pool_bytes: 48 << 20,
+            in_flight_bytes: 32 << 20,
+        }
+    }
+}

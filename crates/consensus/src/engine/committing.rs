@@ -1,0 +1,181 @@
+//! Turns commit certificates into a contiguous chain of complete blocks.
+
+use std::time::Duration;
+
+use heronfield_protocol::{BlockRef, Certificate, Checkpoint, Commit, Height, Now, Signed};
+use heronfield_safety::Verified;
+
+use super::Consensus;
+use crate::FullBlock;
+use crate::block_tree::get_key;
+use crate::validation::has_spare_room;
+
+/// A replica below the stable checkpoint that commits nothing for this long, plus four round trips,
+/// skips to that checkpoint.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(1);
+
+impl Consensus {
+    /// Returns the height of the highest block that a certificate proves committed.
+    pub fn get_commit_target_height(&self) -> Height {
+        self.commit_target.height
+    }
+
+    /// Returns the lowest height that [`Self::take_for_execution`] can still supply.
+    pub fn get_tail_start_height(&self) -> Height {
+        self.tail.get_start_height()
+    }
+
+    /// Returns the committed block at `height`, and logs it unless a vote already has. Returns `None`
+    /// if the block is not in the tail or the WAL has a backlog.
+    pub fn take_for_execution(&mut self, height: Height) -> Option<FullBlock> {
+        let is_log_congested = self.is_log_congested();
+        let block = self.tail.get_mut(height)?;
+        let full = block.full.clone();
+        if !block.is_logged {
+            if is_log_congested {
+                return None;
+            }
+            block.is_logged = true;
+            self.log_block(full.clone());
+        }
+        Some(full)
+    }
+
+    /// Evicts old blocks. Those above the stable checkpoint always stay, and those above
+    /// `executed_height` stay longer than the rest.
+    pub fn evict_committed_blocks(&mut self, executed_height: Height) {
+        let stable_height = self.get_stable_height();
+        let tail_bytes = self.config.tail_bytes;
+        self.tail
+            .evict(stable_height.min(executed_height), tail_bytes);
+        self.tail.evict(stable_height, 3 * tail_bytes);
+    }
+
+    /// Continues after `checkpoint`, which is stable, if that is above the tip.
+    pub fn skip_to_checkpoint(&mut self, checkpoint: &Checkpoint) {
+        if checkpoint.block.height > self.tail.get_tip().height {
+            self.tail.reset(checkpoint.block, checkpoint.timestamp);
+            self.tree.raise_floor(checkpoint.block.height);
+            // The skipped blocks may have committed any waiting request.
+            self.pool.clear();
+            self.stalled_since = None;
+        }
+    }
+
+    /// Returns whether the tip is more than a window below the commit target.
+    pub(super) fn is_behind(&self) -> bool {
+        self.commit_target
+            .height
+            .count_since(self.tail.get_tip().height)
+            > self.config.window_block_count
+    }
+
+    pub(super) fn handle_commit(&mut self, vote: Signed<Commit>, now: Now) {
+        if self
+            .record_vote(|consensus| &mut consensus.commits, vote, now)
+            .is_ok()
+            && self.is_new_commit(&vote.statement)
+            && self.has_quorum(&self.commits, vote.statement)
+        {
+            self.commit_quorums
+                .insert(vote.statement.0.height, vote.statement);
+        }
+    }
+
+    /// Certifies the highest quorum only: it commits the lower blocks too.
+    pub(super) fn certify_commits(&mut self, now: Now) {
+        while let Some((_, commit)) = self.commit_quorums.pop_last() {
+            if self.is_new_commit(&commit)
+                && let Some(certificate) =
+                    self.build_certificate(|consensus| &mut consensus.commits, commit, now)
+            {
+                self.adopt_commit_certificate(certificate, now);
+            }
+        }
+    }
+
+    pub(super) fn is_new_commit(&self, commit: &Commit) -> bool {
+        let current = self.commit_certificate.as_ref();
+        current.is_none_or(|current| commit.0.height > current.statement.0.height)
+    }
+
+    pub(super) fn adopt_commit_certificate(
+        &mut self,
+        certificate: Verified<Certificate<Commit>>,
+        now: Now,
+    ) {
+        self.raise_commit_target(certificate.statement.0, now);
+        self.commit_certificate = Some(certificate);
+    }
+
+    pub(super) fn raise_commit_target(&mut self, block: BlockRef, now: Now) {
+        if block.height <= self.commit_target.height {
+            return;
+        }
+        self.commit_target = block;
+        self.tree.mark_decided(get_key(&block));
+        if block.view >= self.get_view() {
+            self.view.first_commit_at.get_or_insert(now.monotonic);
+            self.view.last_commit_at = Some(now.monotonic);
+        }
+    }
+
+    pub(super) fn commit_decided_blocks(&mut self, now: Now) {
+        while self.commit_next_block(now).is_some() {
+            self.stalled_since = None;
+        }
+        self.skip_unavailable_blocks(now);
+    }
+
+    fn commit_next_block(&mut self, now: Now) -> Option<()> {
+        let key = self.tree.list_decided(1).next()?;
+        let node = self.tree.get_mut(&key)?;
+        if !node.block.is_child_of(&self.tail.get_tip()) {
+            self.fork_height = Some(key.0);
+            return None;
+        }
+        let full = node.complete_from_pool(&mut self.pool)?.clone();
+        let is_logged = node.is_logged;
+        self.tree.raise_floor(key.0);
+        for digest in &full.block.request_digests {
+            self.pool.remove(digest);
+        }
+        self.recent_requests.insert_block(&full);
+        self.committed_operation_count += full.count_operations() as u64;
+        // A leader near the run-ahead bound has a reason to leave blocks empty.
+        let is_throttled =
+            self.compute_run_ahead(&self.get_tip_position()) > self.config.run_ahead_bytes / 2;
+        self.view
+            .monitor
+            .record_commit(!is_throttled && has_spare_room(&full), now.monotonic);
+        self.tail.push(full, is_logged);
+        Some(())
+    }
+
+    /// Skips to the stable checkpoint if the peers no longer have, or do not send, the next block.
+    fn skip_unavailable_blocks(&mut self, now: Now) {
+        let next_height = self.tail.get_tip().height.get_next();
+        let Some(stable) = self
+            .get_stable_checkpoint()
+            .filter(|stable| stable.block.height >= next_height)
+        else {
+            return;
+        };
+        let stalled_since = *self.stalled_since.get_or_insert(now.monotonic);
+        let pruned_count = self
+            .peers
+            .list_live(now.monotonic)
+            .filter(|(_, peer)| {
+                peer.report
+                    .is_some_and(|report| report.tail_start > next_height)
+            })
+            .count();
+        // Up to f of these reports may be lies; a lie in the other direction only costs the timeout.
+        if pruned_count >= 2 * self.committee.get_fault_limit()
+            || now.monotonic > stalled_since + CATCH_UP_TIMEOUT + 4 * self.round_trip
+        {
+            tracing::info!(%next_height, checkpoint = stable.number, "blocks are unavailable; skipping");
+            self.skip_to_checkpoint(&stable);
+        }
+    }
+}

@@ -1,0 +1,180 @@
+//! Fetches the headers and bodies that voting and committing need.
+
+use std::time::Duration;
+
+use heronfield_protocol::block::MAX_BLOCK_BYTES;
+use heronfield_protocol::{
+    Block, Digest, Now, PeerMessage, ReplicaIndex, Request, VerifiedRequest,
+};
+
+use super::Consensus;
+use crate::block_tree::{BlockKey, get_key, get_parent_key};
+use crate::fetcher::{Fetch, HeaderPurpose};
+
+/// A voting replica waits this long plus half a round trip for the bank's own copy of a body.
+const BODY_GRACE_PERIOD: Duration = Duration::from_millis(8);
+/// The committed blocks above the tip whose bodies are fetched in parallel.
+const DECIDED_FETCH_COUNT: u64 = 96;
+/// No fetch for an uncommitted block starts while this many fetches are in progress, which bounds
+/// the signatures that a faulty leader can make a follower verify.
+const UNDECIDED_FETCH_COUNT: usize = 32;
+
+impl Consensus {
+    /// Completes the block from the pool, or else schedules a fetch of its missing requests.
+    pub(super) fn request_bodies(&mut self, key: BlockKey, now: Now) {
+        let Some(node) = self.tree.get_mut(&key) else {
+            return;
+        };
+        if node.complete_from_pool(&mut self.pool).is_some()
+            || self.fetcher.bodies.contains_key(&key)
+        {
+            return;
+        }
+        let proposer = self.committee.get_leader(node.block.view);
+        let is_decided = self.tree.is_decided(&key);
+        let is_lowest = self
+            .fetcher
+            .bodies
+            .first_key_value()
+            .is_none_or(|(lowest, _)| key < *lowest);
+        if !is_decided && !is_lowest && self.fetcher.bodies.len() >= UNDECIDED_FETCH_COUNT {
+            return;
+        }
+        let fetch = if self.is_participating() && !self.is_behind() {
+            Fetch::new(
+                now.monotonic + BODY_GRACE_PERIOD + self.round_trip / 2,
+                Some(proposer),
+            )
+        } else {
+            Fetch::new(now.monotonic, None)
+        };
+        self.fetcher.bodies.insert(key, fetch);
+    }
+
+    pub(super) fn cancel_undecided_fetches(&mut self) {
+        self.fetcher.headers.remove(&HeaderPurpose::Voting);
+        self.fetcher
+            .bodies
+            .retain(|key, _| self.tree.is_decided(key));
+    }
+
+    pub(super) fn run_fetches(&mut self, now: Now) {
+        self.run_header_fetches(now);
+        let decided: Vec<_> = self.tree.list_decided(DECIDED_FETCH_COUNT).collect();
+        for key in decided {
+            self.request_bodies(key, now);
+        }
+        self.fetcher.bodies.retain(|key, fetch| {
+            let Some(node) = self.tree.get_mut(key) else {
+                return false;
+            };
+            if node.complete_from_pool(&mut self.pool).is_some() {
+                return false;
+            }
+            if fetch.is_due(now.monotonic)
+                && let Some(peer) =
+                    fetch.start_attempt(key.0, &mut self.peers, self.round_trip, now.monotonic)
+            {
+                let request = PeerMessage::GetBodies {
+                    block_digest: key.1,
+                    indexes: node.list_missing(&mut self.pool),
+                };
+                self.outbox.send(peer, request);
+            }
+            true
+        });
+    }
+
+    fn run_header_fetches(&mut self, now: Now) {
+        let next_height = self.tail.get_tip().height.get_next();
+        self.fetcher.headers.retain(|_, header| {
+            header.key.0 >= next_height && self.tree.get(&header.key).is_none()
+        });
+        if let Some((oldest, newest)) = self.tree.get_unlinked_range() {
+            self.fetcher
+                .request_headers(HeaderPurpose::OldestGap, oldest, next_height);
+            if newest != oldest {
+                self.fetcher
+                    .request_headers(HeaderPurpose::NewestGap, newest, oldest.0.get_next());
+            }
+        }
+        for header in self.fetcher.headers.values_mut() {
+            let (height, digest) = header.key;
+            if header.fetch.is_due(now.monotonic)
+                && let Some(peer) = header.fetch.start_attempt(
+                    height,
+                    &mut self.peers,
+                    self.round_trip,
+                    now.monotonic,
+                )
+            {
+                let min_height = header.min_height.max(next_height);
+                self.outbox
+                    .send(peer, PeerMessage::GetBlocks { digest, min_height });
+            }
+        }
+    }
+
+    pub(super) fn handle_blocks(
+        &mut self,
+        sender: ReplicaIndex,
+        digest: Digest,
+        blocks: Vec<Block>,
+        now: Now,
+    ) {
+        let Some(header) = self.fetcher.find_header_fetch(digest) else {
+            return;
+        };
+        let mut expected_key = header.key;
+        header.fetch.record_answer(sender, now.monotonic);
+        if blocks.len() <= 1 && expected_key.0 > header.min_height {
+            // A peer that sends one block at a time would make the catch-up arbitrarily slow.
+            self.peers[sender].avoid(now.monotonic);
+        }
+        for block in blocks {
+            if get_key(&block.get_ref()) != expected_key {
+                break;
+            }
+            expected_key = get_parent_key(&block);
+            self.tree.insert_header(block);
+        }
+    }
+
+    pub(super) fn handle_bodies(
+        &mut self,
+        sender: ReplicaIndex,
+        block_digest: Digest,
+        mut requests: Vec<Request>,
+        now: Now,
+    ) {
+        let Some(key) = self.tree.find_key(block_digest) else {
+            return;
+        };
+        let Some(fetch) = self.fetcher.bodies.get_mut(&key) else {
+            return;
+        };
+        // The certificate of a committed block stands in for the signatures of its requests.
+        if !self.tree.is_decided(&key) {
+            if !fetch.was_sent_to(sender) {
+                return;
+            }
+            let (valid, _) =
+                VerifiedRequest::verify_batch(requests, self.committee.get_cluster_id());
+            requests = valid
+                .into_iter()
+                .map(VerifiedRequest::into_request)
+                .collect();
+        }
+        fetch.record_answer(sender, now.monotonic);
+        let Some(node) = self.tree.get_mut(&key) else {
+            return;
+        };
+        // A block that is already oversized can never be accepted.
+        if node.count_collected_bytes() <= MAX_BLOCK_BYTES {
+            node.add_requests(requests);
+        }
+        if node.complete_from_pool(&mut self.pool).is_none() {
+            self.peers[sender].avoid(now.monotonic);
+        }
+    }
+}

@@ -1,0 +1,141 @@
+//! Heartbeats and retransmission: how replicas that missed messages come back into step.
+
+use std::time::Duration;
+
+use heronfield_protocol::peer_message::{HandshakeResponse, Heartbeat, LatestCertificates};
+use heronfield_protocol::time::convert_to_microseconds;
+use heronfield_protocol::{Now, PeerMessage, ReplicaIndex};
+
+use super::Consensus;
+use crate::config::{HEARTBEAT_INTERVAL, RESEND_INTERVAL};
+use crate::leader_monitor::LeaderMonitor;
+use crate::peers::PeerReport;
+
+impl Consensus {
+    /// Notes that the connection to `peer` has opened, and repeats what it may have missed.
+    pub fn handle_connection(&mut self, peer: ReplicaIndex, now: Now) {
+        self.peers[peer].set_connected(true, now.monotonic);
+        self.send_view_proof(peer);
+        self.outbox.send(peer, self.build_heartbeat(now));
+        for message in self.last_sent.values() {
+            self.outbox.send(peer, message.clone());
+        }
+        if peer == self.get_leader() {
+            // Forwarded requests may have been lost with the old connection.
+            self.view.monitor = LeaderMonitor::default();
+            self.pool.reschedule_all();
+        }
+    }
+
+    /// Notes that the connection to `peer` has closed.
+    pub fn handle_disconnection(&mut self, peer: ReplicaIndex, now: Now) {
+        self.peers[peer].set_connected(false, now.monotonic);
+    }
+
+    pub(super) fn handle_heartbeat(
+        &mut self,
+        sender: ReplicaIndex,
+        heartbeat: Heartbeat,
+        now: Now,
+    ) {
+        self.peers[sender].report = Some(PeerReport {
+            is_ready: heartbeat.is_ready,
+            tail_start: heartbeat.tail_start,
+        });
+        self.handle_certificates(sender, heartbeat.certificates, now);
+        if self.reserve_small_response(sender, now) {
+            self.outbox
+                .send(sender, PeerMessage::HeartbeatEcho(heartbeat.sent_at_us));
+            if heartbeat.view < self.get_view() {
+                self.send_view_proof(sender);
+            }
+        }
+    }
+
+    pub(super) fn handle_echo(&mut self, sender: ReplicaIndex, sent_at_us: u64, now: Now) {
+        let sample = now
+            .monotonic
+            .saturating_sub(Duration::from_micros(sent_at_us));
+        self.peers[sender].record_round_trip(sample);
+        let rank = 2 * self.committee.get_fault_limit();
+        self.round_trip = self.peers.compute_round_trip(rank, now.monotonic);
+    }
+
+    /// Adopts the view, the evidence and the certificates in a handshake response.
+    pub(super) fn handle_handshake_response(
+        &mut self,
+        sender: ReplicaIndex,
+        response: HandshakeResponse,
+        now: Now,
+    ) {
+        if let Some(proof) = response.view_proof {
+            self.handle_view_proof(sender, proof, now);
+        }
+        if let Some(evidence) = response.evidence {
+            self.handle_evidence(sender, evidence, now);
+        }
+        self.handle_certificates(sender, response.certificates, now);
+    }
+
+    pub(super) fn handle_certificates(
+        &mut self,
+        sender: ReplicaIndex,
+        certificates: LatestCertificates,
+        now: Now,
+    ) {
+        if let Some(commit) = certificates
+            .commit
+            .filter(|commit| self.is_new_commit(&commit.statement))
+            && let Some(commit) = self.verify_from(sender, commit, now)
+        {
+            self.adopt_commit_certificate(commit, now);
+        }
+        if let Some(stable) = certificates
+            .stable
+            .filter(|stable| self.is_new_checkpoint(&stable.statement))
+            && let Some(stable) = self.verify_from(sender, stable, now)
+        {
+            self.adopt_stable_certificate(stable, now);
+        }
+    }
+
+    pub(super) fn send_periodic_messages(&mut self, now: Now) {
+        if now.monotonic < self.next_heartbeat_at {
+            return;
+        }
+        self.next_heartbeat_at = now.monotonic + HEARTBEAT_INTERVAL;
+        self.outbox.broadcast(self.build_heartbeat(now));
+        let last_commit_at = self.view.last_commit_at.unwrap_or_default();
+        let is_stalled = now.monotonic >= last_commit_at + RESEND_INTERVAL;
+        if is_stalled && now.monotonic >= self.next_resend_at {
+            self.next_resend_at = now.monotonic + RESEND_INTERVAL;
+            for message in self.last_sent.values() {
+                self.outbox.broadcast(message.clone());
+            }
+        }
+    }
+
+    pub(super) fn get_latest_certificates(&self) -> LatestCertificates {
+        LatestCertificates {
+            commit: self.commit_certificate.as_deref().cloned(),
+            stable: self.stable_certificate.as_deref().cloned(),
+        }
+    }
+
+    fn build_heartbeat(&self, now: Now) -> PeerMessage {
+        PeerMessage::Heartbeat(Box::new(Heartbeat {
+            sent_at_us: convert_to_microseconds(now.monotonic),
+            view: self.get_view(),
+            is_ready: self.is_participating(),
+            tail_start: self.tail.get_start_height(),
+            certificates: self.get_latest_certificates(),
+        }))
+    }
+
+    fn send_view_proof(&mut self, peer: ReplicaIndex) {
+        if let Some(proof) = self.get_record().get_view_proof() {
+            self.outbox
+                .send(peer, PeerMessage::NewView(Box::new(proof.clone())));
+        }
+    }
+}

@@ -1,0 +1,102 @@
+//! What ordering writes to the WAL, what happens when that is durable, and how it is read back.
+
+use hashbrown::HashMap;
+use heronfield_protocol::{Now, PeerMessage};
+use heronfield_safety::{PendingRecord, Verified};
+
+use super::Consensus;
+use crate::config::WAL_BYTES_PER_BLOCK;
+use crate::{FullBlock, LogEntry};
+
+impl Consensus {
+    /// Takes the next append: the voting record together with the blocks that it votes for. The third
+    /// value is the size to pass to [`Self::handle_persisted`].
+    ///
+    /// With `is_forced` there is always an append, and it holds the peers' latest votes too.
+    pub fn take_append(&mut self, is_forced: bool) -> Option<(PendingRecord, LogEntry, usize)> {
+        if !is_forced && !self.signer.has_unsaved_changes() && self.unlogged_blocks.is_empty() {
+            return None;
+        }
+        let replicas = self.committee.list_replicas().filter(|_| is_forced);
+        let entry = LogEntry {
+            blocks: std::mem::take(&mut self.unlogged_blocks),
+            certificates: self.get_latest_certificates(),
+            witnessed: replicas
+                .map(|signer| self.get_witnessed_votes(signer))
+                .collect(),
+        };
+        let block_bytes: usize = entry.blocks.iter().map(FullBlock::get_memory_bytes).sum();
+        self.unsynced_bytes += WAL_BYTES_PER_BLOCK;
+        Some((
+            self.signer.take_pending_record(),
+            entry,
+            block_bytes + WAL_BYTES_PER_BLOCK,
+        ))
+    }
+
+    /// Counts this replica's own `messages`, which appends of `byte_count` bytes have released.
+    pub fn handle_persisted(&mut self, messages: Vec<PeerMessage>, byte_count: usize, now: Now) {
+        self.unsynced_bytes -= byte_count;
+        for message in messages {
+            let Some(statement) = message.get_statement() else {
+                continue;
+            };
+            match &message {
+                PeerMessage::Proposal(proposal) => {
+                    if proposal.block.view == self.get_view() {
+                        self.view.unsynced_proposal_count -= 1;
+                    }
+                    self.handle_prepare(proposal.vote, now);
+                }
+                _ => self.handle_message(self.index, message.clone(), now),
+            }
+            if !self.get_record().is_fenced() {
+                self.last_sent
+                    .insert(statement.get_kind_and_position().0, message);
+            }
+        }
+    }
+
+    pub(super) fn log_block(&mut self, full: FullBlock) {
+        self.unsynced_bytes += full.get_memory_bytes();
+        self.unlogged_blocks.push(full);
+    }
+
+    pub(super) fn is_log_congested(&self) -> bool {
+        self.unsynced_bytes > self.config.in_flight_bytes
+    }
+
+    pub(super) fn restore_from_log(&mut self, log: LogEntry, now: Now) {
+        let mut blocks: HashMap<_, _> = log
+            .blocks
+            .into_iter()
+            .filter(FullBlock::has_matching_requests)
+            .map(|full| (full.block.get_digest(), full))
+            .collect();
+        self.handle_certificates(self.index, log.certificates, now);
+        if let Some(stable) = self.get_stable_checkpoint() {
+            self.skip_to_checkpoint(&stable);
+            // The stored state may be older than this checkpoint, and then needs the blocks before it.
+            let mut digest = stable.block.digest;
+            let mut ancestors = Vec::new();
+            while let Some(full) = blocks.remove(&digest) {
+                digest = full.block.parent_digest;
+                ancestors.push(full);
+            }
+            for full in ancestors.into_iter().rev() {
+                self.tail.push(full, true);
+            }
+        }
+        for full in blocks.into_values() {
+            self.tree.insert_full_block(full, true);
+        }
+        for witnessed in log.witnessed {
+            witnessed.prepare.map(|vote| self.prepares.insert(vote));
+            witnessed.commit.map(|vote| self.commits.insert(vote));
+            witnessed.timeout.map(|vote| self.timeouts.insert(vote));
+        }
+        let evidence = self.get_record().get_timeout_evidence().cloned();
+        self.view.evidence =
+            evidence.and_then(|evidence| Verified::new(evidence, &self.committee).ok());
+    }
+}

@@ -1,0 +1,384 @@
+//! The protocol's state and its entry points. Each submodule implements one part of the protocol.
+//!
+//! The `handle_*` functions only record what arrived. [`Consensus::advance`] then does everything
+//! that has become possible, once for a whole batch of inputs.
+
+mod checkpoints;
+mod committing;
+mod fetching;
+mod heartbeats;
+mod logging;
+mod proofs;
+mod proposing;
+mod requests;
+mod serving;
+mod view_change;
+mod voting;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use heronfield_protocol::bank_message::AddressedMessage;
+use heronfield_protocol::statement::Equivocation;
+use heronfield_protocol::{
+    BlockRef, Certificate, Checkpoint, Commit, Committee, Digest, Evidence, Genesis, Height, Now,
+    PeerMessage, Prepare, ReplicaIndex, ReplicaStatus, Signed, SignedStatement, SigningKey, Slot,
+    StableCertificate, Suspect, Timeout, TimeoutCertificate, View,
+};
+use heronfield_safety::{Signer, Verified, VotingRecord};
+
+use crate::block_tree::BlockTree;
+use crate::committed_tail::CommittedTail;
+use crate::config::WAL_BYTES_PER_BLOCK;
+use crate::fetcher::Fetcher;
+use crate::inline_policy::InlinePolicy;
+use crate::leader_monitor::LeaderMonitor;
+use crate::peers::Peers;
+use crate::recent_requests::RecentRequests;
+use crate::request_pool::RequestPool;
+use crate::vote_log::VoteLog;
+use crate::{ConsensusConfig, FullBlock, LogEntry};
+
+/// The checkpoint votes kept per replica: more than the run-ahead bound can leave unstable.
+const CHECKPOINT_VOTE_CAPACITY: usize = 1024;
+/// The suspects and timeouts kept per replica.
+const VIEW_VOTE_CAPACITY: usize = 8;
+
+/// The identity and settings of one replica.
+#[derive(Debug)]
+pub struct ConsensusSetup<'a> {
+    /// The genesis file.
+    pub genesis: &'a Genesis,
+    /// This replica's index in it.
+    pub index: ReplicaIndex,
+    /// This replica's consensus key.
+    pub consensus_key: SigningKey,
+    /// The local limits.
+    pub config: ConsensusConfig,
+}
+
+/// How far the replica takes part.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Participation {
+    /// It follows the committed chain, serves peers and signs only checkpoints.
+    Following,
+    /// It also accepts requests, votes and proposes.
+    Voting,
+    /// Like `Voting`, but as leader it lets its blocks commit and then hands over.
+    Stopping,
+}
+
+/// Unsigned messages to send. Signed ones leave only through the WAL.
+#[derive(Debug, Default)]
+pub struct Outbox {
+    /// Messages for one peer, or for all of them (`None`).
+    pub messages: Vec<(Option<ReplicaIndex>, PeerMessage)>,
+    /// Refusals for banks.
+    pub refusals: Vec<AddressedMessage>,
+}
+
+impl Outbox {
+    /// Queues `message` for `peer`.
+    pub fn send(&mut self, peer: ReplicaIndex, message: PeerMessage) {
+        self.messages.push((Some(peer), message));
+    }
+
+    /// Queues `message` for all peers.
+    pub fn broadcast(&mut self, message: PeerMessage) {
+        self.messages.push((None, message));
+    }
+}
+
+/// What a replica forgets when it enters a view.
+#[derive(Debug, Default)]
+struct ViewState {
+    /// When the replica entered the view or began to vote in it.
+    started_at: Duration,
+    /// When a block of this view was first and last proven committed.
+    first_commit_at: Option<Duration>,
+    last_commit_at: Option<Duration>,
+    /// The timeout certificate on which the leader built the first block.
+    leader_proof: Option<Verified<TimeoutCertificate>>,
+    /// The proposals that await this replica's vote.
+    proposals: BTreeMap<Height, Digest>,
+    /// The highest prepare certificate of this view.
+    prepared: Option<Verified<Certificate<Prepare>>>,
+    evidence: Option<Verified<Evidence>>,
+    /// The valid timeouts, and the highest certificate that came with them.
+    timeouts: BTreeMap<ReplicaIndex, Signed<Timeout>>,
+    timeout_high_certificate: Option<Verified<Certificate<Prepare>>>,
+    /// When this replica, as leader, last proposed, and how many proposals await their sync.
+    last_proposal_at: Option<Duration>,
+    unsynced_proposal_count: usize,
+    monitor: LeaderMonitor,
+    inline_policy: InlinePolicy,
+}
+
+/// One replica's part in ordering.
+#[derive(Debug)]
+pub struct Consensus {
+    /// The messages produced so far. The caller drains it.
+    pub outbox: Outbox,
+    index: ReplicaIndex,
+    committee: Committee,
+    config: ConsensusConfig,
+    max_request_lifetime: Duration,
+    participation: Participation,
+    signer: Signer,
+    peers: Peers,
+    /// The round trip to the 2f-th fastest peer.
+    round_trip: Duration,
+    pool: RequestPool,
+    recent_requests: RecentRequests,
+    tree: BlockTree,
+    tail: CommittedTail,
+    fetcher: Fetcher,
+    view: ViewState,
+    /// The views in a row that ended without a commit.
+    failed_view_count: usize,
+
+    prepares: VoteLog<Prepare>,
+    commits: VoteLog<Commit>,
+    suspects: VoteLog<Suspect>,
+    timeouts: VoteLog<Timeout>,
+    checkpoints: VoteLog<Checkpoint>,
+    /// Statements with q votes whose signatures are not yet verified.
+    prepare_quorums: BTreeMap<Slot, Prepare>,
+    commit_quorums: BTreeMap<Height, Commit>,
+    checkpoint_quorums: BTreeMap<u64, Checkpoint>,
+    equivocations: BTreeMap<ReplicaIndex, Equivocation>,
+    /// The last signed message of each kind, by signature domain.
+    last_sent: BTreeMap<&'static str, PeerMessage>,
+
+    commit_certificate: Option<Verified<Certificate<Commit>>>,
+    stable_certificate: Option<Verified<StableCertificate>>,
+    /// The highest block that a certificate proves committed.
+    commit_target: BlockRef,
+    /// A local checkpoint that the signer has not accepted yet.
+    unsigned_checkpoint: Option<Checkpoint>,
+    /// Since when the tip has stood still below the stable checkpoint.
+    stalled_since: Option<Duration>,
+    /// The height at which certificates contradict the committed chain. It takes over f faults.
+    fork_height: Option<Height>,
+    committed_operation_count: u64,
+
+    /// Blocks for the next append, and the bytes of all appends that await their sync.
+    unlogged_blocks: Vec<FullBlock>,
+    unsynced_bytes: usize,
+
+    next_heartbeat_at: Duration,
+    next_resend_at: Duration,
+    next_pool_scan_at: Duration,
+    next_proposal_at: Option<Duration>,
+}
+
+impl Consensus {
+    /// Resumes from the voting record and the merged entries of the WAL.
+    pub fn new(setup: ConsensusSetup<'_>, record: VotingRecord, log: LogEntry, now: Now) -> Self {
+        let ConsensusSetup {
+            genesis,
+            index,
+            consensus_key,
+            mut config,
+        } = setup;
+        let committee = genesis.build_committee();
+        // Half of the bound must hold a checkpoint interval of empty blocks, or ordering could stop
+        // before the checkpoint that would let it continue.
+        let block_count = genesis.parameters.checkpoint_block_count + 3 * config.window_block_count;
+        config.run_ahead_bytes = config
+            .run_ahead_bytes
+            .max(2 * WAL_BYTES_PER_BLOCK * block_count as usize);
+        let block_vote_capacity = 4 * config.window_block_count as usize;
+        let mut consensus = Self {
+            outbox: Outbox::default(),
+            index,
+            config,
+            max_request_lifetime: genesis.parameters.get_max_request_lifetime(),
+            participation: Participation::Following,
+            signer: Signer::new(index, committee.clone(), consensus_key, record),
+            peers: Peers::new(index, &committee),
+            round_trip: Duration::ZERO,
+            pool: RequestPool::new(config.pool_bytes),
+            recent_requests: RecentRequests::default(),
+            tree: BlockTree::default(),
+            tail: CommittedTail::new(committee.get_genesis_block(), genesis.timestamp),
+            fetcher: Fetcher::default(),
+            view: ViewState::default(),
+            failed_view_count: 0,
+            prepares: VoteLog::new(&committee, block_vote_capacity),
+            commits: VoteLog::new(&committee, block_vote_capacity),
+            suspects: VoteLog::new(&committee, VIEW_VOTE_CAPACITY),
+            timeouts: VoteLog::new(&committee, VIEW_VOTE_CAPACITY),
+            checkpoints: VoteLog::new(&committee, CHECKPOINT_VOTE_CAPACITY),
+            prepare_quorums: BTreeMap::new(),
+            commit_quorums: BTreeMap::new(),
+            checkpoint_quorums: BTreeMap::new(),
+            equivocations: BTreeMap::new(),
+            last_sent: BTreeMap::new(),
+            commit_certificate: None,
+            stable_certificate: None,
+            commit_target: committee.get_genesis_block(),
+            unsigned_checkpoint: None,
+            stalled_since: None,
+            fork_height: None,
+            committed_operation_count: 0,
+            unlogged_blocks: Vec::new(),
+            unsynced_bytes: 0,
+            next_heartbeat_at: now.monotonic,
+            next_resend_at: now.monotonic,
+            next_pool_scan_at: now.monotonic,
+            next_proposal_at: None,
+            committee,
+        };
+        consensus.restore_from_log(log, now);
+        consensus
+    }
+
+    /// Returns the replica set.
+    pub fn get_committee(&self) -> &Committee {
+        &self.committee
+    }
+
+    /// Returns the voting record.
+    pub fn get_record(&self) -> &VotingRecord {
+        self.signer.get_record()
+    }
+
+    /// See [`Signer::complete_handshake`].
+    pub fn complete_handshake(&mut self, fence: View) {
+        self.signer.complete_handshake(fence);
+    }
+
+    /// See [`Signer::detect_loss`].
+    pub fn detect_loss(&mut self, statement: &SignedStatement) -> bool {
+        let is_loss = self.signer.detect_loss(statement);
+        if is_loss {
+            self.last_sent.clear();
+        }
+        is_loss
+    }
+
+    /// Changes how far the replica takes part, and tells the peers.
+    pub fn set_participation(&mut self, participation: Participation, now: Now) {
+        let previous = std::mem::replace(&mut self.participation, participation);
+        if (previous == Participation::Following) != (participation == Participation::Following) {
+            self.pool.clear();
+            self.view.started_at = now.monotonic;
+            self.view.monitor = LeaderMonitor::default();
+            self.next_heartbeat_at = now.monotonic;
+        }
+    }
+
+    /// Records a message from `sender`, which the connection has authenticated as another member.
+    pub fn handle_message(&mut self, sender: ReplicaIndex, message: PeerMessage, now: Now) {
+        let statement = message.get_statement();
+        if statement.is_some_and(|statement| statement.get_signer() != sender) {
+            return self.mute_peer(sender, now);
+        }
+        match message {
+            PeerMessage::Proposal(proposal) => self.handle_proposal(sender, *proposal, now),
+            PeerMessage::Prepare(vote) => drop(self.handle_prepare(vote, now)),
+            PeerMessage::Commit(vote) => self.handle_commit(vote, now),
+            PeerMessage::Suspect(suspect) => drop(self.suspects.insert(suspect)),
+            PeerMessage::Timeout(timeout) => self.handle_timeout(*timeout, now),
+            PeerMessage::Checkpoint(vote) => self.handle_checkpoint_vote(vote, now),
+            PeerMessage::NewView(proof) => self.handle_view_proof(sender, *proof, now),
+            PeerMessage::Heartbeat(heartbeat) => self.handle_heartbeat(sender, *heartbeat, now),
+            PeerMessage::HeartbeatEcho(sent_at_us) => self.handle_echo(sender, sent_at_us, now),
+            PeerMessage::Requests(requests) => self.handle_peer_requests(sender, requests, now),
+            PeerMessage::GetBlocks { digest, min_height } => {
+                self.serve_blocks(sender, digest, min_height, now);
+            }
+            PeerMessage::Blocks { digest, blocks } => {
+                self.handle_blocks(sender, digest, blocks, now)
+            }
+            PeerMessage::GetBodies {
+                block_digest,
+                indexes,
+            } => self.serve_bodies(sender, block_digest, &indexes, now),
+            PeerMessage::Bodies {
+                block_digest,
+                requests,
+            } => self.handle_bodies(sender, block_digest, requests, now),
+            PeerMessage::HandshakeRequest(nonce) => self.serve_handshake(sender, nonce, now),
+            PeerMessage::HandshakeResponse(response) => {
+                self.handle_handshake_response(sender, *response, now);
+            }
+            PeerMessage::ViewChangeRequest(view) => {
+                self.handle_view_change_request(sender, view, now);
+            }
+        }
+    }
+
+    /// Notes that `sender` is alive, and returns whether its message should be handled.
+    pub fn admit_message(&mut self, sender: ReplicaIndex, now: Now) -> bool {
+        self.peers[sender].record_message(now.monotonic)
+    }
+
+    /// Does everything that the inputs so far and the time allow.
+    pub fn advance(&mut self, now: Now) {
+        self.certify_commits(now);
+        self.certify_checkpoints(now);
+        self.commit_decided_blocks(now);
+        self.run_view_change(now);
+        self.vote_on_proposals(now);
+        self.certify_prepares(now);
+        self.propose_blocks(now);
+        self.sign_checkpoint();
+        self.scan_pool(now);
+        self.run_fetches(now);
+        self.send_periodic_messages(now);
+    }
+
+    /// Returns the time at which [`Self::advance`] must run even without an input.
+    pub fn get_deadline(&self) -> Duration {
+        [self.next_proposal_at, self.fetcher.get_deadline()]
+            .into_iter()
+            .flatten()
+            .fold(
+                self.next_heartbeat_at.min(self.next_pool_scan_at),
+                Duration::min,
+            )
+    }
+
+    /// Returns the fields of the status that ordering knows.
+    pub fn get_status(&self, now: Now) -> ReplicaStatus {
+        let last_prepare = self.get_record().get_last_prepare();
+        let fork_alarm = self.fork_height.map(|height| {
+            let text =
+                format!("certificates conflict at height {height}: over f replicas are faulty");
+            ("fork".to_owned(), text)
+        });
+        ReplicaStatus {
+            index: self.index,
+            view: self.get_view(),
+            is_leader: self.is_leader(),
+            height: self.tail.get_tip().height,
+            voted_height: last_prepare.map(|vote| vote.0.height).unwrap_or_default(),
+            committed_operation_count: self.committed_operation_count,
+            pool_bytes: self.pool.get_memory_bytes() as u64,
+            peers: self.peers.list_statuses(now.monotonic),
+            alarms: fork_alarm.into_iter().collect(),
+            equivocations: self.equivocations.values().copied().collect(),
+            ..ReplicaStatus::default()
+        }
+    }
+
+    /// Returns the current view.
+    pub fn get_view(&self) -> View {
+        self.get_record().get_view()
+    }
+
+    /// Returns whether this replica leads the current view.
+    pub fn is_leader(&self) -> bool {
+        self.get_leader() == self.index
+    }
+
+    fn get_leader(&self) -> ReplicaIndex {
+        self.committee.get_leader(self.get_view())
+    }
+
+    fn is_participating(&self) -> bool {
+        self.participation != Participation::Following
+    }
+}

@@ -1,0 +1,158 @@
+//! The leader's part: when to propose, and what.
+
+use std::time::Duration;
+
+use heronfield_protocol::committee::EPOCH;
+use heronfield_protocol::{Block, BlockHeader, Now, PeerMessage};
+use heronfield_safety::Anchor;
+
+use super::voting::{Acceptance, ChainPosition};
+use super::{Consensus, Participation};
+use crate::FullBlock;
+use crate::block_tree::{get_key, get_parent_key};
+use crate::config::IDLE_BLOCK_INTERVAL;
+use crate::request_pool::Batch;
+use crate::validation::{get_min_timestamp, is_valid_at};
+
+/// Blocks that are not full are spaced by this fraction of the round trip: the wait is then a small
+/// part of the latency, and the signature cost per block stays small on slow networks.
+const BLOCKS_PER_ROUND_TRIP: u32 = 20;
+const MAX_BLOCK_INTERVAL: Duration = Duration::from_millis(10);
+/// With this many proposals waiting for their sync, a further one would only wait too.
+const MAX_UNSYNCED_PROPOSAL_COUNT: usize = 2;
+
+impl Consensus {
+    pub(super) fn propose_blocks(&mut self, now: Now) {
+        self.next_proposal_at = None;
+        while self.participation == Participation::Voting
+            && self.signer.can_propose()
+            && !self.is_log_congested()
+            && self.propose_block(now).is_some()
+        {}
+    }
+
+    /// Returns whether this replica has a proposal in the current view that is not committed.
+    pub(super) fn has_uncommitted_proposal(&self) -> bool {
+        self.get_last_vote_in_view()
+            .is_some_and(|block| block.height > self.commit_target.height)
+    }
+
+    fn propose_block(&mut self, now: Now) -> Option<()> {
+        let last_proposal = self.get_last_vote_in_view();
+        let parent = match last_proposal {
+            Some(block) => self.find_accepted_position(&get_key(&block))?,
+            None => self.prepare_first_parent(now)?,
+        };
+        let run_ahead = self.compute_run_ahead(&parent);
+        let is_window_open = parent.block.height.count_since(self.tail.get_tip().height)
+            < self.config.window_block_count;
+        let can_order = is_window_open && run_ahead < self.config.run_ahead_bytes;
+        // The first block is exempt from both bounds, or a window of uncommitted blocks from the
+        // previous view would never commit.
+        if last_proposal.is_some() {
+            let can_idle = is_window_open && run_ahead < self.get_idle_run_ahead_limit();
+            let due_at = self.get_proposal_due_time(can_order).filter(|_| can_idle)?;
+            if now.monotonic < due_at {
+                self.next_proposal_at = Some(due_at);
+                return None;
+            }
+        }
+        let view = self.get_view();
+        let timestamp = now.wall.max(get_min_timestamp(parent.timestamp));
+        let lifetime = self.max_request_lifetime;
+        let batch = if can_order {
+            self.pool
+                .take_batch(view, |request| is_valid_at(request, timestamp, lifetime))
+        } else {
+            Batch::default()
+        };
+        let block = Block::new(BlockHeader {
+            epoch: EPOCH,
+            view,
+            height: parent.block.height.get_next(),
+            parent_digest: parent.block.digest,
+            timestamp,
+            request_digests: batch
+                .requests
+                .iter()
+                .map(|request| request.get_digest())
+                .collect(),
+        });
+        let anchor = match last_proposal {
+            Some(_) => Anchor::LastVote,
+            None => Anchor::ViewStart(self.view.leader_proof.as_ref()),
+        };
+        if let Err(violation) = self
+            .signer
+            .propose(&block, anchor, self.view.prepared.is_none())
+        {
+            tracing::error!(%view, %violation, "the signer refused this leader's own proposal");
+            return None;
+        }
+        self.view.last_proposal_at = Some(now.monotonic);
+        self.view.unsynced_proposal_count += 1;
+        self.send_inline_bodies(&batch, now);
+        let key = get_key(&block.get_ref());
+        let requests = batch.requests.into();
+        self.tree
+            .insert_full_block(FullBlock { block, requests }, false);
+        self.mark_accepted(&key, parent.offset);
+        Some(())
+    }
+
+    /// Returns when the next block is due, or `None` if it must wait for a sync.
+    fn get_proposal_due_time(&self, can_order: bool) -> Option<Duration> {
+        let last_proposal_at = self.view.last_proposal_at.unwrap_or_default();
+        if !can_order || !self.pool.has_waiting_requests() {
+            return Some(last_proposal_at + IDLE_BLOCK_INTERVAL);
+        }
+        if self.pool.can_fill_block() {
+            return Some(last_proposal_at);
+        }
+        let min_interval = Duration::from_micros(self.config.min_block_interval_us);
+        let interval = (self.round_trip / BLOCKS_PER_ROUND_TRIP).min(MAX_BLOCK_INTERVAL);
+        (self.view.unsynced_proposal_count < MAX_UNSYNCED_PROPOSAL_COUNT)
+            .then_some(last_proposal_at + interval.max(min_interval))
+    }
+
+    /// Collects the chain that the first block of the view extends, and marks its requests as
+    /// proposed. Returns `None` while some of it is being fetched.
+    fn prepare_first_parent(&mut self, now: Now) -> Option<ChainPosition> {
+        let view = self.get_view();
+        let parent = self
+            .view
+            .leader_proof
+            .as_ref()?
+            .high_certificate
+            .statement
+            .0;
+        let Acceptance::Accepted(position) = self.accept_chain(get_key(&parent), now) else {
+            return None;
+        };
+        let mut key = get_key(&parent);
+        while let Some(node) = self.tree.get(&key) {
+            for digest in &node.block.request_digests {
+                self.pool.claim(digest, view);
+            }
+            key = get_parent_key(&node.block);
+        }
+        Some(position)
+    }
+
+    fn send_inline_bodies(&mut self, batch: &Batch, now: Now) {
+        let policy = &self.view.inline_policy;
+        if batch.forwarded_count == 0 && !policy.is_active() {
+            return;
+        }
+        let (forwarded, direct) = batch.requests.split_at(batch.forwarded_count);
+        for (peer, _) in self.peers.list_live(now.monotonic) {
+            let direct = direct.iter();
+            let inline =
+                direct.filter(|request| policy.should_inline(peer, request, now.monotonic));
+            let requests: Vec<_> = forwarded.iter().chain(inline).cloned().collect();
+            if !requests.is_empty() {
+                self.outbox.send(peer, PeerMessage::Requests(requests));
+            }
+        }
+    }
+}

@@ -1,0 +1,142 @@
+//! Admits requests to the pool, and forwards those that the leader has not proposed in time.
+
+use std::time::Duration;
+
+use heronfield_protocol::bank_message::AddressedMessage;
+use heronfield_protocol::{
+    Now, PeerMessage, RefusalReason, ReplicaIndex, Request, VerifiedRequest,
+};
+
+use super::Consensus;
+use crate::config::POOL_SCAN_INTERVAL;
+use crate::leader_monitor::{LeaderFault, LeaderMonitor};
+use crate::request_pool::Source;
+use crate::validation::is_valid_at;
+
+/// A leader orders a forwarded request again if it committed longer ago than this: the follower may
+/// have missed that block through a state transfer, and would otherwise suspect censorship.
+const REORDER_AGE: Duration = Duration::from_secs(1);
+
+impl Consensus {
+    /// Admits requests that banks sent on their own connections.
+    pub fn handle_requests(&mut self, requests: Vec<VerifiedRequest>, now: Now) {
+        for request in requests {
+            if let Err((request, reason)) = self.admit_request(request, now) {
+                let refusal = AddressedMessage::build_refusal(&request, reason);
+                self.outbox.refusals.push(refusal);
+            }
+        }
+    }
+
+    fn admit_request(
+        &mut self,
+        request: VerifiedRequest,
+        now: Now,
+    ) -> Result<(), (Request, RefusalReason)> {
+        if !self.is_participating() {
+            return Err((request.into_request(), RefusalReason::NotReady));
+        }
+        if !is_valid_at(&request, now.wall, self.max_request_lifetime) {
+            return Err((request.into_request(), RefusalReason::InvalidExpiry));
+        }
+        // Execution replies whether or not the request has arrived here.
+        if self
+            .recent_requests
+            .get_commit_time(&request.get_digest())
+            .is_some()
+        {
+            return Ok(());
+        }
+        let source = Source::Bank(request.get_header().bank_id);
+        self.pool
+            .insert(source, request, now.monotonic)
+            .map_err(|request| (request, RefusalReason::Busy))
+    }
+
+    /// Admits the requests that a follower forwards, or that the leader sends ahead of a proposal.
+    pub(super) fn handle_peer_requests(
+        &mut self,
+        sender: ReplicaIndex,
+        mut requests: Vec<Request>,
+        now: Now,
+    ) {
+        let is_leader = self.is_leader();
+        if !self.is_participating() || !(is_leader || sender == self.get_leader()) {
+            return;
+        }
+        let reorder_before = self.tail.get_tip_timestamp().saturating_sub(REORDER_AGE);
+        requests.retain(|request| {
+            let digest = request.get_digest();
+            let commit_time = self.recent_requests.get_commit_time(&digest);
+            commit_time.is_none_or(|commit_time| commit_time < reorder_before)
+                && !self.pool.promote(sender, &digest, now.monotonic)
+        });
+        let cluster_id = self.committee.get_cluster_id();
+        let (valid, invalid) = VerifiedRequest::verify_batch(requests, cluster_id);
+        if !invalid.is_empty() {
+            self.mute_peer(sender, now);
+        }
+        for request in valid {
+            // An honest follower forwards less than its queue holds, and a dropped body is fetched.
+            let _ = self
+                .pool
+                .insert(Source::Peer(sender), request, now.monotonic);
+        }
+    }
+
+    pub(super) fn scan_pool(&mut self, now: Now) {
+        if now.monotonic < self.next_pool_scan_at {
+            return;
+        }
+        self.next_pool_scan_at = now.monotonic + POOL_SCAN_INTERVAL;
+        self.pool
+            .drop_stale(self.tail.get_tip_timestamp(), now.monotonic);
+        self.view.inline_policy.drop_expired(now.monotonic);
+        // A replica that lags cannot tell which requests the leader has ordered.
+        if !self.is_participating() || self.is_leader() || self.is_behind() {
+            return;
+        }
+        let view = self.get_view();
+        let fault = self.view.monitor.find_fault(
+            |digest| self.pool.is_waiting(digest, view),
+            self.tail.get_tip_timestamp(),
+            self.round_trip,
+            now.monotonic,
+        );
+        match fault {
+            Some(LeaderFault::Censoring) => self.suspect_leader("it omits a forwarded request"),
+            Some(LeaderFault::Slow) => self.suspect_leader("it is steadily slow"),
+            None => {}
+        }
+        self.forward_overdue_requests(now);
+    }
+
+    fn forward_overdue_requests(&mut self, now: Now) {
+        // Until the view commits, its leader may not have entered it, and would drop the requests.
+        let Some(first_commit_at) = self.view.first_commit_at else {
+            return;
+        };
+        let delay = LeaderMonitor::get_forward_delay(self.round_trip);
+        if now.monotonic < first_commit_at + delay {
+            return;
+        }
+        let byte_limit = self.view.monitor.get_forward_capacity();
+        let mut requests =
+            self.pool
+                .take_overdue(self.get_view(), now.monotonic - delay, byte_limit);
+        let block_time = self.tail.get_tip_timestamp();
+        requests.retain(|request| {
+            let is_valid = is_valid_at(request, block_time, self.max_request_lifetime);
+            if is_valid {
+                self.view.monitor.record_forward(request, now.monotonic);
+            } else {
+                self.pool.remove(&request.get_digest());
+            }
+            is_valid
+        });
+        if !requests.is_empty() {
+            self.outbox
+                .send(self.get_leader(), PeerMessage::Requests(requests));
+        }
+    }
+}

@@ -1,0 +1,252 @@
+//! Suspects, timeouts and entering a view.
+
+use std::time::Duration;
+
+use heronfield_protocol::view_change::check_high_slot;
+use heronfield_protocol::{
+    Evidence, Now, PeerMessage, ReplicaIndex, Suspect, TimeoutCertificate, TimeoutMessage, View,
+};
+use heronfield_safety::Verified;
+
+use super::{Consensus, Participation, ViewState};
+use crate::config::WAL_BYTES_PER_BLOCK;
+use crate::peers::VIEW_CHANGE_COST;
+
+/// The leader is suspected after this long plus four round trips without a commit.
+const PROGRESS_TIMEOUT: Duration = Duration::from_millis(500);
+const MAX_PROGRESS_TIMEOUT: Duration = Duration::from_secs(1);
+/// The timeout after more than f failed views in a row, unless the round trip needs more. Three of
+/// these fit into the five seconds within which commits must resume.
+const BACKED_OFF_TIMEOUT: Duration = Duration::from_millis(1400);
+/// A replica that has lost its record can end a view only after the view has committed this long.
+const MIN_VIEW_DURATION: Duration = Duration::from_secs(5);
+
+impl Consensus {
+    /// Returns the highest view in which any replica can be, as far as this one knows.
+    pub fn compute_fence(&self) -> View {
+        match self.view.evidence {
+            Some(_) => self.get_view().get_next(),
+            None => self.get_view(),
+        }
+    }
+
+    pub(super) fn handle_view_proof(
+        &mut self,
+        sender: ReplicaIndex,
+        proof: TimeoutCertificate,
+        now: Now,
+    ) {
+        if proof.get_opened_view() > self.get_view()
+            && let Some(proof) = self.verify_from(sender, proof, now)
+        {
+            self.enter_view(&proof, now);
+        }
+    }
+
+    pub(super) fn handle_evidence(&mut self, sender: ReplicaIndex, evidence: Evidence, now: Now) {
+        if evidence.get_view() == self.get_view() && self.view.evidence.is_none() {
+            self.view.evidence = self.verify_from(sender, evidence, now);
+        }
+    }
+
+    pub(super) fn handle_timeout(&mut self, message: TimeoutMessage, now: Now) {
+        let TimeoutMessage {
+            timeout,
+            evidence,
+            high_certificate,
+            view_proof,
+        } = message;
+        let sender = timeout.signer;
+        if self
+            .record_vote(|consensus| &mut consensus.timeouts, timeout, now)
+            .is_err()
+        {
+            return;
+        }
+        if let Some(proof) = view_proof {
+            self.handle_view_proof(sender, proof, now);
+        }
+        if timeout.statement.view != self.get_view() || self.view.timeouts.contains_key(&sender) {
+            return;
+        }
+        self.handle_evidence(sender, evidence, now);
+        if check_high_slot(&timeout.statement, &high_certificate).is_err()
+            || !timeout.verify(&self.committee)
+        {
+            return self.mute_peer(sender, now);
+        }
+        // Only the highest certificate enters the timeout certificate, so only it needs verifying.
+        let highest = self.view.timeout_high_certificate.as_ref();
+        if highest.is_none_or(|highest| high_certificate.get_slot() > highest.get_slot()) {
+            let Some(certificate) = self.verify_from(sender, high_certificate, now) else {
+                return;
+            };
+            self.view.timeout_high_certificate = Some(certificate);
+        }
+        self.view.timeouts.insert(sender, timeout);
+        if let Some(proof) = self.build_timeout_certificate() {
+            self.enter_view(&proof, now);
+        }
+    }
+
+    fn build_timeout_certificate(&self) -> Option<Verified<TimeoutCertificate>> {
+        if self.view.timeouts.len() < self.committee.get_quorum_size() {
+            return None;
+        }
+        let timeouts = self.view.timeouts.values();
+        let certificate = TimeoutCertificate {
+            view: self.get_view(),
+            timeouts: timeouts
+                .map(|timeout| {
+                    (
+                        timeout.signer,
+                        timeout.statement.high_slot,
+                        timeout.signature,
+                    )
+                })
+                .collect(),
+            high_certificate: self.view.timeout_high_certificate.as_deref()?.clone(),
+        };
+        Verified::new(certificate, &self.committee).ok()
+    }
+
+    pub(super) fn enter_view(&mut self, proof: &Verified<TimeoutCertificate>, now: Now) {
+        let view = proof.get_opened_view();
+        if view <= self.get_view() {
+            return;
+        }
+        self.failed_view_count = match self.view.first_commit_at {
+            Some(_) => 0,
+            None => self.failed_view_count + 1,
+        };
+        self.signer.enter_view(proof);
+        tracing::info!(%view, leader = %self.get_leader(), "entered a view");
+        self.view = ViewState {
+            started_at: now.monotonic,
+            leader_proof: self.is_leader().then(|| proof.clone()),
+            ..ViewState::default()
+        };
+        self.pool.reschedule_all();
+        self.tree.drop_abandoned(proof.view);
+        self.cancel_undecided_fetches();
+        if !self.is_leader() {
+            // The leader may have missed a timeout that a faulty replica sent only to some.
+            let message = PeerMessage::NewView(Box::new((**proof).clone()));
+            self.outbox.send(self.get_leader(), message);
+        }
+    }
+
+    pub(super) fn handle_view_change_request(
+        &mut self,
+        sender: ReplicaIndex,
+        view: View,
+        now: Now,
+    ) {
+        let has_lasted = self
+            .view
+            .first_commit_at
+            .is_some_and(|at| now.monotonic >= at + MIN_VIEW_DURATION);
+        if view == self.get_view()
+            && has_lasted
+            && self.is_participating()
+            && self.peers[sender]
+                .view_change_budget
+                .has_capacity(now.monotonic)
+            && self.signer.suspect_leader().is_ok()
+        {
+            tracing::info!(%view, peer = %sender, "ending the view for a peer that lost its record");
+            self.peers[sender]
+                .view_change_budget
+                .charge(VIEW_CHANGE_COST, now.monotonic);
+        }
+    }
+
+    pub(super) fn run_view_change(&mut self, now: Now) {
+        if self.view.evidence.is_none() {
+            self.view.evidence = self.build_evidence(now);
+        }
+        if !self.is_participating() {
+            return;
+        }
+        if let Some(evidence) = &self.view.evidence {
+            // The signer refuses a second timeout in the view.
+            let _ = self.signer.time_out(evidence);
+        } else if let Some(reason) = self.find_reason_to_suspect(now) {
+            self.suspect_leader(reason);
+        }
+    }
+
+    pub(super) fn suspect_leader(&mut self, reason: &'static str) {
+        if self.signer.suspect_leader().is_ok() {
+            let (view, leader) = (self.get_view(), self.get_leader());
+            tracing::info!(%view, %leader, reason, "suspecting the leader");
+        }
+    }
+
+    fn find_reason_to_suspect(&mut self, now: Now) -> Option<&'static str> {
+        if self.is_leader() {
+            return if !self.signer.can_propose() {
+                Some("it has restarted in its own view")
+            } else if self.participation == Participation::Stopping
+                && !self.has_uncommitted_proposal()
+            {
+                Some("it is stopping")
+            } else {
+                None
+            };
+        }
+        let leader = &self.peers[self.get_leader()];
+        if !leader.is_live(now.monotonic) {
+            return Some("it is disconnected or silent");
+        }
+        if leader.report.is_some_and(|report| !report.is_ready) {
+            return Some("it is not ready");
+        }
+        // At the run-ahead bound no leader could propose, so the timer starts again.
+        let slack = self.config.window_block_count as usize * WAL_BYTES_PER_BLOCK;
+        if self.compute_run_ahead(&self.get_tip_position()) + slack
+            >= self.get_idle_run_ahead_limit()
+        {
+            self.view.started_at = now.monotonic;
+        }
+        (now.monotonic >= self.get_last_progress_time() + self.get_progress_timeout())
+            .then_some("nothing commits")
+    }
+
+    pub(super) fn get_last_progress_time(&self) -> Duration {
+        self.view
+            .last_commit_at
+            .unwrap_or_default()
+            .max(self.view.started_at)
+    }
+
+    fn get_progress_timeout(&self) -> Duration {
+        if self.view.first_commit_at.is_none()
+            && self.failed_view_count > self.committee.get_fault_limit()
+        {
+            BACKED_OFF_TIMEOUT.max(8 * self.round_trip)
+        } else {
+            (PROGRESS_TIMEOUT + 4 * self.round_trip).min(MAX_PROGRESS_TIMEOUT)
+        }
+    }
+
+    fn build_evidence(&mut self, now: Now) -> Option<Verified<Evidence>> {
+        let (suspect, leader) = (Suspect(self.get_view()), self.get_leader());
+        let handover = self
+            .suspects
+            .list_matching(suspect)
+            .find(|signed| signed.signer == leader);
+        if let Some(handover) = handover {
+            self.suspects.remove(&handover);
+            return self.verify_from(leader, Evidence::Handover(handover), now);
+        }
+        let signature_count = self.committee.get_fault_limit() + 1;
+        self.build_proof(
+            |consensus| &mut consensus.suspects,
+            suspect,
+            signature_count,
+            now,
+            |signatures| Evidence::Suspects(suspect.0, signatures),
+        )
+    }
+}

@@ -1,0 +1,329 @@
+//! The prepare and commit votes: validates proposals, finds the anchor that the voting rules ask
+//! for, and turns q prepare votes into a commit vote.
+
+use heronfield_protocol::peer_message::Proposal;
+use heronfield_protocol::{
+    Block, BlockRef, Evidence, Height, Now, Prepare, ReplicaIndex, Signed, Timestamp,
+};
+use heronfield_safety::{Anchor, Verified};
+
+use super::Consensus;
+use crate::block_tree::{BlockKey, get_key, get_parent_key};
+use crate::config::WAL_BYTES_PER_BLOCK;
+use crate::fetcher::HeaderPurpose;
+use crate::validation::{InvalidBlock, check_not_ahead, check_not_behind, validate_block};
+
+/// The committed tip, or a block whose whole uncommitted chain is validated and logged.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct ChainPosition {
+    pub(super) block: BlockRef,
+    pub(super) timestamp: Timestamp,
+    /// The memory of all blocks up to this one, on the scale of the committed tail.
+    pub(super) offset: u64,
+}
+
+/// The result of [`Consensus::accept_chain`].
+#[derive(Debug)]
+pub(super) enum Acceptance {
+    Accepted(ChainPosition),
+    /// A block or a request is missing, or the run-ahead bound is reached.
+    Pending,
+    Invalid(InvalidBlock),
+}
+
+impl Consensus {
+    pub(super) fn handle_proposal(&mut self, sender: ReplicaIndex, proposal: Proposal, now: Now) {
+        let Proposal {
+            block,
+            vote,
+            view_proof,
+        } = proposal;
+        if vote.statement.0 != block.get_ref() || sender != self.committee.get_leader(block.view) {
+            return self.mute_peer(sender, now);
+        }
+        let needs_proof = block.view > self.get_view()
+            || (block.view == self.get_view() && self.view.leader_proof.is_none());
+        if let Some(proof) =
+            view_proof.filter(|proof| needs_proof && proof.get_opened_view() == block.view)
+        {
+            let Some(proof) = self.verify_from(sender, proof, now) else {
+                return;
+            };
+            self.enter_view(&proof, now);
+            self.view.leader_proof = Some(proof);
+        }
+        if !self.handle_prepare(vote, now) || block.view != self.get_view() {
+            return;
+        }
+        let max_height = self.get_certified_height().0 + 2 * self.config.window_block_count + 1;
+        let last_vote = self.get_last_vote_in_view().unwrap_or(self.tail.get_tip());
+        if block.height.0 > max_height || block.height <= last_vote.height {
+            return;
+        }
+        let key = get_key(&block.get_ref());
+        if *self.view.proposals.entry(key.0).or_insert(key.1) == key.1 {
+            self.tree.insert_header(block);
+            if self.is_participating() {
+                self.request_bodies(key, now);
+            }
+        }
+    }
+
+    /// Records a prepare vote. Returns `false` if it conflicts with an earlier one.
+    pub(super) fn handle_prepare(&mut self, vote: Signed<Prepare>, now: Now) -> bool {
+        let block = vote.statement.0;
+        if let Err(earlier) = self.record_vote(|consensus| &mut consensus.prepares, vote, now) {
+            if block.view == self.get_view() && self.view.evidence.is_none() {
+                let evidence = Evidence::Equivocation(Box::new([earlier, vote]));
+                self.view.evidence = Verified::new(evidence, &self.committee).ok();
+            }
+            return false;
+        }
+        if self.has_quorum(&self.prepares, vote.statement) {
+            self.prepare_quorums
+                .insert(block.get_slot(), vote.statement);
+        }
+        true
+    }
+
+    pub(super) fn certify_prepares(&mut self, now: Now) {
+        let view = self.get_view();
+        let can_vote = self.is_participating() && !self.is_log_congested();
+        if !can_vote {
+            while self.prepare_quorums.len() > 1 {
+                self.prepare_quorums.pop_first();
+            }
+            return;
+        }
+        while let Some(quorum) = self
+            .prepare_quorums
+            .first_entry()
+            .filter(|entry| entry.key().view <= view)
+        {
+            let (slot, prepare) = quorum.remove_entry();
+            let prepared = self.view.prepared.as_ref();
+            if slot.view < view || prepared.is_some_and(|prepared| prepared.get_slot() >= slot) {
+                continue;
+            }
+            if let Some(certificate) =
+                self.build_certificate(|consensus| &mut consensus.prepares, prepare, now)
+            {
+                // The signer refuses after a timeout, and repeats no vote from before a restart.
+                let _ = self.signer.vote_commit(&certificate);
+                self.view.prepared = Some(certificate);
+            }
+        }
+    }
+
+    pub(super) fn vote_on_proposals(&mut self, now: Now) {
+        let tip_height = self.tail.get_tip().height;
+        while let Some((&height, &digest)) = self.view.proposals.first_key_value() {
+            let is_settled = height <= tip_height
+                || self.vote_on_block((height, digest), now)
+                // A certificate at or above this block lets the replica rejoin from there.
+                || height < self.get_certified_height();
+            if !is_settled {
+                break;
+            }
+            self.view.proposals.pop_first();
+        }
+    }
+
+    /// Votes for the block if the rules allow it. Returns `false` if they may allow it later.
+    fn vote_on_block(&mut self, key: BlockKey, now: Now) -> bool {
+        if !self.is_participating() || self.is_log_congested() || self.is_behind() {
+            return false;
+        }
+        let position = match self.accept_chain(key, now) {
+            Acceptance::Accepted(position) => {
+                check_not_behind(position.timestamp, now.wall).map(|()| position)
+            }
+            Acceptance::Pending => return false,
+            Acceptance::Invalid(error) => Err(error),
+        };
+        if let Err(error) = position {
+            tracing::warn!(height = %key.0, %error, "refusing to vote for a proposal");
+            return true;
+        }
+        let last_vote = self.get_last_vote_in_view();
+        let (prepared, committed) = (
+            self.view.prepared.as_ref(),
+            self.commit_certificate.as_ref(),
+        );
+        let view_start = Anchor::ViewStart(self.view.leader_proof.as_ref());
+        let anchors = [
+            last_vote.map(|block| (block.digest, Anchor::LastVote)),
+            prepared.map(|proof| (proof.statement.0.digest, Anchor::Prepared(proof))),
+            committed.map(|proof| (proof.statement.0.digest, Anchor::Committed(proof))),
+        ];
+        let view = self.get_view();
+        let mut chain: Vec<Block> = Vec::new();
+        let mut key = key;
+        // Walk down until the signer accepts an anchor at the lowest block or at its parent.
+        while let Some(node) = self.tree.get(&key).filter(|node| node.block.view == view) {
+            chain.insert(0, node.block.clone());
+            let digests = [node.block.parent_digest, key.1];
+            let matching = anchors
+                .iter()
+                .flatten()
+                .filter(|(digest, _)| digests.contains(digest));
+            if matching
+                .map(|&(_, anchor)| anchor)
+                .chain([view_start])
+                .any(|anchor| self.signer.vote_prepare(&chain, anchor).is_ok())
+            {
+                return true;
+            }
+            key = get_parent_key(&node.block);
+        }
+        false
+    }
+
+    /// Validates and logs the block at `key` and its uncommitted ancestors, fetching what is missing.
+    pub(super) fn accept_chain(&mut self, mut key: BlockKey, now: Now) -> Acceptance {
+        let tip_height = self.tail.get_tip().height;
+        let mut path = Vec::new();
+        let mut is_certified = false;
+        let mut position = loop {
+            if let Some(position) = self.find_accepted_position(&key) {
+                break position;
+            }
+            if key.0 <= tip_height {
+                return Acceptance::Invalid(InvalidBlock::Parent);
+            }
+            let Some(node) = self.tree.get(&key) else {
+                self.fetcher
+                    .request_headers(HeaderPurpose::Voting, key, tip_height.get_next());
+                return Acceptance::Pending;
+            };
+            is_certified |= self.is_certified(&key);
+            path.push((key, is_certified));
+            key = get_parent_key(&node.block);
+        };
+        for &(key, _) in path.iter().rev() {
+            self.request_bodies(key, now);
+        }
+        for (key, is_certified) in path.into_iter().rev() {
+            match self.accept_block(&key, &position, is_certified, now) {
+                Ok(Some(next_position)) => position = next_position,
+                Ok(None) => return Acceptance::Pending,
+                Err(error) => return Acceptance::Invalid(error),
+            }
+        }
+        Acceptance::Accepted(position)
+    }
+
+    fn accept_block(
+        &mut self,
+        key: &BlockKey,
+        parent: &ChainPosition,
+        is_certified: bool,
+        now: Now,
+    ) -> Result<Option<ChainPosition>, InvalidBlock> {
+        let run_ahead = self.compute_run_ahead(parent);
+        let Some(full) = self.tree.get(key).and_then(|node| node.get_full_block()) else {
+            return Ok(None);
+        };
+        validate_block(
+            full,
+            &parent.block,
+            parent.timestamp,
+            self.max_request_lifetime,
+        )?;
+        if !is_certified {
+            check_not_ahead(full.block.timestamp, parent.timestamp, now.wall)?;
+            let limit = match (
+                full.requests.is_empty(),
+                full.block.view > parent.block.view,
+            ) {
+                (true, true) => usize::MAX,
+                (true, false) => 2 * self.config.run_ahead_bytes,
+                (false, _) => 3 * self.config.run_ahead_bytes / 2,
+            };
+            if run_ahead >= limit {
+                return Ok(None);
+            }
+        }
+        self.mark_accepted(key, parent.offset);
+        Ok(self.find_accepted_position(key))
+    }
+
+    /// Marks a complete block as accepted, and adds it to the next append unless it is logged.
+    pub(super) fn mark_accepted(&mut self, key: &BlockKey, parent_offset: u64) {
+        let Some(node) = self.tree.get_mut(key) else {
+            return;
+        };
+        let Some(full) = node.get_full_block().cloned() else {
+            return;
+        };
+        node.accepted_offset = Some(parent_offset + full.get_memory_bytes() as u64);
+        if !std::mem::replace(&mut node.is_logged, true) {
+            self.log_block(full);
+        }
+    }
+
+    pub(super) fn find_accepted_position(&self, key: &BlockKey) -> Option<ChainPosition> {
+        if *key == get_key(&self.tail.get_tip()) {
+            return Some(self.get_tip_position());
+        }
+        let node = self.tree.get(key)?;
+        Some(ChainPosition {
+            block: node.block.get_ref(),
+            timestamp: node.block.timestamp,
+            offset: node.accepted_offset?,
+        })
+    }
+
+    pub(super) fn get_tip_position(&self) -> ChainPosition {
+        ChainPosition {
+            block: self.tail.get_tip(),
+            timestamp: self.tail.get_tip_timestamp(),
+            offset: self.tail.get_end_offset(),
+        }
+    }
+
+    /// Returns the WAL bytes from the stable checkpoint up to `position`.
+    pub(super) fn compute_run_ahead(&self, position: &ChainPosition) -> usize {
+        let stable_height = self.get_stable_height();
+        let memory_bytes = position
+            .offset
+            .saturating_sub(self.tail.get_offset_after(stable_height));
+        let block_count = position.block.height.count_since(stable_height);
+        memory_bytes as usize + block_count as usize * WAL_BYTES_PER_BLOCK
+    }
+
+    /// Returns the run-ahead at which a leader stops proposing even empty blocks. It lies below the
+    /// followers' limit, so that they never refuse an honest leader's block for long.
+    pub(super) fn get_idle_run_ahead_limit(&self) -> usize {
+        2 * self.config.run_ahead_bytes - WAL_BYTES_PER_BLOCK
+    }
+
+    pub(super) fn get_last_vote_in_view(&self) -> Option<BlockRef> {
+        let last_vote = self.get_record().get_last_prepare()?.0;
+        (last_vote.view == self.get_view()).then_some(last_vote)
+    }
+
+    /// Returns the blocks that this replica knows a quorum has validated.
+    fn list_certified_blocks(&self) -> impl Iterator<Item = BlockRef> {
+        let prepared = self.view.prepared.as_deref();
+        let view_start = self
+            .view
+            .leader_proof
+            .as_ref()
+            .map(|proof| &proof.high_certificate);
+        let certificates = prepared.into_iter().chain(view_start);
+        certificates
+            .map(|certificate| certificate.statement.0)
+            .chain([self.commit_target])
+    }
+
+    fn is_certified(&self, key: &BlockKey) -> bool {
+        self.list_certified_blocks()
+            .any(|block| get_key(&block) == *key)
+    }
+
+    fn get_certified_height(&self) -> Height {
+        let heights = self.list_certified_blocks().map(|block| block.height);
+        heights.max().unwrap_or_default()
+    }
+}

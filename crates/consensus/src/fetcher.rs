@@ -1,0 +1,141 @@
+//! Schedules the fetching of missing headers and request bodies from peers.
+//!
+//! Headers are fetched downward from a trusted digest, so the hash chain authenticates them. Bodies
+//! are fetched per block, upward and in parallel.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use heronfield_protocol::{Digest, Height, ReplicaIndex};
+
+use crate::block_tree::BlockKey;
+use crate::peers::Peers;
+
+/// An unanswered fetch moves to another peer after this long plus two round trips.
+const FETCH_TIMEOUT: Duration = Duration::from_millis(100);
+/// The pause before the next attempt after an incomplete answer, or when no peer is live.
+const RETRY_DELAY: Duration = Duration::from_millis(10);
+
+/// The state of one fetch.
+#[derive(Debug)]
+pub(crate) struct Fetch {
+    due_at: Duration,
+    attempt_count: u64,
+    /// The peer whose answer is awaited.
+    server: Option<ReplicaIndex>,
+    /// The peers that owe an answer, including those that have timed out.
+    asked_peers: Vec<ReplicaIndex>,
+    /// The peer to ask first.
+    first_server: Option<ReplicaIndex>,
+}
+
+impl Fetch {
+    pub(crate) fn new(due_at: Duration, first_server: Option<ReplicaIndex>) -> Self {
+        Self {
+            due_at,
+            attempt_count: 0,
+            server: None,
+            asked_peers: Vec::new(),
+            first_server,
+        }
+    }
+
+    pub(crate) fn is_due(&self, now: Duration) -> bool {
+        now >= self.due_at
+    }
+
+    /// Starts the next attempt and returns the peer to ask.
+    pub(crate) fn start_attempt(
+        &mut self,
+        height: Height,
+        peers: &mut Peers,
+        round_trip: Duration,
+        now: Duration,
+    ) -> Option<ReplicaIndex> {
+        if let Some(silent_server) = self.server {
+            peers[silent_server].avoid(now);
+        }
+        let first_server = self.first_server.take();
+        self.server = first_server
+            .filter(|&peer| peers[peer].is_live(now))
+            .or_else(|| {
+                peers.choose_server(height, height.0.wrapping_add(self.attempt_count), now)
+            });
+        self.asked_peers
+            .extend(self.server.filter(|&peer| !self.was_sent_to(peer)));
+        self.attempt_count += 1;
+        self.due_at = match self.server {
+            Some(_) => now + FETCH_TIMEOUT + 2 * round_trip,
+            None => now + RETRY_DELAY,
+        };
+        self.server
+    }
+
+    /// Notes an answer. If it leaves something missing, the next attempt follows shortly.
+    pub(crate) fn record_answer(&mut self, sender: ReplicaIndex, now: Duration) {
+        self.asked_peers.retain(|&peer| peer != sender);
+        if self.server.take_if(|server| *server == sender).is_some() {
+            self.due_at = now + RETRY_DELAY;
+        }
+    }
+
+    pub(crate) fn was_sent_to(&self, peer: ReplicaIndex) -> bool {
+        self.asked_peers.contains(&peer)
+    }
+}
+
+/// Why a header is needed. Each purpose has at most one fetch in flight.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum HeaderPurpose {
+    /// The lowest gap in the committed chain.
+    OldestGap,
+    /// The highest gap in the committed chain.
+    NewestGap,
+    /// An ancestor of the block to vote for or to extend.
+    Voting,
+}
+
+#[derive(Debug)]
+pub(crate) struct HeaderFetch {
+    pub(crate) key: BlockKey,
+    pub(crate) min_height: Height,
+    pub(crate) fetch: Fetch,
+}
+
+/// The fetches in progress.
+#[derive(Debug, Default)]
+pub(crate) struct Fetcher {
+    pub(crate) headers: BTreeMap<HeaderPurpose, HeaderFetch>,
+    pub(crate) bodies: BTreeMap<BlockKey, Fetch>,
+}
+
+impl Fetcher {
+    /// Schedules a header fetch, unless one for `purpose` is in progress.
+    pub(crate) fn request_headers(
+        &mut self,
+        purpose: HeaderPurpose,
+        key: BlockKey,
+        min_height: Height,
+    ) {
+        self.headers.entry(purpose).or_insert(HeaderFetch {
+            key,
+            min_height,
+            fetch: Fetch::new(Duration::ZERO, None),
+        });
+    }
+
+    pub(crate) fn find_header_fetch(&mut self, digest: Digest) -> Option<&mut HeaderFetch> {
+        self.headers
+            .values_mut()
+            .find(|fetch| fetch.key.1 == digest)
+    }
+
+    /// Returns when the next attempt of any fetch is due.
+    pub(crate) fn get_deadline(&self) -> Option<Duration> {
+        let headers = self.headers.values().map(|header| &header.fetch);
+        headers
+            .chain(self.bodies.values())
+            .map(|fetch| fetch.due_at)
+            .min()
+    }
+}

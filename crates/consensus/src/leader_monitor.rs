@@ -1,0 +1,147 @@
+//! Detects a leader that censors requests or is steadily slow.
+//!
+//! Both are judged only on requests that this follower has forwarded. A bank can withhold a request
+//! from the leader, but it cannot delay a forwarded one, and an honest leader orders those first. So
+//! neither a lying bank nor a long backlog makes an honest leader look faulty.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use heronfield_protocol::{Digest, Request, Timestamp};
+
+/// A request is forwarded after waiting this long plus a round trip.
+const FORWARD_DELAY: Duration = Duration::from_millis(60);
+/// The most forwarded bytes that await a proposal.
+const MAX_FORWARDED_BYTES: usize = 256 << 10;
+/// A forwarded request must be proposed within this time plus two round trips.
+const CENSORSHIP_TIMEOUT: Duration = Duration::from_millis(800);
+/// Under overload it must be proposed within this many blocks, which is more than the pipeline and
+/// the forwards of all other followers can fill.
+const CENSORSHIP_BLOCK_COUNT: u64 = 256;
+/// A forward is slow if it takes this much longer than two round trips.
+const SLOW_MARGIN: Duration = Duration::from_millis(100);
+/// A leader is slow if most forwards in a period of this length are.
+const SLOW_PERIOD: Duration = Duration::from_millis(1200);
+const MIN_SLOW_COUNT: u32 = 3;
+/// A request this close to its expiry may be dropped by an honest leader.
+const EXPIRY_MARGIN: Duration = Duration::from_secs(1);
+
+/// How the leader fails.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum LeaderFault {
+    Censoring,
+    Slow,
+}
+
+#[derive(Debug)]
+struct Forward {
+    digest: Digest,
+    byte_count: usize,
+    expires_at: Timestamp,
+    sent_at: Duration,
+    sent_at_block_count: u64,
+}
+
+#[derive(Debug)]
+struct SlowPeriod {
+    started_at: Duration,
+    slow_count: u32,
+    fast_count: u32,
+}
+
+/// The state of one view.
+#[derive(Debug, Default)]
+pub(crate) struct LeaderMonitor {
+    forwards: VecDeque<Forward>,
+    forwarded_bytes: usize,
+    block_count: u64,
+    /// When the last block committed that could have held any further request.
+    last_spare_room_at: Duration,
+    last_overload_at: Option<Duration>,
+    slow_period: Option<SlowPeriod>,
+}
+
+impl LeaderMonitor {
+    pub(crate) fn get_forward_delay(round_trip: Duration) -> Duration {
+        FORWARD_DELAY + round_trip
+    }
+
+    pub(crate) fn get_forward_capacity(&self) -> usize {
+        MAX_FORWARDED_BYTES.saturating_sub(self.forwarded_bytes)
+    }
+
+    pub(crate) fn record_forward(&mut self, request: &Request, now: Duration) {
+        let byte_count = request.as_bytes().len();
+        self.forwarded_bytes += byte_count;
+        self.forwards.push_back(Forward {
+            digest: request.get_digest(),
+            byte_count,
+            expires_at: request.get_header().expires_at,
+            sent_at: now,
+            sent_at_block_count: self.block_count,
+        });
+    }
+
+    pub(crate) fn record_commit(&mut self, has_spare_room: bool, now: Duration) {
+        self.block_count += 1;
+        if has_spare_room {
+            self.last_spare_room_at = now;
+        } else {
+            self.last_overload_at = Some(now);
+        }
+    }
+
+    /// Retires the forwards that are no longer waiting, and returns the leader's fault, if any.
+    pub(crate) fn find_fault(
+        &mut self,
+        is_waiting: impl Fn(&Digest) -> bool,
+        block_time: Timestamp,
+        round_trip: Duration,
+        now: Duration,
+    ) -> Option<LeaderFault> {
+        while let Some(forward) = self.forwards.pop_front_if(|forward| {
+            !is_waiting(&forward.digest)
+                || forward.expires_at < block_time.saturating_add(EXPIRY_MARGIN)
+        }) {
+            self.forwarded_bytes -= forward.byte_count;
+            let is_slow = now > forward.sent_at + 2 * round_trip + SLOW_MARGIN
+                && self.last_overload_at < Some(forward.sent_at);
+            self.record_turnaround(is_slow, now);
+        }
+        if self.is_censoring(round_trip, now) {
+            return Some(LeaderFault::Censoring);
+        }
+        let period = self
+            .slow_period
+            .take_if(|period| now >= period.started_at + SLOW_PERIOD)?;
+        (period.slow_count >= MIN_SLOW_COUNT && period.slow_count > period.fast_count)
+            .then_some(LeaderFault::Slow)
+    }
+
+    fn record_turnaround(&mut self, is_slow: bool, now: Duration) {
+        match &mut self.slow_period {
+            Some(period) if is_slow && now > period.started_at + SLOW_PERIOD / 2 => {
+                period.slow_count += 1;
+            }
+            // Slow forwards count only in the second half, so that one stall is not enough.
+            Some(_) if is_slow => {}
+            Some(period) => period.fast_count += 1,
+            None => {
+                self.slow_period = is_slow.then_some(SlowPeriod {
+                    started_at: now,
+                    slow_count: 0,
+                    fast_count: 0,
+                });
+            }
+        }
+    }
+
+    fn is_censoring(&self, round_trip: Duration, now: Duration) -> bool {
+        self.forwards.front().is_some_and(|forward| {
+            let deadline = forward.sent_at + CENSORSHIP_TIMEOUT + 2 * round_trip;
+            self.last_spare_room_at > deadline
+                || (now > deadline
+                    && self.block_count > forward.sent_at_block_count + CENSORSHIP_BLOCK_COUNT)
+        })
+    }
+}

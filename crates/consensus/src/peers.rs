@@ -1,0 +1,181 @@
+//! What this replica knows about each peer: liveness, progress, round trip and budgets.
+
+use std::time::Duration;
+
+use heronfield_protocol::status::PeerStatus;
+use heronfield_protocol::{Committee, Height, ReplicaIndex};
+
+use crate::token_bucket::TokenBucket;
+
+/// A peer that sends nothing for this long is treated as down.
+const SILENCE_TIMEOUT: Duration = Duration::from_millis(600);
+/// A peer that sends an invalid signature is ignored for this long, which bounds wasted verification.
+const MUTE_DURATION: Duration = Duration::from_secs(1);
+/// A peer that leaves a fetch unanswered is asked last for this long.
+const AVOID_DURATION: Duration = Duration::from_secs(2);
+const MAX_ROUND_TRIP_SAMPLE: Duration = Duration::from_secs(1);
+/// Serving a peer is limited to 125 MB/s, in bursts of 8 MB.
+const SERVING_COST_PER_BYTE: Duration = Duration::from_nanos(8);
+const SERVING_BURST: Duration = Duration::from_millis(64);
+/// One peer can obtain a view change this often, and four in a row.
+pub(crate) const VIEW_CHANGE_COST: Duration = Duration::from_secs(20);
+
+/// The last heartbeat on the current connection.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct PeerReport {
+    pub(crate) is_ready: bool,
+    pub(crate) tail_start: Height,
+}
+
+#[derive(Debug)]
+pub(crate) struct Peer {
+    pub(crate) report: Option<PeerReport>,
+    pub(crate) view_change_budget: TokenBucket,
+    is_connected: bool,
+    last_heard_at: Duration,
+    round_trip: Option<Duration>,
+    muted_until: Duration,
+    avoided_until: Duration,
+    serving_budget: TokenBucket,
+}
+
+impl Peer {
+    fn new() -> Self {
+        Self {
+            report: None,
+            view_change_budget: TokenBucket::new(VIEW_CHANGE_COST * 4),
+            is_connected: false,
+            last_heard_at: Duration::ZERO,
+            round_trip: None,
+            muted_until: Duration::ZERO,
+            avoided_until: Duration::ZERO,
+            serving_budget: TokenBucket::new(SERVING_BURST),
+        }
+    }
+
+    pub(crate) fn set_connected(&mut self, is_connected: bool, now: Duration) {
+        self.is_connected = is_connected;
+        self.last_heard_at = now;
+        self.report = None;
+    }
+
+    /// Notes that a message arrived, and returns whether it should be processed.
+    pub(crate) fn record_message(&mut self, now: Duration) -> bool {
+        self.last_heard_at = now;
+        now >= self.muted_until
+    }
+
+    pub(crate) fn is_live(&self, now: Duration) -> bool {
+        self.is_connected && now < self.last_heard_at + SILENCE_TIMEOUT
+    }
+
+    pub(crate) fn mute(&mut self, now: Duration) {
+        self.muted_until = now + MUTE_DURATION;
+    }
+
+    pub(crate) fn avoid(&mut self, now: Duration) {
+        self.avoided_until = now + AVOID_DURATION;
+    }
+
+    /// Follows a decrease quickly and an increase slowly, so that one stall is soon forgotten.
+    pub(crate) fn record_round_trip(&mut self, sample: Duration) {
+        let sample = sample.min(MAX_ROUND_TRIP_SAMPLE);
+        self.round_trip = Some(match self.round_trip {
+            None => sample,
+            Some(estimate) if sample < estimate => (estimate + sample) / 2,
+            Some(estimate) => (estimate * 7 + sample) / 8,
+        });
+    }
+
+    pub(crate) fn can_be_served(&self, now: Duration) -> bool {
+        self.serving_budget.has_capacity(now)
+    }
+
+    pub(crate) fn charge_served_bytes(&mut self, byte_count: usize, now: Duration) {
+        let byte_count = u32::try_from(byte_count.max(4096)).unwrap_or(u32::MAX);
+        self.serving_budget
+            .charge(SERVING_COST_PER_BYTE * byte_count, now);
+    }
+}
+
+/// The table of peers, by replica index. This replica's own row is never connected.
+#[derive(Debug)]
+pub(crate) struct Peers {
+    own_index: ReplicaIndex,
+    peers: Vec<Peer>,
+}
+
+impl Peers {
+    pub(crate) fn new(own_index: ReplicaIndex, committee: &Committee) -> Self {
+        Self {
+            own_index,
+            peers: committee.list_replicas().map(|_| Peer::new()).collect(),
+        }
+    }
+
+    pub(crate) fn list_live(&self, now: Duration) -> impl Iterator<Item = (ReplicaIndex, &Peer)> {
+        self.list_all().filter(move |(_, peer)| peer.is_live(now))
+    }
+
+    /// Returns the round trip to the `rank`-th fastest live peer, or to the slowest if there are
+    /// fewer. With `rank` = 2f, faulty peers cannot raise it above an honest peer's.
+    pub(crate) fn compute_round_trip(&self, rank: usize, now: Duration) -> Duration {
+        let live_peers = self.list_live(now);
+        let mut round_trips: Vec<_> = live_peers.filter_map(|(_, peer)| peer.round_trip).collect();
+        round_trips.sort_unstable();
+        round_trips.truncate(rank);
+        round_trips.pop().unwrap_or_default()
+    }
+
+    /// Chooses a live peer that may hold the block at `height`. Successive values of `rotation` give
+    /// different peers.
+    pub(crate) fn choose_server(
+        &self,
+        height: Height,
+        rotation: u64,
+        now: Duration,
+    ) -> Option<ReplicaIndex> {
+        let is_preferred = |peer: &Peer| {
+            now >= peer.avoided_until
+                && peer.report.is_none_or(|report| report.tail_start <= height)
+        };
+        let has_preferred = self.list_live(now).any(|(_, peer)| is_preferred(peer));
+        let candidates: Vec<_> = self
+            .list_live(now)
+            .filter(|(_, peer)| !has_preferred || is_preferred(peer))
+            .collect();
+        let index = rotation.checked_rem(candidates.len() as u64)?;
+        Some(candidates[index as usize].0)
+    }
+
+    pub(crate) fn list_statuses(&self, now: Duration) -> Vec<PeerStatus> {
+        let get_status = |(index, peer): (ReplicaIndex, &Peer)| PeerStatus {
+            index,
+            is_connected: peer.is_live(now),
+            is_ready: peer.is_live(now) && peer.report.is_some_and(|report| report.is_ready),
+            round_trip_us: peer
+                .round_trip
+                .map(heronfield_protocol::time::convert_to_microseconds),
+        };
+        self.list_all().map(get_status).collect()
+    }
+
+    fn list_all(&self) -> impl Iterator<Item = (ReplicaIndex, &Peer)> {
+        let peers = (0..).map(ReplicaIndex).zip(&self.peers);
+        peers.filter(|(index, _)| *index != self.own_index)
+    }
+}
+
+impl std::ops::Index<ReplicaIndex> for Peers {
+    type Output = Peer;
+
+    fn index(&self, index: ReplicaIndex) -> &Peer {
+        &self.peers[usize::from(index)]
+    }
+}
+
+impl std::ops::IndexMut<ReplicaIndex> for Peers {
+    fn index_mut(&mut self, index: ReplicaIndex) -> &mut Peer {
+        &mut self.peers[usize::from(index)]
+    }
+}

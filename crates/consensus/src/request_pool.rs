@@ -1,0 +1,353 @@
+//! Verified requests that wait to be committed.
+//!
+//! A request stays in the pool until it commits or expires, so a block that a view change abandons
+//! loses nothing. Each bank and each peer has a FIFO queue of digests; an item whose request has left
+//! the pool is dropped when it reaches the front.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Bound;
+use std::time::Duration;
+
+use hashbrown::HashMap;
+use heronfield_protocol::block::{MAX_BLOCK_BYTES, MAX_BLOCK_OPERATIONS};
+use heronfield_protocol::request::BANK_WINDOW_BYTES;
+use heronfield_protocol::{
+    BankId, Digest, ReplicaIndex, Request, Timestamp, VerifiedRequest, View,
+};
+
+/// Even in a full pool, each bank may hold one request or this many bytes.
+const GUARANTEED_BANK_BYTES: usize = 16 << 10;
+/// The room for the requests that one peer forwards or sends ahead of its proposals.
+const PEER_QUEUE_BYTES: usize = 16 << 20;
+/// A request known only from a peer is dropped after this long.
+const PEER_REQUEST_LIFETIME: Duration = Duration::from_secs(5);
+/// A queue's turn ends with the request that reaches this many bytes.
+const TURN_BYTES: usize = 16 << 10;
+
+/// Where a request came from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Source {
+    Peer(ReplicaIndex),
+    Bank(BankId),
+}
+
+#[derive(Debug)]
+struct Entry {
+    request: Request,
+    /// The latest view in which a block named the request.
+    proposed_in: Option<View>,
+    is_from_bank: bool,
+}
+
+#[derive(Debug)]
+struct Item {
+    digest: Digest,
+    byte_count: usize,
+    arrived_at: Duration,
+}
+
+#[derive(Debug, Default)]
+struct Queue {
+    items: VecDeque<Item>,
+    byte_count: usize,
+    /// The number of leading items that were proposed (leader) or forwarded (follower) in this view.
+    handled_count: usize,
+    is_scheduled: bool,
+}
+
+impl Queue {
+    fn pop_front(&mut self) {
+        if let Some(item) = self.items.pop_front() {
+            self.byte_count -= item.byte_count;
+            self.handled_count = self.handled_count.saturating_sub(1);
+        }
+    }
+}
+
+/// The requests of a block that is being filled.
+#[derive(Debug, Default)]
+pub(crate) struct Batch {
+    pub(crate) requests: Vec<Request>,
+    /// The number of leading requests that came from peers.
+    pub(crate) forwarded_count: usize,
+    operation_count: usize,
+    byte_count: usize,
+}
+
+impl Batch {
+    fn has_room_for(&self, request: &Request, divisor: usize) -> bool {
+        self.operation_count + request.get_operation_count() <= MAX_BLOCK_OPERATIONS / divisor
+            && self.byte_count + request.as_bytes().len() <= MAX_BLOCK_BYTES / divisor
+    }
+
+    fn push(&mut self, request: Request) {
+        self.operation_count += request.get_operation_count();
+        self.byte_count += request.as_bytes().len();
+        self.requests.push(request);
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct RequestPool {
+    entries: HashMap<Digest, Entry>,
+    queues: BTreeMap<Source, Queue>,
+    /// The queues with unhandled items, in round-robin order: of peers, then of banks.
+    schedules: [VecDeque<Source>; 2],
+    /// The bank after which the next search for overdue requests starts.
+    overdue_cursor: BankId,
+    memory_bytes: usize,
+    capacity_bytes: usize,
+    /// An upper bound on the operations that no block of this view names.
+    waiting_operation_count: usize,
+}
+
+impl RequestPool {
+    pub(crate) fn new(capacity_bytes: usize) -> Self {
+        Self {
+            entries: HashMap::new(),
+            queues: BTreeMap::new(),
+            schedules: Default::default(),
+            overdue_cursor: BankId::default(),
+            memory_bytes: 0,
+            capacity_bytes,
+            waiting_operation_count: 0,
+        }
+    }
+
+    pub(crate) fn clear(&mut self) {
+        *self = Self::new(self.capacity_bytes);
+    }
+
+    pub(crate) fn get_memory_bytes(&self) -> usize {
+        self.memory_bytes
+    }
+
+    pub(crate) fn has_waiting_requests(&self) -> bool {
+        self.schedules.iter().any(|schedule| !schedule.is_empty())
+    }
+
+    pub(crate) fn can_fill_block(&self) -> bool {
+        self.waiting_operation_count >= MAX_BLOCK_OPERATIONS
+    }
+
+    /// Adds `request` to the queue of `source`, or returns it if there is no room.
+    pub(crate) fn insert(
+        &mut self,
+        source: Source,
+        request: VerifiedRequest,
+        now: Duration,
+    ) -> Result<(), Request> {
+        self.enqueue(source, request.into_request(), now)
+    }
+
+    /// Adds a request that the pool already holds to the queue of `peer` too. Returns `false` if the
+    /// pool does not hold it.
+    pub(crate) fn promote(&mut self, peer: ReplicaIndex, digest: &Digest, now: Duration) -> bool {
+        let Some(request) = self.entries.get(digest).map(|entry| entry.request.clone()) else {
+            return false;
+        };
+        // A full peer queue leaves the request where it is.
+        let _ = self.enqueue(Source::Peer(peer), request, now);
+        true
+    }
+
+    fn enqueue(&mut self, source: Source, request: Request, now: Duration) -> Result<(), Request> {
+        let (digest, byte_count) = (request.get_digest(), request.as_bytes().len());
+        let is_from_bank = matches!(source, Source::Bank(_));
+        let entry = self.entries.entry(digest);
+        if let hashbrown::hash_map::Entry::Occupied(existing) = &entry
+            && is_from_bank
+            && existing.get().is_from_bank
+        {
+            return Ok(());
+        }
+        let queue = self.queues.entry(source).or_default();
+        let limit = match source {
+            Source::Peer(_) => PEER_QUEUE_BYTES,
+            Source::Bank(_) if self.memory_bytes < self.capacity_bytes => BANK_WINDOW_BYTES,
+            Source::Bank(_) if self.memory_bytes < 4 * self.capacity_bytes => {
+                GUARANTEED_BANK_BYTES.max(byte_count)
+            }
+            Source::Bank(_) => GUARANTEED_BANK_BYTES,
+        };
+        if queue.byte_count + byte_count > limit {
+            return Err(request);
+        }
+        queue.byte_count += byte_count;
+        queue.items.push_back(Item {
+            digest,
+            byte_count,
+            arrived_at: now,
+        });
+        if !std::mem::replace(&mut queue.is_scheduled, true) {
+            self.schedules[usize::from(is_from_bank)].push_back(source);
+        }
+        let entry = entry.or_insert_with(|| {
+            self.memory_bytes += request.get_memory_bytes();
+            self.waiting_operation_count += request.get_operation_count();
+            Entry {
+                request,
+                proposed_in: None,
+                is_from_bank,
+            }
+        });
+        entry.is_from_bank |= is_from_bank;
+        Ok(())
+    }
+
+    /// Returns the request, and notes that a block of `view` names it.
+    pub(crate) fn claim(&mut self, digest: &Digest, view: View) -> Option<Request> {
+        let entry = self.entries.get_mut(digest)?;
+        entry.proposed_in = entry.proposed_in.max(Some(view));
+        Some(entry.request.clone())
+    }
+
+    /// Returns whether the pool holds the request and no block of `view` names it.
+    pub(crate) fn is_waiting(&self, digest: &Digest, view: View) -> bool {
+        let entry = self.entries.get(digest);
+        entry.is_some_and(|entry| entry.proposed_in != Some(view))
+    }
+
+    pub(crate) fn remove(&mut self, digest: &Digest) {
+        let Some(entry) = self.entries.remove(digest) else {
+            return;
+        };
+        self.memory_bytes -= entry.request.get_memory_bytes();
+        let source = Source::Bank(entry.request.get_header().bank_id);
+        if let Some(queue) = self.queues.get_mut(&source) {
+            while queue.items.front().is_some_and(|item| {
+                item.digest == *digest || !self.entries.contains_key(&item.digest)
+            }) {
+                queue.pop_front();
+            }
+        }
+    }
+
+    /// Drops, from the front of each queue, the requests that are committed, expired at
+    /// `block_time`, or stale copies from a peer.
+    pub(crate) fn drop_stale(&mut self, block_time: Timestamp, now: Duration) {
+        for (source, queue) in &mut self.queues {
+            while let Some(item) = queue.items.front() {
+                if let Some(entry) = self.entries.get(&item.digest) {
+                    let is_stale_copy = matches!(source, Source::Peer(_))
+                        && (entry.is_from_bank && queue.handled_count > 0
+                            || now > item.arrived_at + PEER_REQUEST_LIFETIME);
+                    let is_expired = entry.request.get_header().expires_at <= block_time;
+                    if is_expired || (is_stale_copy && !entry.is_from_bank) {
+                        self.memory_bytes -= entry.request.get_memory_bytes();
+                        self.entries.remove(&item.digest);
+                    } else if !is_stale_copy {
+                        break;
+                    }
+                }
+                queue.pop_front();
+            }
+        }
+    }
+
+    /// Makes every request eligible again for proposing and forwarding.
+    pub(crate) fn reschedule_all(&mut self) {
+        self.schedules = Default::default();
+        for (source, queue) in &mut self.queues {
+            queue.handled_count = 0;
+            queue.is_scheduled = !queue.items.is_empty();
+            if queue.is_scheduled {
+                self.schedules[usize::from(matches!(source, Source::Bank(_)))].push_back(*source);
+            }
+        }
+        let requests = self.entries.values().map(|entry| &entry.request);
+        self.waiting_operation_count = requests.map(Request::get_operation_count).sum();
+    }
+
+    /// Fills a block of `view`: forwarded requests first, up to half of it, then banks in turn.
+    /// Requests that fail `is_valid` leave the pool.
+    pub(crate) fn take_batch(&mut self, view: View, is_valid: impl Fn(&Request) -> bool) -> Batch {
+        let mut batch = Batch::default();
+        self.fill_batch(&mut batch, false, view, &is_valid);
+        batch.forwarded_count = batch.requests.len();
+        self.fill_batch(&mut batch, true, view, &is_valid);
+        self.waiting_operation_count = if self.has_waiting_requests() {
+            self.waiting_operation_count
+                .saturating_sub(batch.operation_count)
+        } else {
+            0
+        };
+        batch
+    }
+
+    fn fill_batch(
+        &mut self,
+        batch: &mut Batch,
+        is_from_bank: bool,
+        view: View,
+        is_valid: &impl Fn(&Request) -> bool,
+    ) {
+        let schedule = &mut self.schedules[usize::from(is_from_bank)];
+        let divisor = if is_from_bank { 1 } else { 2 };
+        while let Some(source) = schedule.pop_front() {
+            let queue = self
+                .queues
+                .get_mut(&source)
+                .expect("queues are never removed");
+            let turn_end = batch.byte_count + TURN_BYTES;
+            while let Some(item) = queue.items.get(queue.handled_count)
+                && batch.byte_count < turn_end
+            {
+                match self.entries.get_mut(&item.digest) {
+                    Some(entry) if entry.proposed_in == Some(view) => {}
+                    Some(entry) if !is_valid(&entry.request) => {
+                        self.memory_bytes -= entry.request.get_memory_bytes();
+                        self.entries.remove(&item.digest);
+                    }
+                    Some(entry) if !batch.has_room_for(&entry.request, divisor) => {
+                        schedule.push_front(source);
+                        return;
+                    }
+                    Some(entry) => {
+                        entry.proposed_in = Some(view);
+                        batch.push(entry.request.clone());
+                    }
+                    None => {}
+                }
+                queue.handled_count += 1;
+            }
+            queue.is_scheduled = queue.handled_count < queue.items.len();
+            if queue.is_scheduled {
+                schedule.push_back(source);
+            }
+        }
+    }
+
+    /// Returns banks' requests that arrived before `arrived_before` and that no block of `view`
+    /// names, one turn per bank, until `byte_limit` is reached. Each is returned once per view.
+    pub(crate) fn take_overdue(
+        &mut self,
+        view: View,
+        arrived_before: Duration,
+        byte_limit: usize,
+    ) -> Vec<Request> {
+        let mut batch = Batch::default();
+        let cursor = Source::Bank(self.overdue_cursor);
+        let first_bank = Source::Bank(BankId::default());
+        for range in [
+            (Bound::Excluded(cursor), Bound::Unbounded),
+            (Bound::Included(first_bank), Bound::Included(cursor)),
+        ] {
+            for (_, queue) in self.queues.range_mut(range) {
+                let turn_end = byte_limit.min(batch.byte_count + TURN_BYTES);
+                while let Some(item) = queue.items.get(queue.handled_count)
+                    && item.arrived_at < arrived_before
+                    && batch.byte_count < turn_end
+                {
+                    let entry = self.entries.get(&item.digest);
+                    if let Some(entry) = entry.filter(|entry| entry.proposed_in != Some(view)) {
+                        self.overdue_cursor = entry.request.get_header().bank_id;
+                        batch.push(entry.request.clone());
+                    }
+                    queue.handled_count += 1;
+                }
+            }
+        }
+        batch.requests
+    }
+}

@@ -1,0 +1,97 @@
+//! The checks that a block must pass before a replica votes for it or for a descendant.
+
+use std::time::Duration;
+
+use heronfield_protocol::block::{MAX_BLOCK_BYTES, MAX_BLOCK_OPERATIONS};
+use heronfield_protocol::committee::EPOCH;
+use heronfield_protocol::request::{MAX_REQUEST_BYTES, MAX_REQUEST_OPERATIONS};
+use heronfield_protocol::{BlockRef, Request, Timestamp};
+
+use crate::FullBlock;
+use crate::config::MAX_CLOCK_SKEW;
+
+/// Why a block gets no vote.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub(crate) enum InvalidBlock {
+    #[error("the epoch, view, height or parent digest does not follow the parent")]
+    Parent,
+    #[error("timestamp {0} is not after the parent's")]
+    TimestampOrder(Timestamp),
+    #[error("timestamp {0} is more than {MAX_CLOCK_SKEW:?} from the local clock")]
+    ClockSkew(Timestamp),
+    #[error("the block has {operation_count} operations in {byte_count} bytes")]
+    Size {
+        operation_count: usize,
+        byte_count: usize,
+    },
+    #[error("a request has expires_at {0}, which the block's timestamp does not allow")]
+    Expiry(Timestamp),
+}
+
+/// Checks everything that does not depend on the local clock, except signatures.
+pub(crate) fn validate_block(
+    full: &FullBlock,
+    parent: &BlockRef,
+    parent_timestamp: Timestamp,
+    max_request_lifetime: Duration,
+) -> Result<(), InvalidBlock> {
+    let block = &full.block;
+    if block.epoch != EPOCH || !block.is_child_of(parent) {
+        return Err(InvalidBlock::Parent);
+    }
+    if block.timestamp <= parent_timestamp {
+        return Err(InvalidBlock::TimestampOrder(block.timestamp));
+    }
+    let (operation_count, byte_count) = (full.count_operations(), full.count_request_bytes());
+    if operation_count > MAX_BLOCK_OPERATIONS || byte_count > MAX_BLOCK_BYTES {
+        return Err(InvalidBlock::Size {
+            operation_count,
+            byte_count,
+        });
+    }
+    let mut requests = full.requests.iter();
+    match requests.find(|request| !is_valid_at(request, block.timestamp, max_request_lifetime)) {
+        Some(request) => Err(InvalidBlock::Expiry(request.get_header().expires_at)),
+        None => Ok(()),
+    }
+}
+
+/// Checks that an uncertified block does not move block time far ahead of `clock`. After a parent
+/// that is already ahead, the minimum step is allowed.
+pub(crate) fn check_not_ahead(
+    timestamp: Timestamp,
+    parent_timestamp: Timestamp,
+    clock: Timestamp,
+) -> Result<(), InvalidBlock> {
+    if timestamp.duration_since(clock) <= MAX_CLOCK_SKEW
+        || timestamp == get_min_timestamp(parent_timestamp)
+    {
+        Ok(())
+    } else {
+        Err(InvalidBlock::ClockSkew(timestamp))
+    }
+}
+
+/// Checks that a fresh proposal does not hold block time far behind `clock`.
+pub(crate) fn check_not_behind(timestamp: Timestamp, clock: Timestamp) -> Result<(), InvalidBlock> {
+    if clock.duration_since(timestamp) <= MAX_CLOCK_SKEW {
+        Ok(())
+    } else {
+        Err(InvalidBlock::ClockSkew(timestamp))
+    }
+}
+
+pub(crate) fn get_min_timestamp(parent_timestamp: Timestamp) -> Timestamp {
+    parent_timestamp.saturating_add(Duration::from_micros(1))
+}
+
+/// Returns whether a block with `timestamp` may contain `request`.
+pub(crate) fn is_valid_at(request: &Request, timestamp: Timestamp, max_lifetime: Duration) -> bool {
+    (timestamp..=timestamp.saturating_add(max_lifetime)).contains(&request.get_header().expires_at)
+}
+
+/// Returns whether any request would have fitted into the block.
+pub(crate) fn has_spare_room(full: &FullBlock) -> bool {
+    full.count_operations() + MAX_REQUEST_OPERATIONS <= MAX_BLOCK_OPERATIONS
+        && full.count_request_bytes() + MAX_REQUEST_BYTES <= MAX_BLOCK_BYTES
+}

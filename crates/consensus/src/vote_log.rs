@@ -1,0 +1,92 @@
+//! The recent votes of one kind, in bounded memory per replica.
+//!
+//! The connection authenticates each vote's sender, so signatures are verified only when enough
+//! votes match, as one batch, or when two votes conflict.
+
+use std::collections::VecDeque;
+
+use heronfield_protocol::{Committee, ReplicaIndex, Signature, Signed, Statement};
+use heronfield_safety::{Proof, Verified};
+
+/// For each replica, the votes at its `capacity` highest positions.
+#[derive(Debug)]
+pub(crate) struct VoteLog<S> {
+    votes_by_signer: Vec<VecDeque<Signed<S>>>,
+    capacity: usize,
+}
+
+impl<S: Statement> VoteLog<S> {
+    pub(crate) fn new(committee: &Committee, capacity: usize) -> Self {
+        Self {
+            votes_by_signer: vec![VecDeque::new(); committee.get_replica_count()],
+            capacity,
+        }
+    }
+
+    /// Adds `vote`, whose signer must be a member. If the signer has already sent another vote for
+    /// that position, keeps and returns that one instead.
+    pub(crate) fn insert(&mut self, vote: Signed<S>) -> Option<Signed<S>> {
+        let votes = &mut self.votes_by_signer[usize::from(vote.signer)];
+        match find_position(votes, &vote.statement) {
+            Ok(index) if votes[index].statement == vote.statement => None,
+            Ok(index) => Some(votes[index]),
+            Err(index) => {
+                votes.insert(index, vote);
+                if votes.len() > self.capacity {
+                    votes.pop_front();
+                }
+                None
+            }
+        }
+    }
+
+    pub(crate) fn get_latest(&self, signer: ReplicaIndex) -> Option<Signed<S>> {
+        self.votes_by_signer[usize::from(signer)].back().copied()
+    }
+
+    /// Returns the votes for `statement`, in order of signer.
+    pub(crate) fn list_matching(&self, statement: S) -> impl Iterator<Item = Signed<S>> {
+        self.votes_by_signer.iter().filter_map(move |votes| {
+            let vote = votes[find_position(votes, &statement).ok()?];
+            (vote.statement == statement).then_some(vote)
+        })
+    }
+
+    /// Passes `signature_count` signatures on `statement` to `assemble` and verifies the result.
+    /// Removes the votes that turn out to be invalid and adds their signers to `offenders`.
+    pub(crate) fn build_proof<T: Proof>(
+        &mut self,
+        statement: S,
+        signature_count: usize,
+        committee: &Committee,
+        offenders: &mut Vec<ReplicaIndex>,
+        assemble: impl Fn(Vec<(ReplicaIndex, Signature)>) -> T,
+    ) -> Option<Verified<T>> {
+        loop {
+            let votes: Vec<_> = self
+                .list_matching(statement)
+                .take(signature_count)
+                .collect();
+            if votes.len() < signature_count {
+                return None;
+            }
+            let signatures = votes.iter().map(|vote| (vote.signer, vote.signature));
+            if let Ok(proof) = Verified::new(assemble(signatures.collect()), committee) {
+                return Some(proof);
+            }
+            let invalid = votes.into_iter().find(|vote| !vote.verify(committee))?;
+            self.remove(&invalid);
+            offenders.push(invalid.signer);
+        }
+    }
+
+    pub(crate) fn remove(&mut self, vote: &Signed<S>) {
+        self.votes_by_signer[usize::from(vote.signer)].retain(|other| other != vote);
+    }
+}
+
+fn find_position<S: Statement>(votes: &VecDeque<Signed<S>>, statement: &S) -> Result<usize, usize> {
+    votes.binary_search_by_key(&statement.get_position(), |vote| {
+        vote.statement.get_position()
+    })
+}

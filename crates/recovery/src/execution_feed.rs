@@ -1,0 +1,93 @@
+//! Hands committed blocks to the state stages, and tracks how far those have got.
+
+use std::collections::VecDeque;
+
+use heronfield_consensus::Consensus;
+use heronfield_protocol::{Checkpoint, CommittedBlock, Height, StateCommand};
+
+/// The position of execution in one generation of the state.
+#[derive(Debug)]
+pub(crate) struct ExecutionFeed {
+    generation: u64,
+    next_height: Height,
+    executed_height: Height,
+    /// The newest stable checkpoint that this generation has matched.
+    matched: Option<Checkpoint>,
+    /// The size of each block that is sent but not executed.
+    in_flight: VecDeque<usize>,
+    in_flight_bytes: usize,
+}
+
+impl ExecutionFeed {
+    pub(crate) fn new(generation: u64, checkpoint: Checkpoint, is_certified: bool) -> Self {
+        Self {
+            generation,
+            next_height: checkpoint.block.height.get_next(),
+            executed_height: checkpoint.block.height,
+            matched: is_certified.then_some(checkpoint),
+            in_flight: VecDeque::new(),
+            in_flight_bytes: 0,
+        }
+    }
+
+    pub(crate) fn get_generation(&self) -> u64 {
+        self.generation
+    }
+
+    pub(crate) fn get_next_height(&self) -> Height {
+        self.next_height
+    }
+
+    pub(crate) fn get_executed_height(&self) -> Height {
+        self.executed_height
+    }
+
+    pub(crate) fn get_matched(&self) -> Option<Checkpoint> {
+        self.matched
+    }
+
+    pub(crate) fn record_match(&mut self, checkpoint: Checkpoint) {
+        if self
+            .matched
+            .is_none_or(|matched| checkpoint.number > matched.number)
+        {
+            self.matched = Some(checkpoint);
+        }
+    }
+
+    pub(crate) fn record_execution(&mut self, generation: u64, height: Height) {
+        while generation == self.generation
+            && self.executed_height < height
+            && let Some(byte_count) = self.in_flight.pop_front()
+        {
+            self.in_flight_bytes -= byte_count;
+            self.executed_height = self.executed_height.get_next();
+        }
+    }
+
+    /// Returns the command for the next block, if it is committed and fewer than `byte_limit` bytes
+    /// are in flight.
+    pub(crate) fn take_command(
+        &mut self,
+        consensus: &mut Consensus,
+        byte_limit: usize,
+        should_reply: bool,
+    ) -> Option<StateCommand> {
+        if self.in_flight_bytes >= byte_limit {
+            return None;
+        }
+        let full = consensus.take_for_execution(self.next_height)?;
+        let byte_count = full.get_memory_bytes();
+        self.in_flight.push_back(byte_count);
+        self.in_flight_bytes += byte_count;
+        self.next_height = self.next_height.get_next();
+        Some(StateCommand::Execute {
+            generation: self.generation,
+            block: CommittedBlock {
+                block: full.block,
+                requests: full.requests.to_vec(),
+                should_reply,
+            },
+        })
+    }
+}

@@ -1,0 +1,106 @@
+//! The start-up handshake, which finds out whether the disk has forgotten any signature.
+//!
+//! The replica signs nothing until enough peers have answered a fresh nonce. An intact record needs
+//! 2f answers, so that a restart succeeds with f replicas down. A lost record needs q answers from
+//! peers that have not lost theirs: any view that the old process entered was opened by q timeouts,
+//! so at least one of those peers is honest and shows that view, or evidence against the one before.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use heronfield_consensus::Outbox;
+use heronfield_protocol::peer_message::HandshakeResponse;
+use heronfield_protocol::{Committee, PeerMessage, ReplicaIndex};
+
+/// After enough answers, the other peers have this long to show a forgotten signature.
+const GRACE_PERIOD: Duration = Duration::from_millis(300);
+const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+
+#[derive(Debug)]
+pub(crate) struct Handshake {
+    nonce: u64,
+    /// For each peer, whether it has lost its own record; `None` until it answers.
+    answers: BTreeMap<ReplicaIndex, Option<bool>>,
+    is_own_record_lost: bool,
+    required_count: usize,
+    grace_ends_at: Option<Duration>,
+    next_request_at: Duration,
+    is_complete: bool,
+}
+
+impl Handshake {
+    pub(crate) fn new(
+        own_index: ReplicaIndex,
+        committee: &Committee,
+        nonce: u64,
+        is_own_record_lost: bool,
+    ) -> Self {
+        let peers = committee
+            .list_replicas()
+            .filter(|&index| index != own_index);
+        Self {
+            nonce,
+            answers: peers.map(|peer| (peer, None)).collect(),
+            is_own_record_lost,
+            required_count: 2 * committee.get_fault_limit() + usize::from(is_own_record_lost),
+            grace_ends_at: None,
+            next_request_at: Duration::ZERO,
+            is_complete: false,
+        }
+    }
+
+    pub(crate) fn get_nonce(&self) -> u64 {
+        self.nonce
+    }
+
+    pub(crate) fn is_complete(&self) -> bool {
+        self.is_complete
+    }
+
+    /// Returns the number of usable answers and the number required.
+    pub(crate) fn get_progress(&self) -> (usize, usize) {
+        let answers = self.answers.values();
+        (
+            answers.filter(|&&answer| self.is_usable(answer)).count(),
+            self.required_count,
+        )
+    }
+
+    /// Asks `peer` unless it has given a usable answer. Peers are asked after completion too, because
+    /// a late answer can still reveal a rollback.
+    pub(crate) fn send_request(&self, peer: ReplicaIndex, outbox: &mut Outbox) {
+        if self
+            .answers
+            .get(&peer)
+            .is_some_and(|&answer| !self.is_usable(answer))
+        {
+            outbox.send(peer, PeerMessage::HandshakeRequest(self.nonce));
+        }
+    }
+
+    pub(crate) fn record_response(&mut self, sender: ReplicaIndex, response: &HandshakeResponse) {
+        if response.nonce == self.nonce {
+            self.answers.insert(sender, Some(response.is_record_lost));
+        }
+    }
+
+    /// Repeats unanswered requests. Returns `true` once, when the handshake completes.
+    pub(crate) fn advance(&mut self, outbox: &mut Outbox, now: Duration) -> bool {
+        if now >= self.next_request_at {
+            self.next_request_at = now + RETRY_INTERVAL;
+            for &peer in self.answers.keys() {
+                self.send_request(peer, outbox);
+            }
+        }
+        if self.is_complete || self.get_progress().0 < self.required_count {
+            return false;
+        }
+        let grace_ends_at = *self.grace_ends_at.get_or_insert(now + GRACE_PERIOD);
+        self.is_complete = now >= grace_ends_at || self.answers.values().all(Option::is_some);
+        self.is_complete
+    }
+
+    fn is_usable(&self, answer: Option<bool>) -> bool {
+        answer.is_some_and(|is_peer_record_lost| !(self.is_own_record_lost && is_peer_record_lost))
+    }
+}

@@ -1,0 +1,441 @@
+//! The ordering stage: consensus, gated by the handshake and by readiness.
+//!
+//! Ordering follows the committed chain in every phase, whatever the state is doing. The replica
+//! becomes ready when the handshake is complete, its voting record covers the current view, its state
+//! has matched a stable certificate at least as new as the handshake showed, and execution is close
+//! to the head.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use heronfield_consensus::{Consensus, ConsensusConfig, ConsensusSetup, Participation};
+use heronfield_protocol::bank_message::AddressedMessage;
+use heronfield_protocol::status::{Phase, RecoveryProgress};
+use heronfield_protocol::{
+    Genesis, Height, Now, PeerMessage, ReplicaIndex, ReplicaStatus, SigningKey, StateCommand,
+    StateEvent, VerifiedRequest,
+};
+
+use crate::execution_feed::ExecutionFeed;
+use crate::handshake::Handshake;
+use crate::{Persisted, RecoveredLog, WalCommand};
+
+/// A stopping leader exits after this long even if its handover has not finished.
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(2);
+const VIEW_CHANGE_REQUEST_INTERVAL: Duration = Duration::from_millis(250);
+
+/// The identity and settings of one replica.
+#[derive(Debug)]
+pub struct OrderingSetup<'a> {
+    /// The genesis file.
+    pub genesis: &'a Genesis,
+    /// This replica's index in it.
+    pub index: ReplicaIndex,
+    /// This replica's consensus key.
+    pub consensus_key: SigningKey,
+    /// The local limits.
+    pub config: ConsensusConfig,
+    /// A random number, new at every start.
+    pub nonce: u64,
+}
+
+/// An event for the ordering stage.
+#[derive(Debug)]
+pub enum OrderingInput {
+    /// Requests that arrived on their banks' own connections.
+    Requests(Vec<VerifiedRequest>),
+    /// A message from another replica.
+    Peer {
+        /// The authenticated sender.
+        sender: ReplicaIndex,
+        /// The message.
+        message: PeerMessage,
+    },
+    /// A consensus connection has opened, or replaced an earlier one.
+    PeerConnected(ReplicaIndex),
+    /// A consensus connection has closed.
+    PeerDisconnected(ReplicaIndex),
+    /// The WAL stage has synced earlier commands.
+    Persisted(Persisted),
+    /// An event from the state stages.
+    State(StateEvent),
+    /// The operator has asked the replica to stop.
+    Shutdown,
+}
+
+/// Something that the runtime must do, in order.
+#[derive(Debug)]
+pub enum OrderingAction {
+    /// Send a message to one peer, or drop it if the peer is disconnected.
+    Send {
+        /// The receiver.
+        peer: ReplicaIndex,
+        /// The message.
+        message: PeerMessage,
+    },
+    /// Send a message to every connected peer.
+    Broadcast(PeerMessage),
+    /// Send refusals to banks.
+    Refuse(Vec<AddressedMessage>),
+    /// Queue a command for the WAL stage.
+    Wal(Box<WalCommand>),
+    /// Queue a command for the state stages.
+    State(StateCommand),
+    /// The planned stop is complete.
+    Exit,
+}
+
+/// The stage that orders requests. See the module documentation.
+#[derive(Debug)]
+pub struct OrderingStage {
+    index: ReplicaIndex,
+    config: ConsensusConfig,
+    consensus: Consensus,
+    handshake: Handshake,
+    /// `None` while the state is loading or being transferred.
+    feed: Option<ExecutionFeed>,
+    is_ready: bool,
+    /// The number of the newest stable checkpoint that was known when the handshake completed.
+    required_checkpoint_number: u64,
+    /// The number of the newest certificate that the state stages have been given.
+    announced_checkpoint_number: Option<u64>,
+    /// The height of a durable checkpoint that the WAL has not been truncated to.
+    truncation_height: Option<Height>,
+    state_progress: RecoveryProgress,
+    alarms: BTreeMap<&'static str, String>,
+    next_view_change_request_at: Duration,
+    stop_deadline: Option<Duration>,
+}
+
+impl OrderingStage {
+    /// Resumes from what the WAL held.
+    pub fn new(setup: OrderingSetup<'_>, log: RecoveredLog, now: Now) -> Self {
+        let OrderingSetup {
+            genesis,
+            index,
+            consensus_key,
+            config,
+            nonce,
+        } = setup;
+        let is_record_lost = log.record.is_lost();
+        let setup = ConsensusSetup {
+            genesis,
+            index,
+            consensus_key,
+            config,
+        };
+        let consensus = Consensus::new(setup, log.record, log.entry, now);
+        Self {
+            index,
+            config,
+            handshake: Handshake::new(index, consensus.get_committee(), nonce, is_record_lost),
+            consensus,
+            feed: None,
+            is_ready: false,
+            required_checkpoint_number: 0,
+            announced_checkpoint_number: None,
+            truncation_height: None,
+            state_progress: RecoveryProgress::default(),
+            alarms: BTreeMap::new(),
+            next_view_change_request_at: Duration::ZERO,
+            stop_deadline: None,
+        }
+    }
+
+    /// Records `input`. Call [`Self::flush`] after each batch of inputs.
+    pub fn handle(&mut self, input: OrderingInput, now: Now) {
+        match input {
+            OrderingInput::Requests(requests) => self.consensus.handle_requests(requests, now),
+            OrderingInput::Peer { sender, message } => self.handle_message(sender, message, now),
+            OrderingInput::PeerConnected(peer) => {
+                self.consensus.handle_connection(peer, now);
+                self.handshake
+                    .send_request(peer, &mut self.consensus.outbox);
+            }
+            OrderingInput::PeerDisconnected(peer) => self.consensus.handle_disconnection(peer, now),
+            OrderingInput::Persisted(persisted) => {
+                self.consensus
+                    .handle_persisted(persisted.messages, persisted.byte_count, now);
+            }
+            OrderingInput::State(event) => self.handle_state_event(event, now),
+            OrderingInput::Shutdown => {
+                self.stop_deadline
+                    .get_or_insert(now.monotonic + HANDOVER_TIMEOUT);
+            }
+        }
+    }
+
+    /// Runs the timers, votes, commits, and appends the resulting work to `actions`.
+    pub fn flush(&mut self, now: Now, actions: &mut Vec<OrderingAction>) {
+        if self
+            .handshake
+            .advance(&mut self.consensus.outbox, now.monotonic)
+        {
+            self.complete_handshake();
+        }
+        self.update_readiness(now);
+        self.consensus.advance(now);
+        self.feed_state(now, actions);
+        self.request_view_change(now);
+
+        let outbox = &mut self.consensus.outbox;
+        actions.extend(outbox.messages.drain(..).map(|(peer, message)| match peer {
+            Some(peer) => OrderingAction::Send { peer, message },
+            None => OrderingAction::Broadcast(message),
+        }));
+        if !outbox.refusals.is_empty() {
+            actions.push(OrderingAction::Refuse(std::mem::take(&mut outbox.refusals)));
+        }
+        let truncation_height = self.truncation_height.take();
+        if let Some((record, entry, byte_count)) =
+            self.consensus.take_append(truncation_height.is_some())
+        {
+            actions.push(OrderingAction::Wal(Box::new(WalCommand {
+                record,
+                entry,
+                byte_count,
+                truncation_height,
+            })));
+        }
+        let is_leading = self.is_ready && self.consensus.is_leader();
+        if self
+            .stop_deadline
+            .is_some_and(|deadline| !is_leading || now.monotonic >= deadline)
+        {
+            actions.push(OrderingAction::Exit);
+        }
+    }
+
+    /// Returns the monotonic time at which [`Self::flush`] must run even without an input. It is at
+    /// most a few tens of milliseconds away, which also drives the coarse timers of this stage.
+    pub fn get_deadline(&self) -> Duration {
+        self.consensus.get_deadline()
+    }
+
+    /// Returns whether the replica votes and answers banks.
+    pub fn is_ready(&self) -> bool {
+        self.is_ready
+    }
+
+    /// Returns a snapshot for `status` and metrics.
+    pub fn get_status(&self, now: Now) -> ReplicaStatus {
+        let mut status = self.consensus.get_status(now);
+        status.is_ready = self.is_ready;
+        status.progress = self.get_progress();
+        status.executed_height = self
+            .feed
+            .as_ref()
+            .map(ExecutionFeed::get_executed_height)
+            .unwrap_or_default();
+        status.stable_checkpoint = self.feed.as_ref().and_then(ExecutionFeed::get_matched);
+        let alarms = self.alarms.iter();
+        status
+            .alarms
+            .extend(alarms.map(|(&kind, text)| (kind.to_owned(), text.clone())));
+        if self.consensus.get_record().is_fenced() {
+            let text = "the voting record was lost; the replica votes again after a view change";
+            status
+                .alarms
+                .insert("voting_record_lost".to_owned(), text.to_owned());
+        }
+        status
+    }
+
+    fn handle_message(&mut self, sender: ReplicaIndex, message: PeerMessage, now: Now) {
+        let committee = self.consensus.get_committee();
+        let is_peer = sender != self.index && committee.get_key(sender).is_some();
+        if !is_peer || !self.consensus.admit_message(sender, now) {
+            return;
+        }
+        if let PeerMessage::HandshakeResponse(response) = &message {
+            self.handshake.record_response(sender, response);
+        }
+        if matches!(
+            message,
+            PeerMessage::HandshakeResponse(_) | PeerMessage::Heartbeat(_) | PeerMessage::NewView(_)
+        ) {
+            self.detect_loss(sender, &message, now);
+        }
+        self.consensus.handle_message(sender, message, now);
+    }
+
+    /// Restarts the handshake if `message` holds a signature that the voting record has forgotten.
+    fn detect_loss(&mut self, sender: ReplicaIndex, message: &PeerMessage, now: Now) {
+        let mut statements = message.list_statements();
+        statements.retain(|statement| statement.get_signer() == self.index);
+        // An honest message holds fewer, and each may cost a verification.
+        statements.truncate(8);
+        if statements
+            .iter()
+            .any(|statement| self.consensus.detect_loss(statement))
+        {
+            tracing::warn!(peer = %sender, "a peer holds a signature that the voting record lacks");
+            // The fence must cover this process's own signatures, so earlier answers do not count.
+            let nonce = self.handshake.get_nonce().wrapping_add(1);
+            self.handshake =
+                Handshake::new(self.index, self.consensus.get_committee(), nonce, true);
+            self.update_readiness(now);
+        }
+    }
+
+    fn complete_handshake(&mut self) {
+        let fence = self.consensus.compute_fence();
+        tracing::info!(%fence, "completed the start-up handshake");
+        self.consensus.complete_handshake(fence);
+        let stable = self.consensus.get_stable_certificate();
+        self.required_checkpoint_number = stable.map_or(0, |stable| stable.statement.number);
+    }
+
+    fn handle_state_event(&mut self, event: StateEvent, now: Now) {
+        match (event, &mut self.feed) {
+            (
+                StateEvent::Loaded {
+                    generation,
+                    checkpoint,
+                    certificate,
+                },
+                feed,
+            ) => {
+                *feed = Some(ExecutionFeed::new(
+                    generation,
+                    checkpoint,
+                    certificate.is_some(),
+                ));
+                self.is_ready = false;
+                match certificate {
+                    Some(certificate) => {
+                        self.consensus.handle_stored_certificate(certificate, now);
+                        self.consensus.skip_to_checkpoint(&checkpoint);
+                        self.truncation_height = Some(checkpoint.block.height);
+                    }
+                    None => self.consensus.handle_local_checkpoint(checkpoint),
+                }
+            }
+            (StateEvent::Executed { generation, height }, Some(feed)) => {
+                feed.record_execution(generation, height);
+            }
+            (StateEvent::Matched(checkpoint), Some(feed)) => feed.record_match(checkpoint),
+            (StateEvent::Executed { .. } | StateEvent::Matched(_), None) => {}
+            (StateEvent::CheckpointReady(checkpoint), _) => {
+                self.consensus.handle_local_checkpoint(checkpoint);
+            }
+            (StateEvent::Durable(checkpoint), _) => {
+                self.truncation_height = Some(checkpoint.block.height)
+            }
+            (StateEvent::Unavailable, _) => self.close_feed(now),
+            (StateEvent::Progress(progress), _) => self.state_progress = progress,
+            (StateEvent::Alarm { kind, text }, _) => match text {
+                Some(text) => drop(self.alarms.insert(kind, text)),
+                None => drop(self.alarms.remove(kind)),
+            },
+        }
+    }
+
+    fn close_feed(&mut self, now: Now) {
+        self.feed = None;
+        self.state_progress = RecoveryProgress {
+            phase: Phase::Transferring,
+            ..RecoveryProgress::default()
+        };
+        self.update_readiness(now);
+    }
+
+    fn feed_state(&mut self, now: Now, actions: &mut Vec<OrderingAction>) {
+        if let Some(stable) = self.consensus.get_stable_certificate()
+            && self.announced_checkpoint_number < Some(stable.statement.number)
+        {
+            self.announced_checkpoint_number = Some(stable.statement.number);
+            actions.push(OrderingAction::State(StateCommand::Stable(stable.clone())));
+        }
+        let mut fed_height = Height(0);
+        if let Some(feed) = &mut self.feed {
+            let byte_limit = self.config.in_flight_bytes;
+            while let Some(command) =
+                feed.take_command(&mut self.consensus, byte_limit, self.is_ready)
+            {
+                actions.push(OrderingAction::State(command));
+            }
+            fed_height = feed.get_executed_height();
+            if feed.get_next_height() < self.consensus.get_tail_start_height() {
+                let generation = feed.get_generation();
+                tracing::info!(height = %feed.get_next_height(), "the next block is gone; transferring state");
+                actions.push(OrderingAction::State(StateCommand::Synchronize {
+                    generation,
+                }));
+                self.close_feed(now);
+            }
+        }
+        self.consensus.evict_committed_blocks(fed_height);
+    }
+
+    fn update_readiness(&mut self, now: Now) {
+        let was_ready = self.is_ready;
+        self.is_ready = self.handshake.is_complete()
+            && !self.consensus.get_record().is_fenced()
+            && self.feed.is_some()
+            && (was_ready || self.is_caught_up());
+        if self.is_ready != was_ready {
+            tracing::info!(is_ready = self.is_ready, "readiness changed");
+        }
+        let participation = match (self.is_ready, self.stop_deadline) {
+            (false, _) => Participation::Following,
+            (true, None) => Participation::Voting,
+            (true, Some(_)) => Participation::Stopping,
+        };
+        self.consensus.set_participation(participation, now);
+    }
+
+    fn is_caught_up(&self) -> bool {
+        self.feed.as_ref().is_some_and(|feed| {
+            let lag = self
+                .consensus
+                .get_commit_target_height()
+                .count_since(feed.get_executed_height());
+            let matched = feed.get_matched();
+            matched.is_some_and(|matched| matched.number >= self.required_checkpoint_number)
+                && lag <= self.config.window_block_count
+        })
+    }
+
+    /// Asks for the view to end if only the fence keeps this replica from voting.
+    fn request_view_change(&mut self, now: Now) {
+        if self.handshake.is_complete()
+            && self.consensus.get_record().is_fenced()
+            && now.monotonic >= self.next_view_change_request_at
+            && self.is_caught_up()
+        {
+            self.next_view_change_request_at = now.monotonic + VIEW_CHANGE_REQUEST_INTERVAL;
+            let request = PeerMessage::ViewChangeRequest(self.consensus.get_view());
+            self.consensus.outbox.broadcast(request);
+        }
+    }
+
+    fn get_progress(&self) -> RecoveryProgress {
+        let Some(feed) = &self.feed else {
+            return self.state_progress;
+        };
+        let (phase, completed, total) = if self.stop_deadline.is_some() {
+            (Phase::Stopping, 0, 0)
+        } else if self.is_ready {
+            (Phase::Ready, 0, 0)
+        } else if !self.handshake.is_complete() {
+            let (answer_count, required_count) = self.handshake.get_progress();
+            (Phase::Handshake, answer_count as u64, required_count as u64)
+        } else if self.is_caught_up() {
+            (Phase::Fenced, 0, 0)
+        } else {
+            let target_height = self.consensus.get_commit_target_height();
+            (
+                Phase::CatchingUp,
+                feed.get_executed_height().0,
+                target_height.0,
+            )
+        };
+        RecoveryProgress {
+            phase,
+            completed,
+            total,
+            remaining_ms: None,
+        }
+    }
+}

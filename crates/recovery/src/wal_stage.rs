@@ -1,0 +1,174 @@
+//! Group commit of the voting record and its blocks.
+//!
+//! An append is the encoding of `(VotingRecord, LogEntry)`. Each holds the whole record, so the
+//! newest append alone restores it and truncation can never drop it.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use heronfield_consensus::LogEntry;
+use heronfield_protocol::encoding::encode_into;
+use heronfield_protocol::{Committee, DecodeError, Height, PeerMessage, decode, encode};
+use heronfield_safety::{DurableLog, PendingRecord, VotingRecord};
+use heronfield_storage::{FileSystem, Wal, WalConfig, WalError, WalRecovery};
+
+/// Why the WAL stage must stop the replica.
+#[derive(Debug, thiserror::Error)]
+pub enum WalStageError {
+    /// A read, write or sync failed.
+    #[error(transparent)]
+    Wal(#[from] WalError),
+    /// An append has a valid checksum but was not written by this version.
+    #[error("cannot decode a WAL append: {0}")]
+    Decode(#[from] DecodeError),
+}
+
+/// One append from the ordering stage.
+#[derive(Debug)]
+pub struct WalCommand {
+    pub(crate) record: PendingRecord,
+    pub(crate) entry: LogEntry,
+    pub(crate) byte_count: usize,
+    /// The height of a checkpoint that has become stable and locally durable.
+    pub(crate) truncation_height: Option<Height>,
+}
+
+impl WalCommand {
+    /// Returns the height up to which this command discards the log, if it does.
+    pub fn get_truncation_height(&self) -> Option<Height> {
+        self.truncation_height
+    }
+
+    fn merge(mut self, later: Self) -> Self {
+        self.record.merge(later.record);
+        self.entry.merge(later.entry);
+        self.byte_count += later.byte_count;
+        self.truncation_height = self.truncation_height.max(later.truncation_height);
+        self
+    }
+}
+
+/// The acknowledgement of a sync, with the signed messages that it has released.
+#[derive(Debug, Default)]
+pub struct Persisted {
+    pub(crate) messages: Vec<PeerMessage>,
+    pub(crate) byte_count: usize,
+}
+
+impl Persisted {
+    /// Returns the messages to broadcast.
+    pub fn get_messages(&self) -> &[PeerMessage] {
+        &self.messages
+    }
+}
+
+/// What the WAL held at start.
+#[derive(Debug)]
+pub struct RecoveredLog {
+    pub(crate) record: VotingRecord,
+    pub(crate) entry: LogEntry,
+    /// Whether an incomplete last append was dropped.
+    pub had_torn_tail: bool,
+}
+
+impl RecoveredLog {
+    /// Returns the voting record.
+    pub fn get_record(&self) -> &VotingRecord {
+        &self.record
+    }
+}
+
+/// Creates the WAL of a replica whose key has never signed. Only initialization may call this.
+pub fn create_voting_record(
+    file_system: Arc<dyn FileSystem>,
+    directory: &Path,
+    config: WalConfig,
+    committee: &Committee,
+) -> Result<(), WalError> {
+    let first_append = encode(&(VotingRecord::new_unused(committee), LogEntry::default()));
+    Wal::create(file_system, directory, config, &first_append).map(drop)
+}
+
+/// The owner of the WAL.
+#[derive(Debug)]
+pub struct WalStage {
+    wal: Wal,
+    buffer: Vec<u8>,
+}
+
+impl WalStage {
+    /// Reads the WAL. If it is missing or damaged, replaces it with one that records the loss.
+    pub fn open(
+        file_system: Arc<dyn FileSystem>,
+        directory: &Path,
+        config: WalConfig,
+        committee: &Committee,
+    ) -> Result<(Self, RecoveredLog), WalStageError> {
+        let mut log = RecoveredLog {
+            record: VotingRecord::new_lost(committee),
+            entry: LogEntry::default(),
+            had_torn_tail: false,
+        };
+        let wal = match Wal::open(Arc::clone(&file_system), directory)? {
+            WalRecovery::Intact {
+                wal,
+                appends,
+                had_torn_tail,
+            } => {
+                for append in appends {
+                    let (record, entry) = decode(&append.bytes)?;
+                    log.record = record;
+                    log.entry.merge(entry);
+                }
+                log.had_torn_tail = had_torn_tail;
+                *wal
+            }
+            WalRecovery::Lost(loss) => {
+                tracing::warn!(%loss, "the voting record is lost");
+                let first_append = encode(&(&log.record, &log.entry));
+                Wal::create(file_system, directory, config, &first_append)?
+            }
+        };
+        let buffer = Vec::new();
+        Ok((Self { wal, buffer }, log))
+    }
+
+    /// Writes `commands` as one append with one sync. An error is fatal.
+    pub fn handle(&mut self, commands: Vec<WalCommand>) -> Result<Persisted, WalStageError> {
+        let Some(command) = commands.into_iter().reduce(WalCommand::merge) else {
+            return Ok(Persisted::default());
+        };
+        if let Some(height) = command.truncation_height {
+            self.wal.truncate(height.0);
+        }
+        let messages = command.record.persist(Append {
+            stage: self,
+            entry: &command.entry,
+        })?;
+        Ok(Persisted {
+            messages,
+            byte_count: command.byte_count,
+        })
+    }
+
+    /// Returns the size of the appends that have not been truncated.
+    pub fn get_size_bytes(&self) -> u64 {
+        self.wal.get_retained_size()
+    }
+}
+
+struct Append<'a> {
+    stage: &'a mut WalStage,
+    entry: &'a LogEntry,
+}
+
+impl DurableLog for Append<'_> {
+    type Error = WalError;
+
+    fn append_and_sync(self, record: &VotingRecord) -> Result<(), WalError> {
+        let WalStage { wal, buffer } = self.stage;
+        buffer.clear();
+        encode_into(&(record, self.entry), buffer);
+        wal.append(&[buffer], self.entry.get_max_height().0)
+    }
+}

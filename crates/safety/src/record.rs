@@ -1,0 +1,120 @@
+//! Everything that a replica must remember in order never to contradict itself.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use heronfield_protocol::{
+    Certificate, Checkpoint, Commit, Committee, Evidence, Prepare, SignedStatement, Statement,
+    Suspect, Timeout, TimeoutCertificate, View,
+};
+
+/// Whether the record covers every signature that the key has made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Coverage {
+    /// It covers all of them.
+    Complete,
+    /// Some were forgotten, in unknown views.
+    Lost,
+    /// Some were forgotten, all in views at or below this fence.
+    AboveFence(View),
+}
+
+/// The durable state of a [`crate::Signer`]. Every WAL append holds a whole copy.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct VotingRecord {
+    pub(crate) coverage: Coverage,
+    /// Opens the current view; `None` in view 0.
+    pub(crate) view_proof: Option<TimeoutCertificate>,
+    /// Never decreases, and does not change between a timeout and the next view.
+    pub(crate) high_certificate: Certificate<Prepare>,
+    pub(crate) last_prepare: Option<Prepare>,
+    pub(crate) last_commit: Option<Commit>,
+    pub(crate) last_suspect: Option<Suspect>,
+    pub(crate) last_timeout: Option<Timeout>,
+    /// The reason for `last_timeout`, while that is in the current view.
+    pub(crate) timeout_evidence: Option<Evidence>,
+    pub(crate) last_checkpoint: Option<Checkpoint>,
+}
+
+impl VotingRecord {
+    /// Returns the record of a key that has never signed. Only initialization may use it.
+    pub fn new_unused(committee: &Committee) -> Self {
+        Self {
+            coverage: Coverage::Complete,
+            view_proof: None,
+            high_certificate: Certificate::for_genesis(committee),
+            last_prepare: None,
+            last_commit: None,
+            last_suspect: None,
+            last_timeout: None,
+            timeout_evidence: None,
+            last_checkpoint: None,
+        }
+    }
+
+    /// Returns the record of a key whose signatures are all forgotten.
+    pub fn new_lost(committee: &Committee) -> Self {
+        Self {
+            coverage: Coverage::Lost,
+            ..Self::new_unused(committee)
+        }
+    }
+
+    /// Returns the current view.
+    pub fn get_view(&self) -> View {
+        let view_proof = self.view_proof.as_ref();
+        view_proof.map_or(View(0), TimeoutCertificate::get_opened_view)
+    }
+
+    /// Returns the certificate that opened the current view; `None` in view 0.
+    pub fn get_view_proof(&self) -> Option<&TimeoutCertificate> {
+        self.view_proof.as_ref()
+    }
+
+    /// Returns the latest proposal or prepare vote.
+    pub fn get_last_prepare(&self) -> Option<Prepare> {
+        self.last_prepare
+    }
+
+    /// Returns the evidence on which the replica left the current view, if it has.
+    pub fn get_timeout_evidence(&self) -> Option<&Evidence> {
+        self.timeout_evidence.as_ref()
+    }
+
+    /// Returns whether signatures were forgotten and the fence is still unknown.
+    pub fn is_lost(&self) -> bool {
+        self.coverage == Coverage::Lost
+    }
+
+    /// Returns whether the key may have made forgotten signatures in the current view.
+    pub fn is_fenced(&self) -> bool {
+        !self.covers_view(self.get_view())
+    }
+
+    /// Returns whether the record covers every signature made in `view`.
+    pub(crate) fn covers_view(&self, view: View) -> bool {
+        match self.coverage {
+            Coverage::Complete => true,
+            Coverage::Lost => false,
+            Coverage::AboveFence(fence) => view > fence,
+        }
+    }
+
+    /// Returns whether `statement` is a vote or timeout that the record should hold but does not.
+    pub(crate) fn contradicts(&self, statement: &SignedStatement) -> bool {
+        match statement {
+            SignedStatement::Prepare(vote) => self.is_unrecorded(vote.statement, self.last_prepare),
+            SignedStatement::Commit(vote) => self.is_unrecorded(vote.statement, self.last_commit),
+            SignedStatement::Timeout(vote) => self.is_unrecorded(vote.statement, self.last_timeout),
+            SignedStatement::Suspect(_) | SignedStatement::Checkpoint(_) => false,
+        }
+    }
+
+    fn is_unrecorded<S: Statement>(&self, statement: S, last: Option<S>) -> bool {
+        let (view, _) = statement.get_position();
+        self.covers_view(View(view)) && is_above(statement, last)
+    }
+}
+
+/// Returns whether `statement` is at a later position than `last`.
+pub(crate) fn is_above<S: Statement>(statement: S, last: Option<S>) -> bool {
+    last.is_none_or(|last| statement.get_position() > last.get_position())
+}

@@ -1,0 +1,352 @@
+//! The voting rules.
+//!
+//! Within a view a replica changes branch only to a certificate at least as high as its last vote,
+//! so the certificates of a view form one chain. A commit leaves f+1 honest replicas with a high
+//! certificate at or above it, every later timeout certificate includes one of them, and so every
+//! later view extends the commit.
+
+use std::sync::Arc;
+
+use heronfield_protocol::{
+    Block, BlockRef, Certificate, Checkpoint, Commit, Committee, Evidence, Prepare, ReplicaIndex,
+    SignedStatement, SigningKey, Statement, Suspect, Timeout, TimeoutCertificate, View,
+};
+
+use crate::pending_record::{Identity, Withheld};
+use crate::record::{Coverage, is_above};
+use crate::{PendingRecord, Verified, VotingRecord};
+
+/// The block from which a chain of the current view descends, with the proof that allows it.
+#[derive(Clone, Copy, Debug)]
+pub enum Anchor<'a> {
+    /// The replica's last vote in this view.
+    LastVote,
+    /// The high certificate of a timeout certificate that opens this view; genesis in view 0.
+    ViewStart(Option<&'a Verified<TimeoutCertificate>>),
+    /// A block with a prepare certificate from this view.
+    Prepared(&'a Verified<Certificate<Prepare>>),
+    /// A block with a commit certificate from this view.
+    Committed(&'a Verified<Certificate<Commit>>),
+}
+
+/// Why the signer refuses a statement.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RuleViolation {
+    /// The start-up handshake is not complete.
+    #[error("the start-up handshake is not complete")]
+    HandshakePending,
+    /// The key may have made forgotten signatures in this view.
+    #[error("view {0} is at or below the fence")]
+    Fenced(View),
+    /// The statement or its proof is for another view.
+    #[error("view {0} is not the current view")]
+    WrongView(View),
+    /// The replica has left the view.
+    #[error("the replica has timed out in view {0}")]
+    TimedOut(View),
+    /// The replica does not lead the view.
+    #[error("the replica does not lead view {0}")]
+    NotLeader(View),
+    /// The replica has already signed this kind at this or a later position.
+    #[error("position {0:?} is not above the last signed position")]
+    NotAboveLast((u64, u64)),
+    /// The chain does not descend from an anchor that the rules allow.
+    #[error("the chain does not descend from an allowed anchor")]
+    Unanchored,
+}
+
+/// The owner of the consensus key.
+#[derive(Debug)]
+pub struct Signer {
+    identity: Arc<Identity>,
+    record: VotingRecord,
+    /// The highest view in which an earlier process may have proposed; `None` before the handshake.
+    start_fence: Option<View>,
+    withheld: Vec<Withheld>,
+    has_unsaved_changes: bool,
+    snapshot_count: u64,
+}
+
+impl Signer {
+    /// Creates a signer that refuses everything until [`Self::complete_handshake`].
+    pub fn new(
+        index: ReplicaIndex,
+        committee: Committee,
+        key: SigningKey,
+        record: VotingRecord,
+    ) -> Self {
+        Self {
+            identity: Arc::new(Identity::new(index, committee, key)),
+            record,
+            start_fence: None,
+            withheld: Vec::new(),
+            has_unsaved_changes: false,
+            snapshot_count: 0,
+        }
+    }
+
+    /// Returns the record, including changes that are not yet durable.
+    pub fn get_record(&self) -> &VotingRecord {
+        &self.record
+    }
+
+    /// Returns whether [`Self::take_pending_record`] has anything new to persist.
+    pub fn has_unsaved_changes(&self) -> bool {
+        self.has_unsaved_changes
+    }
+
+    /// Takes a snapshot of the record with the statements withheld since the last snapshot.
+    /// Snapshots must be persisted in order.
+    pub fn take_pending_record(&mut self) -> PendingRecord {
+        self.has_unsaved_changes = false;
+        self.snapshot_count += 1;
+        PendingRecord {
+            identity: Arc::clone(&self.identity),
+            sequence: self.snapshot_count,
+            record: self.record.clone(),
+            withheld: std::mem::take(&mut self.withheld),
+        }
+    }
+
+    /// Allows signing. `fence` is the highest view that an earlier process can have reached.
+    ///
+    /// A lost record adopts the fence permanently. Any other repeats its last statements.
+    pub fn complete_handshake(&mut self, fence: View) {
+        let fence = fence.max(self.record.get_view());
+        self.start_fence = Some(fence);
+        if self.record.is_lost() {
+            self.record.coverage = Coverage::AboveFence(fence);
+        } else if !self.record.is_fenced() {
+            let record = &self.record;
+            let statements = [
+                record.last_prepare.map(Withheld::Prepare),
+                record.last_commit.map(Withheld::Commit),
+                record.last_suspect.map(Withheld::Suspect),
+                self.build_timeout(),
+                record.last_checkpoint.map(Withheld::Checkpoint),
+            ];
+            self.withheld.extend(statements.into_iter().flatten());
+        }
+        self.has_unsaved_changes = true;
+    }
+
+    /// Checks a statement that a peer holds. If this key signed it and the record does not cover
+    /// it, marks the record as lost, requires a new handshake and returns `true`.
+    pub fn detect_loss(&mut self, statement: &SignedStatement) -> bool {
+        let claim = || statement.get_claim(&self.identity.committee);
+        let is_loss = statement.get_signer() == self.identity.index
+            && self.record.contradicts(statement)
+            && claim().is_some_and(|claim| claim.verify());
+        if is_loss {
+            self.record.coverage = Coverage::Lost;
+            self.start_fence = None;
+            self.withheld.clear();
+            self.has_unsaved_changes = true;
+        }
+        is_loss
+    }
+
+    /// Enters the view that `proof` opens, if that is a later one, and adopts its high certificate.
+    pub fn enter_view(&mut self, proof: &Verified<TimeoutCertificate>) {
+        if proof.get_opened_view() > self.record.get_view() {
+            self.raise_high_certificate(&proof.high_certificate);
+            self.record.view_proof = Some((**proof).clone());
+            self.record.timeout_evidence = None;
+            self.has_unsaved_changes = true;
+        }
+    }
+
+    /// Returns whether the replica leads the current view and no earlier process can have.
+    pub fn can_propose(&self) -> bool {
+        self.check_proposer().is_ok()
+    }
+
+    /// Proposes `block`, which is also the leader's prepare vote. The message carries the proof of
+    /// the view if `should_attach_proof`.
+    pub fn propose(
+        &mut self,
+        block: &Block,
+        anchor: Anchor<'_>,
+        should_attach_proof: bool,
+    ) -> Result<(), RuleViolation> {
+        self.check_proposer()?;
+        self.record_prepare(std::slice::from_ref(block), anchor)?;
+        let view_proof = self.record.view_proof.as_ref();
+        let view_proof = view_proof.filter(|_| should_attach_proof).cloned();
+        self.withhold(Withheld::Proposal(block.clone(), view_proof));
+        Ok(())
+    }
+
+    /// Votes for the last block of `chain`, which runs from the child of `anchor` upward.
+    ///
+    /// The caller has validated those blocks, and stores them in the append of this vote.
+    pub fn vote_prepare(
+        &mut self,
+        chain: &[Block],
+        anchor: Anchor<'_>,
+    ) -> Result<(), RuleViolation> {
+        let prepare = self.record_prepare(chain, anchor)?;
+        self.withhold(Withheld::Prepare(prepare));
+        Ok(())
+    }
+
+    /// Records `certificate` as the high certificate and votes to commit its block.
+    pub fn vote_commit(
+        &mut self,
+        certificate: &Verified<Certificate<Prepare>>,
+    ) -> Result<(), RuleViolation> {
+        let commit = Commit(certificate.statement.0);
+        self.check_voting(commit.0.view)?;
+        check_above(commit, self.record.last_commit)?;
+        self.raise_high_certificate(certificate);
+        self.record.last_commit = Some(commit);
+        self.withhold(Withheld::Commit(commit));
+        Ok(())
+    }
+
+    /// Asks for the current view to end. The replica keeps voting in it.
+    pub fn suspect_leader(&mut self) -> Result<(), RuleViolation> {
+        let suspect = Suspect(self.record.get_view());
+        self.check_voting(suspect.0)?;
+        check_above(suspect, self.record.last_suspect)?;
+        self.record.last_suspect = Some(suspect);
+        self.withhold(Withheld::Suspect(suspect));
+        Ok(())
+    }
+
+    /// Stops voting in the current view, against which `evidence` must be.
+    pub fn time_out(&mut self, evidence: &Verified<Evidence>) -> Result<(), RuleViolation> {
+        let view = evidence.get_view();
+        self.check_voting(view)?;
+        let high_slot = self.record.high_certificate.get_slot();
+        self.record.last_timeout = Some(Timeout { view, high_slot });
+        self.record.timeout_evidence = Some((**evidence).clone());
+        self.withheld.extend(self.build_timeout());
+        self.has_unsaved_changes = true;
+        Ok(())
+    }
+
+    /// Signs `checkpoint`, whose state the caller has synced.
+    pub fn sign_checkpoint(&mut self, checkpoint: Checkpoint) -> Result<(), RuleViolation> {
+        // A forgotten checkpoint vote can only be for a block from a view at or below the fence.
+        self.check_coverage(checkpoint.block.view)?;
+        check_above(checkpoint, self.record.last_checkpoint)?;
+        self.record.last_checkpoint = Some(checkpoint);
+        self.withhold(Withheld::Checkpoint(checkpoint));
+        Ok(())
+    }
+
+    fn record_prepare(
+        &mut self,
+        chain: &[Block],
+        anchor: Anchor<'_>,
+    ) -> Result<Prepare, RuleViolation> {
+        let [first, ..] = chain else {
+            return Err(RuleViolation::Unanchored);
+        };
+        let prepare = Prepare(chain[chain.len() - 1].get_ref());
+        let view = prepare.0.view;
+        self.check_voting(view)?;
+        check_above(prepare, self.record.last_prepare)?;
+        let is_linked = chain
+            .windows(2)
+            .all(|pair| pair[1].is_child_of(&pair[0].get_ref()));
+        if first.view != view || !is_linked || !self.is_anchored(first, anchor) {
+            return Err(RuleViolation::Unanchored);
+        }
+        self.record.last_prepare = Some(prepare);
+        Ok(prepare)
+    }
+
+    /// Returns whether `anchor` allows a vote for `first`, a block of the current view, or for its
+    /// descendants.
+    fn is_anchored(&self, first: &Block, anchor: Anchor<'_>) -> bool {
+        let view = first.view;
+        let last_vote = self.record.last_prepare.map(|prepare| prepare.0);
+        let last_vote = last_vote.filter(|block| block.view == view);
+        let follows_certified = |certified: &BlockRef| {
+            certified.view == view
+                && last_vote.is_none_or(|last_vote| certified.height >= last_vote.height)
+                && (first.is_child_of(certified) || first.get_ref() == *certified)
+        };
+        match anchor {
+            Anchor::LastVote => last_vote.is_some_and(|last_vote| first.is_child_of(&last_vote)),
+            Anchor::ViewStart(_) if last_vote.is_some() => false,
+            Anchor::ViewStart(None) => {
+                view == View(0) && first.is_child_of(&self.identity.committee.get_genesis_block())
+            }
+            Anchor::ViewStart(Some(proof)) => {
+                proof.get_opened_view() == view
+                    && first.is_child_of(&proof.high_certificate.statement.0)
+            }
+            Anchor::Prepared(certificate) => follows_certified(&certificate.statement.0),
+            Anchor::Committed(certificate) => follows_certified(&certificate.statement.0),
+        }
+    }
+
+    fn check_coverage(&self, view: View) -> Result<(), RuleViolation> {
+        if self.start_fence.is_none() {
+            return Err(RuleViolation::HandshakePending);
+        }
+        if !self.record.covers_view(view) {
+            return Err(RuleViolation::Fenced(view));
+        }
+        Ok(())
+    }
+
+    fn check_voting(&self, view: View) -> Result<(), RuleViolation> {
+        self.check_coverage(view)?;
+        if view != self.record.get_view() {
+            return Err(RuleViolation::WrongView(view));
+        }
+        if self
+            .record
+            .last_timeout
+            .is_some_and(|timeout| timeout.view >= view)
+        {
+            return Err(RuleViolation::TimedOut(view));
+        }
+        Ok(())
+    }
+
+    fn check_proposer(&self) -> Result<(), RuleViolation> {
+        let view = self.record.get_view();
+        self.check_voting(view)?;
+        if self.identity.committee.get_leader(view) != self.identity.index {
+            return Err(RuleViolation::NotLeader(view));
+        }
+        if self.start_fence >= Some(view) {
+            return Err(RuleViolation::Fenced(view));
+        }
+        Ok(())
+    }
+
+    fn raise_high_certificate(&mut self, certificate: &Certificate<Prepare>) {
+        if certificate.get_slot() > self.record.high_certificate.get_slot() {
+            self.record.high_certificate = certificate.clone();
+        }
+    }
+
+    /// Returns the timeout of the current view, if the replica has timed out in it.
+    fn build_timeout(&self) -> Option<Withheld> {
+        Some(Withheld::Timeout {
+            timeout: self.record.last_timeout?,
+            evidence: self.record.timeout_evidence.clone()?,
+            high_certificate: self.record.high_certificate.clone(),
+            view_proof: self.record.view_proof.clone(),
+        })
+    }
+
+    fn withhold(&mut self, statement: Withheld) {
+        self.withheld.push(statement);
+        self.has_unsaved_changes = true;
+    }
+}
+
+fn check_above<S: Statement>(statement: S, last: Option<S>) -> Result<(), RuleViolation> {
+    if is_above(statement, last) {
+        Ok(())
+    } else {
+        Err(RuleViolation::NotAboveLast(statement.get_position()))
+    }
+}

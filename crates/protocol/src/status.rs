@@ -31,6 +31,21 @@ pub enum Phase {
     Stopping,
 }
 
+impl Phase {
+    /// Returns the snake-case name, as in JSON.
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Verifying => "verifying",
+            Self::Transferring => "transferring",
+            Self::Handshake => "handshake",
+            Self::CatchingUp => "catching_up",
+            Self::Fenced => "fenced",
+            Self::Ready => "ready",
+            Self::Stopping => "stopping",
+        }
+    }
+}
+
 /// Progress within a [`Phase`].
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize,

@@ -1,11 +1,38 @@
 //! The threads and queues that connect the stages of a replica.
+//!
+//! ```text
+//! banks ◄──► bank loops ── requests ──► ordering loop ◄──► peers (consensus)
+//!               ▲                        ▲ │      ▲ │
+//!               │                        │ ▼      │ ▼
+//!               │                     WAL thread  │ │
+//!               └──── replies ───────────── state threads ◄──► transfer loop ◄──► peers
+//! ```
+//!
+//! Event loops never block, and the other threads wait only for the disk or for an event loop, so
+//! no cycle of waits exists. Every queue is bounded at its source:
+//!
+//! | Queue | Bound |
+//! |---|---|
+//! | Peers to ordering | None needed: ordering runs on the loop that reads their sockets |
+//! | Banks to ordering | A byte budget per bank loop; beyond it requests are refused as busy |
+//! | Peers to state | A byte budget per peer; beyond it that peer is not read |
+//! | Ordering to WAL and state, and state to state | The sending stage's own window |
+//! | State to loops | The sending thread waits |
+//! | Loops to sockets | A byte limit per connection; beyond it the connection is closed |
 
 mod admission;
 mod config;
+mod error;
+mod monitoring;
+mod process;
+mod runtime;
 mod status_query;
 mod traffic;
 
 pub use admission::{AdmissionOutput, AdmissionStage};
 pub use config::{ArchivePolicy, ConfigError, ReplicaAddress, ReplicaConfig, ReplicaKeys};
+pub use error::ReplicaError;
+pub use process::run_replica;
+pub use runtime::{Environment, Replica, initialize_data_directory};
 pub use status_query::{StatusQueryError, query_statuses};
 pub use traffic::{Endpoint, TrafficFilter};

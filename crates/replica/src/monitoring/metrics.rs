@@ -1,0 +1,89 @@
+//! The metrics that the threads update as they work. Each update covers a batch, not a transfer.
+
+use std::f64::consts::SQRT_2;
+
+use heronfield_protocol::RefusalReason;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+
+type Label = [(&'static str, &'static str); 1];
+
+pub(crate) struct Metrics {
+    pub admitted_requests: Counter,
+    pub bank_connections: Gauge,
+    pub request_seconds: Histogram,
+    pub wal_size_bytes: Gauge,
+    refused_requests: Family<Label, Counter>,
+    stage_seconds: Family<Label, Histogram>,
+}
+
+impl Default for Metrics {
+    fn default() -> Self {
+        Self {
+            admitted_requests: Counter::default(),
+            bank_connections: Gauge::default(),
+            request_seconds: Histogram::new(exponential_buckets(0.0005, SQRT_2, 29)),
+            wal_size_bytes: Gauge::default(),
+            refused_requests: Family::default(),
+            stage_seconds: Family::new_with_constructor(|| {
+                Histogram::new(exponential_buckets(0.000_032, 2.0, 18))
+            }),
+        }
+    }
+}
+
+impl Metrics {
+    /// Returns the histogram of the durations of one stage's steps.
+    pub fn get_stage_histogram(&self, stage_name: &'static str) -> Histogram {
+        self.stage_seconds
+            .get_or_create_owned(&[("stage", stage_name)])
+    }
+
+    pub fn count_refusal(&self, reason: RefusalReason) {
+        let reason_name = match reason {
+            RefusalReason::NotReady => "not_ready",
+            RefusalReason::Busy => "busy",
+            RefusalReason::InvalidExpiry => "invalid_expiry",
+            RefusalReason::Unauthorized => "unauthorized",
+        };
+        self.refused_requests
+            .get_or_create(&[("reason", reason_name)])
+            .inc();
+    }
+
+    pub fn register_all(&self, registry: &mut Registry) {
+        registry.register(
+            "admitted_requests",
+            "Requests with a valid signature",
+            self.admitted_requests.clone(),
+        );
+        registry.register(
+            "refused_requests",
+            "Refusals sent to banks",
+            self.refused_requests.clone(),
+        );
+        registry.register(
+            "bank_connections",
+            "Open connections of banks",
+            self.bank_connections.clone(),
+        );
+        registry.register(
+            "request_seconds",
+            "Time from a request's arrival to its reply, sampled",
+            self.request_seconds.clone(),
+        );
+        registry.register(
+            "stage_seconds",
+            "Duration of one step of a stage; for wal, one append and sync",
+            self.stage_seconds.clone(),
+        );
+        registry.register(
+            "wal_size_bytes",
+            "Size of the write-ahead log",
+            self.wal_size_bytes.clone(),
+        );
+    }
+}

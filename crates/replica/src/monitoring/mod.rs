@@ -1,0 +1,14 @@
+//! What operators see: Prometheus metrics, health endpoints and the status page.
+
+mod cluster_view;
+mod latency_sampler;
+mod metrics;
+mod server;
+mod shared_status;
+mod status_metrics;
+
+pub(crate) use latency_sampler::LatencySampler;
+pub(crate) use metrics::Metrics;
+pub(crate) use prometheus_client::metrics::histogram::Histogram;
+pub(crate) use server::{MonitoringServer, MonitoringSources};
+pub(crate) use shared_status::SharedStatus;

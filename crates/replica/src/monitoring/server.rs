@@ -1,0 +1,220 @@
+//! The read-only HTTP server, on a thread of its own.
+
+use std::io;
+use std::sync::Arc;
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::http::header::{CONTENT_SECURITY_POLICY, CONTENT_TYPE};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{MethodRouter, get};
+use axum::{Json, Router};
+use heronfield_protocol::{Genesis, SigningKey};
+use heronfield_storage::FileSystem;
+use hyper::server::conn::http1;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use prometheus_client::registry::Registry;
+use tokio::net::TcpListener;
+use tokio::sync::{Mutex, Semaphore, oneshot};
+
+use super::cluster_view::{ClusterView, query_cluster};
+use super::status_metrics::register_status;
+use super::{Metrics, SharedStatus};
+use crate::{ReplicaConfig, ReplicaError};
+
+/// Keeps HTTP clients from using up the replica's file descriptors.
+const MAX_CONNECTION_COUNT: usize = 64;
+/// An idle connection is closed after this time.
+const HEADER_TIMEOUT: Duration = Duration::from_secs(10);
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// The ordering loop publishes the status at least ten times a second unless it is stuck.
+const MAX_STATUS_AGE: Duration = Duration::from_secs(10);
+/// All viewers share one query of the peers within this time.
+const CLUSTER_VIEW_LIFETIME: Duration = Duration::from_millis(500);
+const OPEN_METRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+/// What the server reads.
+pub(crate) struct MonitoringSources {
+    pub metrics: Arc<Metrics>,
+    pub status: Arc<SharedStatus>,
+    pub file_system: Arc<dyn FileSystem>,
+    pub config: ReplicaConfig,
+    pub genesis: Genesis,
+    pub tls_key: SigningKey,
+}
+
+struct ServerState {
+    sources: MonitoringSources,
+    cluster_view: Mutex<Option<(Instant, Arc<ClusterView>)>>,
+}
+
+/// Dropping it closes the socket and stops the thread.
+pub(crate) struct MonitoringServer(Option<(oneshot::Sender<()>, JoinHandle<()>)>);
+
+impl MonitoringServer {
+    pub fn start(address: &str, sources: MonitoringSources) -> Result<Self, ReplicaError> {
+        Self::spawn_thread(address, sources).map_err(|cause| ReplicaError::Monitoring {
+            address: address.into(),
+            cause,
+        })
+    }
+
+    fn spawn_thread(address: &str, sources: MonitoringSources) -> io::Result<Self> {
+        let listener = std::net::TcpListener::bind(address)?;
+        listener.set_nonblocking(true)?;
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .build()?;
+        let listener = {
+            let _context = runtime.enter();
+            TcpListener::from_std(listener)?
+        };
+        runtime.spawn(serve_connections(listener, build_routes(sources)));
+        let (stop_sender, stop_receiver) = oneshot::channel();
+        let thread = std::thread::Builder::new()
+            .name("monitoring".into())
+            .spawn(move || {
+                let _ = runtime.block_on(stop_receiver);
+                runtime.shutdown_background();
+            })?;
+        Ok(Self(Some((stop_sender, thread))))
+    }
+}
+
+impl Drop for MonitoringServer {
+    fn drop(&mut self) {
+        if let Some((stop_sender, thread)) = self.0.take() {
+            drop(stop_sender);
+            // The panic hook has already reported a panic of the thread.
+            let _ = thread.join();
+        }
+    }
+}
+
+async fn serve_connections(listener: TcpListener, routes: Router) {
+    let permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
+    while let Ok(permit) = permits.clone().acquire_owned().await {
+        let Ok((stream, _)) = listener.accept().await else {
+            tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+            continue;
+        };
+        let connection = http1::Builder::new()
+            .timer(TokioTimer::new())
+            .header_read_timeout(HEADER_TIMEOUT)
+            .serve_connection(
+                TokioIo::new(stream),
+                TowerToHyperService::new(routes.clone()),
+            );
+        tokio::spawn(async move {
+            if let Err(error) = connection.await {
+                tracing::debug!(%error, "monitoring connection failed");
+            }
+            drop(permit);
+        });
+    }
+}
+
+fn build_routes(sources: MonitoringSources) -> Router {
+    Router::new()
+        .route(
+            "/",
+            serve_asset("text/html; charset=utf-8", include_str!("page/index.html")),
+        )
+        .route(
+            "/page.css",
+            serve_asset("text/css", include_str!("page/page.css")),
+        )
+        .route(
+            "/page.js",
+            serve_asset("text/javascript", include_str!("page/page.js")),
+        )
+        .route("/cluster.json", get(get_cluster_view))
+        .route("/metrics", get(get_metrics))
+        .route("/livez", get(get_liveness))
+        .route("/readyz", get(get_readiness))
+        .with_state(Arc::new(ServerState {
+            sources,
+            cluster_view: Mutex::default(),
+        }))
+}
+
+fn serve_asset(
+    content_type: &'static str,
+    content: &'static str,
+) -> MethodRouter<Arc<ServerState>> {
+    let policy = "default-src 'self'; img-src data:";
+    get(async move || {
+        (
+            [
+                (CONTENT_TYPE, content_type),
+                (CONTENT_SECURITY_POLICY, policy),
+            ],
+            content,
+        )
+    })
+}
+
+async fn get_liveness(State(state): State<Arc<ServerState>>) -> (StatusCode, String) {
+    match state.sources.status.get_age() {
+        age if age < MAX_STATUS_AGE => (StatusCode::OK, "live\n".into()),
+        age => (
+            StatusCode::SERVICE_UNAVAILABLE,
+            format!("the ordering loop has not run for {age:.0?}\n"),
+        ),
+    }
+}
+
+async fn get_readiness(State(state): State<Arc<ServerState>>) -> (StatusCode, String) {
+    let status = state.sources.status.get_status();
+    let is_ready = status.is_ready && state.sources.status.get_age() < MAX_STATUS_AGE;
+    let code = if is_ready {
+        StatusCode::OK
+    } else {
+        StatusCode::SERVICE_UNAVAILABLE
+    };
+    (code, format!("{}\n", status.progress.phase.get_name()))
+}
+
+async fn get_metrics(State(state): State<Arc<ServerState>>) -> Result<Response, StatusCode> {
+    let MonitoringSources {
+        metrics,
+        status,
+        file_system,
+        config,
+        ..
+    } = &state.sources;
+    let mut registry = Registry::with_prefix("heronfield");
+    metrics.register_all(&mut registry);
+    register_status(
+        &mut registry,
+        &status.get_status(),
+        file_system.get_free_space(&config.data_directory).ok(),
+    );
+    let mut text = String::new();
+    prometheus_client::encoding::text::encode(&mut text, &registry).map_err(report_error)?;
+    Ok(([(CONTENT_TYPE, OPEN_METRICS_TYPE)], text).into_response())
+}
+
+async fn get_cluster_view(State(state): State<Arc<ServerState>>) -> Result<Response, StatusCode> {
+    // The lock is held on the blocking thread, so a client that disconnects starts no second query.
+    let query = tokio::task::spawn_blocking(move || {
+        let mut cache = state.cluster_view.blocking_lock();
+        match &*cache {
+            Some((queried_at, view)) if queried_at.elapsed() < CLUSTER_VIEW_LIFETIME => {
+                Ok(view.clone())
+            }
+            _ => query_cluster(&state.sources)
+                .map(|view| cache.insert((Instant::now(), Arc::new(view))).1.clone()),
+        }
+    });
+    let view = query.await.map_err(report_error)?.map_err(report_error)?;
+    Ok(Json(&*view).into_response())
+}
+
+fn report_error(error: impl std::fmt::Display) -> StatusCode {
+    tracing::warn!(%error, "monitoring request failed");
+    StatusCode::INTERNAL_SERVER_ERROR
+}

@@ -1,0 +1,85 @@
+//! A replica as an operating-system process: file limit, pid file, signals and systemd.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use heronfield_protocol::ReplicaStatus;
+use sd_notify::NotifyState;
+use signal_hook::consts::{SIGINT, SIGTERM};
+
+use crate::{Environment, Replica, ReplicaConfig, ReplicaError};
+
+/// How often the main thread looks at signals and at the replica's phase.
+const SUPERVISION_INTERVAL: Duration = Duration::from_millis(20);
+
+/// Runs a replica until SIGTERM or SIGINT, which hand over the leadership first, or until a fatal
+/// error. A second signal ends the process at once.
+pub fn run_replica(config: &ReplicaConfig, environment: Environment) -> Result<(), ReplicaError> {
+    let is_stop_requested = Arc::new(AtomicBool::new(false));
+    for signal in [SIGTERM, SIGINT] {
+        signal_hook::flag::register_conditional_default(signal, is_stop_requested.clone())
+            .and_then(|_| signal_hook::flag::register(signal, is_stop_requested.clone()))
+            .map_err(ReplicaError::System)?;
+    }
+    let replica = Replica::start(config, environment)?;
+    let _pid_file = PidFile::create(&config.pid_file)?;
+    let mut reported_phase = None;
+    while !is_stop_requested.load(Ordering::Relaxed) {
+        replica.check_for_failure(SUPERVISION_INTERVAL)?;
+        let status = replica.get_status();
+        if reported_phase.replace(status.progress.phase) != Some(status.progress.phase) {
+            report_phase(&status);
+        }
+    }
+    tracing::info!("stopping on a signal");
+    notify_systemd(&[NotifyState::Stopping]);
+    replica.hand_over()
+}
+
+fn report_phase(status: &ReplicaStatus) {
+    let phase = status.progress.phase.get_name();
+    tracing::info!(
+        phase,
+        view = status.view.0,
+        height = status.height.0,
+        "phase changed"
+    );
+    notify_systemd(&[NotifyState::Status(phase)]);
+    if status.is_ready {
+        notify_systemd(&[NotifyState::Ready]);
+    }
+}
+
+/// Does nothing unless systemd started the process with `Type=notify`.
+fn notify_systemd(states: &[NotifyState<'_>]) {
+    if let Err(error) = sd_notify::notify(states) {
+        tracing::warn!(%error, "cannot notify systemd");
+    }
+}
+
+/// Removes the file when dropped. It must be created and dropped while the data directory is
+/// locked, so that a refused second process never touches it.
+struct PidFile<'a>(&'a Path);
+
+impl<'a> PidFile<'a> {
+    fn create(path: &'a Path) -> Result<Self, ReplicaError> {
+        let temporary_path = path.with_added_extension("tmp");
+        std::fs::write(&temporary_path, format!("{}\n", std::process::id()))
+            .and_then(|()| std::fs::rename(&temporary_path, path))
+            .map_err(|cause| ReplicaError::PidFile {
+                path: path.to_owned(),
+                cause,
+            })?;
+        Ok(Self(path))
+    }
+}
+
+impl Drop for PidFile<'_> {
+    fn drop(&mut self) {
+        if let Err(error) = std::fs::remove_file(self.0) {
+            tracing::warn!(%error, path = %self.0.display(), "cannot remove the pid file");
+        }
+    }
+}

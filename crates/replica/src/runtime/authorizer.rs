@@ -1,0 +1,92 @@
+//! Which key may open which kind of connection, with which limits, on which loop.
+
+use std::sync::Arc;
+
+use heronfield_protocol::peer_message::MAX_PEER_MESSAGE_BYTES;
+use heronfield_protocol::request::MAX_REQUEST_BYTES;
+use heronfield_protocol::{BankId, PublicKey, SessionId};
+use heronfield_state::MAX_TRANSFER_MESSAGE_BYTES;
+use heronfield_transport::{
+    Admission, Authorizer, ConnectionKind, ConnectionLimits, LinkGate, Peer, RawPublicKey, Refusal,
+};
+
+use super::router::Router;
+use crate::Endpoint;
+
+/// Returns the replica's memory limits for one connection of `kind`.
+pub(super) fn get_limits(kind: ConnectionKind) -> ConnectionLimits {
+    let (max_frame_size, max_queued_size) = match kind {
+        ConnectionKind::Consensus => (MAX_PEER_MESSAGE_BYTES, 64 << 20),
+        ConnectionKind::StateTransfer => (MAX_TRANSFER_MESSAGE_BYTES, 32 << 20),
+        ConnectionKind::Bank { .. } => (MAX_REQUEST_BYTES, 16 << 20),
+        ConnectionKind::Status => (16, 256 << 10),
+    };
+    ConnectionLimits {
+        max_frame_size,
+        max_queued_size,
+    }
+}
+
+impl Router {
+    /// Returns the remote end that `peer` claims to be. A bank's key is not checked here.
+    pub fn identify_endpoint(&self, peer: &Peer) -> Option<Endpoint> {
+        let find_replica = || self.find_replica(&PublicKey(peer.public_key));
+        match peer.hello.kind {
+            ConnectionKind::Consensus => find_replica().map(Endpoint::Consensus),
+            ConnectionKind::StateTransfer => find_replica().map(Endpoint::StateTransfer),
+            ConnectionKind::Bank {
+                bank_id,
+                session_id,
+            } => Some(Endpoint::Bank(BankId(bank_id), SessionId(session_id))),
+            ConnectionKind::Status => Some(Endpoint::Status),
+        }
+    }
+
+    /// Returns the gate that applies the traffic filter, if there is one.
+    pub fn get_link_gate(self: &Arc<Self>) -> Option<Arc<dyn LinkGate>> {
+        self.traffic_filter.as_ref().map(|_| self.clone() as _)
+    }
+}
+
+impl Authorizer for Router {
+    fn is_known_key(&self, public_key: &RawPublicKey) -> bool {
+        self.is_known_key(&PublicKey(*public_key))
+    }
+
+    fn admit_peer(&self, peer: &Peer) -> Result<Admission, Refusal> {
+        let public_key = PublicKey(peer.public_key);
+        let (event_loop, tag) = match self.identify_endpoint(peer) {
+            Some(Endpoint::Consensus(index)) if index < self.index => {
+                (self.ordering_loop.get_address(), index.0.into())
+            }
+            Some(Endpoint::StateTransfer(index)) if index < self.index => {
+                (self.transfer_loop.get_address(), index.0.into())
+            }
+            Some(Endpoint::Bank(bank_id, _))
+                if self.bank_keys.read().is_bank_key(bank_id, &public_key) =>
+            {
+                (
+                    self.bank_loops[self.get_bank_loop_index(bank_id)].get_address(),
+                    bank_id.0.into(),
+                )
+            }
+            Some(Endpoint::Status) => (self.status_loop.get_address(), 0),
+            _ => return Err(Refusal::Forbidden(peer.hello.kind)),
+        };
+        Ok(Admission {
+            event_loop,
+            limits: get_limits(peer.hello.kind),
+            tag,
+        })
+    }
+}
+
+impl LinkGate for Router {
+    fn is_open(&self, peer: &Peer) -> bool {
+        let filter_and_endpoint = self
+            .traffic_filter
+            .as_ref()
+            .zip(self.identify_endpoint(peer));
+        filter_and_endpoint.is_none_or(|(filter, endpoint)| !filter.is_link_blocked(endpoint))
+    }
+}

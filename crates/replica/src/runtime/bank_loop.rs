@@ -1,0 +1,215 @@
+//! An event loop that serves a share of the banks: it admits their requests and routes the replies.
+//!
+//! The requests of one iteration are one signature batch and one command to ordering. A connection
+//! that causes refusals is not read for a while, so its flood waits in its own TCP window.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use heronfield_protocol::bank_message::AddressedMessage;
+use heronfield_protocol::encoding::encode_into;
+use heronfield_protocol::{BankId, BankMessage, PublicKey, RefusalReason, SessionId};
+use heronfield_transport::{CloseReason, ConnectionId, Connections, Handler, Peer};
+
+use super::budget::ByteBudget;
+use super::filtered_io::FilteredIo;
+use super::ordering_loop::OrderingCommand;
+use super::pause_schedule::PauseSchedule;
+use super::router::Router;
+use crate::monitoring::{Histogram, LatencySampler};
+use crate::{AdmissionOutput, AdmissionStage, Endpoint};
+
+/// A further connection of a bank closes its oldest one.
+const MAX_SESSION_COUNT: usize = 16;
+/// The most memory in requests that one loop may have queued for ordering.
+const ORDERING_BUDGET_SIZE: usize = 32 << 20;
+const BUSY_PAUSE: Duration = Duration::from_millis(20);
+/// An invalid signature fails the batch for everyone in it, so it earns a long pause.
+const UNAUTHORIZED_PAUSE: Duration = Duration::from_secs(1);
+
+pub(super) enum BankCommand {
+    Send(Vec<AddressedMessage>),
+    /// Closes the bank's connections whose key is no longer in the directory.
+    CheckKeys(BankId),
+}
+
+pub(super) struct BankLoop {
+    router: Arc<Router>,
+    admission: AdmissionStage,
+    /// Each bank's connections, oldest first.
+    sessions: HashMap<BankId, Vec<(SessionId, ConnectionId)>>,
+    ordering_budget: ByteBudget,
+    pauses: PauseSchedule,
+    io: FilteredIo,
+    frame: Vec<u8>,
+    latency_sampler: LatencySampler,
+    batch_seconds: Histogram,
+}
+
+impl BankLoop {
+    pub fn new(router: Arc<Router>) -> Self {
+        Self {
+            admission: AdmissionStage::new(router.cluster_id),
+            sessions: HashMap::new(),
+            ordering_budget: ByteBudget::new(ORDERING_BUDGET_SIZE),
+            pauses: PauseSchedule::default(),
+            io: FilteredIo::new(router.traffic_filter.clone()),
+            frame: Vec::new(),
+            latency_sampler: LatencySampler::new(router.metrics.request_seconds.clone()),
+            batch_seconds: router.metrics.get_stage_histogram("admission"),
+            router,
+        }
+    }
+
+    fn send_messages(&mut self, connections: &mut Connections, messages: Vec<AddressedMessage>) {
+        for AddressedMessage {
+            bank_id,
+            session_id,
+            message,
+        } in messages
+        {
+            let sessions = self.sessions.get(&bank_id).into_iter().flatten();
+            let Some(&(_, id)) = { sessions }.find(|(other, _)| *other == session_id) else {
+                continue;
+            };
+            match &message {
+                BankMessage::Reply(reply) => self
+                    .latency_sampler
+                    .record_reply(&reply.request_digest, connections.get_time()),
+                BankMessage::Refusal { reason, .. } => {
+                    self.record_refusal(connections, id, *reason)
+                }
+            }
+            self.frame.clear();
+            encode_into(&message, &mut self.frame);
+            self.io.send_frame(
+                connections,
+                id,
+                Endpoint::Bank(bank_id, session_id),
+                &self.frame,
+            );
+        }
+    }
+
+    fn record_refusal(
+        &mut self,
+        connections: &mut Connections,
+        id: ConnectionId,
+        reason: RefusalReason,
+    ) {
+        self.router.metrics.count_refusal(reason);
+        match reason {
+            RefusalReason::Busy | RefusalReason::InvalidExpiry => {
+                self.pauses.pause_connection(connections, id, BUSY_PAUSE)
+            }
+            RefusalReason::Unauthorized => {
+                self.pauses
+                    .pause_connection(connections, id, UNAUTHORIZED_PAUSE)
+            }
+            RefusalReason::NotReady => {}
+        }
+    }
+
+    fn check_keys(&self, connections: &mut Connections, bank_id: BankId) {
+        let directory = self.router.bank_keys.read();
+        for &(_, id) in self.sessions.get(&bank_id).into_iter().flatten() {
+            if connections
+                .get_peer(id)
+                .is_some_and(|peer| !directory.is_bank_key(bank_id, &PublicKey(peer.public_key)))
+            {
+                connections.disconnect(id);
+            }
+        }
+    }
+
+    fn forward_requests(&mut self, connections: &mut Connections) {
+        let AdmissionOutput { requests, refusals } = match self.ordering_budget.is_exhausted() {
+            true => self.admission.refuse_all(RefusalReason::Busy),
+            false => self.admission.flush(),
+        };
+        if let Some(first_request) = requests.first() {
+            let started_at = connections.get_time();
+            self.latency_sampler
+                .record_request(first_request.get_digest(), started_at);
+            let (request_count, size) = (
+                requests.len(),
+                requests
+                    .iter()
+                    .map(|request| request.get_memory_bytes())
+                    .sum(),
+            );
+            self.router.ordering_loop.send(OrderingCommand::Requests(
+                requests,
+                self.ordering_budget.charge_bytes(size),
+            ));
+            self.router
+                .metrics
+                .admitted_requests
+                .inc_by(request_count as u64);
+            self.batch_seconds
+                .observe(started_at.elapsed().as_secs_f64());
+        }
+        self.send_messages(connections, refusals);
+    }
+
+    fn get_session(&self, peer: Option<&Peer>) -> Option<(BankId, SessionId)> {
+        match self.router.identify_endpoint(peer?)? {
+            Endpoint::Bank(bank_id, session_id) => Some((bank_id, session_id)),
+            _ => None,
+        }
+    }
+}
+
+impl Handler for BankLoop {
+    type Command = BankCommand;
+
+    fn handle_command(&mut self, connections: &mut Connections, command: BankCommand) {
+        match command {
+            BankCommand::Send(messages) => self.send_messages(connections, messages),
+            BankCommand::CheckKeys(bank_id) => self.check_keys(connections, bank_id),
+        }
+    }
+
+    fn handle_connected(&mut self, connections: &mut Connections, id: ConnectionId, peer: &Peer) {
+        self.router.metrics.bank_connections.inc();
+        let Some((bank_id, session_id)) = self.get_session(Some(peer)) else {
+            return connections.disconnect(id);
+        };
+        let sessions = self.sessions.entry(bank_id).or_default();
+        let replaced_index = sessions.iter().position(|(other, _)| *other == session_id);
+        if let Some(index) = replaced_index.or((sessions.len() >= MAX_SESSION_COUNT).then_some(0)) {
+            connections.disconnect(sessions.remove(index).1);
+        }
+        sessions.push((session_id, id));
+        // The key may have been revoked since the handshake.
+        self.check_keys(connections, bank_id);
+    }
+
+    fn handle_frame(&mut self, connections: &mut Connections, id: ConnectionId, frame: &[u8]) {
+        if let Some((bank_id, session_id)) = self.get_session(connections.get_peer(id))
+            && self
+                .io
+                .accept_frame(Endpoint::Bank(bank_id, session_id), frame)
+            && let Err(error) = self.admission.handle_frame(bank_id, session_id, frame)
+        {
+            tracing::debug!(%bank_id, %error, "malformed request");
+            connections.disconnect(id);
+        }
+    }
+
+    fn handle_disconnected(&mut self, _: &mut Connections, id: ConnectionId, reason: &CloseReason) {
+        let bank_id = BankId(id.get_tag() as u32);
+        tracing::debug!(%bank_id, %reason, "bank disconnected");
+        self.router.metrics.bank_connections.dec();
+        if let Some(sessions) = self.sessions.get_mut(&bank_id) {
+            sessions.retain(|(_, other)| *other != id);
+        }
+    }
+
+    fn finish_iteration(&mut self, connections: &mut Connections) -> Option<Instant> {
+        self.forward_requests(connections);
+        let deadline = self.pauses.resume_connections(connections);
+        self.io.send_due_frames(connections, deadline)
+    }
+}

@@ -1,0 +1,96 @@
+//! A running replica: starts the threads, watches them and stops them.
+
+mod authorizer;
+mod bank_loop;
+mod budget;
+mod filtered_io;
+mod key_directory;
+mod ordering_loop;
+mod pause_schedule;
+mod peer_links;
+mod router;
+mod startup;
+mod status_loop;
+mod transfer_loop;
+mod worker;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use crossbeam_channel::Receiver;
+use heronfield_protocol::ReplicaStatus;
+use heronfield_storage::{DataDirectory, FileSystem, OsFileSystem};
+use heronfield_transport::{Listener, ThreadGuard};
+use ordering_loop::OrderingCommand;
+use router::Router;
+pub use startup::initialize_data_directory;
+use worker::Worker;
+
+use crate::monitoring::MonitoringServer;
+use crate::{ReplicaConfig, ReplicaError, TrafficFilter};
+
+/// The longest wait for a handover. Stopping without one is safe; it costs the peers a view change.
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// What a replica runs on. The default is the operating system, with unfiltered traffic.
+#[derive(Clone)]
+pub struct Environment {
+    /// Holds the data directory.
+    pub file_system: Arc<dyn FileSystem>,
+    /// Sees every frame.
+    pub traffic_filter: Option<Arc<dyn TrafficFilter>>,
+}
+
+impl Default for Environment {
+    fn default() -> Self {
+        Self {
+            file_system: Arc::new(OsFileSystem),
+            traffic_filter: None,
+        }
+    }
+}
+
+/// The threads of one replica. Dropping it stops them without a handover.
+// Fields drop in order: the network closes first, so that peers notice at once, and the data
+// directory stays locked until the last thread that writes to it has ended.
+pub struct Replica {
+    event_loops: Vec<ThreadGuard>,
+    _listener: Listener,
+    _monitoring_server: Option<MonitoringServer>,
+    workers: Vec<Worker>,
+    data_directory: DataDirectory,
+    router: Arc<Router>,
+    outcome_queue: Receiver<Result<(), ReplicaError>>,
+}
+
+impl Replica {
+    /// Locks the data directory, reads the WAL and starts every thread. Recovery continues in the
+    /// background until [`Self::get_status`] reports that the replica is ready.
+    pub fn start(config: &ReplicaConfig, environment: Environment) -> Result<Self, ReplicaError> {
+        startup::start_replica(config, environment)
+    }
+
+    /// Returns the newest published status.
+    pub fn get_status(&self) -> Arc<ReplicaStatus> {
+        self.router.status.get_status()
+    }
+
+    /// Waits up to `timeout` for a fatal error. After one, the replica must be dropped.
+    pub fn check_for_failure(&self, timeout: Duration) -> Result<(), ReplicaError> {
+        // Read first: a thread that fails reports its error before it ends.
+        let has_thread_ended = self.event_loops.iter().any(ThreadGuard::is_finished)
+            || self.workers.iter().any(Worker::is_finished);
+        match self.outcome_queue.recv_timeout(timeout) {
+            Ok(outcome) => outcome,
+            Err(_) if has_thread_ended => Err(ReplicaError::Panic),
+            Err(_) => Ok(()),
+        }
+    }
+
+    /// Prepares a planned stop: a leader lets its blocks commit and asks for the next view. The
+    /// caller drops the replica afterwards.
+    pub fn hand_over(&self) -> Result<(), ReplicaError> {
+        self.router.ordering_loop.send(OrderingCommand::Shutdown);
+        self.check_for_failure(HANDOVER_TIMEOUT)
+    }
+}

@@ -1,0 +1,47 @@
+//! Connections that are not read for a while, because their remote end sends too much.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use heronfield_transport::{ConnectionId, Connections};
+
+#[derive(Default)]
+pub(super) struct PauseSchedule {
+    resume_times: BTreeMap<ConnectionId, Instant>,
+    /// No later than the earliest of `resume_times`.
+    next_resume_at: Option<Instant>,
+}
+
+impl PauseSchedule {
+    /// Stops reading `id` for at least `duration`.
+    pub fn pause_connection(
+        &mut self,
+        connections: &mut Connections,
+        id: ConnectionId,
+        duration: Duration,
+    ) {
+        let resume_at = connections.get_time() + duration;
+        connections.set_paused(id, true);
+        let scheduled_at = self.resume_times.entry(id).or_insert(resume_at);
+        *scheduled_at = resume_at.max(*scheduled_at);
+        self.next_resume_at = Some(
+            self.next_resume_at
+                .map_or(resume_at, |other| other.min(resume_at)),
+        );
+    }
+
+    /// Resumes the connections whose pause has ended. Returns when the next one may end.
+    pub fn resume_connections(&mut self, connections: &mut Connections) -> Option<Instant> {
+        let now = connections.get_time();
+        if self.next_resume_at? <= now {
+            for (id, _) in self
+                .resume_times
+                .extract_if(.., |_, resume_at| *resume_at <= now)
+            {
+                connections.set_paused(id, false);
+            }
+            self.next_resume_at = self.resume_times.values().copied().min();
+        }
+        self.next_resume_at
+    }
+}

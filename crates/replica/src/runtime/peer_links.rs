@@ -1,0 +1,97 @@
+//! One connection of one kind to each peer. The lower index dials, and the tag is the peer's index.
+
+use std::sync::Arc;
+
+use heronfield_protocol::ReplicaIndex;
+use heronfield_transport::{
+    CloseReason, ConnectionId, ConnectionKind, Connections, DialOptions, Hello, Identity,
+};
+
+use super::authorizer::get_limits;
+use super::router::Router;
+use crate::ReplicaConfig;
+
+pub(super) struct PeerLinks {
+    kind: ConnectionKind,
+    /// Emptied by the loop's first iteration.
+    pending_dials: Vec<DialOptions>,
+    links: Vec<Link>,
+}
+
+#[derive(Clone, Default)]
+struct Link {
+    id: Option<ConnectionId>,
+    /// The last reported dial failure, so that a repeated one is logged once.
+    failure_text: String,
+}
+
+/// Returns the peer at the remote end of `id`.
+pub(super) fn get_peer_index(id: ConnectionId) -> ReplicaIndex {
+    ReplicaIndex(id.get_tag() as u16)
+}
+
+impl PeerLinks {
+    pub fn new(
+        kind: ConnectionKind,
+        config: &ReplicaConfig,
+        identity: &Identity,
+        router: &Arc<Router>,
+    ) -> Self {
+        let higher_replicas = config
+            .replicas
+            .iter()
+            .enumerate()
+            .skip(usize::from(config.index) + 1);
+        let pending_dials = higher_replicas.map(|(index, replica)| DialOptions {
+            address: replica.address.clone(),
+            identity: identity.clone(),
+            remote_key: router.replica_keys[index].0,
+            hello: Hello::new(router.cluster_id.0.0, kind)
+                .with_injected_delay(replica.get_injected_delay()),
+            limits: get_limits(kind),
+            tag: index as u64,
+            gate: router.get_link_gate(),
+        });
+        Self {
+            kind,
+            pending_dials: pending_dials.collect(),
+            links: vec![Link::default(); config.replicas.len()],
+        }
+    }
+
+    pub fn start_dials(&mut self, connections: &mut Connections) {
+        for options in self.pending_dials.drain(..) {
+            connections.dial(options);
+        }
+    }
+
+    pub fn get_connection(&self, peer: ReplicaIndex) -> Option<ConnectionId> {
+        self.links.get(usize::from(peer))?.id
+    }
+
+    /// Makes `id` the peer's connection and closes the one it replaces.
+    pub fn record_connect(&mut self, connections: &mut Connections, id: ConnectionId) {
+        let peer = get_peer_index(id);
+        tracing::info!(%peer, kind = ?self.kind, "peer connected");
+        let old_link = std::mem::take(&mut self.links[usize::from(peer)]);
+        if let Some(old_id) = old_link.id.filter(|old_id| *old_id != id) {
+            connections.remove(old_id);
+        }
+        self.links[usize::from(peer)].id = Some(id);
+    }
+
+    pub fn record_disconnect(&mut self, id: ConnectionId, reason: &CloseReason) {
+        let peer = get_peer_index(id);
+        tracing::warn!(%peer, kind = ?self.kind, %reason, "peer disconnected");
+        self.links[usize::from(peer)].id = None;
+    }
+
+    pub fn record_dial_failure(&mut self, id: ConnectionId, reason: &CloseReason) {
+        let (peer, failure_text) = (get_peer_index(id), reason.to_string());
+        let link = &mut self.links[usize::from(peer)];
+        if link.failure_text != failure_text {
+            tracing::info!(%peer, kind = ?self.kind, %reason, "cannot connect to peer");
+            link.failure_text = failure_text;
+        }
+    }
+}

@@ -1,0 +1,285 @@
+//! Builds the queues and starts the threads of a replica.
+
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+use std::time::Instant;
+
+use crossbeam_channel::{Receiver, bounded, unbounded};
+use heronfield_protocol::{ClusterId, Genesis, SigningKey};
+use heronfield_recovery::{ConsensusConfig, OrderingSetup, OrderingStage, WalCommand, WalStage};
+use heronfield_state::{StageId, StateConfig};
+use heronfield_storage::{DataDirectory, FileSystem, OsFileSystem, WalConfig};
+use heronfield_transport::{
+    ConnectionKind, Dialer, EventLoop, Identity, Listener, ListenerOptions, raise_file_limit,
+};
+use parking_lot::RwLock;
+
+use super::bank_loop::{BankCommand, BankLoop};
+use super::key_directory::KeyDirectory;
+use super::ordering_loop::{OrderingCommand, OrderingLoop};
+use super::peer_links::PeerLinks;
+use super::router::{ChargedStateInput, Router};
+use super::status_loop::StatusLoop;
+use super::transfer_loop::{TransferCommand, TransferLoop};
+use super::worker::{Worker, WorkerMessage, run_state_stage, run_wal_stage};
+use super::{Environment, Replica};
+use crate::monitoring::{Metrics, MonitoringServer, MonitoringSources, SharedStatus};
+use crate::{ArchivePolicy, ReplicaConfig, ReplicaError};
+
+/// File descriptors for everything but banks: files, pollers, peers and status queries.
+const RESERVED_FILE_COUNT: u64 = 512;
+/// The most unauthenticated connections. Reconnecting banks beyond it back off and retry.
+const MAX_HANDSHAKE_COUNT: usize = 2048;
+
+/// Creates the data directory of a new replica, with the empty voting record that nothing else
+/// creates. The directory stays locked until the result is dropped.
+pub fn initialize_data_directory(
+    config: &ReplicaConfig,
+    genesis: &Genesis,
+) -> Result<DataDirectory, ReplicaError> {
+    let (file_system, committee) = (Arc::new(OsFileSystem), genesis.build_committee());
+    let identity = build_directory_identity(config, committee.get_cluster_id());
+    let directory = DataDirectory::create(&*file_system, &config.data_directory, identity)?;
+    heronfield_recovery::create_voting_record(
+        file_system,
+        &directory.get_wal_path(),
+        WalConfig::default(),
+        &committee,
+    )
+    .map_err(ReplicaError::WalCreation)?;
+    Ok(directory)
+}
+
+fn build_directory_identity(
+    config: &ReplicaConfig,
+    cluster_id: ClusterId,
+) -> heronfield_storage::Identity {
+    heronfield_storage::Identity {
+        cluster_id: cluster_id.0.0,
+        replica_index: config.index.0.into(),
+    }
+}
+
+pub(super) fn start_replica(
+    config: &ReplicaConfig,
+    environment: Environment,
+) -> Result<Replica, ReplicaError> {
+    let genesis = Genesis::read_file(&config.genesis_file)?;
+    let keys = config.load_keys(&genesis)?;
+    let identity = Identity::from_seed(&keys.tls_key.expose_seed())?;
+    let file_limit = raise_file_limit(genesis.banks.len() as u64 + RESERVED_FILE_COUNT)?;
+    let (router, inputs) = build_router(config, &genesis, &environment)?;
+    let file_system = environment.file_system;
+    let directory_identity = build_directory_identity(config, router.cluster_id);
+    let directory = DataDirectory::open(&*file_system, &config.data_directory, directory_identity)?;
+
+    let monitoring_server = config.monitoring_address.as_ref().map(|address| {
+        let (metrics, status, file_system) = (
+            router.metrics.clone(),
+            router.status.clone(),
+            file_system.clone(),
+        );
+        let (config, genesis, tls_key) = (config.clone(), genesis.clone(), keys.tls_key);
+        MonitoringServer::start(
+            address,
+            MonitoringSources {
+                metrics,
+                status,
+                file_system,
+                config,
+                genesis,
+                tls_key,
+            },
+        )
+    });
+    let monitoring_server = monitoring_server.transpose()?;
+    let listener = start_listener(config, &identity, file_limit, &router)?;
+    let mut replica = Replica {
+        event_loops: vec![
+            inputs
+                .status_loop
+                .spawn("status", StatusLoop::new(router.clone()))?,
+        ],
+        _listener: listener,
+        _monitoring_server: monitoring_server,
+        workers: Vec::new(),
+        data_directory: directory,
+        router: router.clone(),
+        outcome_queue: inputs.outcome_queue,
+    };
+    let stage = replica.start_wal_stage(
+        &genesis,
+        keys.consensus_key,
+        file_system.clone(),
+        inputs.wal_queue,
+    )?;
+    let build_links = |kind| PeerLinks::new(kind, config, &identity, &router);
+    let ordering_loop = OrderingLoop::new(
+        stage,
+        build_links(ConnectionKind::Consensus),
+        router.clone(),
+    );
+    replica
+        .event_loops
+        .insert(0, inputs.ordering_loop.spawn("ordering", ordering_loop)?);
+    let transfer_loop =
+        TransferLoop::new(build_links(ConnectionKind::StateTransfer), router.clone());
+    replica
+        .event_loops
+        .push(inputs.transfer_loop.spawn("transfer", transfer_loop)?);
+    for (index, bank_loop) in inputs.bank_loops.into_iter().enumerate() {
+        replica
+            .event_loops
+            .push(bank_loop.spawn(&format!("bank-{index}"), BankLoop::new(router.clone()))?);
+    }
+    replica.start_state_stages(config, &genesis, file_system, inputs.state_queues)?;
+    tracing::info!(index = %config.index, address = config.listen_address, "replica started");
+    Ok(replica)
+}
+
+/// The receiving ends of the [`Router`]'s queues.
+struct Inputs {
+    ordering_loop: EventLoop<OrderingCommand>,
+    transfer_loop: EventLoop<TransferCommand>,
+    status_loop: EventLoop<()>,
+    bank_loops: Vec<EventLoop<BankCommand>>,
+    wal_queue: Receiver<WorkerMessage<WalCommand>>,
+    state_queues: Vec<Receiver<WorkerMessage<ChargedStateInput>>>,
+    outcome_queue: Receiver<Result<(), ReplicaError>>,
+}
+
+fn build_router(
+    config: &ReplicaConfig,
+    genesis: &Genesis,
+    environment: &Environment,
+) -> Result<(Arc<Router>, Inputs), ReplicaError> {
+    let dialer = Dialer::start(1)?;
+    let bank_thread_count = config
+        .bank_thread_count
+        .map_or((get_core_count() / 2).clamp(1, 4), NonZeroUsize::get);
+    let (wal_sender, wal_queue) = unbounded();
+    let (state_senders, state_queues) = StageId::ALL.iter().map(|_| unbounded()).unzip();
+    let (outcome_sender, outcome_queue) = bounded(1);
+    let inputs = Inputs {
+        ordering_loop: EventLoop::new(&dialer)?,
+        transfer_loop: EventLoop::new(&dialer)?,
+        status_loop: EventLoop::new(&dialer)?,
+        bank_loops: (0..bank_thread_count)
+            .map(|_| EventLoop::new(&dialer))
+            .collect::<Result<_, _>>()?,
+        wal_queue,
+        state_queues,
+        outcome_queue,
+    };
+    let router = Router {
+        index: config.index,
+        cluster_id: genesis.compute_cluster_id(),
+        replica_keys: genesis
+            .replicas
+            .iter()
+            .map(|replica| replica.tls_key)
+            .collect(),
+        bank_keys: RwLock::new(KeyDirectory::from_genesis(genesis)),
+        status: Arc::new(SharedStatus::new(config.index)),
+        metrics: Arc::new(Metrics::default()),
+        traffic_filter: environment.traffic_filter.clone(),
+        origin: Instant::now(),
+        ordering_loop: inputs.ordering_loop.get_handle(),
+        transfer_loop: inputs.transfer_loop.get_handle(),
+        status_loop: inputs.status_loop.get_handle(),
+        bank_loops: inputs
+            .bank_loops
+            .iter()
+            .map(EventLoop::get_handle)
+            .collect(),
+        wal_queue: wal_sender,
+        state_queues: state_senders,
+        outcome_queue: outcome_sender,
+    };
+    Ok((Arc::new(router), inputs))
+}
+
+fn get_core_count() -> usize {
+    std::thread::available_parallelism().map_or(1, NonZeroUsize::get)
+}
+
+fn start_listener(
+    config: &ReplicaConfig,
+    identity: &Identity,
+    file_limit: u64,
+    router: &Arc<Router>,
+) -> Result<Listener, ReplicaError> {
+    let options = ListenerOptions {
+        address: config.listen_address.clone(),
+        identity: identity.clone(),
+        cluster_id: router.cluster_id.0.0,
+        thread_count: (get_core_count() / 8).clamp(1, 2),
+        max_handshake_count: MAX_HANDSHAKE_COUNT.min(file_limit as usize / 8),
+        gate: router.get_link_gate(),
+    };
+    Ok(Listener::start(options, router.clone())?)
+}
+
+impl Replica {
+    /// Reads the WAL, starts its thread and returns the ordering stage that continues from it.
+    fn start_wal_stage(
+        &mut self,
+        genesis: &Genesis,
+        consensus_key: SigningKey,
+        file_system: Arc<dyn FileSystem>,
+        queue: Receiver<WorkerMessage<WalCommand>>,
+    ) -> Result<OrderingStage, ReplicaError> {
+        let (router, wal_path) = (&self.router, self.data_directory.get_wal_path());
+        let (wal_stage, recovered_log) = WalStage::open(
+            file_system,
+            &wal_path,
+            WalConfig::default(),
+            &genesis.build_committee(),
+        )
+        .map_err(ReplicaError::Wal)?;
+        let run = move |router: &Router| run_wal_stage(wal_stage, &queue, router);
+        self.workers
+            .push(Worker::spawn("wal", router, router.wal_queue.clone(), run)?);
+        let setup = OrderingSetup {
+            genesis,
+            index: router.index,
+            consensus_key,
+            config: ConsensusConfig::default(),
+            nonce: rand::random(),
+        };
+        Ok(OrderingStage::new(
+            setup,
+            recovered_log,
+            router.read_clocks(),
+        ))
+    }
+
+    fn start_state_stages(
+        &mut self,
+        config: &ReplicaConfig,
+        genesis: &Genesis,
+        file_system: Arc<dyn FileSystem>,
+        queues: Vec<Receiver<WorkerMessage<ChargedStateInput>>>,
+    ) -> Result<(), ReplicaError> {
+        let archive_path =
+            (config.archive == ArchivePolicy::Keep).then(|| self.data_directory.get_archive_path());
+        let state_config = StateConfig::new(
+            config.index,
+            self.data_directory.get_state_path(),
+            archive_path,
+            rand::random(),
+        );
+        let stages = heronfield_state::build_stages(state_config, genesis, file_system);
+        for ((stage_id, stage), queue) in StageId::ALL.into_iter().zip(stages).zip(queues) {
+            let sender = self.router.state_queues[stage_id as usize].clone();
+            let run = move |router: &Router| run_state_stage(stage_id, stage, &queue, router);
+            self.workers.push(Worker::spawn(
+                stage_id.get_name(),
+                &self.router,
+                sender,
+                run,
+            )?);
+        }
+        Ok(())
+    }
+}

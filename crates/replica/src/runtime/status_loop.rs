@@ -1,0 +1,81 @@
+//! Answers status queries from the published snapshot, so they never wait for a stage.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use heronfield_protocol::{PublicKey, encode};
+use heronfield_transport::{CloseReason, ConnectionId, Connections, Handler, Peer};
+
+use super::filtered_io::FilteredIo;
+use super::pause_schedule::PauseSchedule;
+use super::router::Router;
+use crate::Endpoint;
+
+/// A further connection closes the oldest one.
+const MAX_CONNECTION_COUNT: usize = 128;
+/// The shortest time between two reads of one connection.
+const QUERY_INTERVAL: Duration = Duration::from_millis(10);
+
+pub(super) struct StatusLoop {
+    router: Arc<Router>,
+    /// Oldest first.
+    ids: VecDeque<ConnectionId>,
+    pauses: PauseSchedule,
+    io: FilteredIo,
+}
+
+impl StatusLoop {
+    pub fn new(router: Arc<Router>) -> Self {
+        let io = FilteredIo::new(router.traffic_filter.clone());
+        Self {
+            router,
+            ids: VecDeque::new(),
+            pauses: PauseSchedule::default(),
+            io,
+        }
+    }
+}
+
+impl Handler for StatusLoop {
+    type Command = ();
+
+    fn handle_command(&mut self, _: &mut Connections, (): ()) {}
+
+    fn handle_connected(&mut self, connections: &mut Connections, id: ConnectionId, _: &Peer) {
+        if self.ids.len() >= MAX_CONNECTION_COUNT
+            && let Some(oldest_id) = self.ids.pop_front()
+        {
+            connections.remove(oldest_id);
+        }
+        self.ids.push_back(id);
+    }
+
+    fn handle_frame(&mut self, connections: &mut Connections, id: ConnectionId, frame: &[u8]) {
+        if !connections
+            .get_peer(id)
+            .is_some_and(|peer| self.router.is_known_key(&PublicKey(peer.public_key)))
+        {
+            return connections.disconnect(id);
+        }
+        if self.io.accept_frame(Endpoint::Status, frame) {
+            self.io.send_frame(
+                connections,
+                id,
+                Endpoint::Status,
+                &encode(&*self.router.status.get_status()),
+            );
+            self.pauses
+                .pause_connection(connections, id, QUERY_INTERVAL);
+        }
+    }
+
+    fn handle_disconnected(&mut self, _: &mut Connections, id: ConnectionId, _: &CloseReason) {
+        self.ids.retain(|other| *other != id);
+    }
+
+    fn finish_iteration(&mut self, connections: &mut Connections) -> Option<Instant> {
+        let deadline = self.pauses.resume_connections(connections);
+        self.io.send_due_frames(connections, deadline)
+    }
+}

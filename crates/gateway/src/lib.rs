@@ -1,3 +1,14 @@
 //! HTTP/JSON, CSV and ISO 20022 in front of the SDK.
+//!
+//! Every way in derives a write's id and `created_at` from the input alone, never from a clock or
+//! a random source. Repeating an input therefore repeats the same writes, which the ledger applies
+//! at most once, and nothing here needs to keep state.
 
+pub mod execution;
+pub mod http;
+pub mod identity;
+pub mod iso20022;
 pub mod table;
+pub mod text;
+pub mod time;
+pub mod transfer_file;

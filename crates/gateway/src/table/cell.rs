@@ -3,11 +3,12 @@
 use std::borrow::Cow;
 use std::fmt::Display;
 
-use super::number::{self, DecimalSeparator, NumberError};
-use super::{TableError, TableOptions, time};
+use heronfield_protocol::{Amount, Currency, Timestamp};
 
-/// The number of characters of a value that an error message quotes.
-const MAX_QUOTED_CHARACTERS: usize = 60;
+use super::number::{self, DecimalSeparator, NumberError, remove_trailing_zeros};
+use super::{TableError, TableOptions};
+use crate::text::Quoted;
+use crate::time;
 
 /// One value of a row. Errors of its conversions name the row, the column and the value.
 #[derive(Clone, Copy, Debug)]
@@ -45,17 +46,11 @@ impl<'a> Cell<'a> {
 
     /// Returns the error `row R, column C: "value" {predicate}`.
     pub fn create_error(self, predicate: impl Display) -> TableError {
-        let mut characters = self.text.chars();
-        let prefix: String = characters.by_ref().take(MAX_QUOTED_CHARACTERS).collect();
-        let ellipsis = if characters.next().is_some() {
-            "..."
-        } else {
-            ""
-        };
-        self.create_bare_error(format!("{prefix:?}{ellipsis} {predicate}"))
+        self.create_bare_error(format!("{} {predicate}", Quoted(self.text)))
     }
 
-    fn create_bare_error(self, reason: String) -> TableError {
+    /// Returns the error `row R, column C: {reason}`.
+    pub fn create_bare_error(self, reason: String) -> TableError {
         TableError::InvalidCell {
             row_number: self.row_number,
             column_name: self.column_name,
@@ -77,17 +72,31 @@ impl<'a> Cell<'a> {
         })
     }
 
-    /// Parses a date and time with [`parse_time`](super::parse_time).
-    pub fn parse_time(self) -> Result<jiff::Timestamp, TableError> {
+    /// Parses a date and time with [`parse_time`](time::parse_time).
+    pub fn parse_time(self) -> Result<Timestamp, TableError> {
         time::parse_time(self.require_text()?, self.options.date_order)
             .map_err(|error| self.create_error(error))
     }
 
+    /// Parses an ISO 4217 code in either letter case.
+    pub fn parse_currency(self) -> Result<Currency, TableError> {
+        (self.require_text()?.parse())
+            .map_err(|_| self.create_error("is not an ISO 4217 currency code such as EUR"))
+    }
+
+    /// Parses a signed amount in the major units of `currency`.
+    pub fn parse_amount(self, currency: Currency) -> Result<Amount, TableError> {
+        let decimal = self.normalize_amount(Some(currency))?;
+        Amount::parse_decimal(&decimal, currency)
+            .map_err(|error| self.create_bare_error(error.to_string()))
+    }
+
     /// Rewrites an amount as `[-]digits[.digits]` without trailing zeros in the fraction.
     ///
-    /// The value may carry the code or symbol of the currency `currency_code`.
-    pub fn normalize_amount(self, currency_code: Option<&str>) -> Result<Cow<'a, str>, TableError> {
-        let currency = currency_code.and_then(iso_currency::Currency::from_code);
+    /// The value may carry the code or symbol of `currency`.
+    pub fn normalize_amount(self, currency: Option<Currency>) -> Result<Cow<'a, str>, TableError> {
+        let currency =
+            currency.and_then(|currency| iso_currency::Currency::from_code(currency.as_str()));
         let (is_negative, text) = number::split_sign(self.require_text()?);
         let text = currency.map_or(text, |currency| remove_currency(text, currency));
         let (is_negative, text) = if is_negative {
@@ -115,13 +124,6 @@ impl<'a> Cell<'a> {
                 (true, decimal) => Cow::Owned(format!("-{}", remove_trailing_zeros(&decimal))),
             },
         )
-    }
-}
-
-fn remove_trailing_zeros(decimal: &str) -> &str {
-    match decimal.contains('.') {
-        true => decimal.trim_end_matches('0').trim_end_matches('.'),
-        false => decimal,
     }
 }
 

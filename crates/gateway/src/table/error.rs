@@ -44,6 +44,8 @@ pub enum TableError {
         header_field_count: usize,
         separator: char,
     },
+    #[error("the file has more than {max_row_count} rows; split it")]
+    TooManyRows { max_row_count: usize },
     #[error("row {row_number}, column {column_name}: {reason}")]
     InvalidCell {
         row_number: u64,

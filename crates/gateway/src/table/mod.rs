@@ -24,20 +24,21 @@ mod number;
 mod record;
 #[cfg(test)]
 mod tests;
-mod time;
 
 use std::fs::File;
 use std::io::{BufReader, Chain, Cursor, Read};
 use std::path::Path;
 
 pub use cell::Cell;
-pub use encoding_rs::Encoding;
-use encoding_rs_io::{DecodeReaderBytes, DecodeReaderBytesBuilder};
+use encoding_rs_io::DecodeReaderBytes;
 pub use error::TableError;
 use header::Header;
 pub use number::DecimalSeparator;
+pub(crate) use number::{is_digits, remove_trailing_zeros};
 use record::RecordReader;
-pub use time::{DateOrder, TimeError, parse_time};
+
+use crate::text::{Encoding, decode_text};
+use crate::time::DateOrder;
 
 /// The header must end within this many bytes of the start of the text.
 const HEADER_SEARCH_BYTES: u64 = 64 * 1024;
@@ -99,12 +100,7 @@ impl<const N: usize> TableReader<File, N> {
 impl<R: Read, const N: usize> TableReader<R, N> {
     /// Reads `input` up to the end of the header.
     pub fn new(input: R, columns: [Column; N], options: TableOptions) -> Result<Self, TableError> {
-        let mut decoder = DecodeReaderBytesBuilder::new()
-            .encoding(options.encoding)
-            .bom_override(true)
-            .strip_bom(true)
-            .utf8_passthru(true)
-            .build(input);
+        let mut decoder = decode_text(input, options.encoding);
         let mut prefix = Vec::new();
         (&mut decoder)
             .take(HEADER_SEARCH_BYTES)

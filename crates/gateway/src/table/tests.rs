@@ -1,4 +1,7 @@
+use heronfield_protocol::Currency;
+
 use super::*;
+use crate::time::{TimeError, format_time, parse_time};
 
 const COLUMNS: [Column; 3] = [
     Column::required("account_id"),
@@ -10,7 +13,7 @@ fn read_rows_with(bytes: &[u8], options: TableOptions) -> Result<Vec<String>, Ta
     let mut reader = TableReader::new(bytes, COLUMNS, options)?;
     let mut rows = Vec::new();
     while let Some([account_id, amount, note]) = reader.read_row()? {
-        let amount = amount.normalize_amount(Some("EUR"))?;
+        let amount = amount.normalize_amount(Some(Currency::EUR))?;
         rows.push(format!(
             "{}/{amount}/{}",
             account_id.parse_u64()?,
@@ -38,7 +41,7 @@ fn normalize_amount(text: &str, currency_code: &str, separator: char) -> Result<
     let mut reader = TableReader::new(table.as_bytes(), COLUMNS, TableOptions::default()).unwrap();
     let [_, amount, _] = reader.read_row().unwrap().unwrap();
     amount
-        .normalize_amount(Some(currency_code))
+        .normalize_amount(currency_code.parse().ok())
         .map(Into::into)
         .map_err(|error| error.to_string())
 }
@@ -212,7 +215,11 @@ fn parse_equivalent_times() {
         "31-Jan-2027 14:30",
         "January 31, 2027, 2:30:00 PM",
     ] {
-        assert_eq!(parse_time(text, None), Ok(expected), "{text}");
+        assert_eq!(
+            parse_time(text, None).map(format_time),
+            Ok(expected),
+            "{text}"
+        );
     }
 }
 

@@ -1,6 +1,8 @@
-//! Parses dates and times as spreadsheets format them.
+//! Parses dates and times as standards and spreadsheets write them, and formats them as RFC 3339.
 
-use jiff::Timestamp;
+use std::time::Duration;
+
+use heronfield_protocol::Timestamp;
 use jiff::civil::{Date, Time};
 use jiff::fmt::strtime;
 use jiff::fmt::temporal::{DateTimeParser, Pieces};
@@ -25,6 +27,14 @@ pub enum TimeError {
     #[error("is ambiguous: it may be {0} or {1}; write the date as YYYY-MM-DD")]
     Ambiguous(Date, Date),
 }
+
+/// A creation time that the ledger would answer with `too_new`.
+#[derive(Debug, thiserror::Error)]
+#[error("{} is in the future; a time without an offset is read as UTC", format_time(*.0))]
+pub struct FutureTimeError(Timestamp);
+
+/// How far the clock of the system that wrote the input may be ahead of this one.
+const MAX_CLOCK_SKEW: Duration = Duration::from_secs(10);
 
 const UNAMBIGUOUS_DATE_FORMATS: [&str; 12] = [
     "%Y-%m-%d",
@@ -61,12 +71,24 @@ pub fn parse_time(text: &str, date_order: Option<DateOrder>) -> Result<Timestamp
             (date, time, parse_offset(remainder.trim())?)
         }
     };
-    if date.year() < MIN_YEAR {
-        return Err(TimeError::Malformed);
+    let instant = offset.to_timestamp(date.to_datetime(time)).ok();
+    let microseconds = instant.and_then(|instant| u64::try_from(instant.as_microsecond()).ok());
+    microseconds.map(Timestamp).ok_or(TimeError::Malformed)
+}
+
+/// Returns a value that displays `timestamp` as RFC 3339 in UTC. Years past 9999 saturate.
+pub fn format_time(timestamp: Timestamp) -> jiff::Timestamp {
+    (i64::try_from(timestamp.0).ok())
+        .and_then(|microseconds| jiff::Timestamp::from_microsecond(microseconds).ok())
+        .unwrap_or(jiff::Timestamp::MAX)
+}
+
+/// Refuses a `created_at` that is later than `now` by more than a clock skew.
+pub fn check_not_in_future(created_at: Timestamp, now: Timestamp) -> Result<(), FutureTimeError> {
+    match created_at <= now.saturating_add(MAX_CLOCK_SKEW) {
+        true => Ok(()),
+        false => Err(FutureTimeError(created_at)),
     }
-    offset
-        .to_timestamp(date.to_datetime(time))
-        .map_err(|_| TimeError::Malformed)
 }
 
 fn split_iso_pieces(pieces: &Pieces) -> Result<(Date, Time, Offset), TimeError> {

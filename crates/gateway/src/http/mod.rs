@@ -1,0 +1,91 @@
+//! The bank's HTTP API. The OpenAPI document is generated from the handlers and their types.
+//!
+//! The gateway keeps no state: every write carries the caller's id, so a request may be repeated
+//! against any gateway of the bank.
+
+mod accounts;
+mod admission;
+mod iso20022;
+mod problem;
+mod server;
+mod transfers;
+mod values;
+mod writes;
+
+use std::sync::Arc;
+
+use axum::extract::DefaultBodyLimit;
+use axum::routing::get;
+use axum::{Json, Router, middleware};
+use heronfield_client::Client;
+use utoipa::OpenApi;
+use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+pub use admission::{Token, TokenError};
+pub use server::{Server, ServerError, TlsFiles};
+
+use crate::iso20022::BankDirectory;
+
+/// What the handlers share.
+struct Gateway {
+    client: Client,
+    directory: BankDirectory,
+}
+
+type SharedGateway = axum::extract::State<Arc<Gateway>>;
+
+#[derive(OpenApi)]
+#[openapi(
+    info(
+        title = "Heronfield gateway",
+        description = "A member bank's access to the settlement ledger. Every write is idempotent: \
+            repeat it unchanged until its status is `applied` or `rejected`."
+    ),
+    security(("token" = [])),
+    components(schemas(problem::Problem))
+)]
+struct ApiDocument;
+
+fn list_routes() -> OpenApiRouter<Arc<Gateway>> {
+    OpenApiRouter::with_openapi(ApiDocument::openapi())
+        .routes(routes!(transfers::create_transfer))
+        .routes(routes!(transfers::create_transfer_batch))
+        .routes(routes!(transfers::get_transfer))
+        .routes(routes!(accounts::get_account))
+        .routes(routes!(iso20022::submit_iso20022))
+}
+
+/// Generates the OpenAPI document.
+pub fn build_openapi() -> utoipa::openapi::OpenApi {
+    let mut document = list_routes().into_openapi();
+    let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    document
+        .components
+        .get_or_insert_default()
+        .add_security_scheme("token", scheme);
+    problem::add_problem_responses(&mut document);
+    document
+}
+
+/// Builds the API of the bank of `client`. Every request must present `token`.
+pub fn build_router(client: Client, token: Token) -> Router {
+    let directory = BankDirectory::new(&client.get_genesis().banks, client.get_bank_id());
+    let admission = Arc::new(admission::Admission::new(token));
+    Router::from(list_routes())
+        .route("/openapi.json", get(|| async { Json(build_openapi()) }))
+        .with_state(Arc::new(Gateway { client, directory }))
+        .layer(DefaultBodyLimit::disable())
+        .layer(middleware::map_response(problem::convert_to_problem))
+        .layer(middleware::from_fn_with_state(
+            admission,
+            admission::admit_request,
+        ))
+}
+
+/// Runs a long computation without delaying the other requests of a worker thread.
+async fn run_blocking<T: Send + 'static>(compute: impl FnOnce() -> T + Send + 'static) -> T {
+    let result = tokio::task::spawn_blocking(compute).await;
+    result.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+}

@@ -1,0 +1,180 @@
+//! Error responses as RFC 9457 problem details.
+
+use std::fmt::Display;
+
+use axum::Json;
+use axum::http::{HeaderValue, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use heronfield_client::ClientError;
+use heronfield_protocol::ResultCode;
+use serde::Serialize;
+use utoipa::ToSchema;
+use utoipa::openapi::{Content, OpenApi, Ref, ResponseBuilder};
+
+use super::writes::WriteResult;
+
+const CONTENT_TYPE: &str = "application/problem+json";
+const MAX_DETAIL_BYTES: usize = 1000;
+
+/// Why a request failed (RFC 9457).
+#[derive(Debug, Serialize, ToSchema)]
+pub(super) struct Problem {
+    /// The HTTP status code.
+    status: u16,
+    /// The reason phrase of `status`.
+    title: &'static str,
+    /// A result of the ledger, or `invalid_request`, `invalid_token`, `busy` or `no_reply`.
+    #[schema(examples("insufficient_funds"))]
+    code: &'static str,
+    /// The cause, for people.
+    detail: String,
+    /// What is known about the write, if the request was a valid one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    write: Option<WriteResult>,
+}
+
+impl Problem {
+    pub(super) fn new(status: StatusCode, code: &'static str, detail: impl Display) -> Self {
+        let mut detail = detail.to_string();
+        detail.truncate(detail.floor_char_boundary(MAX_DETAIL_BYTES));
+        let title = status.canonical_reason().unwrap_or_default();
+        Self {
+            status: status.as_u16(),
+            title,
+            code,
+            detail,
+            write: None,
+        }
+    }
+
+    /// Describes a well-formed request with an invalid `field`. Nothing was sent to the ledger.
+    pub(super) fn from_field(field: impl Display, reason: impl Display) -> Self {
+        Self::new(
+            StatusCode::UNPROCESSABLE_ENTITY,
+            "invalid_request",
+            format_args!("{field}: {reason}"),
+        )
+    }
+
+    /// Describes a read whose result is not `ok`.
+    pub(super) fn from_failed_read(result: ResultCode, subject: impl Display) -> Self {
+        Self::new(
+            StatusCode::NOT_FOUND,
+            result.as_str(),
+            format_args!("{subject}: {result}"),
+        )
+    }
+
+    pub(super) fn with_write(self, write: WriteResult) -> Self {
+        Self {
+            write: Some(write),
+            ..self
+        }
+    }
+}
+
+impl From<ClientError> for Problem {
+    fn from(error: ClientError) -> Self {
+        let result = error.get_result_code();
+        let status = match (error, result) {
+            (ClientError::NotSent(_), _) => {
+                return Self::new(StatusCode::SERVICE_UNAVAILABLE, "busy", error);
+            }
+            (_, None) => return Self::new(StatusCode::GATEWAY_TIMEOUT, "no_reply", error),
+            (_, Some(ResultCode::Unauthorized)) => StatusCode::FORBIDDEN,
+            (_, Some(ResultCode::Throttled)) => StatusCode::TOO_MANY_REQUESTS,
+            (_, Some(ResultCode::TooOld)) => StatusCode::GONE,
+            (_, Some(ResultCode::TooNew)) => StatusCode::UNPROCESSABLE_ENTITY,
+            (_, Some(_)) => StatusCode::BAD_GATEWAY,
+        };
+        Self::new(status, result.map_or("no_reply", ResultCode::as_str), error)
+    }
+}
+
+impl IntoResponse for Problem {
+    fn into_response(self) -> Response {
+        let status = StatusCode::from_u16(self.status).expect("the value came from a StatusCode");
+        let mut response =
+            (status, [(header::CONTENT_TYPE, CONTENT_TYPE)], Json(self)).into_response();
+        let (name, value) = match status {
+            StatusCode::UNAUTHORIZED => (header::WWW_AUTHENTICATE, "Bearer"),
+            StatusCode::SERVICE_UNAVAILABLE | StatusCode::TOO_MANY_REQUESTS => {
+                (header::RETRY_AFTER, "1")
+            }
+            _ => return response,
+        };
+        response
+            .headers_mut()
+            .insert(name, HeaderValue::from_static(value));
+        response
+    }
+}
+
+/// Rewrites the plain-text errors of the router and the extractors as problem details.
+pub(super) async fn convert_to_problem(response: Response) -> Response {
+    let status = response.status();
+    let is_problem = response
+        .headers()
+        .get(header::CONTENT_TYPE)
+        .is_some_and(|value| value == CONTENT_TYPE);
+    if !status.is_client_error() || is_problem {
+        return response;
+    }
+    let text = axum::body::to_bytes(response.into_body(), usize::MAX)
+        .await
+        .unwrap_or_default();
+    let detail = match text.is_empty() {
+        true => "no operation has this method and path; see /openapi.json".into(),
+        false => String::from_utf8_lossy(&text),
+    };
+    Problem::new(status, "invalid_request", detail).into_response()
+}
+
+/// Documents the error responses, which all operations share.
+pub(super) fn add_problem_responses(document: &mut OpenApi) {
+    const RESPONSES: [(u16, &str); 14] = [
+        (400, "The request is malformed."),
+        (401, "The token is missing or wrong."),
+        (
+            403,
+            "The ledger answered `unauthorized`. The outcome of a write is unknown.",
+        ),
+        (404, "The ledger does not have what was requested."),
+        (408, "The body did not arrive in time."),
+        (409, "The ledger rejected the write. This is final."),
+        (
+            410,
+            "The ledger answered `too_old`. The outcome of a write is unknown.",
+        ),
+        (413, "The body is too large."),
+        (415, "The content type is wrong."),
+        (422, "A value is invalid."),
+        (
+            429,
+            "The bank's budget of history reads is used up. Repeat the request.",
+        ),
+        (502, "The replicas cannot decode the request."),
+        (503, "The gateway is overloaded. Repeat the request."),
+        (
+            504,
+            "No quorum answered in time. The outcome of a write is unknown. Repeat the request.",
+        ),
+    ];
+    let items = document.paths.paths.values_mut();
+    for operation in items
+        .flat_map(|item| [&mut item.get, &mut item.post])
+        .flatten()
+    {
+        for (status, description) in RESPONSES {
+            let content = Content::new(Some(Ref::from_schema_name(Problem::name())));
+            let response = ResponseBuilder::new()
+                .description(description)
+                .content(CONTENT_TYPE, content);
+            operation
+                .responses
+                .responses
+                .insert(status.to_string(), response.into());
+        }
+    }
+}

@@ -1,0 +1,123 @@
+//! The listening socket: TLS, timeouts and shutdown.
+
+use std::io;
+use std::net::{SocketAddr, TcpListener};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use axum::Router;
+use axum_server::Handle;
+use axum_server::accept::NoDelayAcceptor;
+use axum_server::tls_rustls::{RustlsAcceptor, RustlsConfig};
+use hyper_util::rt::TokioTimer;
+
+/// How long a connection may stay idle, or take to send the headers of a request.
+const HEADER_TIMEOUT: Duration = Duration::from_secs(120);
+/// How long a new connection may take to start its first request.
+const FIRST_REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+const MAX_HEADER_BYTES: usize = 64 << 10;
+/// How long the requests in progress may continue after a shutdown.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// The gateway's TLS identity.
+#[derive(Clone, Debug)]
+pub struct TlsFiles {
+    /// The certificate chain in PEM format.
+    pub certificate_file: PathBuf,
+    /// The private key in PEM format.
+    pub key_file: PathBuf,
+}
+
+/// Why the server cannot start.
+#[derive(Debug, thiserror::Error)]
+#[allow(
+    missing_docs,
+    reason = "the messages document the variants and their fields"
+)]
+pub enum ServerError {
+    #[error("{0} is not a loopback address, so a TLS certificate and key are required")]
+    TlsRequired(SocketAddr),
+    #[error("cannot load TLS certificate {} with key {}: {error}", files.certificate_file.display(), files.key_file.display())]
+    Tls { files: TlsFiles, error: io::Error },
+    #[error("cannot listen on {address}: {error}")]
+    Listen {
+        address: SocketAddr,
+        error: io::Error,
+    },
+}
+
+/// A bound socket that does not answer yet.
+pub struct Server {
+    listener: TcpListener,
+    address: SocketAddr,
+    tls_config: Option<RustlsConfig>,
+}
+
+impl Server {
+    /// Binds `address`. Without `tls_files` it must be a loopback address.
+    pub async fn bind(
+        address: SocketAddr,
+        tls_files: Option<TlsFiles>,
+    ) -> Result<Self, ServerError> {
+        let tls_config = match tls_files {
+            Some(files) => {
+                let result =
+                    RustlsConfig::from_pem_file(&files.certificate_file, &files.key_file).await;
+                Some(result.map_err(|error| ServerError::Tls { files, error })?)
+            }
+            None if address.ip().is_loopback() => None,
+            None => return Err(ServerError::TlsRequired(address)),
+        };
+        let bind_listener = || {
+            let listener = TcpListener::bind(address)?;
+            listener.set_nonblocking(true)?;
+            Ok(Self {
+                address: listener.local_addr()?,
+                listener,
+                tls_config,
+            })
+        };
+        bind_listener().map_err(|error| ServerError::Listen { address, error })
+    }
+
+    /// Returns the base URL, with the port that the system chose if port 0 was requested.
+    pub fn get_url(&self) -> String {
+        let scheme = if self.tls_config.is_some() {
+            "https"
+        } else {
+            "http"
+        };
+        format!("{scheme}://{}", self.address)
+    }
+
+    /// Serves `router` until `shutdown` completes and the requests in progress have ended.
+    pub async fn serve(
+        self,
+        router: Router,
+        shutdown: impl Future<Output = ()> + Send + 'static,
+    ) -> io::Result<()> {
+        let handle = Handle::new();
+        let mut server = axum_server::from_tcp(self.listener)?
+            .handle(handle.clone())
+            .first_request_timeout(FIRST_REQUEST_TIMEOUT)
+            .acceptor(NoDelayAcceptor::new());
+        (server.http_builder().http1())
+            .timer(TokioTimer::new())
+            .header_read_timeout(HEADER_TIMEOUT)
+            .max_buf_size(MAX_HEADER_BYTES);
+        tokio::spawn(async move {
+            shutdown.await;
+            handle.graceful_shutdown(Some(SHUTDOWN_TIMEOUT));
+        });
+        let service = router.into_make_service();
+        match self.tls_config {
+            Some(config) => {
+                server
+                    .map(|acceptor| RustlsAcceptor::new(config).acceptor(acceptor))
+                    .serve(service)
+                    .await
+            }
+            None => server.serve(service).await,
+        }
+    }
+}

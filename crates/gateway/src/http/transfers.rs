@@ -1,0 +1,186 @@
+//! Transfers, batches of transfers and look-ups.
+
+use axum::Json;
+use axum::extract::{Path, Query, State};
+use heronfield_client::WriteId;
+use heronfield_protocol::{Command, Detail, Reference, Transfer};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use super::SharedGateway;
+use super::problem::Problem;
+use super::values::{AccountNumber, CurrencyCode, Decimal, FieldError, Id, Time};
+use super::writes::{WriteResult, execute_write, parse_write_id};
+use crate::execution::execute_in_order;
+
+const MAX_BATCH_LENGTH: usize = 10_000;
+
+/// A transfer from one of the bank's accounts to any account.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct TransferRequest {
+    id: Id,
+    /// When `id` was first used. Required unless `id` is a UUIDv7; never change it in a retry.
+    created_at: Option<Time>,
+    debit_account: AccountNumber,
+    credit_account: AccountNumber,
+    amount: Decimal,
+    currency: CurrencyCode,
+    /// Text for the receiver, at most 175 bytes of UTF-8.
+    #[serde(default)]
+    #[schema(max_length = 175)]
+    reference: String,
+}
+
+impl TransferRequest {
+    fn parse_transfer(&self) -> Result<(WriteId, Transfer<'_>), FieldError> {
+        let transfer = Transfer {
+            debit_account: self.debit_account.0,
+            credit_account: self.credit_account.0,
+            amount: self.amount.to_amount(&self.currency)?,
+            currency: Some(self.currency.0),
+            reference: Reference::new(&self.reference)
+                .map_err(|error| FieldError::new("reference", error))?,
+        };
+        Ok((parse_write_id(&self.id, &self.created_at)?, transfer))
+    }
+}
+
+/// Transfer money.
+#[utoipa::path(post, path = "/v1/transfers", tag = "transfers",
+    responses((status = OK, description = "The transfer is applied.", body = WriteResult)))]
+pub(super) async fn create_transfer(
+    State(gateway): SharedGateway,
+    Json(request): Json<TransferRequest>,
+) -> Result<Json<WriteResult>, Problem> {
+    let (write_id, transfer) = request.parse_transfer()?;
+    execute_write(&gateway.client, write_id, Command::Transfer(transfer)).await
+}
+
+/// Independent transfers, executed in order.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct BatchRequest {
+    #[schema(max_items = 10_000)]
+    transfers: Vec<TransferRequest>,
+}
+
+/// One result per transfer, in the order of the request.
+#[derive(Serialize, ToSchema)]
+pub(super) struct BatchResult {
+    results: Vec<WriteResult>,
+}
+
+/// Execute many transfers.
+///
+/// If one transfer is invalid, none is sent. Otherwise each has its own result.
+#[utoipa::path(post, path = "/v1/transfer-batches", tag = "transfers",
+    responses((status = OK, description = "The batch was valid. Check each status.", body = BatchResult)))]
+pub(super) async fn create_transfer_batch(
+    State(gateway): SharedGateway,
+    Json(request): Json<BatchRequest>,
+) -> Result<Json<BatchResult>, Problem> {
+    if request.transfers.len() > MAX_BATCH_LENGTH {
+        return Err(Problem::from_field(
+            "transfers",
+            format_args!("at most {MAX_BATCH_LENGTH} are allowed"),
+        ));
+    }
+    let mut operations = Vec::with_capacity(request.transfers.len());
+    for (index, request) in request.transfers.iter().enumerate() {
+        let (write_id, transfer) = request
+            .parse_transfer()
+            .map_err(|error| error.into_element_problem("transfers", index))?;
+        operations.push(write_id.build_write(Command::Transfer(transfer)));
+    }
+    let answers = execute_in_order(&gateway.client, &operations, |_| {}).await;
+    let results = (request.transfers.iter().zip(&answers))
+        .map(|(request, answer)| WriteResult::from_answer(request.id.0, answer));
+    Ok(Json(BatchResult {
+        results: results.collect(),
+    }))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+pub(super) struct LookupQuery {
+    /// The `created_at` of the write. Without it, an unknown id that is not a UUIDv7 may be
+    /// answered `too_old` instead of `not_found`.
+    #[param(nullable = false)]
+    created_at: Option<Time>,
+}
+
+impl LookupQuery {
+    pub(super) fn build_write_id(self, Id(id): Id) -> WriteId {
+        let created_at = self.created_at.map(|time| time.0).or(id.get_created_at());
+        WriteId {
+            id,
+            created_at: created_at.unwrap_or_default(),
+        }
+    }
+}
+
+/// The terms of a recorded transfer.
+#[derive(Serialize, ToSchema)]
+pub(super) struct TransferTerms {
+    debit_account: AccountNumber,
+    credit_account: AccountNumber,
+    amount: Decimal,
+    currency: CurrencyCode,
+    reference: String,
+}
+
+impl TransferTerms {
+    /// Returns `None` for a transfer that named no currency and no existing debit account.
+    pub(super) fn from_transfer(transfer: &Transfer) -> Option<Self> {
+        let currency = transfer.currency?;
+        Some(Self {
+            debit_account: AccountNumber(transfer.debit_account),
+            credit_account: AccountNumber(transfer.credit_account),
+            amount: Decimal::from_amount(transfer.amount, currency),
+            currency: CurrencyCode(currency),
+            reference: transfer.reference.as_str().to_owned(),
+        })
+    }
+}
+
+/// The record of an earlier write.
+#[derive(Serialize, ToSchema)]
+pub(super) struct RecordedWrite {
+    write: WriteResult,
+    executed_at: Time,
+    /// The terms, if the write is a transfer.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    transfer: Option<TransferTerms>,
+}
+
+/// Look up the outcome of an earlier write.
+///
+/// `not_found` holds as of this read: an attempt that is still in flight may yet be applied.
+#[utoipa::path(get, path = "/v1/transfers/{id}", tag = "transfers", params(("id" = Id, Path), LookupQuery),
+    responses((status = OK, description = "The write is recorded, as applied or rejected.", body = RecordedWrite)))]
+pub(super) async fn get_transfer(
+    State(gateway): SharedGateway,
+    Path(id): Path<Id>,
+    Query(query): Query<LookupQuery>,
+) -> Result<Json<RecordedWrite>, Problem> {
+    let write_id = query.build_write_id(id);
+    let answer = gateway.client.execute(write_id.build_lookup()).await;
+    let write = WriteResult::from_answer(write_id.id, &answer);
+    let outcome = answer?;
+    let Detail::StoredWrite(stored) = outcome.detail else {
+        return Err(Problem::from_failed_read(
+            outcome.result,
+            format_args!("write {}", write_id.id),
+        ));
+    };
+    Ok(Json(RecordedWrite {
+        write,
+        executed_at: Time(stored.timestamp),
+        transfer: stored
+            .transfer
+            .as_ref()
+            .and_then(TransferTerms::from_transfer),
+    }))
+}

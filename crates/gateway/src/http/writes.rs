@@ -1,0 +1,70 @@
+//! What all writes share: their identity and their result.
+
+use axum::Json;
+use axum::http::StatusCode;
+use heronfield_client::{CallResult, Client, WriteId};
+use heronfield_protocol::{Command, OperationId, Timestamp};
+use serde::Serialize;
+use utoipa::ToSchema;
+
+use super::problem::Problem;
+use super::values::{FieldError, Id, Time};
+use crate::execution::{WriteStatus, get_result_name, get_sequence};
+use crate::time::check_not_in_future;
+
+/// What is known about one write.
+#[derive(Debug, Serialize, ToSchema)]
+pub(super) struct WriteResult {
+    id: Id,
+    status: WriteStatus,
+    /// The ledger's result, or `no_reply`.
+    #[schema(examples("ok", "insufficient_funds"))]
+    result: &'static str,
+    /// The position in the ledger's total order. For a repeated id, that of the first write.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    sequence: Option<u64>,
+}
+
+impl WriteResult {
+    pub(super) fn from_answer(id: OperationId, answer: &CallResult) -> Self {
+        Self {
+            id: Id(id),
+            status: WriteStatus::from_answer(answer),
+            result: get_result_name(answer),
+            sequence: get_sequence(answer),
+        }
+    }
+}
+
+/// Combines the fields `id` and `created_at`.
+pub(super) fn parse_write_id(id: &Id, created_at: &Option<Time>) -> Result<WriteId, FieldError> {
+    let write_id = WriteId::from_parts(id.0, created_at.as_ref().map(|time| time.0))
+        .map_err(|error| FieldError::new("created_at", error))?;
+    check_not_in_future(write_id.created_at, Timestamp::read_clock())
+        .map_err(|error| FieldError::new("created_at", error))?;
+    Ok(write_id)
+}
+
+/// Executes one write. Only an applied write is a success, so that a caller that checks nothing
+/// but the HTTP status cannot mistake a rejection for a payment.
+pub(super) async fn execute_write(
+    client: &Client,
+    write_id: WriteId,
+    command: Command<'_>,
+) -> Result<Json<WriteResult>, Problem> {
+    let answer = client.execute(write_id.build_write(command)).await;
+    let write = WriteResult::from_answer(write_id.id, &answer);
+    let problem = match answer {
+        Ok(_) if write.status == WriteStatus::Applied => return Ok(Json(write)),
+        Ok(_) => {
+            let detail = format!(
+                "the ledger rejected write {}: {}",
+                write_id.id, write.result
+            );
+            Problem::new(StatusCode::CONFLICT, write.result, detail)
+        }
+        Err(error) => error.into(),
+    };
+    Err(problem.with_write(write))
+}

@@ -1,0 +1,48 @@
+//! ISO 20022: pacs.008, pacs.009 and pacs.028 in; pacs.002 out.
+//!
+//! [`read_document`] refuses a malformed document whole. In a well-formed one, each transaction
+//! gets its own status: `ACSC` (settled), `RJCT` (had no effect) or `PDNG` (outcome unknown).
+
+mod directory;
+mod document;
+mod fields;
+mod processing;
+mod status_report;
+#[cfg(test)]
+mod tests;
+mod xml_reader;
+mod xml_writer;
+
+pub use directory::BankDirectory;
+pub use document::{Document, Instruction, Party, Payment, Transaction, read_document};
+pub use processing::{TransactionStatus, process_document};
+pub use status_report::write_status_report;
+
+const NAMESPACE_PREFIX: &str = "urn:iso:std:iso:20022:tech:xsd:";
+/// The proprietary scheme name that marks a ledger account number or a member id.
+const SCHEME_NAME: &str = "HERONFIELD";
+
+/// Why a document was refused. None of its transactions was sent.
+#[derive(Debug, thiserror::Error)]
+#[allow(
+    missing_docs,
+    reason = "the messages document the variants and their fields"
+)]
+pub enum IsoError {
+    #[error("invalid XML near byte {byte_offset}: {reason}")]
+    Xml { byte_offset: u64, reason: String },
+    #[error("no pacs.008, pacs.009 or pacs.028 message found")]
+    NoMessage,
+    #[error("message {} is not supported; expected pacs.008, pacs.009 or pacs.028", crate::text::Quoted(.0))]
+    UnsupportedMessage(String),
+    #[error("{location}, element {path}: {reason}")]
+    Element {
+        location: String,
+        path: String,
+        reason: String,
+    },
+    #[error("the document has more than {0} transactions; split it")]
+    TooManyTransactions(usize),
+    #[error("{0}")]
+    Inconsistent(String),
+}

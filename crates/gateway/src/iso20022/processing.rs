@@ -1,0 +1,122 @@
+//! Executes the transactions of a document and maps the answers to ISO 20022 statuses.
+
+use std::borrow::Cow;
+use std::time::Duration;
+
+use heronfield_client::{CallResult, Client};
+use heronfield_protocol::{Command, Operation, ResultCode, Timestamp};
+
+use super::{BankDirectory, Document, IsoError, Transaction};
+use crate::execution::{WriteStatus, execute_in_order, get_result_code, get_sequence};
+use crate::time::check_not_in_future;
+
+/// A settlement date has begun once it has begun in the easternmost time zone.
+const MAX_UTC_OFFSET: Duration = Duration::from_secs(14 * 3600);
+
+/// The content of one `TxInfAndSts`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct TransactionStatus {
+    /// `ACSC`, `RJCT` or `PDNG`.
+    pub status: WriteStatus,
+    /// A code from the external status reason list, unless the payment is settled.
+    pub reason_code: Option<&'static str>,
+    /// The ledger's result, or a description of why there is none.
+    pub description: Cow<'static, str>,
+    /// The position of the write in the ledger's order, if it has one.
+    pub sequence: Option<u64>,
+}
+
+impl TransactionStatus {
+    /// Builds the status of a payment that is refused before it reaches the ledger.
+    pub(super) fn reject(reason_code: &'static str, description: String) -> Self {
+        Self {
+            status: WriteStatus::Rejected,
+            reason_code: Some(reason_code),
+            description: description.into(),
+            sequence: None,
+        }
+    }
+
+    pub(super) fn from_answer(answer: &CallResult) -> Self {
+        let description = match answer {
+            Ok(outcome) => outcome.result.as_str().into(),
+            Err(error) => error.to_string().into(),
+        };
+        Self {
+            status: WriteStatus::from_answer(answer),
+            reason_code: get_result_code(answer).map_or(Some("NARR"), get_reason_code),
+            description,
+            sequence: get_sequence(answer),
+        }
+    }
+}
+
+fn get_reason_code(result: ResultCode) -> Option<&'static str> {
+    Some(match result {
+        ResultCode::Ok => return None,
+        ResultCode::InsufficientFunds => "AM04",
+        ResultCode::UnknownAccount => "AC01",
+        ResultCode::CurrencyMismatch => "AM03",
+        ResultCode::SameAccount => "AG01",
+        ResultCode::InvalidAmount => "AM12",
+        ResultCode::BalanceOverflow => "AM13",
+        ResultCode::IdConflict => "AM05",
+        ResultCode::NotFound => "AG09",
+        _ => "NARR",
+    })
+}
+
+/// Executes the transactions of `document` in order and returns one status each.
+/// `report_progress` receives the number of transactions that the ledger has answered.
+pub async fn process_document(
+    client: &Client,
+    directory: &BankDirectory,
+    document: &Document,
+    report_progress: impl Fn(usize),
+) -> Result<Vec<TransactionStatus>, IsoError> {
+    let now = Timestamp::read_clock();
+    check_document(document, now)?;
+    let mut operations = Vec::new();
+    let rejections: Vec<_> = (document.transactions.iter())
+        .map(|transaction| {
+            build_operation(transaction, directory, now)
+                .map(|operation| operations.push(operation))
+                .err()
+        })
+        .collect();
+    let answers = execute_in_order(client, &operations, report_progress).await;
+    let mut statuses = answers.iter().map(TransactionStatus::from_answer);
+    Ok(rejections
+        .into_iter()
+        .filter_map(|rejection| rejection.or_else(|| statuses.next()))
+        .collect())
+}
+
+fn check_document(document: &Document, now: Timestamp) -> Result<(), IsoError> {
+    if !document.inconsistencies.is_empty() {
+        return Err(IsoError::Inconsistent(document.inconsistencies.join("; ")));
+    }
+    (document.transactions.iter())
+        .try_for_each(|transaction| check_not_in_future(transaction.created_at, now))
+        .map_err(|error| IsoError::Inconsistent(format!("GrpHdr, element CreDtTm: {error}")))
+}
+
+pub(super) fn build_operation<'a>(
+    transaction: &'a Transaction,
+    directory: &BankDirectory,
+    now: Timestamp,
+) -> Result<Operation<'a>, TransactionStatus> {
+    let &Transaction { id, created_at, .. } = transaction;
+    let Some(payment) = transaction.get_payment() else {
+        return Ok(Operation::GetTransfer { id, created_at });
+    };
+    if payment.settlement_date > Some(now.saturating_add(MAX_UTC_OFFSET)) {
+        let description = "IntrBkSttlmDt is in the future, and the ledger settles immediately";
+        return Err(TransactionStatus::reject("DT01", description.into()));
+    }
+    Ok(Operation::build_write(
+        id,
+        created_at,
+        Command::Transfer(directory.resolve_payment(payment)?),
+    ))
+}

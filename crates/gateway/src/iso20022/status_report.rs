@@ -1,0 +1,78 @@
+//! Writes pacs.002.001.10, the payment status report.
+
+use std::io::{self, Write};
+
+use super::document::References;
+use super::xml_writer::{MAX_IDENTIFIER_LENGTH, XmlWriter};
+use super::{Document, TransactionStatus};
+use crate::execution::WriteStatus;
+use crate::time::format_time;
+
+const MAX_ADDITIONAL_INFORMATION_LENGTH: usize = 105;
+
+/// Writes the report that gives each transaction of `document` its entry of `statuses`.
+pub fn write_status_report(
+    output: impl Write,
+    document: &Document,
+    statuses: &[TransactionStatus],
+) -> io::Result<()> {
+    let mut writer = XmlWriter::start_document(output, "pacs.002.001.10")?;
+    writer.open_path("FIToFIPmtStsRpt")?;
+    writer.write_group_header()?;
+    for (transaction, status) in document.transactions.iter().zip(statuses) {
+        writer.open_path("TxInfAndSts")?;
+        write_references(&mut writer, &transaction.references)?;
+        write_status(&mut writer, status)?;
+        writer.close_path("TxInfAndSts")?;
+    }
+    writer.close_path("FIToFIPmtStsRpt")?;
+    writer.finish_document()
+}
+
+fn write_references(writer: &mut XmlWriter<impl Write>, references: &References) -> io::Result<()> {
+    if let Some(message) = &references.message {
+        writer.open_path("OrgnlGrpInf")?;
+        writer.write_text("OrgnlMsgId", &message.id, MAX_IDENTIFIER_LENGTH)?;
+        writer.write_text("OrgnlMsgNmId", &message.name, MAX_IDENTIFIER_LENGTH)?;
+        if let Some(created_at) = message.created_at {
+            writer.write_value("OrgnlCreDtTm", format_time(created_at))?;
+        }
+        writer.close_path("OrgnlGrpInf")?;
+    }
+    for (name, text) in [
+        ("OrgnlInstrId", &references.instruction_id),
+        ("OrgnlEndToEndId", &references.end_to_end_id),
+        ("OrgnlTxId", &references.transaction_id),
+    ] {
+        writer.write_text(
+            name,
+            text.as_deref().unwrap_or_default(),
+            MAX_IDENTIFIER_LENGTH,
+        )?;
+    }
+    references
+        .uetr
+        .map_or(Ok(()), |uetr| writer.write_uetr("OrgnlUETR", uetr))
+}
+
+fn write_status(writer: &mut XmlWriter<impl Write>, status: &TransactionStatus) -> io::Result<()> {
+    let status_code = match status.status {
+        WriteStatus::Applied => "ACSC",
+        WriteStatus::Rejected => "RJCT",
+        WriteStatus::Unknown => "PDNG",
+    };
+    writer.write_value("TxSts", status_code)?;
+    if let Some(reason_code) = status.reason_code {
+        writer.open_path("StsRsnInf")?;
+        writer.write_value("Rsn/Cd", reason_code)?;
+        writer.write_text(
+            "AddtlInf",
+            &status.description,
+            MAX_ADDITIONAL_INFORMATION_LENGTH,
+        )?;
+        writer.close_path("StsRsnInf")?;
+    }
+    status
+        .sequence
+        .map_or(Ok(()), |sequence| writer.write_value("ClrSysRef", sequence))
+}

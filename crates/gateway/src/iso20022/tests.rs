@@ -1,0 +1,229 @@
+use heronfield_client::{NotSent, OutcomeUnknown};
+use heronfield_protocol::{
+    AccountId, Amount, BankId, Command, Currency, GenesisBank, Operation, Outcome, PublicKey,
+    ResultCode,
+};
+
+use super::processing::build_operation;
+use super::*;
+use crate::execution::WriteStatus;
+use crate::time::parse_time;
+
+const PACS_008: &str = include_str!("../../tests/fixtures/pacs.008.xml");
+const PACS_009: &str = include_str!("../../tests/fixtures/pacs.009.xml");
+const PACS_028: &str = include_str!("../../tests/fixtures/pacs.028.xml");
+
+fn read_text(text: &str) -> Document {
+    read_document(text.as_bytes()).unwrap()
+}
+
+/// Returns the debit and credit account of each payment of bank 1, or its reason code.
+fn resolve_payments(text: &str) -> Vec<Result<(u64, u64), &'static str>> {
+    let banks = [(1, "AAAADEFF"), (2, "BBBBFRPPXXX")].map(|(number, bic)| GenesisBank {
+        bank_id: BankId(number),
+        public_key: PublicKey([0; 32]),
+        bic: Some(bic.into()),
+        settlement_accounts: [(Currency::EUR, AccountId(100 * u64::from(number)))].into(),
+    });
+    let directory = BankDirectory::new(&banks, BankId(1));
+    let now = parse_time("2026-12-01T12:00:00Z", None).unwrap();
+    let resolve = |transaction| match build_operation(transaction, &directory, now) {
+        Ok(Operation::Write(heronfield_protocol::Write {
+            command: Command::Transfer(transfer),
+            ..
+        })) => Ok((transfer.debit_account.0, transfer.credit_account.0)),
+        Ok(operation) => panic!("expected a transfer, found {operation:?}"),
+        Err(status) => Err(status.reason_code.unwrap()),
+    };
+    read_text(text).transactions.iter().map(resolve).collect()
+}
+
+#[test]
+fn read_customer_credit_transfers() {
+    let document = read_text(PACS_008);
+    assert_eq!(document.inconsistencies, [""; 0]);
+    let first = &document.transactions[0];
+    let payment = first.get_payment().unwrap();
+    assert_eq!(first.id.to_string(), "3f1c2a9e-7b4d-4e6a-9c1f-5d8e2b7a4c60");
+    assert_eq!(
+        Ok(first.created_at),
+        parse_time("2026-12-01T09:30:00Z", None)
+    );
+    assert_eq!(
+        (payment.amount, payment.currency),
+        (Amount(125_050), Currency::EUR)
+    );
+    assert_eq!(payment.reference.as_str(), "E-1 Café & thé <2026>");
+    assert_eq!(
+        resolve_payments(PACS_008),
+        [Ok((100, 200)), Ok((100, 5)), Ok((100, 200)), Err("CNOR")]
+    );
+}
+
+#[test]
+fn read_enveloped_cover_payment() {
+    let transaction = read_text(PACS_009).transactions.remove(0);
+    assert_eq!(transaction.get_payment().unwrap().amount, Amount(125));
+    assert_eq!(
+        &*transaction.references.message.unwrap().name,
+        "pacs.009.001.10"
+    );
+    assert_eq!(resolve_payments(PACS_009), [Ok((100, 200))]);
+}
+
+#[test]
+fn derive_equal_ids_for_payment_and_status_request() {
+    let list_ids = |text| {
+        Vec::from_iter(
+            read_text(text)
+                .transactions
+                .iter()
+                .map(|transaction| (transaction.id, transaction.created_at)),
+        )
+    };
+    assert_eq!(list_ids(PACS_028), list_ids(PACS_008));
+}
+
+#[test]
+fn resolve_agents() {
+    let member = "<p:ClrSysMmbId><p:MmbId>2</p:MmbId></p:ClrSysMmbId>";
+    let foreign_member =
+        member.replace("<p:MmbId>", "<ClrSysId><Cd>USABA</Cd></ClrSysId><p:MmbId>");
+    for (original, replacement, expected) in [
+        (member, "<BICFI>BBBBFRPP</BICFI>", Ok((100, 200))),
+        (member, "<BIC>bbbbfrpp123</BIC>", Ok((100, 200))),
+        (
+            member,
+            &format!("<BICFI>AAAADEFFXXX</BICFI>{member}"),
+            Err("CNOR"),
+        ),
+        (member, &foreign_member, Err("CNOR")),
+        ("<p:MmbId>2", "<p:MmbId>3", Err("CNOR")),
+        ("<p:MmbId>1", "<p:MmbId>2", Err("DNOR")),
+        (
+            "</p:PmtId>",
+            "</p:PmtId><InstdAgt><FinInstnId><Nm>X</Nm></FinInstnId></InstdAgt>",
+            Err("CNOR"),
+        ),
+        (
+            "</p:PmtId>",
+            "</p:PmtId><IntrBkSttlmDt>2026-12-03</IntrBkSttlmDt>",
+            Err("DT01"),
+        ),
+        ("EUR", "USD", Err("AM03")),
+    ] {
+        assert_eq!(
+            resolve_payments(&PACS_009.replace(original, replacement)),
+            [expected],
+            "{replacement}"
+        );
+    }
+}
+
+#[test]
+fn detect_inconsistent_totals() {
+    for (original, replacement, path) in [
+        ("<NbOfTxs>4", "<NbOfTxs>5", "NbOfTxs"),
+        ("12.25", "12.26", "TtlIntrBkSttlmAmt"),
+    ] {
+        let inconsistencies = read_text(&PACS_008.replace(original, replacement)).inconsistencies;
+        assert!(inconsistencies[0].contains(path), "{inconsistencies:?}");
+    }
+}
+
+#[test]
+fn refuse_malformed_documents() {
+    let replace = |original, replacement| PACS_008.replacen(original, replacement, 1);
+    for (text, expected) in [
+        (
+            replace("12.25", "12,25"),
+            "transaction 2, element IntrBkSttlmAmt: amount \"12,25\"",
+        ),
+        (replace("12.25", "12.255"), "more than the 2 decimal places"),
+        (replace("12.25", "-12.25"), "is negative"),
+        (
+            replace(" Ccy=\"EUR\">12.25", ">12.25"),
+            "attribute Ccy is required",
+        ),
+        (
+            replace("<ChrgBr>", "<IntrBkSttlmAmt>1</IntrBkSttlmAmt><ChrgBr>"),
+            "more than once",
+        ),
+        (replace("3f1c2a9e", "x"), "element PmtId/UETR"),
+        (
+            replace("E-4", "E-3"),
+            "transaction 4 has the id of transaction 3",
+        ),
+        (
+            replace("2026-12-01T10:30:00+01:00", ""),
+            "GrpHdr, element CreDtTm: a value is required",
+        ),
+        (
+            replace("<Document", "<!DOCTYPE a [<!ENTITY b \"c\">]><Document"),
+            "type declaration",
+        ),
+        (replace("E-1", "&b;"), "unknown entity"),
+        (replace("</Document>", ""), "ends before its root element"),
+        (
+            PACS_008.replace("FIToFICstmrCdtTrf", "PmtRtr"),
+            "\"PmtRtr\" is not supported",
+        ),
+        ("<a>".repeat(100), "nested deeper than 64"),
+        ("<a/>".into(), "no pacs.008"),
+    ] {
+        let message = read_document(text.as_bytes()).unwrap_err().to_string();
+        assert!(
+            message.contains(expected),
+            "expected {expected:?} in {message:?}"
+        );
+    }
+}
+
+#[test]
+fn refuse_every_truncation() {
+    let bytes = PACS_008.trim_end().as_bytes();
+    assert!((0..bytes.len()).all(|length| read_document(&bytes[..length]).is_err()));
+}
+
+#[test]
+fn never_reject_an_unknown_outcome() {
+    let indeterminate = ResultCode::ALL
+        .iter()
+        .filter(|result| result.is_indeterminate());
+    let answers = (indeterminate.map(|&result| Err(OutcomeUnknown::Indeterminate(result).into())))
+        .chain([
+            Err(NotSent::Closed.into()),
+            Ok(Outcome::new(ResultCode::NotFound, 3)),
+        ]);
+    for answer in answers {
+        let status = TransactionStatus::from_answer(&answer);
+        assert_eq!(
+            (status.status, status.sequence),
+            (WriteStatus::Unknown, None),
+            "{answer:?}"
+        );
+    }
+}
+
+#[test]
+fn write_escaped_status_report() {
+    let statuses = [
+        ResultCode::Ok,
+        ResultCode::InsufficientFunds,
+        ResultCode::NotFound,
+    ]
+    .map(|result| TransactionStatus::from_answer(&Ok(Outcome::new(result, 7))));
+    let mut output = Vec::new();
+    write_status_report(&mut output, &read_text(PACS_008), &statuses).unwrap();
+    let report: String = String::from_utf8(output)
+        .unwrap()
+        .split_whitespace()
+        .collect();
+    for expected in [
+        "4c60</OrgnlUETR><TxSts>ACSC</TxSts><ClrSysRef>7</ClrSysRef>",
+        "<OrgnlTxId>T&lt;2&gt;</OrgnlTxId><TxSts>RJCT</TxSts><StsRsnInf><Rsn><Cd>AM04</Cd>",
+        "<OrgnlEndToEndId>E-3</OrgnlEndToEndId><TxSts>PDNG</TxSts>",
+    ] {
+        assert!(report.contains(expected), "expected {expected} in {report}");
+    }
+}

@@ -1,0 +1,46 @@
+//! Decoding of users' files, and safe quoting of users' text.
+
+use std::borrow::Cow;
+use std::fmt;
+use std::io::Read;
+
+pub use encoding_rs::Encoding;
+use encoding_rs_io::{DecodeReaderBytes, DecodeReaderBytesBuilder};
+
+/// The number of characters of a value that an error message quotes.
+const MAX_QUOTED_CHARACTERS: usize = 60;
+
+/// Transcodes `input` to UTF-8 from the encoding of its byte-order mark, else from `encoding`.
+/// With neither, the bytes pass unchanged, so that the parser refuses invalid UTF-8.
+pub fn decode_text<R: Read>(
+    input: R,
+    encoding: Option<&'static Encoding>,
+) -> DecodeReaderBytes<R, Vec<u8>> {
+    DecodeReaderBytesBuilder::new()
+        .encoding(encoding)
+        .bom_override(true)
+        .strip_bom(true)
+        .utf8_passthru(true)
+        .build(input)
+}
+
+/// Displays a value in an error message: in quotes, escaped and shortened.
+pub(crate) struct Quoted<'a>(pub &'a str);
+
+impl fmt::Display for Quoted<'_> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.0.char_indices().nth(MAX_QUOTED_CHARACTERS) {
+            Some((end, _)) => write!(formatter, "{:?}...", &self.0[..end]),
+            None => write!(formatter, "{:?}", self.0),
+        }
+    }
+}
+
+/// Prefixes an apostrophe to text that a spreadsheet would evaluate as a formula.
+pub fn escape_formula(text: &str) -> Cow<'_, str> {
+    const FORMULA_PREFIXES: [char; 8] = ['=', '+', '-', '@', '＝', '＋', '－', '＠'];
+    match text.trim_start().starts_with(FORMULA_PREFIXES) || text.starts_with(['\t', '\r', '\n']) {
+        true => Cow::Owned(format!("'{text}")),
+        false => Cow::Borrowed(text),
+    }
+}

@@ -1,0 +1,141 @@
+//! Sends the rows of a transfer file and writes their results.
+
+use std::collections::{BTreeSet, HashMap};
+use std::io::{self, Write};
+
+use heronfield_client::{CallResult, Client, ClientError};
+use heronfield_protocol::{
+    AccountId, Amount, Command, Currency, Detail, Operation, OperationId, Reference, ResultCode,
+    Timestamp, Transfer,
+};
+use serde::Serialize;
+
+use super::{FileErrors, RowAmount, TransferRow};
+use crate::execution::{WriteStatus, execute_in_order, get_result_name, get_sequence};
+use crate::table::TableError;
+use crate::text::escape_formula;
+use crate::time::check_not_in_future;
+
+/// Why no row of a file was sent.
+#[derive(Debug, thiserror::Error)]
+pub enum SubmitError {
+    /// Rows are invalid.
+    #[error(transparent)]
+    File(#[from] FileErrors),
+    /// The ledger did not answer.
+    #[error("cannot read the debit accounts: {0}")]
+    Client(#[from] ClientError),
+}
+
+/// Completes the validation that needs the ledger or a clock, and resolves missing currencies.
+///
+/// Every debit account must be one of the bank's: a file meant for another bank is refused whole.
+pub async fn prepare_rows(client: &Client, rows: &mut [TransferRow]) -> Result<(), SubmitError> {
+    let account_ids: BTreeSet<_> = rows.iter().map(|row| row.debit_account).collect();
+    let reads: Vec<_> = account_ids.into_iter().map(Operation::GetAccount).collect();
+    let mut currencies = HashMap::new();
+    for answer in execute_in_order(client, &reads, |_| {}).await {
+        match answer.map(|outcome| outcome.detail) {
+            Ok(Detail::Account(account)) => {
+                currencies.insert(account.account_id, account.currency);
+            }
+            Err(error) if error.get_result_code() != Some(ResultCode::Unauthorized) => {
+                return Err(error.into());
+            }
+            _ => {}
+        }
+    }
+    let now = Timestamp::read_clock();
+    let mut errors = FileErrors::default();
+    for row in rows {
+        if let Err((column_name, reason)) = prepare_row(row, &currencies, now) {
+            errors.push_error(TableError::InvalidCell {
+                row_number: row.row_number,
+                column_name,
+                reason,
+            });
+        }
+    }
+    Ok(errors.into_result()?)
+}
+
+/// An error holds the name of the column and the reason.
+fn prepare_row(
+    row: &mut TransferRow,
+    currencies: &HashMap<AccountId, Currency>,
+    now: Timestamp,
+) -> Result<(), (&'static str, String)> {
+    check_not_in_future(row.created_at, now).map_err(|error| ("created_at", error.to_string()))?;
+    let Some(&currency) = currencies.get(&row.debit_account) else {
+        return Err((
+            "debit_account",
+            format!("{} is not an account of this bank", row.debit_account),
+        ));
+    };
+    if let RowAmount::Unresolved(decimal) = &row.amount {
+        let amount = Amount::parse_decimal(decimal, currency)
+            .map_err(|error| ("amount", error.to_string()))?;
+        row.amount = RowAmount::Resolved(amount, currency);
+    }
+    Ok(())
+}
+
+/// Executes `rows` in order.
+///
+/// # Panics
+/// If [`prepare_rows`] has not accepted `rows`.
+pub async fn submit_rows(
+    client: &Client,
+    rows: &[TransferRow],
+    report_progress: impl Fn(usize),
+) -> Vec<CallResult> {
+    let operations: Vec<_> = rows.iter().map(build_operation).collect();
+    execute_in_order(client, &operations, report_progress).await
+}
+
+fn build_operation(row: &TransferRow) -> Operation<'_> {
+    let RowAmount::Resolved(amount, currency) = row.amount else {
+        panic!(
+            "row {} has no currency: prepare_rows was not called",
+            row.row_number
+        );
+    };
+    let transfer = Transfer {
+        debit_account: row.debit_account,
+        credit_account: row.credit_account,
+        amount,
+        currency: Some(currency),
+        reference: Reference::new(row.reference.as_str()).expect("the length was checked"),
+    };
+    Operation::build_write(row.id, row.created_at, Command::Transfer(transfer))
+}
+
+#[derive(Serialize)]
+struct ResultRow<'a> {
+    row: u64,
+    source_id: &'a str,
+    id: OperationId,
+    status: WriteStatus,
+    result: &'static str,
+    sequence: Option<u64>,
+}
+
+/// Writes one CSV row per transfer: `row,source_id,id,status,result,sequence`.
+pub fn write_results(
+    output: impl Write,
+    rows: &[TransferRow],
+    answers: &[CallResult],
+) -> io::Result<()> {
+    let mut writer = csv::Writer::from_writer(output);
+    for (row, answer) in rows.iter().zip(answers) {
+        writer.serialize(ResultRow {
+            row: row.row_number,
+            source_id: &escape_formula(&row.source_id),
+            id: row.id,
+            status: WriteStatus::from_answer(answer),
+            result: get_result_name(answer),
+            sequence: get_sequence(answer),
+        })?;
+    }
+    writer.flush()
+}

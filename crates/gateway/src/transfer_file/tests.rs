@@ -1,0 +1,117 @@
+use heronfield_client::{ClientError, NotSent, OutcomeUnknown};
+use heronfield_protocol::{Outcome, ResultCode};
+
+use super::*;
+
+const HEADER: &str = "id,created_at,debit_account,credit_account,amount,currency,reference\n";
+
+fn read_text(rows: &str) -> Result<Vec<TransferRow>, String> {
+    read_rows(
+        format!("{HEADER}{rows}").as_bytes(),
+        TableOptions::default(),
+    )
+    .map_err(|errors| errors.to_string())
+}
+
+#[test]
+fn read_complete_row() {
+    let expected = TransferRow {
+        row_number: 2,
+        source_id: "invoice-1".into(),
+        id: derive_id("invoice-1"),
+        created_at: Timestamp(1_800_000_000_000_000),
+        debit_account: AccountId(u64::MAX),
+        credit_account: AccountId(2),
+        amount: RowAmount::Resolved(Amount(1250), Currency::EUR),
+        reference: Reference::new("rent, January").unwrap(),
+    };
+    let text = "invoice-1,2027-01-15T08:00:00Z,18446744073709551615,2,12.50,eur,\"rent, January\"";
+    assert_eq!(read_text(text).unwrap(), [expected]);
+}
+
+#[test]
+fn read_row_without_optional_columns() {
+    let text =
+        "ID;Debit account;Credit account;Amount\n01a3185c-5000-7000-8000-000000000001;1;2;12,5";
+    let rows = read_rows(text.as_bytes(), TableOptions::default()).unwrap();
+    assert_eq!(rows[0].created_at, Timestamp(1_800_000_000_000_000));
+    assert_eq!(rows[0].amount.format_decimal(), "12.50");
+    assert_eq!(rows[0].amount.get_currency(), None);
+}
+
+#[test]
+fn list_every_invalid_row() {
+    let long_reference = format!("h,2027-01-15,1,2,1,EUR,{}", "x".repeat(176));
+    let cases = [
+        (
+            "a,2027-01-15,1,2,5,EUR,",
+            "id: \"a\" repeats the id of row 2",
+        ),
+        (
+            "b,,1,2,1,EUR,",
+            "created_at: a value is required unless id is a UUIDv7",
+        ),
+        (
+            "c,03/04/2027,1,2,1,EUR,",
+            "created_at: \"03/04/2027\" is ambiguous",
+        ),
+        (
+            "d,2027-01-15,1,2,0.00,EUR,",
+            "amount: \"0.00\" is not positive",
+        ),
+        ("e,2027-01-15,1,2,-1,,", "amount: \"-1\" is not positive"),
+        (
+            "f,2027-01-15,1,2,1.5,JPY,",
+            "amount: amount \"1.5\" has more than the 0 decimal places",
+        ),
+        (
+            "g,2027-01-15,1,2,1,EURO,",
+            "currency: \"EURO\" is not an ISO 4217",
+        ),
+        (&long_reference, "reference: reference has 176 bytes"),
+        (
+            "1.23457E+11,2027-01-15,1,2,1,EUR,",
+            "id: \"1.23457E+11\" is in scientific notation",
+        ),
+    ];
+    let invalid_rows = cases.map(|(row, _)| row).join("\n");
+    let message = read_text(&format!("a,2027-01-15,1,2,1,EUR,\n{invalid_rows}")).unwrap_err();
+    for (index, (_, expected)) in cases.iter().enumerate() {
+        let expected = format!("row {}, column {expected}", index + 3);
+        assert!(
+            message.contains(&expected),
+            "expected {expected:?} in {message}"
+        );
+    }
+}
+
+#[test]
+fn limit_listed_errors() {
+    let message = read_text(&"x\n".repeat(1000)).unwrap_err();
+    assert!(
+        message.starts_with("1000 errors") && message.ends_with("and 980 more"),
+        "{message}"
+    );
+}
+
+#[test]
+fn write_results_without_formulas_or_false_rejections() {
+    let rows = ["=1+1", "b", "c", "d"]
+        .map(|id| format!("{id},2027-01-15,1,2,1\n"))
+        .concat();
+    let rows = read_text(&rows).unwrap();
+    let answers = [
+        Ok(Outcome::new(ResultCode::Ok, 7)),
+        Ok(Outcome::new(ResultCode::InsufficientFunds, 8)),
+        Err(OutcomeUnknown::Indeterminate(ResultCode::TooOld).into()),
+        Err(ClientError::NotSent(NotSent::Closed)),
+    ];
+    let mut output = Vec::new();
+    write_results(&mut output, &rows, &answers).unwrap();
+    let [a, b, c, d] = [0, 1, 2, 3].map(|index| rows[index].id);
+    let expected = format!(
+        "row,source_id,id,status,result,sequence\n2,'=1+1,{a},applied,ok,7\n\
+         3,b,{b},rejected,insufficient_funds,8\n4,c,{c},unknown,too_old,\n5,d,{d},unknown,no_reply,\n"
+    );
+    assert_eq!(String::from_utf8(output).unwrap(), expected);
+}

@@ -3,22 +3,33 @@
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
+use heronfield::GlobalOptions;
+use heronfield_testkit::check::{CheckOptions, run_check};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Checks the promises of the Heronfield ledger under injected faults.
 #[derive(Parser)]
 #[command(name = "heronfield-testkit", version)]
-struct Arguments {
-    /// Print one JSON object as the last line of standard output.
-    #[arg(long, global = true)]
-    json: bool,
+struct CommandLine {
+    #[command(flatten)]
+    options: GlobalOptions,
     #[command(subcommand)]
     command: Command,
 }
 
 #[derive(Subcommand)]
-enum Command {}
+enum Command {
+    /// Check a recorded client history and recorded signed messages against the promises
+    #[command(after_help = "Example:\n  heronfield-testkit check \
+        --accounts-file network/accounts.csv --history history.csv")]
+    Check(CheckOptions),
+}
 
 fn main() -> ExitCode {
-    Arguments::parse();
-    ExitCode::SUCCESS
+    let CommandLine { options, command } = CommandLine::parse();
+    options.run_main(|output| match command {
+        Command::Check(options) => run_check(&options, output),
+    })
 }

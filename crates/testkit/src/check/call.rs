@@ -1,8 +1,10 @@
 //! One call of a client history, and the packed form in which the checker sorts it.
 
 use std::fmt;
+use std::str::FromStr;
 
 use serde::Deserialize;
+use serde::de::value;
 use uuid::Uuid;
 
 /// One call as the client saw it. Times are microseconds on one monotonic clock.
@@ -57,10 +59,8 @@ pub enum CallResult {
     Ok,
     /// The debit would exceed the credit limit.
     InsufficientFunds,
-    /// An account does not exist, or is not the bank's.
+    /// An account does not exist.
     UnknownAccount,
-    /// The account belongs to another bank.
-    NotAccountOwner,
     /// The two accounts have different currencies.
     CurrencyMismatch,
     /// The debit and credit accounts are the same.
@@ -73,8 +73,14 @@ pub enum CallResult {
     IdConflict,
     /// The id is older than the bank's horizon.
     TooOld,
-    /// The request's key is not the bank's.
+    /// The id is dated after its request's expiry.
+    TooNew,
+    /// The key or the account is not the bank's.
     Unauthorized,
+    /// The bank has used up its budget of history reads.
+    Throttled,
+    /// The request cannot be decoded.
+    Malformed,
     /// No transfer with this id is recorded.
     NotFound,
 }
@@ -82,12 +88,23 @@ pub enum CallResult {
 impl CallResult {
     /// Returns whether the result says nothing about the state of the ledger.
     pub fn is_inconclusive(self) -> bool {
-        matches!(self, Self::TooOld | Self::Unauthorized)
+        matches!(
+            self,
+            Self::TooOld | Self::TooNew | Self::Unauthorized | Self::Throttled | Self::Malformed
+        )
     }
 
     /// Returns whether a transfer with this result has its own position in the total order.
     pub fn is_recorded(self) -> bool {
         !self.is_inconclusive() && self != Self::IdConflict
+    }
+}
+
+impl FromStr for CallResult {
+    type Err = value::Error;
+
+    fn from_str(name: &str) -> Result<Self, Self::Err> {
+        Self::deserialize(value::StrDeserializer::new(name))
     }
 }
 

@@ -13,11 +13,14 @@
 //! when [`HistoryReport::unresolved_transfer_count`] is 0.
 
 mod call;
+mod command;
 mod exactly_once;
 pub mod files;
 mod liveness;
+mod message_log;
 mod model;
 mod order;
+mod signatures;
 #[cfg(test)]
 mod tests;
 mod violation;
@@ -26,9 +29,12 @@ use serde::Serialize;
 
 use self::call::Row;
 pub use self::call::{Answer, Call, CallOperation, CallResult};
+pub use self::command::{CheckOptions, CheckReport, check_records, run_check};
 pub use self::liveness::LivenessOptions;
+pub use self::message_log::{MessageLog, MessageWriter, ReceivedStatement, SignatureReport};
 use self::model::Model;
 pub use self::model::OpeningAccount;
+pub use self::signatures::SignatureChecker;
 pub use self::violation::{Violation, ViolationKind, Violations};
 
 /// Collects client calls, in any order, and checks P1, P2, P5 and P8.

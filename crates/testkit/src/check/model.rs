@@ -125,7 +125,7 @@ impl Model {
                     violations.add(ViolationKind::WrongBalance, message);
                 }
             }
-            (Some(CallResult::UnknownAccount | CallResult::NotAccountOwner), _) if !is_owner => {}
+            (Some(CallResult::UnknownAccount), None) => {}
             (_, account) => {
                 let expected = describe_account(account.copied());
                 violations.add(
@@ -164,8 +164,7 @@ fn is_transfer_result_possible(
     match (row.result, debit, credit) {
         (Some(CallResult::InvalidAmount), ..) => amount <= 0,
         (Some(CallResult::SameAccount), ..) => is_same_account,
-        (Some(CallResult::UnknownAccount), ..) => !is_owner || credit.is_none(),
-        (Some(CallResult::NotAccountOwner), ..) => !is_owner,
+        (Some(CallResult::UnknownAccount), ..) => debit.is_none() || credit.is_none(),
         (Some(CallResult::CurrencyMismatch), Some(debit), Some(credit)) => {
             !has_one_currency(debit, credit)
         }

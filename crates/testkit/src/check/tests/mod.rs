@@ -1,5 +1,6 @@
 mod cross_check;
 mod files;
+mod signatures;
 mod violations;
 
 use super::*;

@@ -24,6 +24,11 @@ pub struct CommandLine {
 /// The top-level commands. Every command has an example in `after_help`.
 #[derive(Debug, Subcommand)]
 pub enum Command {
+    /// Send open-loop load to a test network, measure latency and verify every balance
+    #[command(
+        after_help = "Example:\n  heronfield bench --cluster network --profile month-end --rate 70000 --duration 60"
+    )]
+    Bench(crate::bench::BenchArguments),
     /// Print a shell completion script
     #[command(after_help = "Example:\n  source <(heronfield completions bash)")]
     Completions {
@@ -36,6 +41,7 @@ impl Command {
     /// Runs the command and prints its result to `output`.
     pub fn run_command(self, output: &Output) -> Result<()> {
         match self {
+            Self::Bench(arguments) => crate::bench::run_bench_command(arguments, output),
             Self::Completions { shell } => print_completions(shell, output),
         }
     }

@@ -4,6 +4,7 @@
 //! and an [`Output`]. The crate is a library so that tests and `heronfield-testkit` reuse the
 //! same options, test-network set-up and process management.
 
+pub mod bench;
 pub mod cluster;
 mod command;
 mod global_options;

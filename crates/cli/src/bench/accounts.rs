@@ -1,0 +1,184 @@
+//! The accounts of the network, and the banks that this process acts for.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use hashbrown::HashMap;
+use heronfield_gateway::table::{Column, TableReader};
+use heronfield_protocol::Currency;
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
+
+use super::BankRange;
+
+const UNKNOWN_INDEX: u32 = u32::MAX;
+
+/// An account id with what `bench` needs to know about it, so that no hot path looks it up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct AccountReference {
+    pub id: u64,
+    index: u32,
+    pub currency_index: u16,
+}
+
+impl AccountReference {
+    /// Returns the index in the table, or `None` for an account that `accounts.csv` does not list.
+    pub(super) fn get_index(self) -> Option<usize> {
+        (self.index != UNKNOWN_INDEX).then_some(self.index as usize)
+    }
+}
+
+/// Every account of `accounts.csv`, in an order drawn from the seed. An account's index is its
+/// popularity rank, so busy accounts are not neighbours in the ledger's tables.
+pub(super) struct AccountTable {
+    /// Pairs of account and bank id.
+    accounts: Vec<(AccountReference, u32)>,
+    currencies: Vec<Currency>,
+    /// Every member bank that has an account, in ascending order.
+    network_bank_ids: Vec<u32>,
+    selected_bank_ranks: Range<usize>,
+}
+
+impl AccountTable {
+    /// Reads `path` and selects the banks in `bank_range`.
+    pub(super) fn read_file(path: &Path, bank_range: Option<BankRange>, seed: u64) -> Result<Self> {
+        let read_rows = || -> Result<_> {
+            let mut reader = TableReader::open(
+                path,
+                ["account_id", "bank_id", "currency"].map(Column::required),
+            )?;
+            let mut rows = Vec::new();
+            while let Some([account_id, bank_id, currency]) = reader.read_row()? {
+                rows.push((
+                    account_id.parse_u64()?,
+                    bank_id.parse_u64()?.try_into()?,
+                    currency.text.parse()?,
+                ));
+            }
+            Ok(rows)
+        };
+        let rows = read_rows().with_context(|| format!("cannot read {}", path.display()))?;
+        Self::from_rows(rows, bank_range, seed)
+    }
+
+    /// Builds the table from triples of account id, bank id and currency.
+    fn from_rows(
+        mut rows: Vec<(u64, u32, Currency)>,
+        bank_range: Option<BankRange>,
+        seed: u64,
+    ) -> Result<Self> {
+        rows.shuffle(&mut SmallRng::seed_from_u64(seed));
+        let currencies = Vec::from_iter(BTreeSet::from_iter(rows.iter().map(|row| row.2)));
+        let network_bank_ids = Vec::from_iter(BTreeSet::from_iter(
+            rows.iter().map(|row| row.1).filter(|&bank_id| bank_id > 0),
+        ));
+        let BankRange { first, last } = bank_range.unwrap_or(BankRange {
+            first: 1,
+            last: u32::MAX,
+        });
+        let selected_bank_ranks = network_bank_ids.partition_point(|&id| id < first)
+            ..network_bank_ids.partition_point(|&id| id <= last);
+        ensure!(
+            !selected_bank_ranks.is_empty(),
+            "no bank with an id from {first} to {last} has an account in accounts.csv"
+        );
+        let build_entry = |(index, (id, bank_id, currency))| {
+            let currency_index = currencies.partition_point(|&other| other < currency) as u16;
+            (
+                AccountReference {
+                    id,
+                    index,
+                    currency_index,
+                },
+                bank_id,
+            )
+        };
+        let accounts = (0..).zip(rows).map(build_entry).collect();
+        Ok(Self {
+            accounts,
+            currencies,
+            network_bank_ids,
+            selected_bank_ranks,
+        })
+    }
+
+    /// Builds a table like that of `cluster init`, in which every third account is in yen.
+    #[cfg(test)]
+    pub(super) fn generate_table(
+        bank_count: u32,
+        account_count: u32,
+        bank_range: Option<BankRange>,
+    ) -> Self {
+        let get_currency = |id: u32| {
+            if id.is_multiple_of(3) {
+                "JPY".parse().unwrap()
+            } else {
+                Currency::EUR
+            }
+        };
+        let rows =
+            (1..=account_count).map(|id| (id.into(), (id - 1) % bank_count + 1, get_currency(id)));
+        Self::from_rows(rows.collect(), bank_range, 0).unwrap()
+    }
+
+    /// Returns the selected banks. A *bank index* is an index into this list.
+    pub(super) fn get_bank_ids(&self) -> &[u32] {
+        &self.network_bank_ids[self.get_selected_bank_ranks()]
+    }
+
+    /// Returns the positions of the selected banks among all banks.
+    pub(super) fn get_selected_bank_ranks(&self) -> Range<usize> {
+        self.selected_bank_ranks.clone()
+    }
+
+    pub(super) fn get_network_bank_count(&self) -> usize {
+        self.network_bank_ids.len()
+    }
+
+    pub(super) fn get_account_count(&self) -> usize {
+        self.accounts.len()
+    }
+
+    pub(super) fn get_currency_count(&self) -> usize {
+        self.currencies.len()
+    }
+
+    pub(super) fn get_currency(&self, account: AccountReference) -> Currency {
+        self.currencies[usize::from(account.currency_index)]
+    }
+
+    /// Returns the bank index of the owner of `account`, if that bank is selected.
+    pub(super) fn get_bank_index(&self, account: AccountReference) -> Option<usize> {
+        self.get_bank_ids()
+            .binary_search(&self.accounts[account.get_index()?].1)
+            .ok()
+    }
+
+    /// Returns the selected banks' accounts with their bank indexes, most popular first.
+    pub(super) fn iterate_selected_accounts(
+        &self,
+    ) -> impl Iterator<Item = (AccountReference, usize)> {
+        self.accounts
+            .iter()
+            .filter_map(|&(account, _)| Some((account, self.get_bank_index(account)?)))
+    }
+
+    /// Builds the function that resolves any account id, listed or not.
+    pub(super) fn build_resolver(&self) -> impl Fn(u64) -> AccountReference + use<> {
+        let accounts: HashMap<_, _> = self
+            .accounts
+            .iter()
+            .map(|&(account, _)| (account.id, account))
+            .collect();
+        move |id| {
+            accounts.get(&id).copied().unwrap_or(AccountReference {
+                id,
+                index: UNKNOWN_INDEX,
+                currency_index: 0,
+            })
+        }
+    }
+}

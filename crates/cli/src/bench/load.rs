@@ -1,0 +1,245 @@
+//! The timed part of a run: generator threads submit arrivals on schedule, whatever the cluster
+//! does, while the calling thread records completions.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::thread::{self, JoinHandle, Scope};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use crossbeam_channel::{Receiver, Sender, TryRecvError};
+use hashbrown::HashSet;
+use heronfield_gateway::table::TableError;
+use smallvec::smallvec;
+
+use super::accounts::AccountTable;
+use super::banks::{Banks, RunClock};
+use super::call::{Answer, Arrival, CompletedArrival};
+use super::profile::{Population, ProfileStream};
+use super::recorder::Recorder;
+use super::trace::TraceReader;
+use crate::progress::start_spinner;
+
+/// Arrivals are refused while this many calls are in flight or unresolved, which bounds memory
+/// under overload.
+const MAX_HELD_CALLS: usize = 3_000_000;
+/// How many rows of a trace are parsed ahead of the schedule.
+const TRACE_READ_AHEAD_ROWS: usize = 1 << 18;
+/// The recorder polls at this interval, so that a completion never has to wake it.
+const RECORDER_POLL_INTERVAL: Duration = Duration::from_millis(2);
+
+/// Where arrivals come from.
+pub(super) enum Workload {
+    /// `rate` is this process's share, in transfers per second.
+    Profile {
+        population: Population,
+        rate: f64,
+        stream_count: u64,
+        seed: u64,
+    },
+    Trace {
+        path: PathBuf,
+        arrivals: Receiver<Arrival>,
+        reader: JoinHandle<Result<HashSet<u64>, TableError>>,
+    },
+}
+
+impl Workload {
+    /// Starts to parse the rows of the trace at `path` that are scheduled before `end_us`.
+    pub(super) fn open_trace(path: &Path, table: Arc<AccountTable>, end_us: u64) -> Result<Self> {
+        let mut reader =
+            TraceReader::open(path, table).with_context(|| describe_trace_error(path))?;
+        let (sender, arrivals) = crossbeam_channel::bounded(TRACE_READ_AHEAD_ROWS);
+        let read_rows = move || {
+            while let Some(arrival) = reader.read_arrival()? {
+                if arrival.scheduled_us >= end_us || sender.send(arrival).is_err() {
+                    break;
+                }
+            }
+            Ok(reader.into_externally_credited_accounts())
+        };
+        let reader = thread::Builder::new()
+            .name("bench-trace".into())
+            .spawn(read_rows)?;
+        Ok(Self::Trace {
+            path: path.to_owned(),
+            arrivals,
+            reader,
+        })
+    }
+
+    /// Returns the accounts that other processes credit, or the error that ended a trace early.
+    pub(super) fn finish_workload(self) -> Result<HashSet<u64>> {
+        match self {
+            Self::Profile { .. } => Ok(HashSet::new()),
+            Self::Trace {
+                path,
+                arrivals,
+                reader,
+            } => {
+                drop(arrivals);
+                reader
+                    .join()
+                    .expect("the trace reader does not panic")
+                    .with_context(|| describe_trace_error(&path))
+            }
+        }
+    }
+}
+
+fn describe_trace_error(path: &Path) -> String {
+    format!("cannot read the trace {}", path.display())
+}
+
+/// Lets another thread follow and end a run.
+#[derive(Clone, Debug)]
+pub struct RunControl {
+    /// Time 0 of the schedule and of the history file.
+    pub start: Instant,
+    is_stopped: Arc<AtomicBool>,
+}
+
+impl RunControl {
+    pub(super) fn new(clock: RunClock) -> Self {
+        Self {
+            start: clock.get_start(),
+            is_stopped: Arc::default(),
+        }
+    }
+
+    /// Schedules no further arrival. The run then ends as usual, with resends and verification.
+    pub fn stop_load(&self) {
+        self.is_stopped.store(true, Relaxed);
+    }
+
+    pub(super) fn is_stopped(&self) -> bool {
+        self.is_stopped.load(Relaxed)
+    }
+}
+
+/// What the generator threads share.
+struct Generator<'a> {
+    banks: &'a Banks,
+    clock: RunClock,
+    end_us: u64,
+    held_count: AtomicUsize,
+    control: &'a RunControl,
+}
+
+impl Generator<'_> {
+    fn spawn_stream<'scope>(
+        &'scope self,
+        scope: &'scope Scope<'scope, '_>,
+        arrivals: impl Iterator<Item = Arrival> + Send + 'scope,
+        sender: Sender<CompletedArrival>,
+    ) -> std::io::Result<()> {
+        let submit_arrivals = move || {
+            for arrival in arrivals.take_while(|arrival| {
+                arrival.scheduled_us < self.end_us && !self.control.is_stopped()
+            }) {
+                self.submit_on_schedule(arrival, &sender);
+            }
+        };
+        thread::Builder::new()
+            .name("bench-load".into())
+            .spawn_scoped(scope, submit_arrivals)
+            .map(drop)
+    }
+
+    fn submit_on_schedule(&self, arrival: Arrival, sender: &Sender<CompletedArrival>) {
+        let now_us = self.clock.read_offset_us();
+        if arrival.scheduled_us > now_us {
+            thread::sleep(Duration::from_micros(arrival.scheduled_us - now_us));
+        }
+        let held_count = self.held_count.fetch_add(arrival.calls.len(), Relaxed);
+        if held_count < MAX_HELD_CALLS {
+            return self.banks.submit_arrival(arrival, self.clock, sender);
+        }
+        let (now_us, answers) = (
+            self.clock.read_offset_us(),
+            smallvec![Answer::NotSent; arrival.calls.len()],
+        );
+        let _ = sender.send(CompletedArrival {
+            arrival,
+            invoke_us: now_us,
+            complete_us: now_us,
+            answers,
+        });
+        // Refusals wait for the recorder too. This delay shows as generator lag.
+        if held_count > MAX_HELD_CALLS + MAX_HELD_CALLS / 4 {
+            thread::sleep(RECORDER_POLL_INTERVAL);
+        }
+    }
+
+    /// Records completions until every generator has ended and every call has completed.
+    fn record_completions(
+        &self,
+        receiver: &Receiver<CompletedArrival>,
+        recorder: &mut Recorder,
+    ) -> Result<()> {
+        let progress = start_spinner("running");
+        let mut shown_second = 0;
+        loop {
+            match receiver.try_recv() {
+                Ok(completed) => drop(
+                    self.held_count
+                        .fetch_sub(recorder.record_timed_arrival(&completed)?, Relaxed),
+                ),
+                Err(TryRecvError::Empty) => thread::sleep(RECORDER_POLL_INTERVAL),
+                Err(TryRecvError::Disconnected) => return Ok(()),
+            }
+            let second = recorder.statistics.last_saved_us / 1_000_000;
+            if std::mem::replace(&mut shown_second, second) != second {
+                progress.set_message(format!(
+                    "running: {} transfers saved",
+                    recorder.statistics.saved_count
+                ));
+            }
+        }
+    }
+}
+
+/// Submits the arrivals of `workload` that are scheduled before `end_us`, and records them all.
+pub(super) fn run_load(
+    workload: &Workload,
+    banks: &Banks,
+    clock: RunClock,
+    end_us: u64,
+    control: &RunControl,
+    recorder: &mut Recorder,
+) -> Result<()> {
+    let generator = Generator {
+        banks,
+        clock,
+        end_us,
+        held_count: AtomicUsize::new(0),
+        control,
+    };
+    let (sender, receiver) = crossbeam_channel::unbounded();
+    thread::scope(|scope| {
+        let spawn_result = match *workload {
+            Workload::Trace { ref arrivals, .. } => {
+                generator.spawn_stream(scope, arrivals.iter(), sender.clone())
+            }
+            Workload::Profile {
+                ref population,
+                rate,
+                stream_count,
+                seed,
+            } => (0..stream_count).try_for_each(|index| {
+                let stream = ProfileStream::new(
+                    population,
+                    rate / stream_count as f64,
+                    seed.wrapping_add(index << 48),
+                );
+                generator.spawn_stream(scope, stream, sender.clone())
+            }),
+        };
+        drop(sender);
+        let result = spawn_result
+            .context("cannot start a generator thread")
+            .and_then(|()| generator.record_completions(&receiver, recorder));
+        result.inspect_err(|_| control.stop_load())
+    })
+}

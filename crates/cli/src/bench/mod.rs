@@ -1,0 +1,195 @@
+//! `heronfield bench`: open-loop load through the SDK, with one key and one set of connections per
+//! bank, followed by a check of every balance.
+//!
+//! ```text
+//! profile or trace ─► generator threads ─► SDK threads ─► cluster
+//!                                              └─► recorder: statistics, history, balance model
+//! ```
+
+mod accounts;
+mod balances;
+mod banks;
+mod call;
+mod commit_gap;
+mod history;
+mod latency;
+mod load;
+mod options;
+mod plot;
+mod profile;
+mod recorder;
+mod report;
+mod statistics;
+mod timeline;
+mod trace;
+mod verification;
+
+use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use clap::Args;
+use heronfield_client::Limits;
+use heronfield_protocol::Reference;
+use heronfield_protocol::time::convert_to_microseconds;
+pub use load::RunControl;
+pub use options::{BankRange, LoadOptions};
+pub use profile::Profile;
+pub use report::BenchReport;
+
+use self::accounts::AccountTable;
+use self::banks::{Banks, RunClock};
+use self::history::HistoryWriter;
+use self::load::Workload;
+use self::profile::Population;
+use self::recorder::Recorder;
+use self::verification::BankAccounts;
+use crate::Output;
+use crate::cluster::ClusterDirectory;
+use crate::progress::start_spinner;
+
+/// A call counts as never answered after this time.
+const CALL_TIMEOUT: Duration = Duration::from_secs(20);
+const MONTH_END_REFERENCE: &str = "INV/2027-01/HERONFIELD/000000012345";
+const _: () = assert!(MONTH_END_REFERENCE.len() == 35);
+
+/// The arguments of `heronfield bench`.
+#[derive(Debug, Args)]
+pub struct BenchArguments {
+    /// The directory that `cluster init` wrote
+    #[arg(long, value_name = "DIR")]
+    pub cluster: PathBuf,
+    /// The load.
+    #[command(flatten)]
+    pub options: LoadOptions,
+}
+
+/// Runs `heronfield bench`, which fails if the balances are not verified.
+pub fn run_bench_command(arguments: BenchArguments, output: &Output) -> Result<()> {
+    let report = run_bench(&arguments.cluster, &arguments.options, |_| ())?;
+    output.print_result(&report, &report)?;
+    match report.verification_error {
+        Some(error) => bail!("verification failed: {error}"),
+        None => Ok(()),
+    }
+}
+
+/// Loads the running cluster in `cluster_directory` and verifies its balances. Blocks until done.
+///
+/// `on_start` is called once the banks are connected and the opening balances are read, as the
+/// schedule begins; it must not block. A failed verification is reported in
+/// [`BenchReport::verification_error`], not as an error.
+pub fn run_bench(
+    cluster_directory: &Path,
+    options: &LoadOptions,
+    on_start: impl FnOnce(RunControl),
+) -> Result<BenchReport> {
+    let directory = ClusterDirectory::open_existing(cluster_directory)?;
+    let end_us = options
+        .get_duration()
+        .map_or(u64::MAX, convert_to_microseconds);
+
+    let spinner = start_spinner("reading accounts");
+    let table = Arc::new(AccountTable::read_file(
+        &directory.get_accounts_path(),
+        options.bank_range,
+        options.seed,
+    )?);
+    let workload = build_workload(options, &table, end_us)?;
+    let accounts = BankAccounts::group_accounts(&table);
+    let history = options.history.as_deref().map(|path| {
+        HistoryWriter::create(path).with_context(|| format!("cannot create {}", path.display()))
+    });
+    let mut recorder = Recorder::new(table.clone(), history.transpose()?);
+    drop(spinner);
+    let banks = connect_banks(&directory, options, &table)?;
+    accounts.read_opening_balances(&banks, &mut recorder)?;
+
+    let opening_request_count = banks.count_requests();
+    let clock = RunClock::start_now();
+    let control = RunControl::new(clock);
+    on_start(control.clone());
+    load::run_load(&workload, &banks, clock, end_us, &control, &mut recorder)?;
+    let request_count = banks.count_requests() - opening_request_count;
+
+    let excluded_accounts = workload.finish_workload()?;
+    let verification = accounts.verify_balances(&banks, clock, &excluded_accounts, &mut recorder);
+    recorder.flush_history()?;
+    let statistics = recorder.statistics;
+    if let Some(path) = &options.plot {
+        plot::write_plot(path, &describe_load(options), &statistics.timeline)?;
+    }
+    let duration_us = if options.trace.is_some() || control.is_stopped() {
+        statistics.last_scheduled_us
+    } else {
+        end_us
+    };
+    Ok(BenchReport::build(
+        &statistics,
+        duration_us,
+        request_count,
+        verification,
+    ))
+}
+
+fn build_workload(
+    options: &LoadOptions,
+    table: &Arc<AccountTable>,
+    end_us: u64,
+) -> Result<Workload> {
+    if let Some(path) = &options.trace {
+        return Workload::open_trace(path, table.clone(), end_us);
+    }
+    let population = Population::build(options.profile, table);
+    let rate = options.rate.get() as f64 * population.traffic_share;
+    let stream_count = (rate / options.profile.get_stream_capacity())
+        .ceil()
+        .clamp(1.0, 16.0) as u64;
+    // Processes that share a seed and a load must not share arrival times.
+    let seed = options
+        .seed
+        .wrapping_add((table.get_selected_bank_ranks().start as u64) << 24);
+    Ok(Workload::Profile {
+        population,
+        rate,
+        stream_count,
+        seed,
+    })
+}
+
+fn connect_banks(
+    directory: &ClusterDirectory,
+    options: &LoadOptions,
+    table: &AccountTable,
+) -> Result<Banks> {
+    let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+    let thread_count = options
+        .client_threads
+        .map_or(core_count.div_ceil(4), NonZeroUsize::get);
+    let has_reference = options.trace.is_none() && options.profile == Profile::MonthEnd;
+    let reference = Reference::new(if has_reference {
+        MONTH_END_REFERENCE
+    } else {
+        ""
+    })?;
+    let limits = Limits {
+        timeout: CALL_TIMEOUT,
+        ..Limits::default()
+    };
+    Banks::connect(
+        directory,
+        table.get_bank_ids(),
+        thread_count.min(table.get_bank_ids().len()),
+        limits,
+        reference,
+    )
+}
+
+fn describe_load(options: &LoadOptions) -> String {
+    match &options.trace {
+        Some(path) => format!("trace {}", path.display()),
+        None => format!("{} at {} transfers/s", options.profile, options.rate),
+    }
+}

@@ -1,0 +1,100 @@
+//! The options of a run.
+
+use std::num::{NonZeroU64, NonZeroUsize};
+use std::path::PathBuf;
+use std::str::FromStr;
+use std::time::Duration;
+
+use clap::Args;
+
+use super::Profile;
+
+const DEFAULT_RATE: NonZeroU64 = NonZeroU64::new(25_000).unwrap();
+const DEFAULT_PROFILE_DURATION: Duration = Duration::from_secs(10);
+
+/// The load of a run. `LoadOptions::default()` equals an empty command line.
+#[derive(Clone, Debug, Args)]
+pub struct LoadOptions {
+    /// The traffic to generate
+    #[arg(long, value_enum, default_value_t)]
+    pub profile: Profile,
+    /// Transfers per second of the whole network; reads and retries come on top
+    #[arg(long, value_name = "N", default_value_t = DEFAULT_RATE)]
+    pub rate: NonZeroU64,
+    /// How long to send [default: 10, or the whole trace]
+    #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
+    pub duration: Option<Duration>,
+    /// Fixes arrival times, banks, accounts and amounts; ids are new in every run
+    #[arg(long, value_name = "N", default_value_t)]
+    pub seed: u64,
+    /// Send the rows of this CSV file instead of a profile
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["profile", "rate"])]
+    pub trace: Option<PathBuf>,
+    /// Record every call in this CSV file
+    #[arg(long, value_name = "FILE")]
+    pub history: Option<PathBuf>,
+    /// Draw rate and latency over time
+    #[arg(long, value_name = "FILE.svg")]
+    pub plot: Option<PathBuf>,
+    /// Send only these banks' share of the load; give concurrent processes disjoint ranges
+    #[arg(long, value_name = "FIRST-LAST")]
+    pub bank_range: Option<BankRange>,
+    /// Network threads of the SDK [default: one per four cores]
+    #[arg(long, value_name = "N")]
+    pub client_threads: Option<NonZeroUsize>,
+}
+
+impl Default for LoadOptions {
+    fn default() -> Self {
+        Self {
+            profile: Profile::default(),
+            rate: DEFAULT_RATE,
+            duration: None,
+            seed: 0,
+            trace: None,
+            history: None,
+            plot: None,
+            bank_range: None,
+            client_threads: None,
+        }
+    }
+}
+
+impl LoadOptions {
+    /// Returns how long the run sends, or `None` if that is until the end of the trace.
+    pub fn get_duration(&self) -> Option<Duration> {
+        self.duration
+            .or(self.trace.is_none().then_some(DEFAULT_PROFILE_DURATION))
+    }
+}
+
+fn parse_seconds(text: &str) -> Result<Duration, &'static str> {
+    let duration = text
+        .parse()
+        .ok()
+        .and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
+    duration
+        .filter(|duration| !duration.is_zero())
+        .ok_or("expected a positive number of seconds")
+}
+
+/// An inclusive range of bank ids.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BankRange {
+    /// The lowest bank id.
+    pub first: u32,
+    /// The highest bank id.
+    pub last: u32,
+}
+
+impl FromStr for BankRange {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let (first, last) = text.split_once('-').unwrap_or((text, text));
+        match (first.parse(), last.parse()) {
+            (Ok(first), Ok(last)) if (1..=last).contains(&first) => Ok(Self { first, last }),
+            _ => Err("expected bank ids as FIRST-LAST with 1 <= FIRST <= LAST, such as 1-450"),
+        }
+    }
+}

@@ -1,0 +1,276 @@
+//! The generated traffic profiles.
+//!
+//! A profile is a Poisson process, so it splits into independent streams whose rates add up, one
+//! per generator thread. The seed fixes times, banks, accounts and amounts. Ids come from a separate
+//! generator that is seeded per run, so a repeated seed sends new transfers to a used cluster.
+
+use std::fmt;
+use std::ops::RangeInclusive;
+
+use clap::ValueEnum;
+use rand::distr::Distribution;
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use rand_distr::weighted::WeightedAliasIndex;
+use rand_distr::{Exp1, Zipf};
+use smallvec::smallvec;
+
+use super::accounts::{AccountReference, AccountTable};
+use super::call::{Arrival, Call, Transfer};
+
+/// With 1,800 banks, this exponent gives the largest a quarter of the traffic and the top five half.
+const MONTH_END_BANK_EXPONENT: f64 = 1.23;
+const BULK_GROUP_SIZE: usize = 1000;
+/// In minor units.
+const AMOUNT_RANGE: RangeInclusive<i64> = 1..=10_000;
+/// In minor units: above any test account's funds, and far from overflowing a balance.
+const UNCOVERED_AMOUNT: i64 = 1 << 56;
+/// One transfer in this many is a candidate for later retries and look-ups.
+const RECENT_TRANSFER_STRIDE: u64 = 32;
+const RECENT_TRANSFER_CAPACITY: usize = 1024;
+
+/// A traffic profile of `bench`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, ValueEnum)]
+pub enum Profile {
+    /// Skewed banks and accounts, with references, reads, retries and rejections
+    #[default]
+    MonthEnd,
+    /// Every bank and account equally likely, transfers only
+    Uniform,
+    /// Zipfian accounts, transfers only, in groups of 1,000 per bank
+    Bulk,
+}
+
+impl fmt::Display for Profile {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(
+            self.to_possible_value()
+                .expect("no variant is skipped")
+                .get_name(),
+        )
+    }
+}
+
+impl Profile {
+    /// Returns the rate in transfers per second that one generator thread is given at most.
+    pub(super) fn get_stream_capacity(self) -> f64 {
+        match self {
+            Self::MonthEnd | Self::Uniform => 150_000.0,
+            Self::Bulk => 1_000_000.0,
+        }
+    }
+
+    /// Returns the relative traffic of the bank at `rank`, from 1, in order of bank id.
+    fn get_bank_weight(self, rank: usize) -> f64 {
+        match self {
+            Self::MonthEnd => (rank as f64).powf(-MONTH_END_BANK_EXPONENT),
+            Self::Uniform | Self::Bulk => 1.0,
+        }
+    }
+
+    /// Returns the mean count of arrivals per transfer.
+    fn get_arrivals_per_transfer(self) -> f64 {
+        match self {
+            Self::MonthEnd => 1.16,
+            Self::Uniform => 1.0,
+            Self::Bulk => 1.0 / BULK_GROUP_SIZE as f64,
+        }
+    }
+}
+
+/// Accounts, most popular first, with the distribution that draws one.
+#[derive(Default)]
+struct AccountSampler {
+    accounts: Vec<AccountReference>,
+    /// `None` draws uniformly.
+    ranks: Option<Zipf<f64>>,
+}
+
+impl AccountSampler {
+    fn sample_account(&self, rng: &mut SmallRng) -> AccountReference {
+        let index = match &self.ranks {
+            Some(ranks) => (ranks.sample(rng) as usize).min(self.accounts.len()) - 1,
+            None => rng.random_range(0..self.accounts.len()),
+        };
+        self.accounts[index]
+    }
+}
+
+/// The distributions of a profile over the selected banks, shared by its streams.
+pub(super) struct Population {
+    profile: Profile,
+    banks: WeightedAliasIndex<f64>,
+    /// Indexed like [`AccountTable::get_bank_ids`].
+    debit_accounts: Vec<AccountSampler>,
+    /// Indexed by currency. Only the selected banks' accounts are credited, so processes with
+    /// disjoint bank ranges never change each other's balances.
+    credit_accounts: Vec<AccountSampler>,
+    /// The selected banks' fraction of the whole network's traffic.
+    pub traffic_share: f64,
+}
+
+impl Population {
+    pub(super) fn build(profile: Profile, table: &AccountTable) -> Self {
+        let create_samplers = |count| Vec::from_iter((0..count).map(|_| AccountSampler::default()));
+        let mut debit_accounts = create_samplers(table.get_bank_ids().len());
+        let mut credit_accounts = create_samplers(table.get_currency_count());
+        for (account, bank_index) in table.iterate_selected_accounts() {
+            debit_accounts[bank_index].accounts.push(account);
+            credit_accounts[usize::from(account.currency_index)]
+                .accounts
+                .push(account);
+        }
+        if profile != Profile::Uniform {
+            for sampler in debit_accounts.iter_mut().chain(&mut credit_accounts) {
+                sampler.ranks = Zipf::new(sampler.accounts.len() as f64, 1.0).ok();
+            }
+        }
+        let weights = Vec::from_iter(
+            (1..=table.get_network_bank_count()).map(|rank| profile.get_bank_weight(rank)),
+        );
+        let selected_weights = &weights[table.get_selected_bank_ranks()];
+        Self {
+            profile,
+            banks: WeightedAliasIndex::new(selected_weights.to_vec())
+                .expect("an account table has a selected bank"),
+            debit_accounts,
+            credit_accounts,
+            traffic_share: selected_weights.iter().sum::<f64>() / weights.iter().sum::<f64>(),
+        }
+    }
+}
+
+/// One Poisson stream of arrivals, in order of time and without end.
+pub(super) struct ProfileStream<'a> {
+    population: &'a Population,
+    rng: SmallRng,
+    id_rng: SmallRng,
+    mean_gap_us: f64,
+    time_us: f64,
+    transfer_count: u64,
+    /// Pairs of bank index and transfer.
+    recent_transfers: Vec<(usize, Transfer)>,
+}
+
+impl<'a> ProfileStream<'a> {
+    /// Creates a stream of `rate` transfers per second.
+    pub(super) fn new(population: &'a Population, rate: f64, seed: u64) -> Self {
+        Self {
+            population,
+            rng: SmallRng::seed_from_u64(seed),
+            id_rng: SmallRng::from_rng(&mut rand::rng()),
+            mean_gap_us: 1e6 / (rate * population.profile.get_arrivals_per_transfer()),
+            time_us: 0.0,
+            transfer_count: 0,
+            recent_transfers: Vec::new(),
+        }
+    }
+
+    fn generate_transfer(&mut self, bank_index: usize) -> Transfer {
+        let debit = self.population.debit_accounts[bank_index].sample_account(&mut self.rng);
+        let candidates = &self.population.credit_accounts[usize::from(debit.currency_index)];
+        let credit = loop {
+            let credit = candidates.sample_account(&mut self.rng);
+            if credit.id != debit.id || candidates.accounts.len() == 1 {
+                break credit;
+            }
+        };
+        Transfer {
+            id: self.id_rng.random(),
+            created_offset_us: self.time_us as u64,
+            debit,
+            credit,
+            amount: self.rng.random_range(AMOUNT_RANGE),
+        }
+    }
+
+    /// Draws from 100 transfers, 10 account reads, 5 look-ups and 1 retry.
+    fn generate_month_end_call(&mut self, bank_index: usize) -> (usize, Call) {
+        let kind = self.rng.random_range(0..116);
+        if kind < 100 {
+            let mut transfer = self.generate_transfer(bank_index);
+            if kind < 5 {
+                transfer.amount = UNCOVERED_AMOUNT;
+            }
+            let may_be_retried = self.remember_transfer(bank_index, transfer);
+            return (
+                bank_index,
+                Call::Transfer {
+                    transfer,
+                    may_be_retried,
+                },
+            );
+        }
+        if kind < 110 || self.recent_transfers.is_empty() {
+            let account = self.population.debit_accounts[bank_index].sample_account(&mut self.rng);
+            return (bank_index, Call::GetAccount(account));
+        }
+        let (bank_index, transfer) =
+            self.recent_transfers[self.rng.random_range(0..self.recent_transfers.len())];
+        let Transfer {
+            id,
+            created_offset_us,
+            ..
+        } = transfer;
+        (
+            bank_index,
+            if kind < 115 {
+                Call::GetTransfer {
+                    id,
+                    created_offset_us,
+                }
+            } else {
+                Call::Retry(transfer)
+            },
+        )
+    }
+
+    /// Returns whether `transfer` was kept for retries and look-ups.
+    fn remember_transfer(&mut self, bank_index: usize, transfer: Transfer) -> bool {
+        let is_kept = self.transfer_count.is_multiple_of(RECENT_TRANSFER_STRIDE);
+        let index =
+            (self.transfer_count / RECENT_TRANSFER_STRIDE) as usize % RECENT_TRANSFER_CAPACITY;
+        self.transfer_count += 1;
+        match self.recent_transfers.get_mut(index) {
+            _ if !is_kept => {}
+            Some(entry) => *entry = (bank_index, transfer),
+            None => self.recent_transfers.push((bank_index, transfer)),
+        }
+        is_kept
+    }
+}
+
+impl Iterator for ProfileStream<'_> {
+    type Item = Arrival;
+
+    fn next(&mut self) -> Option<Arrival> {
+        self.time_us += self.mean_gap_us * self.rng.sample::<f64, _>(Exp1);
+        let bank_index = self.population.banks.sample(&mut self.rng);
+        let (bank_index, calls) = match self.population.profile {
+            Profile::MonthEnd => {
+                let (bank_index, call) = self.generate_month_end_call(bank_index);
+                (bank_index, smallvec![call])
+            }
+            profile => {
+                let group_size = if profile == Profile::Bulk {
+                    BULK_GROUP_SIZE
+                } else {
+                    1
+                };
+                let generate_call = |_| Call::Transfer {
+                    transfer: self.generate_transfer(bank_index),
+                    may_be_retried: false,
+                };
+                (bank_index, (0..group_size).map(generate_call).collect())
+            }
+        };
+        Some(Arrival {
+            scheduled_us: self.time_us as u64,
+            bank_index,
+            calls,
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,1 +1,20 @@
 //! Accounts, operations, history records and the root of the tables.
+//!
+//! This crate is deterministic and performs no I/O. The [`Executor`] turns a committed block into
+//! records and replies. Only [`Tables::apply_record`] changes the [`Tables`], so the records are
+//! also their redo log. The [`HistoryIndex`] is derived from the retained records.
+
+mod executor;
+mod hash_seed;
+mod history_index;
+mod prefetch;
+mod tables;
+mod tag_table;
+
+pub use executor::{BlockOutput, ExecutionError, Executor, HistoryReader, RequestContent};
+pub use hash_seed::HashSeed;
+pub use history_index::{CoverageError, HistoryIndex};
+pub use tables::{
+    ApplyError, BankKey, CurrencyTotals, ImageError, ImageImporter, ImageManifest,
+    MAX_CHUNK_HEIGHT, OpeningAccount, OpeningError, Snapshot, Tables,
+};

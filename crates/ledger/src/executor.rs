@@ -1,0 +1,182 @@
+//! Turns a committed block into records and replies, in two phases.
+//!
+//! 1. [`plan`] decodes the requests and reads every earlier record that they refer to. It changes
+//!    nothing, so after a read error the block can be executed again.
+//! 2. [`run`] takes the operations in order. It decides each one against the tables, and applies
+//!    the resulting record. It reads no history and cannot fail.
+//!
+//! The output depends only on the tables, the retained history and the block.
+
+mod budget;
+mod decide;
+mod plan;
+mod recorder;
+mod retention;
+mod run;
+
+use bytes::Bytes;
+use heronfield_protocol::bank_message::AddressedMessage;
+use heronfield_protocol::{
+    ClusterId, CommittedBlock, FormatError, Parameters, RequestHeader, Timestamp,
+};
+use plan::BlockPlan;
+use recorder::Recorder;
+
+use crate::{ApplyError, CoverageError, HistoryIndex, Tables};
+
+/// Access to the retained records of earlier blocks.
+pub trait HistoryReader {
+    /// Why a record cannot be read.
+    type Error;
+
+    /// Appends the verified bytes of one record, with its length prefix, to `output`.
+    fn read_record(&self, record_index: u64, output: &mut Vec<u8>) -> Result<(), Self::Error>;
+
+    /// Announces records that are not recent and are about to be read, so the reads can overlap.
+    fn prefetch_records(&self, _record_indexes: &[u64]) {}
+}
+
+/// Why a block was not executed.
+#[derive(Debug, thiserror::Error)]
+pub enum ExecutionError<E> {
+    /// A record cannot be read. Nothing has changed.
+    #[error("cannot read record {record_index}: {error}")]
+    Read {
+        /// The index of the record.
+        record_index: u64,
+        /// The reader's error.
+        error: E,
+    },
+    /// The reader returned bytes that are not a record. Nothing has changed.
+    #[error("record {record_index} is malformed: {error}")]
+    Format {
+        /// The index of the record.
+        record_index: u64,
+        /// The decoder's error.
+        error: FormatError,
+    },
+    /// The tables refused a record: the block is older than the last record, or memory is
+    /// corrupt. The executor must be discarded.
+    #[error("the tables refused a new record: {0}")]
+    Apply(#[from] ApplyError),
+}
+
+/// What execution reads of a request whose signature has been verified.
+#[derive(Clone, Copy, Debug)]
+pub struct RequestContent<'a> {
+    /// The header.
+    pub header: &'a RequestHeader,
+    /// The encoded operations.
+    pub payload: &'a [u8],
+}
+
+/// The result of one block.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct BlockOutput<Reply = AddressedMessage> {
+    /// The index of the first of `records`.
+    pub first_record_index: u64,
+    /// The number of `records`.
+    pub record_count: u64,
+    /// The encoded records, to be appended to the history.
+    pub records: Vec<u8>,
+    /// One reply per request, in order.
+    pub replies: Vec<Reply>,
+}
+
+/// The state of execution.
+pub struct Executor {
+    tables: Tables,
+    index: HistoryIndex,
+    parameters: Parameters,
+    #[expect(dead_code, reason = "governance approvals are signed for one cluster")]
+    cluster_id: ClusterId,
+}
+
+impl Executor {
+    /// Creates an executor. `index` must hold exactly the records that `tables` retain, or more
+    /// whole segments before them.
+    pub fn new(
+        tables: Tables,
+        mut index: HistoryIndex,
+        parameters: Parameters,
+        cluster_id: ClusterId,
+    ) -> Result<Self, CoverageError> {
+        let retained_indexes = tables.get_first_retained_index()..tables.get_record_count();
+        index.expire_records(retained_indexes.start);
+        index.get_summaries().check_coverage(retained_indexes)?;
+        Ok(Self {
+            tables,
+            index,
+            parameters,
+            cluster_id,
+        })
+    }
+
+    /// Returns the tables after the last block.
+    pub fn get_tables(&self) -> &Tables {
+        &self.tables
+    }
+
+    /// Returns the index of the retained history.
+    pub fn get_index(&self) -> &HistoryIndex {
+        &self.index
+    }
+
+    /// Returns the tables and the index, so that fetched records can be added to both.
+    pub fn into_parts(self) -> (Tables, HistoryIndex) {
+        (self.tables, self.index)
+    }
+
+    /// Executes the next block. The output has no replies unless `block.should_reply` is set.
+    pub fn execute_block<R: HistoryReader>(
+        &mut self,
+        block: &CommittedBlock,
+        reader: &R,
+    ) -> Result<BlockOutput, ExecutionError<R::Error>> {
+        let requests: Vec<_> = (block.requests.iter())
+            .map(|request| RequestContent {
+                header: request.get_header(),
+                payload: request.get_payload(),
+            })
+            .collect();
+        let output = self.execute_requests(block.block.timestamp, &requests, reader)?;
+        let replies = (block.requests.iter().zip(output.replies))
+            .filter(|_| block.should_reply)
+            .map(|(request, payload)| AddressedMessage::build_reply(request, payload));
+        Ok(BlockOutput {
+            first_record_index: output.first_record_index,
+            record_count: output.record_count,
+            records: output.records,
+            replies: replies.collect(),
+        })
+    }
+
+    /// Executes `requests` as one block at `timestamp`. The replies are the encoded outcomes.
+    pub fn execute_requests<R: HistoryReader>(
+        &mut self,
+        timestamp: Timestamp,
+        requests: &[RequestContent<'_>],
+        reader: &R,
+    ) -> Result<BlockOutput<Bytes>, ExecutionError<R::Error>> {
+        let plan = BlockPlan::build_plan(self, timestamp, requests, reader)?;
+        Ok(self.run_plan(plan, timestamp)?)
+    }
+
+    /// The second phase, which does not depend on the type of the reader.
+    fn run_plan(
+        &mut self,
+        plan: BlockPlan<'_>,
+        timestamp: Timestamp,
+    ) -> Result<BlockOutput<Bytes>, ApplyError> {
+        let mut recorder = Recorder::new(
+            &mut self.tables,
+            &mut self.index,
+            timestamp,
+            plan.steps.len(),
+        );
+        plan.budgets.record_charges(&mut recorder)?;
+        let replies = run::run_requests(plan, &mut recorder)?;
+        retention::expire_segments(&mut recorder, &self.parameters)?;
+        Ok(recorder.finish_block(replies))
+    }
+}

@@ -1,0 +1,85 @@
+//! Each bank's budget of history reads: a token bucket in block time.
+//!
+//! Only *confirmed* hits are charged, because false candidates differ from replica to replica. For
+//! the same reason an exhausted budget refuses every operation with an id, without probing. Look-ups
+//! stop at half of the budget, so that they never throttle the bank's writes.
+//!
+//! The bucket is one timestamp in the bank's row, changed by a record like any other state. A
+//! block's charge of at most one old read is waived, so ordinary traffic adds few such records.
+
+use std::collections::BTreeMap;
+
+use heronfield_protocol::{BankId, Event, Operation, Parameters, Timestamp};
+
+use super::recorder::Recorder;
+use crate::{ApplyError, Tables};
+
+#[derive(Clone)]
+pub(super) struct ReadBudgets {
+    parameters: Parameters,
+    timestamp: Timestamp,
+    first_recent_index: u64,
+    /// This block's charges in microseconds, by the index of the bank's row.
+    charges: BTreeMap<u32, u64>,
+}
+
+impl ReadBudgets {
+    pub fn new(parameters: Parameters, tables: &Tables, timestamp: Timestamp) -> Self {
+        Self {
+            parameters,
+            timestamp,
+            first_recent_index: tables
+                .get_record_count()
+                .saturating_sub(parameters.recent_record_count),
+            charges: BTreeMap::new(),
+        }
+    }
+
+    pub fn is_recent(&self, record_index: u64) -> bool {
+        record_index >= self.first_recent_index
+    }
+
+    /// Returns the block time that the bank's budget needs to refill, in microseconds.
+    #[inline]
+    pub fn get_debt(&self, tables: &Tables, bank_index: u32) -> u64 {
+        let refilled_at = tables.get_bank(bank_index).reads_refilled_at;
+        let charge = self.charges.get(&bank_index).copied().unwrap_or(0);
+        refilled_at
+            .saturating_sub(self.timestamp.0)
+            .saturating_add(charge)
+    }
+
+    /// Returns whether a bank with `debt_us` is refused `operation`.
+    #[inline]
+    pub fn is_throttled(&self, debt_us: u64, operation: &Operation<'_>) -> bool {
+        match operation {
+            Operation::Write(_) => debt_us >= self.parameters.read_budget_us,
+            Operation::GetTransfer { .. } => debt_us >= self.parameters.read_budget_us.div_ceil(2),
+            _ => false,
+        }
+    }
+
+    pub fn charge_read(&mut self, bank_index: u32, record_index: u64) {
+        let cost_us = if self.is_recent(record_index) {
+            self.parameters.recent_read_cost_us
+        } else {
+            self.parameters.old_read_cost_us
+        };
+        let charge = self.charges.entry(bank_index).or_default();
+        *charge = charge.saturating_add(cost_us);
+    }
+
+    pub fn record_charges(&self, recorder: &mut Recorder<'_>) -> Result<(), ApplyError> {
+        for (&bank_index, &charge) in &self.charges {
+            if charge > self.parameters.old_read_cost_us {
+                let tables = recorder.get_tables();
+                let debt_us = self.get_debt(tables, bank_index);
+                recorder.record_event(Event::ReadsCharged {
+                    bank_id: BankId(tables.get_bank(bank_index).bank_id),
+                    refilled_at: Timestamp(self.timestamp.0.saturating_add(debt_us)),
+                })?;
+            }
+        }
+        Ok(())
+    }
+}

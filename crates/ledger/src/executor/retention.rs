@@ -1,0 +1,50 @@
+//! Decides when the oldest segment leaves the state.
+
+use heronfield_protocol::{Event, Parameters};
+
+use super::recorder::Recorder;
+use crate::ApplyError;
+use crate::history_index::MAX_RETAINED_RECORD_COUNT;
+
+/// Expires each oldest segment that retention no longer needs, by recording the horizons that rise
+/// and then the new start of the history.
+///
+/// The state keeps at least `retention_bytes` and at least `min_retention_us` of history.
+pub(super) fn expire_segments(
+    recorder: &mut Recorder<'_>,
+    parameters: &Parameters,
+) -> Result<(), ApplyError> {
+    // Expiry appends records. Counting only the earlier ones guarantees that the loop ends.
+    let record_count = recorder.get_tables().get_record_count();
+    let segment_record_count = parameters.segment_record_count;
+    loop {
+        let first_retained_index = recorder.get_tables().get_first_retained_index();
+        let retained_count = record_count - first_retained_index;
+        if retained_count < segment_record_count {
+            return Ok(());
+        }
+        let summaries = recorder.index.get_summaries();
+        let oldest = summaries
+            .get_oldest_segment()
+            .expect("the index covers the retained records");
+        let age_us = recorder.timestamp.0.saturating_sub(oldest.last_timestamp.0);
+        let is_surplus = summaries.get_byte_count() - oldest.byte_count
+            >= parameters.retention_bytes
+            && age_us >= parameters.min_retention_us;
+        if !is_surplus && retained_count <= MAX_RETAINED_RECORD_COUNT {
+            return Ok(());
+        }
+        for horizon in oldest.horizons.clone() {
+            let (bank_id, horizon) = (horizon.bank_id, horizon.created_at);
+            let bank = recorder.get_tables().find_bank(bank_id);
+            if bank.is_some_and(|(_, bank)| !bank.is_within_horizon(horizon)) {
+                recorder.record_event(Event::HorizonAdvanced { bank_id, horizon })?;
+            }
+        }
+        let first_retained_index = first_retained_index + segment_record_count;
+        recorder.record_event(Event::RetentionAdvanced {
+            first_retained_index,
+        })?;
+        recorder.index.expire_records(first_retained_index);
+    }
+}

@@ -1,0 +1,290 @@
+//! The second phase of a block: answer the operations in order, recording each new write.
+
+use std::ops::ControlFlow;
+
+use bytes::Bytes;
+use heronfield_protocol::outcome::OutcomeEncoder;
+use heronfield_protocol::{
+    AccountId, BankId, Command, Compact, Detail, Event, Operation, OperationId, Outcome, Record,
+    ResultCode, StoredWrite, Timestamp, Write, WriteEvent,
+};
+
+use super::decide::{self, Sender};
+use super::plan::{BlockPlan, RequestPlan, Step, prefetch_ids};
+use super::recorder::Recorder;
+use crate::ApplyError;
+use crate::prefetch::PREFETCH_BATCH_SIZE;
+use crate::tag_table::KeyHash;
+
+/// Executes the requests of `plan` and returns their reply payloads.
+pub(super) fn run_requests(
+    plan: BlockPlan<'_>,
+    recorder: &mut Recorder<'_>,
+) -> Result<Vec<Bytes>, ApplyError> {
+    let mut runner = Runner {
+        recorder,
+        operations: plan.operations.into_iter(),
+        steps: &plan.steps,
+        found_records: &plan.found_records,
+        account_ids: Vec::new(),
+    };
+    let mut replies = Vec::with_capacity(plan.requests.len());
+    let mut payload = Vec::new();
+    for request in &plan.requests {
+        payload.clear();
+        runner.run_request(request, &mut OutcomeEncoder::new(&mut payload))?;
+        replies.push(Bytes::copy_from_slice(&payload));
+    }
+    Ok(replies)
+}
+
+struct Runner<'a, 'state> {
+    recorder: &'a mut Recorder<'state>,
+    /// The operations that have not run yet.
+    operations: std::vec::IntoIter<Operation<'a>>,
+    steps: &'a [Step],
+    found_records: &'a [u8],
+    /// Scratch space for prefetching.
+    account_ids: Vec<AccountId>,
+}
+
+/// The record of an earlier write.
+struct Original<'a> {
+    record_index: u64,
+    sequence: u64,
+    timestamp: Timestamp,
+    write: WriteEvent<'a>,
+}
+
+impl<'a> Original<'a> {
+    fn match_record(
+        record_index: u64,
+        record: Record<'a>,
+        bank_id: BankId,
+        id: OperationId,
+    ) -> Option<Self> {
+        match record.event {
+            Event::Write(write) if write.bank_id == bank_id && write.id == id => Some(Self {
+                record_index,
+                sequence: record.sequence,
+                timestamp: record.timestamp,
+                write,
+            }),
+            _ => None,
+        }
+    }
+}
+
+impl Runner<'_, '_> {
+    fn run_request(
+        &mut self,
+        request: &RequestPlan<'_>,
+        encoder: &mut OutcomeEncoder<'_>,
+    ) -> Result<(), ApplyError> {
+        let header = request.header;
+        // An earlier request of this block may have revoked the key.
+        let admission = request.admission.and_then(|_| {
+            (self.recorder.get_tables())
+                .authorize_key(header.bank_id, header.public_key, self.recorder.timestamp)
+                .ok_or(ResultCode::Unauthorized)
+        });
+        let sender = match admission {
+            Ok(bank_index) => Sender { header, bank_index },
+            Err(result) => {
+                self.operations
+                    .by_ref()
+                    .take(request.operation_indexes.len())
+                    .for_each(drop);
+                (0..header.operation_count)
+                    .for_each(|_| encoder.push_outcome(&Outcome::new(result, 0)));
+                return Ok(());
+            }
+        };
+        for operation_index in request.operation_indexes.clone() {
+            if operation_index.is_multiple_of(PREFETCH_BATCH_SIZE) {
+                self.prefetch_batch(operation_index);
+            }
+            let operation = self
+                .operations
+                .next()
+                .expect("the ranges partition the operations");
+            encoder.push_outcome(&self.run_operation(
+                sender,
+                operation,
+                self.steps[operation_index],
+            )?);
+        }
+        Ok(())
+    }
+
+    fn prefetch_batch(&mut self, operation_index: usize) {
+        self.account_ids.clear();
+        for operation in self.operations.as_slice().iter().take(PREFETCH_BATCH_SIZE) {
+            match operation {
+                Operation::Write(Write {
+                    command: Command::Transfer(transfer),
+                    ..
+                }) => {
+                    self.account_ids
+                        .extend([transfer.debit_account, transfer.credit_account]);
+                }
+                Operation::GetAccount(account_id) => self.account_ids.push(*account_id),
+                _ => {}
+            }
+        }
+        self.recorder
+            .get_tables()
+            .prefetch_accounts(&self.account_ids);
+        prefetch_ids(self.recorder.index, &self.steps[operation_index..]);
+    }
+
+    #[inline]
+    fn run_operation(
+        &mut self,
+        sender: Sender<'_>,
+        operation: Operation<'_>,
+        step: Step,
+    ) -> Result<Outcome, ApplyError> {
+        let tables = self.recorder.get_tables();
+        let sequence = tables.get_sequence();
+        let answer = match operation {
+            Operation::Write(write) => return self.run_write(sender, write, step),
+            Operation::GetTransfer { id, created_at } => {
+                return Ok(self.look_up_write(sender, id, created_at, step));
+            }
+            Operation::GetAccount(account_id) => {
+                decide::find_own_account(tables, sender, account_id)
+                    .map(|account| Detail::Account(account.build_state()))
+            }
+        };
+        Ok(match answer {
+            Ok(detail) => Outcome {
+                result: ResultCode::Ok,
+                sequence,
+                detail,
+            },
+            Err(result) => Outcome::new(result, sequence),
+        })
+    }
+
+    #[inline]
+    fn run_write(
+        &mut self,
+        sender: Sender<'_>,
+        write: Write<'_>,
+        step: Step,
+    ) -> Result<Outcome, ApplyError> {
+        let Write {
+            id,
+            created_at,
+            mut command,
+        } = write;
+        let answer_duplicate = |original: Original<'_>| {
+            let is_retry = decide::has_same_terms(&original.write.command, &command);
+            let result = if is_retry {
+                original.write.result
+            } else {
+                ResultCode::IdConflict
+            };
+            Outcome::new(result, original.sequence)
+        };
+        let hash = match self.resolve_id(sender, id, created_at, step, answer_duplicate) {
+            ControlFlow::Break(outcome) => return Ok(outcome),
+            ControlFlow::Continue(hash) => hash,
+        };
+        let (tables, timestamp) = (self.recorder.get_tables(), self.recorder.timestamp);
+        let decision = if created_at > sender.header.expires_at {
+            Err(ResultCode::TooNew)
+        } else {
+            decide::decide_command(tables, sender, &mut command)
+        };
+        let result = decision.err().unwrap_or(ResultCode::Ok);
+        if result.is_recorded() {
+            let record_index = self.recorder.record_event(Event::Write(WriteEvent {
+                bank_id: sender.header.bank_id,
+                id,
+                age_us: WriteEvent::compute_age(created_at, timestamp),
+                result,
+                credit_bank_id: decision.ok(),
+                command,
+            }))?;
+            self.recorder.index.insert_id(hash, record_index);
+        }
+        Ok(Outcome::new(
+            result,
+            self.recorder.get_tables().get_sequence(),
+        ))
+    }
+
+    fn look_up_write(
+        &mut self,
+        sender: Sender<'_>,
+        id: OperationId,
+        created_at: Timestamp,
+        step: Step,
+    ) -> Outcome {
+        let sequence = self.recorder.get_tables().get_sequence();
+        let describe_original = |original: Original<'_>| Outcome {
+            result: original.write.result,
+            sequence,
+            detail: Detail::StoredWrite(Box::new(StoredWrite {
+                record_index: original.record_index,
+                sequence: original.sequence,
+                timestamp: original.timestamp,
+                transfer: match original.write.command {
+                    Command::Transfer(transfer) => Some(transfer.into_owned()),
+                },
+            })),
+        };
+        (self
+            .resolve_id(sender, id, created_at, step, describe_original)
+            .break_value())
+        .unwrap_or(Outcome::new(ResultCode::NotFound, sequence))
+    }
+
+    /// Continues with the hash of `id` if the id is certainly unused. Otherwise breaks with the
+    /// outcome: `answer` of the original write, `throttled` or `too_old`.
+    #[inline]
+    fn resolve_id(
+        &mut self,
+        sender: Sender<'_>,
+        id: OperationId,
+        created_at: Timestamp,
+        step: Step,
+        answer: impl FnOnce(Original<'_>) -> Outcome,
+    ) -> ControlFlow<Outcome, KeyHash> {
+        let tables = self.recorder.get_tables();
+        let (sequence, record_count) = (tables.get_sequence(), tables.get_record_count());
+        let is_too_old = tables
+            .get_bank(sender.bank_index)
+            .is_within_horizon(created_at);
+        let bank_id = sender.header.bank_id;
+        let hash = match step {
+            Step::Absent(hash) => hash,
+            Step::Found {
+                record_index,
+                offset,
+            } => {
+                let original = (Record::decode(&mut &self.found_records[offset..]).ok())
+                    .and_then(|record| Original::match_record(record_index, record, bank_id, id));
+                return ControlFlow::Break(answer(
+                    original.expect("the plan confirmed the record"),
+                ));
+            }
+            Step::Throttled => {
+                return ControlFlow::Break(Outcome::new(ResultCode::Throttled, sequence));
+            }
+            Step::NoId => unreachable!("the plan hashes the id of every write and look-up"),
+        };
+        let Recorder { index, records, .. } = &mut *self.recorder;
+        let original =
+            index.find_candidate(hash, records.first_record_index..record_count, |index| {
+                Original::match_record(index, records.get_record(index), bank_id, id)
+            });
+        match original {
+            Some(original) => ControlFlow::Break(answer(original)),
+            None if is_too_old => ControlFlow::Break(Outcome::new(ResultCode::TooOld, sequence)),
+            None => ControlFlow::Continue(hash),
+        }
+    }
+}

@@ -1,0 +1,199 @@
+//! Per-segment facts that let the executor expire a segment without reading it.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use heronfield_protocol::{BankId, Event, Record, Timestamp};
+
+use crate::hash_seed::{HashSeed, SeededMap};
+
+/// The index does not hold exactly the retained records.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "the history index holds {actual_count} records of segment {segment_number}, \
+     expected {expected_count}"
+)]
+pub struct CoverageError {
+    segment_number: u64,
+    actual_count: u64,
+    expected_count: u64,
+}
+
+/// The highest `created_at` of one bank's writes in a segment.
+#[derive(Clone, Copy)]
+#[repr(C, packed(4))]
+pub(crate) struct Horizon {
+    pub bank_id: BankId,
+    pub created_at: Timestamp,
+}
+
+pub(crate) struct SegmentSummary {
+    record_count: u64,
+    pub byte_count: u64,
+    pub last_timestamp: Timestamp,
+    /// The horizons, until the segment is complete.
+    open_horizons: SeededMap<BankId, Timestamp>,
+    /// The horizons of a complete segment, by ascending bank.
+    pub horizons: Box<[Horizon]>,
+}
+
+impl SegmentSummary {
+    #[inline]
+    fn raise_horizon(&mut self, bank_id: BankId, created_at: Timestamp) {
+        let horizon = self.open_horizons.entry(bank_id).or_default();
+        *horizon = created_at.max(*horizon);
+    }
+
+    /// Moves the horizons into their compact, ordered form.
+    #[cold]
+    fn seal_horizons(&mut self) {
+        self.horizons = (self.open_horizons.drain())
+            .map(|(bank_id, created_at)| Horizon {
+                bank_id,
+                created_at,
+            })
+            .collect();
+        self.horizons
+            .sort_unstable_by_key(|horizon| horizon.bank_id);
+        self.open_horizons.shrink_to_fit();
+    }
+}
+
+/// The summaries of a set of records, by segment number. They are a function of those records only.
+pub(crate) struct SegmentSummaries {
+    seed: HashSeed,
+    segment_record_count: u64,
+    segments: BTreeMap<u64, SegmentSummary>,
+    byte_count: u64,
+}
+
+impl SegmentSummaries {
+    pub fn new(segment_record_count: u64, seed: HashSeed) -> Self {
+        Self {
+            seed,
+            segment_record_count: segment_record_count.max(1),
+            segments: BTreeMap::new(),
+            byte_count: 0,
+        }
+    }
+
+    pub fn get_segment_record_count(&self) -> u64 {
+        self.segment_record_count
+    }
+
+    /// Returns the total size of the records.
+    pub fn get_byte_count(&self) -> u64 {
+        self.byte_count
+    }
+
+    pub fn get_oldest_segment(&self) -> Option<&SegmentSummary> {
+        self.segments.values().next()
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        let measure_segment = |segment: &SegmentSummary| {
+            size_of_val(segment)
+                + size_of_val(&*segment.horizons)
+                + segment.open_horizons.allocation_size()
+        };
+        self.segments.values().map(measure_segment).sum()
+    }
+
+    #[inline]
+    pub fn add_record(&mut self, record_index: u64, record: &Record<'_>, byte_count: usize) {
+        let segment_number = record_index / self.segment_record_count;
+        self.update_segment(
+            segment_number,
+            1,
+            byte_count as u64,
+            record.timestamp,
+            |segment| {
+                if let Event::Write(write) = &record.event {
+                    segment.raise_horizon(write.bank_id, write.get_created_at(record.timestamp));
+                }
+            },
+        );
+    }
+
+    pub fn merge_summaries(&mut self, other: Self) {
+        for (number, part) in other.segments {
+            if part.record_count == self.segment_record_count
+                && !self.segments.contains_key(&number)
+            {
+                self.byte_count += part.byte_count;
+                self.segments.insert(number, part);
+                continue;
+            }
+            self.update_segment(
+                number,
+                part.record_count,
+                part.byte_count,
+                part.last_timestamp,
+                |segment| {
+                    for (bank_id, created_at) in part.open_horizons {
+                        segment.raise_horizon(bank_id, created_at);
+                    }
+                },
+            );
+        }
+    }
+
+    #[inline]
+    fn update_segment(
+        &mut self,
+        segment_number: u64,
+        record_count: u64,
+        byte_count: u64,
+        timestamp: Timestamp,
+        raise_horizons: impl FnOnce(&mut SegmentSummary),
+    ) {
+        self.byte_count += byte_count;
+        let segment = match self.segments.last_entry() {
+            Some(entry) if *entry.key() == segment_number => entry.into_mut(),
+            _ => self
+                .segments
+                .entry(segment_number)
+                .or_insert_with(|| SegmentSummary {
+                    record_count: 0,
+                    byte_count: 0,
+                    last_timestamp: timestamp,
+                    open_horizons: self.seed.build_map(),
+                    horizons: Box::default(),
+                }),
+        };
+        segment.record_count += record_count;
+        segment.byte_count += byte_count;
+        segment.last_timestamp = timestamp.max(segment.last_timestamp);
+        raise_horizons(segment);
+        if segment.record_count == self.segment_record_count {
+            segment.seal_horizons();
+        }
+    }
+
+    pub fn expire_segments(&mut self, first_retained_index: u64) {
+        let expired_numbers = ..first_retained_index / self.segment_record_count;
+        for (_, segment) in self.segments.extract_if(expired_numbers, |_, _| true) {
+            self.byte_count -= segment.byte_count;
+        }
+    }
+
+    /// Checks that every segment has as many records as it has in `record_indexes`.
+    pub fn check_coverage(&self, record_indexes: Range<u64>) -> Result<(), CoverageError> {
+        let size = self.segment_record_count;
+        let expected_numbers = record_indexes.start / size..record_indexes.end.div_ceil(size);
+        for segment_number in expected_numbers.chain(self.segments.keys().copied()) {
+            let segment = self.segments.get(&segment_number);
+            let actual_count = segment.map_or(0, |segment| segment.record_count);
+            let expected_count =
+                (record_indexes.end.saturating_sub(segment_number * size)).min(size);
+            if actual_count != expected_count {
+                return Err(CoverageError {
+                    segment_number,
+                    actual_count,
+                    expected_count,
+                });
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,34 @@
+use heronfield_protocol::{BankId, OperationId, Parameters};
+
+use super::HistoryIndex;
+use crate::HashSeed;
+
+#[test]
+fn find_retained_records_across_the_32_bit_boundary() {
+    let parameters = Parameters {
+        retention_bytes: 1 << 20,
+        segment_record_count: 1000,
+        ..Parameters::default()
+    };
+    let first_index = (3_u64 << 32) / 1000 * 1000 - 20_000;
+    let mut index = HistoryIndex::new(&parameters, HashSeed([1; 16]), first_index..first_index);
+    let hash_id = |index: &HistoryIndex, record_index: u64| {
+        index.hash_id(BankId(1), OperationId::from_u128(record_index.into()))
+    };
+    for end in (first_index..first_index + 40_000).step_by(1000) {
+        let start = first_index.max(end - 5000);
+        index.expire_records(start);
+        for record_index in end..end + 1000 {
+            index.insert_id(hash_id(&index, record_index), record_index);
+        }
+        for record_index in start - 1000..end + 1000 {
+            let hash = hash_id(&index, record_index);
+            let expected = (record_index >= start).then_some(record_index);
+            assert_eq!(
+                index.find_candidate(hash, start..end + 1000, Some),
+                expected
+            );
+        }
+    }
+    assert!(index.get_memory_bytes() < 11 * 6000);
+}

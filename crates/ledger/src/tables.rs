@@ -1,0 +1,246 @@
+//! The mutable part of the state: accounts, banks, keys, issuance accounts and a few counters.
+//!
+//! Invariants:
+//! - After the opening, only [`Tables::apply_record`] changes a row, so equal histories give equal
+//!   bytes, whatever the [`HashSeed`].
+//! - In each currency, the balances and the issuance account sum to zero.
+//! - The root is the hash of the counters and of each table's size and Merkle root.
+
+mod apply;
+mod image;
+mod lookups;
+mod opening;
+mod pages;
+pub(crate) mod rows;
+mod table;
+
+use std::collections::BTreeMap;
+
+pub use apply::ApplyError;
+use borsh::{BorshDeserialize, BorshSerialize};
+use heronfield_protocol::{
+    AccountId, AccountState, BankId, Currency, Digest, PublicKey, Timestamp,
+};
+pub use image::{ImageError, ImageImporter, ImageManifest, MAX_CHUNK_HEIGHT, Snapshot};
+use lookups::Lookups;
+pub use opening::{OpeningAccount, OpeningError};
+use rows::{AccountRow, BankRow, IssuanceRow, KeyRow};
+use table::{RawTable, Table};
+
+use crate::prefetch::prefetch_line;
+
+const TABLE_COUNT: usize = 4;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Counters {
+    record_count: u64,
+    sequence: u64,
+    first_retained_index: u64,
+    key_version: u64,
+    /// The timestamp of the last record.
+    timestamp: Timestamp,
+}
+
+/// A key with which a bank may connect and sign.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BankKey {
+    /// The owner.
+    pub bank_id: BankId,
+    /// The key.
+    pub public_key: PublicKey,
+    /// The first block time at which the key is invalid; `u64::MAX` unless it is being retired.
+    pub expires_at: Timestamp,
+}
+
+/// The two sides of one currency, in minor units. They always sum to zero.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct CurrencyTotals {
+    /// The sum of the banks' balances.
+    pub account_sum: i128,
+    /// The balance of the issuance account.
+    pub issuance_balance: i128,
+}
+
+/// The mutable part of the replicated state.
+pub struct Tables {
+    counters: Counters,
+    accounts: Table<AccountRow>,
+    banks: Table<BankRow>,
+    keys: Table<KeyRow>,
+    issuance: Table<IssuanceRow>,
+    lookups: Lookups,
+}
+
+impl Tables {
+    fn assemble_tables(
+        counters: Counters,
+        raw_tables: [RawTable; TABLE_COUNT],
+        lookups: Lookups,
+    ) -> Self {
+        let [accounts, banks, keys, issuance] = raw_tables;
+        Self {
+            counters,
+            accounts: accounts.into(),
+            banks: banks.into(),
+            keys: keys.into(),
+            issuance: issuance.into(),
+            lookups,
+        }
+    }
+
+    /// Returns the tables in the order of the root and of images.
+    fn get_raw_tables(&mut self) -> [&mut RawTable; TABLE_COUNT] {
+        [
+            &mut self.accounts.raw,
+            &mut self.banks.raw,
+            &mut self.keys.raw,
+            &mut self.issuance.raw,
+        ]
+    }
+
+    /// Returns an independent copy. It shares the rows copy-on-write and has no Merkle tree.
+    pub fn fork(&mut self) -> Self {
+        let raw_tables = self.get_raw_tables().map(RawTable::fork_table);
+        Self::assemble_tables(self.counters, raw_tables, self.lookups.clone())
+    }
+
+    /// Returns the root. The first call hashes every row, later ones only the changed rows.
+    pub fn compute_root(&mut self) -> Digest {
+        let roots = (self.get_raw_tables())
+            .map(|table| (table.byte_count as u64, table.update_tree().get_root()));
+        hash_roots(&self.counters, roots)
+    }
+
+    /// Returns the number of records applied since the opening, which is the next record's index.
+    pub fn get_record_count(&self) -> u64 {
+        self.counters.record_count
+    }
+
+    /// Returns the sequence number of the last write, or 0.
+    pub fn get_sequence(&self) -> u64 {
+        self.counters.sequence
+    }
+
+    /// Returns the timestamp of the last record, or 0.
+    pub fn get_timestamp(&self) -> Timestamp {
+        self.counters.timestamp
+    }
+
+    /// Returns the index of the oldest record in the state, which is the start of a segment.
+    pub fn get_first_retained_index(&self) -> u64 {
+        self.counters.first_retained_index
+    }
+
+    /// Returns a number that changes whenever [`Self::list_bank_keys`] does.
+    pub fn get_key_version(&self) -> u64 {
+        self.counters.key_version
+    }
+
+    /// Returns the keys of all banks, the operators included.
+    pub fn list_bank_keys(&self) -> Vec<BankKey> {
+        let describe_key = |(_, key): (u32, &KeyRow)| BankKey {
+            bank_id: BankId(self.banks.get_row(key.bank_index).bank_id),
+            public_key: PublicKey(key.public_key),
+            expires_at: Timestamp(key.expires_at),
+        };
+        self.keys.iterate_rows().map(describe_key).collect()
+    }
+
+    /// Returns an account and its bank.
+    pub fn get_account(&self, account_id: AccountId) -> Option<(BankId, AccountState)> {
+        let (_, row) = self.find_account(account_id)?;
+        Some((BankId(row.bank_id), row.build_state()))
+    }
+
+    /// Returns every account and its bank, in the order of opening.
+    pub fn iterate_accounts(&self) -> impl Iterator<Item = (BankId, AccountState)> {
+        (self.accounts.iterate_rows()).map(|(_, row)| (BankId(row.bank_id), row.build_state()))
+    }
+
+    /// Adds up the rows of each currency, for an audit.
+    pub fn compute_currency_totals(&self) -> BTreeMap<Currency, CurrencyTotals> {
+        let mut totals = BTreeMap::<_, CurrencyTotals>::new();
+        for (_, row) in self.accounts.iterate_rows() {
+            totals.entry(row.get_currency()).or_default().account_sum += i128::from(row.balance);
+        }
+        for (_, row) in self.issuance.iterate_rows() {
+            if let Some(currency) = Currency::from_bytes(row.currency) {
+                totals.entry(currency).or_default().issuance_balance = row.balance;
+            }
+        }
+        totals
+    }
+
+    /// Returns the sum of a bank's balances in `currency`; for the operators, the issuance account.
+    pub fn get_position(&self, bank_id: BankId, currency: Currency) -> i128 {
+        if bank_id == BankId::OPERATORS {
+            return self
+                .find_issuance(currency)
+                .map_or(0, |(_, row)| row.balance);
+        }
+        self.find_bank(bank_id).map_or(0, |(bank_index, _)| {
+            self.lookups.banks[bank_index as usize].get_position(currency)
+        })
+    }
+
+    #[inline]
+    pub(crate) fn find_account(&self, account_id: AccountId) -> Option<(u32, &AccountRow)> {
+        let (hash, shard) = self.lookups.locate_account(account_id);
+        shard.find_value(hash, |row_index| {
+            let row = self.accounts.get_row(row_index);
+            (row.account_id == account_id.0).then_some((row_index, row))
+        })
+    }
+
+    pub(crate) fn find_bank(&self, bank_id: BankId) -> Option<(u32, &BankRow)> {
+        let row_index = *self.lookups.bank_indexes.get(&bank_id)?;
+        Some((row_index, self.banks.get_row(row_index)))
+    }
+
+    pub(crate) fn find_key(&self, public_key: PublicKey) -> Option<(u32, &KeyRow)> {
+        let row_index = *self.lookups.key_indexes.get(&public_key)?;
+        Some((row_index, self.keys.get_row(row_index)))
+    }
+
+    pub(crate) fn find_issuance(&self, currency: Currency) -> Option<(u32, &IssuanceRow)> {
+        (self.issuance.iterate_rows()).find(|(_, row)| row.currency == currency.to_bytes())
+    }
+
+    #[inline]
+    pub(crate) fn get_bank(&self, bank_index: u32) -> &BankRow {
+        self.banks.get_row(bank_index)
+    }
+
+    /// Returns the index of the bank's row, if `public_key` is one of its keys at `timestamp`.
+    #[inline]
+    pub(crate) fn authorize_key(
+        &self,
+        bank_id: BankId,
+        public_key: PublicKey,
+        timestamp: Timestamp,
+    ) -> Option<u32> {
+        let (_, key) = self.find_key(public_key)?;
+        let is_owner = self.get_bank(key.bank_index).bank_id == bank_id.0;
+        (is_owner && timestamp.0 < key.expires_at).then_some(key.bank_index)
+    }
+
+    /// Prefetches the look-up entries of `account_ids`, then their rows.
+    #[inline]
+    pub(crate) fn prefetch_accounts(&self, account_ids: &[AccountId]) {
+        for &account_id in account_ids {
+            let (hash, shard) = self.lookups.locate_account(account_id);
+            shard.prefetch_bucket(hash);
+        }
+        for &account_id in account_ids {
+            let (hash, shard) = self.lookups.locate_account(account_id);
+            if let Some(row_index) = shard.find_value(hash, Some) {
+                prefetch_line(self.accounts.get_row(row_index));
+            }
+        }
+    }
+}
+
+/// Returns the root of the tables, given each one's size in bytes and Merkle root.
+fn hash_roots(counters: &Counters, roots: [(u64, Digest); TABLE_COUNT]) -> Digest {
+    Digest::compute_encoded("heronfield/tables", &(counters, roots))
+}

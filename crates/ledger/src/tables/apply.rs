@@ -1,0 +1,245 @@
+//! Applies records to the tables: the one path of execution, restart, state transfer and audit.
+//!
+//! Policy (limits, blocks, quotas) is the executor's. This module checks only what keeps the tables
+//! well-formed and money conserved, and returns an error for any record that would not.
+
+use heronfield_protocol::record::decode_records;
+use heronfield_protocol::{
+    AccountId, BankId, Command, Currency, Event, FormatError, PublicKey, Record, ResultCode,
+    Transfer, WriteEvent,
+};
+
+use super::Tables;
+use super::rows::{AccountRow, BankRow, IssuanceRow, KeyRow};
+use crate::prefetch::PREFETCH_BATCH_SIZE;
+
+/// Why a record does not fit the tables. A record from the executor or a certified history always does.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ApplyError {
+    /// The bytes are not a record.
+    #[error("malformed record: {0}")]
+    Format(#[from] FormatError),
+    /// A counter or time in the record does not follow from the previous records.
+    #[error("record has {field} {value}, which cannot follow {previous}")]
+    Order {
+        /// The name of the field.
+        field: &'static str,
+        /// The value in the record.
+        value: u64,
+        /// The value in the tables.
+        previous: u64,
+    },
+    /// The record names an account that does not exist.
+    #[error("account {0} does not exist")]
+    UnknownAccount(AccountId),
+    /// The record names a bank that does not exist.
+    #[error("bank {0} does not exist")]
+    UnknownBank(BankId),
+    /// The account exists already.
+    #[error("account_id {0} is used twice")]
+    DuplicateAccount(AccountId),
+    /// The bank exists already.
+    #[error("bank_id {0} is used twice")]
+    DuplicateBank(BankId),
+    /// The key is registered already.
+    #[error("public key {0} is used twice")]
+    DuplicateKey(PublicKey),
+    /// The account has another currency than the record.
+    #[error("account {0} does not have the currency of the record")]
+    Currency(AccountId),
+    /// The amount is out of range, or would take a sum of the account out of range.
+    #[error("amount {1} is out of range for account {0}")]
+    Amount(AccountId, i64),
+}
+
+impl Tables {
+    /// Decodes and applies the records of `bytes`. After an error the tables must be discarded.
+    pub fn apply_records(&mut self, bytes: &[u8]) -> Result<(), ApplyError> {
+        let mut records = decode_records(bytes);
+        let mut batch = Vec::with_capacity(PREFETCH_BATCH_SIZE);
+        let mut account_ids = Vec::with_capacity(2 * PREFETCH_BATCH_SIZE);
+        loop {
+            for record in records.by_ref().take(PREFETCH_BATCH_SIZE) {
+                let record = record?;
+                if let Event::Write(WriteEvent {
+                    command: Command::Transfer(transfer),
+                    ..
+                }) = &record.event
+                {
+                    account_ids.extend([transfer.debit_account, transfer.credit_account]);
+                }
+                batch.push(record);
+            }
+            if batch.is_empty() {
+                return Ok(());
+            }
+            self.prefetch_accounts(&account_ids);
+            batch
+                .iter()
+                .try_for_each(|record| self.apply_record(record))?;
+            batch.clear();
+            account_ids.clear();
+        }
+    }
+
+    /// Applies the next record. After an error the tables must be discarded.
+    pub fn apply_record(&mut self, record: &Record<'_>) -> Result<(), ApplyError> {
+        let counters = &mut self.counters;
+        let expected_sequence =
+            counters.sequence + u64::from(matches!(record.event, Event::Write(_)));
+        require_order(
+            "sequence",
+            record.sequence,
+            counters.sequence,
+            record.sequence == expected_sequence,
+        )?;
+        require_order(
+            "timestamp",
+            record.timestamp.0,
+            counters.timestamp.0,
+            record.timestamp >= counters.timestamp,
+        )?;
+        counters.sequence = record.sequence;
+        counters.timestamp = record.timestamp;
+        counters.record_count += 1;
+        match record.event {
+            Event::Write(ref write) if write.result == ResultCode::Ok => self.apply_write(write),
+            Event::Write(_) => Ok(()),
+            Event::HorizonAdvanced { bank_id, horizon } => {
+                let bank = self.get_bank_mut(bank_id)?;
+                bank.min_created_at = bank.min_created_at.max(horizon.0.saturating_add(1));
+                Ok(())
+            }
+            Event::RetentionAdvanced {
+                first_retained_index: index,
+            } => {
+                let previous = std::mem::replace(&mut counters.first_retained_index, index);
+                let is_valid = previous < index && index < counters.record_count;
+                require_order("first_retained_index", index, previous, is_valid)
+            }
+            Event::ReadsCharged {
+                bank_id,
+                refilled_at,
+            } => {
+                self.get_bank_mut(bank_id)?.reads_refilled_at = refilled_at.0;
+                Ok(())
+            }
+        }
+    }
+
+    #[inline]
+    fn apply_write(&mut self, write: &WriteEvent<'_>) -> Result<(), ApplyError> {
+        match &write.command {
+            Command::Transfer(transfer) => self.apply_transfer(transfer),
+        }
+    }
+
+    #[inline]
+    fn apply_transfer(&mut self, transfer: &Transfer<'_>) -> Result<(), ApplyError> {
+        let (account_id, amount) = (transfer.debit_account, transfer.amount.0);
+        let currency = transfer.currency.ok_or(ApplyError::Currency(account_id))?;
+        if amount <= 0 {
+            return Err(ApplyError::Amount(account_id, amount));
+        }
+        self.add_to_balance(account_id, currency, -amount)?;
+        self.add_to_balance(transfer.credit_account, currency, amount)
+    }
+
+    #[inline]
+    fn add_to_balance(
+        &mut self,
+        account_id: AccountId,
+        currency: Currency,
+        amount: i64,
+    ) -> Result<(), ApplyError> {
+        let account = self.get_account_mut(account_id)?;
+        if account.currency != currency.to_bytes() {
+            return Err(ApplyError::Currency(account_id));
+        }
+        account.balance =
+            (account.balance.checked_add(amount)).ok_or(ApplyError::Amount(account_id, amount))?;
+        let bank_index = account.bank_index as usize;
+        self.lookups.banks[bank_index].add_to_position(currency, amount);
+        Ok(())
+    }
+
+    /// Takes `amount` from the issuance account of `currency`, which is created on first use.
+    pub(super) fn debit_issuance(&mut self, currency: Currency, amount: i64) {
+        let row_index = match self.find_issuance(currency) {
+            Some((row_index, _)) => row_index,
+            None => self.issuance.push_row(IssuanceRow {
+                currency: currency.to_bytes(),
+                ..IssuanceRow::default()
+            }),
+        };
+        // The balance mirrors a sum of at most 2^32 64-bit balances, so it cannot overflow.
+        self.issuance.get_row_mut(row_index).balance -= i128::from(amount);
+    }
+
+    #[inline]
+    fn get_account_mut(&mut self, account_id: AccountId) -> Result<&mut AccountRow, ApplyError> {
+        let (row_index, _) =
+            (self.find_account(account_id)).ok_or(ApplyError::UnknownAccount(account_id))?;
+        Ok(self.accounts.get_row_mut(row_index))
+    }
+
+    fn get_bank_mut(&mut self, bank_id: BankId) -> Result<&mut BankRow, ApplyError> {
+        let (row_index, _) = self
+            .find_bank(bank_id)
+            .ok_or(ApplyError::UnknownBank(bank_id))?;
+        Ok(self.banks.get_row_mut(row_index))
+    }
+
+    pub(super) fn insert_account(&mut self, row: AccountRow) -> Result<(), ApplyError> {
+        let account_id = AccountId(row.account_id);
+        if self.find_account(account_id).is_some() {
+            return Err(ApplyError::DuplicateAccount(account_id));
+        }
+        self.lookups.add_account(self.accounts.push_row(row), &row);
+        self.banks.get_row_mut(row.bank_index).account_count += 1;
+        Ok(())
+    }
+
+    /// Inserts a bank and returns the index of its row.
+    pub(super) fn insert_bank(&mut self, row: BankRow) -> Result<u32, ApplyError> {
+        if self.find_bank(BankId(row.bank_id)).is_some() {
+            return Err(ApplyError::DuplicateBank(BankId(row.bank_id)));
+        }
+        let row_index = self.banks.push_row(row);
+        self.lookups.add_bank(row_index, &row);
+        Ok(row_index)
+    }
+
+    pub(super) fn insert_key(
+        &mut self,
+        bank_index: u32,
+        public_key: PublicKey,
+    ) -> Result<(), ApplyError> {
+        if self.find_key(public_key).is_some() {
+            return Err(ApplyError::DuplicateKey(public_key));
+        }
+        let row = KeyRow {
+            public_key: public_key.0,
+            expires_at: u64::MAX,
+            bank_index,
+            ..KeyRow::default()
+        };
+        self.lookups.add_key(self.keys.push_row(row), &row);
+        self.counters.key_version += 1;
+        Ok(())
+    }
+}
+
+#[inline]
+fn require_order(
+    field: &'static str,
+    value: u64,
+    previous: u64,
+    is_valid: bool,
+) -> Result<(), ApplyError> {
+    is_valid.then_some(()).ok_or(ApplyError::Order {
+        field,
+        value,
+        previous,
+    })
+}

@@ -1,0 +1,269 @@
+//! Images of the tables: a manifest and a list of chunks.
+//!
+//! A chunk is the rows under one Merkle node, `chunk_height` levels above the leaves; a table that
+//! is smaller than that is one chunk. Chunks are numbered through the tables in order. The manifest
+//! lists those nodes, so it hashes to the root of the tables, each chunk is verified on its own, and
+//! two images share every chunk whose digest is equal.
+
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use heronfield_protocol::merkle::{self, FAN_OUT};
+use heronfield_protocol::{Currency, Digest};
+
+use super::lookups::Lookups;
+use super::pages::LEAF_BYTES;
+use super::table::RawTable;
+use super::{Counters, TABLE_COUNT, Tables, hash_roots};
+use crate::HashSeed;
+
+/// The largest `chunk_height`, which gives chunks of 1 MiB. Each step down divides the size by 4.
+pub const MAX_CHUNK_HEIGHT: u8 = 6;
+
+/// Why a manifest or a chunk is not part of the expected image.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ImageError {
+    /// The manifest is inconsistent or hashes to another root.
+    #[error("the image manifest does not hash to the root {0}")]
+    Manifest(Digest),
+    /// The chunk has the wrong index, size or content.
+    #[error("image chunk {0} does not match the manifest")]
+    Chunk(usize),
+    /// The chunk has not been added.
+    #[error("image chunk {0} is missing")]
+    MissingChunk(usize),
+    /// The image matches its root, but no execution produces such a row.
+    #[error("row {1} of the {0} table is invalid")]
+    Row(&'static str, u32),
+}
+
+/// The description of an image. Trust it only after [`Self::verify_root`].
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ImageManifest {
+    counters: Counters,
+    chunk_height: u8,
+    table_byte_counts: [u64; TABLE_COUNT],
+    chunk_digests: Vec<Digest>,
+}
+
+struct ChunkLocation {
+    table_index: usize,
+    leaf_indexes: Range<usize>,
+    /// The height of the chunk's node.
+    height: usize,
+}
+
+impl ImageManifest {
+    /// Returns the number of records that the image includes.
+    pub fn get_record_count(&self) -> u64 {
+        self.counters.record_count
+    }
+
+    /// Returns the height of the chunks' nodes. Any height gives a valid manifest for one root.
+    pub fn get_chunk_height(&self) -> u8 {
+        self.chunk_height
+    }
+
+    /// Returns the digest of each chunk.
+    pub fn get_chunk_digests(&self) -> &[Digest] {
+        &self.chunk_digests
+    }
+
+    /// Returns the size of a chunk in bytes, or 0 if there is no such chunk.
+    pub fn get_chunk_length(&self, chunk_index: usize) -> usize {
+        let location = self.locate_chunk(chunk_index);
+        location.map_or(0, |location| location.leaf_indexes.len() * LEAF_BYTES)
+    }
+
+    /// Returns the root of the tables, or `None` if the manifest is inconsistent.
+    pub fn compute_root(&self) -> Option<Digest> {
+        let mut digests = self.chunk_digests.as_slice();
+        let mut roots = [(0, Digest::default()); TABLE_COUNT];
+        for (root, byte_count) in roots.iter_mut().zip(self.table_byte_counts) {
+            let chunk_count = count_leaves(byte_count).div_ceil(self.get_chunk_leaf_count());
+            *root = (
+                byte_count,
+                merkle::compute_root(digests.split_off(..chunk_count)?),
+            );
+        }
+        (digests.is_empty() && self.chunk_height <= MAX_CHUNK_HEIGHT)
+            .then(|| hash_roots(&self.counters, roots))
+    }
+
+    /// Checks that the manifest describes the tables with `root`.
+    pub fn verify_root(&self, root: Digest) -> Result<(), ImageError> {
+        (self.compute_root() == Some(root))
+            .then_some(())
+            .ok_or(ImageError::Manifest(root))
+    }
+
+    /// Checks that `bytes` are the chunk at `chunk_index`.
+    pub fn verify_chunk(&self, chunk_index: usize, bytes: &[u8]) -> Result<(), ImageError> {
+        let error = ImageError::Chunk(chunk_index);
+        let location = (self.locate_chunk(chunk_index))
+            .filter(|location| location.leaf_indexes.len() * LEAF_BYTES == bytes.len())
+            .ok_or(error.clone())?;
+        let mut leaves = Vec::with_capacity(location.leaf_indexes.len());
+        merkle::hash_leaves(bytes.chunks(LEAF_BYTES), &mut leaves);
+        let digest = merkle::compute_subtree_root(&leaves, location.height);
+        (self.chunk_digests.get(chunk_index) == Some(&digest))
+            .then_some(())
+            .ok_or(error)
+    }
+
+    fn get_chunk_leaf_count(&self) -> usize {
+        FAN_OUT.pow(self.chunk_height.min(MAX_CHUNK_HEIGHT).into())
+    }
+
+    fn locate_chunk(&self, mut chunk_index: usize) -> Option<ChunkLocation> {
+        let chunk_leaf_count = self.get_chunk_leaf_count();
+        for (table_index, leaf_count) in self
+            .table_byte_counts
+            .map(count_leaves)
+            .into_iter()
+            .enumerate()
+        {
+            let chunk_count = leaf_count.div_ceil(chunk_leaf_count);
+            if chunk_index < chunk_count {
+                let start = chunk_index * chunk_leaf_count;
+                return Some(ChunkLocation {
+                    table_index,
+                    leaf_indexes: start..leaf_count.min(start + chunk_leaf_count),
+                    height: merkle::compute_height(leaf_count.min(chunk_leaf_count) as u64),
+                });
+            }
+            chunk_index -= chunk_count;
+        }
+        None
+    }
+}
+
+fn count_leaves(byte_count: u64) -> usize {
+    byte_count.div_ceil(LEAF_BYTES as u64) as usize
+}
+
+/// The tables at one record count, unaffected by later records. It shares their unchanged pages.
+pub struct Snapshot {
+    manifest: ImageManifest,
+    tables: [RawTable; TABLE_COUNT],
+}
+
+impl Snapshot {
+    /// Returns the manifest of the image.
+    pub fn get_manifest(&self) -> &ImageManifest {
+        &self.manifest
+    }
+
+    /// Appends the chunk at `chunk_index` to `output`, or nothing if there is no such chunk.
+    pub fn read_chunk(&self, chunk_index: usize, output: &mut Vec<u8>) {
+        if let Some(location) = self.manifest.locate_chunk(chunk_index) {
+            let pages = &self.tables[location.table_index].pages;
+            for leaf_index in location.leaf_indexes {
+                output.extend_from_slice(pages.get_leaf(leaf_index));
+            }
+        }
+    }
+}
+
+impl Tables {
+    /// Takes a snapshot without copying any row. `chunk_height` is capped at [`MAX_CHUNK_HEIGHT`].
+    pub fn take_snapshot(&mut self, chunk_height: u8) -> Snapshot {
+        let chunk_height = chunk_height.min(MAX_CHUNK_HEIGHT);
+        let mut chunk_digests = Vec::new();
+        let tables = self.get_raw_tables().map(|table| {
+            let tree = table.update_tree();
+            chunk_digests.extend(tree.get_level(tree.get_height().min(chunk_height.into())));
+            table.fork_table()
+        });
+        let manifest = ImageManifest {
+            counters: self.counters,
+            chunk_height,
+            table_byte_counts: tables.each_ref().map(|table| table.byte_count as u64),
+            chunk_digests,
+        };
+        Snapshot { manifest, tables }
+    }
+
+    /// Fills the empty look-ups from imported rows, checking what other code relies on.
+    fn index_rows(&mut self) -> Result<(), ImageError> {
+        for (row_index, row) in self.banks.iterate_rows() {
+            self.lookups.add_bank(row_index, row);
+        }
+        let bank_count = self.banks.get_row_count();
+        for (row_index, row) in self.keys.iterate_rows() {
+            if row.bank_index >= bank_count {
+                return Err(ImageError::Row("key", row_index));
+            }
+            self.lookups.add_key(row_index, row);
+        }
+        for (row_index, row) in self.accounts.iterate_rows() {
+            if row.bank_index >= bank_count || Currency::from_bytes(row.currency).is_none() {
+                return Err(ImageError::Row("account", row_index));
+            }
+            self.lookups.add_account(row_index, row);
+        }
+        Ok(())
+    }
+}
+
+/// Rebuilds the tables from chunks, which may arrive in any order.
+pub struct ImageImporter {
+    image: Snapshot,
+    is_chunk_present: Vec<bool>,
+}
+
+impl ImageImporter {
+    /// Verifies `manifest` against `expected_root`, then allocates the tables.
+    pub fn new(manifest: ImageManifest, expected_root: Digest) -> Result<Self, ImageError> {
+        manifest.verify_root(expected_root)?;
+        let tables = manifest
+            .table_byte_counts
+            .map(|size| RawTable::with_size(size as usize));
+        Ok(Self {
+            is_chunk_present: vec![false; manifest.chunk_digests.len()],
+            image: Snapshot { manifest, tables },
+        })
+    }
+
+    /// Returns the verified manifest.
+    pub fn get_manifest(&self) -> &ImageManifest {
+        &self.image.manifest
+    }
+
+    /// Verifies a chunk and copies it in. An invalid chunk changes nothing.
+    pub fn add_chunk(&mut self, chunk_index: usize, bytes: &[u8]) -> Result<(), ImageError> {
+        let Snapshot { manifest, tables } = &mut self.image;
+        manifest.verify_chunk(chunk_index, bytes)?;
+        let location = manifest
+            .locate_chunk(chunk_index)
+            .ok_or(ImageError::Chunk(chunk_index))?;
+        let pages = &mut tables[location.table_index].pages;
+        for (leaf_index, leaf) in location.leaf_indexes.zip(bytes.as_chunks().0) {
+            *pages.get_leaf_mut(leaf_index) = *leaf;
+        }
+        self.is_chunk_present[chunk_index] = true;
+        Ok(())
+    }
+
+    /// Builds the look-ups and returns the tables.
+    pub fn finish(self, seed: HashSeed) -> Result<Tables, ImageError> {
+        if let Some(chunk_index) = self
+            .is_chunk_present
+            .iter()
+            .position(|is_present| !is_present)
+        {
+            return Err(ImageError::MissingChunk(chunk_index));
+        }
+        let Snapshot { manifest, tables } = self.image;
+        let mut tables =
+            Tables::assemble_tables(manifest.counters, tables, Lookups::new(seed, 0, 0));
+        let quota_sum = tables
+            .banks
+            .iterate_rows()
+            .map(|(_, bank)| u64::from(bank.account_quota))
+            .sum();
+        tables.lookups = Lookups::new(seed, tables.accounts.get_row_count().into(), quota_sum);
+        tables.index_rows()?;
+        Ok(tables)
+    }
+}

@@ -1,0 +1,85 @@
+//! A byte array in copy-on-write pages, addressed by Merkle leaf.
+
+use std::sync::Arc;
+
+/// The size of a Merkle leaf. Four accounts per leaf keep the tree at 11 bytes per account.
+pub(crate) const LEAF_BYTES: usize = 256;
+const PAGE_LEAF_COUNT: usize = 64;
+
+pub(crate) type Leaf = [u8; LEAF_BYTES];
+
+#[derive(Clone)]
+#[repr(C, align(64))]
+struct Page([Leaf; PAGE_LEAF_COUNT]);
+
+/// A write to an owned page needs no atomic operation, which `Arc::make_mut` would.
+enum PageSlot {
+    Owned(Box<Page>),
+    #[expect(
+        clippy::redundant_allocation,
+        reason = "a page changes hands without being copied"
+    )]
+    Shared(Arc<Box<Page>>),
+    /// Only inside the two conversions below.
+    Vacant,
+}
+
+impl PageSlot {
+    fn share_page(&mut self) -> Self {
+        let page = match std::mem::replace(self, Self::Vacant) {
+            Self::Owned(page) => Arc::new(page),
+            Self::Shared(page) => page,
+            Self::Vacant => unreachable!("a slot is refilled before it is used"),
+        };
+        *self = Self::Shared(Arc::clone(&page));
+        Self::Shared(page)
+    }
+
+    #[cold]
+    fn unshare_page(&mut self) {
+        *self = match std::mem::replace(self, Self::Vacant) {
+            Self::Shared(page) => Self::Owned(Arc::unwrap_or_clone(page)),
+            slot => slot,
+        };
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Pages(Vec<PageSlot>);
+
+impl Pages {
+    /// Appends zeroed pages until there are at least `leaf_count` leaves.
+    pub fn reserve_leaves(&mut self, leaf_count: usize) {
+        while self.0.len() * PAGE_LEAF_COUNT < leaf_count {
+            let page = Box::new(Page([[0; LEAF_BYTES]; PAGE_LEAF_COUNT]));
+            self.0.push(PageSlot::Owned(page));
+        }
+    }
+
+    /// Returns a copy that shares every page until either side writes to it.
+    pub fn share_pages(&mut self) -> Self {
+        Self(self.0.iter_mut().map(PageSlot::share_page).collect())
+    }
+
+    #[inline]
+    pub fn get_leaf(&self, leaf_index: usize) -> &Leaf {
+        let page = match &self.0[leaf_index / PAGE_LEAF_COUNT] {
+            PageSlot::Owned(page) => page,
+            PageSlot::Shared(page) => &**page,
+            PageSlot::Vacant => unreachable!("a slot is refilled before it is used"),
+        };
+        &page.0[leaf_index % PAGE_LEAF_COUNT]
+    }
+
+    #[inline]
+    pub fn get_leaf_mut(&mut self, leaf_index: usize) -> &mut Leaf {
+        let slot = &mut self.0[leaf_index / PAGE_LEAF_COUNT];
+        if !matches!(slot, PageSlot::Owned(_)) {
+            slot.unshare_page();
+        }
+        let PageSlot::Owned(page) = slot else {
+            unreachable!("the page was unshared above")
+        };
+        &mut page.0[leaf_index % PAGE_LEAF_COUNT]
+    }
+}

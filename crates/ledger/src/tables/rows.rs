@@ -1,0 +1,109 @@
+//! The fixed-size rows. Their bytes, with little-endian integers, are hashed and stored as they are.
+
+use heronfield_protocol::{AccountId, AccountState, Amount, BankId, Currency, Timestamp};
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
+
+const _: () = assert!(cfg!(target_endian = "little"), "rows are little-endian");
+
+/// A type whose size divides the size of a Merkle leaf.
+pub(crate) trait Row: FromBytes + IntoBytes + Immutable + KnownLayout {}
+
+impl<T: FromBytes + IntoBytes + Immutable + KnownLayout> Row for T {}
+
+/// An account, in one cache line. Rows are never removed, so an account id is never reused.
+#[derive(Clone, Copy, Default, FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(C)]
+pub(crate) struct AccountRow {
+    pub account_id: u64,
+    pub balance: i64,
+    pub credit_limit: i64,
+    pub held: i64,
+    pub bank_id: u32,
+    /// The index of the bank's row, which saves a look-up per transfer.
+    pub bank_index: u32,
+    pub currency: [u8; 3],
+    pub is_debit_blocked: u8,
+    pub is_credit_blocked: u8,
+    pub is_closed: u8,
+    pub reserved: [u8; 18],
+}
+
+impl AccountRow {
+    #[inline]
+    pub fn get_currency(&self) -> Currency {
+        Currency::from_bytes(self.currency).expect("currencies are checked on insertion and import")
+    }
+
+    /// Returns the largest amount that may be debited or held.
+    #[inline]
+    pub fn compute_available(&self) -> i128 {
+        i128::from(self.balance) - i128::from(self.held) + i128::from(self.credit_limit)
+    }
+
+    pub fn build_state(&self) -> AccountState {
+        AccountState {
+            account_id: AccountId(self.account_id),
+            currency: self.get_currency(),
+            balance: Amount(self.balance),
+            credit_limit: Amount(self.credit_limit),
+            held: Amount(self.held),
+            is_debit_blocked: self.is_debit_blocked != 0,
+            is_credit_blocked: self.is_credit_blocked != 0,
+            is_closed: self.is_closed != 0,
+        }
+    }
+}
+
+/// A member bank, or the operators.
+#[derive(Clone, Copy, Default, FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(C)]
+pub(crate) struct BankRow {
+    /// The highest `created_at` among the bank's expired writes, plus one; 0 if there are none.
+    pub min_created_at: u64,
+    /// The block time at which the bank's read budget is full again.
+    pub reads_refilled_at: u64,
+    pub bank_id: u32,
+    pub account_count: u32,
+    pub account_quota: u32,
+    pub hold_count: u32,
+    pub hold_quota: u32,
+    pub is_suspended: u8,
+    pub reserved: [u8; 27],
+}
+
+impl BankRow {
+    pub fn new(bank_id: BankId, account_quota: u32, hold_quota: u32) -> Self {
+        Self {
+            bank_id: bank_id.0,
+            account_quota,
+            hold_quota,
+            ..Self::default()
+        }
+    }
+
+    /// Returns whether a write dated `created_at` may have left the state.
+    #[inline]
+    pub fn is_within_horizon(&self, created_at: Timestamp) -> bool {
+        created_at.0 < self.min_created_at
+    }
+}
+
+/// A key that signs a bank's requests.
+#[derive(Clone, Copy, Default, FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(C)]
+pub(crate) struct KeyRow {
+    pub public_key: [u8; 32],
+    /// The first block time at which the key is invalid.
+    pub expires_at: u64,
+    pub bank_index: u32,
+    pub reserved: [u8; 20],
+}
+
+/// The issuance account of one currency. Its balance is minus the sum of all other balances.
+#[derive(Clone, Copy, Default, FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(C)]
+pub(crate) struct IssuanceRow {
+    pub balance: i128,
+    pub currency: [u8; 3],
+    pub reserved: [u8; 13],
+}

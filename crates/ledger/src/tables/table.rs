@@ -1,0 +1,170 @@
+//! One table: an array of rows that only grows, under an incremental Merkle tree.
+
+use std::marker::PhantomData;
+
+use heronfield_protocol::Digest;
+use heronfield_protocol::merkle::{MerkleTree, hash_leaves};
+
+use super::pages::{LEAF_BYTES, Pages};
+use super::rows::Row;
+
+/// The part of a table that does not depend on the row type. Unused rows of the last leaf are zero.
+#[derive(Default)]
+pub(crate) struct RawTable {
+    pub pages: Pages,
+    /// The total size of the rows.
+    pub byte_count: usize,
+    /// Absent until the first root is computed, so the executor's copy pays nothing for it.
+    tracker: Option<ChangeTracker>,
+}
+
+struct ChangeTracker {
+    tree: MerkleTree,
+    /// One bit per leaf that changed since `tree` was updated.
+    changed_bits: Vec<u64>,
+    /// The indexes of the non-zero words of `changed_bits`.
+    changed_words: Vec<usize>,
+}
+
+impl ChangeTracker {
+    #[inline]
+    fn mark_leaf(&mut self, leaf_index: usize) {
+        let word_index = leaf_index / 64;
+        if word_index >= self.changed_bits.len() {
+            self.changed_bits.resize(word_index + 1, 0);
+        }
+        if self.changed_bits[word_index] == 0 {
+            self.changed_words.push(word_index);
+        }
+        self.changed_bits[word_index] |= 1 << (leaf_index % 64);
+    }
+
+    /// Returns the indexes of the changed leaves, ascending, and clears them.
+    fn take_changed_leaves(&mut self) -> Vec<usize> {
+        self.changed_words.sort_unstable();
+        let mut leaf_indexes = Vec::with_capacity(2 * self.changed_words.len());
+        for word_index in self.changed_words.drain(..) {
+            let mut word = std::mem::take(&mut self.changed_bits[word_index]);
+            while word != 0 {
+                leaf_indexes.push(word_index * 64 + word.trailing_zeros() as usize);
+                word &= word - 1;
+            }
+        }
+        leaf_indexes
+    }
+}
+
+impl RawTable {
+    /// Creates a table of `byte_count` zeros.
+    pub fn with_size(byte_count: usize) -> Self {
+        let mut table = Self {
+            byte_count,
+            ..Self::default()
+        };
+        table.pages.reserve_leaves(table.get_leaf_count());
+        table
+    }
+
+    fn get_leaf_count(&self) -> usize {
+        self.byte_count.div_ceil(LEAF_BYTES)
+    }
+
+    /// Returns a copy-on-write copy without the tree.
+    pub fn fork_table(&mut self) -> Self {
+        Self {
+            pages: self.pages.share_pages(),
+            byte_count: self.byte_count,
+            tracker: None,
+        }
+    }
+
+    /// Brings the tree up to date. The first call hashes every leaf, later ones the changed leaves.
+    pub fn update_tree(&mut self) -> &MerkleTree {
+        let (pages, leaf_count) = (&self.pages, self.get_leaf_count());
+        let tracker = self.tracker.get_or_insert_with(|| ChangeTracker {
+            tree: MerkleTree::new(hash_page_leaves(pages, 0..leaf_count)),
+            changed_bits: Vec::new(),
+            changed_words: Vec::new(),
+        });
+        let leaf_indexes = tracker.take_changed_leaves();
+        if !leaf_indexes.is_empty() {
+            let digests = hash_page_leaves(pages, leaf_indexes.iter().copied());
+            tracker
+                .tree
+                .set_leaves(leaf_indexes.into_iter().zip(digests));
+        }
+        &tracker.tree
+    }
+}
+
+fn hash_page_leaves(
+    pages: &Pages,
+    leaf_indexes: impl ExactSizeIterator<Item = usize>,
+) -> Vec<Digest> {
+    let mut digests = Vec::with_capacity(leaf_indexes.len());
+    hash_leaves(
+        leaf_indexes.map(|index| &pages.get_leaf(index)[..]),
+        &mut digests,
+    );
+    digests
+}
+
+/// A table of rows of type `R`. Row indexes must be below the row count.
+pub(crate) struct Table<R> {
+    pub raw: RawTable,
+    row_type: PhantomData<R>,
+}
+
+impl<R> From<RawTable> for Table<R> {
+    fn from(raw: RawTable) -> Self {
+        const { assert!(LEAF_BYTES.is_multiple_of(size_of::<R>())) };
+        Self {
+            raw,
+            row_type: PhantomData,
+        }
+    }
+}
+
+impl<R: Row> Table<R> {
+    /// Returns the leaf index of a row and its offset in that leaf.
+    #[inline]
+    fn locate_row(row_index: u32) -> (usize, usize) {
+        let offset = row_index as usize * size_of::<R>();
+        (offset / LEAF_BYTES, offset % LEAF_BYTES)
+    }
+
+    pub fn get_row_count(&self) -> u32 {
+        (self.raw.byte_count / size_of::<R>()) as u32
+    }
+
+    #[inline]
+    pub fn get_row(&self, row_index: u32) -> &R {
+        let (leaf_index, offset) = Self::locate_row(row_index);
+        let bytes = &self.raw.pages.get_leaf(leaf_index)[offset..][..size_of::<R>()];
+        R::ref_from_bytes(bytes).expect("rows are aligned")
+    }
+
+    #[inline]
+    pub fn get_row_mut(&mut self, row_index: u32) -> &mut R {
+        let (leaf_index, offset) = Self::locate_row(row_index);
+        if let Some(tracker) = &mut self.raw.tracker {
+            tracker.mark_leaf(leaf_index);
+        }
+        let bytes = &mut self.raw.pages.get_leaf_mut(leaf_index)[offset..][..size_of::<R>()];
+        R::mut_from_bytes(bytes).unwrap_or_else(|_| unreachable!("rows are aligned"))
+    }
+
+    /// Appends `row` and returns its index.
+    pub fn push_row(&mut self, row: R) -> u32 {
+        let row_index = self.get_row_count();
+        self.raw.byte_count += size_of::<R>();
+        self.raw.pages.reserve_leaves(self.raw.get_leaf_count());
+        *self.get_row_mut(row_index) = row;
+        row_index
+    }
+
+    /// Returns each row with its index.
+    pub fn iterate_rows(&self) -> impl Iterator<Item = (u32, &R)> {
+        (0..self.get_row_count()).map(|row_index| (row_index, self.get_row(row_index)))
+    }
+}

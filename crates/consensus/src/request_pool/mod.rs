@@ -4,6 +4,9 @@
 //! loses nothing. Each bank and each peer has a FIFO queue of digests; an item whose request has left
 //! the pool is dropped when it reaches the front.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound;
 use std::time::Duration;

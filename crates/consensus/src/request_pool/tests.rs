@@ -1,0 +1,94 @@
+use heronfield_protocol::{ClusterId, RequestHeader, SessionId, SigningKey};
+
+use super::*;
+
+const VIEW: View = View(1);
+const PEER: Source = Source::Peer(ReplicaIndex(2));
+
+fn build_request(bank_id: u32, nonce: u64, operation_count: u16) -> VerifiedRequest {
+    let key = SigningKey::from_seed([1; 32]);
+    let header = RequestHeader {
+        bank_id: BankId(bank_id),
+        public_key: key.get_public_key(),
+        session_id: SessionId(0),
+        nonce,
+        expires_at: Timestamp(100),
+        operation_count,
+    };
+    let payload = vec![0; 64 * usize::from(operation_count)];
+    let request = Request::sign(header, &payload, ClusterId::default(), &key).unwrap();
+    VerifiedRequest::verify_batch(vec![request], ClusterId::default())
+        .0
+        .remove(0)
+}
+
+fn insert_from_bank(pool: &mut RequestPool, request: &VerifiedRequest) -> bool {
+    let source = Source::Bank(request.get_header().bank_id);
+    pool.insert(source, request.clone(), Duration::ZERO).is_ok()
+}
+
+fn take_bank_ids(pool: &mut RequestPool, view: View) -> Vec<u32> {
+    let batch = pool.take_batch(view, |_| true);
+    batch
+        .requests
+        .iter()
+        .map(|request| request.get_header().bank_id.0)
+        .collect()
+}
+
+#[test]
+fn serve_forwards_first_and_banks_in_turn() {
+    let mut pool = RequestPool::new(64 << 20);
+    for nonce in 0..20 {
+        assert!(insert_from_bank(&mut pool, &build_request(1, nonce, 2000)));
+    }
+    assert!(insert_from_bank(&mut pool, &build_request(2, 0, 1)));
+    pool.insert(PEER, build_request(3, 0, 1), Duration::ZERO)
+        .unwrap();
+    assert_eq!(take_bank_ids(&mut pool, VIEW), [3, 1, 2, 1, 1, 1]);
+}
+
+#[test]
+fn admit_small_bank_while_another_fills_pool() {
+    let mut pool = RequestPool::new(1 << 20);
+    let admitted =
+        (0..10).filter(|&nonce| insert_from_bank(&mut pool, &build_request(1, nonce, 4096)));
+    assert_eq!(admitted.count(), 4);
+    assert!(insert_from_bank(&mut pool, &build_request(2, 0, 10)));
+}
+
+#[test]
+fn propose_once_per_view_until_committed() {
+    let mut pool = RequestPool::new(1 << 20);
+    let request = build_request(1, 0, 1);
+    insert_from_bank(&mut pool, &request);
+    insert_from_bank(&mut pool, &request);
+    assert!(pool.promote(ReplicaIndex(2), &request.get_digest(), Duration::ZERO));
+    assert_eq!(take_bank_ids(&mut pool, VIEW), [1]);
+    assert_eq!(take_bank_ids(&mut pool, VIEW), [0; 0]);
+    pool.reschedule_all();
+    assert_eq!(take_bank_ids(&mut pool, View(2)), [1]);
+    pool.remove(&request.get_digest());
+    pool.reschedule_all();
+    assert_eq!(take_bank_ids(&mut pool, View(3)), [0; 0]);
+    assert_eq!(pool.get_memory_bytes(), 0);
+}
+
+#[test]
+fn forward_bank_request_that_leader_sent_first() {
+    let mut pool = RequestPool::new(1 << 20);
+    let (request, unsolicited) = (build_request(1, 0, 1), build_request(2, 0, 1));
+    pool.insert(PEER, request.clone(), Duration::ZERO).unwrap();
+    pool.insert(PEER, unsolicited, Duration::ZERO).unwrap();
+    insert_from_bank(&mut pool, &request);
+    let later = 2 * PEER_REQUEST_LIFETIME;
+    pool.drop_stale(Timestamp(0), later);
+    assert_eq!(pool.get_memory_bytes(), request.get_memory_bytes());
+    assert_eq!(
+        pool.take_overdue(VIEW, later, 1 << 20),
+        [request.into_request()]
+    );
+    assert_eq!(pool.take_overdue(VIEW, later, 1 << 20), []);
+    pool.drop_stale(Timestamp(100), later);
+    assert_eq!(pool.get_memory_bytes(), 0);
+}

@@ -1,0 +1,119 @@
+//! One validity rule for single and batch verification, and what a request's signature covers.
+
+use heronfield_protocol::keys::{Message, SignatureClaim, verify_all, verify_each};
+use heronfield_protocol::*;
+
+fn build_message(index: u8) -> Message {
+    Message::new("test", ClusterId::default(), Digest([index; 32]))
+}
+
+fn build_valid_claim(index: u8) -> SignatureClaim {
+    let (key, message) = (SigningKey::from_seed([index; 32]), build_message(index));
+    SignatureClaim {
+        public_key: key.get_public_key(),
+        message,
+        signature: key.sign(&message),
+    }
+}
+
+/// Returns encodings of points of order 1, 2, 4 and 8. The last two are not canonical.
+fn list_small_order_points() -> Vec<[u8; 32]> {
+    [
+        "0100000000000000000000000000000000000000000000000000000000000000",
+        "ecffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+        "0000000000000000000000000000000000000000000000000000000000000000",
+        "c7176a703d4dd84fba3c0b760d10670f2a2053fa2c39ccc64ec7fd7792ac037a",
+        "0100000000000000000000000000000000000000000000000000000000000080",
+        "eeffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+    ]
+    .map(|text| hex::FromHex::from_hex(text).unwrap())
+    .into()
+}
+
+#[track_caller]
+fn assert_verdict_in_every_batch(claim: SignatureClaim, expected: bool) {
+    assert_eq!(claim.verify(), expected);
+    for batch_size in [1, 2, 3, 8, 33, 130] {
+        let mut claims: Vec<_> = (1..batch_size).map(build_valid_claim).collect();
+        let index = claims.len() / 2;
+        claims.insert(index, claim);
+        let mut verdicts = vec![true; claims.len()];
+        verdicts[index] = expected;
+        assert_eq!(verify_all(&claims), expected, "batch_size={batch_size}");
+        assert_eq!(verify_each(&claims), verdicts, "batch_size={batch_size}");
+    }
+}
+
+#[test]
+fn accept_small_order_signatures_alone_and_in_batches() {
+    for public_key in list_small_order_points() {
+        for commitment in list_small_order_points() {
+            let mut signature = Signature([0; 64]);
+            signature.0[..32].copy_from_slice(&commitment);
+            let claim = SignatureClaim {
+                public_key: PublicKey(public_key),
+                message: build_message(0),
+                signature,
+            };
+            assert_verdict_in_every_batch(claim, true);
+        }
+    }
+}
+
+#[test]
+fn reject_invalid_signatures_alone_and_in_batches() {
+    let valid = build_valid_claim(0);
+    assert_verdict_in_every_batch(
+        SignatureClaim {
+            message: build_message(1),
+            ..valid
+        },
+        false,
+    );
+
+    // Adding the group order to the scalar gives a second encoding of the same signature.
+    let order =
+        hex::decode("edd3f55c1a631258d69cf7a2def9de1400000000000000000000000000000010").unwrap();
+    let mut malleated = valid;
+    let mut carry = 0;
+    for (byte, addend) in malleated.signature.0[32..].iter_mut().zip(order) {
+        let sum = u16::from(*byte) + u16::from(addend) + carry;
+        (*byte, carry) = (sum as u8, sum >> 8);
+    }
+    assert_verdict_in_every_batch(malleated, false);
+}
+
+#[test]
+fn bind_request_signature_to_every_byte_and_to_cluster() {
+    let (key, cluster_id) = (SigningKey::from_seed([1; 32]), ClusterId::default());
+    let header = RequestHeader {
+        bank_id: BankId(1),
+        public_key: key.get_public_key(),
+        session_id: SessionId(2),
+        nonce: 3,
+        expires_at: Timestamp(4),
+        operation_count: 2,
+    };
+    let request = Request::sign(header, b"payload", cluster_id, &key).unwrap();
+    let is_valid = |request: Request, cluster_id| {
+        VerifiedRequest::verify_batch(vec![request], cluster_id)
+            .1
+            .is_empty()
+    };
+    assert!(is_valid(
+        Request::parse(request.as_bytes()).unwrap(),
+        cluster_id
+    ));
+    assert!(!is_valid(request.clone(), ClusterId(Digest([1; 32]))));
+    let byte_count = request.as_bytes().len();
+    for index in 0..byte_count {
+        let mut bytes = request.as_bytes().to_vec();
+        bytes[index] ^= 1;
+        let changed = Request::parse(bytes).unwrap();
+        assert_eq!(
+            changed.get_digest() == request.get_digest(),
+            index >= byte_count - 64
+        );
+        assert!(!is_valid(changed, cluster_id), "index={index}");
+    }
+}

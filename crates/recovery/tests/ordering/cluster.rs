@@ -1,0 +1,374 @@
+//! Seven ordering stages on a virtual clock, with a state machine that only records blocks.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::time::Duration;
+
+use heronfield_protocol::*;
+use heronfield_recovery::*;
+use heronfield_simulated_disk::SimulatedDisk;
+use heronfield_storage::WalConfig;
+
+pub const REPLICA_COUNT: usize = 7;
+const ONE_WAY_DELAY: Duration = Duration::from_millis(10);
+const WAL_CONFIG: WalConfig = WalConfig {
+    segment_size: 1 << 20,
+    prewritten_segment_count: 1,
+};
+
+/// Returns the extra delay of a message from one replica to another, or `None` to drop it.
+pub type LinkFilter = Box<dyn FnMut(usize, usize, &PeerMessage) -> Option<Duration>>;
+
+pub struct Cluster {
+    pub disks: Vec<SimulatedDisk>,
+    pub link_filter: LinkFilter,
+    /// The replicas whose state machine reports no checkpoints.
+    pub checkpoint_withholders: Vec<usize>,
+    /// When each request was first executed anywhere.
+    pub commit_times: BTreeMap<Digest, Duration>,
+    pub refusals: Vec<RefusalReason>,
+    pub time: Duration,
+    genesis: Genesis,
+    processes: Vec<Option<(OrderingStage, WalStage)>>,
+    events: BTreeMap<(Duration, u64), (usize, OrderingInput)>,
+    event_count: u64,
+    chain: BTreeMap<Height, Digest>,
+    stable: Vec<Option<StableCertificate>>,
+    executed_heights: Vec<Height>,
+    signed: BTreeMap<(usize, (&'static str, (u64, u64))), SignedStatement>,
+}
+
+fn build_key(number: usize) -> SigningKey {
+    SigningKey::from_seed([number as u8; 32])
+}
+
+impl Cluster {
+    /// Starts all replicas and runs until they commit.
+    pub fn start() -> Self {
+        let replicas = (0..REPLICA_COUNT).map(|index| GenesisReplica {
+            consensus_key: build_key(index).get_public_key(),
+            tls_key: build_key(index + 10).get_public_key(),
+            operator_key: build_key(index + 20).get_public_key(),
+        });
+        let genesis = Genesis {
+            format_version: FORMAT_VERSION,
+            timestamp: Timestamp(0),
+            state_root: Digest::default(),
+            parameters: Parameters {
+                checkpoint_block_count: 8,
+                ..Parameters::default()
+            },
+            replicas: replicas.collect(),
+            banks: Vec::new(),
+        };
+        let mut cluster = Self {
+            disks: (0..REPLICA_COUNT as u64).map(SimulatedDisk::new).collect(),
+            link_filter: Box::new(|_, _, _| Some(Duration::ZERO)),
+            checkpoint_withholders: Vec::new(),
+            commit_times: BTreeMap::new(),
+            refusals: Vec::new(),
+            time: Duration::ZERO,
+            genesis,
+            processes: (0..REPLICA_COUNT).map(|_| None).collect(),
+            events: BTreeMap::new(),
+            event_count: 0,
+            chain: BTreeMap::new(),
+            stable: vec![None; REPLICA_COUNT],
+            executed_heights: vec![Height(0); REPLICA_COUNT],
+            signed: BTreeMap::new(),
+        };
+        for index in 0..REPLICA_COUNT {
+            let committee = cluster.genesis.build_committee();
+            create_voting_record(
+                cluster.disks[index].mount(),
+                Path::new("/wal"),
+                WAL_CONFIG,
+                &committee,
+            )
+            .unwrap();
+            cluster.start_replica(index);
+        }
+        cluster.run_for(Duration::from_secs(1));
+        cluster
+    }
+
+    pub fn start_replica(&mut self, index: usize) {
+        let committee = self.genesis.build_committee();
+        let (wal, log) = WalStage::open(
+            self.disks[index].mount(),
+            Path::new("/wal"),
+            WAL_CONFIG,
+            &committee,
+        )
+        .unwrap();
+        let setup = OrderingSetup {
+            genesis: &self.genesis,
+            index: ReplicaIndex(index as u16),
+            consensus_key: build_key(index),
+            config: ConsensusConfig {
+                window_block_count: 32,
+                run_ahead_bytes: 0,
+                tail_bytes: 64 << 10,
+                ..ConsensusConfig::default()
+            },
+            nonce: self.event_count << 8,
+        };
+        self.processes[index] = Some((OrderingStage::new(setup, log, self.get_now()), wal));
+        self.load_state(index);
+        for peer in self
+            .list_running()
+            .into_iter()
+            .filter(|&peer| peer != index)
+        {
+            self.schedule(
+                ONE_WAY_DELAY,
+                peer,
+                OrderingInput::PeerConnected(ReplicaIndex(index as u16)),
+            );
+            self.schedule(
+                ONE_WAY_DELAY,
+                index,
+                OrderingInput::PeerConnected(ReplicaIndex(peer as u16)),
+            );
+        }
+    }
+
+    pub fn cut_power(&mut self, index: usize) {
+        self.processes[index] = None;
+        self.disks[index].lose_power();
+        self.events.retain(|_, (receiver, _)| *receiver != index);
+        for peer in self.list_running() {
+            self.schedule(
+                ONE_WAY_DELAY,
+                peer,
+                OrderingInput::PeerDisconnected(ReplicaIndex(index as u16)),
+            );
+        }
+    }
+
+    pub fn stop_replica(&mut self, index: usize) {
+        self.schedule(Duration::ZERO, index, OrderingInput::Shutdown);
+    }
+
+    pub fn list_running(&self) -> Vec<usize> {
+        (0..REPLICA_COUNT)
+            .filter(|&index| self.processes[index].is_some())
+            .collect()
+    }
+
+    pub fn get_status(&self, index: usize) -> ReplicaStatus {
+        self.processes[index]
+            .as_ref()
+            .unwrap()
+            .0
+            .get_status(self.get_now())
+    }
+
+    pub fn get_wal_bytes(&self, index: usize) -> u64 {
+        self.processes[index].as_ref().unwrap().1.get_size_bytes()
+    }
+
+    pub fn get_view(&self) -> View {
+        self.list_running()
+            .into_iter()
+            .map(|index| self.get_status(index).view)
+            .max()
+            .unwrap()
+    }
+
+    pub fn get_leader(&self) -> usize {
+        self.get_view().0 as usize % REPLICA_COUNT
+    }
+
+    /// Sends a new request of `bank_id` to `receivers`.
+    pub fn submit(&mut self, bank_id: u32, receivers: &[usize]) -> Digest {
+        let (key, cluster_id) = (build_key(99), self.genesis.compute_cluster_id());
+        let header = RequestHeader {
+            bank_id: BankId(bank_id),
+            public_key: key.get_public_key(),
+            session_id: SessionId(0),
+            nonce: self.event_count,
+            expires_at: self.get_now().wall.saturating_add(Duration::from_secs(60)),
+            operation_count: 1,
+        };
+        let request = Request::sign(header, &[0; 100], cluster_id, &key).unwrap();
+        let (verified, _) = VerifiedRequest::verify_batch(vec![request.clone()], cluster_id);
+        for &receiver in receivers {
+            self.schedule(
+                ONE_WAY_DELAY,
+                receiver,
+                OrderingInput::Requests(verified.clone()),
+            );
+        }
+        request.get_digest()
+    }
+
+    /// Sends a request to `receivers` every 20 ms for `duration`, and returns each one's latency.
+    pub fn run_load(&mut self, duration: Duration, receivers: &[usize]) -> Vec<Duration> {
+        let mut submissions = Vec::new();
+        for _ in 0..duration.as_millis() / 20 {
+            submissions.push((self.submit(1, receivers), self.time));
+            self.run_for(Duration::from_millis(20));
+        }
+        self.run_for(Duration::from_secs(1));
+        let get_latency = |(digest, sent_at)| {
+            self.commit_times
+                .get(&digest)
+                .map_or(Duration::MAX, |&time| time - sent_at)
+        };
+        submissions.into_iter().map(get_latency).collect()
+    }
+
+    pub fn run_for(&mut self, duration: Duration) {
+        let end = self.time + duration;
+        while self.time < end {
+            self.time += Duration::from_millis(1);
+            let now = self.get_now();
+            while let Some(event) = self
+                .events
+                .first_entry()
+                .filter(|event| event.key().0 <= now.monotonic)
+            {
+                let (receiver, input) = event.remove();
+                if let Some((ordering, _)) = &mut self.processes[receiver] {
+                    ordering.handle(input, now);
+                }
+            }
+            for index in self.list_running() {
+                let mut actions = Vec::new();
+                self.processes[index]
+                    .as_mut()
+                    .unwrap()
+                    .0
+                    .flush(now, &mut actions);
+                for action in actions {
+                    self.perform_action(index, action);
+                }
+            }
+        }
+    }
+
+    fn get_now(&self) -> Now {
+        Now {
+            monotonic: self.time,
+            wall: Timestamp(1).saturating_add(self.time),
+        }
+    }
+
+    fn schedule(&mut self, delay: Duration, receiver: usize, input: OrderingInput) {
+        self.event_count += 1;
+        self.events
+            .insert((self.time + delay, self.event_count), (receiver, input));
+    }
+
+    fn send(&mut self, sender: usize, receivers: &[usize], message: &PeerMessage) {
+        for &receiver in receivers.iter().filter(|&&receiver| receiver != sender) {
+            if let Some(delay) = (self.link_filter)(sender, receiver, message) {
+                let input = OrderingInput::Peer {
+                    sender: ReplicaIndex(sender as u16),
+                    message: message.clone(),
+                };
+                self.schedule(ONE_WAY_DELAY + delay, receiver, input);
+            }
+        }
+    }
+
+    fn perform_action(&mut self, index: usize, action: OrderingAction) {
+        match action {
+            OrderingAction::Send { peer, message } => self.send(index, &[peer.into()], &message),
+            OrderingAction::Broadcast(message) => self.send(index, &self.list_running(), &message),
+            OrderingAction::Refuse(refusals) => {
+                self.refusals
+                    .extend(refusals.iter().filter_map(|refusal| match refusal.message {
+                        BankMessage::Refusal { reason, .. } => Some(reason),
+                        _ => None,
+                    }));
+            }
+            OrderingAction::Wal(command) => {
+                let persisted = self.processes[index]
+                    .as_mut()
+                    .unwrap()
+                    .1
+                    .handle(vec![*command])
+                    .unwrap();
+                for message in persisted.get_messages() {
+                    let statement = message.get_statement().unwrap();
+                    let first = self
+                        .signed
+                        .entry((index, statement.get_kind_and_position()))
+                        .or_insert(statement);
+                    assert_eq!(*first, statement, "replica {index} signed twice");
+                    self.send(index, &self.list_running(), message);
+                }
+                self.schedule(Duration::ZERO, index, OrderingInput::Persisted(persisted));
+            }
+            OrderingAction::State(command) => self.run_state_command(index, command),
+            OrderingAction::Exit => self.cut_power(index),
+        }
+    }
+
+    fn run_state_command(&mut self, index: usize, command: StateCommand) {
+        match command {
+            StateCommand::Execute {
+                generation,
+                block: CommittedBlock { block, .. },
+            } => {
+                assert_eq!(block.height, self.executed_heights[index].get_next());
+                self.executed_heights[index] = block.height;
+                assert_eq!(
+                    *self.chain.entry(block.height).or_insert(block.get_digest()),
+                    block.get_digest()
+                );
+                for digest in &block.request_digests {
+                    self.commit_times.entry(*digest).or_insert(self.time);
+                }
+                self.report_state(
+                    index,
+                    StateEvent::Executed {
+                        generation,
+                        height: block.height,
+                    },
+                );
+                if block.height.0 % 8 == 0 && !self.checkpoint_withholders.contains(&index) {
+                    let checkpoint = Checkpoint {
+                        number: block.height.0 / 8,
+                        block: block.get_ref(),
+                        timestamp: block.timestamp,
+                        state_root: Digest::default(),
+                    };
+                    self.report_state(index, StateEvent::CheckpointReady(checkpoint));
+                }
+            }
+            StateCommand::Stable(certificate) => {
+                let checkpoint = certificate.statement;
+                self.stable[index] = Some(certificate);
+                if checkpoint.block.height <= self.executed_heights[index] {
+                    self.report_state(index, StateEvent::Matched(checkpoint));
+                    self.report_state(index, StateEvent::Durable(checkpoint));
+                }
+            }
+            StateCommand::Synchronize { .. } => self.load_state(index),
+        }
+    }
+
+    /// Reports the state as loaded at the newest certificate that the replica has seen.
+    fn load_state(&mut self, index: usize) {
+        let certificate = self.stable[index].clone();
+        let checkpoint = certificate
+            .as_ref()
+            .map_or(self.genesis.build_checkpoint(), |stable| stable.statement);
+        self.executed_heights[index] = checkpoint.block.height;
+        self.report_state(
+            index,
+            StateEvent::Loaded {
+                generation: self.event_count,
+                checkpoint,
+                certificate,
+            },
+        );
+    }
+
+    fn report_state(&mut self, index: usize, event: StateEvent) {
+        self.schedule(Duration::ZERO, index, OrderingInput::State(event));
+    }
+}

@@ -1,0 +1,208 @@
+//! The timing of ordering on a virtual clock, with 20 ms round trips. Every test also checks that
+//! replicas agree on the chain and that none signs twice for one position.
+
+mod cluster;
+
+use std::time::Duration;
+
+use cluster::{Cluster, REPLICA_COUNT};
+use heronfield_protocol::status::Phase;
+use heronfield_protocol::{PeerMessage, RefusalReason};
+
+const ALL: [usize; REPLICA_COUNT] = [0, 1, 2, 3, 4, 5, 6];
+const SECOND: Duration = Duration::from_secs(1);
+
+#[track_caller]
+fn assert_max_latency(latencies: &[Duration], limit_ms: u64) {
+    let max_latency = *latencies.iter().max().unwrap();
+    assert!(
+        max_latency <= Duration::from_millis(limit_ms),
+        "max_latency={max_latency:?}, limit_ms={limit_ms}"
+    );
+}
+
+fn list_all_except(excluded: usize) -> Vec<usize> {
+    ALL.into_iter().filter(|&index| index != excluded).collect()
+}
+
+fn get_follower(cluster: &Cluster, distance: usize) -> usize {
+    (cluster.get_leader() + distance) % REPLICA_COUNT
+}
+
+#[test]
+fn commit_in_four_message_delays() {
+    let mut cluster = Cluster::start();
+    let view = cluster.get_view();
+    assert_max_latency(&cluster.run_load(2 * SECOND, &ALL), 42);
+    assert_eq!(cluster.get_view(), view);
+}
+
+#[test]
+fn skip_two_crashed_leaders_without_timeout() {
+    let mut cluster = Cluster::start();
+    let next_leader = get_follower(&cluster, 1);
+    cluster.cut_power(cluster.get_leader());
+    cluster.cut_power(next_leader);
+    assert_max_latency(&cluster.run_load(SECOND, &ALL), 100);
+}
+
+#[test]
+fn replace_two_leaders_that_withhold_proposals() {
+    let mut cluster = Cluster::start();
+    let faulty = [cluster.get_leader(), get_follower(&cluster, 1)];
+    cluster.link_filter = Box::new(move |sender, _, message| {
+        (!faulty.contains(&sender) || !matches!(message, PeerMessage::Proposal(_)))
+            .then_some(Duration::ZERO)
+    });
+    assert_max_latency(&cluster.run_load(2 * SECOND, &ALL), 1300);
+}
+
+#[test]
+fn hand_over_before_planned_stop() {
+    let mut cluster = Cluster::start();
+    let leader = cluster.get_leader();
+    cluster.stop_replica(leader);
+    assert_max_latency(&cluster.run_load(SECOND, &ALL), 90);
+    assert_eq!(cluster.list_running(), list_all_except(leader));
+}
+
+#[test]
+fn keep_leader_when_bank_withholds_requests_from_it() {
+    let mut cluster = Cluster::start();
+    let view = cluster.get_view();
+    let followers = list_all_except(cluster.get_leader());
+    assert_max_latency(&cluster.run_load(4 * SECOND, &followers), 170);
+    assert_max_latency(&cluster.run_load(2 * SECOND, &followers[..1]), 170);
+    assert_eq!(cluster.get_view(), view);
+}
+
+#[test]
+fn send_bodies_inline_after_one_fetch() {
+    let mut cluster = Cluster::start();
+    let latencies = cluster.run_load(SECOND, &[cluster.get_leader()]);
+    assert_max_latency(&latencies, 90);
+    assert_max_latency(&latencies[5..], 42);
+}
+
+#[test]
+fn replace_censoring_leader() {
+    let mut cluster = Cluster::start();
+    let leader = cluster.get_leader();
+    cluster.link_filter = Box::new(move |_, receiver, message| {
+        (receiver != leader || !matches!(message, PeerMessage::Requests(_)))
+            .then_some(Duration::ZERO)
+    });
+    assert_max_latency(
+        &cluster.run_load(2 * SECOND, &list_all_except(leader)),
+        1500,
+    );
+}
+
+#[test]
+fn replace_slow_leader() {
+    let mut cluster = Cluster::start();
+    let leader = cluster.get_leader();
+    cluster.link_filter = Box::new(move |sender, _, _| {
+        Some(Duration::from_millis(if sender == leader {
+            300
+        } else {
+            0
+        }))
+    });
+    let latencies = cluster.run_load(3 * SECOND, &ALL);
+    assert_max_latency(&latencies[100..], 42);
+}
+
+#[test]
+fn follow_chain_without_proposals() {
+    let mut cluster = Cluster::start();
+    let follower = get_follower(&cluster, 3);
+    cluster.link_filter = Box::new(move |_, receiver, message| {
+        (receiver != follower || !matches!(message, PeerMessage::Proposal(_)))
+            .then_some(Duration::ZERO)
+    });
+    cluster.run_load(SECOND, &ALL);
+    let lag = cluster
+        .get_status(cluster.get_leader())
+        .height
+        .count_since(cluster.get_status(follower).executed_height);
+    assert!(lag <= 1, "lag={lag}");
+}
+
+#[test]
+fn rejoin_view_after_restart() {
+    for downtime in [SECOND / 5, 6 * SECOND] {
+        let mut cluster = Cluster::start();
+        let view = cluster.get_view();
+        let [restarted, second, third] = [2, 3, 4].map(|distance| get_follower(&cluster, distance));
+        cluster.cut_power(restarted);
+        cluster.run_load(downtime, &ALL);
+        cluster.start_replica(restarted);
+        cluster.run_load(SECOND, &ALL);
+        assert!(cluster.refusals.contains(&RefusalReason::NotReady));
+        cluster.cut_power(second);
+        cluster.cut_power(third);
+        assert_max_latency(&cluster.run_load(SECOND, &ALL), 42);
+        assert_eq!(cluster.get_view(), view);
+    }
+}
+
+#[test]
+fn resume_with_five_after_power_loss_at_any_phase() {
+    for delay_ms in (5..50).step_by(10) {
+        let mut cluster = Cluster::start();
+        cluster.submit(1, &ALL);
+        cluster.run_for(Duration::from_millis(delay_ms));
+        ALL.into_iter().for_each(|index| cluster.cut_power(index));
+        (2..REPLICA_COUNT).for_each(|index| cluster.start_replica(index));
+        cluster.run_for(SECOND);
+        assert_max_latency(&cluster.run_load(SECOND / 5, &ALL), 42);
+    }
+}
+
+#[test]
+fn vote_only_in_later_view_after_wipe_or_rollback() {
+    for is_rollback in [false, true] {
+        let mut cluster = Cluster::start();
+        let (view, follower) = (cluster.get_view(), get_follower(&cluster, 3));
+        let snapshot = cluster.disks[follower].take_snapshot();
+        cluster.run_load(SECOND / 5, &ALL);
+        cluster.cut_power(follower);
+        if is_rollback {
+            cluster.disks[follower].restore_snapshot(&snapshot);
+        } else {
+            cluster.disks[follower].wipe_contents();
+        }
+        cluster.start_replica(follower);
+        cluster.run_for(2 * SECOND);
+        assert_eq!(cluster.get_status(follower).progress.phase, Phase::Fenced);
+        cluster.run_for(2 * SECOND);
+        let status = cluster.get_status(follower);
+        assert!(
+            status.is_ready && status.voted_height >= status.height,
+            "{status:?}"
+        );
+        assert_eq!(status.view, view.get_next());
+    }
+}
+
+#[test]
+fn bound_wal_without_truncation_while_checkpoints_lack_quorum() {
+    let mut cluster = Cluster::start();
+    let view = cluster.get_view();
+    cluster.run_load(2 * SECOND, &ALL);
+    assert!(cluster.get_wal_bytes(0) < 256 << 10);
+    cluster.checkpoint_withholders = vec![4, 5, 6];
+    cluster.run_load(30 * SECOND, &ALL);
+    let (wal_bytes, height) = (cluster.get_wal_bytes(0), cluster.get_status(0).height);
+    assert!(
+        (2 << 20..8 << 20).contains(&wal_bytes),
+        "wal_bytes={wal_bytes}"
+    );
+    cluster.run_for(5 * SECOND);
+    assert_eq!(
+        (cluster.get_wal_bytes(0), cluster.get_status(0).height),
+        (wal_bytes, height)
+    );
+    assert_eq!(cluster.get_view(), view);
+}

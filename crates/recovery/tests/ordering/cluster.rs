@@ -19,6 +19,8 @@ const WAL_CONFIG: WalConfig = WalConfig {
 /// Returns the extra delay of a message from one replica to another, or `None` to drop it.
 pub type LinkFilter = Box<dyn FnMut(usize, usize, &PeerMessage) -> Option<Duration>>;
 
+type KindAndPosition = (&'static str, (u64, u64));
+
 pub struct Cluster {
     pub disks: Vec<SimulatedDisk>,
     pub link_filter: LinkFilter,
@@ -35,7 +37,7 @@ pub struct Cluster {
     chain: BTreeMap<Height, Digest>,
     stable: Vec<Option<StableCertificate>>,
     executed_heights: Vec<Height>,
-    signed: BTreeMap<(usize, (&'static str, (u64, u64))), SignedStatement>,
+    signed: BTreeMap<(usize, KindAndPosition), SignedStatement>,
 }
 
 fn build_key(number: usize) -> SigningKey {

@@ -1,0 +1,141 @@
+//! The client over real sockets, against honest and faulty mock replicas.
+
+mod mock_cluster;
+
+use std::sync::mpsc;
+use std::time::Duration;
+
+use futures_executor::block_on;
+use heronfield_client::{Client, ClientError, ConfigError, Limits, OutcomeUnknown, WriteId};
+use heronfield_protocol::{
+    AccountId, Amount, Command, Operation, Outcome, Reference, ResultCode, Transfer,
+};
+use mock_cluster::Behavior::*;
+use mock_cluster::MockCluster;
+
+const READ: Operation<'static> = Operation::GetAccount(AccountId(1));
+
+/// Reads the accounts below `account_count` and checks that each result reaches its operation.
+fn assert_reads_succeed(client: &Client, account_count: u64) {
+    let reads =
+        Vec::from_iter((0..account_count).map(|number| Operation::GetAccount(AccountId(number))));
+    let expected = (0..account_count).map(|number| Ok(Outcome::new(ResultCode::Ok, number)));
+    assert_eq!(
+        block_on(client.execute_batch(&reads)),
+        Vec::from_iter(expected)
+    );
+}
+
+#[test]
+fn return_honest_results_to_concurrent_callers_despite_faulty_replicas() {
+    let cluster =
+        MockCluster::start([Lies, Lies, SendsGarbage, RefusesKey, Honest, Honest, Honest]);
+    let client = Client::connect(&cluster.config).unwrap();
+    std::thread::scope(|scope| {
+        for account_count in [1, 100, 5000, 20_000] {
+            let client = &client;
+            scope.spawn(move || assert_reads_succeed(client, account_count));
+        }
+    });
+}
+
+#[test]
+fn keep_sending_to_the_others_while_a_replica_never_reads() {
+    let cluster = MockCluster::start([
+        NeverReads, NeverReads, Honest, Honest, Honest, RefusesKey, RefusesKey,
+    ]);
+    let client = Client::connect(&cluster.config).unwrap();
+    let transfer = Transfer {
+        debit_account: AccountId(1),
+        credit_account: AccountId(2),
+        amount: Amount(1),
+        currency: None,
+        reference: Reference::new("x".repeat(175)).unwrap(),
+    };
+    // 40 MB in all: more than the send queue and the socket buffers of a connection hold.
+    let writes = vec![WriteId::generate().build_write(Command::Transfer(transfer)); 20_000];
+    for _ in 0..10 {
+        assert!(
+            block_on(client.execute_batch(&writes))
+                .iter()
+                .all(Result::is_ok)
+        );
+    }
+}
+
+#[test]
+fn complete_call_after_reconnect() {
+    let cluster = MockCluster::start([
+        DropsFirstConnection,
+        Honest,
+        Honest,
+        NeverReads,
+        NeverReads,
+        NeverReads,
+        NeverReads,
+    ]);
+    assert_reads_succeed(&Client::connect(&cluster.config).unwrap(), 1);
+}
+
+#[test]
+fn repeat_only_throttled_operations() {
+    let cluster = MockCluster::start([ThrottlesOnce; 7]);
+    assert_reads_succeed(&Client::connect(&cluster.config).unwrap(), 10);
+}
+
+#[test]
+fn report_unknown_outcome_and_connection_errors_without_a_quorum() {
+    let cluster = MockCluster::start([
+        Lies, Lies, Honest, Honest, RefusesKey, RefusesKey, RefusesKey,
+    ]);
+    let limits = Limits {
+        timeout: Duration::from_secs(2),
+        ..Limits::default()
+    };
+    let client = Client::connect_with_limits(&cluster.config, limits).unwrap();
+    let result = block_on(client.execute(READ));
+    assert!(
+        matches!(
+            result,
+            Err(ClientError::OutcomeUnknown(OutcomeUnknown::Timeout { .. }))
+        ),
+        "result={result:?}"
+    );
+    let (replica, reason) = client.list_connection_errors().pop().unwrap();
+    assert!(
+        replica.0 == 6 && reason.contains("does not know this key"),
+        "replica={replica}, reason={reason}"
+    );
+}
+
+#[test]
+fn complete_pending_callbacks_when_the_client_is_dropped() {
+    let cluster = MockCluster::start([NeverReads; 7]);
+    let (sender, receiver) = mpsc::channel();
+    Client::connect(&cluster.config)
+        .unwrap()
+        .submit(&[READ], move |results| {
+            sender.send(results.to_vec()).unwrap()
+        });
+    assert_eq!(
+        receiver.recv().unwrap(),
+        [Err(OutcomeUnknown::Closed.into())]
+    );
+}
+
+#[test]
+fn refuse_configuration_with_a_missing_replica() {
+    let mut cluster = MockCluster::start([Honest; 7]);
+    cluster.config.replicas.pop();
+    let error = Client::connect(&cluster.config).err();
+    assert!(
+        matches!(
+            error,
+            Some(ConfigError::ReplicaCount {
+                configured_count: 6,
+                expected_count: 7
+            })
+        ),
+        "error={error:?}"
+    );
+}

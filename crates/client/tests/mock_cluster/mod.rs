@@ -1,0 +1,199 @@
+//! Replicas that speak the real transport but order nothing.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use heronfield_client::{BankConfig, ReplicaEndpoint};
+use heronfield_protocol::operation::decode_operations;
+use heronfield_protocol::outcome::encode_outcomes;
+use heronfield_protocol::request::{BANK_WINDOW_BYTES, MAX_REQUEST_BYTES};
+use heronfield_protocol::{
+    AccountId, BankId, BankMessage, Digest, FORMAT_VERSION, Genesis, GenesisReplica, Operation,
+    Outcome, Parameters, Reply, Request, ResultCode, SigningKey, Timestamp, encode,
+};
+use heronfield_transport::{
+    Admission, Authorizer, CloseReason, ConnectionId, ConnectionLimits, Connections, Dialer,
+    EventLoop, Handler, Identity, Listener, ListenerOptions, LoopAddress, Peer, RawPublicKey,
+    Refusal, ThreadGuard,
+};
+use tempfile::TempDir;
+
+/// How a mock replica answers. An honest one returns a read's account number as its sequence.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Behavior {
+    Honest,
+    /// Answers `throttled` to the first read of each odd account.
+    ThrottlesOnce,
+    /// Sends a wrong reply three times.
+    Lies,
+    /// Sends frames that are not messages.
+    SendsGarbage,
+    /// Accepts connections and never reads from them.
+    NeverReads,
+    /// Closes its first connection instead of answering.
+    DropsFirstConnection,
+    /// Does not know the bank's key.
+    RefusesKey,
+}
+
+struct MockReplica {
+    behavior: Behavior,
+    seen_accounts: HashSet<AccountId>,
+}
+
+impl MockReplica {
+    fn decide_outcome(&mut self, operation: &Operation<'_>) -> Outcome {
+        let account = if let Operation::GetAccount(account) = operation {
+            *account
+        } else {
+            AccountId(0)
+        };
+        match self.behavior {
+            Behavior::Lies => Outcome::new(ResultCode::InsufficientFunds, 0),
+            Behavior::ThrottlesOnce if account.0 % 2 == 1 && self.seen_accounts.insert(account) => {
+                Outcome::new(ResultCode::Throttled, 0)
+            }
+            _ => Outcome::new(ResultCode::Ok, account.0),
+        }
+    }
+}
+
+impl Handler for MockReplica {
+    type Command = ();
+
+    fn handle_command(&mut self, _: &mut Connections, (): ()) {}
+
+    fn handle_disconnected(&mut self, _: &mut Connections, _: ConnectionId, _: &CloseReason) {}
+
+    fn handle_connected(&mut self, connections: &mut Connections, id: ConnectionId, _: &Peer) {
+        connections.set_paused(id, self.behavior == Behavior::NeverReads);
+    }
+
+    fn handle_frame(&mut self, connections: &mut Connections, id: ConnectionId, frame: &[u8]) {
+        let request = Request::parse(frame).unwrap();
+        let mut operations = Vec::new();
+        decode_operations(
+            request.get_payload(),
+            request.get_operation_count(),
+            &mut operations,
+        )
+        .unwrap();
+        let outcomes = Vec::from_iter(
+            operations
+                .iter()
+                .map(|operation| self.decide_outcome(operation)),
+        );
+        let reply = Reply {
+            request_digest: request.get_digest(),
+            payload: encode_outcomes(&outcomes).into(),
+        };
+        let reply = encode(&BankMessage::Reply(reply));
+        match self.behavior {
+            Behavior::SendsGarbage => _ = connections.send(id, &[0xff; 9]),
+            Behavior::Lies => (0..3).for_each(|_| _ = connections.send(id, &reply)),
+            Behavior::DropsFirstConnection => {
+                self.behavior = Behavior::Honest;
+                connections.disconnect(id);
+            }
+            _ => _ = connections.send(id, &reply),
+        }
+    }
+}
+
+struct MockAuthorizer(LoopAddress, Behavior);
+
+impl Authorizer for MockAuthorizer {
+    fn is_known_key(&self, _: &RawPublicKey) -> bool {
+        self.1 != Behavior::RefusesKey
+    }
+
+    fn admit_peer(&self, _: &Peer) -> Result<Admission, Refusal> {
+        let limits = ConnectionLimits {
+            max_frame_size: MAX_REQUEST_BYTES,
+            max_queued_size: BANK_WINDOW_BYTES,
+        };
+        Ok(Admission {
+            event_loop: self.0.clone(),
+            limits,
+            tag: 0,
+        })
+    }
+}
+
+/// Mock replicas on free loopback ports, and the configuration of one bank.
+pub struct MockCluster {
+    pub config: BankConfig,
+    _replicas: Vec<(Listener, ThreadGuard)>,
+    _directory: TempDir,
+}
+
+impl MockCluster {
+    pub fn start(behaviors: [Behavior; 7]) -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        let tls_keys = behaviors.map(|_| SigningKey::generate());
+        let describe_replica = |tls_key: &SigningKey| GenesisReplica {
+            consensus_key: SigningKey::generate().get_public_key(),
+            tls_key: tls_key.get_public_key(),
+            operator_key: SigningKey::generate().get_public_key(),
+        };
+        let genesis = Genesis {
+            format_version: FORMAT_VERSION,
+            timestamp: Timestamp(0),
+            state_root: Digest::default(),
+            parameters: Parameters::default(),
+            replicas: tls_keys.iter().map(describe_replica).collect(),
+            banks: Vec::new(),
+        };
+        let replicas = Vec::from_iter(
+            behaviors
+                .iter()
+                .zip(&tls_keys)
+                .map(|(&behavior, key)| start_replica(&genesis, behavior, key)),
+        );
+        let describe_endpoint = |(listener, _): &(Listener, _)| ReplicaEndpoint {
+            address: listener.get_local_address().to_string(),
+            delay_us: 0,
+        };
+        let config = BankConfig {
+            bank_id: BankId(1),
+            key_file: directory.path().join("bank.key"),
+            genesis_file: directory.path().join("genesis.json"),
+            replicas: replicas.iter().map(describe_endpoint).collect(),
+        };
+        SigningKey::generate().write_file(&config.key_file).unwrap();
+        genesis.write_file(&config.genesis_file).unwrap();
+        Self {
+            config,
+            _replicas: replicas,
+            _directory: directory,
+        }
+    }
+}
+
+fn start_replica(
+    genesis: &Genesis,
+    behavior: Behavior,
+    tls_key: &SigningKey,
+) -> (Listener, ThreadGuard) {
+    let event_loop = EventLoop::new(&Dialer::start(1).unwrap()).unwrap();
+    let authorizer = Arc::new(MockAuthorizer(
+        event_loop.get_handle().get_address(),
+        behavior,
+    ));
+    let options = ListenerOptions {
+        address: "127.0.0.1:0".into(),
+        identity: Identity::from_seed(&tls_key.expose_seed()).unwrap(),
+        cluster_id: genesis.compute_cluster_id().0.0,
+        thread_count: 1,
+        max_handshake_count: 64,
+        gate: None,
+    };
+    let replica = MockReplica {
+        behavior,
+        seen_accounts: HashSet::new(),
+    };
+    (
+        Listener::start(options, authorizer).unwrap(),
+        event_loop.spawn("mock-replica", replica).unwrap(),
+    )
+}

@@ -6,8 +6,11 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use heronfield_protocol::{Genesis, ReplicaIndex, SigningKey};
+use heronfield_recovery::ConsensusConfig;
 use heronfield_transport::MAX_INJECTED_DELAY;
 use serde::{Deserialize, Serialize};
+
+use crate::{StateTuning, WalTuning};
 
 /// The content of `replica.toml`. In the file, relative paths start at the file's directory.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -38,6 +41,15 @@ pub struct ReplicaConfig {
     pub bank_thread_count: Option<NonZeroUsize>,
     /// Every replica in index order, this one included.
     pub replicas: Vec<ReplicaAddress>,
+    /// The limits of the ordering stage.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub consensus: ConsensusConfig,
+    /// The sizes of the WAL.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub wal: WalTuning,
+    /// The rates and sizes of the state stages.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub state: StateTuning,
 }
 
 /// How to reach one replica.
@@ -48,12 +60,12 @@ pub struct ReplicaAddress {
     pub address: String,
     /// The one-way delay added in both directions, for test networks. The lower index dials, so its
     /// value applies to the pair.
-    #[serde(default, skip_serializing_if = "is_zero")]
+    #[serde(default, skip_serializing_if = "is_default")]
     pub injected_delay_us: u64,
 }
 
-fn is_zero(value: &u64) -> bool {
-    *value == 0
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
 }
 
 /// What happens to history that leaves the state.
@@ -121,6 +133,9 @@ impl ReplicaConfig {
             archive: ArchivePolicy::default(),
             bank_thread_count: None,
             replicas,
+            consensus: ConsensusConfig::default(),
+            wal: WalTuning::default(),
+            state: StateTuning::default(),
         }
     }
 

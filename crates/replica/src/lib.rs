@@ -28,6 +28,7 @@ mod process;
 mod runtime;
 mod status_query;
 mod traffic;
+mod tuning;
 
 pub use admission::{AdmissionOutput, AdmissionStage};
 pub use config::{ArchivePolicy, ConfigError, ReplicaAddress, ReplicaConfig, ReplicaKeys};
@@ -36,3 +37,4 @@ pub use process::run_replica;
 pub use runtime::{Environment, Replica, initialize_data_directory};
 pub use status_query::{StatusQueryError, query_statuses};
 pub use traffic::{Endpoint, TrafficFilter};
+pub use tuning::{StateTuning, WalTuning};

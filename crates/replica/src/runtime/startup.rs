@@ -6,9 +6,9 @@ use std::time::Instant;
 
 use crossbeam_channel::{Receiver, bounded, unbounded};
 use heronfield_protocol::{ClusterId, Genesis, SigningKey};
-use heronfield_recovery::{ConsensusConfig, OrderingSetup, OrderingStage, WalCommand, WalStage};
+use heronfield_recovery::{OrderingSetup, OrderingStage, WalCommand, WalStage};
 use heronfield_state::{StageId, StateConfig};
-use heronfield_storage::{DataDirectory, FileSystem, OsFileSystem, WalConfig};
+use heronfield_storage::{DataDirectory, FileSystem, OsFileSystem};
 use heronfield_transport::{
     ConnectionKind, Dialer, EventLoop, Identity, Listener, ListenerOptions, raise_file_limit,
 };
@@ -43,7 +43,7 @@ pub fn initialize_data_directory(
     heronfield_recovery::create_voting_record(
         file_system,
         &directory.get_wal_path(),
-        WalConfig::default(),
+        config.wal.build_config(),
         &committee,
     )
     .map_err(ReplicaError::WalCreation)?;
@@ -108,6 +108,7 @@ pub(super) fn start_replica(
         outcome_queue: inputs.outcome_queue,
     };
     let stage = replica.start_wal_stage(
+        config,
         &genesis,
         keys.consensus_key,
         file_system.clone(),
@@ -224,6 +225,7 @@ impl Replica {
     /// Reads the WAL, starts its thread and returns the ordering stage that continues from it.
     fn start_wal_stage(
         &mut self,
+        config: &ReplicaConfig,
         genesis: &Genesis,
         consensus_key: SigningKey,
         file_system: Arc<dyn FileSystem>,
@@ -233,7 +235,7 @@ impl Replica {
         let (wal_stage, recovered_log) = WalStage::open(
             file_system,
             &wal_path,
-            WalConfig::default(),
+            config.wal.build_config(),
             &genesis.build_committee(),
         )
         .map_err(ReplicaError::Wal)?;
@@ -244,7 +246,7 @@ impl Replica {
             genesis,
             index: router.index,
             consensus_key,
-            config: ConsensusConfig::default(),
+            config: config.consensus,
             nonce: rand::random(),
         };
         Ok(OrderingStage::new(
@@ -263,12 +265,13 @@ impl Replica {
     ) -> Result<(), ReplicaError> {
         let archive_path =
             (config.archive == ArchivePolicy::Keep).then(|| self.data_directory.get_archive_path());
-        let state_config = StateConfig::new(
+        let mut state_config = StateConfig::new(
             config.index,
             self.data_directory.get_state_path(),
             archive_path,
             rand::random(),
         );
+        config.state.apply_to(&mut state_config);
         let stages = heronfield_state::build_stages(state_config, genesis, file_system);
         for ((stage_id, stage), queue) in StageId::ALL.into_iter().zip(stages).zip(queues) {
             let sender = self.router.state_queues[stage_id as usize].clone();

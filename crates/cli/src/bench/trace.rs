@@ -129,7 +129,7 @@ impl RowParser {
         let (bank_index, debit) = self.parse_sender(debit)?;
         let credit = (self.resolve_account)(credit.parse_u64()?);
         let currency = self.table.get_currency(debit);
-        let decimal = amount.normalize_amount(Some(currency.as_str()))?;
+        let decimal = amount.normalize_amount(Some(currency))?;
         let amount = Amount::parse_decimal(&decimal, currency)
             .map_err(|error| amount.create_error(format_args!("is invalid: {error}")))?
             .0;

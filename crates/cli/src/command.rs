@@ -29,6 +29,16 @@ pub enum Command {
         after_help = "Example:\n  heronfield bench --cluster network --profile month-end --rate 70000 --duration 60"
     )]
     Bench(crate::bench::BenchArguments),
+    /// Send a CSV or ISO 20022 file of transfers; safe to run again after any interruption
+    #[command(
+        after_help = "Example:\n  heronfield submit payments.csv --config net/bank-1/bank.toml"
+    )]
+    Submit(crate::submit::SubmitArguments),
+    /// Serve a bank's HTTP API
+    #[command(
+        after_help = "Example:\n  heronfield gateway --config net/bank-1/bank.toml --listen 127.0.0.1:8400"
+    )]
+    Gateway(crate::gateway::GatewayArguments),
     /// Print a shell completion script
     #[command(after_help = "Example:\n  source <(heronfield completions bash)")]
     Completions {
@@ -42,6 +52,8 @@ impl Command {
     pub fn run_command(self, output: &Output) -> Result<()> {
         match self {
             Self::Bench(arguments) => crate::bench::run_bench_command(arguments, output),
+            Self::Submit(arguments) => crate::submit::run_submit(arguments, output),
+            Self::Gateway(arguments) => crate::gateway::run_gateway(arguments, output),
             Self::Completions { shell } => print_completions(shell, output),
         }
     }

@@ -7,9 +7,11 @@
 pub mod bench;
 pub mod cluster;
 mod command;
+mod gateway;
 mod global_options;
 mod output;
 pub mod progress;
+mod submit;
 pub mod system;
 
 pub use command::{Command, CommandLine};

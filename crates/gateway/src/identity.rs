@@ -34,7 +34,10 @@ mod tests {
             derive_id("invoice-1").to_string(),
             "083f3618-cb13-8850-9ed3-a8de3936ed72"
         );
-        assert_eq!(derive_end_to_end_id("M1", "E1").to_string(), "e9106cf1-f0bb-8aea-a9d9-bd175119ce01");
+        assert_eq!(
+            derive_end_to_end_id("M1", "E1").to_string(),
+            "e9106cf1-f0bb-8aea-a9d9-bd175119ce01"
+        );
         assert_ne!(
             derive_end_to_end_id("M1", "E1"),
             derive_end_to_end_id("M", "1E1")

@@ -22,7 +22,7 @@ impl DecimalSeparator {
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub(super) enum NumberError {
-    #[error("is not a decimal number")]
+    #[error("is not a decimal number (a currency symbol must be that of the row's currency)")]
     Malformed,
     #[error(
         "is ambiguous: {0:?} may separate thousands or decimals; \

@@ -206,6 +206,12 @@ fn parse_id(cell: Cell) -> Result<OperationId, TableError> {
             "is in scientific notation, which may have lost digits; format the column as text",
         ));
     }
+    // An invisible character would give a row that looks unchanged another id.
+    if text.contains(|character: char| {
+        character.is_control() || matches!(character, '\u{200b}'..='\u{200f}' | '\u{feff}')
+    }) {
+        return Err(cell.create_error("contains an invisible character"));
+    }
     Ok(derive_id(text))
 }
 

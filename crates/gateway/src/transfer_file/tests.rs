@@ -68,6 +68,10 @@ fn list_every_invalid_row() {
             "g,2027-01-15,1,2,1,EURO,",
             "currency: \"EURO\" is not an ISO 4217",
         ),
+        (
+            "a\0,2027-01-15,1,2,1,EUR,",
+            "id: \"a\\0\" contains an invisible character",
+        ),
         (&long_reference, "reference: reference has 176 bytes"),
         (
             "1.23457E+11,2027-01-15,1,2,1,EUR,",

@@ -1,0 +1,100 @@
+//! `heronfield gateway`: the bank's HTTP API.
+
+use std::io::{self, Write};
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use heronfield_client::{BankConfig, Client};
+use heronfield_gateway::http::{self, Server, TlsFiles, Token};
+use tempfile::NamedTempFile;
+
+use crate::Output;
+use crate::system::{raise_file_limit, run_async, watch_termination_signals};
+
+const MIN_OPEN_FILE_COUNT: u64 = 256;
+
+/// The arguments of `gateway`.
+#[derive(Debug, clap::Args)]
+pub struct GatewayArguments {
+    /// The bank's configuration file
+    #[arg(long, value_name = "FILE", required_unless_present = "print_openapi")]
+    config: Option<PathBuf>,
+    /// The address to listen on. Any but a loopback address requires TLS
+    #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:8400")]
+    listen: String,
+    /// The bearer token, generated if the file is missing [default: gateway.token beside --config]
+    #[arg(long, value_name = "FILE")]
+    token_file: Option<PathBuf>,
+    /// The TLS certificate chain, in PEM format
+    #[arg(long, value_name = "FILE", requires = "tls_key")]
+    tls_certificate: Option<PathBuf>,
+    /// The TLS private key, in PEM format
+    #[arg(long, value_name = "FILE", requires = "tls_certificate")]
+    tls_key: Option<PathBuf>,
+    /// Print the OpenAPI document and exit
+    #[arg(long)]
+    print_openapi: bool,
+}
+
+/// Serves the API until SIGINT or SIGTERM.
+pub fn run_gateway(arguments: GatewayArguments, output: &Output) -> Result<()> {
+    let Some(config_path) = arguments.config.filter(|_| !arguments.print_openapi) else {
+        let document = http::build_openapi();
+        return output.print_result(&document, document.to_pretty_json()?);
+    };
+    raise_file_limit(MIN_OPEN_FILE_COUNT)?;
+    let client = Client::connect(&BankConfig::load(&config_path)?)?;
+    let token_file = arguments
+        .token_file
+        .unwrap_or_else(|| config_path.with_file_name("gateway.token"));
+    let token =
+        load_token(&token_file).with_context(|| format!("token file {}", token_file.display()))?;
+    let tls_files =
+        (arguments.tls_certificate.zip(arguments.tls_key)).map(|(certificate_file, key_file)| {
+            TlsFiles {
+                certificate_file,
+                key_file,
+            }
+        });
+    run_async(async {
+        let shutdown = watch_termination_signals()?;
+        let server = Server::bind(resolve_address(&arguments.listen).await?, tls_files).await?;
+        let (url, token_file) = (server.get_url(), token_file.display().to_string());
+        output.print_result(
+            &serde_json::json!({ "url": url, "token_file": token_file }),
+            format_args!("Listening on {url}; the bearer token is in {token_file}"),
+        )?;
+        Ok(server
+            .serve(http::build_router(client, token), shutdown)
+            .await?)
+    })
+}
+
+async fn resolve_address(text: &str) -> Result<SocketAddr> {
+    let address = tokio::net::lookup_host(text)
+        .await
+        .map(|mut addresses| addresses.next());
+    address
+        .ok()
+        .flatten()
+        .with_context(|| format!("--listen {text:?} is not a resolvable HOST:PORT"))
+}
+
+fn load_token(path: &Path) -> Result<Token> {
+    if !path.try_exists()? {
+        generate_token_file(path)?;
+    }
+    Ok(Token::parse(&std::fs::read_to_string(path)?)?)
+}
+
+/// The file has mode 600. If two gateways start at once, both use the token of the first.
+fn generate_token_file(path: &Path) -> io::Result<()> {
+    let mut file = NamedTempFile::new_in(path.with_file_name("."))?;
+    writeln!(file, "{}", hex::encode(rand::random::<[u8; 32]>()))?;
+    file.as_file().sync_all()?;
+    match file.persist_noclobber(path) {
+        Err(error) if error.error.kind() != io::ErrorKind::AlreadyExists => Err(error.error),
+        _ => Ok(()),
+    }
+}

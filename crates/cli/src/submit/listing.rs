@@ -1,0 +1,157 @@
+//! What `submit --dry-run` prints.
+
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+use heronfield_gateway::iso20022::Transaction;
+use heronfield_gateway::time::format_time;
+use heronfield_gateway::transfer_file::{RowAmount, TransferRow};
+use heronfield_protocol::money::format_minor_units;
+use heronfield_protocol::{AccountId, Amount, Currency, OperationId};
+use serde::Serialize;
+
+use super::Content;
+use crate::{Output, format_table};
+
+/// The number of transfers that the table shows. JSON has all of them.
+const MAX_TABLE_ROW_COUNT: usize = 20;
+
+#[derive(Serialize)]
+struct ListedTransfer<'a> {
+    id: OperationId,
+    created_at: String,
+    /// Absent in ISO 20022, where resolving the banks needs the genesis file.
+    debit_account: Option<AccountId>,
+    credit_account: Option<AccountId>,
+    amount: String,
+    currency: Option<Currency>,
+    reference: &'a str,
+    #[serde(skip)]
+    minor_units: Amount,
+}
+
+#[derive(Default, Serialize)]
+struct Listing<'a> {
+    transfers: Vec<ListedTransfer<'a>>,
+    /// The ids that a pacs.028 asks about.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    status_requests: Vec<OperationId>,
+    /// Reasons why the file parses but would be refused.
+    #[serde(skip_serializing_if = "<[_]>::is_empty")]
+    warnings: &'a [String],
+}
+
+pub(super) fn print_listing(content: &Content, output: &Output) -> Result<()> {
+    let listing = match content {
+        Content::Csv(rows) => Listing {
+            transfers: rows.iter().map(list_row).collect(),
+            ..Listing::default()
+        },
+        Content::Iso20022(document) => Listing {
+            transfers: document
+                .transactions
+                .iter()
+                .filter_map(list_payment)
+                .collect(),
+            status_requests: (document.transactions.iter())
+                .filter(|transaction| transaction.get_payment().is_none())
+                .map(|transaction| transaction.id)
+                .collect(),
+            warnings: &document.inconsistencies,
+        },
+    };
+    for warning in listing.warnings {
+        output.print_message(format_args!(
+            "warning: this file would be refused: {warning}"
+        ));
+    }
+    output.print_result(&listing, format_listing(&listing))
+}
+
+fn list_row(row: &TransferRow) -> ListedTransfer<'_> {
+    ListedTransfer {
+        id: row.id,
+        created_at: format_time(row.created_at).to_string(),
+        debit_account: Some(row.debit_account),
+        credit_account: Some(row.credit_account),
+        amount: row.amount.format_decimal(),
+        currency: row.amount.get_currency(),
+        reference: row.reference.as_str(),
+        minor_units: match row.amount {
+            RowAmount::Resolved(amount, _) => amount,
+            RowAmount::Unresolved(_) => Amount(0),
+        },
+    }
+}
+
+fn list_payment(transaction: &Transaction) -> Option<ListedTransfer<'_>> {
+    let payment = transaction.get_payment()?;
+    Some(ListedTransfer {
+        id: transaction.id,
+        created_at: format_time(transaction.created_at).to_string(),
+        debit_account: payment.payer.ledger_account,
+        credit_account: payment.payee.ledger_account,
+        amount: payment.amount.format_decimal(payment.currency),
+        currency: Some(payment.currency),
+        reference: payment.reference.as_str(),
+        minor_units: payment.amount,
+    })
+}
+
+fn format_listing(listing: &Listing) -> String {
+    let format_account =
+        |account: Option<AccountId>| account.map_or("by bank".into(), |id| id.to_string());
+    let rows = listing
+        .transfers
+        .iter()
+        .take(MAX_TABLE_ROW_COUNT)
+        .map(|transfer| {
+            [
+                transfer.id.to_string(),
+                transfer.created_at.clone(),
+                format_account(transfer.debit_account),
+                format_account(transfer.credit_account),
+                transfer.amount.clone(),
+                transfer
+                    .currency
+                    .map(|currency| currency.to_string())
+                    .unwrap_or_default(),
+                transfer.reference.replace(char::is_control, " "),
+            ]
+        });
+    let mut lines = vec![format_table(
+        [
+            "ID",
+            "CREATED AT",
+            "DEBIT",
+            "CREDIT",
+            "AMOUNT",
+            "CURRENCY",
+            "REFERENCE",
+        ],
+        rows,
+    )];
+    if listing.transfers.len() > MAX_TABLE_ROW_COUNT {
+        lines.push("... (--json lists all)".into());
+    }
+    let mut totals = BTreeMap::<Currency, i128>::new();
+    for transfer in &listing.transfers {
+        if let Some(currency) = transfer.currency {
+            *totals.entry(currency).or_default() += i128::from(transfer.minor_units.0);
+        }
+    }
+    lines.extend(totals.into_iter().map(|(currency, total)| {
+        format!("Total: {} {currency}", format_minor_units(total, currency))
+    }));
+    lines.extend(
+        listing
+            .status_requests
+            .iter()
+            .map(|id| format!("Status request: {id}")),
+    );
+    lines.push(format!(
+        "{} transfers parsed; nothing was sent",
+        listing.transfers.len()
+    ));
+    lines.join("\n")
+}

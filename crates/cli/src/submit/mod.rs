@@ -1,0 +1,149 @@
+//! `heronfield submit`: a CSV or ISO 20022 file of transfers.
+
+mod listing;
+mod result_file;
+mod summary;
+
+use std::fs::File;
+use std::io::{BufRead, BufReader};
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use heronfield_client::{BankConfig, Client};
+use heronfield_gateway::execution::{WriteStatus, get_result_name};
+use heronfield_gateway::iso20022::{self, BankDirectory, Document};
+use heronfield_gateway::table::{DecimalSeparator, TableOptions};
+use heronfield_gateway::text::{Encoding, decode_text};
+use heronfield_gateway::time::DateOrder;
+use heronfield_gateway::transfer_file::{self, TransferRow};
+use result_file::ResultFile;
+use summary::Summary;
+
+use crate::Output;
+use crate::progress::{start_byte_progress, start_item_progress};
+use crate::system::run_async;
+
+const READ_BUFFER_BYTES: usize = 256 << 10;
+
+/// The arguments of `submit`.
+#[derive(Debug, clap::Args)]
+pub struct SubmitArguments {
+    /// A CSV file, or a pacs.008, pacs.009 or pacs.028 document
+    file: PathBuf,
+    /// The bank's configuration file
+    #[arg(long, value_name = "FILE", required_unless_present = "dry_run")]
+    config: Option<PathBuf>,
+    /// Only parse the file and list its transfers
+    #[arg(long)]
+    dry_run: bool,
+    /// Where to write the results [default: FILE.results.csv, or FILE.pacs.002.xml]
+    #[arg(long, value_name = "FILE")]
+    results: Option<PathBuf>,
+    /// The encoding of a file without a byte-order mark, such as windows-1252 [default: utf-8]
+    #[arg(long, value_parser = |label: &str| Encoding::for_label(label.as_bytes()).ok_or("unknown encoding"))]
+    encoding: Option<&'static Encoding>,
+    /// The decimal separator in CSV amounts [default: refuse ambiguous amounts]
+    #[arg(long, value_parser = PossibleValuesParser::new(["point", "comma"])
+        .map(|name| if name == "point" { DecimalSeparator::Point } else { DecimalSeparator::Comma }))]
+    decimal_separator: Option<DecimalSeparator>,
+    /// The order of day and month in CSV dates [default: refuse ambiguous dates]
+    #[arg(long, value_parser = PossibleValuesParser::new(["day-first", "month-first"])
+        .map(|name| if name == "day-first" { DateOrder::DayFirst } else { DateOrder::MonthFirst }))]
+    date_order: Option<DateOrder>,
+}
+
+/// The validated content of a file.
+enum Content {
+    Csv(Vec<TransferRow>),
+    Iso20022(Document),
+}
+
+/// Validates the whole file, then executes it in order and writes one result per transfer.
+pub fn run_submit(arguments: SubmitArguments, output: &Output) -> Result<()> {
+    let describe_refusal = || {
+        format!(
+            "{} was refused and nothing was sent",
+            arguments.file.display()
+        )
+    };
+    let content = read_content(&arguments).with_context(describe_refusal)?;
+    let Some(config_path) = arguments.config.as_ref().filter(|_| !arguments.dry_run) else {
+        return listing::print_listing(&content, output);
+    };
+    let client = Client::connect(&BankConfig::load(config_path)?)?;
+    let suffix = match content {
+        Content::Csv(_) => "results.csv",
+        Content::Iso20022(_) => "pacs.002.xml",
+    };
+    let default_path = || arguments.file.with_added_extension(suffix);
+    let result_file = ResultFile::create(
+        arguments.results.clone().unwrap_or_else(default_path),
+        &arguments.file,
+    )?;
+    let summary = run_async(async {
+        match content {
+            Content::Csv(mut rows) => {
+                transfer_file::prepare_rows(&client, &mut rows)
+                    .await
+                    .with_context(describe_refusal)?;
+                submit_rows(&client, &rows, result_file).await
+            }
+            Content::Iso20022(document) => submit_document(&client, &document, result_file).await,
+        }
+    })?;
+    output.print_result(&summary, &summary)?;
+    summary.require_all_applied()
+}
+
+fn read_content(arguments: &SubmitArguments) -> Result<Content> {
+    let file = File::open(&arguments.file)?;
+    let progress = start_byte_progress("Validating", file.metadata()?.len());
+    let text = decode_text(progress.wrap_read(file), arguments.encoding);
+    let mut text = BufReader::with_capacity(READ_BUFFER_BYTES, text);
+    if text.fill_buf()?.trim_ascii_start().starts_with(b"<") {
+        return Ok(Content::Iso20022(iso20022::read_document(text)?));
+    }
+    let options = TableOptions {
+        encoding: None,
+        decimal_separator: arguments.decimal_separator,
+        date_order: arguments.date_order,
+    };
+    Ok(Content::Csv(transfer_file::read_rows(text, options)?))
+}
+
+async fn submit_rows(
+    client: &Client,
+    rows: &[TransferRow],
+    result_file: ResultFile,
+) -> Result<Summary> {
+    let progress = start_item_progress("Submitting", rows.len() as u64);
+    let answers =
+        transfer_file::submit_rows(client, rows, |count| progress.set_position(count as u64)).await;
+    let path =
+        result_file.write_content(|output| transfer_file::write_results(output, rows, &answers))?;
+    let results = answers
+        .iter()
+        .map(|answer| (WriteStatus::from_answer(answer), get_result_name(answer)));
+    Ok(Summary::count_results(results, path))
+}
+
+async fn submit_document(
+    client: &Client,
+    document: &Document,
+    result_file: ResultFile,
+) -> Result<Summary> {
+    let directory = BankDirectory::new(&client.get_genesis().banks, client.get_bank_id());
+    let progress = start_item_progress("Submitting", document.transactions.len() as u64);
+    let statuses = iso20022::process_document(client, &directory, document, |count| {
+        progress.set_position(count as u64)
+    })
+    .await
+    .context("the document was refused and nothing was sent")?;
+    let path = result_file
+        .write_content(|output| iso20022::write_status_report(output, document, &statuses))?;
+    let results = statuses
+        .iter()
+        .map(|status| (status.status, status.reason_code.unwrap_or("ok")));
+    Ok(Summary::count_results(results, path))
+}

@@ -1,0 +1,76 @@
+//! What `submit` prints after a run.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use heronfield_gateway::execution::WriteStatus;
+use serde::Serialize;
+
+#[derive(Default, Serialize)]
+pub(super) struct Summary {
+    transfer_count: u64,
+    applied_count: u64,
+    rejected_count: u64,
+    unknown_count: u64,
+    /// Counts by the ledger's result, or by the ISO 20022 reason code.
+    results: BTreeMap<&'static str, u64>,
+    result_file: String,
+}
+
+impl Summary {
+    pub(super) fn count_results(
+        results: impl Iterator<Item = (WriteStatus, &'static str)>,
+        result_file: PathBuf,
+    ) -> Self {
+        let mut summary = Self {
+            result_file: result_file.display().to_string(),
+            ..Self::default()
+        };
+        for (status, result_name) in results {
+            summary.transfer_count += 1;
+            *summary.results.entry(result_name).or_default() += 1;
+            *match status {
+                WriteStatus::Applied => &mut summary.applied_count,
+                WriteStatus::Rejected => &mut summary.rejected_count,
+                WriteStatus::Unknown => &mut summary.unknown_count,
+            } += 1;
+        }
+        summary
+    }
+
+    pub(super) fn require_all_applied(&self) -> Result<()> {
+        let Self {
+            transfer_count,
+            rejected_count,
+            unknown_count,
+            result_file,
+            ..
+        } = self;
+        ensure!(
+            *unknown_count == 0,
+            "the outcome of {unknown_count} of {transfer_count} transfers is unknown (see {result_file}); \
+             submitting the unchanged file again is safe"
+        );
+        ensure!(
+            *rejected_count == 0,
+            "{rejected_count} of {transfer_count} transfers were rejected (see {result_file})"
+        );
+        Ok(())
+    }
+}
+
+impl fmt::Display for Summary {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(
+            formatter,
+            "{} transfers: {} applied, {} rejected, {} unknown",
+            self.transfer_count, self.applied_count, self.rejected_count, self.unknown_count
+        )?;
+        for (result_name, count) in self.results.iter().filter(|(name, _)| **name != "ok") {
+            writeln!(formatter, "  {result_name}: {count}")?;
+        }
+        write!(formatter, "Results are in {}", self.result_file)
+    }
+}

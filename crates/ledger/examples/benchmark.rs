@@ -1,0 +1,260 @@
+//! Measures the ledger alone: execution, replay, roots, snapshots and the index rebuild.
+//!
+//! `cargo run --release -p heronfield-ledger --example benchmark -- --help`
+
+use std::convert::Infallible;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
+
+use clap::Parser;
+use heronfield_ledger::*;
+use heronfield_protocol::outcome::decode_outcomes;
+use heronfield_protocol::record::split_records;
+use heronfield_protocol::*;
+use rand::rngs::SmallRng;
+use rand::{RngExt as _, SeedableRng as _};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const BANK_COUNT: u64 = 1800;
+const BLOCK_SIZE: u64 = 4096;
+
+#[derive(Parser)]
+struct Options {
+    #[arg(long, default_value_t = 2_000_000)]
+    account_count: u64,
+    #[arg(long, default_value_t = 20_000_000)]
+    transfer_count: u64,
+    /// Transfers per request; a divisor of 4,096.
+    #[arg(long, default_value_t = 1024)]
+    request_size: u64,
+    /// Draw accounts uniformly instead of log-uniformly (Zipf with s = 1).
+    #[arg(long)]
+    uniform: bool,
+    #[arg(long, default_value_t = 60_000_000_000)]
+    retention_bytes: u64,
+    /// Threads of the index rebuild.
+    #[arg(long, default_value_t = 4)]
+    thread_count: usize,
+}
+
+/// The records of each block, with the index of its first record.
+#[derive(Default)]
+struct MemoryHistory(Vec<(u64, Vec<u8>)>);
+
+impl HistoryReader for MemoryHistory {
+    type Error = Infallible;
+
+    fn read_record(&self, record_index: u64, output: &mut Vec<u8>) -> Result<(), Infallible> {
+        let (first_index, bytes) =
+            &self.0[self.0.partition_point(|block| block.0 <= record_index) - 1];
+        let record = split_records(bytes).nth((record_index - first_index) as usize);
+        output.extend(record.unwrap().unwrap());
+        Ok(())
+    }
+}
+
+fn get_bank_key(bank_id: u64) -> PublicKey {
+    PublicKey(Digest::compute("key", &bank_id.to_le_bytes()).0)
+}
+
+fn build_tables(options: &Options, parameters: &Parameters) -> Tables {
+    let banks: Vec<_> = (1..=BANK_COUNT)
+        .map(|id| GenesisBank {
+            bank_id: BankId(id as u32),
+            public_key: get_bank_key(id),
+            bic: None,
+            settlement_accounts: Default::default(),
+        })
+        .collect();
+    let accounts = (0..options.account_count).map(|index| OpeningAccount {
+        account_id: AccountId(index + 1),
+        bank_id: BankId((index % BANK_COUNT + 1) as u32),
+        currency: Currency::EUR,
+        balance: Amount(1 << 50),
+        credit_limit: Amount(0),
+    });
+    Tables::build_opening(parameters, &[], &banks, accounts, HashSeed(rand::random())).unwrap()
+}
+
+fn generate_request(
+    options: &Options,
+    random: &mut SmallRng,
+    now: Timestamp,
+) -> (RequestHeader, Vec<u8>) {
+    let draw_rank = |random: &mut SmallRng, count: u64| match options.uniform {
+        true => random.random_range(0..count),
+        false => ((count as f64).powf(random.random()) as u64).clamp(1, count) - 1,
+    };
+    let bank_id = draw_rank(random, BANK_COUNT) + 1;
+    let mut payload = Vec::new();
+    for _ in 0..options.request_size {
+        let debit_account =
+            draw_rank(random, options.account_count / BANK_COUNT) * BANK_COUNT + bank_id;
+        // The multiplier is prime, so it spreads the busy accounts over the table.
+        let credit_account =
+            draw_rank(random, options.account_count) * 1_000_003 % options.account_count + 1;
+        let transfer = Transfer {
+            debit_account: AccountId(debit_account),
+            credit_account: AccountId(credit_account + u64::from(credit_account == debit_account)),
+            amount: Amount(random.random_range(1..1_000_000)),
+            currency: None,
+            reference: Reference::new("INV-2027-000123456-PO-9876543210-EU").unwrap(),
+        };
+        Operation::build_write(
+            OperationId(random.random()),
+            now,
+            Command::Transfer(transfer),
+        )
+        .encode(&mut payload);
+    }
+    let header = RequestHeader {
+        bank_id: BankId(bank_id as u32),
+        public_key: get_bank_key(bank_id),
+        session_id: SessionId(0),
+        nonce: 0,
+        expires_at: now,
+        operation_count: options.request_size as u16,
+    };
+    (header, payload)
+}
+
+/// Executes every transfer and checks that each one succeeds.
+fn measure_execution(options: &Options, executor: &mut Executor) -> MemoryHistory {
+    let (mut random, mut history) = (
+        SmallRng::from_rng(&mut rand::rng()),
+        MemoryHistory::default(),
+    );
+    let mut block_times = Vec::new();
+    for block_index in 0..options.transfer_count / BLOCK_SIZE {
+        let now = Timestamp(1_800_000_000_000_000 + block_index * 2000);
+        let requests: Vec<_> = (0..BLOCK_SIZE / options.request_size)
+            .map(|_| generate_request(options, &mut random, now))
+            .collect();
+        let contents: Vec<_> = requests
+            .iter()
+            .map(|(header, payload)| RequestContent { header, payload })
+            .collect();
+        let output = record_time(&mut block_times, || {
+            executor.execute_requests(now, &contents, &history).unwrap()
+        });
+        for reply in output.replies {
+            let outcomes = decode_outcomes(&reply, options.request_size as usize).unwrap();
+            assert!(
+                outcomes
+                    .iter()
+                    .all(|outcome| outcome.result == ResultCode::Ok)
+            );
+        }
+        history
+            .0
+            .push((output.first_record_index, output.records.clone()));
+    }
+    print_block_times("execute", block_times);
+    history
+}
+
+fn measure_replay(history: &MemoryHistory, tables: &mut Tables) {
+    let (mut apply_times, mut root_times) = (Vec::new(), Vec::new());
+    for (_, bytes) in &history.0 {
+        record_time(&mut apply_times, || tables.apply_records(bytes).unwrap());
+        record_time(&mut root_times, || tables.compute_root());
+    }
+    print_block_times("apply", apply_times);
+    print_block_times("root", root_times);
+}
+
+fn measure_rebuild(
+    options: &Options,
+    parameters: &Parameters,
+    history: MemoryHistory,
+    record_count: u64,
+) {
+    let pieces: Vec<(u64, Vec<u8>)> = (history
+        .0
+        .chunks((parameters.segment_record_count / BLOCK_SIZE) as usize))
+    .map(|blocks| {
+        (
+            blocks[0].0,
+            blocks
+                .iter()
+                .map(|block| &block.1[..])
+                .collect::<Vec<_>>()
+                .concat(),
+        )
+    })
+    .collect();
+    let (start, next_piece) = (Instant::now(), AtomicUsize::new(0));
+    let index = HistoryIndex::new(parameters, HashSeed(rand::random()), 0..record_count);
+    let verify_and_index = || {
+        while let Some((first_index, bytes)) =
+            pieces.get(next_piece.fetch_add(1, Ordering::Relaxed))
+        {
+            let mut leaves = Vec::new();
+            merkle::hash_records(bytes, &mut leaves).unwrap();
+            std::hint::black_box(merkle::compute_root(&leaves));
+            index.add_records(*first_index, bytes).unwrap();
+        }
+    };
+    std::thread::scope(|scope| {
+        (0..options.thread_count).for_each(|_| drop(scope.spawn(verify_and_index)))
+    });
+    let byte_count = pieces.iter().map(|piece| piece.1.len()).sum::<usize>() as f64;
+    println!(
+        "hash and index: {:.2} GB/s on {} threads, {:.1} history bytes and {:.1} index bytes per record",
+        byte_count / start.elapsed().as_nanos() as f64,
+        options.thread_count,
+        byte_count / record_count as f64,
+        index.get_memory_bytes() as f64 / record_count as f64,
+    );
+}
+
+fn record_time<T>(times: &mut Vec<Duration>, function: impl FnOnce() -> T) -> T {
+    let start = Instant::now();
+    let result = function();
+    times.push(start.elapsed());
+    result
+}
+
+fn print_block_times(name: &str, mut times: Vec<Duration>) {
+    times.sort_unstable();
+    let mean =
+        times.iter().sum::<Duration>().as_nanos() / (times.len() as u128 * u128::from(BLOCK_SIZE));
+    let [p50, p99, max] = [50, 99, 100].map(|percent| times[(times.len() - 1) * percent / 100]);
+    println!(
+        "{name}: {mean} ns per transfer; per block p50 {p50:.2?}, p99 {p99:.2?}, max {max:.2?}"
+    );
+}
+
+fn main() {
+    let options = Options::parse();
+    let parameters = Parameters {
+        retention_bytes: options.retention_bytes,
+        min_retention_us: 0,
+        ..Parameters::default()
+    };
+    let mut times = Vec::new();
+    let mut follower = record_time(&mut times, || build_tables(&options, &parameters));
+    record_time(&mut times, || follower.compute_root());
+    drop(record_time(&mut times, || {
+        follower.take_snapshot(MAX_CHUNK_HEIGHT)
+    }));
+    println!("opening tables, first root, snapshot: {times:.1?}");
+
+    let index = HistoryIndex::new(&parameters, HashSeed(rand::random()), 0..0);
+    let mut executor =
+        Executor::new(follower.fork(), index, parameters, ClusterId::default()).unwrap();
+    let history = measure_execution(&options, &mut executor);
+    let (mut tables, index) = executor.into_parts();
+    let retained_count = tables.get_record_count() - tables.get_first_retained_index();
+    println!(
+        "live index: {:.1} bytes per retained record",
+        index.get_memory_bytes() as f64 / retained_count as f64
+    );
+    drop(index);
+
+    measure_replay(&history, &mut follower);
+    assert_eq!(follower.compute_root(), tables.compute_root());
+    measure_rebuild(&options, &parameters, history, tables.get_record_count());
+}

@@ -1,0 +1,293 @@
+//! An executor with its history in memory, and a second copy of the tables that follows its records.
+
+use std::cell::Cell;
+use std::sync::LazyLock;
+
+use heronfield_ledger::*;
+use heronfield_protocol::operation::encode_operations;
+use heronfield_protocol::outcome::decode_outcomes;
+use heronfield_protocol::record::{MAX_RECORD_BYTES, split_records};
+use heronfield_protocol::*;
+
+pub const CLUSTER_ID: ClusterId = ClusterId(Digest([9; 32]));
+pub const START_TIME: Timestamp = Timestamp(1_800_000_000_000_000);
+pub const BANK_COUNT: u32 = 3;
+/// Accounts 1 to 9 are in EUR and 10 to 12 in USD. Account k belongs to bank `(k - 1) % 3 + 1`.
+pub const ACCOUNT_COUNT: u64 = 12;
+pub const OPENING_BALANCE: i64 = 1000;
+pub const CREDIT_LIMIT: i64 = 100;
+/// Four operators, of whom three are a quorum.
+pub static OPERATOR_KEYS: LazyLock<[SigningKey; 4]> =
+    LazyLock::new(|| [1, 2, 3, 4].map(|seed| SigningKey::from_seed([seed; 32])));
+
+/// Returns the first key of a bank. Execution compares keys and never parses a bank's.
+pub fn get_bank_key(bank_id: u32) -> PublicKey {
+    match bank_id {
+        0 => OPERATOR_KEYS[0].get_public_key(),
+        _ => PublicKey([bank_id as u8; 32]),
+    }
+}
+
+pub fn build_opening_account(number: u64) -> OpeningAccount {
+    OpeningAccount {
+        account_id: AccountId(number),
+        bank_id: BankId((number - 1) as u32 % BANK_COUNT + 1),
+        currency: if number <= 9 {
+            Currency::EUR
+        } else {
+            Currency::USD
+        },
+        balance: Amount(OPENING_BALANCE),
+        credit_limit: Amount(CREDIT_LIMIT),
+    }
+}
+
+pub fn build_tables(
+    parameters: &Parameters,
+    accounts: impl IntoIterator<Item = OpeningAccount>,
+) -> Result<Tables, OpeningError> {
+    let operator_keys = OPERATOR_KEYS.each_ref().map(SigningKey::get_public_key);
+    let banks: Vec<_> = (1..=BANK_COUNT)
+        .map(|bank_id| GenesisBank {
+            bank_id: BankId(bank_id),
+            public_key: get_bank_key(bank_id),
+            bic: None,
+            settlement_accounts: Default::default(),
+        })
+        .collect();
+    Tables::build_opening(
+        parameters,
+        &operator_keys,
+        &banks,
+        accounts,
+        HashSeed([0; 16]),
+    )
+}
+
+pub fn build_transfer(debit_account: u64, credit_account: u64, amount: i64) -> Transfer<'static> {
+    Transfer {
+        debit_account: AccountId(debit_account),
+        credit_account: AccountId(credit_account),
+        amount: Amount(amount),
+        currency: None,
+        reference: Reference::new("invoice 17").unwrap(),
+    }
+}
+
+pub fn build_transfer_command(
+    debit_account: u64,
+    credit_account: u64,
+    amount: i64,
+) -> Command<'static> {
+    Command::Transfer(build_transfer(debit_account, credit_account, amount))
+}
+
+/// Copies `snapshot` through its chunks, last chunk first.
+pub fn import_snapshot(snapshot: &Snapshot, root: Digest, seed: HashSeed) -> Tables {
+    let manifest: ImageManifest = decode(&encode(snapshot.get_manifest())).unwrap();
+    let chunk_count = manifest.get_chunk_digests().len();
+    let mut importer = ImageImporter::new(manifest, root).unwrap();
+    for chunk_index in (0..chunk_count).rev() {
+        let mut chunk = Vec::new();
+        snapshot.read_chunk(chunk_index, &mut chunk);
+        importer.add_chunk(chunk_index, &chunk).unwrap();
+    }
+    importer.finish(seed).unwrap()
+}
+
+#[derive(Default)]
+pub struct MemoryHistory {
+    pub records: Vec<Vec<u8>>,
+    pub is_failing: bool,
+    pub read_count: Cell<usize>,
+    first_retained_index: u64,
+}
+
+impl HistoryReader for MemoryHistory {
+    type Error = &'static str;
+
+    fn read_record(&self, record_index: u64, output: &mut Vec<u8>) -> Result<(), Self::Error> {
+        assert!(
+            record_index >= self.first_retained_index,
+            "record {record_index} has expired"
+        );
+        self.read_count.set(self.read_count.get() + 1);
+        output.extend(&self.records[record_index as usize]);
+        if self.is_failing {
+            Err("read failure")
+        } else {
+            Ok(())
+        }
+    }
+}
+
+#[derive(Clone)]
+pub struct TestRequest {
+    pub header: RequestHeader,
+    pub payload: Vec<u8>,
+}
+
+pub struct TestLedger {
+    pub parameters: Parameters,
+    pub executor: Executor,
+    pub follower: Tables,
+    pub history: MemoryHistory,
+    /// The timestamp of the next block.
+    pub now: Timestamp,
+    last_id: u128,
+}
+
+impl Default for TestLedger {
+    fn default() -> Self {
+        Self::new(Parameters {
+            retention_bytes: 1 << 20,
+            ..Parameters::default()
+        })
+    }
+}
+
+impl TestLedger {
+    pub fn new(parameters: Parameters) -> Self {
+        Self::with_accounts(parameters, (1..=ACCOUNT_COUNT).map(build_opening_account))
+    }
+
+    pub fn with_accounts(
+        parameters: Parameters,
+        accounts: impl IntoIterator<Item = OpeningAccount>,
+    ) -> Self {
+        let mut follower = build_tables(&parameters, accounts).unwrap();
+        let index = HistoryIndex::new(&parameters, HashSeed([0; 16]), 0..0);
+        Self {
+            parameters,
+            executor: Executor::new(follower.fork(), index, parameters, CLUSTER_ID).unwrap(),
+            follower,
+            history: MemoryHistory::default(),
+            now: START_TIME,
+            last_id: 1 << 64,
+        }
+    }
+
+    /// Rebuilds everything from an image and the retained records, under another hash seed.
+    pub fn restart_executor(&mut self, seed: u8) {
+        let (seed, root) = (HashSeed([seed; 16]), self.follower.compute_root());
+        self.follower = import_snapshot(&self.follower.take_snapshot(1), root, seed);
+        assert_eq!(self.follower.compute_root(), root);
+        let start = self.follower.get_first_retained_index();
+        let index = HistoryIndex::new(&self.parameters, seed, start..start);
+        let piece_size = 1 + usize::from(seed.0[0]) % 50;
+        let pieces = self.history.records[start as usize..].chunks(piece_size);
+        for (piece_index, piece) in pieces.enumerate().rev() {
+            index
+                .add_records(start + (piece_index * piece_size) as u64, &piece.concat())
+                .unwrap();
+        }
+        self.executor =
+            Executor::new(self.follower.fork(), index, self.parameters, CLUSTER_ID).unwrap();
+    }
+
+    pub fn build_request(&self, bank_id: u32, operations: &[Operation<'_>]) -> TestRequest {
+        let header = RequestHeader {
+            bank_id: BankId(bank_id),
+            public_key: get_bank_key(bank_id),
+            session_id: SessionId(1),
+            nonce: 0,
+            expires_at: Timestamp(self.now.0 + 1_000_000),
+            operation_count: operations.len() as u16,
+        };
+        TestRequest {
+            header,
+            payload: encode_operations(operations),
+        }
+    }
+
+    /// Wraps `command` in a write with a new id, dated now.
+    pub fn build_write(&mut self, command: Command<'static>) -> Write<'static> {
+        self.last_id += 1;
+        Write {
+            id: OperationId::from_u128(self.last_id),
+            created_at: self.now,
+            command,
+        }
+    }
+
+    /// Executes one block and advances the time by a millisecond.
+    pub fn try_execute_block(
+        &mut self,
+        requests: &[TestRequest],
+    ) -> Result<Vec<Vec<Outcome>>, ExecutionError<&'static str>> {
+        let contents: Vec<_> = (requests.iter())
+            .map(|TestRequest { header, payload }| RequestContent { header, payload })
+            .collect();
+        let output = self
+            .executor
+            .execute_requests(self.now, &contents, &self.history)?;
+        self.now.0 += 1000;
+        assert_eq!(output.first_record_index, self.history.records.len() as u64);
+        for record in split_records(&output.records).map(Result::unwrap) {
+            assert!(record.len() <= MAX_RECORD_BYTES);
+            self.history.records.push(record.to_vec());
+        }
+        self.follower.apply_records(&output.records).unwrap();
+        assert_eq!(
+            self.follower.get_record_count(),
+            output.first_record_index + output.record_count
+        );
+        self.history.first_retained_index = self.follower.get_first_retained_index();
+        for (currency, totals) in self.follower.compute_currency_totals() {
+            assert_eq!(
+                totals.account_sum + totals.issuance_balance,
+                0,
+                "currency={currency}"
+            );
+        }
+        Ok((requests.iter().zip(output.replies))
+            .map(|(request, reply)| {
+                decode_outcomes(&reply, request.header.operation_count.into()).unwrap()
+            })
+            .collect())
+    }
+
+    pub fn execute_block(&mut self, requests: &[TestRequest]) -> Vec<Vec<Outcome>> {
+        self.try_execute_block(requests).unwrap()
+    }
+
+    pub fn submit_operations(
+        &mut self,
+        bank_id: u32,
+        operations: &[Operation<'_>],
+    ) -> Vec<Outcome> {
+        self.execute_block(&[self.build_request(bank_id, operations)])
+            .remove(0)
+    }
+
+    pub fn submit_write(&mut self, bank_id: u32, write: &Write<'_>) -> Outcome {
+        self.submit_operations(bank_id, &[Operation::Write(write.clone())])
+            .remove(0)
+    }
+
+    pub fn submit_command(&mut self, bank_id: u32, command: Command<'static>) -> ResultCode {
+        let write = self.build_write(command);
+        self.submit_write(bank_id, &write).result
+    }
+
+    pub fn get_account(&self, number: u64) -> AccountState {
+        let account = self.executor.get_tables().get_account(AccountId(number));
+        assert_eq!(account, self.follower.get_account(AccountId(number)));
+        account.unwrap().1
+    }
+
+    pub fn get_balance(&self, number: u64) -> i64 {
+        self.get_account(number).balance.0
+    }
+}
+
+pub fn build_lookup(write: &Write<'_>) -> Operation<'static> {
+    Operation::GetTransfer {
+        id: write.id,
+        created_at: write.created_at,
+    }
+}
+
+pub fn list_results(outcomes: &[Outcome]) -> Vec<ResultCode> {
+    outcomes.iter().map(|outcome| outcome.result).collect()
+}

@@ -1,0 +1,118 @@
+//! The rules of a transfer, reads, and authorization.
+
+use heronfield_ledger::OpeningAccount;
+use heronfield_protocol::*;
+
+use crate::harness::*;
+
+#[test]
+fn record_each_rejection_with_a_sequence_number() {
+    let mut ledger = TestLedger::default();
+    let in_dollars = Transfer {
+        currency: Some(Currency::USD),
+        ..build_transfer(1, 2, 5)
+    };
+    let cases = [
+        (
+            build_transfer(1, 2, OPENING_BALANCE + CREDIT_LIMIT + 1),
+            ResultCode::InsufficientFunds,
+        ),
+        (
+            build_transfer(1, 2, i64::MAX),
+            ResultCode::InsufficientFunds,
+        ),
+        (build_transfer(99, 2, 5), ResultCode::UnknownAccount),
+        (build_transfer(1, 99, 5), ResultCode::UnknownAccount),
+        (build_transfer(1, 10, 5), ResultCode::CurrencyMismatch),
+        (in_dollars, ResultCode::CurrencyMismatch),
+        (build_transfer(1, 1, 5), ResultCode::SameAccount),
+        (build_transfer(1, 2, 0), ResultCode::InvalidAmount),
+        (build_transfer(1, 2, i64::MIN), ResultCode::InvalidAmount),
+        (
+            build_transfer(1, 2, OPENING_BALANCE + CREDIT_LIMIT),
+            ResultCode::Ok,
+        ),
+    ];
+    for (sequence, (transfer, expected)) in (1..).zip(cases) {
+        let write = ledger.build_write(Command::Transfer(transfer));
+        assert_eq!(
+            ledger.submit_write(1, &write),
+            Outcome::new(expected, sequence)
+        );
+    }
+    assert_eq!([ledger.get_balance(1), ledger.get_balance(2)], [-100, 2100]);
+}
+
+#[test]
+fn reject_a_transfer_that_overflows_a_balance() {
+    let accounts = (1..=2).map(|number| OpeningAccount {
+        balance: Amount(i64::MAX - 5),
+        credit_limit: Amount(i64::MAX),
+        ..build_opening_account(number)
+    });
+    let mut ledger = TestLedger::with_accounts(Parameters::default(), accounts);
+    assert_eq!(
+        ledger.submit_command(1, build_transfer_command(1, 2, 6)),
+        ResultCode::BalanceOverflow
+    );
+    assert_eq!(
+        ledger.submit_command(1, build_transfer_command(1, 2, 5)),
+        ResultCode::Ok
+    );
+}
+
+#[test]
+fn answer_reads_at_their_position_in_the_block() {
+    let mut ledger = TestLedger::default();
+    let write = ledger.build_write(build_transfer_command(1, 2, 30));
+    let reads = [Operation::GetAccount(AccountId(1)), build_lookup(&write)];
+    let outcomes = ledger.submit_operations(
+        1,
+        &[&reads[..], &[Operation::Write(write)], &reads].concat(),
+    );
+    let sequences: Vec<_> = outcomes.iter().map(|outcome| outcome.sequence).collect();
+    assert_eq!(sequences, [0, 0, 1, 1, 1]);
+    assert!(matches!(outcomes[0].detail, Detail::Account(account) if account.balance.0 == 1000));
+    assert_eq!(outcomes[1].result, ResultCode::NotFound);
+    assert!(matches!(outcomes[3].detail, Detail::Account(account) if account.balance.0 == 970));
+    let expected = StoredWrite {
+        record_index: 0,
+        sequence: 1,
+        timestamp: START_TIME,
+        transfer: Some(Transfer {
+            currency: Some(Currency::EUR),
+            ..build_transfer(1, 2, 30)
+        }),
+    };
+    assert_eq!(outcomes[4].detail, Detail::StoredWrite(Box::new(expected)));
+}
+
+#[test]
+fn leave_no_trace_of_refused_requests() {
+    let mut ledger = TestLedger::default();
+    let root = ledger.follower.compute_root();
+    let write = ledger.build_write(build_transfer_command(1, 2, 30));
+    let operations = [
+        Operation::Write(write.clone()),
+        Operation::GetAccount(AccountId(1)),
+    ];
+    let mut requests = vec![ledger.build_request(1, &operations); 5];
+    requests[0].header.public_key = get_bank_key(2);
+    requests[1].header.public_key = get_bank_key(77);
+    requests[2] = ledger.build_request(2, &operations);
+    requests[3] = ledger.build_request(0, &operations);
+    requests[4].payload.push(0);
+    let replies = ledger.execute_block(&requests);
+    for outcomes in &replies[..4] {
+        assert_eq!(
+            outcomes,
+            &vec![Outcome::new(ResultCode::Unauthorized, 0); 2]
+        );
+    }
+    assert_eq!(list_results(&replies[4]), [ResultCode::Malformed; 2]);
+    assert_eq!(ledger.follower.compute_root(), root);
+    assert_eq!(
+        ledger.submit_write(1, &write),
+        Outcome::new(ResultCode::Ok, 1)
+    );
+}

@@ -146,6 +146,11 @@ impl Tables {
         self.keys.iterate_rows().map(describe_key).collect()
     }
 
+    /// Returns the number of accounts, closed ones included.
+    pub fn get_account_count(&self) -> u64 {
+        self.accounts.get_row_count().into()
+    }
+
     /// Returns an account and its bank.
     pub fn get_account(&self, account_id: AccountId) -> Option<(BankId, AccountState)> {
         let (_, row) = self.find_account(account_id)?;

@@ -23,6 +23,7 @@ pub mod peer_message;
 pub mod pipeline;
 pub mod record;
 pub mod request;
+pub mod state_summary;
 pub mod statement;
 pub mod status;
 pub mod time;
@@ -45,6 +46,7 @@ pub use peer_message::PeerMessage;
 pub use pipeline::{CommittedBlock, StateCommand, StateEvent};
 pub use record::{Event, Record, WriteEvent};
 pub use request::{Request, RequestHeader, VerifiedRequest};
+pub use state_summary::{ImageRef, StateSummary};
 pub use statement::{
     Checkpoint, Commit, Prepare, Signed, SignedStatement, Statement, Suspect, Timeout,
 };

@@ -1,5 +1,89 @@
 //! The messages between state stages.
 
+use std::fmt;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use heronfield_ledger::{HistoryIndex, Tables};
+use heronfield_protocol::{BlockRef, Height, StateSummary, Timestamp};
+
+use crate::certified::CertifiedState;
+use crate::directory::StateFile;
+use crate::history::HistoryWriter;
+use crate::image::NewImage;
+use crate::{StageId, StateAction, StateInput};
+
 /// A message between state stages, opaque to the runtime.
-#[derive(Debug)]
-pub struct InternalMessage(());
+pub struct InternalMessage(pub(crate) Box<Message>);
+
+impl fmt::Debug for InternalMessage {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("InternalMessage")
+    }
+}
+
+/// The content of an [`InternalMessage`].
+#[expect(clippy::large_enum_variant, reason = "the whole message is boxed")]
+pub enum Message {
+    /// Recovery ─► execution ─► checkpoint ─► history: each stage takes its part of the state.
+    Resume(LoadedState),
+    /// Execution ─► checkpoint ─► history: the records since the last batch.
+    Batch(Batch),
+    /// Execution ─► checkpoint ─► history ─► recovery: each stage returns its part of the state.
+    Suspend(Suspension),
+    /// History ─► execution: the checkpoint with `number` is synced.
+    Synced { generation: u64, number: u64 },
+    /// History ─► execution: the state at `height` differs from its certificate.
+    Diverged { generation: u64, height: Height },
+    /// History ─► recovery: a base image to write.
+    WriteImage(NewImage),
+    /// History ─► recovery: the synced state has matched a certificate.
+    Matched(Arc<CertifiedState>),
+    /// Server ─► recovery: a file failed verification.
+    Damaged(StateFile),
+}
+
+impl Message {
+    /// Returns the action that delivers the message to `stage_id`.
+    pub fn address_to(self, stage_id: StageId) -> StateAction {
+        let message = InternalMessage(Box::new(self));
+        StateAction::Stage(stage_id, StateInput::Internal(message))
+    }
+}
+
+/// A verified and durable state. The stage that needs a part takes it out of its option.
+pub struct LoadedState {
+    pub generation: u64,
+    pub certified: Arc<CertifiedState>,
+    pub execution: Option<(Tables, HistoryIndex)>,
+    /// With their Merkle tree.
+    pub checkpoint_tables: Option<Tables>,
+    pub writer: HistoryWriter,
+}
+
+/// The records of consecutive blocks.
+pub struct Batch {
+    pub records: Vec<Bytes>,
+    /// Absent only in the last batch before a suspension.
+    pub checkpoint: Option<PendingCheckpoint>,
+}
+
+/// A checkpoint whose summary the stages fill in as it passes.
+pub struct PendingCheckpoint {
+    pub number: u64,
+    pub block: BlockRef,
+    pub timestamp: Timestamp,
+    pub summary: StateSummary,
+    /// Present if a base image is cut at this checkpoint.
+    pub image: Option<NewImage>,
+}
+
+/// The state on its way back to recovery.
+pub struct Suspension {
+    /// Absent if the state in memory cannot be trusted.
+    pub index: Option<HistoryIndex>,
+    /// The tables after every indexed record.
+    pub tables: Option<Tables>,
+    /// Recovery should reach at least this height.
+    pub min_height: Height,
+}

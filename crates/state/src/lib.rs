@@ -1,10 +1,31 @@
 //! Execution, checkpoints, history segments, base images and state transfer.
+//!
+//! ```text
+//! ordering ─► execution ─► checkpoint ─► history ─► recovery ◄─► peers ◄─► server
+//!                 ▲                                     │
+//!                 └──────────── loaded state ───────────┘
+//! ```
+//!
+//! The state moves along this ring. Recovery builds it from disk and from peers and passes it to
+//! execution; a suspension collects it from each stage in turn and brings it back. So exactly one
+//! side owns the tables, the index and the open segment at any time. [`StateStage`] describes how a
+//! runtime drives the stages, and `docs/state.md` describes the files and the recovery.
 
+mod certified;
 mod config;
+mod context;
+mod counter;
+mod directory;
 mod error;
+mod history;
+mod image;
 mod internal;
 mod message;
+mod opening;
+mod pacer;
+mod recovery;
 mod stage;
+mod stages;
 
 use std::sync::Arc;
 
@@ -12,18 +33,30 @@ use heronfield_protocol::Genesis;
 use heronfield_storage::FileSystem;
 
 pub use config::StateConfig;
+pub use counter::StateCounter;
 pub use error::StateError;
+pub use history::ReadError;
 pub use internal::InternalMessage;
 pub use message::{MAX_TRANSFER_MESSAGE_BYTES, TransferMessage, TransferRequest};
+pub use opening::{
+    OpeningState, OpeningWriteError, OpeningWriter, compute_opening_root, share_state_directory,
+};
 pub use stage::{
     BankKeys, StageId, StateAction, StateInput, StateStage, route_command, route_peer_message,
 };
 
 /// Builds the stages in the order of [`StageId::ALL`]. Loading starts with the first timer.
 pub fn build_stages(
-    _config: StateConfig,
-    _genesis: &Genesis,
-    _file_system: Arc<dyn FileSystem>,
+    config: StateConfig,
+    genesis: &Genesis,
+    file_system: Arc<dyn FileSystem>,
 ) -> Vec<Box<dyn StateStage>> {
-    todo!()
+    let context = Arc::new(context::Context::new(config, genesis, file_system));
+    vec![
+        Box::new(stages::ExecutionStage::new(Arc::clone(&context))),
+        Box::new(stages::CheckpointStage::new(Arc::clone(&context))),
+        Box::new(stages::HistoryStage::new(Arc::clone(&context))),
+        Box::new(stages::RecoveryStage::new(Arc::clone(&context))),
+        Box::new(stages::ServerStage::new(context)),
+    ]
 }

@@ -1,10 +1,29 @@
 //! The state-transfer protocol.
+//!
+//! Every request but the first names content that is the same on all honest replicas, whatever
+//! checkpoint they are at, so any peer can answer and an answer outlives a change of target. Each
+//! answer is verified against a hash from an earlier one:
+//!
+//! ```text
+//! certificate ─► summary ─┬─► segment roots ─► page hashes ─► records
+//!                         └─► image manifest ─► image chunks
+//! ```
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use heronfield_protocol::merkle::{FAN_OUT, MerklePath, compute_height};
+use heronfield_protocol::{Digest, ImageRef};
 
 /// The largest encoding of a [`TransferMessage`].
 pub const MAX_TRANSFER_MESSAGE_BYTES: usize = 4 << 20;
+/// The most requests that a replica has outstanding at one peer.
+pub const MAX_REQUESTS_IN_FLIGHT: usize = 16;
+/// The most pages in one [`TransferRequest::Records`].
+pub const MAX_REQUEST_PAGES: usize = 64;
+/// An answer with records may end at the first page boundary past this size.
+pub const FULL_ANSWER_BYTES: usize = 1 << 20;
+/// 1,024 segment roots per answer.
+const MAX_ROOT_GROUP_HEIGHT: usize = 5;
 
 /// A message on the transfer connection between two replicas.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -25,9 +44,57 @@ pub enum TransferMessage {
     },
 }
 
-/// A piece of the state.
+/// A piece of the state. The order is the fetch priority.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum TransferRequest {
-    /// The newest stable checkpoint that the peer has matched.
+    /// The peer's newest stable certificate with its summary.
     Checkpoint,
+    /// One subtree of sealed segment roots, with its path.
+    SegmentRoots {
+        /// The number of leaves in the tree of sealed roots.
+        sealed_count: u64,
+        /// The index of the subtree.
+        group: u64,
+    },
+    /// The manifest of a base image.
+    ImageManifest(ImageRef),
+    /// One chunk of a base image.
+    ImageChunk(ImageRef, u32),
+    /// The concatenated page hashes of the start of a segment.
+    PageHashes {
+        /// The segment.
+        number: u64,
+        /// The number of its records to cover.
+        record_count: u32,
+    },
+    /// Records of one segment.
+    Records {
+        /// The index of the first, at a page boundary.
+        first_index: u64,
+        /// The number of records.
+        record_count: u32,
+    },
+}
+
+impl TransferRequest {
+    pub(crate) fn is_for_image(&self) -> bool {
+        matches!(self, Self::ImageManifest(_) | Self::ImageChunk(..))
+    }
+}
+
+/// The answer to [`TransferRequest::SegmentRoots`].
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+pub struct RootGroup {
+    /// The leaves of the subtree.
+    pub roots: Vec<Digest>,
+    /// From the subtree to the summary's `sealed_root`.
+    pub path: MerklePath,
+}
+
+impl RootGroup {
+    /// Returns the height and the leaf count of a full group in a tree of `sealed_count` roots.
+    pub fn get_dimensions(sealed_count: u64) -> (usize, u64) {
+        let height = MAX_ROOT_GROUP_HEIGHT.min(compute_height(sealed_count));
+        (height, (FAN_OUT as u64).pow(height as u32))
+    }
 }

@@ -10,9 +10,9 @@ use std::time::Duration;
 use heronfield_protocol::bank_message::AddressedMessage;
 use heronfield_protocol::{BankId, Now, PublicKey, ReplicaIndex, StateCommand, StateEvent};
 
-use crate::StateError;
 use crate::internal::InternalMessage;
 use crate::message::TransferMessage;
+use crate::{StateCounter, StateError};
 
 /// A state stage. Each may block on the file system, so each needs its own thread.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -94,8 +94,10 @@ pub enum StateAction {
         /// Its encoding has at most [`crate::MAX_TRANSFER_MESSAGE_BYTES`].
         message: TransferMessage,
     },
-    /// Update connection admission: every bank after a load, and later the banks that changed.
+    /// Update connection admission: every bank, after a load and whenever a key changes.
     BankKeys(Vec<BankKeys>),
+    /// Increment a counter.
+    Count(StateCounter),
 }
 
 /// A state machine that reads no clock and touches no socket.

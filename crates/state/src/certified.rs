@@ -1,0 +1,123 @@
+//! A state summary with the proof that a quorum agrees on it, and the files that store it.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use heronfield_protocol::merkle::compute_root;
+use heronfield_protocol::{
+    Checkpoint, Committee, Digest, FORMAT_VERSION, StableCertificate, StateSummary,
+};
+use heronfield_storage::{
+    ChecksummedFile, File, IoError, read_checksummed_file, replace_checksummed_file,
+};
+
+use crate::StateError;
+use crate::directory::{Directory, StateFile};
+
+/// A [`CertifiedState`] as it is stored and sent, before verification.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ClaimedState {
+    /// `None` for the opening state, whose root is in the genesis file.
+    pub certificate: Option<StableCertificate>,
+    /// The preimage of the state root.
+    pub summary: StateSummary,
+}
+
+/// A summary that hashes to the root in a stable certificate or in the genesis file.
+#[derive(Clone, Debug)]
+pub struct CertifiedState {
+    /// The certified checkpoint.
+    pub checkpoint: Checkpoint,
+    /// `None` for the opening state.
+    pub certificate: Option<StableCertificate>,
+    /// The preimage of `checkpoint.state_root`.
+    pub summary: StateSummary,
+}
+
+impl ClaimedState {
+    /// Verifies the certificate and that it covers the summary.
+    pub fn verify(self, committee: &Committee, opening: &Checkpoint) -> Option<CertifiedState> {
+        let checkpoint = match &self.certificate {
+            Some(certificate) => {
+                certificate.verify(committee).ok()?;
+                certificate.statement
+            }
+            None => *opening,
+        };
+        (self.summary.compute_root() == checkpoint.state_root).then_some(CertifiedState {
+            checkpoint,
+            certificate: self.certificate,
+            summary: self.summary,
+        })
+    }
+
+    /// Reads the checkpoint file. Returns `None` if it is missing or damaged.
+    pub fn read_file(directory: &Directory) -> Result<Option<Self>, StateError> {
+        let path = directory.get_path(StateFile::Checkpoint);
+        match read_checksummed_file(&*directory.file_system, &path, FORMAT_VERSION)? {
+            ChecksummedFile::Intact(state) => Ok(Some(state)),
+            ChecksummedFile::Missing | ChecksummedFile::Damaged => Ok(None),
+            ChecksummedFile::UnsupportedVersion(version) => {
+                Err(StateError::FormatVersion { path, version })
+            }
+        }
+    }
+}
+
+impl CertifiedState {
+    /// Returns the stored and sent form.
+    pub fn to_claim(&self) -> ClaimedState {
+        ClaimedState {
+            certificate: self.certificate.clone(),
+            summary: self.summary,
+        }
+    }
+}
+
+/// Reads the first `count` segment roots, if the file has them and their tree has `sealed_root`.
+pub fn read_segment_roots(
+    directory: &Directory,
+    count: u64,
+    sealed_root: Digest,
+) -> Result<Option<Vec<Digest>>, IoError> {
+    let bytes = directory.read_file(StateFile::SegmentRoots, count * size_of::<Digest>() as u64)?;
+    let roots: Vec<_> = bytes.as_chunks().0.iter().copied().map(Digest).collect();
+    Ok((roots.len() as u64 == count && compute_root(&roots) == sealed_root).then_some(roots))
+}
+
+/// Writes the checkpoint file and the segment roots that it depends on.
+#[derive(Debug, Default)]
+pub struct CheckpointWriter {
+    /// Created by the first write, and appended to by later ones.
+    roots_file: Option<Arc<dyn File>>,
+    root_count: usize,
+}
+
+impl CheckpointWriter {
+    /// Makes `state` the one that the next start loads. Its segments and an image must be synced.
+    ///
+    /// `get_roots(start)` returns the roots of the state's sealed segments from number `start`.
+    pub fn write_state(
+        &mut self,
+        directory: &Directory,
+        state: &ClaimedState,
+        get_roots: impl FnOnce(usize) -> Vec<Digest>,
+    ) -> Result<(), IoError> {
+        let roots = get_roots(self.root_count);
+        let bytes: Vec<u8> = roots.iter().flat_map(|root| root.0).collect();
+        match &self.roots_file {
+            Some(_) if roots.is_empty() => {}
+            Some(file) => {
+                file.write_at((self.root_count * size_of::<Digest>()) as u64, &bytes)?;
+                file.sync()?;
+            }
+            None => {
+                self.roots_file = Some(directory.replace_file(StateFile::SegmentRoots, &bytes)?);
+                directory.sync()?;
+            }
+        }
+        self.root_count += roots.len();
+        let path = directory.get_path(StateFile::Checkpoint);
+        replace_checksummed_file(&*directory.file_system, &path, FORMAT_VERSION, state)
+    }
+}

@@ -1,0 +1,122 @@
+//! What the stages of one replica share.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use heronfield_ledger::HashSeed;
+use heronfield_protocol::{Checkpoint, Committee, Genesis, ImageRef, Parameters, ReplicaIndex};
+use heronfield_storage::FileSystem;
+use parking_lot::RwLock;
+use rayon::iter::{IntoParallelIterator, ParallelIterator};
+
+use crate::StateConfig;
+use crate::certified::CertifiedState;
+use crate::directory::Directory;
+use crate::history::{Geometry, HistoryStore};
+use crate::image::ImageLayout;
+
+/// The settings, and the description of what is verified on disk.
+#[derive(Debug)]
+pub struct Context {
+    pub config: StateConfig,
+    pub parameters: Parameters,
+    pub geometry: Geometry,
+    pub committee: Committee,
+    /// Checkpoint 0, from the genesis file.
+    pub opening: Checkpoint,
+    pub directory: Directory,
+    pub archive: Option<Directory>,
+    pub history: Arc<HistoryStore>,
+    /// The base images that are verified and synced.
+    pub images: RwLock<BTreeMap<ImageRef, Arc<ImageLayout>>>,
+    /// The newest certified state whose sealed roots are in `history`.
+    pub certified: RwLock<Option<Arc<CertifiedState>>>,
+}
+
+impl Context {
+    /// Performs no I/O.
+    pub fn new(config: StateConfig, genesis: &Genesis, file_system: Arc<dyn FileSystem>) -> Self {
+        let geometry = Geometry::new(&genesis.parameters);
+        let directory = Directory::new(Arc::clone(&file_system), &config.state_directory);
+        let archive_path = config.archive_directory.as_ref();
+        Self {
+            parameters: genesis.parameters,
+            geometry,
+            committee: genesis.build_committee(),
+            opening: genesis.build_checkpoint(),
+            archive: archive_path.map(|path| Directory::new(file_system, path)),
+            history: Arc::new(HistoryStore::new(geometry, directory.clone())),
+            directory,
+            images: RwLock::default(),
+            certified: RwLock::default(),
+            config,
+        }
+    }
+
+    /// Returns the newest certified state that the replica can describe to peers.
+    pub fn get_certified(&self) -> Option<Arc<CertifiedState>> {
+        self.certified.read().clone()
+    }
+
+    /// Returns the number of sealed segments in that state.
+    pub fn get_certified_segment_count(&self) -> u64 {
+        let record_count = self
+            .get_certified()
+            .map_or(0, |state| state.summary.record_count);
+        self.geometry.get_segment_number(record_count)
+    }
+
+    /// Returns the key of the in-memory hash tables.
+    pub fn get_hash_seed(&self) -> HashSeed {
+        HashSeed(self.config.hash_seed.as_chunks().0[0])
+    }
+
+    /// Returns the layout of `image`, if it is on disk.
+    pub fn get_image(&self, image: ImageRef) -> Option<Arc<ImageLayout>> {
+        self.images.read().get(&image).cloned()
+    }
+
+    /// Declares that the image of `layout` is verified and synced.
+    pub fn publish_image(&self, layout: ImageLayout) {
+        self.images.write().insert(layout.image, Arc::new(layout));
+    }
+
+    /// Returns the other replicas.
+    pub fn list_peers(&self) -> Vec<ReplicaIndex> {
+        let replicas = self.committee.list_replicas();
+        replicas
+            .filter(|&index| index != self.config.replica_index)
+            .collect()
+    }
+
+    /// Returns whether one of `images` is on disk.
+    pub fn has_any_image(&self, images: &[ImageRef]) -> bool {
+        images.iter().any(|&image| self.get_image(image).is_some())
+    }
+
+    /// Maps `items` in order, on the thread pool if the configuration allows it.
+    pub fn map_all<T: Send, R: Send>(
+        &self,
+        items: Vec<T>,
+        function: impl Fn(T) -> R + Send + Sync,
+    ) -> Vec<R> {
+        if self.config.is_parallel {
+            items.into_par_iter().map(function).collect()
+        } else {
+            items.into_iter().map(function).collect()
+        }
+    }
+
+    /// Runs both functions, on the thread pool if the configuration allows it.
+    pub fn run_both<A: Send, B: Send>(
+        &self,
+        first: impl FnOnce() -> A + Send,
+        second: impl FnOnce() -> B + Send,
+    ) -> (A, B) {
+        if self.config.is_parallel {
+            rayon::join(first, second)
+        } else {
+            (first(), second())
+        }
+    }
+}

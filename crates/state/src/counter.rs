@@ -1,0 +1,41 @@
+//! Events that a runtime may count.
+
+/// An event worth counting, for metrics and for a simulator's coverage.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum StateCounter {
+    /// A base image was written from the replica's own tables.
+    ImageWritten,
+    /// A segment left the state directory.
+    SegmentExpired,
+    /// A segment was completed with pages from peers.
+    SegmentFetched,
+    /// A base image was completed with chunks from peers.
+    ImageFetched,
+    /// A peer sent data that does not match the certificate.
+    InvalidAnswer,
+    /// A transfer moved to a newer checkpoint because peers no longer had what it needed.
+    Retargeted,
+    /// A transfer finished on the tables and index that were already in memory.
+    SynchronizedInMemory,
+    /// A damaged file was replaced while execution continued.
+    Repaired,
+    /// The replica's own state root differed from a stable certificate.
+    Diverged,
+}
+
+impl StateCounter {
+    /// Returns a snake-case name.
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::ImageWritten => "image_written",
+            Self::SegmentExpired => "segment_expired",
+            Self::SegmentFetched => "segment_fetched",
+            Self::ImageFetched => "image_fetched",
+            Self::InvalidAnswer => "invalid_answer",
+            Self::Retargeted => "retargeted",
+            Self::SynchronizedInMemory => "synchronized_in_memory",
+            Self::Repaired => "repaired",
+            Self::Diverged => "diverged",
+        }
+    }
+}

@@ -1,0 +1,232 @@
+//! The files of the state directory.
+//!
+//! | Name | Content |
+//! |---|---|
+//! | `checkpoint` | The newest stored certificate and its summary, checksummed |
+//! | `segment-roots` | The 32-byte root of every sealed segment since genesis |
+//! | `segment-N.v1` | The records of segment N, one after the other |
+//! | `image-N.v1` | The chunks of the tables after N records |
+//!
+//! A process modifies in place only files that it created itself: everything else is replaced by a
+//! rename. All files of a stopped replica can therefore be shared through hard links.
+
+use std::io::ErrorKind;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use heronfield_protocol::FORMAT_VERSION;
+use heronfield_storage::{
+    AlignedBuffer, File, FileSystem, IoError, OpenMode, SECTOR_SIZE, create_directory_durably,
+};
+
+/// Shorter reads go through the page cache.
+const MIN_BULK_READ_BYTES: usize = 64 << 10;
+const TEMPORARY_EXTENSION: &str = "tmp";
+
+/// A file of the state directory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum StateFile {
+    /// The stored certificate and summary.
+    Checkpoint,
+    /// The roots of the sealed segments.
+    SegmentRoots,
+    /// A segment, by its number.
+    Segment(u64),
+    /// In the archive: a segment that left the state before it was complete and verified.
+    PartialSegment(u64),
+    /// A base image, by its record count.
+    Image(u64),
+    /// A base image that is being written or fetched.
+    PartialImage(u64),
+}
+
+impl StateFile {
+    /// Returns the file name.
+    pub fn get_name(self) -> String {
+        match self {
+            Self::Checkpoint => "checkpoint".into(),
+            Self::SegmentRoots => "segment-roots".into(),
+            Self::Segment(number) => format!("segment-{number:010}.v{FORMAT_VERSION}"),
+            Self::PartialSegment(number) => Self::Segment(number).get_name() + ".partial",
+            Self::Image(count) => format!("image-{count:015}.v{FORMAT_VERSION}"),
+            Self::PartialImage(count) => Self::Image(count).get_name() + ".partial",
+        }
+    }
+
+    /// Returns the file that has `name`.
+    pub fn parse_name(name: &str) -> Option<Self> {
+        let digits = name.split(['-', '.']).nth(1);
+        let number = digits.and_then(|text| text.parse().ok()).unwrap_or(0);
+        [
+            Self::Checkpoint,
+            Self::SegmentRoots,
+            Self::Segment(number),
+            Self::PartialSegment(number),
+            Self::Image(number),
+            Self::PartialImage(number),
+        ]
+        .into_iter()
+        .find(|file| file.get_name() == name)
+    }
+}
+
+/// A directory of [`StateFile`]s: a replica's state or its archive.
+#[derive(Clone, Debug)]
+pub struct Directory {
+    /// The file system that holds the directory.
+    pub file_system: Arc<dyn FileSystem>,
+    /// The path of the directory.
+    pub path: PathBuf,
+}
+
+impl Directory {
+    /// Performs no I/O.
+    pub fn new(file_system: Arc<dyn FileSystem>, path: &Path) -> Self {
+        Self {
+            file_system,
+            path: path.to_owned(),
+        }
+    }
+
+    /// Creates the directory if it is missing, and removes temporary files that a crash left.
+    pub fn prepare(&self) -> Result<(), IoError> {
+        create_directory_durably(&*self.file_system, &self.path)?;
+        for name in self.file_system.list_directory(&self.path)? {
+            let path = self.path.join(name);
+            if path.extension().is_some_and(|e| e == TEMPORARY_EXTENSION) {
+                self.file_system.remove_file(&path)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the path of `file`.
+    pub fn get_path(&self, file: StateFile) -> PathBuf {
+        self.path.join(file.get_name())
+    }
+
+    /// Returns the files, in the order of their names.
+    pub fn list_files(&self) -> Result<Vec<StateFile>, IoError> {
+        let names = self.file_system.list_directory(&self.path)?;
+        let files = names.iter().filter_map(|name| StateFile::parse_name(name));
+        Ok(files.collect())
+    }
+
+    /// Opens `file` for reading, if it exists.
+    pub fn open_file(&self, file: StateFile) -> Result<Option<Arc<dyn File>>, IoError> {
+        let path = self.get_path(file);
+        match self.file_system.open_file(&path, OpenMode::Read) {
+            Err(error) if error.is_not_found() => Ok(None),
+            result => result.map(Some),
+        }
+    }
+
+    /// Creates `file` empty, unlinking any file of that name.
+    pub fn create_file(&self, file: StateFile) -> Result<Arc<dyn File>, IoError> {
+        let path = self.get_path(file);
+        self.file_system.open_file(&path, OpenMode::Create)
+    }
+
+    /// Reads the first `max_length` bytes of `file`. A missing or unreadable file reads as empty.
+    pub fn read_file(&self, file: StateFile, max_length: u64) -> Result<AlignedBuffer, IoError> {
+        let Some(handle) = self.open_file(file)? else {
+            return Ok(AlignedBuffer::default());
+        };
+        let length = handle.get_length()?.min(max_length) as usize;
+        let mut buffer = AlignedBuffer::new(length);
+        if let Err(error) = read_aligned(&*handle, 0, &mut buffer) {
+            tracing::warn!(%error, "treating an unreadable file as damaged");
+            buffer.set_length(0);
+        }
+        Ok(buffer)
+    }
+
+    /// Reads `range` of `file`.
+    pub fn read_range(&self, file: StateFile, range: Range<usize>) -> Result<Vec<u8>, IoError> {
+        let path = self.get_path(file);
+        let handle = self.file_system.open_file(&path, OpenMode::Read)?;
+        read_file_range(&*handle, range)
+    }
+
+    /// Replaces `file` with synced `contents` and returns the new file, open for writing.
+    ///
+    /// The new directory entry is durable after [`Self::sync`].
+    pub fn replace_file(&self, file: StateFile, contents: &[u8]) -> Result<Arc<dyn File>, IoError> {
+        let path = self.get_path(file);
+        let temporary_path = path.with_added_extension(TEMPORARY_EXTENSION);
+        let file_system = &self.file_system;
+        let handle = file_system.open_file(&temporary_path, OpenMode::Create)?;
+        let (sectors, rest) = contents.split_at(contents.len() - contents.len() % SECTOR_SIZE);
+        handle.write_bulk_at(0, sectors)?;
+        handle.write_at(sectors.len() as u64, rest)?;
+        handle.sync()?;
+        file_system.rename_file(&temporary_path, &path)?;
+        file_system.open_file(&path, OpenMode::ReadWrite)
+    }
+
+    /// Renames `source` to `destination`.
+    pub fn rename_file(&self, source: StateFile, destination: StateFile) -> Result<(), IoError> {
+        self.file_system
+            .rename_file(&self.get_path(source), &self.get_path(destination))
+    }
+
+    /// Removes `file` if it exists.
+    pub fn remove_file(&self, file: StateFile) -> Result<(), IoError> {
+        match self.file_system.remove_file(&self.get_path(file)) {
+            Err(error) if error.is_not_found() => Ok(()),
+            result => result,
+        }
+    }
+
+    /// Hard-links `file` into `destination` as `name`, or copies it if that is on another device.
+    ///
+    /// The new directory entry is durable after [`Self::sync`] on `destination`.
+    pub fn share_file(
+        &self,
+        file: StateFile,
+        destination: &Self,
+        name: StateFile,
+    ) -> Result<(), IoError> {
+        destination.remove_file(name)?;
+        let (source_path, destination_path) = (self.get_path(file), destination.get_path(name));
+        let file_system = &self.file_system;
+        match file_system.create_hard_link(&source_path, &destination_path) {
+            Err(error) if error.cause.kind() == ErrorKind::CrossesDevices => {
+                let source = file_system.open_file(&source_path, OpenMode::Read)?;
+                let mut contents = AlignedBuffer::new(source.get_length()? as usize);
+                read_aligned(&*source, 0, &mut contents)?;
+                destination.replace_file(name, &contents).map(drop)
+            }
+            result => result,
+        }
+    }
+
+    /// Makes all earlier changes to the directory's entries durable.
+    pub fn sync(&self) -> Result<(), IoError> {
+        self.file_system.sync_directory(&self.path)
+    }
+}
+
+/// Reads `range` of `file`. A large range bypasses the page cache.
+pub fn read_file_range(file: &dyn File, range: Range<usize>) -> Result<Vec<u8>, IoError> {
+    if range.len() < MIN_BULK_READ_BYTES {
+        let mut bytes = vec![0; range.len()];
+        file.read_at(range.start as u64, &mut bytes)?;
+        return Ok(bytes);
+    }
+    let start = range.start - range.start % SECTOR_SIZE;
+    let padded_end = range.end.next_multiple_of(SECTOR_SIZE);
+    let end = (file.get_length()? as usize).clamp(range.end, padded_end);
+    let mut buffer = AlignedBuffer::new(end - start);
+    read_aligned(file, start as u64, &mut buffer)?;
+    Ok(buffer[range.start - start..range.end - start].to_vec())
+}
+
+/// Fills `buffer` from the sector-aligned `offset`, bypassing the page cache for whole sectors.
+fn read_aligned(file: &dyn File, offset: u64, buffer: &mut AlignedBuffer) -> Result<(), IoError> {
+    let sectors_length = buffer.len() - buffer.len() % SECTOR_SIZE;
+    let (sectors, rest) = buffer.split_at_mut(sectors_length);
+    file.read_bulk_at(offset, sectors)?;
+    file.read_at(offset + sectors_length as u64, rest)
+}

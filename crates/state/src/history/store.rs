@@ -1,0 +1,161 @@
+//! Verified reads of the history, shared by all stages.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use heronfield_protocol::Digest;
+use parking_lot::{Mutex, RwLock};
+
+use super::recent::RecentRecords;
+use super::segment_index::skip_records;
+use super::{Geometry, SegmentIndex};
+use crate::directory::{Directory, StateFile};
+
+/// Why records cannot be read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ReadError {
+    /// The replica has not verified or written these records, or no longer stores them.
+    #[error("the records are not in segment {0} of this replica")]
+    Missing(u64),
+    /// The file cannot be read or does not match the hashes in memory.
+    #[error("segment {0} is damaged")]
+    Damaged(u64),
+}
+
+/// The hashes of every verified segment, and the newest records.
+///
+/// No lock is held during I/O or hashing.
+#[derive(Debug)]
+pub struct HistoryStore {
+    geometry: Geometry,
+    directory: Directory,
+    /// The roots of all sealed segments since genesis, archived ones included.
+    sealed_roots: RwLock<Vec<Digest>>,
+    segments: RwLock<BTreeMap<u64, Arc<SegmentIndex>>>,
+    recent: Mutex<RecentRecords>,
+}
+
+impl HistoryStore {
+    /// Returns a store with no verified segment.
+    pub fn new(geometry: Geometry, directory: Directory) -> Self {
+        Self {
+            geometry,
+            directory,
+            sealed_roots: RwLock::default(),
+            segments: RwLock::default(),
+            recent: Mutex::default(),
+        }
+    }
+
+    /// Returns the roots of the sealed segments in `numbers`, if all are known.
+    pub fn get_sealed_roots(&self, numbers: Range<usize>) -> Option<Vec<Digest>> {
+        self.sealed_roots.read().get(numbers).map(<[_]>::to_vec)
+    }
+
+    /// Returns the known roots from segment `first_number` on.
+    pub fn get_sealed_roots_from(&self, first_number: usize) -> Vec<Digest> {
+        let sealed_roots = self.sealed_roots.read();
+        sealed_roots
+            .get(first_number..)
+            .unwrap_or_default()
+            .to_vec()
+    }
+
+    /// Replaces the roots from segment `first_number` on.
+    pub fn set_sealed_roots(&self, first_number: usize, roots: &[Digest]) {
+        let mut sealed_roots = self.sealed_roots.write();
+        sealed_roots.truncate(first_number);
+        sealed_roots.extend_from_slice(roots);
+    }
+
+    /// Returns the index of segment `number`, if it is verified.
+    pub fn get_segment(&self, number: u64) -> Option<Arc<SegmentIndex>> {
+        self.segments.read().get(&number).cloned()
+    }
+
+    /// Returns the number of the first verified segment at or after `number`.
+    pub fn find_segment(&self, number: u64) -> Option<u64> {
+        let segments = self.segments.read();
+        segments.range(number..).next().map(|(&number, _)| number)
+    }
+
+    /// Declares that the file of segment `number` holds the records of `index`.
+    pub fn publish_segment(&self, number: u64, index: Arc<SegmentIndex>) {
+        self.segments.write().insert(number, index);
+    }
+
+    /// Forgets the segments for which `should_remove` returns true.
+    pub fn remove_segments(&self, should_remove: impl Fn(u64) -> bool) {
+        let mut segments = self.segments.write();
+        segments.retain(|&number, _| !should_remove(number));
+    }
+
+    /// Makes newly executed `records`, which start at `first_index`, readable before they are written.
+    pub fn push_recent(&self, first_index: u64, records: Bytes) {
+        self.recent.lock().push_batch(first_index, records);
+    }
+
+    /// Drops written records, those before `written_count`, beyond `max_bytes`.
+    pub fn trim_recent(&self, written_count: u64, max_bytes: u64) {
+        // The batches are freed after the lock is released.
+        let _batches = self.recent.lock().remove_batches(written_count, max_bytes);
+    }
+
+    /// Drops all recent records.
+    pub fn clear_recent(&self) {
+        *self.recent.lock() = RecentRecords::default();
+    }
+
+    /// Returns the record at `record_index`, from memory or verified from disk.
+    pub fn get_record(&self, record_index: u64) -> Result<Bytes, ReadError> {
+        let batch = self.recent.lock().find_batch(record_index);
+        match batch.and_then(|batch| batch.get_record(record_index)) {
+            Some(record) => Ok(record),
+            None => self.read_records(record_index..record_index + 1),
+        }
+    }
+
+    /// Reads and verifies the records at `indexes`, which must lie in one segment.
+    pub fn read_records(&self, indexes: Range<u64>) -> Result<Bytes, ReadError> {
+        let number = self.geometry.get_segment_number(indexes.start);
+        let index = self.get_segment(number).ok_or(ReadError::Missing(number))?;
+        read_verified_records(&self.directory, self.geometry, &index, indexes)
+    }
+}
+
+/// Reads the records at `indexes` from their segment in `directory`, and verifies them by `index`.
+pub fn read_verified_records(
+    directory: &Directory,
+    geometry: Geometry,
+    index: &SegmentIndex,
+    indexes: Range<u64>,
+) -> Result<Bytes, ReadError> {
+    let number = geometry.get_segment_number(indexes.start);
+    let start = geometry.get_record_offset(indexes.start);
+    let end = start.saturating_add(indexes.end.saturating_sub(indexes.start));
+    if end > index.get_record_count() || start == end {
+        return Err(ReadError::Missing(number));
+    }
+    let page_size = geometry.get_page_size();
+    let pages = (start / page_size) as usize..end.div_ceil(page_size) as usize;
+    let bytes = directory
+        .read_range(
+            StateFile::Segment(number),
+            index.get_byte_range(pages.clone()),
+        )
+        .inspect_err(|error| tracing::warn!(%error, "cannot read history"))
+        .map_err(|_| ReadError::Damaged(number))?;
+    let scanned = SegmentIndex::scan(geometry, &bytes, pages.len() as u64 * page_size);
+    if *scanned.get_page_hashes() != index.get_page_hashes()[pages.clone()] {
+        return Err(ReadError::Damaged(number));
+    }
+    let get_offset = |record_offset: u64| {
+        let page = (record_offset / page_size) as usize - pages.start;
+        let rest = &bytes[scanned.get_byte_range(page..page).start..];
+        bytes.len() - skip_records(rest, record_offset % page_size).len()
+    };
+    let range = get_offset(start)..get_offset(end);
+    Ok(Bytes::from(bytes).slice(range))
+}

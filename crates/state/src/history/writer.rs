@@ -1,0 +1,152 @@
+//! Appends records to the open segment and maintains the history's Merkle roots.
+//!
+//! Writes are direct and cover whole sectors, so the open segment ends with zeros and its last
+//! sector is rewritten as it fills. The rewrite keeps the earlier bytes of that sector, so tearing
+//! it damages nothing that was synced.
+
+use std::sync::Arc;
+
+use heronfield_protocol::merkle::MerkleTree;
+use heronfield_protocol::{Digest, StateSummary};
+use heronfield_storage::{AlignedBuffer, File, IoError, SECTOR_SIZE};
+
+use super::{Geometry, HistoryStore, SegmentIndex};
+use crate::directory::{Directory, StateFile};
+
+/// The only writer of the open segment.
+#[derive(Debug)]
+pub struct HistoryWriter {
+    geometry: Geometry,
+    directory: Directory,
+    store: Arc<HistoryStore>,
+    sealed_tree: MerkleTree,
+    history_bytes: u64,
+    open_index: SegmentIndex,
+    /// `None` until the open segment has a record.
+    open_file: Option<Arc<dyn File>>,
+    /// The open segment from the start of its last written sector.
+    buffer: AlignedBuffer,
+    has_unsynced_records: bool,
+}
+
+impl HistoryWriter {
+    /// Continues a history of `history_bytes` whose open segment holds `open_records`.
+    ///
+    /// Rewrites that segment, which drops whatever followed the records and unshares the file.
+    pub fn open(
+        geometry: Geometry,
+        directory: Directory,
+        store: Arc<HistoryStore>,
+        sealed_roots: Vec<Digest>,
+        open_records: &[u8],
+        history_bytes: u64,
+    ) -> Result<Self, IoError> {
+        let mut writer = Self {
+            geometry,
+            directory,
+            store,
+            sealed_tree: MerkleTree::new(sealed_roots),
+            history_bytes,
+            open_index: SegmentIndex::scan(geometry, open_records, geometry.get_segment_size()),
+            open_file: None,
+            buffer: AlignedBuffer::default(),
+            has_unsynced_records: false,
+        };
+        if !open_records.is_empty() {
+            let file = StateFile::Segment(writer.get_open_number());
+            writer.open_file = Some(writer.directory.replace_file(file, open_records)?);
+            writer.directory.sync()?;
+            writer.publish_open_segment();
+            let tail_length = open_records.len() % SECTOR_SIZE;
+            writer.extend_buffer(&open_records[open_records.len() - tail_length..]);
+        }
+        Ok(writer)
+    }
+
+    /// Hashes and buffers whole, well-formed `records`. A segment that fills is written and synced.
+    pub fn append_records(&mut self, mut records: &[u8]) -> Result<(), IoError> {
+        self.history_bytes += records.len() as u64;
+        while !records.is_empty() {
+            let start = records;
+            let segment_size = self.geometry.get_segment_size();
+            self.open_index.append_records(&mut records, segment_size);
+            assert!(records.len() < start.len(), "execution wrote a bad record");
+            self.extend_buffer(&start[..start.len() - records.len()]);
+            self.has_unsynced_records = true;
+            if self.open_index.is_sealed() {
+                self.seal_segment()?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes every appended record durable and readable from its file.
+    pub fn sync_records(&mut self) -> Result<(), IoError> {
+        if !std::mem::take(&mut self.has_unsynced_records) {
+            return Ok(());
+        }
+        let is_new_file = self.open_file.is_none();
+        let file = match &self.open_file {
+            Some(file) => Arc::clone(file),
+            None => (self.directory).create_file(StateFile::Segment(self.get_open_number()))?,
+        };
+        let (file_length, length) = (self.open_index.get_byte_count(), self.buffer.len());
+        self.buffer.set_length(length.next_multiple_of(SECTOR_SIZE));
+        self.buffer[length..].fill(0);
+        file.write_bulk_at((file_length - length) as u64, &self.buffer)?;
+        if self.open_index.is_sealed() {
+            file.set_length(file_length as u64)?;
+        }
+        file.sync()?;
+        if is_new_file {
+            self.directory.sync()?;
+        }
+        self.open_file = Some(file);
+        let tail_length = length % SECTOR_SIZE;
+        self.buffer.copy_within(length - tail_length..length, 0);
+        self.buffer.set_length(tail_length);
+        self.publish_open_segment();
+        Ok(())
+    }
+
+    /// Returns the number of appended records.
+    pub fn get_record_count(&self) -> u64 {
+        self.get_open_number() * self.geometry.get_segment_size()
+            + self.open_index.get_record_count()
+    }
+
+    /// Sets the fields of `summary` that describe the history.
+    pub fn fill_summary(&self, summary: &mut StateSummary) {
+        summary.record_count = self.get_record_count();
+        summary.history_bytes = self.history_bytes;
+        summary.sealed_root = self.sealed_tree.get_root();
+        summary.open_root = self.open_index.compute_root();
+    }
+
+    fn seal_segment(&mut self) -> Result<(), IoError> {
+        self.sync_records()?;
+        let number = self.get_open_number() as usize;
+        let root = self.open_index.compute_root();
+        self.store.set_sealed_roots(number, &[root]);
+        self.sealed_tree.set_leaves([(number, root)]);
+        self.open_index = SegmentIndex::new(self.geometry);
+        self.open_file = None;
+        self.buffer.set_length(0);
+        Ok(())
+    }
+
+    fn get_open_number(&self) -> u64 {
+        self.sealed_tree.get_level(0).len() as u64
+    }
+
+    fn publish_open_segment(&self) {
+        let index = Arc::new(self.open_index.clone());
+        self.store.publish_segment(self.get_open_number(), index);
+    }
+
+    fn extend_buffer(&mut self, bytes: &[u8]) {
+        let length = self.buffer.len();
+        self.buffer.set_length(length + bytes.len());
+        self.buffer[length..].copy_from_slice(bytes);
+    }
+}

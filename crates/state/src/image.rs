@@ -1,0 +1,237 @@
+//! Base images: the tables at a certified history position.
+//!
+//! An image file is `manifest length (u32) ‖ manifest ‖ chunks`. The manifest hashes to the tables
+//! root and gives each chunk's digest and length. A file is filled under a partial name, in any
+//! chunk order, and gets its final name after a sync.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use heronfield_ledger::{
+    HashSeed, ImageImporter, ImageManifest, MAX_CHUNK_HEIGHT, Snapshot, Tables,
+};
+use heronfield_protocol::{Digest, ImageRef, decode, encode};
+use heronfield_storage::{File, IoError};
+
+use crate::MAX_TRANSFER_MESSAGE_BYTES;
+use crate::directory::{Directory, StateFile, read_file_range};
+use crate::history::Geometry;
+
+/// Chunks written between two syncs, which bound what a power loss takes from a fetch.
+const SYNC_CHUNK_COUNT: usize = 64;
+
+/// Returns the Merkle height of a chunk, which shrinks with the segments.
+fn get_chunk_height(geometry: Geometry) -> u8 {
+    MAX_CHUNK_HEIGHT.min(geometry.segment_height.saturating_sub(2) as u8)
+}
+
+/// A manifest with the file offsets that follow from it.
+#[derive(Debug)]
+pub struct ImageLayout {
+    /// The image. For a manifest from [`Self::read_file`] that is only a claim.
+    pub image: ImageRef,
+    manifest: ImageManifest,
+    /// The start of each chunk, then the length of the file.
+    offsets: Vec<usize>,
+}
+
+impl ImageLayout {
+    /// Returns `None` if `manifest` is inconsistent.
+    fn new(manifest: ImageManifest) -> Option<Self> {
+        let image = ImageRef {
+            record_count: manifest.get_record_count(),
+            tables_root: manifest.compute_root()?,
+        };
+        let mut offsets = vec![size_of::<u32>() + encode(&manifest).len()];
+        for index in 0..manifest.get_chunk_digests().len() {
+            offsets.push(offsets[index] + manifest.get_chunk_length(index));
+        }
+        Some(Self {
+            image,
+            manifest,
+            offsets,
+        })
+    }
+
+    /// Decodes an untrusted manifest. The caller compares [`Self::image`] with a certified one.
+    pub fn decode_manifest(bytes: &[u8], geometry: Geometry) -> Option<Self> {
+        let manifest: ImageManifest = decode(bytes).ok()?;
+        (manifest.get_chunk_height() == get_chunk_height(geometry)).then(|| Self::new(manifest))?
+    }
+
+    /// Reads the untrusted manifest at the start of `file`.
+    pub fn read_file(file: &dyn File, geometry: Geometry) -> Option<Self> {
+        let mut prefix = [0; size_of::<u32>()];
+        file.read_at(0, &mut prefix).ok()?;
+        let length = MAX_TRANSFER_MESSAGE_BYTES.min(u32::from_le_bytes(prefix) as usize);
+        let bytes = read_file_range(file, prefix.len()..prefix.len() + length).ok()?;
+        Self::decode_manifest(&bytes, geometry)
+    }
+
+    /// Returns the encoding of the manifest.
+    pub fn encode_manifest(&self) -> Bytes {
+        encode(&self.manifest).into()
+    }
+
+    /// Returns the digest of each chunk.
+    pub fn get_chunk_digests(&self) -> &[Digest] {
+        self.manifest.get_chunk_digests()
+    }
+
+    /// Returns the number of chunks.
+    pub fn get_chunk_count(&self) -> usize {
+        self.offsets.len() - 1
+    }
+
+    /// Returns where chunk `index` lies in the file.
+    pub fn get_chunk_range(&self, index: usize) -> Range<usize> {
+        self.offsets[index]..self.offsets[index + 1]
+    }
+
+    /// Returns whether `bytes` are chunk `index`.
+    pub fn verify_chunk(&self, index: usize, bytes: &[u8]) -> bool {
+        self.manifest.verify_chunk(index, bytes).is_ok()
+    }
+
+    /// Reads and verifies chunk `index`. Returns `None` if the file is damaged or missing.
+    pub fn read_chunk(&self, directory: &Directory, index: usize) -> Option<Bytes> {
+        let file = StateFile::Image(self.image.record_count);
+        let bytes = directory.read_range(file, self.get_chunk_range(index));
+        let bytes = bytes.ok().filter(|bytes| self.verify_chunk(index, bytes));
+        bytes.map(Bytes::from)
+    }
+}
+
+/// An image file with its verified manifest.
+type OpenImage = (ImageLayout, Arc<dyn File>);
+
+/// Opens the file of `image`. Returns `None` if it is missing or has another manifest.
+pub fn open_image(
+    directory: &Directory,
+    geometry: Geometry,
+    image: ImageRef,
+) -> Result<Option<OpenImage>, IoError> {
+    let file = directory.open_file(StateFile::Image(image.record_count))?;
+    Ok(file.and_then(|file| {
+        let layout = ImageLayout::read_file(&*file, geometry)?;
+        (layout.image == image).then_some((layout, file))
+    }))
+}
+
+/// Reads and verifies every chunk of `file`. Returns `None` if one is damaged.
+pub fn import_tables(layout: &ImageLayout, file: &dyn File, seed: HashSeed) -> Option<Tables> {
+    let mut importer =
+        ImageImporter::new(layout.manifest.clone(), layout.image.tables_root).ok()?;
+    for index in 0..layout.get_chunk_count() {
+        let bytes = read_file_range(file, layout.get_chunk_range(index)).ok()?;
+        importer.add_chunk(index, &bytes).ok()?;
+    }
+    importer.finish(seed).ok()
+}
+
+/// An image file that is being filled.
+#[derive(Debug)]
+pub struct PartialImage {
+    /// What the file will hold.
+    pub layout: ImageLayout,
+    file: Arc<dyn File>,
+    written_count: usize,
+}
+
+impl PartialImage {
+    /// Creates the partial file and writes the manifest.
+    pub fn create(directory: &Directory, layout: ImageLayout) -> Result<Self, IoError> {
+        let file = directory.create_file(StateFile::PartialImage(layout.image.record_count))?;
+        file.write_at(0, &encode(&layout.encode_manifest()))?;
+        directory.sync()?;
+        Ok(Self {
+            layout,
+            file,
+            written_count: 0,
+        })
+    }
+
+    /// Writes the verified chunk `index`. Each chunk is written once.
+    pub fn write_chunk(&mut self, index: usize, bytes: &[u8]) -> Result<(), IoError> {
+        let offset = self.layout.get_chunk_range(index).start;
+        self.file.write_bulk_at(offset as u64, bytes)?;
+        self.written_count += 1;
+        if self.written_count.is_multiple_of(SYNC_CHUNK_COUNT) {
+            self.file.sync()?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether every chunk is written.
+    pub fn is_complete(&self) -> bool {
+        self.written_count == self.layout.get_chunk_count()
+    }
+
+    /// Syncs the complete file and gives it its final name.
+    pub fn finish(self, directory: &Directory) -> Result<ImageLayout, IoError> {
+        let count = self.layout.image.record_count;
+        self.file.sync()?;
+        directory.rename_file(StateFile::PartialImage(count), StateFile::Image(count))?;
+        directory.sync()?;
+        Ok(self.layout)
+    }
+}
+
+/// A copy-on-write snapshot of the tables that is to become an image.
+pub struct NewImage {
+    /// The identity of the image.
+    pub image: ImageRef,
+    snapshot: Snapshot,
+}
+
+impl NewImage {
+    /// Takes a snapshot of `tables`, which may then change.
+    pub fn take(tables: &mut Tables, geometry: Geometry) -> Self {
+        Self {
+            image: ImageRef {
+                record_count: tables.get_record_count(),
+                tables_root: tables.compute_root(),
+            },
+            snapshot: tables.take_snapshot(get_chunk_height(geometry)),
+        }
+    }
+}
+
+/// Writes a [`NewImage`] one chunk at a time.
+pub struct ImageWriter {
+    snapshot: Snapshot,
+    partial: PartialImage,
+    buffer: Vec<u8>,
+}
+
+impl ImageWriter {
+    /// Creates the partial file.
+    pub fn start(directory: &Directory, new_image: NewImage) -> Result<Self, IoError> {
+        let manifest = new_image.snapshot.get_manifest().clone();
+        let layout = ImageLayout::new(manifest).expect("a snapshot's manifest is consistent");
+        Ok(Self {
+            snapshot: new_image.snapshot,
+            partial: PartialImage::create(directory, layout)?,
+            buffer: Vec::new(),
+        })
+    }
+
+    /// Writes the next chunk and returns its size, or `None` if all are written.
+    pub fn write_next_chunk(&mut self) -> Result<Option<usize>, IoError> {
+        if self.partial.is_complete() {
+            return Ok(None);
+        }
+        let index = self.partial.written_count;
+        self.buffer.clear();
+        self.snapshot.read_chunk(index, &mut self.buffer);
+        self.partial.write_chunk(index, &self.buffer)?;
+        Ok(Some(self.buffer.len()))
+    }
+
+    /// Writes the remaining chunks and completes the file.
+    pub fn finish(mut self, directory: &Directory) -> Result<ImageLayout, IoError> {
+        while self.write_next_chunk()?.is_some() {}
+        self.partial.finish(directory)
+    }
+}

@@ -1,0 +1,65 @@
+//! Brings whatever is on disk to a certified state, and keeps it there.
+//!
+//! [`Loader`] runs while the replica has no usable state and [`Maintenance`] while it has one. Both
+//! verify local files against certified hashes and use [`Downloads`] for what is missing or wrong.
+
+mod builder;
+mod checkpoint_poll;
+mod disk_monitor;
+mod downloads;
+mod expiry;
+mod fetcher;
+mod image_download;
+mod loader;
+mod maintenance;
+mod progress;
+mod repair;
+mod replay;
+mod roots_download;
+mod scrubber;
+mod segment_download;
+
+pub use checkpoint_poll::POLL_REQUEST_ID;
+pub use downloads::Downloads;
+pub use loader::Loader;
+pub use maintenance::Maintenance;
+
+use std::sync::Arc;
+
+use heronfield_storage::IoError;
+
+use crate::certified::{CertifiedState, CheckpointWriter};
+use crate::context::Context;
+
+/// What the loader and the maintenance pass back and forth.
+pub struct Resources {
+    pub context: Arc<Context>,
+    pub downloads: Downloads,
+    checkpoint_writer: CheckpointWriter,
+    /// The segments below this number are known to be synced.
+    synced_segment_count: u64,
+}
+
+impl Resources {
+    pub fn new(context: Arc<Context>) -> Self {
+        Self {
+            downloads: Downloads::new(Arc::clone(&context)),
+            checkpoint_writer: CheckpointWriter::default(),
+            synced_segment_count: 0,
+            context,
+        }
+    }
+
+    /// Makes `state` the one that the next start loads. Its segments and an image must be synced.
+    fn store_state(&mut self, state: &CertifiedState) -> Result<(), IoError> {
+        let context = &self.context;
+        let sealed_count = (context.geometry).get_segment_number(state.summary.record_count);
+        let get_roots = |start| {
+            let roots = (context.history).get_sealed_roots(start..sealed_count as usize);
+            roots.expect("certified states only move forward")
+        };
+        (self.checkpoint_writer).write_state(&context.directory, &state.to_claim(), get_roots)?;
+        self.synced_segment_count = sealed_count;
+        Ok(())
+    }
+}

@@ -1,0 +1,367 @@
+//! Builds the state of one certified target from memory, from local files and from peers.
+//!
+//! The steps are the same for an intact, an old, a damaged and an empty disk:
+//!
+//! 1. Get the roots of the sealed segments.
+//! 2. Get one of the target's two base images, unless the tables in memory can reach the next one.
+//! 3. Verify or fetch each segment in a sliding window, and replay it.
+//! 4. Compare the root of the tables, and store the certificate.
+//!
+//! Until step 4 the files of the previously stored state stay valid, because history only grows.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use heronfield_protocol::StateSummary;
+use heronfield_storage::IoError;
+
+use super::Resources;
+use super::replay::{Replay, ReplayError, get_first_stored_index};
+use super::roots_download::RootsDownload;
+use super::segment_download::{Segment, SegmentDownload, SegmentTarget};
+use crate::certified::{CertifiedState, read_segment_roots};
+use crate::context::Context;
+use crate::directory::StateFile;
+use crate::history::HistoryWriter;
+use crate::image::{ImageWriter, import_tables, open_image};
+use crate::{StateAction, StateCounter, StateError};
+
+/// The segments that are read, or replayed, in one step.
+const BATCH_SEGMENT_COUNT: usize = 8;
+/// The segments after the replayed ones that may be in memory.
+const WINDOW_SEGMENT_COUNT: u64 = 12;
+
+/// The result of [`StateBuilder::advance`].
+pub enum Step {
+    /// Nothing can be done until a peer answers.
+    Blocked,
+    /// Some work was done.
+    Advanced,
+    /// The target is verified and durable.
+    Finished(Box<HistoryWriter>),
+}
+
+/// See the module documentation.
+pub struct StateBuilder {
+    pub target: Arc<CertifiedState>,
+    pub replay: Option<Replay>,
+    has_roots: bool,
+    /// Which of the target's images to fetch.
+    image_choice: usize,
+    /// Verified segments that wait for the replay, by number.
+    verified: BTreeMap<u64, Segment>,
+    /// The target's open segment, once it is replayed.
+    open_segment: Option<Segment>,
+}
+
+enum SegmentTask {
+    Read(SegmentTarget),
+    Finish(Box<SegmentDownload>),
+}
+
+impl StateBuilder {
+    /// Starts on `target`, continuing from `replay` if that can reach it.
+    pub fn new(
+        resources: &mut Resources,
+        target: Arc<CertifiedState>,
+        replay: Option<Replay>,
+    ) -> Result<Self, IoError> {
+        let mut builder = Self {
+            target: Arc::clone(&target),
+            replay,
+            has_roots: false,
+            image_choice: 0,
+            verified: BTreeMap::new(),
+            open_segment: None,
+        };
+        builder.set_target(resources, target)?;
+        Ok(builder)
+    }
+
+    /// Moves to `target`, which is not older, and keeps all the work that it also needs.
+    pub fn set_target(
+        &mut self,
+        resources: &mut Resources,
+        target: Arc<CertifiedState>,
+    ) -> Result<(), IoError> {
+        let (context, downloads) = (&*resources.context, &mut resources.downloads);
+        let summary = &target.summary;
+        if !(self.replay.as_mut()).is_some_and(|replay| replay.set_target(context, summary)) {
+            self.discard_replay(context);
+        }
+        let first_number = (context.geometry).get_segment_number(summary.get_first_stored_index());
+        (self.verified)
+            .retain(|&number, segment| number >= first_number && segment.index.is_sealed());
+        self.open_segment = None;
+        downloads.cancel_history(first_number);
+        if (downloads.get_image()).is_some_and(|image| !summary.images.contains(&image)) {
+            downloads.cancel_image();
+        }
+        self.target = target;
+        self.start_roots(resources)
+    }
+
+    /// Makes the next image download try the other image.
+    pub fn switch_image(&mut self, resources: &mut Resources) {
+        self.image_choice ^= 1;
+        resources.downloads.cancel_image();
+    }
+
+    /// Does a bounded amount of work.
+    pub fn advance(
+        &mut self,
+        resources: &mut Resources,
+        actions: &mut Vec<StateAction>,
+    ) -> Result<Step, StateError> {
+        if !self.has_roots {
+            return Ok(self.finish_roots(resources));
+        }
+        if self.needs_image(&resources.context) {
+            return Ok(self.obtain_image(resources, actions)?);
+        }
+        resources.downloads.cancel_image();
+        let record_count = self.target.summary.record_count;
+        let has_open_records = resources.context.geometry.get_record_offset(record_count) > 0;
+        let next_index = self.replay.as_ref().map(|replay| replay.next_index);
+        if next_index != Some(record_count) || (has_open_records && self.open_segment.is_none()) {
+            return self.process_segments(resources, actions);
+        }
+        self.finish_state(resources, actions)
+    }
+
+    fn start_roots(&mut self, resources: &mut Resources) -> Result<(), IoError> {
+        let (context, summary) = (&resources.context, &self.target.summary);
+        let sealed_count = context.geometry.get_segment_number(summary.record_count);
+        if context.get_certified().is_none()
+            && let Some(roots) =
+                read_segment_roots(&context.directory, sealed_count, summary.sealed_root)?
+        {
+            context.history.set_sealed_roots(0, &roots);
+            *context.certified.write() = Some(Arc::clone(&self.target));
+        }
+        let numbers = context.get_certified_segment_count()..sealed_count;
+        (resources.downloads).start_roots(RootsDownload::new(numbers, summary.sealed_root));
+        self.has_roots = false;
+        Ok(())
+    }
+
+    fn finish_roots(&mut self, resources: &mut Resources) -> Step {
+        let Some(roots) = resources.downloads.take_roots() else {
+            return Step::Blocked;
+        };
+        let context = &resources.context;
+        let first_number = context.get_certified_segment_count() as usize;
+        if !roots.starts_with(&context.history.get_sealed_roots_from(first_number)) {
+            self.discard_replay(context);
+        }
+        context.history.set_sealed_roots(first_number, &roots);
+        *context.certified.write() = Some(Arc::clone(&self.target));
+        self.has_roots = true;
+        Step::Advanced
+    }
+
+    /// Drops the tables, the index and whatever describes records that no certificate covers.
+    fn discard_replay(&mut self, context: &Context) {
+        self.replay = None;
+        self.open_segment = None;
+        let certified_count = context.get_certified_segment_count();
+        context
+            .history
+            .remove_segments(|number| number >= certified_count);
+    }
+
+    fn needs_image(&self, context: &Context) -> bool {
+        let images = &self.target.summary.images;
+        self.replay.as_ref().is_none_or(|replay| {
+            !context.has_any_image(images)
+                && replay.new_image.is_none()
+                && replay.tables.get_record_count() >= images[0].record_count
+        })
+    }
+
+    fn obtain_image(
+        &mut self,
+        resources: &mut Resources,
+        actions: &mut Vec<StateAction>,
+    ) -> Result<Step, IoError> {
+        let (context, downloads) = (&*resources.context, &mut resources.downloads);
+        if downloads.finish_image()? {
+            actions.push(StateAction::Count(StateCounter::ImageFetched));
+            return Ok(Step::Advanced);
+        }
+        if downloads.get_image().is_some() {
+            return Ok(Step::Blocked);
+        }
+        let summary = &self.target.summary;
+        for image in summary.images {
+            if let Some((layout, file)) = open_image(&context.directory, context.geometry, image)?
+                && let Some(tables) = import_tables(&layout, &*file, context.get_hash_seed())
+            {
+                context.publish_image(layout);
+                (self.replay).get_or_insert_with(|| Replay::from_image(context, tables, summary));
+                return Ok(Step::Advanced);
+            }
+            context.images.write().remove(&image);
+        }
+        downloads.start_image(summary.images[self.image_choice]);
+        Ok(Step::Blocked)
+    }
+
+    /// Replays the verified segments that are next, while it verifies or writes later ones.
+    fn process_segments(
+        &mut self,
+        resources: &mut Resources,
+        actions: &mut Vec<StateAction>,
+    ) -> Result<Step, StateError> {
+        let context = Arc::clone(&resources.context);
+        let next_index = self
+            .replay
+            .as_ref()
+            .expect("the image is loaded")
+            .next_index;
+        let next_number = context.geometry.get_segment_number(next_index);
+        let numbers = (next_number..).take(BATCH_SEGMENT_COUNT);
+        let mut batch: Vec<_> = numbers.map_while(|n| self.verified.remove(&n)).collect();
+        let tasks = self.plan_tasks(resources, next_number + batch.len() as u64, actions);
+        if batch.is_empty() && tasks.is_empty() {
+            return Ok(Step::Blocked);
+        }
+        let replay = self.replay.as_mut().expect("the image is loaded");
+        let synced_count = resources.synced_segment_count;
+        let (replay_result, task_results) = context.run_both(
+            || replay.add_segments(&context, &self.target.summary, &batch),
+            || context.map_all(tasks, |task| task.run(&context, synced_count)),
+        );
+        for result in task_results {
+            match result? {
+                (target, segment, true) => _ = self.verified.insert(target.number, segment),
+                (target, segment, false) => resources.downloads.start_segment(target, segment),
+            }
+        }
+        match replay_result {
+            Ok(()) => {
+                if let Some(segment) = batch.pop_if(|segment| !segment.index.is_sealed()) {
+                    self.open_segment = Some(segment);
+                }
+            }
+            Err(ReplayError::Apply(error)) if !replay.is_from_execution => return Err(error.into()),
+            Err(_) => self.discard_executed_state(&context, actions),
+        }
+        Ok(Step::Advanced)
+    }
+
+    fn plan_tasks(
+        &self,
+        resources: &mut Resources,
+        first_number: u64,
+        actions: &mut Vec<StateAction>,
+    ) -> Vec<SegmentTask> {
+        let (context, downloads) = (&resources.context, &mut resources.downloads);
+        let mut tasks: Vec<_> = (first_number..first_number + WINDOW_SEGMENT_COUNT)
+            .filter(|number| !self.verified.contains_key(number) && !downloads.has_segment(*number))
+            .map_while(|number| SegmentTarget::find(context, &self.target.summary, number))
+            .take(BATCH_SEGMENT_COUNT)
+            .map(SegmentTask::Read)
+            .collect();
+        for download in downloads.take_segments() {
+            actions.push(StateAction::Count(StateCounter::SegmentFetched));
+            tasks.push(SegmentTask::Finish(Box::new(download)));
+        }
+        tasks
+    }
+
+    fn discard_executed_state(&mut self, context: &Context, actions: &mut Vec<StateAction>) {
+        tracing::error!("the executed state does not lead to the certified one; rebuilding it");
+        actions.push(StateAction::Count(StateCounter::Diverged));
+        self.discard_replay(context);
+    }
+
+    fn finish_state(
+        &mut self,
+        resources: &mut Resources,
+        actions: &mut Vec<StateAction>,
+    ) -> Result<Step, StateError> {
+        let context = Arc::clone(&resources.context);
+        let summary = self.target.summary;
+        let replay = self.replay.as_mut().expect("the image is loaded");
+        let tables_root = replay.tables.compute_root();
+        if tables_root != summary.tables_root {
+            if !replay.is_from_execution {
+                return Err(StateError::TablesRoot {
+                    record_count: summary.record_count,
+                    actual: tables_root,
+                    expected: summary.tables_root,
+                });
+            }
+            self.discard_executed_state(&context, actions);
+            return Ok(Step::Advanced);
+        }
+        if let Some(image) = (replay.new_image).take_if(|_| !context.has_any_image(&summary.images))
+        {
+            let directory = &context.directory;
+            context.publish_image(ImageWriter::start(directory, image)?.finish(directory)?);
+            actions.push(StateAction::Count(StateCounter::ImageWritten));
+        }
+        let writer = open_writer(&context, &summary, self.open_segment.take())?;
+        context.directory.sync()?;
+        resources.store_state(&self.target)?;
+        Ok(Step::Finished(Box::new(writer)))
+    }
+
+    /// Returns the records replayed and the records in all, counted from the oldest stored one.
+    pub fn count_records(&self, context: &Context) -> (u64, u64) {
+        let summary = &self.target.summary;
+        let first_index = get_first_stored_index(context, summary);
+        let next_index = self
+            .replay
+            .as_ref()
+            .map_or(first_index, |replay| replay.next_index);
+        (next_index - first_index, summary.record_count - first_index)
+    }
+}
+
+impl SegmentTask {
+    /// Returns the segment and whether it matches its target. A sealed match is synced and published.
+    fn run(
+        self,
+        context: &Context,
+        synced_count: u64,
+    ) -> Result<(SegmentTarget, Segment, bool), IoError> {
+        let directory = &context.directory;
+        let (target, segment) = match self {
+            Self::Finish(download) => (download.target, download.finish(directory)?),
+            Self::Read(target) => {
+                let segment = Segment::read_file(directory, context.geometry, target)?;
+                if !segment.matches(target) {
+                    return Ok((target, segment, false));
+                }
+                // A process that was killed may have left the file in the page cache only.
+                if target.number >= synced_count
+                    && let Some(file) = directory.open_file(StateFile::Segment(target.number))?
+                {
+                    file.sync()?;
+                }
+                (target, segment)
+            }
+        };
+        if segment.index.is_sealed() {
+            (context.history).publish_segment(target.number, Arc::new(segment.index.clone()));
+        }
+        Ok((target, segment, true))
+    }
+}
+
+fn open_writer(
+    context: &Context,
+    summary: &StateSummary,
+    open_segment: Option<Segment>,
+) -> Result<HistoryWriter, IoError> {
+    HistoryWriter::open(
+        context.geometry,
+        context.directory.clone(),
+        Arc::clone(&context.history),
+        context.history.get_sealed_roots_from(0),
+        open_segment.as_ref().map_or(&[], |segment| &segment.bytes),
+        summary.history_bytes,
+    )
+}

@@ -1,0 +1,62 @@
+//! Asks all peers for their newest stable checkpoint.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use heronfield_protocol::{ReplicaIndex, decode};
+
+use crate::certified::{CertifiedState, ClaimedState};
+use crate::context::Context;
+use crate::{StateAction, TransferMessage, TransferRequest};
+
+/// The request id of every poll. An answer to an earlier poll is as good as any.
+pub const POLL_REQUEST_ID: u64 = 0;
+/// Polls per request timeout.
+const POLLS_PER_TIMEOUT: u32 = 5;
+
+/// Polls periodically, and verifies at most one answer per peer and poll.
+#[derive(Debug, Default)]
+pub struct CheckpointPoll {
+    next_poll: Duration,
+    awaited_peers: BTreeSet<ReplicaIndex>,
+}
+
+impl CheckpointPoll {
+    /// Returns when the next poll is due.
+    pub fn get_deadline(&self) -> Duration {
+        self.next_poll
+    }
+
+    /// Polls if that is due.
+    pub fn send_poll(&mut self, context: &Context, now: Duration, actions: &mut Vec<StateAction>) {
+        if now < self.next_poll {
+            return;
+        }
+        self.next_poll = now + context.config.request_timeout / POLLS_PER_TIMEOUT;
+        self.awaited_peers = context.list_peers().into_iter().collect();
+        actions.extend(self.awaited_peers.iter().map(|&receiver| {
+            let message = TransferMessage::Request {
+                request_id: POLL_REQUEST_ID,
+                request: TransferRequest::Checkpoint,
+            };
+            StateAction::Peer { receiver, message }
+        }));
+    }
+
+    /// Returns the state in `payload` if it is valid and its number is at least `min_number`.
+    pub fn verify_answer(
+        &mut self,
+        context: &Context,
+        sender: ReplicaIndex,
+        payload: &[u8],
+        min_number: u64,
+    ) -> Option<CertifiedState> {
+        self.awaited_peers.take(&sender)?;
+        let claim: ClaimedState = decode(payload).ok()?;
+        let certificate = claim.certificate.as_ref();
+        if certificate.map_or(0, |certificate| certificate.statement.number) < min_number {
+            return None;
+        }
+        claim.verify(&context.committee, &context.opening)
+    }
+}

@@ -1,0 +1,88 @@
+//! Warns before the disk fills.
+
+use std::time::Duration;
+
+use heronfield_protocol::{StateEvent, StateSummary};
+use heronfield_storage::IoError;
+
+use crate::StateAction;
+use crate::context::Context;
+
+const CHECK_INTERVAL: Duration = Duration::from_secs(5);
+/// The alarm is raised when the history's growth would fill the disk within this time.
+const WARNING_TIME: Duration = Duration::from_secs(24 * 3600);
+/// Growth is averaged over at least this time, so that a burst raises no alarm.
+const MIN_AVERAGING_TIME: Duration = Duration::from_secs(3600);
+
+/// Compares the free space with the growth of the history.
+#[derive(Debug)]
+pub struct DiskMonitor {
+    started_at: Duration,
+    start_history_bytes: u64,
+    next_check: Duration,
+    is_alarm_raised: Option<bool>,
+}
+
+impl DiskMonitor {
+    pub fn new(summary: &StateSummary, now: Duration) -> Self {
+        Self {
+            started_at: now,
+            start_history_bytes: summary.history_bytes,
+            next_check: now,
+            is_alarm_raised: None,
+        }
+    }
+
+    /// Returns when the next check is due.
+    pub fn get_deadline(&self) -> Duration {
+        self.next_check
+    }
+
+    /// Raises, updates or clears the `disk_space` alarm if a check is due.
+    pub fn check_space(
+        &mut self,
+        context: &Context,
+        summary: &StateSummary,
+        now: Duration,
+        actions: &mut Vec<StateAction>,
+    ) -> Result<(), IoError> {
+        if now < self.next_check {
+            return Ok(());
+        }
+        self.next_check = now + CHECK_INTERVAL;
+        let required_bytes =
+            context.config.low_disk_bytes + self.predict_growth(context, summary, now);
+        let mut text = None;
+        for directory in context.archive.iter().chain([&context.directory]) {
+            let free_bytes = directory.file_system.get_free_space(&directory.path)?;
+            if free_bytes < required_bytes {
+                text = Some(format!(
+                    "{} has {free_bytes} bytes free, but the next {} hours need {required_bytes}; \
+                     the replica stops when the disk is full",
+                    directory.path.display(),
+                    WARNING_TIME.as_secs() / 3600,
+                ));
+            }
+        }
+        let has_changed = self.is_alarm_raised.replace(text.is_some()) != Some(text.is_some());
+        if let Some(text) = text.as_ref().filter(|_| has_changed) {
+            tracing::warn!("{text}");
+        }
+        if has_changed || text.is_some() {
+            let kind = "disk_space";
+            actions.push(StateAction::Event(StateEvent::Alarm { kind, text }));
+        }
+        Ok(())
+    }
+
+    /// Returns the bytes by which the files will grow within [`WARNING_TIME`].
+    fn predict_growth(&self, context: &Context, summary: &StateSummary, now: Duration) -> u64 {
+        let averaging_time = MIN_AVERAGING_TIME.max(now - self.started_at);
+        let past_growth = (summary.history_bytes - self.start_history_bytes) as f64;
+        let growth = (past_growth * WARNING_TIME.div_duration_f64(averaging_time)) as u64;
+        if context.archive.is_some() {
+            return growth;
+        }
+        growth.min((context.parameters.retention_bytes).saturating_sub(summary.history_bytes))
+    }
+}

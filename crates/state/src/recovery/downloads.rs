@@ -1,0 +1,234 @@
+//! Everything that the replica is fetching, and the routing of answers to it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use heronfield_protocol::{Digest, ImageRef, ReplicaIndex};
+use heronfield_storage::IoError;
+
+use super::fetcher::Fetcher;
+use super::image_download::ImageDownload;
+use super::roots_download::RootsDownload;
+use super::segment_download::{Segment, SegmentDownload, SegmentTarget};
+use crate::context::Context;
+use crate::{StateAction, StateCounter, TransferRequest};
+
+/// Enough to fill the windows of six peers.
+const MAX_OUTSTANDING_REQUESTS: usize = 96;
+/// Beyond this many bytes of pages in memory, only the oldest segment gets new requests.
+const MAX_BUFFERED_BYTES: usize = 192 << 20;
+
+/// The downloads in progress.
+#[derive(Debug)]
+pub struct Downloads {
+    context: Arc<Context>,
+    fetcher: Fetcher,
+    roots: Option<RootsDownload>,
+    image: Option<ImageDownload>,
+    segments: BTreeMap<u64, SegmentDownload>,
+    /// Whether a download has started or an answer has arrived since requests were last sent.
+    has_changed: bool,
+}
+
+impl Downloads {
+    pub fn new(context: Arc<Context>) -> Self {
+        // An answer to an earlier process must not be taken for a lie.
+        let random = Digest::compute("heronfield/request_id", &context.config.hash_seed);
+        let first_request_id = u64::from(u32::from_le_bytes(random.0.as_chunks().0[0])) + 1;
+        let timeout = context.config.request_timeout;
+        Self {
+            fetcher: Fetcher::new(&context.list_peers(), timeout, first_request_id),
+            roots: None,
+            image: None,
+            segments: BTreeMap::new(),
+            has_changed: false,
+            context,
+        }
+    }
+
+    /// Starts fetching segment roots.
+    pub(super) fn start_roots(&mut self, download: RootsDownload) {
+        (download.list_requests()).for_each(|request| self.add_request(request));
+        self.roots = Some(download);
+    }
+
+    /// Returns the roots once all have arrived.
+    pub(super) fn take_roots(&mut self) -> Option<Vec<Digest>> {
+        let roots = self.roots.as_ref()?.get_roots()?;
+        self.roots = None;
+        Some(roots)
+    }
+
+    /// Starts fetching `image` in place of any other.
+    pub(super) fn start_image(&mut self, image: ImageRef) {
+        self.cancel_image();
+        self.add_request(TransferRequest::ImageManifest(image));
+        self.image = Some(ImageDownload::new(image));
+    }
+
+    /// Returns the image that is being fetched.
+    pub(super) fn get_image(&self) -> Option<ImageRef> {
+        self.image.as_ref().map(|download| download.image)
+    }
+
+    /// Completes and publishes the image if every chunk has arrived, and returns whether it did.
+    pub(super) fn finish_image(&mut self) -> Result<bool, IoError> {
+        let Some(file) = (self.image.as_mut()).and_then(ImageDownload::take_complete_file) else {
+            return Ok(false);
+        };
+        self.image = None;
+        (self.context).publish_image(file.finish(&self.context.directory)?);
+        Ok(true)
+    }
+
+    /// Stops fetching the image. Its partial file stays for the next attempt.
+    pub(super) fn cancel_image(&mut self) {
+        if self.image.take().is_some() {
+            self.fetcher.cancel_requests(TransferRequest::is_for_image);
+        }
+    }
+
+    /// Starts fetching what the `local` file lacks of `target`.
+    pub(super) fn start_segment(&mut self, target: SegmentTarget, local: Segment) {
+        let download = SegmentDownload::new(self.context.geometry, target, local);
+        self.add_request(download.get_first_request());
+        self.segments.insert(target.number, download);
+    }
+
+    /// Returns whether segment `number` is being fetched.
+    pub(super) fn has_segment(&self, number: u64) -> bool {
+        self.segments.contains_key(&number)
+    }
+
+    /// Removes and returns the segments whose pages have all arrived.
+    pub(super) fn take_segments(&mut self) -> Vec<SegmentDownload> {
+        let is_complete = |_: &u64, download: &mut SegmentDownload| download.is_complete();
+        let complete = self.segments.extract_if(.., is_complete);
+        let complete: Vec<_> = complete.map(|(_, download)| download).collect();
+        self.has_changed |= !complete.is_empty();
+        complete
+    }
+
+    /// Stops fetching roots, the open segment, and the sealed segments before `first_number`.
+    pub(super) fn cancel_history(&mut self, first_number: u64) {
+        let geometry = self.context.geometry;
+        self.roots = None;
+        self.segments.retain(|&number, download| {
+            number >= first_number && download.target.record_count == geometry.get_segment_size()
+        });
+        self.fetcher.cancel_requests(|request| match *request {
+            TransferRequest::PageHashes { number, .. } => !self.segments.contains_key(&number),
+            TransferRequest::Records { first_index, .. } => {
+                !(self.segments).contains_key(&geometry.get_segment_number(first_index))
+            }
+            _ => !request.is_for_image(),
+        });
+    }
+
+    /// Stops fetching anything.
+    pub fn cancel_all(&mut self) {
+        self.cancel_image();
+        self.cancel_history(u64::MAX);
+    }
+
+    /// Returns whether any request lacks a valid answer.
+    pub(super) fn is_active(&self) -> bool {
+        self.fetcher.get_request_count() > 0
+    }
+
+    /// See [`Fetcher::take_unavailable_request`].
+    pub(super) fn take_unavailable_request(&mut self, now: Duration) -> Option<TransferRequest> {
+        self.fetcher.take_unavailable_request(now)
+    }
+
+    /// Verifies a peer's response and adds it to its download.
+    pub fn handle_response(
+        &mut self,
+        sender: ReplicaIndex,
+        request_id: u64,
+        payload: Option<Bytes>,
+        now: Duration,
+        actions: &mut Vec<StateAction>,
+    ) -> Result<(), IoError> {
+        self.has_changed |= self.is_active();
+        let answer = (self.fetcher).accept_response(sender, request_id, payload.is_some(), now);
+        if let Some((answer, payload)) = answer.zip(payload) {
+            let is_valid = self.add_answer(answer.request, &payload)?;
+            self.fetcher.report_verdict(answer, is_valid, now);
+            if !is_valid {
+                actions.push(StateAction::Count(StateCounter::InvalidAnswer));
+            }
+        }
+        Ok(())
+    }
+
+    fn add_answer(&mut self, request: TransferRequest, payload: &Bytes) -> Result<bool, IoError> {
+        const MESSAGE: &str = "a request is cancelled with its download";
+        Ok(match request {
+            TransferRequest::Checkpoint => unreachable!("polls bypass the fetcher"),
+            TransferRequest::SegmentRoots { group, .. } => {
+                (self.roots.as_mut().expect(MESSAGE)).add_group(group, payload)
+            }
+            TransferRequest::ImageManifest(_) => {
+                (self.image.as_mut().expect(MESSAGE)).add_manifest(&self.context, payload)?
+            }
+            TransferRequest::ImageChunk(_, index) => {
+                (self.image.as_mut().expect(MESSAGE)).add_chunk(index as usize, payload)?
+            }
+            TransferRequest::PageHashes { number, .. } => {
+                (self.segments.get_mut(&number).expect(MESSAGE)).add_page_hashes(payload)
+            }
+            TransferRequest::Records {
+                first_index,
+                record_count,
+            } => {
+                let number = self.context.geometry.get_segment_number(first_index);
+                let download = self.segments.get_mut(&number).expect(MESSAGE);
+                let indexes = first_index..first_index + u64::from(record_count);
+                let result = download.add_records(indexes, payload);
+                if let Ok(Some(rest)) = result {
+                    self.add_request(rest);
+                }
+                result.is_ok()
+            }
+        })
+    }
+
+    /// Sends requests if that is due, and returns whether it was.
+    pub fn send_requests(&mut self, now: Duration, actions: &mut Vec<StateAction>) -> bool {
+        if self.get_deadline().is_none_or(|deadline| now < deadline) {
+            return false;
+        }
+        while self.fetcher.get_request_count() < MAX_OUTSTANDING_REQUESTS
+            && let Some(request) = self.take_request()
+        {
+            self.fetcher.add_request(request);
+        }
+        self.fetcher.send_requests(now, actions);
+        self.has_changed = false;
+        true
+    }
+
+    /// Returns when [`Self::send_requests`] is due.
+    pub fn get_deadline(&self) -> Option<Duration> {
+        (self.has_changed.then_some(Duration::ZERO)).or(self.fetcher.get_deadline())
+    }
+
+    fn take_request(&mut self) -> Option<TransferRequest> {
+        let image_request = self.image.as_mut().and_then(ImageDownload::take_request);
+        image_request.or_else(|| {
+            let sizes = self.segments.values().map(SegmentDownload::get_byte_count);
+            let is_full = sizes.sum::<usize>() > MAX_BUFFERED_BYTES;
+            let segments = self.segments.values_mut();
+            let mut segments = segments.take(if is_full { 1 } else { usize::MAX });
+            segments.find_map(SegmentDownload::take_request)
+        })
+    }
+
+    fn add_request(&mut self, request: TransferRequest) {
+        self.fetcher.add_request(request);
+        self.has_changed = true;
+    }
+}

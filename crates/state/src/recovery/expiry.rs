@@ -1,0 +1,103 @@
+//! Removes the files that have left the state, and moves their segments to the archive.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use heronfield_protocol::StateSummary;
+use heronfield_storage::IoError;
+
+use super::segment_download::{Segment, SegmentTarget};
+use crate::context::Context;
+use crate::directory::{Directory, StateFile};
+use crate::{StateAction, StateCounter};
+
+/// The files that one step removes.
+const BATCH_FILE_COUNT: usize = 8;
+
+/// Removes what a stored state no longer needs, a delay after it was stored.
+#[derive(Debug, Default)]
+pub struct Expiry {
+    schedule: VecDeque<(Duration, StateSummary)>,
+    /// The first stored segment and the older image of the last scheduled state.
+    last_bounds: Option<(u64, u64)>,
+}
+
+impl Expiry {
+    /// Notes that the state with `summary` is now the stored one.
+    pub fn schedule_removal(&mut self, context: &Context, summary: StateSummary, now: Duration) {
+        let bounds = Some(get_bounds(context, &summary));
+        if std::mem::replace(&mut self.last_bounds, bounds) != bounds {
+            (self.schedule).push_back((now + context.config.removal_delay, summary));
+        }
+    }
+
+    /// Returns when [`Self::remove_files`] is due.
+    pub fn get_deadline(&self) -> Option<Duration> {
+        self.schedule.front().map(|&(time, _)| time)
+    }
+
+    /// Removes a few of the files that are due.
+    pub fn remove_files(
+        &mut self,
+        context: &Context,
+        now: Duration,
+        actions: &mut Vec<StateAction>,
+    ) -> Result<(), IoError> {
+        let Some(&(_, summary)) = self.schedule.front().filter(|&&(time, _)| time <= now) else {
+            return Ok(());
+        };
+        let (first_segment, first_image) = get_bounds(context, &summary);
+        let mut files = context.directory.list_files()?;
+        files.retain(|file| match *file {
+            StateFile::Segment(number) => number < first_segment,
+            StateFile::Image(count) | StateFile::PartialImage(count) => count < first_image,
+            _ => false,
+        });
+        if files.len() <= BATCH_FILE_COUNT {
+            self.schedule.pop_front();
+        }
+        files.truncate(BATCH_FILE_COUNT);
+        if let Some(archive) = context.archive.as_ref().filter(|_| !files.is_empty()) {
+            for &file in &files {
+                archive_file(context, archive, &summary, file)?;
+            }
+            archive.sync()?;
+        }
+        (context.images.write()).retain(|image, _| image.record_count >= first_image);
+        for file in files {
+            if let StateFile::Segment(number) = file {
+                context.history.remove_segments(|stored| stored <= number);
+                actions.push(StateAction::Count(StateCounter::SegmentExpired));
+            }
+            context.directory.remove_file(file)?;
+        }
+        Ok(())
+    }
+}
+
+fn get_bounds(context: &Context, summary: &StateSummary) -> (u64, u64) {
+    let first_segment = (context.geometry).get_segment_number(summary.get_first_stored_index());
+    (first_segment, summary.images[1].record_count)
+}
+
+/// Links `file` into `archive` if it is a segment. An incomplete one gets another name.
+fn archive_file(
+    context: &Context,
+    archive: &Directory,
+    summary: &StateSummary,
+    file: StateFile,
+) -> Result<(), IoError> {
+    let StateFile::Segment(number) = file else {
+        return Ok(());
+    };
+    let target = SegmentTarget::find(context, summary, number).expect("the segment is sealed");
+    let index = context.history.get_segment(number);
+    let is_intact = index.is_some_and(|index| index.compute_root() == target.root)
+        || Segment::read_file(&context.directory, context.geometry, target)?.matches(target);
+    let name = if is_intact {
+        file
+    } else {
+        StateFile::PartialSegment(number)
+    };
+    context.directory.share_file(file, archive, name)
+}

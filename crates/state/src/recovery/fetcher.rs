@@ -1,0 +1,293 @@
+//! Spreads transfer requests over the peers.
+//!
+//! A request goes to the peer that is expected to answer first. Each peer has a window of requests
+//! in flight, which grows with every valid answer. A request that is overdue is also sent to another
+//! peer, and the late peer gets nothing new until it answers or the request expires; a late answer
+//! still counts. A peer that sends an invalid answer is excluded for a while. The fetcher does not
+//! read payloads: its caller verifies them and reports the verdict.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use heronfield_protocol::ReplicaIndex;
+
+use crate::StateAction;
+use crate::message::{MAX_REQUESTS_IN_FLIGHT, TransferMessage, TransferRequest};
+
+/// Multiples of the request timeout.
+const EXPIRY_FACTOR: u32 = 4;
+const EXCLUSION_FACTOR: u32 = 10;
+/// Fractions of the request timeout.
+const MIN_OVERDUE_DIVISOR: u32 = 5;
+const RETRY_DIVISOR: u32 = 5;
+
+#[derive(Debug)]
+struct Peer {
+    window: usize,
+    in_flight_count: usize,
+    overdue_count: usize,
+    response_time: Duration,
+    excluded_until: Duration,
+}
+
+impl Peer {
+    fn is_usable(&self, now: Duration) -> bool {
+        self.overdue_count == 0 && self.excluded_until <= now
+    }
+}
+
+#[derive(Debug)]
+struct InFlight {
+    peer: ReplicaIndex,
+    request: TransferRequest,
+    sent_at: Duration,
+    is_overdue: bool,
+}
+
+/// A request without a valid answer.
+#[derive(Debug, Default)]
+struct Need {
+    /// The peers that have answered, since the last retry, that they lack the piece.
+    lacking_peers: BTreeSet<ReplicaIndex>,
+    /// Since when more than f peers have lacked it.
+    unavailable_since: Option<Duration>,
+}
+
+/// An answer that the caller must verify and pass to [`Fetcher::report_verdict`].
+#[derive(Clone, Copy, Debug)]
+pub struct Answer {
+    /// The peer that answered.
+    pub peer: ReplicaIndex,
+    /// What it was asked for.
+    pub request: TransferRequest,
+}
+
+/// Schedules requests and keeps score of the peers.
+#[derive(Debug)]
+pub struct Fetcher {
+    timeout: Duration,
+    peers: BTreeMap<ReplicaIndex, Peer>,
+    fault_limit: usize,
+    needed: BTreeMap<TransferRequest, Need>,
+    /// The needed requests that wait for a peer. The lowest goes first.
+    queued: BTreeSet<TransferRequest>,
+    in_flight: BTreeMap<u64, InFlight>,
+    next_request_id: u64,
+    response_time: Duration,
+    /// When peers that lacked a piece are asked for it again.
+    next_retry: Duration,
+}
+
+impl Fetcher {
+    /// Creates a fetcher whose request ids start at `first_request_id`.
+    pub fn new(peers: &[ReplicaIndex], timeout: Duration, first_request_id: u64) -> Self {
+        let create_peer = || Peer {
+            window: 2,
+            in_flight_count: 0,
+            overdue_count: 0,
+            response_time: Duration::from_millis(1),
+            excluded_until: Duration::ZERO,
+        };
+        Self {
+            timeout,
+            peers: peers.iter().map(|&index| (index, create_peer())).collect(),
+            fault_limit: peers.len() / 3,
+            needed: BTreeMap::new(),
+            queued: BTreeSet::new(),
+            in_flight: BTreeMap::new(),
+            next_request_id: first_request_id,
+            response_time: timeout,
+            next_retry: Duration::ZERO,
+        }
+    }
+
+    /// Fetches `request` until it has a valid answer or is cancelled.
+    pub fn add_request(&mut self, request: TransferRequest) {
+        self.needed.entry(request).or_insert_with(|| {
+            self.queued.insert(request);
+            Need::default()
+        });
+    }
+
+    /// Cancels the requests for which `should_cancel` returns true.
+    pub fn cancel_requests(&mut self, should_cancel: impl Fn(&TransferRequest) -> bool) {
+        self.needed.retain(|request, _| !should_cancel(request));
+        self.queued.retain(|request| !should_cancel(request));
+    }
+
+    /// Returns the number of requests without a valid answer.
+    pub fn get_request_count(&self) -> usize {
+        self.needed.len()
+    }
+
+    /// Returns a request whose piece at least one honest peer lacked, and that nobody has answered
+    /// for a retry interval since. Each such refusal is reported once.
+    pub fn take_unavailable_request(&mut self, now: Duration) -> Option<TransferRequest> {
+        let interval = self.timeout / RETRY_DIVISOR;
+        self.needed.iter_mut().find_map(|(&request, need)| {
+            let since = &mut need.unavailable_since;
+            since.take_if(|since| *since + interval <= now)?;
+            Some(request)
+        })
+    }
+
+    /// Accounts for a response. Returns `None` if it is unsolicited, empty or no longer needed.
+    pub fn accept_response(
+        &mut self,
+        sender: ReplicaIndex,
+        request_id: u64,
+        has_payload: bool,
+        now: Duration,
+    ) -> Option<Answer> {
+        if self.in_flight.get(&request_id)?.peer != sender {
+            return None;
+        }
+        let entry = self.remove_in_flight(request_id);
+        let request = entry.request;
+        if has_payload {
+            let sample = now.saturating_sub(entry.sent_at);
+            let peer = self.get_peer(sender);
+            peer.response_time = (peer.response_time * 3 + sample) / 4;
+            self.response_time = (self.response_time * 7 + sample) / 8;
+        }
+        let need = self.needed.get_mut(&request)?;
+        if !has_payload {
+            need.lacking_peers.insert(sender);
+            if need.lacking_peers.len() > self.fault_limit {
+                need.unavailable_since.get_or_insert(now);
+            }
+            self.queued.insert(request);
+        }
+        has_payload.then_some(Answer {
+            peer: sender,
+            request,
+        })
+    }
+
+    /// Completes the request of `answer` if `is_valid`; otherwise asks another peer.
+    pub fn report_verdict(&mut self, answer: Answer, is_valid: bool, now: Duration) {
+        let Answer { peer, request } = answer;
+        if is_valid {
+            self.needed.remove(&request);
+            self.queued.remove(&request);
+            let peer = self.get_peer(peer);
+            peer.window = MAX_REQUESTS_IN_FLIGHT.min(peer.window + 1);
+            return;
+        }
+        tracing::warn!(%peer, ?request, "peer sent state that does not match the certificate");
+        if self.needed.contains_key(&request) {
+            self.queued.insert(request);
+        }
+        let excluded_until = now + self.timeout * EXCLUSION_FACTOR;
+        let peer = self.get_peer(peer);
+        (peer.window, peer.excluded_until) = (1, excluded_until);
+    }
+
+    /// Handles timeouts and sends as many queued requests as the windows allow.
+    pub fn send_requests(&mut self, now: Duration, actions: &mut Vec<StateAction>) {
+        self.handle_timeouts(now);
+        if self.next_retry <= now {
+            self.forget_refusals(now);
+            self.next_retry = now + self.timeout / RETRY_DIVISOR;
+        }
+        for request in std::mem::take(&mut self.queued) {
+            match self.choose_peer(request, now) {
+                Some(peer) => actions.push(self.start_request(peer, request, now)),
+                None => _ = self.queued.insert(request),
+            }
+        }
+    }
+
+    /// Returns when [`Self::send_requests`] must next run.
+    pub fn get_deadline(&self) -> Option<Duration> {
+        (!self.needed.is_empty()).then_some(self.next_retry)
+    }
+
+    /// Starts over with each queued request that every responsive peer has refused.
+    fn forget_refusals(&mut self, now: Duration) {
+        for request in &self.queued {
+            let need = self.needed.get_mut(request).expect("queued implies needed");
+            let mut responsive_peers = self.peers.iter().filter(|(_, peer)| peer.is_usable(now));
+            if responsive_peers.all(|(index, _)| need.lacking_peers.contains(index)) {
+                need.lacking_peers.clear();
+            }
+        }
+    }
+
+    fn handle_timeouts(&mut self, now: Duration) {
+        let overdue_age =
+            (self.response_time * 4).clamp(self.timeout / MIN_OVERDUE_DIVISOR, self.timeout);
+        // On a slow link an honest answer may take longer than any fixed limit.
+        let expiry_age = self.timeout.max(self.response_time) * EXPIRY_FACTOR;
+        let mut expired_ids = Vec::new();
+        for (&request_id, entry) in &mut self.in_flight {
+            let age = now.saturating_sub(entry.sent_at);
+            if age >= overdue_age && !entry.is_overdue {
+                entry.is_overdue = true;
+                let peer = self.peers.get_mut(&entry.peer).expect("a known peer");
+                peer.overdue_count += 1;
+                peer.window = peer.window.div_ceil(2);
+                peer.response_time = peer.response_time.max(age);
+                if self.needed.contains_key(&entry.request) {
+                    self.queued.insert(entry.request);
+                }
+            }
+            if age >= expiry_age {
+                expired_ids.push(request_id);
+            }
+        }
+        for request_id in expired_ids {
+            self.remove_in_flight(request_id);
+        }
+    }
+
+    fn choose_peer(&self, request: TransferRequest, now: Duration) -> Option<ReplicaIndex> {
+        let lacking_peers = &self.needed[&request].lacking_peers;
+        self.peers
+            .iter()
+            .filter(|(index, peer)| {
+                peer.in_flight_count < peer.window
+                    && peer.is_usable(now)
+                    && !lacking_peers.contains(index)
+            })
+            .min_by_key(|(_, peer)| peer.response_time * (peer.in_flight_count as u32 + 1))
+            .map(|(&index, _)| index)
+    }
+
+    fn start_request(
+        &mut self,
+        peer: ReplicaIndex,
+        request: TransferRequest,
+        now: Duration,
+    ) -> StateAction {
+        let request_id = self.next_request_id;
+        self.next_request_id += 1;
+        self.get_peer(peer).in_flight_count += 1;
+        let entry = InFlight {
+            peer,
+            request,
+            sent_at: now,
+            is_overdue: false,
+        };
+        self.in_flight.insert(request_id, entry);
+        StateAction::Peer {
+            receiver: peer,
+            message: TransferMessage::Request {
+                request_id,
+                request,
+            },
+        }
+    }
+
+    fn remove_in_flight(&mut self, request_id: u64) -> InFlight {
+        let entry = self.in_flight.remove(&request_id).expect("in flight");
+        let peer = self.get_peer(entry.peer);
+        peer.in_flight_count -= 1;
+        peer.overdue_count -= usize::from(entry.is_overdue);
+        entry
+    }
+
+    fn get_peer(&mut self, index: ReplicaIndex) -> &mut Peer {
+        self.peers.get_mut(&index).expect("requests go to peers")
+    }
+}

@@ -1,0 +1,157 @@
+//! The background work on a loaded state: images, the stored certificate, expiry and repair.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use heronfield_protocol::StateEvent;
+use heronfield_storage::IoError;
+
+use super::Resources;
+use super::disk_monitor::DiskMonitor;
+use super::expiry::Expiry;
+use super::repair::Repair;
+use super::scrubber::Scrubber;
+use crate::certified::CertifiedState;
+use crate::context::Context;
+use crate::directory::StateFile;
+use crate::image::{ImageWriter, NewImage};
+use crate::pacer::Pacer;
+use crate::{StateAction, StateCounter};
+
+/// See the module documentation.
+pub struct Maintenance {
+    context: Arc<Context>,
+    /// The newest state that has matched its certificate.
+    matched: Arc<CertifiedState>,
+    is_stored: bool,
+    next_store: Duration,
+    image_writer: Option<ImageWriter>,
+    /// Only the newest image waits: it makes any between it and the current one unnecessary.
+    next_image: Option<NewImage>,
+    image_pacer: Pacer,
+    expiry: Expiry,
+    scrubber: Scrubber,
+    repair: Repair,
+    disk_monitor: DiskMonitor,
+}
+
+impl Maintenance {
+    /// Starts on the `stored` state.
+    pub fn new(
+        context: Arc<Context>,
+        stored: Arc<CertifiedState>,
+        now: Duration,
+        actions: &mut Vec<StateAction>,
+    ) -> Self {
+        let mut expiry = Expiry::default();
+        expiry.schedule_removal(&context, stored.summary, now);
+        let repair = Repair::default();
+        actions.push(repair.build_alarm());
+        Self {
+            is_stored: true,
+            next_store: now,
+            image_writer: None,
+            next_image: None,
+            image_pacer: Pacer::default(),
+            expiry,
+            scrubber: Scrubber::new(&context, now),
+            repair,
+            disk_monitor: DiskMonitor::new(&stored.summary, now),
+            matched: stored,
+            context,
+        }
+    }
+
+    /// Queues `image` for writing.
+    pub fn add_image(&mut self, image: NewImage) {
+        self.next_image = Some(image);
+    }
+
+    /// Queues `state` for storing.
+    pub fn set_matched(&mut self, state: Arc<CertifiedState>) {
+        self.matched = state;
+        self.is_stored = false;
+    }
+
+    /// Queues `file` for repair.
+    pub fn add_damaged_file(&mut self, file: StateFile, actions: &mut Vec<StateAction>) {
+        self.repair.add_file(&self.context, file, actions);
+    }
+
+    /// Returns when [`Self::advance`] must next run, apart from the downloads' deadline.
+    pub fn get_deadline(&self) -> Duration {
+        let deadlines = [
+            self.get_image_deadline(),
+            self.get_store_deadline(),
+            self.expiry.get_deadline(),
+            self.scrubber.get_deadline(&self.context),
+        ];
+        let deadlines = deadlines.into_iter().flatten();
+        deadlines.fold(self.disk_monitor.get_deadline(), Duration::min)
+    }
+
+    /// Does one step of each job that is due.
+    pub fn advance(
+        &mut self,
+        resources: &mut Resources,
+        now: Duration,
+        actions: &mut Vec<StateAction>,
+    ) -> Result<(), IoError> {
+        let is_due = |deadline: Option<Duration>| deadline.is_some_and(|time| time <= now);
+        if is_due(self.get_image_deadline()) {
+            self.write_image_chunk(now, actions)?;
+        }
+        let summary = self.matched.summary;
+        if is_due(self.get_store_deadline()) {
+            resources.store_state(&self.matched)?;
+            self.is_stored = true;
+            self.next_store = now + self.context.config.certificate_interval;
+            self.expiry.schedule_removal(&self.context, summary, now);
+            let event = StateEvent::Durable(self.matched.checkpoint);
+            actions.push(StateAction::Event(event));
+        }
+        self.expiry.remove_files(&self.context, now, actions)?;
+        if let Some(file) = self.scrubber.scrub_next(&self.context, now) {
+            self.add_damaged_file(file, actions);
+        }
+        self.repair.advance(resources, &summary, actions)?;
+        resources.downloads.send_requests(now, actions);
+        (self.disk_monitor).check_space(&self.context, &summary, now, actions)
+    }
+
+    /// A certificate is stored only when a restart could load it.
+    fn get_store_deadline(&self) -> Option<Duration> {
+        (!self.is_stored && self.context.has_any_image(&self.matched.summary.images))
+            .then_some(self.next_store)
+    }
+
+    /// Writing is unpaced while it has fallen a whole image behind.
+    fn get_image_deadline(&self) -> Option<Duration> {
+        if self.next_image.is_some() {
+            return Some(Duration::ZERO);
+        }
+        (self.image_writer.as_ref()).map(|_| self.image_pacer.get_next_start())
+    }
+
+    fn write_image_chunk(
+        &mut self,
+        now: Duration,
+        actions: &mut Vec<StateAction>,
+    ) -> Result<(), IoError> {
+        let context = &self.context;
+        let Some(mut writer) = self.image_writer.take() else {
+            let image = self.next_image.take().expect("an image is due");
+            self.image_writer = Some(ImageWriter::start(&context.directory, image)?);
+            self.image_pacer = Pacer::default();
+            return Ok(());
+        };
+        if let Some(byte_count) = writer.write_next_chunk()? {
+            (self.image_pacer).charge(byte_count, context.config.image_bytes_per_second, now);
+            self.image_writer = Some(writer);
+        } else {
+            context.publish_image(writer.finish(&context.directory)?);
+            actions.push(StateAction::Count(StateCounter::ImageWritten));
+        }
+        Ok(())
+    }
+}

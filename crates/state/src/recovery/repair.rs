@@ -1,0 +1,124 @@
+//! Replaces damaged sealed segments and base images while execution continues.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use heronfield_protocol::{StateEvent, StateSummary};
+use heronfield_storage::IoError;
+
+use super::Resources;
+use super::segment_download::{Segment, SegmentTarget};
+use crate::context::Context;
+use crate::directory::StateFile;
+use crate::{StateAction, StateCounter};
+
+/// Repairs one file at a time. The open segment waits until it is sealed and certified.
+#[derive(Debug, Default)]
+pub struct Repair {
+    damaged: BTreeSet<StateFile>,
+    /// The file that is being fetched.
+    current: Option<StateFile>,
+}
+
+impl Repair {
+    /// Notes that `file` failed verification.
+    pub fn add_file(&mut self, context: &Context, file: StateFile, actions: &mut Vec<StateAction>) {
+        if self.damaged.insert(file) {
+            tracing::error!(
+                file = file.get_name(),
+                "a file is damaged and will be fetched"
+            );
+            (context.images.write())
+                .retain(|image, _| StateFile::Image(image.record_count) != file);
+            actions.push(self.build_alarm());
+        }
+    }
+
+    /// Completes the current repair if it can, and starts the next. `summary` is the newest certified.
+    pub fn advance(
+        &mut self,
+        resources: &mut Resources,
+        summary: &StateSummary,
+        actions: &mut Vec<StateAction>,
+    ) -> Result<(), IoError> {
+        let damaged_count = self.damaged.len();
+        let context = Arc::clone(&resources.context);
+        self.damaged
+            .retain(|&file| is_needed(&context, summary, file));
+        if finish_download(resources)? {
+            actions.push(StateAction::Count(StateCounter::Repaired));
+            self.damaged.retain(|&file| Some(file) != self.current);
+        }
+        if self
+            .current
+            .take_if(|file| !self.damaged.contains(file))
+            .is_some()
+        {
+            resources.downloads.cancel_all();
+        }
+        for file in self.damaged.clone() {
+            if self.current.is_none() {
+                self.start_download(resources, summary, file)?;
+            }
+        }
+        if self.damaged.len() != damaged_count {
+            actions.push(self.build_alarm());
+        }
+        Ok(())
+    }
+
+    fn start_download(
+        &mut self,
+        resources: &mut Resources,
+        summary: &StateSummary,
+        file: StateFile,
+    ) -> Result<(), IoError> {
+        let (context, downloads) = (&resources.context, &mut resources.downloads);
+        let mut images = summary.images.into_iter();
+        if let Some(image) = images.find(|image| StateFile::Image(image.record_count) == file) {
+            downloads.start_image(image);
+            self.current = Some(file);
+        } else if let StateFile::Segment(number) = file
+            && number < context.geometry.get_segment_number(summary.record_count)
+            && let Some(target) = SegmentTarget::find(context, summary, number)
+        {
+            let local = Segment::read_file(&context.directory, context.geometry, target)?;
+            if local.matches(target) {
+                self.damaged.remove(&file);
+            } else {
+                downloads.start_segment(target, local);
+                self.current = Some(file);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the alarm that lists the damaged files, or that clears it.
+    pub fn build_alarm(&self) -> StateAction {
+        let names: Vec<_> = self.damaged.iter().map(|file| file.get_name()).collect();
+        StateAction::Event(StateEvent::Alarm {
+            kind: "state_damaged",
+            text: (!names.is_empty()).then(|| format!("awaiting repair: {}", names.join(", "))),
+        })
+    }
+}
+
+fn is_needed(context: &Context, summary: &StateSummary, file: StateFile) -> bool {
+    match file {
+        StateFile::Segment(number) => {
+            number >= (context.geometry).get_segment_number(summary.get_first_stored_index())
+        }
+        StateFile::Image(record_count) => record_count >= summary.images[1].record_count,
+        _ => false,
+    }
+}
+
+/// Replaces the file whose download is complete, and returns whether there was one.
+fn finish_download(resources: &mut Resources) -> Result<bool, IoError> {
+    let Some(download) = resources.downloads.take_segments().pop() else {
+        return resources.downloads.finish_image();
+    };
+    download.finish(&resources.context.directory)?;
+    resources.context.directory.sync()?;
+    Ok(true)
+}

@@ -1,0 +1,172 @@
+//! Rebuilds the tables and the id index from verified records.
+
+use heronfield_ledger::{ApplyError, HistoryIndex, Tables};
+use heronfield_protocol::{Digest, ImageRef, StateSummary};
+
+use super::segment_download::Segment;
+use crate::context::Context;
+use crate::history::{SegmentIndex, skip_records};
+use crate::image::NewImage;
+
+/// Why records cannot continue a [`Replay`].
+#[derive(Debug)]
+pub enum ReplayError {
+    /// The records that the replica executed are not a prefix of the certified ones.
+    Prefix,
+    /// The tables or the index refused a record.
+    Apply(ApplyError),
+}
+
+/// The tables and the index on their way to a target.
+///
+/// The index holds the retained records before `next_index`. The tables are at `next_index`, or at
+/// their base image if that is later.
+pub struct Replay {
+    pub tables: Tables,
+    pub index: HistoryIndex,
+    pub next_index: u64,
+    /// Whether the tables come from execution, so that a mismatch is this replica's fault.
+    pub is_from_execution: bool,
+    /// A certified image that the tables passed and that is not on disk.
+    pub new_image: Option<NewImage>,
+    /// The root of the executed part of the segment at `next_index`, until it is verified.
+    unverified_root: Option<Digest>,
+}
+
+impl Replay {
+    /// Starts from the `tables` of one of the images of `summary`.
+    pub fn from_image(context: &Context, tables: Tables, summary: &StateSummary) -> Self {
+        Self {
+            tables,
+            index: create_index(context, summary),
+            next_index: get_first_stored_index(context, summary),
+            is_from_execution: false,
+            new_image: None,
+            unverified_root: None,
+        }
+    }
+
+    /// Continues from the state of a suspended execution, whose records are all written.
+    pub fn from_execution(context: &Context, tables: Tables, index: HistoryIndex) -> Self {
+        let next_index = tables.get_record_count();
+        let open_number = context.geometry.get_segment_number(next_index);
+        let open_segment = context.history.get_segment(open_number);
+        Self {
+            tables,
+            index,
+            next_index,
+            is_from_execution: true,
+            new_image: None,
+            unverified_root: open_segment.map(|segment| segment.compute_root()),
+        }
+    }
+
+    /// Prepares for the target `summary`. Returns false if its stored history does not lead there.
+    pub fn set_target(&mut self, context: &Context, summary: &StateSummary) -> bool {
+        let first_index = get_first_stored_index(context, summary);
+        if !(first_index..=summary.record_count).contains(&self.tables.get_record_count()) {
+            return false;
+        }
+        self.next_index = self.next_index.max(first_index);
+        if self.next_index <= summary.first_retained_index {
+            self.index = create_index(context, summary);
+        }
+        self.index.expire_records(summary.first_retained_index);
+        (self.new_image).take_if(|new_image| !summary.images.contains(&new_image.image));
+        cut_image(
+            context,
+            &mut self.tables,
+            summary.images[0],
+            &mut self.new_image,
+        );
+        true
+    }
+
+    /// Consumes `segments`, of which the first holds `next_index` or ends there.
+    pub fn add_segments(
+        &mut self,
+        context: &Context,
+        summary: &StateSummary,
+        segments: &[Segment],
+    ) -> Result<(), ReplayError> {
+        let mut pieces = Vec::new();
+        for segment in segments {
+            let offset = context.geometry.get_record_offset(self.next_index);
+            if let Some(root) = self.unverified_root.take()
+                && SegmentIndex::scan(context.geometry, &segment.bytes, offset).compute_root()
+                    != root
+            {
+                return Err(ReplayError::Prefix);
+            }
+            let piece = Piece {
+                first_index: self.next_index,
+                end_index: self.next_index - offset + segment.index.get_record_count(),
+                bytes: skip_records(&segment.bytes, offset),
+            };
+            self.next_index = piece.end_index;
+            pieces.push(piece);
+        }
+        let is_retained = |piece: &&Piece| piece.first_index >= summary.first_retained_index;
+        let retained_pieces = pieces.iter().filter(is_retained).collect();
+        let index_piece = |piece: &Piece| self.index.add_records(piece.first_index, piece.bytes);
+        let (tables, new_image) = (&mut self.tables, &mut self.new_image);
+        let apply_piece = |piece: &Piece| {
+            piece.apply_until(tables, summary.images[0].record_count)?;
+            cut_image(context, tables, summary.images[0], new_image);
+            piece.apply_until(tables, piece.end_index)
+        };
+        let (apply_result, index_results) = context.run_both(
+            || pieces.iter().try_for_each(apply_piece),
+            || context.map_all(retained_pieces, index_piece),
+        );
+        let index_result: Result<(), _> = index_results.into_iter().collect();
+        (apply_result.and(index_result.map_err(ApplyError::from))).map_err(ReplayError::Apply)
+    }
+}
+
+/// Consecutive records of one segment.
+struct Piece<'a> {
+    first_index: u64,
+    end_index: u64,
+    bytes: &'a [u8],
+}
+
+impl Piece<'_> {
+    /// Applies those records before `end_index` that `tables` lack.
+    fn apply_until(&self, tables: &mut Tables, end_index: u64) -> Result<(), ApplyError> {
+        let start_index = tables.get_record_count();
+        if start_index >= end_index || end_index > self.end_index {
+            return Ok(());
+        }
+        let mut bytes = skip_records(self.bytes, start_index - self.first_index);
+        if end_index < self.end_index {
+            bytes = &bytes[..bytes.len() - skip_records(bytes, end_index - start_index).len()];
+        }
+        tables.apply_records(bytes)
+    }
+}
+
+/// Takes a snapshot if `tables` are at `image` and it is neither on disk nor taken.
+fn cut_image(context: &Context, tables: &mut Tables, image: ImageRef, slot: &mut Option<NewImage>) {
+    if tables.get_record_count() == image.record_count
+        && context.get_image(image).is_none()
+        && slot.as_ref().is_none_or(|taken| taken.image != image)
+    {
+        *slot = Some(NewImage::take(tables, context.geometry)).filter(|taken| taken.image == image);
+    }
+}
+
+fn create_index(context: &Context, summary: &StateSummary) -> HistoryIndex {
+    let retained_indexes = summary.first_retained_index..summary.record_count;
+    HistoryIndex::new(
+        &context.parameters,
+        context.get_hash_seed(),
+        retained_indexes,
+    )
+}
+
+/// Returns the start of the oldest segment that the state at `summary` keeps on disk.
+pub fn get_first_stored_index(context: &Context, summary: &StateSummary) -> u64 {
+    let index = summary.get_first_stored_index();
+    index - context.geometry.get_record_offset(index)
+}

@@ -1,0 +1,113 @@
+//! Re-reads the sealed segments and the base images at a low rate, to find damage before a read does.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::context::Context;
+use crate::directory::StateFile;
+use crate::history::ReadError;
+use crate::image::{ImageLayout, open_image};
+use crate::pacer::Pacer;
+
+/// The records that one step verifies.
+const STEP_RECORD_COUNT: u64 = 4096;
+/// The least that a step is charged, so that a small state is not read continuously.
+const MIN_STEP_COST_BYTES: usize = 256 << 10;
+
+#[derive(Clone, Copy, Debug)]
+enum Cursor {
+    Records { first_index: u64 },
+    Chunk { min_record_count: u64, index: usize },
+}
+
+/// Cycles through the files that the replica has verified.
+#[derive(Debug)]
+pub struct Scrubber {
+    cursor: Cursor,
+    pacer: Pacer,
+}
+
+impl Scrubber {
+    /// Starts with the oldest segment, after one step's delay.
+    pub fn new(context: &Context, now: Duration) -> Self {
+        let mut pacer = Pacer::default();
+        pacer.charge(
+            MIN_STEP_COST_BYTES,
+            context.config.scrub_bytes_per_second,
+            now,
+        );
+        Self {
+            cursor: Cursor::Records { first_index: 0 },
+            pacer,
+        }
+    }
+
+    /// Returns when the next step is due.
+    pub fn get_deadline(&self, context: &Context) -> Option<Duration> {
+        (context.config.scrub_bytes_per_second > 0).then(|| self.pacer.get_next_start())
+    }
+
+    /// Verifies the next piece if that is due. Returns its file if it is damaged.
+    pub fn scrub_next(&mut self, context: &Context, now: Duration) -> Option<StateFile> {
+        self.get_deadline(context).filter(|&time| time <= now)?;
+        let result = match self.cursor {
+            Cursor::Records { first_index } => self.scrub_records(context, first_index),
+            Cursor::Chunk {
+                min_record_count,
+                index,
+            } => self.scrub_chunk(context, min_record_count, index),
+        };
+        let cost = MIN_STEP_COST_BYTES.max(result.unwrap_or(0));
+        (self.pacer).charge(cost, context.config.scrub_bytes_per_second, now);
+        result.err()
+    }
+
+    fn scrub_records(&mut self, context: &Context, first_index: u64) -> Result<usize, StateFile> {
+        let geometry = context.geometry;
+        let number = context
+            .history
+            .find_segment(geometry.get_segment_number(first_index));
+        let Some(number) = number.filter(|&n| n < context.get_certified_segment_count()) else {
+            self.cursor = Cursor::Chunk {
+                min_record_count: 0,
+                index: 0,
+            };
+            return Ok(0);
+        };
+        let segment = geometry.get_record_range(number, u64::MAX);
+        let start = first_index.max(segment.start);
+        let end = segment.end.min(start + STEP_RECORD_COUNT);
+        self.cursor = Cursor::Records { first_index: end };
+        match context.history.read_records(start..end) {
+            Ok(bytes) => Ok(bytes.len()),
+            Err(ReadError::Missing(_)) => Ok(0),
+            Err(ReadError::Damaged(number)) => Err(StateFile::Segment(number)),
+        }
+    }
+
+    fn scrub_chunk(
+        &mut self,
+        context: &Context,
+        min_record_count: u64,
+        index: usize,
+    ) -> Result<usize, StateFile> {
+        let is_next = |layout: &&Arc<ImageLayout>| layout.image.record_count >= min_record_count;
+        let Some(layout) = context.images.read().values().find(is_next).cloned() else {
+            self.cursor = Cursor::Records { first_index: 0 };
+            return Ok(0);
+        };
+        let record_count = layout.image.record_count;
+        let is_at_end = index >= layout.get_chunk_count();
+        self.cursor = Cursor::Chunk {
+            min_record_count: record_count + u64::from(is_at_end),
+            index: if is_at_end { 0 } else { index + 1 },
+        };
+        let byte_count = if is_at_end {
+            let opened = open_image(&context.directory, context.geometry, layout.image);
+            opened.ok().flatten().map(|_| 0)
+        } else {
+            (layout.read_chunk(&context.directory, index)).map(|bytes| bytes.len())
+        };
+        byte_count.ok_or(StateFile::Image(record_count))
+    }
+}

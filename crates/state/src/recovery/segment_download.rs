@@ -1,0 +1,213 @@
+//! Verifies a segment file, and fetches the pages that are missing or wrong.
+//!
+//! A segment is assembled in memory and replaces its file as a whole, so a file never holds a
+//! mixture that a crash would have to untangle.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use heronfield_protocol::record::MAX_RECORD_BYTES;
+use heronfield_protocol::{Digest, StateSummary};
+use heronfield_storage::{AlignedBuffer, IoError};
+
+use crate::TransferRequest;
+use crate::context::Context;
+use crate::directory::{Directory, StateFile};
+use crate::history::{Geometry, SegmentIndex, compute_segment_root};
+use crate::message::{FULL_ANSWER_BYTES, MAX_REQUEST_PAGES};
+
+/// Small segments are still split into this many requests, so that several peers share the work.
+const MIN_REQUESTS_PER_SEGMENT: usize = 2;
+
+/// The certified content of a segment.
+#[derive(Clone, Copy, Debug)]
+pub struct SegmentTarget {
+    pub number: u64,
+    /// Less than a full segment's only for the open one.
+    pub record_count: u64,
+    pub root: Digest,
+}
+
+impl SegmentTarget {
+    /// Returns segment `number` of the state with `summary`, whose sealed roots must be known.
+    pub fn find(context: &Context, summary: &StateSummary, number: u64) -> Option<Self> {
+        let indexes = (context.geometry).get_record_range(number, summary.record_count);
+        let record_count = indexes.end - indexes.start;
+        let root = match record_count {
+            0 => return None,
+            count if count < context.geometry.get_segment_size() => summary.open_root,
+            _ => (context.history).get_sealed_roots(number as usize..number as usize + 1)?[0],
+        };
+        Some(Self {
+            number,
+            record_count,
+            root,
+        })
+    }
+}
+
+/// Records with their index.
+#[derive(Debug)]
+pub struct Segment {
+    pub bytes: AlignedBuffer,
+    pub index: SegmentIndex,
+}
+
+impl Segment {
+    /// Reads as many of the records of `target` as the file holds. They are not yet verified.
+    pub fn read_file(
+        directory: &Directory,
+        geometry: Geometry,
+        target: SegmentTarget,
+    ) -> Result<Self, IoError> {
+        let max_length = target.record_count * MAX_RECORD_BYTES as u64;
+        let mut bytes = directory.read_file(StateFile::Segment(target.number), max_length)?;
+        let index = SegmentIndex::scan(geometry, &bytes, target.record_count);
+        bytes.set_length(index.get_byte_count());
+        Ok(Self { bytes, index })
+    }
+
+    /// Returns whether these are exactly the records of `target`.
+    pub fn matches(&self, target: SegmentTarget) -> bool {
+        self.index.get_record_count() == target.record_count
+            && self.index.compute_root() == target.root
+    }
+}
+
+/// The download of one segment.
+#[derive(Debug)]
+pub struct SegmentDownload {
+    geometry: Geometry,
+    pub target: SegmentTarget,
+    /// The local file, until the page hashes show which of its pages are right.
+    local: Option<Segment>,
+    page_hashes: Vec<Digest>,
+    pages: Vec<Option<Bytes>>,
+    missing_count: usize,
+    /// Every missing page before this one has been requested.
+    next_page: usize,
+    byte_count: usize,
+}
+
+impl SegmentDownload {
+    /// Starts from the `local` file, which does not match `target`.
+    pub fn new(geometry: Geometry, target: SegmentTarget, local: Segment) -> Self {
+        Self {
+            geometry,
+            target,
+            local: Some(local),
+            page_hashes: Vec::new(),
+            pages: Vec::new(),
+            missing_count: target.record_count.div_ceil(geometry.get_page_size()) as usize,
+            next_page: 0,
+            byte_count: 0,
+        }
+    }
+
+    /// Returns the request whose answer goes to [`Self::add_page_hashes`].
+    pub fn get_first_request(&self) -> TransferRequest {
+        TransferRequest::PageHashes {
+            number: self.target.number,
+            record_count: self.target.record_count as u32,
+        }
+    }
+
+    /// If `payload` holds the page hashes, keeps the local pages that match and returns true.
+    pub fn add_page_hashes(&mut self, payload: &[u8]) -> bool {
+        let hashes: Vec<_> = payload.as_chunks().0.iter().copied().map(Digest).collect();
+        if hashes.len() != self.missing_count
+            || compute_segment_root(self.geometry, &hashes) != self.target.root
+        {
+            return false;
+        }
+        self.pages = vec![None; hashes.len()];
+        self.page_hashes = hashes;
+        let Segment { bytes, index } = self.local.take().expect("page hashes arrive once");
+        let bytes = Bytes::from_owner(bytes);
+        for (page, hash) in index.get_page_hashes().iter().enumerate() {
+            if *hash == self.page_hashes[page] {
+                self.set_page(page, bytes.slice(index.get_byte_range(page..page + 1)));
+            }
+        }
+        true
+    }
+
+    /// Returns the request for the next run of missing pages.
+    pub fn take_request(&mut self) -> Option<TransferRequest> {
+        let max_count = MAX_REQUEST_PAGES.min(self.pages.len().div_ceil(MIN_REQUESTS_PER_SEGMENT));
+        let start = (self.next_page..self.pages.len()).find(|&page| self.pages[page].is_none())?;
+        let run = self.pages[start..].iter().take(max_count);
+        self.next_page = start + run.take_while(|page| page.is_none()).count();
+        let page_size = self.geometry.get_page_size();
+        let base = self.target.number * self.geometry.get_segment_size();
+        let end = (self.target.record_count).min(self.next_page as u64 * page_size);
+        Some(build_request(base + start as u64 * page_size..base + end))
+    }
+
+    /// Verifies and keeps the answer to a request for the records at `indexes`.
+    ///
+    /// Returns the request for the rest of a partial answer, or an error for an invalid one.
+    pub fn add_records(
+        &mut self,
+        indexes: Range<u64>,
+        payload: &Bytes,
+    ) -> Result<Option<TransferRequest>, InvalidAnswer> {
+        let page_size = self.geometry.get_page_size();
+        let first_page = (self.geometry.get_record_offset(indexes.start) / page_size) as usize;
+        let index = SegmentIndex::scan(self.geometry, payload, indexes.end - indexes.start);
+        let rest = indexes.start + index.get_record_count()..indexes.end;
+        if !self.page_hashes[first_page..].starts_with(index.get_page_hashes())
+            || index.get_byte_count() != payload.len()
+            || !(rest.is_empty() || payload.len() >= FULL_ANSWER_BYTES)
+        {
+            return Err(InvalidAnswer);
+        }
+        for page in 0..index.get_page_hashes().len() {
+            let bytes = payload.slice(index.get_byte_range(page..page + 1));
+            self.set_page(first_page + page, bytes);
+        }
+        Ok((!rest.is_empty()).then(|| build_request(rest)))
+    }
+
+    fn set_page(&mut self, page: usize, bytes: Bytes) {
+        self.missing_count -= 1;
+        self.byte_count += bytes.len();
+        self.pages[page] = Some(bytes);
+    }
+
+    /// Returns the size of the pages held.
+    pub fn get_byte_count(&self) -> usize {
+        self.byte_count
+    }
+
+    /// Returns whether every page is there.
+    pub fn is_complete(&self) -> bool {
+        self.missing_count == 0
+    }
+
+    /// Joins the pages. A sealed segment replaces its file; the open one is left to its writer.
+    pub fn finish(self, directory: &Directory) -> Result<Segment, IoError> {
+        let mut bytes = AlignedBuffer::new(self.byte_count);
+        let mut offset = 0;
+        for page in self.pages.into_iter().flatten() {
+            bytes[offset..offset + page.len()].copy_from_slice(&page);
+            offset += page.len();
+        }
+        let index = SegmentIndex::scan(self.geometry, &bytes, self.target.record_count);
+        if index.is_sealed() {
+            directory.replace_file(StateFile::Segment(self.target.number), &bytes)?;
+        }
+        Ok(Segment { bytes, index })
+    }
+}
+
+/// An answer that does not match its certified hashes.
+#[derive(Debug)]
+pub struct InvalidAnswer;
+
+fn build_request(indexes: Range<u64>) -> TransferRequest {
+    TransferRequest::Records {
+        first_index: indexes.start,
+        record_count: (indexes.end - indexes.start) as u32,
+    }
+}

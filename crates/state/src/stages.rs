@@ -1,0 +1,13 @@
+//! The five implementations of [`StateStage`](crate::StateStage).
+
+mod checkpoint;
+mod execution;
+mod history;
+mod recovery;
+mod server;
+
+pub use checkpoint::CheckpointStage;
+pub use execution::ExecutionStage;
+pub use history::HistoryStage;
+pub use recovery::RecoveryStage;
+pub use server::ServerStage;

@@ -1,0 +1,96 @@
+//! Computes the root of the tables at each checkpoint, and cuts base images.
+//!
+//! The stage has its own tables and applies exactly the records up to a checkpoint, so the root
+//! always describes one consistent state while execution runs ahead.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use heronfield_ledger::Tables;
+use heronfield_protocol::{ImageRef, Now, Parameters};
+
+use crate::context::Context;
+use crate::image::NewImage;
+use crate::internal::{Batch, Message};
+use crate::{StageId, StateAction, StateError, StateInput, StateStage};
+
+/// At most this many records separate two images of small tables. They bound the replay at start.
+const MAX_BASE_IMAGE_INTERVAL: u64 = 16 << 20;
+/// With a small retention, two intervals of records of this size fit into it.
+const ASSUMED_RECORD_BYTES: u64 = 128;
+/// At least this many records per account separate two images, which bounds their share of writes.
+const MIN_RECORDS_PER_ACCOUNT: u64 = 4;
+
+/// See the module documentation.
+pub struct CheckpointStage {
+    context: Arc<Context>,
+    /// `None` while recovery owns the state.
+    tables: Option<Tables>,
+    images: [ImageRef; 2],
+}
+
+impl CheckpointStage {
+    pub fn new(context: Arc<Context>) -> Self {
+        Self {
+            context,
+            tables: None,
+            images: Default::default(),
+        }
+    }
+
+    fn apply_batch(&mut self, batch: &mut Batch) -> Result<(), StateError> {
+        let tables = self.tables.as_mut().expect("batches follow a resume");
+        for records in &batch.records {
+            tables.apply_records(records)?;
+        }
+        let Some(checkpoint) = &mut batch.checkpoint else {
+            return Ok(());
+        };
+        checkpoint.summary.tables_root = tables.compute_root();
+        checkpoint.summary.first_retained_index = tables.get_first_retained_index();
+        let interval = compute_image_interval(&self.context.parameters, tables.get_account_count());
+        if tables.get_record_count() - self.images[0].record_count >= interval {
+            let image = NewImage::take(tables, self.context.geometry);
+            self.images = [image.image, self.images[0]];
+            checkpoint.image = Some(image);
+        }
+        checkpoint.summary.images = self.images;
+        Ok(())
+    }
+}
+
+/// Returns the least number of records between two base images. It is part of the protocol.
+fn compute_image_interval(parameters: &Parameters, account_count: u64) -> u64 {
+    let base_interval = parameters.retention_bytes / (2 * ASSUMED_RECORD_BYTES);
+    let base_interval = base_interval.clamp(1, MAX_BASE_IMAGE_INTERVAL);
+    base_interval.max(account_count * MIN_RECORDS_PER_ACCOUNT)
+}
+
+impl StateStage for CheckpointStage {
+    fn handle(
+        &mut self,
+        input: StateInput,
+        _now: Now,
+        actions: &mut Vec<StateAction>,
+    ) -> Result<(), StateError> {
+        let StateInput::Internal(message) = input else {
+            return Ok(());
+        };
+        let mut message = *message.0;
+        match &mut message {
+            Message::Resume(state) => {
+                self.tables = state.checkpoint_tables.take();
+                self.images = state.certified.summary.images;
+            }
+            Message::Batch(batch) => self.apply_batch(batch)?,
+            Message::Suspend(suspension) => suspension.tables = self.tables.take(),
+            _ => unreachable!("the message is not for the checkpoint stage"),
+        }
+        actions.push(message.address_to(StageId::History));
+        Ok(())
+    }
+
+    fn get_deadline(&self) -> Option<Duration> {
+        None
+    }
+}

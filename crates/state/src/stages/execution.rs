@@ -1,0 +1,288 @@
+//! Executes committed blocks, replies to banks and decides where checkpoints fall.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use heronfield_ledger::{Executor, HistoryReader};
+use heronfield_protocol::{
+    CommittedBlock, Height, Now, StateCommand, StateEvent, StateSummary, Timestamp,
+};
+
+use crate::context::Context;
+use crate::history::{HistoryStore, ReadError};
+use crate::internal::{Batch, LoadedState, Message, PendingCheckpoint, Suspension};
+use crate::{BankKeys, StageId, StateAction, StateError, StateInput, StateStage};
+
+/// With more checkpoints on their way to the disk, [`StateEvent::Executed`] is withheld.
+const MAX_UNSYNCED_CHECKPOINTS: u64 = 64;
+/// A checkpoint also follows this many request bytes, which ordering's run-ahead bound relies on.
+const CHECKPOINT_REQUEST_BYTES: usize = 4 << 20;
+
+impl HistoryReader for HistoryStore {
+    type Error = ReadError;
+
+    fn read_record(&self, record_index: u64, output: &mut Vec<u8>) -> Result<(), ReadError> {
+        output.extend_from_slice(&self.get_record(record_index)?);
+        Ok(())
+    }
+}
+
+/// See the module documentation.
+pub struct ExecutionStage {
+    context: Arc<Context>,
+    /// `None` while recovery owns the state.
+    loaded: Option<Execution>,
+}
+
+struct Execution {
+    generation: u64,
+    executor: Executor,
+    height: Height,
+    reported_height: Height,
+    reported_key_version: Option<u64>,
+    synced_number: u64,
+    interval: CheckpointInterval,
+}
+
+/// The blocks since the last checkpoint.
+struct CheckpointInterval {
+    /// The number of the checkpoint that will end the interval.
+    number: u64,
+    start: Timestamp,
+    block_count: u64,
+    operation_count: u64,
+    request_bytes: usize,
+    records: Vec<Bytes>,
+}
+
+impl CheckpointInterval {
+    fn new(number: u64, start: Timestamp) -> Self {
+        Self {
+            number,
+            start,
+            block_count: 0,
+            operation_count: 0,
+            request_bytes: 0,
+            records: Vec::new(),
+        }
+    }
+}
+
+impl ExecutionStage {
+    pub fn new(context: Arc<Context>) -> Self {
+        Self {
+            context,
+            loaded: None,
+        }
+    }
+
+    fn resume(&mut self, mut state: LoadedState, actions: &mut Vec<StateAction>) {
+        let (tables, index) = state.execution.take().expect("execution is first");
+        let checkpoint = state.certified.checkpoint;
+        let cluster_id = self.context.committee.get_cluster_id();
+        let execution = self.loaded.insert(Execution {
+            generation: state.generation,
+            executor: Executor::new(tables, index, self.context.parameters, cluster_id)
+                .expect("recovery has indexed every retained record"),
+            height: checkpoint.block.height,
+            reported_height: checkpoint.block.height,
+            reported_key_version: None,
+            synced_number: checkpoint.number,
+            interval: CheckpointInterval::new(checkpoint.number + 1, checkpoint.timestamp),
+        });
+        execution.report_bank_keys(actions);
+        actions.push(StateAction::Event(StateEvent::Loaded {
+            generation: state.generation,
+            checkpoint,
+            certificate: state.certified.certificate.clone(),
+        }));
+        actions.push(Message::Resume(state).address_to(StageId::Checkpoint));
+    }
+
+    fn handle_block(
+        &mut self,
+        generation: u64,
+        block: &CommittedBlock,
+        actions: &mut Vec<StateAction>,
+    ) {
+        let Some(execution) = get_current(&mut self.loaded, generation) else {
+            return;
+        };
+        if let Err(error) = execution.execute_block(&self.context, block, actions) {
+            tracing::error!(error, "execution stops until the state is reloaded");
+            self.discard_state(Height(0), actions);
+        }
+    }
+
+    /// Hands the tables and the index to recovery, to be advanced by state transfer.
+    fn suspend_for_transfer(&mut self, actions: &mut Vec<StateAction>) {
+        let execution = self.loaded.take().expect("the generation was checked");
+        let batch = Batch {
+            records: execution.interval.records,
+            checkpoint: None,
+        };
+        let suspension = Suspension {
+            index: Some(execution.executor.into_parts().1),
+            tables: None,
+            min_height: execution.height.get_next(),
+        };
+        actions.push(Message::Batch(batch).address_to(StageId::Checkpoint));
+        actions.push(Message::Suspend(suspension).address_to(StageId::Checkpoint));
+    }
+
+    /// Makes recovery rebuild the state from verified files.
+    fn discard_state(&mut self, min_height: Height, actions: &mut Vec<StateAction>) {
+        self.loaded = None;
+        let suspension = Suspension {
+            index: None,
+            tables: None,
+            min_height,
+        };
+        actions.push(StateAction::Event(StateEvent::Unavailable));
+        actions.push(Message::Suspend(suspension).address_to(StageId::Checkpoint));
+    }
+
+    fn handle_message(&mut self, message: Message, actions: &mut Vec<StateAction>) {
+        match message {
+            Message::Resume(state) => self.resume(state, actions),
+            Message::Synced { generation, number } => {
+                if let Some(execution) = get_current(&mut self.loaded, generation) {
+                    execution.synced_number = number;
+                    execution.report_height(actions);
+                }
+            }
+            Message::Diverged { generation, height } => {
+                if get_current(&mut self.loaded, generation).is_some() {
+                    self.discard_state(height, actions);
+                }
+            }
+            _ => unreachable!("the message is not for the execution stage"),
+        }
+    }
+}
+
+fn get_current(loaded: &mut Option<Execution>, generation: u64) -> Option<&mut Execution> {
+    let loaded = loaded.as_mut();
+    loaded.filter(|execution| execution.generation == generation)
+}
+
+impl Execution {
+    fn execute_block(
+        &mut self,
+        context: &Context,
+        committed: &CommittedBlock,
+        actions: &mut Vec<StateAction>,
+    ) -> Result<(), String> {
+        let block = &committed.block;
+        assert_eq!(block.height, self.height.get_next(), "heights have a gap");
+        let output = self
+            .executor
+            .execute_block(committed, &*context.history)
+            .map_err(|error| error.to_string())?;
+        self.height = block.height;
+        // A bank that has seen the reply to a key change may connect with the new key at once.
+        self.report_bank_keys(actions);
+        if committed.should_reply && !output.replies.is_empty() {
+            actions.push(StateAction::Replies(output.replies));
+        }
+        if !output.records.is_empty() {
+            let records = Bytes::from(output.records.into_boxed_slice());
+            (context.history).push_recent(output.first_record_index, records.clone());
+            self.interval.records.push(records);
+        }
+        self.advance_interval(context, committed, actions);
+        self.report_height(actions);
+        Ok(())
+    }
+
+    fn advance_interval(
+        &mut self,
+        context: &Context,
+        committed: &CommittedBlock,
+        actions: &mut Vec<StateAction>,
+    ) {
+        let (interval, parameters) = (&mut self.interval, &context.parameters);
+        let timestamp = committed.block.timestamp;
+        interval.block_count += 1;
+        for request in &committed.requests {
+            interval.operation_count += request.get_operation_count() as u64;
+            interval.request_bytes += request.as_bytes().len();
+        }
+        if interval.operation_count < parameters.checkpoint_operation_count
+            && interval.request_bytes < CHECKPOINT_REQUEST_BYTES
+            && interval.block_count < parameters.checkpoint_block_count
+            && timestamp.0.saturating_sub(interval.start.0) < parameters.checkpoint_interval_us
+        {
+            return;
+        }
+        let next_interval = CheckpointInterval::new(interval.number + 1, timestamp);
+        let finished = std::mem::replace(interval, next_interval);
+        let batch = Batch {
+            records: finished.records,
+            checkpoint: Some(PendingCheckpoint {
+                number: finished.number,
+                block: committed.block.get_ref(),
+                timestamp,
+                summary: StateSummary::default(),
+                image: None,
+            }),
+        };
+        actions.push(Message::Batch(batch).address_to(StageId::Checkpoint));
+    }
+
+    fn report_height(&mut self, actions: &mut Vec<StateAction>) {
+        let has_backlog = self.interval.number - self.synced_number > MAX_UNSYNCED_CHECKPOINTS;
+        if self.reported_height < self.height && !has_backlog {
+            self.reported_height = self.height;
+            actions.push(StateAction::Event(StateEvent::Executed {
+                generation: self.generation,
+                height: self.height,
+            }));
+        }
+    }
+
+    fn report_bank_keys(&mut self, actions: &mut Vec<StateAction>) {
+        let tables = self.executor.get_tables();
+        let version = Some(tables.get_key_version());
+        if std::mem::replace(&mut self.reported_key_version, version) != version {
+            let mut banks = BTreeMap::<_, Vec<_>>::new();
+            for key in tables.list_bank_keys() {
+                let keys = banks.entry(key.bank_id).or_default();
+                keys.extend((tables.get_timestamp() < key.expires_at).then_some(key.public_key));
+            }
+            let banks = banks
+                .into_iter()
+                .map(|(bank_id, keys)| BankKeys { bank_id, keys });
+            actions.push(StateAction::BankKeys(banks.collect()));
+        }
+    }
+}
+
+impl StateStage for ExecutionStage {
+    fn handle(
+        &mut self,
+        input: StateInput,
+        _now: Now,
+        actions: &mut Vec<StateAction>,
+    ) -> Result<(), StateError> {
+        match input {
+            StateInput::Command(StateCommand::Execute { generation, block }) => {
+                self.handle_block(generation, &block, actions);
+            }
+            StateInput::Command(StateCommand::Synchronize { generation })
+                if get_current(&mut self.loaded, generation).is_some() =>
+            {
+                self.suspend_for_transfer(actions);
+            }
+            StateInput::Internal(message) => self.handle_message(*message.0, actions),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn get_deadline(&self) -> Option<Duration> {
+        None
+    }
+}

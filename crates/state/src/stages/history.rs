@@ -1,0 +1,221 @@
+//! Appends and syncs the history, completes each checkpoint and compares it with its certificate.
+//!
+//! One sync covers all the batches that were queued before it. A checkpoint is offered for signing
+//! only after that sync.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use heronfield_protocol::{
+    Checkpoint, Now, StableCertificate, StateCommand, StateEvent, StateSummary,
+};
+
+use crate::certified::CertifiedState;
+use crate::context::Context;
+use crate::history::HistoryWriter;
+use crate::internal::{Batch, LoadedState, Message, Suspension};
+use crate::{StageId, StateAction, StateCounter, StateError, StateInput, StateStage};
+
+/// The most checkpoints that wait for their certificate, and the most certificates that wait for
+/// their checkpoint. Dropping one only postpones the next match.
+const MAX_UNMATCHED_COUNT: usize = 1024;
+
+/// See the module documentation.
+pub struct HistoryStage {
+    context: Arc<Context>,
+    /// `None` while recovery owns the state.
+    loaded: Option<Loaded>,
+    /// By checkpoint number.
+    certificates: BTreeMap<u64, StableCertificate>,
+}
+
+struct Loaded {
+    generation: u64,
+    writer: HistoryWriter,
+    unsynced: Vec<(Checkpoint, StateSummary)>,
+    /// Synced and not yet matched, by checkpoint number.
+    unmatched: BTreeMap<u64, (Checkpoint, StateSummary)>,
+    has_diverged: bool,
+}
+
+impl HistoryStage {
+    pub fn new(context: Arc<Context>) -> Self {
+        Self {
+            context,
+            loaded: None,
+            certificates: BTreeMap::new(),
+        }
+    }
+
+    fn resume(&mut self, state: LoadedState, actions: &mut Vec<StateAction>) {
+        let certified = &state.certified;
+        let mut unmatched = BTreeMap::new();
+        if certified.certificate.is_none() {
+            unmatched.insert(0, (certified.checkpoint, certified.summary));
+        }
+        self.loaded = Some(Loaded {
+            generation: state.generation,
+            writer: state.writer,
+            unsynced: Vec::new(),
+            unmatched,
+            has_diverged: false,
+        });
+        self.match_certificates(actions);
+    }
+
+    fn append_batch(
+        &mut self,
+        batch: Batch,
+        actions: &mut Vec<StateAction>,
+    ) -> Result<(), StateError> {
+        let loaded = self.loaded.as_mut().expect("batches follow a resume");
+        if loaded.has_diverged {
+            return Ok(());
+        }
+        for records in &batch.records {
+            loaded.writer.append_records(records)?;
+        }
+        if let Some(mut pending) = batch.checkpoint {
+            loaded.writer.fill_summary(&mut pending.summary);
+            let checkpoint = Checkpoint {
+                number: pending.number,
+                block: pending.block,
+                timestamp: pending.timestamp,
+                state_root: pending.summary.compute_root(),
+            };
+            loaded.unsynced.push((checkpoint, pending.summary));
+            if let Some(image) = pending.image {
+                actions.push(Message::WriteImage(image).address_to(StageId::Recovery));
+            }
+        }
+        Ok(())
+    }
+
+    fn sync_checkpoints(&mut self, actions: &mut Vec<StateAction>) -> Result<(), StateError> {
+        let Some(loaded) = self.loaded.as_mut().filter(|loaded| !loaded.has_diverged) else {
+            return Ok(());
+        };
+        loaded.writer.sync_records()?;
+        let cache_bytes = self.context.config.history_cache_bytes;
+        (self.context.history).trim_recent(loaded.writer.get_record_count(), cache_bytes);
+        let Some(&(Checkpoint { number, .. }, _)) = loaded.unsynced.last() else {
+            return Ok(());
+        };
+        for entry @ (checkpoint, _) in loaded.unsynced.drain(..) {
+            actions.push(StateAction::Event(StateEvent::CheckpointReady(checkpoint)));
+            loaded.unmatched.insert(checkpoint.number, entry);
+        }
+        let generation = loaded.generation;
+        actions.push(Message::Synced { generation, number }.address_to(StageId::Execution));
+        self.match_certificates(actions);
+        Ok(())
+    }
+
+    fn suspend(
+        &mut self,
+        mut suspension: Suspension,
+        actions: &mut Vec<StateAction>,
+    ) -> Result<(), StateError> {
+        self.sync_checkpoints(actions)?;
+        if self.loaded.take().is_some_and(|loaded| loaded.has_diverged) {
+            suspension.index = None;
+        }
+        self.context.history.clear_recent();
+        actions.push(Message::Suspend(suspension).address_to(StageId::Recovery));
+        Ok(())
+    }
+
+    fn add_certificate(&mut self, certificate: StableCertificate, actions: &mut Vec<StateAction>) {
+        // The oldest are the next to match, and the newest matches when execution catches up.
+        if self.certificates.len() >= MAX_UNMATCHED_COUNT {
+            self.certificates.pop_last();
+        }
+        let number = certificate.statement.number;
+        self.certificates.insert(number, certificate);
+        self.match_certificates(actions);
+    }
+
+    fn match_certificates(&mut self, actions: &mut Vec<StateAction>) {
+        let Some(loaded) = self.loaded.as_mut().filter(|loaded| !loaded.has_diverged) else {
+            return;
+        };
+        while let Some((&last_number, _)) = loaded.unmatched.last_key_value()
+            && let Some(entry) = self.certificates.first_entry()
+            && *entry.key() <= last_number
+        {
+            let (number, certificate) = entry.remove_entry();
+            let Some((checkpoint, summary)) = loaded.unmatched.remove(&number) else {
+                continue;
+            };
+            loaded.unmatched = loaded.unmatched.split_off(&number);
+            if checkpoint != certificate.statement {
+                return loaded.report_divergence(checkpoint, certificate.statement, actions);
+            }
+            let certified = Arc::new(CertifiedState {
+                checkpoint,
+                certificate: Some(certificate),
+                summary,
+            });
+            *self.context.certified.write() = Some(Arc::clone(&certified));
+            actions.push(StateAction::Event(StateEvent::Matched(checkpoint)));
+            actions.push(Message::Matched(certified).address_to(StageId::Recovery));
+        }
+        while loaded.unmatched.len() > MAX_UNMATCHED_COUNT {
+            loaded.unmatched.pop_first();
+        }
+    }
+}
+
+impl Loaded {
+    fn report_divergence(
+        &mut self,
+        local: Checkpoint,
+        certified: Checkpoint,
+        actions: &mut Vec<StateAction>,
+    ) {
+        self.has_diverged = true;
+        self.unsynced.clear();
+        let text = format!(
+            "at checkpoint {} the local state_root was {}, but the certified one is {}",
+            local.number, local.state_root, certified.state_root
+        );
+        tracing::error!("the state has diverged and will be fetched: {text}");
+        let (generation, height) = (self.generation, certified.block.height);
+        actions.push(Message::Diverged { generation, height }.address_to(StageId::Execution));
+        actions.push(StateAction::Count(StateCounter::Diverged));
+        actions.push(StateAction::Event(StateEvent::Alarm {
+            kind: "state_diverged",
+            text: Some(text),
+        }));
+    }
+}
+
+impl StateStage for HistoryStage {
+    fn handle(
+        &mut self,
+        input: StateInput,
+        _now: Now,
+        actions: &mut Vec<StateAction>,
+    ) -> Result<(), StateError> {
+        match input {
+            StateInput::Timer => self.sync_checkpoints(actions)?,
+            StateInput::Command(StateCommand::Stable(certificate)) => {
+                self.add_certificate(certificate, actions);
+            }
+            StateInput::Internal(message) => match *message.0 {
+                Message::Resume(state) => self.resume(state, actions),
+                Message::Batch(batch) => self.append_batch(batch, actions)?,
+                Message::Suspend(suspension) => self.suspend(suspension, actions)?,
+                _ => unreachable!("the message is not for the history stage"),
+            },
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn get_deadline(&self) -> Option<Duration> {
+        let loaded = self.loaded.as_ref()?;
+        (!loaded.unsynced.is_empty()).then_some(Duration::ZERO)
+    }
+}

@@ -1,0 +1,130 @@
+//! Alternates between loading the state and maintaining its files.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use heronfield_protocol::{Now, ReplicaIndex};
+
+use crate::context::Context;
+use crate::internal::Message;
+use crate::recovery::{Loader, Maintenance, POLL_REQUEST_ID, Resources};
+use crate::{StageId, StateAction, StateError, StateInput, StateStage, TransferMessage};
+
+/// See the module documentation.
+pub struct RecoveryStage {
+    resources: Resources,
+    mode: Mode,
+    /// The generation that the next load opens.
+    next_generation: u64,
+}
+
+enum Mode {
+    Starting,
+    Loading(Box<Loader>),
+    Maintaining(Box<Maintenance>),
+}
+
+impl RecoveryStage {
+    pub fn new(context: Arc<Context>) -> Self {
+        Self {
+            resources: Resources::new(context),
+            mode: Mode::Starting,
+            next_generation: 1,
+        }
+    }
+
+    fn advance(&mut self, now: Duration, actions: &mut Vec<StateAction>) -> Result<(), StateError> {
+        let resources = &mut self.resources;
+        match &mut self.mode {
+            Mode::Starting => self.mode = Mode::Loading(Box::new(Loader::from_disk(resources)?)),
+            Mode::Maintaining(maintenance) => maintenance.advance(resources, now, actions)?,
+            Mode::Loading(loader) => {
+                let result = loader.advance(resources, self.next_generation, now, actions)?;
+                if let Some((state, new_image)) = result {
+                    resources.downloads.cancel_all();
+                    let (context, stored) = (resources.context.clone(), state.certified.clone());
+                    let mut maintenance = Maintenance::new(context, stored, now, actions);
+                    if let Some(image) = new_image {
+                        maintenance.add_image(image);
+                    }
+                    self.mode = Mode::Maintaining(Box::new(maintenance));
+                    self.next_generation += 1;
+                    actions.push(Message::Resume(state).address_to(StageId::Execution));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_message(&mut self, message: Message, now: Duration, actions: &mut Vec<StateAction>) {
+        // Only a report of damage can arrive during a load. The next read repeats it if it still holds.
+        let Mode::Maintaining(maintenance) = &mut self.mode else {
+            return;
+        };
+        match message {
+            Message::WriteImage(image) => maintenance.add_image(image),
+            Message::Matched(state) => maintenance.set_matched(state),
+            Message::Damaged(file) => maintenance.add_damaged_file(file, actions),
+            Message::Suspend(suspension) => {
+                self.resources.downloads.cancel_all();
+                let loader = Loader::from_suspension(&self.resources.context, suspension, now);
+                self.mode = Mode::Loading(Box::new(loader));
+            }
+            _ => unreachable!("the message is not for the recovery stage"),
+        }
+    }
+
+    fn handle_response(
+        &mut self,
+        sender: ReplicaIndex,
+        request_id: u64,
+        payload: Option<Bytes>,
+        now: Duration,
+        actions: &mut Vec<StateAction>,
+    ) -> Result<(), StateError> {
+        if let Mode::Loading(loader) = &mut self.mode {
+            loader.unblock();
+            if let (POLL_REQUEST_ID, Some(payload)) = (request_id, &payload) {
+                loader.handle_checkpoint(&self.resources.context, sender, payload);
+            }
+        }
+        let downloads = &mut self.resources.downloads;
+        Ok(downloads.handle_response(sender, request_id, payload, now, actions)?)
+    }
+}
+
+impl StateStage for RecoveryStage {
+    fn handle(
+        &mut self,
+        input: StateInput,
+        now: Now,
+        actions: &mut Vec<StateAction>,
+    ) -> Result<(), StateError> {
+        let now = now.monotonic;
+        match input {
+            StateInput::Timer => self.advance(now, actions)?,
+            StateInput::Internal(message) => self.handle_message(*message.0, now, actions),
+            StateInput::Peer {
+                sender,
+                message:
+                    TransferMessage::Response {
+                        request_id,
+                        payload,
+                    },
+            } => self.handle_response(sender, request_id, payload, now, actions)?,
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn get_deadline(&self) -> Option<Duration> {
+        let deadline = match &self.mode {
+            Mode::Starting => Duration::ZERO,
+            Mode::Loading(loader) => loader.get_deadline(),
+            Mode::Maintaining(maintenance) => maintenance.get_deadline(),
+        };
+        let download_deadline = self.resources.downloads.get_deadline();
+        Some(download_deadline.map_or(deadline, |time| time.min(deadline)))
+    }
+}

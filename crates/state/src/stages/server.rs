@@ -1,0 +1,226 @@
+//! Answers peers' transfer requests from whatever the replica has verified.
+//!
+//! The server keeps no state per transfer and pins no file, so a peer that stalls costs it nothing.
+//! Peers take turns, each with a bounded queue, and answers are paced.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use heronfield_protocol::merkle::MerkleTree;
+use heronfield_protocol::{Now, ReplicaIndex, encode};
+
+use crate::context::Context;
+use crate::directory::StateFile;
+use crate::history::{ReadError, SegmentIndex};
+use crate::internal::Message;
+use crate::message::{FULL_ANSWER_BYTES, MAX_REQUEST_PAGES, MAX_REQUESTS_IN_FLIGHT, RootGroup};
+use crate::pacer::Pacer;
+use crate::{
+    StageId, StateAction, StateError, StateInput, StateStage, TransferMessage, TransferRequest,
+};
+
+/// The least that an answer is charged, so that a flood of small requests is paced too.
+const MIN_ANSWER_COST_BYTES: usize = 16 << 10;
+const RATE_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The payload, `None` if the replica lacks the piece, or the file that is damaged.
+type Lookup = Result<Option<Bytes>, StateFile>;
+
+/// See the module documentation.
+pub struct ServerStage {
+    context: Arc<Context>,
+    /// Only peers with waiting requests have an entry.
+    queues: BTreeMap<ReplicaIndex, VecDeque<(u64, TransferRequest)>>,
+    next_peer: ReplicaIndex,
+    pacer: Pacer,
+    /// When the certified `history_bytes` were last sampled, and their value.
+    rate_sample: Option<(Duration, u64)>,
+    commit_bytes_per_second: u64,
+    /// The tree of the last [`TransferRequest::SegmentRoots`].
+    sealed_tree: MerkleTree,
+}
+
+impl ServerStage {
+    pub fn new(context: Arc<Context>) -> Self {
+        Self {
+            context,
+            queues: BTreeMap::new(),
+            next_peer: ReplicaIndex(0),
+            pacer: Pacer::default(),
+            rate_sample: None,
+            commit_bytes_per_second: 0,
+            sealed_tree: MerkleTree::default(),
+        }
+    }
+
+    fn take_request(&mut self) -> Option<(ReplicaIndex, u64, TransferRequest)> {
+        let mut peers = self.queues.range(self.next_peer..).chain(&self.queues);
+        let peer = *peers.next()?.0;
+        self.next_peer = ReplicaIndex(peer.0 + 1);
+        let queue = self.queues.get_mut(&peer)?;
+        let (request_id, request) = queue.pop_front()?;
+        if queue.is_empty() {
+            self.queues.remove(&peer);
+        }
+        Some((peer, request_id, request))
+    }
+
+    fn serve_next_request(&mut self, now: Duration, actions: &mut Vec<StateAction>) {
+        let Some((receiver, request_id, request)) = self.take_request() else {
+            return;
+        };
+        let payload = self.look_up(request).unwrap_or_else(|file| {
+            actions.push(Message::Damaged(file).address_to(StageId::Recovery));
+            None
+        });
+        let cost = MIN_ANSWER_COST_BYTES.max(payload.as_ref().map_or(0, Bytes::len));
+        let rate = self.update_rate(now);
+        self.pacer.charge(cost, rate, now);
+        let message = TransferMessage::Response {
+            request_id,
+            payload,
+        };
+        actions.push(StateAction::Peer { receiver, message });
+    }
+
+    /// Returns the serving rate, at which a peer catches up even if this is its only source.
+    fn update_rate(&mut self, now: Duration) -> u64 {
+        if let Some(certified) = self.context.get_certified() {
+            let history_bytes = certified.summary.history_bytes;
+            let (time, bytes) = *self.rate_sample.get_or_insert((now, history_bytes));
+            if now - time >= RATE_SAMPLE_INTERVAL {
+                let growth = history_bytes.saturating_sub(bytes) as f64;
+                self.commit_bytes_per_second = (growth / (now - time).as_secs_f64()) as u64;
+                self.rate_sample = Some((now, history_bytes));
+            }
+        }
+        let configured_rate = self.context.config.serve_bytes_per_second;
+        configured_rate.max(2 * self.commit_bytes_per_second)
+    }
+
+    fn look_up(&mut self, request: TransferRequest) -> Lookup {
+        let context = &self.context;
+        let history_result = match request {
+            TransferRequest::Checkpoint => {
+                let certified = context.get_certified();
+                return Ok(certified.map(|state| encode(&state.to_claim()).into()));
+            }
+            TransferRequest::SegmentRoots {
+                sealed_count,
+                group,
+            } => return Ok(self.build_root_group(sealed_count, group)),
+            TransferRequest::ImageManifest(image) => {
+                return Ok(context
+                    .get_image(image)
+                    .map(|layout| layout.encode_manifest()));
+            }
+            TransferRequest::ImageChunk(image, index) => {
+                let layout = context.get_image(image);
+                let layout = layout.filter(|layout| (index as usize) < layout.get_chunk_count());
+                let chunk = layout.map(|layout| layout.read_chunk(&context.directory, index as _));
+                let damaged_file = StateFile::Image(image.record_count);
+                return chunk.map(|chunk| chunk.ok_or(damaged_file)).transpose();
+            }
+            TransferRequest::PageHashes {
+                number,
+                record_count,
+            } => self.read_page_hashes(number, record_count.into()),
+            TransferRequest::Records {
+                first_index,
+                record_count,
+            } => self.read_records(first_index, record_count.into()),
+        };
+        match history_result {
+            Ok(payload) => Ok(Some(payload)),
+            Err(ReadError::Missing(_)) => Ok(None),
+            Err(ReadError::Damaged(number)) => Err(StateFile::Segment(number)),
+        }
+    }
+
+    fn build_root_group(&mut self, sealed_count: u64, group: u64) -> Option<Bytes> {
+        let roots = (self.context.history).get_sealed_roots(0..sealed_count as usize)?;
+        if self.sealed_tree.get_level(0) != roots {
+            self.sealed_tree = MerkleTree::new(roots);
+        }
+        let (height, size) = RootGroup::get_dimensions(sealed_count);
+        let mut groups = self.sealed_tree.get_level(0).chunks(size as usize);
+        let answer = RootGroup {
+            roots: groups.nth(group as usize)?.to_vec(),
+            path: self.sealed_tree.build_path(height, group as usize),
+        };
+        Some(encode(&answer).into())
+    }
+
+    fn get_segment(&self, number: u64, record_count: u64) -> Result<Arc<SegmentIndex>, ReadError> {
+        let index = self.context.history.get_segment(number);
+        let index = index.filter(|index| record_count <= index.get_record_count());
+        index.ok_or(ReadError::Missing(number))
+    }
+
+    fn read_page_hashes(&self, number: u64, record_count: u64) -> Result<Bytes, ReadError> {
+        let geometry = self.context.geometry;
+        let index = self.get_segment(number, record_count)?;
+        let full_page_count = (record_count / geometry.get_page_size()) as usize;
+        let mut hashes = index.get_page_hashes()[..full_page_count].to_vec();
+        let tail_count = record_count % geometry.get_page_size();
+        if tail_count > 0 {
+            let end = number * geometry.get_segment_size() + record_count;
+            let tail = self.context.history.read_records(end - tail_count..end)?;
+            hashes.extend(SegmentIndex::scan(geometry, &tail, tail_count).get_page_hashes());
+        }
+        Ok(hashes.iter().flat_map(|hash| hash.0).collect())
+    }
+
+    fn read_records(&self, first_index: u64, record_count: u64) -> Result<Bytes, ReadError> {
+        let geometry = self.context.geometry;
+        let page_size = geometry.get_page_size();
+        let offset = geometry.get_record_offset(first_index);
+        let number = geometry.get_segment_number(first_index);
+        let index = self.get_segment(number, offset + record_count)?;
+        let first_page = (offset / page_size) as usize;
+        let is_full = |&page_count: &usize| {
+            let bytes = index.get_byte_range(first_page..first_page + page_count);
+            bytes.len() >= FULL_ANSWER_BYTES
+        };
+        let max_page_count = MAX_REQUEST_PAGES.min(record_count.div_ceil(page_size) as usize);
+        let page_count = (1..max_page_count).find(is_full).unwrap_or(max_page_count);
+        let end = first_index + record_count.min(page_count as u64 * page_size);
+        self.context.history.read_records(first_index..end)
+    }
+}
+
+impl StateStage for ServerStage {
+    fn handle(
+        &mut self,
+        input: StateInput,
+        now: Now,
+        actions: &mut Vec<StateAction>,
+    ) -> Result<(), StateError> {
+        match input {
+            StateInput::Peer {
+                sender,
+                message:
+                    TransferMessage::Request {
+                        request_id,
+                        request,
+                    },
+            } => {
+                let queue = self.queues.entry(sender).or_default();
+                if queue.len() < 2 * MAX_REQUESTS_IN_FLIGHT {
+                    queue.push_back((request_id, request));
+                }
+            }
+            StateInput::Timer if self.pacer.is_due(now.monotonic) => {
+                self.serve_next_request(now.monotonic, actions);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn get_deadline(&self) -> Option<Duration> {
+        (!self.queues.is_empty()).then(|| self.pacer.get_next_start())
+    }
+}

@@ -1,6 +1,7 @@
 //! The read-only HTTP server, on a thread of its own.
 
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
@@ -52,7 +53,10 @@ struct ServerState {
 }
 
 /// Dropping it closes the socket and stops the thread.
-pub(crate) struct MonitoringServer(Option<(oneshot::Sender<()>, JoinHandle<()>)>);
+pub(crate) struct MonitoringServer {
+    pub local_address: SocketAddr,
+    thread: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
+}
 
 impl MonitoringServer {
     pub fn start(address: &str, sources: MonitoringSources) -> Result<Self, ReplicaError> {
@@ -64,6 +68,7 @@ impl MonitoringServer {
 
     fn spawn_thread(address: &str, sources: MonitoringSources) -> io::Result<Self> {
         let listener = std::net::TcpListener::bind(address)?;
+        let local_address = listener.local_addr()?;
         listener.set_nonblocking(true)?;
         let runtime = tokio::runtime::Builder::new_current_thread()
             .enable_all()
@@ -80,13 +85,16 @@ impl MonitoringServer {
                 let _ = runtime.block_on(stop_receiver);
                 runtime.shutdown_background();
             })?;
-        Ok(Self(Some((stop_sender, thread))))
+        Ok(Self {
+            local_address,
+            thread: Some((stop_sender, thread)),
+        })
     }
 }
 
 impl Drop for MonitoringServer {
     fn drop(&mut self) {
-        if let Some((stop_sender, thread)) = self.0.take() {
+        if let Some((stop_sender, thread)) = self.thread.take() {
             drop(stop_sender);
             // The panic hook has already reported a panic of the thread.
             let _ = thread.join();

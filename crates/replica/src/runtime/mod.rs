@@ -14,6 +14,7 @@ mod status_loop;
 mod transfer_loop;
 mod worker;
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -55,8 +56,8 @@ impl Default for Environment {
 // directory stays locked until the last thread that writes to it has ended.
 pub struct Replica {
     event_loops: Vec<ThreadGuard>,
-    _listener: Listener,
-    _monitoring_server: Option<MonitoringServer>,
+    listener: Listener,
+    monitoring_server: Option<MonitoringServer>,
     workers: Vec<Worker>,
     data_directory: DataDirectory,
     router: Arc<Router>,
@@ -68,6 +69,18 @@ impl Replica {
     /// background until [`Self::get_status`] reports that the replica is ready.
     pub fn start(config: &ReplicaConfig, environment: Environment) -> Result<Self, ReplicaError> {
         startup::start_replica(config, environment)
+    }
+
+    /// Returns the bound address for peers, banks and status queries.
+    pub fn get_listen_address(&self) -> SocketAddr {
+        self.listener.get_local_address()
+    }
+
+    /// Returns the bound address of the HTTP server, if one is configured.
+    pub fn get_monitoring_address(&self) -> Option<SocketAddr> {
+        self.monitoring_server
+            .as_ref()
+            .map(|server| server.local_address)
     }
 
     /// Returns the newest published status.

@@ -100,8 +100,8 @@ pub(super) fn start_replica(
                 .status_loop
                 .spawn("status", StatusLoop::new(router.clone()))?,
         ],
-        _listener: listener,
-        _monitoring_server: monitoring_server,
+        listener,
+        monitoring_server,
         workers: Vec::new(),
         data_directory: directory,
         router: router.clone(),

@@ -1,0 +1,5 @@
+//! One replica's threads in this process, with the test acting as its banks and peers.
+
+mod connections;
+mod operation;
+mod support;

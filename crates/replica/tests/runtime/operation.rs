@@ -1,0 +1,124 @@
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
+use heronfield_protocol::ReplicaIndex;
+use heronfield_replica::{Environment, Replica, ReplicaConfig};
+
+use crate::support::{SingleReplica, TIMEOUT, build_bank_key};
+
+fn fetch_path(single: &SingleReplica, method: &str, path: &str) -> String {
+    let mut stream = TcpStream::connect(single.replica.get_monitoring_address().unwrap()).unwrap();
+    stream.set_read_timeout(Some(TIMEOUT)).unwrap();
+    write!(
+        stream,
+        "{method} {path} HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n"
+    )
+    .unwrap();
+    let mut response = String::new();
+    stream.read_to_string(&mut response).unwrap();
+    response
+}
+
+#[test]
+fn recovering_replica_is_live_but_not_ready_and_reports_its_traffic() {
+    let single = SingleReplica::start();
+    let connection = single.connect_bank(1, 10);
+    connection.submit_request(&single.sign_request(1, 10, &build_bank_key(1)));
+    for (method, path, expected_texts) in [
+        ("GET", "/livez", &["HTTP/1.1 200"][..]),
+        ("GET", "/readyz", &["HTTP/1.1 503"]),
+        (
+            "GET",
+            "/",
+            &["HTTP/1.1 200", "content-security-policy", "page.js"],
+        ),
+        ("POST", "/", &["HTTP/1.1 405"]),
+        (
+            "GET",
+            "/cluster.json",
+            &[r#""local_index":3,"quorum_size":3"#],
+        ),
+        (
+            "GET",
+            "/metrics",
+            &[
+                "\nheronfield_ready 0",
+                "\nheronfield_bank_connections 1\n",
+                "\nheronfield_refused_requests_total{reason=\"not_ready\"} 1\n",
+                "\nheronfield_disk_free_bytes ",
+            ],
+        ),
+    ] {
+        let response = fetch_path(&single, method, path);
+        for expected_text in expected_texts {
+            assert!(
+                response.contains(expected_text),
+                "path={path}, expected_text={expected_text}: {response}"
+            );
+        }
+    }
+}
+
+#[test]
+fn start_names_the_cause_of_a_refusal() {
+    let single = SingleReplica::start();
+    let config = single.config.clone();
+    for (config, expected_text) in [
+        (config.clone(), "in use by another process"),
+        (
+            ReplicaConfig {
+                index: ReplicaIndex(1),
+                ..config.clone()
+            },
+            "consensus.key does not hold the key",
+        ),
+        (
+            ReplicaConfig {
+                index: ReplicaIndex(4),
+                ..config.clone()
+            },
+            "index=4 must be below replica_count=4",
+        ),
+        (
+            ReplicaConfig {
+                replicas: Vec::new(),
+                ..config.clone()
+            },
+            "lists 0 replicas",
+        ),
+        (
+            ReplicaConfig {
+                data_directory: config.data_directory.with_file_name("other"),
+                listen_address: single.replica.get_listen_address().to_string(),
+                ..config
+            },
+            "cannot listen on address=127.0.0.1:",
+        ),
+    ] {
+        let message = Replica::start(&config, Environment::default())
+            .err()
+            .unwrap()
+            .to_string();
+        assert!(
+            message.contains(expected_text),
+            "expected_text={expected_text}, message={message}"
+        );
+    }
+}
+
+#[test]
+fn stopped_replica_releases_its_directory_and_port() {
+    let single = SingleReplica::start();
+    let _connection = single.connect_bank(1, 10);
+    let listen_address = single.replica.get_listen_address().to_string();
+    single.replica.hand_over().unwrap();
+    drop(single.replica);
+    Replica::start(
+        &ReplicaConfig {
+            listen_address,
+            ..single.config
+        },
+        Environment::default(),
+    )
+    .unwrap();
+}

@@ -3,6 +3,7 @@
 use std::f64::consts::SQRT_2;
 
 use heronfield_protocol::RefusalReason;
+use heronfield_state::StateCounter;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
@@ -17,6 +18,7 @@ pub(crate) struct Metrics {
     pub request_seconds: Histogram,
     pub wal_size_bytes: Gauge,
     refused_requests: Family<Label, Counter>,
+    state_events: Family<Label, Counter>,
     stage_seconds: Family<Label, Histogram>,
 }
 
@@ -28,6 +30,7 @@ impl Default for Metrics {
             request_seconds: Histogram::new(exponential_buckets(0.0005, SQRT_2, 29)),
             wal_size_bytes: Gauge::default(),
             refused_requests: Family::default(),
+            state_events: Family::default(),
             stage_seconds: Family::new_with_constructor(|| {
                 Histogram::new(exponential_buckets(0.000_032, 2.0, 18))
             }),
@@ -54,7 +57,18 @@ impl Metrics {
             .inc();
     }
 
+    pub fn count_state_event(&self, counter: StateCounter) {
+        self.state_events
+            .get_or_create(&[("event", counter.get_name())])
+            .inc();
+    }
+
     pub fn register_all(&self, registry: &mut Registry) {
+        registry.register(
+            "state_events",
+            "Images, fetches, repairs and invalid answers",
+            self.state_events.clone(),
+        );
         registry.register(
             "admitted_requests",
             "Requests with a valid signature",

@@ -168,6 +168,6 @@ fn perform_state_action(router: &Router, action: StateAction) {
             });
         }
         StateAction::BankKeys(updates) => router.update_bank_keys(updates),
-        StateAction::Count(counter) => tracing::debug!(counter = counter.get_name()),
+        StateAction::Count(counter) => router.metrics.count_state_event(counter),
     }
 }

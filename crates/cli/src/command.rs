@@ -3,7 +3,7 @@
 use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
 
-use crate::{GlobalOptions, Output};
+use crate::{GlobalOptions, Output, bank, status};
 
 /// A Byzantine fault tolerant settlement ledger.
 #[derive(Debug, Parser)]
@@ -39,6 +39,25 @@ pub enum Command {
         after_help = "Example:\n  heronfield gateway --config net/bank-1/bank.toml --listen 127.0.0.1:8400"
     )]
     Gateway(crate::gateway::GatewayArguments),
+    /// Show the state of every replica
+    #[command(after_help = "Example:\n  heronfield status --cluster network --wait-ready 30")]
+    Status(status::StatusArguments),
+    /// Send one transfer and wait until it is saved
+    #[command(
+        after_help = "Example:\n  heronfield transfer --config network/bank-1/bank.toml --from 1 --to 2 --amount 12.50"
+    )]
+    Transfer(bank::TransferArguments),
+    /// Show the outcome of an earlier transfer
+    #[command(
+        after_help = "Example:\n  heronfield lookup 01a2b3c4-d5e6-7f80-9a1b-2c3d4e5f6071 --config network/bank-1/bank.toml"
+    )]
+    Lookup(bank::LookupArguments),
+    /// Read and manage a bank's accounts
+    #[command(
+        subcommand,
+        after_help = "Example:\n  heronfield account get 1 --config network/bank-1/bank.toml"
+    )]
+    Account(bank::AccountCommand),
     /// Print a shell completion script
     #[command(after_help = "Example:\n  source <(heronfield completions bash)")]
     Completions {
@@ -54,6 +73,10 @@ impl Command {
             Self::Bench(arguments) => crate::bench::run_bench_command(arguments, output),
             Self::Submit(arguments) => crate::submit::run_submit(arguments, output),
             Self::Gateway(arguments) => crate::gateway::run_gateway(arguments, output),
+            Self::Status(arguments) => status::run_status(&arguments, output),
+            Self::Transfer(arguments) => bank::run_transfer(&arguments, output),
+            Self::Lookup(arguments) => bank::run_lookup(&arguments, output),
+            Self::Account(command) => command.run_command(output),
             Self::Completions { shell } => print_completions(shell, output),
         }
     }

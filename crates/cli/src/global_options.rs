@@ -5,10 +5,14 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{Args, ValueEnum};
+use heronfield_client::ClientError;
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::EnvFilter;
 
 use crate::Output;
+
+/// Tells a script that a write may have been applied. 1 is any other failure and 2 a usage error.
+const EXIT_CODE_OUTCOME_UNKNOWN: u8 = 3;
 
 /// Output and logging options.
 #[derive(Debug, Args)]
@@ -37,7 +41,10 @@ impl GlobalOptions {
             Ok(()) => ExitCode::SUCCESS,
             Err(error) => {
                 output.print_error(&error);
-                ExitCode::FAILURE
+                match error.downcast_ref() {
+                    Some(ClientError::OutcomeUnknown(_)) => EXIT_CODE_OUTCOME_UNKNOWN.into(),
+                    _ => ExitCode::FAILURE,
+                }
             }
         }
     }

@@ -5,13 +5,17 @@
 //! same options, test-network set-up and process management.
 
 pub mod bench;
+pub mod accounts_file;
+pub mod bank;
 pub mod cluster;
 mod command;
 mod gateway;
 mod global_options;
 mod output;
+mod parsers;
 pub mod progress;
 mod submit;
+pub mod status;
 pub mod system;
 
 pub use command::{Command, CommandLine};

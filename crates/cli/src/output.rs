@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use anyhow::{Context, Result};
 use comfy_table::{Table, presets};
 use serde::Serialize;
+use serde_json::Value;
 
 /// Prints the result of a command in the format that `--json` selects.
 #[derive(Debug)]
@@ -40,6 +41,27 @@ impl Output {
         } else {
             print_line(text)
         }
+    }
+
+    /// Prints the JSON object `fields` as the result; without `--json`, one field per line.
+    pub fn print_fields(&self, fields: &Value) -> Result<()> {
+        let present_fields = fields
+            .as_object()
+            .into_iter()
+            .flatten()
+            .filter(|(_, value)| !value.is_null());
+        let name_width = present_fields
+            .clone()
+            .map(|(name, _)| name.len())
+            .max()
+            .unwrap_or(0);
+        let lines = Vec::from_iter(present_fields.map(|(name, value)| match value.as_str() {
+            // Text from another bank must not control the terminal.
+            Some(text) if !text.contains(char::is_control) => format!("{name:name_width$}  {text}"),
+            Some(text) => format!("{name:name_width$}  {text:?}"),
+            None => format!("{name:name_width$}  {value}"),
+        }));
+        self.print_result(fields, lines.join("\n"))
     }
 
     /// Prints an intermediate step: to standard output, or to standard error with `--json`.

@@ -1,0 +1,142 @@
+//! `accounts.csv`: the opening accounts, as `account_id,bank_id,currency,balance,credit_limit`.
+//!
+//! Amounts are in major units. The reader accepts the file as spreadsheets save it; the writer
+//! produces the canonical form.
+
+#[cfg(test)]
+mod tests;
+
+use std::fs::File;
+use std::io::{BufWriter, Read, Write};
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+use heronfield_gateway::table::{Cell, Column, TableError, TableOptions, TableReader};
+use heronfield_protocol::{AccountId, Amount, BankId, Currency};
+use rayon::prelude::*;
+
+use crate::progress::start_byte_progress;
+
+const COLUMNS: [Column; 5] = [
+    Column::required("account_id"),
+    Column::required("bank_id"),
+    Column::required("currency"),
+    Column::required("balance"),
+    Column::required("credit_limit"),
+];
+/// 1,000,000,000.00: a benchmark's busiest account does not run out of funds.
+const GENERATED_BALANCE: Amount = Amount(100_000_000_000);
+const WRITE_BUFFER_BYTES: usize = 1 << 20;
+
+/// One row of `accounts.csv`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct OpeningAccount {
+    /// Unique in the file.
+    pub account_id: AccountId,
+    /// The owner.
+    pub bank_id: BankId,
+    /// The currency of both amounts.
+    pub currency: Currency,
+    /// The opening balance, which may be negative.
+    pub balance: Amount,
+    /// Not negative.
+    pub credit_limit: Amount,
+}
+
+/// Generates funded euro accounts from 1. Account k belongs to bank `(k - 1) % bank_count + 1`.
+pub fn generate_accounts(account_count: u64, bank_count: u32) -> Vec<OpeningAccount> {
+    (1..=account_count)
+        .zip((1..=bank_count).cycle())
+        .map(|(account_id, bank_id)| OpeningAccount {
+            account_id: AccountId(account_id),
+            bank_id: BankId(bank_id),
+            currency: Currency::EUR,
+            balance: GENERATED_BALANCE,
+            credit_limit: Amount(0),
+        })
+        .collect()
+}
+
+/// Reads and validates the file at `path`. The rows keep their order.
+pub fn read_accounts(path: &Path) -> Result<Vec<OpeningAccount>> {
+    read_accounts_with_options(path, TableOptions::default())
+}
+
+/// Like [`read_accounts`], with `options` to resolve what the file leaves ambiguous.
+pub fn read_accounts_with_options(
+    path: &Path,
+    options: TableOptions,
+) -> Result<Vec<OpeningAccount>> {
+    let read_file = || {
+        let file = File::open(path)?;
+        let progress = start_byte_progress("Reading accounts", file.metadata()?.len());
+        parse_accounts(progress.wrap_read(file), options)
+    };
+    read_file().with_context(|| format!("accounts file {}", path.display()))
+}
+
+/// Writes `accounts` to `path` in the canonical form.
+pub fn write_accounts(path: &Path, accounts: &[OpeningAccount]) -> Result<()> {
+    let write_file = || {
+        let mut file = BufWriter::with_capacity(WRITE_BUFFER_BYTES, File::create(path)?);
+        writeln!(file, "account_id,bank_id,currency,balance,credit_limit")?;
+        for &OpeningAccount {
+            account_id,
+            bank_id,
+            currency,
+            balance,
+            credit_limit,
+        } in accounts
+        {
+            let (balance, credit_limit) = (
+                balance.format_decimal(currency),
+                credit_limit.format_decimal(currency),
+            );
+            writeln!(
+                file,
+                "{account_id},{bank_id},{currency},{balance},{credit_limit}"
+            )?;
+        }
+        file.flush()
+    };
+    write_file().with_context(|| format!("cannot write accounts file {}", path.display()))
+}
+
+fn parse_accounts(input: impl Read, options: TableOptions) -> Result<Vec<OpeningAccount>> {
+    let mut reader = TableReader::new(input, COLUMNS, options)?;
+    let (mut accounts, mut numbered_ids) = (Vec::new(), Vec::new());
+    while let Some(cells) = reader.read_row()? {
+        let account = parse_row(cells)?;
+        numbered_ids.push((account.account_id, cells[0].row_number));
+        accounts.push(account);
+    }
+    ensure!(!accounts.is_empty(), "there is no row below the header");
+    numbered_ids.par_sort_unstable();
+    if let Some([(account_id, first_row), (_, second_row)]) = numbered_ids
+        .array_windows()
+        .find(|[first, second]| first.0 == second.0)
+    {
+        bail!("row {second_row}, column account_id: {account_id} is already in row {first_row}");
+    }
+    Ok(accounts)
+}
+
+fn parse_row(
+    [account_id, bank_id, currency, balance, credit_limit]: [Cell<'_>; 5],
+) -> Result<OpeningAccount, TableError> {
+    let currency = currency.parse_currency()?;
+    let account = OpeningAccount {
+        account_id: AccountId(account_id.parse_u64()?),
+        bank_id: match bank_id.parse_u64()?.try_into() {
+            Ok(value @ 1..) => BankId(value),
+            _ => return Err(bank_id.create_error(format_args!("is not from 1 to {}", u32::MAX))),
+        },
+        currency,
+        balance: balance.parse_amount(currency)?,
+        credit_limit: credit_limit.parse_amount(currency)?,
+    };
+    if account.credit_limit.0 < 0 {
+        return Err(credit_limit.create_error("is negative; give the limit as a positive amount"));
+    }
+    Ok(account)
+}

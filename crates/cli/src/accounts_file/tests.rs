@@ -1,0 +1,68 @@
+use super::*;
+
+const HEADER: &str = "account_id,bank_id,currency,balance,credit_limit\n";
+
+fn parse_text(text: &str) -> Result<Vec<OpeningAccount>> {
+    parse_accounts(text.as_bytes(), TableOptions::default())
+}
+
+#[test]
+fn assign_generated_accounts_to_banks_in_rotation() {
+    let owners = generate_accounts(5, 3)
+        .into_iter()
+        .map(|account| (account.account_id.0, account.bank_id.0));
+    assert_eq!(
+        Vec::from_iter(owners),
+        [(1, 1), (2, 2), (3, 3), (4, 1), (5, 2)]
+    );
+}
+
+#[test]
+fn write_what_was_read() {
+    let text = format!(
+        "{HEADER}18446744073709551615,2,EUR,-12.50,100.00\n0,1,JPY,1250,0\n7,1,KWD,1.250,0.000\n"
+    );
+    let accounts = parse_text(&text).unwrap();
+    let balances = Vec::from_iter(accounts.iter().map(|account| account.balance.0));
+    assert_eq!(balances, [-1250, 1250, 1250]);
+    let file = tempfile::NamedTempFile::new().unwrap();
+    write_accounts(file.path(), &accounts).unwrap();
+    assert_eq!(std::fs::read_to_string(file.path()).unwrap(), text);
+}
+
+#[test]
+fn read_spreadsheet_export_like_canonical_file() {
+    let exported = "\u{feff}Opening balances;;;;\r\n\r\nBank ID;Account ID;Currency;Credit Limit;Balance\r\n\
+                    2;9;eur;0,5;1.234,56\r\n;;;;\r\n";
+    let canonical = format!("{HEADER}9,2,EUR,1234.56,0.50\n");
+    assert_eq!(
+        parse_text(exported).unwrap(),
+        parse_text(&canonical).unwrap()
+    );
+}
+
+#[test]
+fn name_row_and_column_of_invalid_value() {
+    for (rows, expected_message) in [
+        (
+            "1,1,EUR,1,0\n2,1,EUR,1,0\n1,2,EUR,1,0\n",
+            "row 4, column account_id: 1 is already in row 2",
+        ),
+        ("1,0,EUR,1,0\n", "row 2, column bank_id"),
+        ("1,4294967296,EUR,1,0\n", "row 2, column bank_id"),
+        ("1,1,EURO,1,0\n", "row 2, column currency"),
+        ("1,1,EUR,\"1,250\",0\n", "row 2, column balance"),
+        ("1,1,JPY,0.5,0\n", "row 2, column balance"),
+        ("1,1,EUR,,0\n", "row 2, column balance"),
+        ("1,1,EUR,1,-5\n", "row 2, column credit_limit"),
+        ("", "no row below the header"),
+    ] {
+        let message = parse_text(&format!("{HEADER}{rows}"))
+            .unwrap_err()
+            .to_string();
+        assert!(
+            message.contains(expected_message),
+            "rows={rows:?}, message={message:?}"
+        );
+    }
+}

@@ -1,0 +1,103 @@
+//! A blocking client for commands that make a few calls.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use clap::Args;
+use heronfield_client::{BankConfig, Client, ClientError, Limits};
+use heronfield_protocol::{AccountId, AccountState, Detail, Operation, Outcome, ResultCode};
+
+use crate::parsers::parse_seconds;
+use crate::progress::start_spinner;
+
+/// How a command reaches the ledger.
+#[derive(Debug, Args)]
+pub struct ConnectionOptions {
+    /// The bank's bank.toml
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// How long to wait for matching replies
+    #[arg(long, value_name = "SECONDS", default_value = "10", value_parser = parse_seconds)]
+    timeout: Duration,
+}
+
+impl ConnectionOptions {
+    /// Reads the configuration and starts to dial the replicas.
+    pub fn open_connection(&self) -> Result<BankConnection> {
+        let limits = Limits {
+            timeout: self.timeout,
+            ..Limits::default()
+        };
+        let client = Client::connect_with_limits(&BankConfig::load(&self.config)?, limits)?;
+        Ok(BankConnection { client })
+    }
+}
+
+/// One bank's connections to every replica.
+pub struct BankConnection {
+    /// The asynchronous client.
+    pub client: Client,
+}
+
+impl BankConnection {
+    /// Executes `operation`. An error wraps a [`ClientError`] and names the unreachable replicas.
+    pub fn execute_operation(&self, operation: Operation<'_>) -> Result<Outcome> {
+        let _spinner = start_spinner("Waiting for matching replies");
+        pollster::block_on(self.client.execute(operation))
+            .map_err(|error| self.explain_error(error))
+    }
+
+    /// Reads one of the bank's accounts. Returns the ledger's result if it refuses the read.
+    pub fn read_account(&self, account_id: AccountId) -> Result<Result<AccountState, ResultCode>> {
+        match self.execute_operation(Operation::GetAccount(account_id)) {
+            Ok(Outcome {
+                detail: Detail::Account(account),
+                ..
+            }) => Ok(Ok(account)),
+            Ok(outcome) => Ok(Err(outcome.result)),
+            Err(error) => match find_result_code(&error) {
+                Some(result) => Ok(Err(result)),
+                // A failed read has no effect, so it must not be reported as an unknown outcome.
+                None => bail!("cannot read account {account_id}: {error:#}"),
+            },
+        }
+    }
+
+    /// Like [`Self::read_account`], but a refused read is an error.
+    pub fn require_account(&self, account_id: AccountId) -> Result<AccountState> {
+        self.read_account(account_id)?
+            .map_err(|result| self.describe_refused_read(account_id, result))
+    }
+
+    /// Builds the error for a read of `account_id` that the ledger answered with `result`.
+    pub fn describe_refused_read(
+        &self,
+        account_id: AccountId,
+        result: ResultCode,
+    ) -> anyhow::Error {
+        let bank_id = self.client.get_bank_id();
+        match result {
+            ResultCode::Unauthorized => anyhow::anyhow!(
+                "unauthorized: account {account_id} does not belong to bank {bank_id}, or the key is not that bank's"
+            ),
+            result => anyhow::anyhow!("account {account_id}: {result}"),
+        }
+    }
+
+    fn explain_error(&self, error: ClientError) -> anyhow::Error {
+        let connection_errors = self.client.list_connection_errors();
+        match (error.get_result_code(), connection_errors.first()) {
+            (None, Some((index, reason))) => anyhow::Error::new(error).context(format!(
+                "{} replicas are unreachable (replica {index}: {reason})",
+                connection_errors.len()
+            )),
+            _ => error.into(),
+        }
+    }
+}
+
+/// Returns the indeterminate result, such as `too_old`, that caused `error`.
+pub(super) fn find_result_code(error: &anyhow::Error) -> Option<ResultCode> {
+    error.downcast_ref::<ClientError>()?.get_result_code()
+}

@@ -1,0 +1,72 @@
+//! `lookup`: the outcome of an earlier write.
+
+use anyhow::{Result, ensure};
+use clap::Args;
+use heronfield_client::WriteId;
+use heronfield_protocol::{Detail, OperationId, ResultCode, StoredWrite, Timestamp};
+use serde_json::{Value, json};
+
+use super::ConnectionOptions;
+use super::connection::find_result_code;
+use crate::Output;
+use crate::parsers::{format_timestamp, parse_timestamp};
+
+/// Stands in for an unknown `created_at`: a missing id is then `too_old`, not `not_found`, as soon
+/// as any record of the bank has left the state.
+const EARLIEST_CREATED_AT: Timestamp = Timestamp(1);
+
+/// The arguments of `lookup`.
+#[derive(Debug, Args)]
+pub struct LookupArguments {
+    /// The id of the transfer
+    id: OperationId,
+    /// When the id was first used, which tells not_found from too_old [default: the time in a UUIDv7]
+    #[arg(long, value_name = "TIME", value_parser = parse_timestamp)]
+    created_at: Option<Timestamp>,
+    #[command(flatten)]
+    connection: ConnectionOptions,
+}
+
+/// Prints the stored outcome of an id. Fails only if the ledger has none.
+pub fn run_lookup(arguments: &LookupArguments, output: &Output) -> Result<()> {
+    let id = arguments.id;
+    let created_at = arguments
+        .created_at
+        .or(id.get_created_at())
+        .unwrap_or(EARLIEST_CREATED_AT);
+    let connection = arguments.connection.open_connection()?;
+    let outcome = connection
+        .execute_operation(WriteId { id, created_at }.build_lookup())
+        .or_else(|error| {
+            if let Some(result) = find_result_code(&error) {
+                output.print_fields(&json!({ "id": id, "result": result, "sequence": null }))?;
+            }
+            Err(error)
+        })?;
+    let mut fields = json!({ "id": id, "result": outcome.result, "sequence": null });
+    if let Detail::StoredWrite(write) = &outcome.detail {
+        add_stored_fields(&mut fields, write);
+    }
+    output.print_fields(&fields)?;
+    ensure!(
+        outcome.result != ResultCode::NotFound,
+        "not_found: the bank has no write with id {id}"
+    );
+    Ok(())
+}
+
+fn add_stored_fields(fields: &mut Value, write: &StoredWrite) {
+    fields["sequence"] = write.sequence.into();
+    fields["executed_at"] = format_timestamp(write.timestamp).into();
+    if let Some(transfer) = &write.transfer {
+        fields["debit_account"] = transfer.debit_account.0.into();
+        fields["credit_account"] = transfer.credit_account.0.into();
+        fields["amount"] = json!(
+            transfer
+                .currency
+                .map(|currency| transfer.amount.format_decimal(currency))
+        );
+        fields["currency"] = json!(transfer.currency);
+        fields["reference"] = transfer.reference.as_str().into();
+    }
+}

@@ -1,0 +1,82 @@
+//! `transfer`: one transfer.
+
+use anyhow::{Result, ensure};
+use clap::Args;
+use heronfield_client::WriteId;
+use heronfield_protocol::{AccountId, Amount, Command, Currency, Reference, ResultCode, Transfer};
+
+use super::write::{WriteIdOptions, WriteReport, execute_write};
+use super::{BankConnection, ConnectionOptions};
+use crate::Output;
+
+/// The arguments of `transfer`.
+#[derive(Debug, Args)]
+pub struct TransferArguments {
+    #[command(flatten)]
+    connection: ConnectionOptions,
+    /// The account to debit, which must be the bank's
+    #[arg(long, value_name = "ID")]
+    from: AccountId,
+    /// The account to credit
+    #[arg(long, value_name = "ID")]
+    to: AccountId,
+    /// The amount in major units, such as 12.50
+    #[arg(long, allow_negative_numbers = true)]
+    amount: String,
+    /// The ISO 4217 code of the amount [default: that of the debit account]
+    #[arg(long, value_name = "CODE")]
+    currency: Option<Currency>,
+    /// Text for the receiver, at most 175 bytes
+    #[arg(
+        long,
+        value_name = "TEXT",
+        default_value = "",
+        hide_default_value = true
+    )]
+    reference: String,
+    #[command(flatten)]
+    write_id: WriteIdOptions,
+}
+
+/// Sends one transfer and prints its outcome.
+pub fn run_transfer(arguments: &TransferArguments, output: &Output) -> Result<()> {
+    let write_id = arguments.write_id.resolve_id()?;
+    let reference = Reference::new(&arguments.reference)?;
+    let connection = arguments.connection.open_connection()?;
+    let currency = match arguments.currency {
+        Some(currency) => currency,
+        None => read_currency(&connection, arguments.from, write_id, output)?,
+    };
+    let amount = Amount::parse_decimal(&arguments.amount, currency)?;
+    ensure!(
+        amount.0 > 0,
+        "amount {:?} is not positive",
+        arguments.amount
+    );
+    let transfer = Transfer {
+        debit_account: arguments.from,
+        credit_account: arguments.to,
+        amount,
+        // The ledger checks this, so the amount is never applied with another number of decimals.
+        currency: Some(currency),
+        reference,
+    };
+    execute_write(&connection, write_id, Command::Transfer(transfer), output)
+}
+
+fn read_currency(
+    connection: &BankConnection,
+    account_id: AccountId,
+    write_id: WriteId,
+    output: &Output,
+) -> Result<Currency> {
+    match connection.read_account(account_id)? {
+        Ok(account) => Ok(account.currency),
+        // Any currency will do: the transfer is sent so that its rejection is recorded and final.
+        Err(ResultCode::UnknownAccount) => Ok(Currency::EUR),
+        Err(result) => {
+            WriteReport::from_unresolved(write_id, Some(result)).print_report(output)?;
+            Err(connection.describe_refused_read(account_id, result))
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! What all writes share: their id, their result and their exit code.
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use heronfield_client::WriteId;
+use heronfield_protocol::{Command, OperationId, ResultCode, Timestamp};
+use serde::Serialize;
+
+use super::BankConnection;
+use super::connection::find_result_code;
+use crate::Output;
+use crate::parsers::{format_timestamp, parse_timestamp};
+
+/// The identity of a write. The same identity takes effect at most once.
+#[derive(Debug, Args)]
+pub struct WriteIdOptions {
+    /// The id of this write; repeat it to retry safely [default: a new UUIDv7]
+    #[arg(long, value_name = "UUID")]
+    id: Option<OperationId>,
+    /// When the id was first used; required unless the id is a UUIDv7
+    #[arg(long, value_name = "TIME", requires = "id", value_parser = parse_timestamp)]
+    created_at: Option<Timestamp>,
+}
+
+impl WriteIdOptions {
+    /// Returns the given identity, or generates one.
+    pub fn resolve_id(&self) -> Result<WriteId> {
+        match self.id {
+            Some(id) => WriteId::from_parts(id, self.created_at).context("missing --created-at"),
+            None => Ok(WriteId::generate()),
+        }
+    }
+}
+
+/// The JSON result of a write.
+#[derive(Serialize)]
+pub struct WriteReport {
+    id: OperationId,
+    created_at: String,
+    /// `unknown` if no replies matched in time.
+    result: &'static str,
+    sequence: Option<u64>,
+}
+
+impl WriteReport {
+    /// Describes a write that has no final outcome.
+    pub fn from_unresolved(write_id: WriteId, result: Option<ResultCode>) -> Self {
+        Self {
+            id: write_id.id,
+            created_at: format_timestamp(write_id.created_at),
+            result: result.map_or("unknown", ResultCode::as_str),
+            sequence: None,
+        }
+    }
+
+    /// Prints the report as the result of the command.
+    pub fn print_report(&self, output: &Output) -> Result<()> {
+        let sequence = self
+            .sequence
+            .map(|sequence| format!(", sequence {sequence}"));
+        output.print_result(
+            self,
+            format!(
+                "{}: id {}{}",
+                self.result,
+                self.id,
+                sequence.unwrap_or_default()
+            ),
+        )
+    }
+}
+
+/// Executes `command`, prints its result, and fails unless the result is `ok`.
+pub fn execute_write(
+    connection: &BankConnection,
+    write_id: WriteId,
+    command: Command<'_>,
+    output: &Output,
+) -> Result<()> {
+    let id = write_id.id;
+    // Whoever interrupts the command still has the id with which to retry.
+    eprintln!("Sending id {id}");
+    let outcome = match connection.execute_operation(write_id.build_write(command)) {
+        Ok(outcome) => outcome,
+        Err(error) => {
+            let report = WriteReport::from_unresolved(write_id, find_result_code(&error));
+            report.print_report(output)?;
+            return Err(error.context(format!(
+                "to retry safely, add --id {id} --created-at {}",
+                report.created_at
+            )));
+        }
+    };
+    let report = WriteReport {
+        sequence: Some(outcome.sequence),
+        ..WriteReport::from_unresolved(write_id, Some(outcome.result))
+    };
+    report.print_report(output)?;
+    ensure!(
+        outcome.result == ResultCode::Ok,
+        "the ledger rejected id {id}: {}",
+        outcome.result
+    );
+    Ok(())
+}

@@ -1,0 +1,59 @@
+//! `status` and `replica can-stop`: what the replicas report about themselves.
+
+mod can_stop;
+mod monitor;
+mod report;
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+pub use can_stop::{CanStopArguments, run_can_stop};
+use clap::Args;
+pub use monitor::ClusterMonitor;
+pub use report::{ReplicaReport, ReplicaState, StatusReport};
+
+use crate::Output;
+use crate::cluster::ClusterDirectory;
+use crate::parsers::parse_seconds;
+
+/// The arguments of `status`.
+#[derive(Debug, Args)]
+pub struct StatusArguments {
+    /// The directory of a test network
+    #[arg(
+        long,
+        value_name = "DIR",
+        required_unless_present = "config",
+        conflicts_with = "config"
+    )]
+    cluster: Option<PathBuf>,
+    /// A replica.toml or a bank.toml
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// Wait until every replica is ready, and fail after this time
+    #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
+    wait_ready: Option<Duration>,
+}
+
+/// Prints the status of every replica. Only `--wait-ready` fails for a replica that is not ready.
+pub fn run_status(arguments: &StatusArguments, output: &Output) -> Result<()> {
+    let monitor = match (&arguments.cluster, &arguments.config) {
+        (Some(root), _) => ClusterMonitor::open_cluster(&ClusterDirectory::open_existing(root)?)?,
+        (None, Some(path)) => ClusterMonitor::open_config(path)?,
+        (None, None) => unreachable!("clap requires --cluster or --config"),
+    };
+    let report = monitor.poll_until(
+        arguments.wait_ready.unwrap_or_default(),
+        StatusReport::is_all_ready,
+    )?;
+    output.print_result(&report, &report)?;
+    if let Some(timeout) = arguments.wait_ready {
+        ensure!(
+            report.is_all_ready(),
+            "after {timeout:?}: {}",
+            report.summarize_readiness()
+        );
+    }
+    Ok(())
+}

@@ -1,0 +1,274 @@
+//! The result of a status query, as JSON and as a table.
+
+use std::collections::BTreeMap;
+use std::fmt::{self, Display};
+
+use heronfield_protocol::statement::Equivocation;
+use heronfield_protocol::status::{PeerStatus, Phase, RecoveryProgress};
+use heronfield_protocol::{Committee, Digest, ReplicaIndex, ReplicaStatus, encode};
+use serde::Serialize;
+
+use crate::format_table;
+
+/// The status of every replica, in index order.
+#[derive(Clone, Debug, Serialize)]
+pub struct StatusReport {
+    /// One entry per replica of the genesis file.
+    pub replicas: Vec<ReplicaReport>,
+}
+
+/// Whether a replica takes part.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ReplicaState {
+    /// It votes and answers banks.
+    Ready,
+    /// It runs, but is recovering or stopping.
+    NotReady,
+    /// It did not answer.
+    #[default]
+    Unreachable,
+}
+
+/// One replica's own account of its status. The optional fields are absent if it is unreachable.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct ReplicaReport {
+    /// The index in the genesis file.
+    pub index: usize,
+    /// The queried `host:port`.
+    pub address: String,
+    /// Whether it takes part.
+    pub state: ReplicaState,
+    /// Its view.
+    pub view: Option<u64>,
+    /// Whether it leads that view.
+    pub is_leader: bool,
+    /// Its highest committed block.
+    pub height: Option<u64>,
+    /// The number of the newest stable checkpoint that its state has matched.
+    pub stable_checkpoint: Option<u64>,
+    /// The state root of that checkpoint.
+    pub state_root: Option<Digest>,
+    /// Its recovery phase, with progress and the time left.
+    pub recovery: Option<RecoveryProgress>,
+    /// Its view of the other replicas.
+    pub peers: Vec<PeerStatus>,
+    /// Conditions that need an operator's attention, by kind.
+    pub alarms: BTreeMap<String, String>,
+    /// Proofs that it holds against other replicas. Each was verified by this program.
+    pub evidence: Vec<EvidenceReport>,
+    /// Why it is unreachable.
+    pub error: Option<String>,
+}
+
+/// Two conflicting statements that one replica signed.
+#[derive(Clone, Debug, Serialize)]
+pub struct EvidenceReport {
+    /// The faulty replica.
+    pub signer: ReplicaIndex,
+    /// The kind of both statements.
+    pub kind: &'static str,
+    /// Their position, such as view and height.
+    pub position: (u64, u64),
+    /// The canonical encoding of both signed statements, in hexadecimal.
+    pub proof: String,
+}
+
+impl StatusReport {
+    /// Returns whether every replica is ready.
+    pub fn is_all_ready(&self) -> bool {
+        self.replicas.iter().all(ReplicaReport::is_ready)
+    }
+
+    /// Returns the ready replica that leads the highest view.
+    pub fn find_leader(&self) -> Option<&ReplicaReport> {
+        let leaders = self
+            .replicas
+            .iter()
+            .filter(|replica| replica.is_ready() && replica.is_leader);
+        leaders.max_by_key(|replica| replica.view)
+    }
+
+    /// Counts the ready replicas and describes each other one, in one line.
+    pub fn summarize_readiness(&self) -> String {
+        let (ready, others): (Vec<_>, Vec<_>) =
+            self.replicas.iter().partition(|replica| replica.is_ready());
+        let count = format!(
+            "{} of {} replicas are ready",
+            ready.len(),
+            self.replicas.len()
+        );
+        others.into_iter().fold(count, |text, replica| {
+            format!(
+                "{text}; replica {}: {}",
+                replica.index,
+                replica.describe_condition()
+            )
+        })
+    }
+}
+
+impl ReplicaReport {
+    pub(super) fn from_status(
+        index: usize,
+        address: &str,
+        status: ReplicaStatus,
+        committee: &Committee,
+    ) -> Self {
+        let evidence = status
+            .equivocations
+            .iter()
+            .filter_map(|proof| verify_evidence(proof, committee));
+        Self {
+            index,
+            address: address.to_owned(),
+            state: if status.is_ready {
+                ReplicaState::Ready
+            } else {
+                ReplicaState::NotReady
+            },
+            view: Some(status.view.0),
+            is_leader: status.is_leader,
+            height: Some(status.height.0),
+            stable_checkpoint: status.stable_checkpoint.map(|checkpoint| checkpoint.number),
+            state_root: status
+                .stable_checkpoint
+                .map(|checkpoint| checkpoint.state_root),
+            recovery: Some(status.progress),
+            evidence: evidence.collect(),
+            peers: status.peers,
+            alarms: status.alarms,
+            error: None,
+        }
+    }
+
+    pub(super) fn from_error(index: usize, address: &str, error: impl Display) -> Self {
+        Self {
+            index,
+            address: address.to_owned(),
+            error: Some(error.to_string()),
+            ..Self::default()
+        }
+    }
+
+    /// Returns whether the replica votes and answers banks.
+    pub fn is_ready(&self) -> bool {
+        self.state == ReplicaState::Ready
+    }
+
+    /// Describes why the replica is not ready. Empty if it is.
+    fn describe_condition(&self) -> String {
+        match (&self.error, self.recovery) {
+            (Some(error), _) => format!("{}: {error}", self.address),
+            (None, Some(progress)) if !self.is_ready() => describe_progress(progress),
+            (None, _) => String::new(),
+        }
+    }
+
+    fn format_row(&self) -> [String; 8] {
+        let format_number =
+            |number: Option<u64>| number.map_or("-".into(), |number| number.to_string());
+        let state = match self.state {
+            ReplicaState::Ready => "ready",
+            ReplicaState::NotReady => "not_ready",
+            ReplicaState::Unreachable => "unreachable",
+        };
+        [
+            self.index.to_string(),
+            state.into(),
+            if self.is_leader { "leader" } else { "" }.into(),
+            format_number(self.view),
+            format_number(self.height),
+            format_number(self.stable_checkpoint),
+            self.state_root
+                .map_or("-".into(), |root| format!("{root:.12}")),
+            self.describe_condition(),
+        ]
+    }
+}
+
+impl Display for StatusReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let header = [
+            "REPLICA",
+            "STATE",
+            "ROLE",
+            "VIEW",
+            "HEIGHT",
+            "CHECKPOINT",
+            "STATE ROOT",
+            "DETAIL",
+        ];
+        formatter.write_str(&format_table(
+            header,
+            self.replicas.iter().map(ReplicaReport::format_row),
+        ))?;
+        for ReplicaReport {
+            index,
+            alarms,
+            evidence,
+            ..
+        } in &self.replicas
+        {
+            // A faulty replica chooses this text, so control characters must not reach the terminal.
+            for (kind, message) in alarms {
+                write!(
+                    formatter,
+                    "\nALARM on replica {index}: {kind:?}: {message:?}"
+                )?;
+            }
+            for EvidenceReport {
+                signer,
+                kind,
+                position,
+                ..
+            } in evidence
+            {
+                write!(
+                    formatter,
+                    "\nEVIDENCE on replica {index}: replica {signer} signed two {kind} messages for {position:?}"
+                )?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn describe_progress(progress: RecoveryProgress) -> String {
+    let mut text = String::from(match progress.phase {
+        Phase::Verifying => "verifying the state on disk",
+        Phase::Transferring => "fetching state from peers",
+        Phase::Handshake => "waiting for the start-up handshake",
+        Phase::CatchingUp => "catching up",
+        Phase::Fenced => "voting record lost, waiting for a new view",
+        Phase::Ready => "ready",
+        Phase::Stopping => "stopping",
+    });
+    if let Some(percent) = progress
+        .completed
+        .saturating_mul(100)
+        .checked_div(progress.total)
+    {
+        text += &format!(", {percent}%");
+    }
+    if let Some(remaining_ms) = progress.remaining_ms {
+        text += &format!(", about {} s left", remaining_ms.div_ceil(1000));
+    }
+    text
+}
+
+/// Returns `None` for a false accusation, which a faulty replica may report.
+fn verify_evidence(proof: &Equivocation, committee: &Committee) -> Option<EvidenceReport> {
+    let Equivocation(first, second) = proof;
+    let (signer, (kind, position)) = (first.get_signer(), first.get_kind_and_position());
+    let (first_claim, second_claim) = (first.get_claim(committee)?, second.get_claim(committee)?);
+    let is_conflict = second.get_signer() == signer
+        && second.get_kind_and_position() == (kind, position)
+        && encode(&first_claim.message) != encode(&second_claim.message);
+    (is_conflict && first_claim.verify() && second_claim.verify()).then(|| EvidenceReport {
+        signer,
+        kind,
+        position,
+        proof: hex::encode(encode(proof)),
+    })
+}

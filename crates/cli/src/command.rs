@@ -3,7 +3,7 @@
 use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
 
-use crate::{GlobalOptions, Output, bank, status};
+use crate::{GlobalOptions, Output, bank, cluster, demo, replica, setup, status};
 
 /// A Byzantine fault tolerant settlement ledger.
 #[derive(Debug, Parser)]
@@ -24,6 +24,15 @@ pub struct CommandLine {
 /// The top-level commands. Every command has an example in `after_help`.
 #[derive(Debug, Subcommand)]
 pub enum Command {
+    /// Run seven replicas under load, kill and restart the leader, and verify every balance
+    #[command(after_help = "Example:\n  heronfield demo")]
+    Demo(demo::DemoArguments),
+    /// Write and run a test network
+    #[command(subcommand, after_help = "Example:\n  heronfield cluster init network && heronfield cluster up network")]
+    Cluster(cluster::ClusterCommand),
+    /// Initialize, run and stop one replica
+    #[command(subcommand, after_help = "Example:\n  heronfield replica run --config network/replica-0/replica.toml")]
+    Replica(replica::ReplicaCommand),
     /// Send open-loop load to a test network, measure latency and verify every balance
     #[command(
         after_help = "Example:\n  heronfield bench --cluster network --profile month-end --rate 70000 --duration 60"
@@ -58,6 +67,15 @@ pub enum Command {
         after_help = "Example:\n  heronfield account get 1 --config network/bank-1/bank.toml"
     )]
     Account(bank::AccountCommand),
+    /// Generate a member's private keys and public descriptor
+    #[command(subcommand, after_help = "Example:\n  heronfield keys bank my-bank --bank-id 17")]
+    Keys(setup::KeysCommand),
+    /// Assemble or inspect the genesis file
+    #[command(subcommand, after_help = "Example:\n  heronfield genesis show genesis.json")]
+    Genesis(setup::GenesisCommand),
+    /// Set up a member bank
+    #[command(subcommand, after_help = "Example:\n  heronfield bank init --help")]
+    Bank(setup::BankCommand),
     /// Print a shell completion script
     #[command(after_help = "Example:\n  source <(heronfield completions bash)")]
     Completions {
@@ -70,6 +88,9 @@ impl Command {
     /// Runs the command and prints its result to `output`.
     pub fn run_command(self, output: &Output) -> Result<()> {
         match self {
+            Self::Demo(arguments) => demo::run_demo(&arguments, output),
+            Self::Cluster(command) => command.run_command(output),
+            Self::Replica(command) => command.run_command(output),
             Self::Bench(arguments) => crate::bench::run_bench_command(arguments, output),
             Self::Submit(arguments) => crate::submit::run_submit(arguments, output),
             Self::Gateway(arguments) => crate::gateway::run_gateway(arguments, output),
@@ -77,6 +98,9 @@ impl Command {
             Self::Transfer(arguments) => bank::run_transfer(&arguments, output),
             Self::Lookup(arguments) => bank::run_lookup(&arguments, output),
             Self::Account(command) => command.run_command(output),
+            Self::Keys(command) => command.run_command(output),
+            Self::Genesis(command) => command.run_command(output),
+            Self::Bank(setup::BankCommand::Init(arguments)) => setup::run_bank_init(&arguments, output),
             Self::Completions { shell } => print_completions(shell, output),
         }
     }

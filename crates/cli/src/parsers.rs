@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
-use heronfield_protocol::Timestamp;
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use heronfield_protocol::{OperationId, Timestamp};
 
 /// Parses a non-negative decimal number of seconds.
 pub fn parse_seconds(text: &str) -> Result<Duration> {
@@ -20,16 +21,17 @@ pub fn parse_seconds(text: &str) -> Result<Duration> {
 
 /// Parses a date and time, such as `2027-01-31T16:00:00Z`.
 pub fn parse_timestamp(text: &str) -> Result<Timestamp> {
-    let time = heronfield_gateway::table::parse_time(text, None)?;
-    u64::try_from(time.as_microsecond())
-        .map(Timestamp)
-        .context("expected a time after 1970")
+    Ok(heronfield_gateway::time::parse_time(text, None)?)
 }
 
-/// Formats `timestamp` as RFC 3339, which [`parse_timestamp`] reads back exactly.
-pub fn format_timestamp(timestamp: Timestamp) -> String {
-    let time = i64::try_from(timestamp.0)
-        .ok()
-        .and_then(|value| jiff::Timestamp::from_microsecond(value).ok());
-    time.unwrap_or(jiff::Timestamp::MAX).to_string()
+/// Parses a UUID, or hashes any other text as `submit` does.
+pub fn parse_id(text: &str) -> Result<OperationId> {
+    ensure!(!text.trim().is_empty(), "expected a UUID or other text");
+    Ok(heronfield_gateway::identity::derive_id(text.trim()))
+}
+
+/// Builds an options struct from command-line `arguments`, with the same defaults and checks.
+pub fn parse_arguments<'a, T: Args>(arguments: impl IntoIterator<Item = &'a str>) -> Result<T> {
+    let command = T::augment_args(clap::Command::new("heronfield").no_binary_name(true));
+    Ok(T::from_arg_matches(&command.try_get_matches_from(arguments)?)?)
 }

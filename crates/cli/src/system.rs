@@ -1,9 +1,12 @@
 //! Operating-system resources of the current process: runtime, file limit and signals.
 
 use std::future::Future;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, Result};
 pub use heronfield_transport::raise_file_limit;
+use signal_hook::consts::{SIGINT, SIGTERM};
 use tokio::signal::unix::{SignalKind, signal};
 
 /// Runs `future` to completion on a new multi-threaded runtime.
@@ -23,4 +26,26 @@ pub fn watch_termination_signals() -> Result<impl Future<Output = ()>> {
             _ = terminate.recv() => {}
         }
     })
+}
+
+/// Records SIGINT and SIGTERM for blocking code that must clean up. A second signal ends the process.
+#[derive(Debug)]
+pub struct TerminationFlag(Arc<AtomicBool>);
+
+impl TerminationFlag {
+    /// Installs the handlers, which stay for the life of the process.
+    pub fn install_handlers() -> Result<Self> {
+        let flag = Arc::<AtomicBool>::default();
+        for signal in [SIGINT, SIGTERM] {
+            signal_hook::flag::register_conditional_default(signal, flag.clone())
+                .and_then(|_| signal_hook::flag::register(signal, flag.clone()))
+                .with_context(|| format!("cannot handle signal {signal}"))?;
+        }
+        Ok(Self(flag))
+    }
+
+    /// Returns whether a signal has arrived.
+    pub fn is_set(&self) -> bool {
+        self.0.load(Ordering::Relaxed)
+    }
 }

@@ -12,6 +12,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use heronfield_gateway::table::{Cell, Column, TableError, TableOptions, TableReader};
+pub use heronfield_ledger::OpeningAccount;
 use heronfield_protocol::{AccountId, Amount, BankId, Currency};
 use rayon::prelude::*;
 
@@ -28,21 +29,6 @@ const COLUMNS: [Column; 5] = [
 const GENERATED_BALANCE: Amount = Amount(100_000_000_000);
 const WRITE_BUFFER_BYTES: usize = 1 << 20;
 
-/// One row of `accounts.csv`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct OpeningAccount {
-    /// Unique in the file.
-    pub account_id: AccountId,
-    /// The owner.
-    pub bank_id: BankId,
-    /// The currency of both amounts.
-    pub currency: Currency,
-    /// The opening balance, which may be negative.
-    pub balance: Amount,
-    /// Not negative.
-    pub credit_limit: Amount,
-}
-
 /// Generates funded euro accounts from 1. Account k belongs to bank `(k - 1) % bank_count + 1`.
 pub fn generate_accounts(account_count: u64, bank_count: u32) -> Vec<OpeningAccount> {
     (1..=account_count)
@@ -58,15 +44,7 @@ pub fn generate_accounts(account_count: u64, bank_count: u32) -> Vec<OpeningAcco
 }
 
 /// Reads and validates the file at `path`. The rows keep their order.
-pub fn read_accounts(path: &Path) -> Result<Vec<OpeningAccount>> {
-    read_accounts_with_options(path, TableOptions::default())
-}
-
-/// Like [`read_accounts`], with `options` to resolve what the file leaves ambiguous.
-pub fn read_accounts_with_options(
-    path: &Path,
-    options: TableOptions,
-) -> Result<Vec<OpeningAccount>> {
+pub fn read_accounts(path: &Path, options: TableOptions) -> Result<Vec<OpeningAccount>> {
     let read_file = || {
         let file = File::open(path)?;
         let progress = start_byte_progress("Reading accounts", file.metadata()?.len());

@@ -3,13 +3,14 @@
 use anyhow::{Result, ensure};
 use clap::Args;
 use heronfield_client::WriteId;
+use heronfield_gateway::time::format_time;
 use heronfield_protocol::{Detail, OperationId, ResultCode, StoredWrite, Timestamp};
 use serde_json::{Value, json};
 
 use super::ConnectionOptions;
 use super::connection::find_result_code;
 use crate::Output;
-use crate::parsers::{format_timestamp, parse_timestamp};
+use crate::parsers::{parse_id, parse_timestamp};
 
 /// Stands in for an unknown `created_at`: a missing id is then `too_old`, not `not_found`, as soon
 /// as any record of the bank has left the state.
@@ -18,7 +19,8 @@ const EARLIEST_CREATED_AT: Timestamp = Timestamp(1);
 /// The arguments of `lookup`.
 #[derive(Debug, Args)]
 pub struct LookupArguments {
-    /// The id of the transfer
+    /// The id of the transfer: a UUID, or the text that a submitted file gave
+    #[arg(value_parser = parse_id)]
     id: OperationId,
     /// When the id was first used, which tells not_found from too_old [default: the time in a UUIDv7]
     #[arg(long, value_name = "TIME", value_parser = parse_timestamp)]
@@ -57,7 +59,7 @@ pub fn run_lookup(arguments: &LookupArguments, output: &Output) -> Result<()> {
 
 fn add_stored_fields(fields: &mut Value, write: &StoredWrite) {
     fields["sequence"] = write.sequence.into();
-    fields["executed_at"] = format_timestamp(write.timestamp).into();
+    fields["executed_at"] = format_time(write.timestamp).to_string().into();
     if let Some(transfer) = &write.transfer {
         fields["debit_account"] = transfer.debit_account.0.into();
         fields["credit_account"] = transfer.credit_account.0.into();

@@ -3,13 +3,14 @@
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use heronfield_client::WriteId;
+use heronfield_gateway::time::format_time;
 use heronfield_protocol::{Command, OperationId, ResultCode, Timestamp};
 use serde::Serialize;
 
 use super::BankConnection;
 use super::connection::find_result_code;
 use crate::Output;
-use crate::parsers::{format_timestamp, parse_timestamp};
+use crate::parsers::parse_timestamp;
 
 /// The identity of a write. The same identity takes effect at most once.
 #[derive(Debug, Args)]
@@ -47,7 +48,7 @@ impl WriteReport {
     pub fn from_unresolved(write_id: WriteId, result: Option<ResultCode>) -> Self {
         Self {
             id: write_id.id,
-            created_at: format_timestamp(write_id.created_at),
+            created_at: format_time(write_id.created_at).to_string(),
             result: result.map_or("unknown", ResultCode::as_str),
             sequence: None,
         }

@@ -6,7 +6,7 @@
 use std::ffi::OsString;
 use std::fs::{self, OpenOptions};
 use std::io;
-use std::os::unix::process::CommandExt;
+use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::mpsc;
@@ -42,6 +42,12 @@ impl ReplicaProcesses {
             spawner: Spawner::start_thread(),
             children,
         }
+    }
+
+    /// Like [`Self::new`], with the executable of the current process.
+    pub fn with_current_program(directory: ClusterDirectory) -> Result<Self> {
+        let program = std::env::current_exe().context("cannot find this program's executable")?;
+        Ok(Self::new(directory, program))
     }
 
     /// Returns the number of replicas in the directory, running or not.
@@ -171,6 +177,17 @@ impl ReplicaProcesses {
         for child in self.children.iter_mut().flatten() {
             let _ = child.wait();
         }
+    }
+
+    /// Fails if a replica has exited with an error or crashed, as opposed to being stopped or killed.
+    pub fn check_for_failure(&mut self) -> Result<()> {
+        for index in 0..self.children.len() {
+            if let Ok(Some(status)) = self.get_exit_status(index) {
+                let was_signalled = [Signal::KILL, Signal::TERM].iter().any(|signal| status.signal() == Some(signal.as_raw()));
+                ensure!(status.success() || was_signalled, self.describe_exit(index, status));
+            }
+        }
+        Ok(())
     }
 
     /// Describes the exit of replica `index`, with the last line of its log as the cause.

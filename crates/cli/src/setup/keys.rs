@@ -1,0 +1,142 @@
+//! `keys`: a member's private keys and its public descriptor.
+
+use std::collections::BTreeMap;
+use std::fs::{self, DirBuilder};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use clap::Subcommand;
+use heronfield_protocol::{BankId, FORMAT_VERSION, GenesisBank, GenesisReplica, PublicKey, SigningKey};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+
+use crate::Output;
+
+pub(super) const CONSENSUS_KEY_NAME: &str = "consensus.key";
+pub(super) const OPERATOR_KEY_NAME: &str = "operator.key";
+pub(super) const BANK_KEY_NAME: &str = "bank.key";
+const TLS_KEY_NAME: &str = "tls.key";
+const DESCRIPTOR_NAME: &str = "descriptor.json";
+
+/// The subcommands of `keys`.
+#[derive(Debug, Subcommand)]
+pub enum KeysCommand {
+    /// Generate an operator's consensus, TLS and operator keys, and a public descriptor
+    #[command(after_help = "Example:\n  heronfield keys replica /var/lib/heronfield")]
+    Replica {
+        /// The replica's directory, created if missing
+        #[arg(value_name = "DIR")]
+        directory: PathBuf,
+    },
+    /// Generate a bank's key and a public descriptor
+    #[command(after_help = "Example:\n  heronfield keys bank my-bank --bank-id 17 --bic DEUTDEFFXXX")]
+    Bank {
+        /// The bank's directory, created if missing
+        #[arg(value_name = "DIR")]
+        directory: PathBuf,
+        /// The bank's member id
+        #[arg(long, value_name = "ID", value_parser = clap::value_parser!(u32).range(1..))]
+        bank_id: u32,
+        /// The bank's ISO 9362 code, by which ISO 20022 messages name it
+        #[arg(long, value_parser = parse_bic)]
+        bic: Option<String>,
+    },
+    /// Show the public key of a key file
+    #[command(after_help = "Example:\n  heronfield keys show my-bank/bank.key")]
+    Show {
+        /// The private key
+        #[arg(value_name = "FILE")]
+        key_file: PathBuf,
+    },
+}
+
+impl KeysCommand {
+    /// Runs the subcommand and prints its result to `output`.
+    pub fn run_command(self, output: &Output) -> Result<()> {
+        let (descriptor, directory) = match self {
+            Self::Replica { directory } => (Descriptor::Replica(generate_replica_keys(&directory)?), directory),
+            Self::Bank { directory, bank_id, bic } => {
+                let bank = generate_bank_keys(&directory, BankId(bank_id))?;
+                (Descriptor::Bank(GenesisBank { bic, ..bank }), directory)
+            }
+            Self::Show { key_file } => {
+                let public_key = SigningKey::read_file(&key_file)?.get_public_key();
+                return output.print_result(&json!({ "public_key": public_key }), public_key);
+            }
+        };
+        let path = directory.join(DESCRIPTOR_NAME);
+        descriptor.write_file(&path)?;
+        output.print_result(
+            &json!({ "descriptor_file": path, "descriptor": descriptor }),
+            format!("Publish {}. The .key files beside it are private.", path.display()),
+        )
+    }
+}
+
+/// The public part of a member: its entry in the genesis file.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Descriptor {
+    /// An operator and its replica.
+    Replica(GenesisReplica),
+    /// A member bank.
+    Bank(GenesisBank),
+}
+
+#[derive(Serialize, Deserialize)]
+struct DescriptorFile<T> {
+    format_version: u32,
+    member: T,
+}
+
+impl Descriptor {
+    /// Reads a `descriptor.json`.
+    pub fn read_file(path: &Path) -> Result<Self> {
+        let parse_file = || {
+            let DescriptorFile { format_version, member } = serde_json::from_slice(&fs::read(path)?)?;
+            ensure!(
+                format_version == FORMAT_VERSION,
+                "format_version is {format_version}, but this program supports {FORMAT_VERSION}"
+            );
+            Ok(serde_json::from_value(member)?)
+        };
+        parse_file().with_context(|| format!("descriptor {}", path.display()))
+    }
+
+    fn write_file(&self, path: &Path) -> Result<()> {
+        let text = serde_json::to_string_pretty(&DescriptorFile { format_version: FORMAT_VERSION, member: self })?;
+        fs::write(path, text + "\n").with_context(|| format!("cannot write descriptor {}", path.display()))
+    }
+}
+
+/// Writes a new consensus, TLS and operator key into `directory`. Never replaces a key.
+pub fn generate_replica_keys(directory: &Path) -> Result<GenesisReplica> {
+    Ok(GenesisReplica {
+        consensus_key: generate_key(directory, CONSENSUS_KEY_NAME)?,
+        tls_key: generate_key(directory, TLS_KEY_NAME)?,
+        operator_key: generate_key(directory, OPERATOR_KEY_NAME)?,
+    })
+}
+
+/// Writes a new bank key into `directory`. Never replaces a key.
+pub fn generate_bank_keys(directory: &Path, bank_id: BankId) -> Result<GenesisBank> {
+    let public_key = generate_key(directory, BANK_KEY_NAME)?;
+    Ok(GenesisBank { bank_id, public_key, bic: None, settlement_accounts: BTreeMap::new() })
+}
+
+fn generate_key(directory: &Path, file_name: &str) -> Result<PublicKey> {
+    (DirBuilder::new().recursive(true).mode(0o700).create(directory))
+        .with_context(|| format!("cannot create directory {}", directory.display()))?;
+    let key = SigningKey::generate();
+    key.write_file(&directory.join(file_name))?;
+    Ok(key.get_public_key())
+}
+
+fn parse_bic(text: &str) -> Result<String> {
+    ensure!(
+        matches!(text.len(), 8 | 11) && text.bytes().all(|byte| byte.is_ascii_alphanumeric()),
+        "expected 8 or 11 letters and digits"
+    );
+    Ok(text.to_ascii_uppercase())
+}

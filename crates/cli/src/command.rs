@@ -28,10 +28,16 @@ pub enum Command {
     #[command(after_help = "Example:\n  heronfield demo")]
     Demo(demo::DemoArguments),
     /// Write and run a test network
-    #[command(subcommand, after_help = "Example:\n  heronfield cluster init network && heronfield cluster up network")]
+    #[command(
+        subcommand,
+        after_help = "Example:\n  heronfield cluster init network && heronfield cluster up network"
+    )]
     Cluster(cluster::ClusterCommand),
     /// Initialize, run and stop one replica
-    #[command(subcommand, after_help = "Example:\n  heronfield replica run --config network/replica-0/replica.toml")]
+    #[command(
+        subcommand,
+        after_help = "Example:\n  heronfield replica run --config network/replica-0/replica.toml"
+    )]
     Replica(replica::ReplicaCommand),
     /// Send open-loop load to a test network, measure latency and verify every balance
     #[command(
@@ -68,10 +74,16 @@ pub enum Command {
     )]
     Account(bank::AccountCommand),
     /// Generate a member's private keys and public descriptor
-    #[command(subcommand, after_help = "Example:\n  heronfield keys bank my-bank --bank-id 17")]
+    #[command(
+        subcommand,
+        after_help = "Example:\n  heronfield keys bank my-bank --bank-id 17"
+    )]
     Keys(setup::KeysCommand),
     /// Assemble or inspect the genesis file
-    #[command(subcommand, after_help = "Example:\n  heronfield genesis show genesis.json")]
+    #[command(
+        subcommand,
+        after_help = "Example:\n  heronfield genesis show genesis.json"
+    )]
     Genesis(setup::GenesisCommand),
     /// Set up a member bank
     #[command(subcommand, after_help = "Example:\n  heronfield bank init --help")]
@@ -100,7 +112,9 @@ impl Command {
             Self::Account(command) => command.run_command(output),
             Self::Keys(command) => command.run_command(output),
             Self::Genesis(command) => command.run_command(output),
-            Self::Bank(setup::BankCommand::Init(arguments)) => setup::run_bank_init(&arguments, output),
+            Self::Bank(setup::BankCommand::Init(arguments)) => {
+                setup::run_bank_init(&arguments, output)
+            }
             Self::Completions { shell } => print_completions(shell, output),
         }
     }

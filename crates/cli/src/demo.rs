@@ -12,7 +12,10 @@ use serde::Serialize;
 
 use crate::Output;
 use crate::bench::{BenchReport, LoadOptions, RunControl, run_bench};
-use crate::cluster::{ClusterDirectory, InitOptions, PortReservation, ReplicaProcesses, init_cluster, print_status_page};
+use crate::cluster::{
+    ClusterDirectory, InitOptions, PortReservation, ReplicaProcesses, init_cluster,
+    print_status_page,
+};
 use crate::parsers::parse_seconds;
 use crate::status::{ClusterMonitor, StatusReport};
 use crate::system::TerminationFlag;
@@ -62,7 +65,9 @@ pub fn run_demo(arguments: &DemoArguments, output: &Output) -> Result<()> {
 
     let killed_index = demo.find_leader()?;
     demo.processes.kill_replica(killed_index)?;
-    output.print_message(format!("Killed the leader, replica {killed_index}, with SIGKILL."));
+    output.print_message(format!(
+        "Killed the leader, replica {killed_index}, with SIGKILL."
+    ));
     let new_leader_index = demo.find_leader()?;
     output.print_message(format!("Replica {new_leader_index} leads now."));
     demo.wait_under_load(arguments.step_duration)?;
@@ -77,7 +82,12 @@ pub fn run_demo(arguments: &DemoArguments, output: &Output) -> Result<()> {
     demo.wait_under_load(arguments.step_duration)?;
 
     control.stop_load();
-    let report = DemoReport { killed_index, new_leader_index, ready_after_ms, load: demo.join_load(load)? };
+    let report = DemoReport {
+        killed_index,
+        new_leader_index,
+        ready_after_ms,
+        load: demo.join_load(load)?,
+    };
     output.print_result(&report, &report)?;
     match report.load.verification_error {
         Some(error) => bail!("verification failed: {error}"),
@@ -88,7 +98,8 @@ pub fn run_demo(arguments: &DemoArguments, output: &Output) -> Result<()> {
 impl<'a> Demo<'a> {
     fn start_cluster(output: &'a Output) -> Result<Self> {
         let termination = TerminationFlag::install_handlers()?;
-        let temporary_directory = tempfile::TempDir::with_prefix("heronfield-demo-").context("cannot create a temporary directory")?;
+        let temporary_directory = tempfile::TempDir::with_prefix("heronfield-demo-")
+            .context("cannot create a temporary directory")?;
         let ports = PortReservation::reserve_ports()?;
         let mut options = InitOptions::parse_options([])?;
         options.bank_count = Some(BANK_COUNT);
@@ -115,16 +126,25 @@ impl<'a> Demo<'a> {
     }
 
     /// Starts load that runs until it is stopped through the returned control.
-    fn start_load(&self, rate: NonZeroU64) -> Result<(JoinHandle<Result<BenchReport>>, RunControl)> {
-        let options = LoadOptions { rate, duration: Some(Duration::from_secs(86_400)), ..LoadOptions::default() };
+    fn start_load(
+        &self,
+        rate: NonZeroU64,
+    ) -> Result<(JoinHandle<Result<BenchReport>>, RunControl)> {
+        let options = LoadOptions {
+            rate,
+            duration: Some(Duration::from_secs(86_400)),
+            ..LoadOptions::default()
+        };
         let root = self.directory.get_root().to_owned();
         let (sender, controls) = mpsc::channel();
-        let load = thread::spawn(move || run_bench(&root, &options, |control| drop(sender.send(control))));
+        let load =
+            thread::spawn(move || run_bench(&root, &options, |control| drop(sender.send(control))));
         let Ok(control) = controls.recv() else {
             self.join_load(load)?;
             bail!("the load ended before it started");
         };
-        self.output.print_message(format!("Sending {rate} signed transfers per second."));
+        self.output
+            .print_message(format!("Sending {rate} signed transfers per second."));
         Ok((load, control))
     }
 
@@ -132,7 +152,8 @@ impl<'a> Demo<'a> {
         while !load.is_finished() {
             self.sleep_briefly()?;
         }
-        load.join().map_err(|_| anyhow!("the load generator panicked"))?
+        load.join()
+            .map_err(|_| anyhow!("the load generator panicked"))?
     }
 
     fn find_leader(&mut self) -> Result<usize> {
@@ -148,7 +169,11 @@ impl<'a> Demo<'a> {
                 return Ok(report);
             }
             self.processes.check_for_failure()?;
-            ensure!(Instant::now() < deadline, "after {READY_TIMEOUT:?}: {}", report.summarize_readiness());
+            ensure!(
+                Instant::now() < deadline,
+                "after {READY_TIMEOUT:?}: {}",
+                report.summarize_readiness()
+            );
             self.sleep_briefly()?;
         }
     }

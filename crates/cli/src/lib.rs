@@ -4,21 +4,21 @@
 //! and an [`Output`]. The crate is a library so that tests and `heronfield-testkit` reuse the
 //! same options, test-network set-up and process management.
 
-pub mod bench;
 pub mod accounts_file;
 pub mod bank;
+pub mod bench;
 pub mod cluster;
 mod command;
-mod gateway;
 mod demo;
+mod gateway;
 mod global_options;
 mod output;
 mod parsers;
 pub mod progress;
-mod submit;
 mod replica;
 mod setup;
 pub mod status;
+mod submit;
 pub mod system;
 mod text_format;
 

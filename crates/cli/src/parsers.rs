@@ -33,5 +33,7 @@ pub fn parse_id(text: &str) -> Result<OperationId> {
 /// Builds an options struct from command-line `arguments`, with the same defaults and checks.
 pub fn parse_arguments<'a, T: Args>(arguments: impl IntoIterator<Item = &'a str>) -> Result<T> {
     let command = T::augment_args(clap::Command::new("heronfield").no_binary_name(true));
-    Ok(T::from_arg_matches(&command.try_get_matches_from(arguments)?)?)
+    Ok(T::from_arg_matches(
+        &command.try_get_matches_from(arguments)?,
+    )?)
 }

@@ -13,18 +13,24 @@ use crate::{Output, setup, status};
 #[derive(Debug, Subcommand)]
 pub enum ReplicaCommand {
     /// Write a new replica's configuration, opening state and empty voting record
-    #[command(after_help = "Example:\n  heronfield replica init /var/lib/heronfield --genesis genesis.json --fingerprint 5f1c... \\\n    \
-        --accounts-file accounts.csv --addresses a.example:7400,b.example:7400,c.example:7400,d.example:7400")]
+    #[command(
+        after_help = "Example:\n  heronfield replica init /var/lib/heronfield --genesis genesis.json --fingerprint 5f1c... \\\n    \
+        --accounts-file accounts.csv --addresses a.example:7400,b.example:7400,c.example:7400,d.example:7400"
+    )]
     Init(setup::ReplicaInitArguments),
     /// Run one replica; SIGTERM hands over the leadership and stops it
-    #[command(after_help = "Example:\n  heronfield replica run --config network/replica-0/replica.toml")]
+    #[command(
+        after_help = "Example:\n  heronfield replica run --config network/replica-0/replica.toml"
+    )]
     Run {
         /// The replica's replica.toml
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
     },
     /// Succeed only if the other replicas keep a quorum without this one
-    #[command(after_help = "Example:\n  heronfield replica can-stop --config replica.toml --spare 1 && systemctl stop heronfield")]
+    #[command(
+        after_help = "Example:\n  heronfield replica can-stop --config replica.toml --spare 1 && systemctl stop heronfield"
+    )]
     CanStop(status::CanStopArguments),
 }
 
@@ -37,7 +43,10 @@ impl ReplicaCommand {
                 let config = ReplicaConfig::read_file(&config)?;
                 run_replica(&config, Environment::default())?;
                 let index = config.index;
-                output.print_result(&json!({ "index": index, "state": "stopped" }), format!("Replica {index} stopped."))
+                output.print_result(
+                    &json!({ "index": index, "state": "stopped" }),
+                    format!("Replica {index} stopped."),
+                )
             }
             Self::CanStop(arguments) => status::run_can_stop(&arguments, output),
         }

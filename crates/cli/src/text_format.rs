@@ -19,6 +19,10 @@ pub struct TextFormat {
 impl TextFormat {
     /// Converts to the options of the table reader.
     pub fn to_table_options(&self) -> TableOptions {
-        TableOptions { encoding: self.encoding, decimal_separator: self.decimal_separator, date_order: None }
+        TableOptions {
+            encoding: self.encoding,
+            decimal_separator: self.decimal_separator,
+            date_order: None,
+        }
     }
 }

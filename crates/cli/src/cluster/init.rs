@@ -14,7 +14,7 @@ use rayon::prelude::*;
 use super::ClusterDirectory;
 use super::topology::{Topology, TopologyOptions};
 use crate::TextFormat;
-use crate::accounts_file::{read_accounts, OpeningAccount, generate_accounts, write_accounts};
+use crate::accounts_file::{OpeningAccount, generate_accounts, read_accounts, write_accounts};
 use crate::progress::start_spinner;
 use crate::setup::{
     ParameterOptions, apply_overrides, assemble_genesis, generate_bank_keys, generate_replica_keys,
@@ -71,7 +71,11 @@ impl InitOptions {
     fn build_parameters(&self) -> Result<Parameters> {
         let defaults = Parameters::default();
         self.parameters.apply_to(match self.retention {
-            Some(ByteSize(retention_bytes)) => Parameters { retention_bytes, min_retention_us: 0, ..defaults },
+            Some(ByteSize(retention_bytes)) => Parameters {
+                retention_bytes,
+                min_retention_us: 0,
+                ..defaults
+            },
             None => defaults,
         })
     }
@@ -80,12 +84,23 @@ impl InitOptions {
     fn load_accounts(&self) -> Result<(Vec<OpeningAccount>, u32)> {
         let Some(path) = &self.accounts_file else {
             let bank_count = self.bank_count.unwrap_or(DEFAULT_BANK_COUNT);
-            return Ok((generate_accounts(self.account_count, bank_count), bank_count));
+            return Ok((
+                generate_accounts(self.account_count, bank_count),
+                bank_count,
+            ));
         };
         let accounts = read_accounts(path, self.accounts_format.to_table_options())?;
-        let highest_bank_id = accounts.iter().map(|account| account.bank_id.0).max().unwrap_or(1);
+        let highest_bank_id = accounts
+            .iter()
+            .map(|account| account.bank_id.0)
+            .max()
+            .unwrap_or(1);
         let limit = self.bank_count.unwrap_or(MAX_BANK_COUNT);
-        ensure!(highest_bank_id <= limit, "{} has bank_id {highest_bank_id}, but the network has at most {limit} banks", path.display());
+        ensure!(
+            highest_bank_id <= limit,
+            "{} has bank_id {highest_bank_id}, but the network has at most {limit} banks",
+            path.display()
+        );
         Ok((accounts, self.bank_count.unwrap_or(highest_bank_id)))
     }
 
@@ -109,11 +124,19 @@ pub fn init_cluster(root: &Path, options: &InitOptions) -> Result<ClusterDirecto
     let is_new = !root.exists();
     let mut entries = (fs::create_dir_all(root).and_then(|()| fs::read_dir(root)))
         .with_context(|| format!("cannot create directory {}", root.display()))?;
-    ensure!(entries.next().is_none(), "directory {} is not empty", root.display());
+    ensure!(
+        entries.next().is_none(),
+        "directory {} is not empty",
+        root.display()
+    );
     let directory = ClusterDirectory::new(root);
     if let Err(error) = write_cluster(&directory, options) {
         // The original error matters more than a failure to clean up.
-        let _ = if is_new { fs::remove_dir_all(root) } else { remove_entries(root) };
+        let _ = if is_new {
+            fs::remove_dir_all(root)
+        } else {
+            remove_entries(root)
+        };
         return Err(error);
     }
     Ok(directory)
@@ -123,30 +146,52 @@ fn write_cluster(directory: &ClusterDirectory, options: &InitOptions) -> Result<
     let replica_indexes = 0..options.replica_count;
     let parameters = options.build_parameters()?;
     let topology = Topology::resolve_options(&options.topology, options.replica_count)?;
-    let configs: Vec<_> = replica_indexes.clone().map(|index| options.build_replica_config(&topology, index)).collect::<Result<_>>()?;
+    let configs: Vec<_> = replica_indexes
+        .clone()
+        .map(|index| options.build_replica_config(&topology, index))
+        .collect::<Result<_>>()?;
     let (accounts, bank_count) = options.load_accounts()?;
 
     let spinner = start_spinner("Generating keys");
-    let replicas = replica_indexes.map(|index| generate_replica_keys(&directory.get_replica_directory(index)));
+    let replicas =
+        replica_indexes.map(|index| generate_replica_keys(&directory.get_replica_directory(index)));
     let banks = (1..=bank_count).into_par_iter().map(|bank_id| {
         let bank_directory = directory.get_bank_directory(bank_id);
         let bank = generate_bank_keys(&bank_directory, BankId(bank_id))?;
-        write_bank_config(&bank_directory, bank.bank_id, GENESIS_PATH.as_ref(), topology.list_bank_endpoints(bank_id))?;
+        write_bank_config(
+            &bank_directory,
+            bank.bank_id,
+            GENESIS_PATH.as_ref(),
+            topology.list_bank_endpoints(bank_id),
+        )?;
         Ok(bank)
     });
-    let genesis = assemble_genesis(replicas.collect::<Result<_>>()?, banks.collect::<Result<_>>()?, parameters, &accounts)?;
+    let genesis = assemble_genesis(
+        replicas.collect::<Result<_>>()?,
+        banks.collect::<Result<_>>()?,
+        parameters,
+        &accounts,
+    )?;
     drop(spinner);
 
     let history_bytes = options.history_size.map_or(0, |size| size.as_u64());
-    let opening_state = write_opening_state(directory.get_root(), &genesis, accounts, history_bytes)?;
-    let genesis = Genesis { state_root: opening_state.root, ..genesis };
+    let opening_state =
+        write_opening_state(directory.get_root(), &genesis, accounts, history_bytes)?;
+    let genesis = Genesis {
+        state_root: opening_state.root,
+        ..genesis
+    };
 
     let _spinner = start_spinner("Writing the replicas' files");
     write_accounts(&directory.get_accounts_path(), &opening_state.accounts)?;
-    configs.par_iter().enumerate().try_for_each(|(index, config)| {
-        let config = write_replica_configs(&directory.get_replica_directory(index), config, &genesis)?;
-        opening_state.link_into(&initialize_data_directory(&config, &genesis)?.get_state_path())
-    })?;
+    configs
+        .par_iter()
+        .enumerate()
+        .try_for_each(|(index, config)| {
+            let config =
+                write_replica_configs(&directory.get_replica_directory(index), config, &genesis)?;
+            opening_state.link_into(&initialize_data_directory(&config, &genesis)?.get_state_path())
+        })?;
     // Written last: an interrupted run does not leave a directory that looks complete.
     Ok(genesis.write_file(&directory.get_genesis_path())?)
 }
@@ -154,11 +199,18 @@ fn write_cluster(directory: &ClusterDirectory, options: &InitOptions) -> Result<
 fn remove_entries(directory: &Path) -> std::io::Result<()> {
     fs::read_dir(directory)?.try_for_each(|entry| {
         let path = entry?.path();
-        if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) }
+        if path.is_dir() {
+            fs::remove_dir_all(path)
+        } else {
+            fs::remove_file(path)
+        }
     })
 }
 
 fn parse_replica_count(text: &str) -> Result<usize> {
-    (text.parse().ok().filter(|count| count % 3 == 1 && (4..=MAX_REPLICA_COUNT).contains(count)))
-        .with_context(|| format!("expected 3f+1 from 4 to {MAX_REPLICA_COUNT} (4, 7, 10, ...)"))
+    (text
+        .parse()
+        .ok()
+        .filter(|count| count % 3 == 1 && (4..=MAX_REPLICA_COUNT).contains(count)))
+    .with_context(|| format!("expected 3f+1 from 4 to {MAX_REPLICA_COUNT} (4, 7, 10, ...)"))
 }

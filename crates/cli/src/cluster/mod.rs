@@ -26,7 +26,9 @@ use crate::Output;
 #[derive(Debug, Subcommand)]
 pub enum ClusterCommand {
     /// Write a test network with fresh keys
-    #[command(after_help = "Example:\n  heronfield cluster init network --banks 10 --accounts 1000 --rtt-ms 20")]
+    #[command(
+        after_help = "Example:\n  heronfield cluster init network --banks 10 --accounts 1000 --rtt-ms 20"
+    )]
     Init {
         /// The directory to create; it must be missing or empty
         #[arg(value_name = "DIR")]
@@ -48,15 +50,23 @@ impl ClusterCommand {
     /// Runs the subcommand and prints its result to `output`.
     pub fn run_command(self, output: &Output) -> Result<()> {
         match self {
-            Self::Init { directory, options } => print_cluster(&init_cluster(&directory, &options)?, output),
-            Self::Up { directory } => up::run_cluster(&ClusterDirectory::open_existing(directory)?, output),
+            Self::Init { directory, options } => {
+                print_cluster(&init_cluster(&directory, &options)?, output)
+            }
+            Self::Up { directory } => {
+                up::run_cluster(&ClusterDirectory::open_existing(directory)?, output)
+            }
         }
     }
 }
 
 fn print_cluster(directory: &ClusterDirectory, output: &Output) -> Result<()> {
     let genesis = Genesis::read_file(&directory.get_genesis_path())?;
-    let (root, replica_count, bank_count) = (directory.get_root().display(), genesis.replicas.len(), genesis.banks.len());
+    let (root, replica_count, bank_count) = (
+        directory.get_root().display(),
+        genesis.replicas.len(),
+        genesis.banks.len(),
+    );
     output.print_result(
         &json!({
             "directory": root.to_string(),

@@ -183,8 +183,13 @@ impl ReplicaProcesses {
     pub fn check_for_failure(&mut self) -> Result<()> {
         for index in 0..self.children.len() {
             if let Ok(Some(status)) = self.get_exit_status(index) {
-                let was_signalled = [Signal::KILL, Signal::TERM].iter().any(|signal| status.signal() == Some(signal.as_raw()));
-                ensure!(status.success() || was_signalled, self.describe_exit(index, status));
+                let was_signalled = [Signal::KILL, Signal::TERM]
+                    .iter()
+                    .any(|signal| status.signal() == Some(signal.as_raw()));
+                ensure!(
+                    status.success() || was_signalled,
+                    self.describe_exit(index, status)
+                );
             }
         }
         Ok(())

@@ -42,7 +42,10 @@ impl<'a> Topology<'a> {
             "--base-port {base_port} leaves fewer than the {port_count} ports that {replica_count} replicas need"
         );
         let host_count = options.hosts.len();
-        ensure!(host_count <= replica_count, "--hosts lists {host_count} hosts for {replica_count} replicas");
+        ensure!(
+            host_count <= replica_count,
+            "--hosts lists {host_count} hosts for {replica_count} replicas"
+        );
         let delays_us = match &options.rtt_file {
             Some(path) => (fs::read_to_string(path).map_err(anyhow::Error::from))
                 .and_then(|text| parse_delay_matrix(&text, replica_count))
@@ -70,15 +73,20 @@ impl<'a> Topology<'a> {
     }
 
     pub fn list_peer_addresses(&self, own_index: usize) -> Vec<ReplicaAddress> {
-        Vec::from_iter(self.delays_us[own_index].iter().enumerate().map(|(index, &injected_delay_us)| ReplicaAddress {
-            address: self.format_address(self.get_host(index), index),
-            injected_delay_us,
-        }))
+        Vec::from_iter(self.delays_us[own_index].iter().enumerate().map(
+            |(index, &injected_delay_us)| ReplicaAddress {
+                address: self.format_address(self.get_host(index), index),
+                injected_delay_us,
+            },
+        ))
     }
 
     pub fn list_bank_endpoints(&self, bank_id: u32) -> Vec<ReplicaEndpoint> {
         let peers = self.list_peer_addresses((bank_id as usize - 1) % self.delays_us.len());
-        Vec::from_iter(peers.into_iter().map(|peer| ReplicaEndpoint { address: peer.address, delay_us: peer.injected_delay_us }))
+        Vec::from_iter(peers.into_iter().map(|peer| ReplicaEndpoint {
+            address: peer.address,
+            delay_us: peer.injected_delay_us,
+        }))
     }
 
     fn get_host(&self, index: usize) -> &str {
@@ -87,22 +95,34 @@ impl<'a> Topology<'a> {
 
     fn format_address(&self, host: &str, port_offset: usize) -> String {
         let port = usize::from(self.options.base_port) + port_offset;
-        if host.contains(':') { format!("[{host}]:{port}") } else { format!("{host}:{port}") }
+        if host.contains(':') {
+            format!("[{host}]:{port}")
+        } else {
+            format!("{host}:{port}")
+        }
     }
 }
 
 fn parse_host(text: &str) -> Result<String> {
     let host = text.trim();
     let is_name = !host.is_empty() && !host.contains([':', '/', ' ']);
-    ensure!(is_name || host.parse::<IpAddr>().is_ok(), "expected a host name or an IP address, without a port");
+    ensure!(
+        is_name || host.parse::<IpAddr>().is_ok(),
+        "expected a host name or an IP address, without a port"
+    );
     Ok(host.to_owned())
 }
 
 /// Converts a round trip in milliseconds to a one-way delay in microseconds.
 fn parse_one_way_delay(text: &str) -> Result<u64> {
     let max_round_trip_ms = 2000.0 * MAX_INJECTED_DELAY.as_secs_f64();
-    let round_trip_ms = (text.parse::<f64>().ok().filter(|value| (0.0..=max_round_trip_ms).contains(value)))
-        .with_context(|| format!("round trip {text:?} is not a number of milliseconds from 0 to {max_round_trip_ms}"))?;
+    let round_trip_ms = (text
+        .parse::<f64>()
+        .ok()
+        .filter(|value| (0.0..=max_round_trip_ms).contains(value)))
+    .with_context(|| {
+        format!("round trip {text:?} is not a number of milliseconds from 0 to {max_round_trip_ms}")
+    })?;
     Ok((round_trip_ms * 500.0).round() as u64)
 }
 
@@ -110,16 +130,34 @@ fn parse_one_way_delay(text: &str) -> Result<u64> {
 fn parse_delay_matrix(text: &str, replica_count: usize) -> Result<Vec<Vec<u64>>> {
     let mut rows = Vec::new();
     for (line_number, line) in (1..).zip(text.trim_start_matches('\u{feff}').lines()) {
-        let values = line.split('#').next().unwrap_or_default().split([',', ';', ' ', '\t']);
-        let row = Result::<Vec<_>>::from_iter(values.filter(|value| !value.is_empty()).map(parse_one_way_delay))
-            .with_context(|| format!("line {line_number}"))?;
+        let values = line
+            .split('#')
+            .next()
+            .unwrap_or_default()
+            .split([',', ';', ' ', '\t']);
+        let row = Result::<Vec<_>>::from_iter(
+            values
+                .filter(|value| !value.is_empty())
+                .map(parse_one_way_delay),
+        )
+        .with_context(|| format!("line {line_number}"))?;
         if !row.is_empty() {
-            ensure!(row.len() == replica_count, "line {line_number} has {} values, expected {replica_count}", row.len());
+            ensure!(
+                row.len() == replica_count,
+                "line {line_number} has {} values, expected {replica_count}",
+                row.len()
+            );
             rows.push(row);
         }
     }
-    ensure!(rows.len() == replica_count, "the matrix has {} rows, expected {replica_count}", rows.len());
-    for (first, second) in (0..replica_count).flat_map(|second| (0..second).map(move |first| (first, second))) {
+    ensure!(
+        rows.len() == replica_count,
+        "the matrix has {} rows, expected {replica_count}",
+        rows.len()
+    );
+    for (first, second) in
+        (0..replica_count).flat_map(|second| (0..second).map(move |first| (first, second)))
+    {
         ensure!(
             rows[first][second] == rows[second][first],
             "the round trip between replicas {first} and {second} differs between their rows"
@@ -147,7 +185,10 @@ mod tests {
             ("0,1\n-1,0\n", "line 2: round trip \"-1\""),
         ] {
             let message = format!("{:#}", parse_delay_matrix(text, 2).unwrap_err());
-            assert!(message.contains(expected_message), "text={text:?}, message={message:?}");
+            assert!(
+                message.contains(expected_message),
+                "text={text:?}, message={message:?}"
+            );
         }
     }
 }

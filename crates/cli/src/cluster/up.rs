@@ -39,21 +39,34 @@ pub(super) fn run_cluster(directory: &ClusterDirectory, output: &Output) -> Resu
                 *exit_status = Some(status);
             }
         }
-        let have_all_failed = exit_statuses.iter().all(|status| status.and_then(|status| status.code()) > Some(0));
-        ensure!(!have_all_failed, "all {replica_count} replicas have exited with an error");
+        let have_all_failed = exit_statuses
+            .iter()
+            .all(|status| status.and_then(|status| status.code()) > Some(0));
+        ensure!(
+            !have_all_failed,
+            "all {replica_count} replicas have exited with an error"
+        );
         if !was_ready && monitor.fetch_report()?.is_all_ready() {
             was_ready = true;
             output.print_message(format!("All {replica_count} replicas are ready."));
         }
     }
     processes.stop_all_replicas(STOP_TIMEOUT);
-    let stopped_count = exit_statuses.iter().filter(|status| status.is_none()).count();
-    output.print_result(&json!({ "stopped_count": stopped_count }), format!("Stopped {stopped_count} replicas."))
+    let stopped_count = exit_statuses
+        .iter()
+        .filter(|status| status.is_none())
+        .count();
+    output.print_result(
+        &json!({ "stopped_count": stopped_count }),
+        format!("Stopped {stopped_count} replicas."),
+    )
 }
 
 /// Prints the address of replica 0's status page, if it has one.
 pub fn print_status_page(directory: &ClusterDirectory, output: &Output) -> Result<()> {
-    if let Some(address) = ReplicaConfig::read_file(&directory.get_replica_config_path(0))?.monitoring_address {
+    if let Some(address) =
+        ReplicaConfig::read_file(&directory.get_replica_config_path(0))?.monitoring_address
+    {
         output.print_message(format!("Status page: http://{address}/"));
     }
     Ok(())

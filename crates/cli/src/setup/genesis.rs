@@ -6,20 +6,24 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::{Args, Subcommand};
 use heronfield_gateway::time::format_time;
-use heronfield_protocol::{Digest, FORMAT_VERSION, Genesis, GenesisBank, GenesisReplica, Parameters, Timestamp};
+use heronfield_protocol::{
+    Digest, FORMAT_VERSION, Genesis, GenesisBank, GenesisReplica, Parameters, Timestamp,
+};
 use serde_json::json;
 
 use super::opening_state::compute_opening_root;
 use super::{Descriptor, apply_overrides, parse_override};
 use crate::Output;
 use crate::TextFormat;
-use crate::accounts_file::{read_accounts, OpeningAccount};
+use crate::accounts_file::{OpeningAccount, read_accounts};
 
 /// The subcommands of `genesis`.
 #[derive(Debug, Subcommand)]
 pub enum GenesisCommand {
     /// Assemble the genesis file from the members' descriptors and the opening accounts
-    #[command(after_help = "Example:\n  heronfield genesis create --accounts-file accounts.csv replicas/*.json banks/*.json")]
+    #[command(
+        after_help = "Example:\n  heronfield genesis create --accounts-file accounts.csv replicas/*.json banks/*.json"
+    )]
     Create(CreateArguments),
     /// Show the fingerprint that all members compare, and the parameters
     #[command(after_help = "Example:\n  heronfield genesis show genesis.json")]
@@ -92,7 +96,10 @@ fn create_genesis_file(arguments: &CreateArguments) -> Result<Genesis> {
             Descriptor::Bank(bank) => banks.push(bank),
         }
     }
-    let accounts = read_accounts(&arguments.accounts_file, arguments.accounts_format.to_table_options())?;
+    let accounts = read_accounts(
+        &arguments.accounts_file,
+        arguments.accounts_format.to_table_options(),
+    )?;
     let mut genesis = assemble_genesis(replicas, banks, parameters, &accounts)?;
     genesis.state_root = compute_opening_root(&genesis, &accounts)?;
     genesis.write_file(&arguments.output)?;
@@ -109,16 +116,36 @@ pub fn assemble_genesis(
     accounts: &[OpeningAccount],
 ) -> Result<Genesis> {
     banks.sort_by_key(|bank| bank.bank_id);
-    let declared_accounts = Vec::from_iter(banks.iter_mut().map(|bank| std::mem::take(&mut bank.settlement_accounts)));
+    let declared_accounts = Vec::from_iter(
+        banks
+            .iter_mut()
+            .map(|bank| std::mem::take(&mut bank.settlement_accounts)),
+    );
     let mut matched_counts = vec![0; banks.len()];
-    for &OpeningAccount { account_id, bank_id, currency, .. } in accounts {
-        let index = (banks.binary_search_by_key(&bank_id, |bank| bank.bank_id).ok())
-            .with_context(|| format!("account {account_id} belongs to bank_id {bank_id}, which is not a member"))?;
-        let lowest_id = banks[index].settlement_accounts.entry(currency).or_insert(account_id);
+    for &OpeningAccount {
+        account_id,
+        bank_id,
+        currency,
+        ..
+    } in accounts
+    {
+        let index = (banks
+            .binary_search_by_key(&bank_id, |bank| bank.bank_id)
+            .ok())
+        .with_context(|| {
+            format!("account {account_id} belongs to bank_id {bank_id}, which is not a member")
+        })?;
+        let lowest_id = banks[index]
+            .settlement_accounts
+            .entry(currency)
+            .or_insert(account_id);
         *lowest_id = account_id.min(*lowest_id);
-        matched_counts[index] += usize::from(declared_accounts[index].get(&currency) == Some(&account_id));
+        matched_counts[index] +=
+            usize::from(declared_accounts[index].get(&currency) == Some(&account_id));
     }
-    for ((bank, declared), matched_count) in banks.iter_mut().zip(declared_accounts).zip(matched_counts) {
+    for ((bank, declared), matched_count) in
+        banks.iter_mut().zip(declared_accounts).zip(matched_counts)
+    {
         ensure!(
             matched_count == declared.len(),
             "the settlement_accounts {declared:?} of bank {} are not all its own accounts in those currencies",

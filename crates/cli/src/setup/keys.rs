@@ -7,7 +7,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use clap::Subcommand;
-use heronfield_protocol::{BankId, FORMAT_VERSION, GenesisBank, GenesisReplica, PublicKey, SigningKey};
+use heronfield_protocol::{
+    BankId, FORMAT_VERSION, GenesisBank, GenesisReplica, PublicKey, SigningKey,
+};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
@@ -30,7 +32,9 @@ pub enum KeysCommand {
         directory: PathBuf,
     },
     /// Generate a bank's key and a public descriptor
-    #[command(after_help = "Example:\n  heronfield keys bank my-bank --bank-id 17 --bic DEUTDEFFXXX")]
+    #[command(
+        after_help = "Example:\n  heronfield keys bank my-bank --bank-id 17 --bic DEUTDEFFXXX"
+    )]
     Bank {
         /// The bank's directory, created if missing
         #[arg(value_name = "DIR")]
@@ -55,8 +59,15 @@ impl KeysCommand {
     /// Runs the subcommand and prints its result to `output`.
     pub fn run_command(self, output: &Output) -> Result<()> {
         let (descriptor, directory) = match self {
-            Self::Replica { directory } => (Descriptor::Replica(generate_replica_keys(&directory)?), directory),
-            Self::Bank { directory, bank_id, bic } => {
+            Self::Replica { directory } => (
+                Descriptor::Replica(generate_replica_keys(&directory)?),
+                directory,
+            ),
+            Self::Bank {
+                directory,
+                bank_id,
+                bic,
+            } => {
                 let bank = generate_bank_keys(&directory, BankId(bank_id))?;
                 (Descriptor::Bank(GenesisBank { bic, ..bank }), directory)
             }
@@ -69,7 +80,10 @@ impl KeysCommand {
         descriptor.write_file(&path)?;
         output.print_result(
             &json!({ "descriptor_file": path, "descriptor": descriptor }),
-            format!("Publish {}. The .key files beside it are private.", path.display()),
+            format!(
+                "Publish {}. The .key files beside it are private.",
+                path.display()
+            ),
         )
     }
 }
@@ -94,7 +108,10 @@ impl Descriptor {
     /// Reads a `descriptor.json`.
     pub fn read_file(path: &Path) -> Result<Self> {
         let parse_file = || {
-            let DescriptorFile { format_version, member } = serde_json::from_slice(&fs::read(path)?)?;
+            let DescriptorFile {
+                format_version,
+                member,
+            } = serde_json::from_slice(&fs::read(path)?)?;
             ensure!(
                 format_version == FORMAT_VERSION,
                 "format_version is {format_version}, but this program supports {FORMAT_VERSION}"
@@ -105,8 +122,12 @@ impl Descriptor {
     }
 
     fn write_file(&self, path: &Path) -> Result<()> {
-        let text = serde_json::to_string_pretty(&DescriptorFile { format_version: FORMAT_VERSION, member: self })?;
-        fs::write(path, text + "\n").with_context(|| format!("cannot write descriptor {}", path.display()))
+        let text = serde_json::to_string_pretty(&DescriptorFile {
+            format_version: FORMAT_VERSION,
+            member: self,
+        })?;
+        fs::write(path, text + "\n")
+            .with_context(|| format!("cannot write descriptor {}", path.display()))
     }
 }
 
@@ -122,12 +143,20 @@ pub fn generate_replica_keys(directory: &Path) -> Result<GenesisReplica> {
 /// Writes a new bank key into `directory`. Never replaces a key.
 pub fn generate_bank_keys(directory: &Path, bank_id: BankId) -> Result<GenesisBank> {
     let public_key = generate_key(directory, BANK_KEY_NAME)?;
-    Ok(GenesisBank { bank_id, public_key, bic: None, settlement_accounts: BTreeMap::new() })
+    Ok(GenesisBank {
+        bank_id,
+        public_key,
+        bic: None,
+        settlement_accounts: BTreeMap::new(),
+    })
 }
 
 fn generate_key(directory: &Path, file_name: &str) -> Result<PublicKey> {
-    (DirBuilder::new().recursive(true).mode(0o700).create(directory))
-        .with_context(|| format!("cannot create directory {}", directory.display()))?;
+    (DirBuilder::new()
+        .recursive(true)
+        .mode(0o700)
+        .create(directory))
+    .with_context(|| format!("cannot create directory {}", directory.display()))?;
     let key = SigningKey::generate();
     key.write_file(&directory.join(file_name))?;
     Ok(key.get_public_key())

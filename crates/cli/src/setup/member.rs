@@ -60,8 +60,10 @@ pub struct ReplicaInitArguments {
 #[derive(Debug, Subcommand)]
 pub enum BankCommand {
     /// Write a bank's configuration for an agreed genesis file
-    #[command(after_help = "Example:\n  heronfield bank init my-bank --genesis genesis.json --fingerprint 5f1c... \\\n    \
-        --addresses a.example:7400,b.example:7400,c.example:7400,d.example:7400")]
+    #[command(
+        after_help = "Example:\n  heronfield bank init my-bank --genesis genesis.json --fingerprint 5f1c... \\\n    \
+        --addresses a.example:7400,b.example:7400,c.example:7400,d.example:7400"
+    )]
     Init(BankInitArguments),
 }
 
@@ -94,27 +96,52 @@ impl JoinOptions {
     }
 
     fn list_endpoints(&self) -> Vec<ReplicaEndpoint> {
-        Vec::from_iter(self.addresses.iter().map(|address| ReplicaEndpoint { address: address.clone(), delay_us: 0 }))
+        Vec::from_iter(self.addresses.iter().map(|address| ReplicaEndpoint {
+            address: address.clone(),
+            delay_us: 0,
+        }))
     }
 }
 
 /// Writes a replica's configuration, opening state and empty voting record.
 pub fn run_replica_init(arguments: &ReplicaInitArguments, output: &Output) -> Result<()> {
-    let JoinOptions { directory, addresses, .. } = &arguments.join;
+    let JoinOptions {
+        directory,
+        addresses,
+        ..
+    } = &arguments.join;
     let config_path = directory.join(REPLICA_CONFIG_NAME);
     refuse_existing_file(&config_path)
         .context("a replica is initialized only once; one that lost its data directory recovers when started")?;
     let genesis = arguments.join.read_genesis()?;
     let public_key = SigningKey::read_file(&directory.join(CONSENSUS_KEY_NAME))?.get_public_key();
-    let index = (genesis.replicas.iter().position(|replica| replica.consensus_key == public_key))
-        .with_context(|| format!("the genesis file has no replica with consensus key {public_key}"))?;
-    let replicas = addresses.iter().map(|address| ReplicaAddress { address: address.clone(), injected_delay_us: 0 });
-    let listen_address = arguments.listen.as_ref().unwrap_or(&addresses[index]).clone();
-    let mut config = ReplicaConfig::new(ReplicaIndex(index.try_into()?), GENESIS_NAME.into(), listen_address, replicas.collect());
+    let index = (genesis
+        .replicas
+        .iter()
+        .position(|replica| replica.consensus_key == public_key))
+    .with_context(|| format!("the genesis file has no replica with consensus key {public_key}"))?;
+    let replicas = addresses.iter().map(|address| ReplicaAddress {
+        address: address.clone(),
+        injected_delay_us: 0,
+    });
+    let listen_address = arguments
+        .listen
+        .as_ref()
+        .unwrap_or(&addresses[index])
+        .clone();
+    let mut config = ReplicaConfig::new(
+        ReplicaIndex(index.try_into()?),
+        GENESIS_NAME.into(),
+        listen_address,
+        replicas.collect(),
+    );
     config.monitoring_address.clone_from(&arguments.monitoring);
 
     // The state is built apart, so that a wrong accounts file leaves nothing to clean up.
-    let accounts = read_accounts(&arguments.accounts_file, arguments.accounts_format.to_table_options())?;
+    let accounts = read_accounts(
+        &arguments.accounts_file,
+        arguments.accounts_format.to_table_options(),
+    )?;
     let opening_state = write_opening_state(directory, &genesis, accounts, 0)?;
     ensure!(
         opening_state.root == genesis.state_root,
@@ -125,10 +152,14 @@ pub fn run_replica_init(arguments: &ReplicaInitArguments, output: &Output) -> Re
     );
     genesis.write_file(&directory.join(GENESIS_NAME))?;
     let resolved_config = write_replica_configs(directory, &config, &genesis)?;
-    opening_state.link_into(&initialize_data_directory(&resolved_config, &genesis)?.get_state_path())?;
+    opening_state
+        .link_into(&initialize_data_directory(&resolved_config, &genesis)?.get_state_path())?;
     output.print_result(
         &json!({ "index": index, "config_file": config_path }),
-        format!("Initialized replica {index}. Start it with:\n  heronfield replica run --config {}", config_path.display()),
+        format!(
+            "Initialized replica {index}. Start it with:\n  heronfield replica run --config {}",
+            config_path.display()
+        ),
     )
 }
 
@@ -139,24 +170,41 @@ pub fn run_bank_init(arguments: &BankInitArguments, output: &Output) -> Result<(
     refuse_existing_file(&config_path)?;
     let genesis = arguments.join.read_genesis()?;
     let public_key = SigningKey::read_file(&directory.join(BANK_KEY_NAME))?.get_public_key();
-    let founding_bank = genesis.banks.iter().find(|bank| bank.public_key == public_key);
+    let founding_bank = genesis
+        .banks
+        .iter()
+        .find(|bank| bank.public_key == public_key);
     let bank_id = (arguments.bank_id.map(BankId).or(founding_bank.map(|bank| bank.bank_id))).with_context(|| {
         format!("the genesis file has no bank with key {public_key}; a bank admitted later needs --bank-id")
     })?;
     genesis.write_file(&directory.join(GENESIS_NAME))?;
-    write_bank_config(directory, bank_id, GENESIS_NAME.as_ref(), arguments.join.list_endpoints())?;
+    write_bank_config(
+        directory,
+        bank_id,
+        GENESIS_NAME.as_ref(),
+        arguments.join.list_endpoints(),
+    )?;
     output.print_result(
         &json!({ "bank_id": bank_id, "config_file": config_path }),
-        format!("Initialized bank {bank_id}. Check the network with:\n  heronfield status --config {}", config_path.display()),
+        format!(
+            "Initialized bank {bank_id}. Check the network with:\n  heronfield status --config {}",
+            config_path.display()
+        ),
     )
 }
 
 /// Writes `replica.toml`, and `operator.toml` for governance, into `directory`.
 ///
 /// Returns the configuration with resolved paths, checked against `genesis` and the key files.
-pub fn write_replica_configs(directory: &Path, config: &ReplicaConfig, genesis: &Genesis) -> Result<ReplicaConfig> {
-    let endpoints = (config.replicas.iter())
-        .map(|replica| ReplicaEndpoint { address: replica.address.clone(), delay_us: replica.injected_delay_us });
+pub fn write_replica_configs(
+    directory: &Path,
+    config: &ReplicaConfig,
+    genesis: &Genesis,
+) -> Result<ReplicaConfig> {
+    let endpoints = (config.replicas.iter()).map(|replica| ReplicaEndpoint {
+        address: replica.address.clone(),
+        delay_us: replica.injected_delay_us,
+    });
     let operator_config = BankConfig {
         bank_id: BankId::OPERATORS,
         key_file: OPERATOR_KEY_NAME.into(),
@@ -172,14 +220,26 @@ pub fn write_replica_configs(directory: &Path, config: &ReplicaConfig, genesis: 
 }
 
 /// Writes `bank.toml` into `directory`. `genesis_file` is relative to that directory.
-pub fn write_bank_config(directory: &Path, bank_id: BankId, genesis_file: &Path, replicas: Vec<ReplicaEndpoint>) -> Result<()> {
-    let config = BankConfig { bank_id, key_file: BANK_KEY_NAME.into(), genesis_file: genesis_file.into(), replicas };
+pub fn write_bank_config(
+    directory: &Path,
+    bank_id: BankId,
+    genesis_file: &Path,
+    replicas: Vec<ReplicaEndpoint>,
+) -> Result<()> {
+    let config = BankConfig {
+        bank_id,
+        key_file: BANK_KEY_NAME.into(),
+        genesis_file: genesis_file.into(),
+        replicas,
+    };
     Ok(config.write_file(&directory.join(BANK_CONFIG_NAME))?)
 }
 
 fn parse_address(text: &str) -> Result<String> {
     let address = text.trim();
-    let is_valid = address.rsplit_once(':').is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok());
+    let is_valid = address
+        .rsplit_once(':')
+        .is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok());
     ensure!(is_valid, "expected HOST:PORT");
     Ok(address.to_owned())
 }

@@ -9,10 +9,12 @@ use heronfield_client::WriteId;
 use heronfield_protocol::operation::encode_operations;
 use heronfield_protocol::outcome::decode_outcomes;
 use heronfield_protocol::{
-    AccountId, Amount, BankId, BankMessage, Command, Genesis, Reference, RefusalReason, Request, RequestHeader,
-    ResultCode, SessionId, SigningKey, Timestamp, Transfer, decode,
+    AccountId, Amount, BankId, BankMessage, Command, Genesis, Reference, RefusalReason, Request,
+    RequestHeader, ResultCode, SessionId, SigningKey, Timestamp, Transfer, decode,
 };
-use heronfield_transport::{ConnectionKind, ConnectionLimits, DialOptions, Hello, Identity, query_each};
+use heronfield_transport::{
+    ConnectionKind, ConnectionLimits, DialOptions, Hello, Identity, query_each,
+};
 
 use crate::support::{TIMEOUT, TestCluster};
 
@@ -35,7 +37,10 @@ struct RawClient {
 
 impl RawClient {
     fn new(cluster: &TestCluster) -> Self {
-        Self { genesis: Genesis::read_file(&cluster.directory.get_genesis_path()).unwrap(), base_port: cluster.base_port }
+        Self {
+            genesis: Genesis::read_file(&cluster.directory.get_genesis_path()).unwrap(),
+            base_port: cluster.base_port,
+        }
     }
 
     /// Builds a request of bank 1 that debits account 1, names `header_key` and is signed by `signing_key`.
@@ -55,36 +60,63 @@ impl RawClient {
             expires_at: Timestamp::read_clock().saturating_add(Duration::from_secs(120)),
             operation_count: 1,
         };
-        let payload = encode_operations(&[WriteId::generate().build_write(Command::Transfer(transfer))]);
-        Request::sign(header, &payload, self.genesis.compute_cluster_id(), signing_key).unwrap().as_bytes().to_vec()
+        let payload =
+            encode_operations(&[WriteId::generate().build_write(Command::Transfer(transfer))]);
+        Request::sign(
+            header,
+            &payload,
+            self.genesis.compute_cluster_id(),
+            signing_key,
+        )
+        .unwrap()
+        .as_bytes()
+        .to_vec()
     }
 
     /// Sends `frame` to every replica, on connections of `kind` that are authenticated by `tls_key`.
     fn send_frame(&self, tls_key: &SigningKey, kind: ConnectionKind, frame: &[u8]) -> Vec<Answer> {
-        let targets = (self.base_port..).zip(&self.genesis.replicas).map(|(port, replica)| DialOptions {
-            address: format!("127.0.0.1:{port}"),
-            identity: Identity::from_seed(&tls_key.expose_seed()).unwrap(),
-            remote_key: replica.tls_key.0,
-            hello: Hello::new(self.genesis.compute_cluster_id().0.0, kind),
-            limits: ConnectionLimits { max_frame_size: 1 << 20, max_queued_size: 1 << 20 },
-            tag: 0,
-            gate: None,
-        });
+        let targets = (self.base_port..)
+            .zip(&self.genesis.replicas)
+            .map(|(port, replica)| DialOptions {
+                address: format!("127.0.0.1:{port}"),
+                identity: Identity::from_seed(&tls_key.expose_seed()).unwrap(),
+                remote_key: replica.tls_key.0,
+                hello: Hello::new(self.genesis.compute_cluster_id().0.0, kind),
+                limits: ConnectionLimits {
+                    max_frame_size: 1 << 20,
+                    max_queued_size: 1 << 20,
+                },
+                tag: 0,
+                gate: None,
+            });
         let answers = query_each(targets.collect(), frame, Duration::from_secs(5)).unwrap();
-        Vec::from_iter(answers.into_iter().map(|answer| match answer.map(|bytes| decode(&bytes).unwrap()) {
-            Ok(BankMessage::Reply(reply)) => Answer::Executed(decode_outcomes(&reply.payload, 1).unwrap()[0].result),
-            Ok(BankMessage::Refusal { reason, .. }) => Answer::Refused(reason),
-            Err(_) => Answer::Disconnected,
+        Vec::from_iter(answers.into_iter().map(|answer| {
+            match answer.map(|bytes| decode(&bytes).unwrap()) {
+                Ok(BankMessage::Reply(reply)) => {
+                    Answer::Executed(decode_outcomes(&reply.payload, 1).unwrap()[0].result)
+                }
+                Ok(BankMessage::Refusal { reason, .. }) => Answer::Refused(reason),
+                Err(_) => Answer::Disconnected,
+            }
         }))
     }
 }
 
 fn build_bank_kind(bank_id: u32) -> ConnectionKind {
-    ConnectionKind::Bank { bank_id, session_id: SESSION_ID.0 }
+    ConnectionKind::Bank {
+        bank_id,
+        session_id: SESSION_ID.0,
+    }
 }
 
 fn read_bank_key(cluster: &TestCluster, bank_id: u32) -> SigningKey {
-    SigningKey::read_file(&cluster.directory.get_bank_directory(bank_id).join("bank.key")).unwrap()
+    SigningKey::read_file(
+        &cluster
+            .directory
+            .get_bank_directory(bank_id)
+            .join("bank.key"),
+    )
+    .unwrap()
 }
 
 #[test]
@@ -92,11 +124,21 @@ fn refuse_access_to_foreign_account() {
     let cluster = TestCluster::start_cluster("");
     // With --currency the command sends the transfer without reading the account first.
     for options in ["", "--currency EUR"] {
-        let attempt = cluster.run_command(&format!("transfer --config bank-2/bank.toml --from 1 --to 2 --amount 1 {options}"));
-        assert_eq!(attempt.expect_failure("unauthorized").parse_json()["result"], "unauthorized");
+        let attempt = cluster.run_command(&format!(
+            "transfer --config bank-2/bank.toml --from 1 --to 2 --amount 1 {options}"
+        ));
+        assert_eq!(
+            attempt.expect_failure("unauthorized").parse_json()["result"],
+            "unauthorized"
+        );
     }
-    cluster.run_command("account get 1 --config bank-2/bank.toml").expect_failure("does not belong to bank 2");
-    assert_eq!([1, 2].map(|account_id| cluster.read_balance(account_id)), [UNTOUCHED_BALANCE; 2]);
+    cluster
+        .run_command("account get 1 --config bank-2/bank.toml")
+        .expect_failure("does not belong to bank 2");
+    assert_eq!(
+        [1, 2].map(|account_id| cluster.read_balance(account_id)),
+        [UNTOUCHED_BALANCE; 2]
+    );
 }
 
 #[test]
@@ -114,16 +156,36 @@ fn refuse_forged_requests() {
         (&own_key, 1, client.sign_request(&own_key, &other_key)),
         (&other_key, 2, client.sign_request(&other_key, &other_key)),
     ] {
-        assert_eq!(client.send_frame(tls_key, build_bank_kind(bank_id), &request), refusals);
+        assert_eq!(
+            client.send_frame(tls_key, build_bank_kind(bank_id), &request),
+            refusals
+        );
     }
     // A valid signature by another bank's key passes admission, and execution refuses it.
-    let answers = client.send_frame(&own_key, build_bank_kind(1), &client.sign_request(&other_key, &other_key));
-    assert!(answers.contains(&Answer::Executed(ResultCode::Unauthorized)), "{answers:?}");
-    assert_eq!([1, 2].map(|account_id| cluster.read_balance(account_id)), [UNTOUCHED_BALANCE; 2]);
+    let answers = client.send_frame(
+        &own_key,
+        build_bank_kind(1),
+        &client.sign_request(&other_key, &other_key),
+    );
+    assert!(
+        answers.contains(&Answer::Executed(ResultCode::Unauthorized)),
+        "{answers:?}"
+    );
+    assert_eq!(
+        [1, 2].map(|account_id| cluster.read_balance(account_id)),
+        [UNTOUCHED_BALANCE; 2]
+    );
 
     // The same construction with the right key is applied, so the refusals were for the keys.
-    let answers = client.send_frame(&own_key, build_bank_kind(1), &client.sign_request(&own_key, &own_key));
-    assert!(answers.contains(&Answer::Executed(ResultCode::Ok)), "{answers:?}");
+    let answers = client.send_frame(
+        &own_key,
+        build_bank_kind(1),
+        &client.sign_request(&own_key, &own_key),
+    );
+    assert!(
+        answers.contains(&Answer::Executed(ResultCode::Ok)),
+        "{answers:?}"
+    );
     assert_eq!(cluster.read_balance(1), "999999999.00");
 }
 
@@ -131,7 +193,11 @@ fn refuse_forged_requests() {
 fn answer_nothing_to_stranger() {
     let mut cluster = TestCluster::start_cluster("");
     let client = RawClient::new(&cluster);
-    let (own_key, other_key, stranger_key) = (read_bank_key(&cluster, 1), read_bank_key(&cluster, 2), SigningKey::generate());
+    let (own_key, other_key, stranger_key) = (
+        read_bank_key(&cluster, 1),
+        read_bank_key(&cluster, 2),
+        SigningKey::generate(),
+    );
     let valid_request = client.sign_request(&own_key, &own_key);
     for (tls_key, kind) in [
         (&stranger_key, build_bank_kind(1)),
@@ -142,7 +208,11 @@ fn answer_nothing_to_stranger() {
         (&other_key, ConnectionKind::Consensus),
         (&other_key, ConnectionKind::StateTransfer),
     ] {
-        assert_eq!(client.send_frame(tls_key, kind, &valid_request), [Answer::Disconnected; 7], "{kind:?}");
+        assert_eq!(
+            client.send_frame(tls_key, kind, &valid_request),
+            [Answer::Disconnected; 7],
+            "{kind:?}"
+        );
     }
 
     let mut stream = TcpStream::connect((Ipv4Addr::LOCALHOST, cluster.base_port)).unwrap();
@@ -152,12 +222,17 @@ fn answer_nothing_to_stranger() {
     if let Err(error) = stream.read_to_end(&mut response) {
         assert_eq!(error.kind(), ErrorKind::ConnectionReset);
     }
-    assert!(matches!(response[..], [] | [0x15, _, _, 0, 2, _, _]), "expected at most a TLS alert: {response:?}");
+    assert!(
+        matches!(response[..], [] | [0x15, _, _, 0, 2, _, _]),
+        "expected at most a TLS alert: {response:?}"
+    );
 
     let key_path = cluster.directory.get_bank_directory(3).join("bank.key");
     fs::remove_file(&key_path).unwrap();
     stranger_key.write_file(&key_path).unwrap();
-    cluster.run_command("account get 3 --config bank-3/bank.toml --timeout 1").expect_failure("7 replicas are unreachable");
+    cluster
+        .run_command("account get 3 --config bank-3/bank.toml --timeout 1")
+        .expect_failure("7 replicas are unreachable");
 
     assert_eq!(cluster.read_balance(1), UNTOUCHED_BALANCE);
     cluster.wait_for_new_checkpoint();

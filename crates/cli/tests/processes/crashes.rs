@@ -88,9 +88,15 @@ fn survive_repeated_kills_during_start_up() {
 fn replace_paused_leader_and_readmit_it() {
     let (mut cluster, load) = start_loaded_cluster("");
     let leader_index = cluster.wait_for_leader().index;
-    cluster.processes.send_signal(leader_index, Signal::STOP).unwrap();
+    cluster
+        .processes
+        .send_signal(leader_index, Signal::STOP)
+        .unwrap();
     load.wait_for_transfers(STEP_TRANSFER_COUNT);
-    cluster.processes.send_signal(leader_index, Signal::CONT).unwrap();
+    cluster
+        .processes
+        .send_signal(leader_index, Signal::CONT)
+        .unwrap();
     // The quorum now needs the replica that was paused.
     cluster.kill_replicas([(leader_index + 3) % 7, (leader_index + 4) % 7]);
     load.wait_for_transfers(STEP_TRANSFER_COUNT);

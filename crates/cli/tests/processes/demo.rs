@@ -11,13 +11,19 @@ use crate::support::{BackgroundCommand, ClusterPermit, PROGRAM, list_entries};
 /// Starts the demo with a hard limit of 1,024 open files and its temporary files in `directory`.
 fn start_demo(directory: &Path) -> BackgroundCommand {
     let script = r#"ulimit -n 1024 && exec "$0" demo --json --step-duration 1"#;
-    BackgroundCommand::start_command(Command::new("sh").args(["-c", script, PROGRAM]).env("TMPDIR", directory))
+    BackgroundCommand::start_command(
+        Command::new("sh")
+            .args(["-c", script, PROGRAM])
+            .env("TMPDIR", directory),
+    )
 }
 
 #[test]
 fn survive_leader_kill_and_verify_every_balance() {
     let (_permit, directory) = (ClusterPermit::acquire_permit(), TempDir::new().unwrap());
-    let report = start_demo(directory.path()).wait_for_exit().expect_success();
+    let report = start_demo(directory.path())
+        .wait_for_exit()
+        .expect_success();
     assert_eq!(report["verified"], true);
     assert_eq!(report["verified_account_count"], 10_000);
     assert!(report["saved_count"].as_u64() > Some(0), "{report}");

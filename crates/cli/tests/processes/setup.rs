@@ -7,8 +7,16 @@ use heronfield::cluster::ClusterDirectory;
 
 use crate::support::{TestCluster, list_entries, run_command};
 
-const ACCOUNTS: &str = "account_id,bank_id,currency,balance,credit_limit\n1,1,EUR,100.00,0\n2,2,EUR,0,0\n";
-const MEMBERS: [&str; 6] = ["replica-0", "replica-1", "replica-2", "replica-3", "bank-1", "bank-2"];
+const ACCOUNTS: &str =
+    "account_id,bank_id,currency,balance,credit_limit\n1,1,EUR,100.00,0\n2,2,EUR,0,0\n";
+const MEMBERS: [&str; 6] = [
+    "replica-0",
+    "replica-1",
+    "replica-2",
+    "replica-3",
+    "bank-1",
+    "bank-2",
+];
 
 /// Generates every member's keys, assembles `genesis.json` in a directory without any private key,
 /// and returns the options with which a member joins.
@@ -21,13 +29,24 @@ fn assemble_genesis(root: &Path, base_port: u16) -> String {
             None => format!("keys replica {member}"),
         };
         run_command(root, &arguments).expect_success();
-        fs::copy(root.join(member).join("descriptor.json"), public_directory.join(member)).unwrap();
+        fs::copy(
+            root.join(member).join("descriptor.json"),
+            public_directory.join(member),
+        )
+        .unwrap();
     }
     fs::write(public_directory.join("accounts.csv"), ACCOUNTS).unwrap();
-    let create = format!("genesis create --accounts-file accounts.csv {}", MEMBERS.join(" "));
+    let create = format!(
+        "genesis create --accounts-file accounts.csv {}",
+        MEMBERS.join(" ")
+    );
     let summary = run_command(&public_directory, &create).expect_success();
-    assert_eq!(run_command(&public_directory, "genesis show genesis.json").expect_success(), summary);
-    let addresses = Vec::from_iter((base_port..base_port + 4).map(|port| format!("localhost:{port}")));
+    assert_eq!(
+        run_command(&public_directory, "genesis show genesis.json").expect_success(),
+        summary
+    );
+    let addresses =
+        Vec::from_iter((base_port..base_port + 4).map(|port| format!("localhost:{port}")));
     format!(
         "--genesis public/genesis.json --fingerprint {} --addresses {}",
         summary["fingerprint"].as_str().unwrap(),
@@ -52,14 +71,29 @@ fn join_members(directory: &ClusterDirectory, base_port: u16) {
 fn run_network_assembled_from_descriptors_and_move_replica() {
     let mut cluster = TestCluster::build_cluster(join_members);
     cluster.restart_replicas(0..4);
-    cluster.run_command("transfer --config bank-1/bank.toml --from 1 --to 2 --amount 40").expect_success();
+    cluster
+        .run_command("transfer --config bank-1/bank.toml --from 1 --to 2 --amount 40")
+        .expect_success();
 
     // Replica 3 moves to another port without a new genesis file.
     let root = cluster.directory.get_root().to_owned();
-    let (old_port, new_port) = (format!(":{}", cluster.base_port + 3), format!(":{}", cluster.base_port + 9));
+    let (old_port, new_port) = (
+        format!(":{}", cluster.base_port + 3),
+        format!(":{}", cluster.base_port + 9),
+    );
     for member in MEMBERS {
-        let path = root.join(member).join(if member.starts_with("bank") { "bank.toml" } else { "replica.toml" });
-        fs::write(&path, fs::read_to_string(&path).unwrap().replace(&old_port, &new_port)).unwrap();
+        let path = root.join(member).join(if member.starts_with("bank") {
+            "bank.toml"
+        } else {
+            "replica.toml"
+        });
+        fs::write(
+            &path,
+            fs::read_to_string(&path)
+                .unwrap()
+                .replace(&old_port, &new_port),
+        )
+        .unwrap();
     }
     (0..4).for_each(|index| cluster.stop_replica(index));
     cluster.restart_replicas(1..4);
@@ -67,9 +101,21 @@ fn run_network_assembled_from_descriptors_and_move_replica() {
 
     let mut published_files = list_entries(&root.join("public"));
     published_files.extend((0..4).map(|index| cluster.directory.get_log_path(index)));
-    let published_text = String::from_iter(published_files.iter().map(|path| fs::read_to_string(path).unwrap()));
-    for key_file in ["replica-0/consensus.key", "replica-0/tls.key", "replica-0/operator.key", "bank-1/bank.key"] {
-        assert!(!published_text.contains(fs::read_to_string(root.join(key_file)).unwrap().trim()), "{key_file}");
+    let published_text = String::from_iter(
+        published_files
+            .iter()
+            .map(|path| fs::read_to_string(path).unwrap()),
+    );
+    for key_file in [
+        "replica-0/consensus.key",
+        "replica-0/tls.key",
+        "replica-0/operator.key",
+        "bank-1/bank.key",
+    ] {
+        assert!(
+            !published_text.contains(fs::read_to_string(root.join(key_file)).unwrap().trim()),
+            "{key_file}"
+        );
     }
 }
 
@@ -78,19 +124,47 @@ fn refuse_mismatched_inputs_and_allow_another_attempt() {
     let directory = tempfile::TempDir::new().unwrap();
     let root = directory.path();
     let options = assemble_genesis(root, 7400);
-    fs::write(root.join("inflated.csv"), ACCOUNTS.replace("100.00", "100.01")).unwrap();
+    fs::write(
+        root.join("inflated.csv"),
+        ACCOUNTS.replace("100.00", "100.01"),
+    )
+    .unwrap();
     run_command(root, "keys replica stranger").expect_success();
     let init = format!("replica init replica-0 {options} --accounts-file public/accounts.csv");
     let create = "genesis create --accounts-file inflated.csv public/replica-0 public/replica-1 public/replica-2";
     for (arguments, expected_message) in [
-        (init.replace("--fingerprint ", "--fingerprint 00"), "has fingerprint"),
-        (init.replace("public/accounts.csv", "inflated.csv"), "assembled from other accounts"),
-        (init.replace("replica-0", "stranger"), "has no replica with consensus key"),
-        (init.replace(",localhost:7403", ""), "--addresses lists 3 replicas"),
-        ("keys replica replica-0".into(), "consensus.key: File exists"),
-        (format!("{create} public/bank-1 public/bank-2"), "replica_count is 3"),
-        (format!("{create} public/replica-2 public/bank-1 public/bank-2"), "appears twice"),
-        (format!("{create} public/replica-3 public/bank-1"), "bank_id 2, which is not a member"),
+        (
+            init.replace("--fingerprint ", "--fingerprint 00"),
+            "has fingerprint",
+        ),
+        (
+            init.replace("public/accounts.csv", "inflated.csv"),
+            "assembled from other accounts",
+        ),
+        (
+            init.replace("replica-0", "stranger"),
+            "has no replica with consensus key",
+        ),
+        (
+            init.replace(",localhost:7403", ""),
+            "--addresses lists 3 replicas",
+        ),
+        (
+            "keys replica replica-0".into(),
+            "consensus.key: File exists",
+        ),
+        (
+            format!("{create} public/bank-1 public/bank-2"),
+            "replica_count is 3",
+        ),
+        (
+            format!("{create} public/replica-2 public/bank-1 public/bank-2"),
+            "appears twice",
+        ),
+        (
+            format!("{create} public/replica-3 public/bank-1"),
+            "bank_id 2, which is not a member",
+        ),
         (format!("{create} inflated.csv"), "descriptor inflated.csv"),
     ] {
         run_command(root, &arguments).expect_failure(expected_message);

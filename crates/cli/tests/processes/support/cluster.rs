@@ -29,9 +29,13 @@ pub struct ClusterPermit(());
 
 impl ClusterPermit {
     pub fn acquire_permit() -> Self {
-        let limit = thread::available_parallelism().map_or(1, NonZeroUsize::get).div_ceil(CORES_PER_CLUSTER);
+        let limit = thread::available_parallelism()
+            .map_or(1, NonZeroUsize::get)
+            .div_ceil(CORES_PER_CLUSTER);
         let count = RUNNING_CLUSTER_COUNT.lock().unwrap();
-        *CLUSTER_STOPPED.wait_while(count, |count| *count >= limit).unwrap() += 1;
+        *CLUSTER_STOPPED
+            .wait_while(count, |count| *count >= limit)
+            .unwrap() += 1;
         Self(())
     }
 }
@@ -55,19 +59,33 @@ impl TestCluster {
     /// Runs `cluster init` with generated accounts and `extra_options`, and starts no replica.
     pub fn init_cluster(extra_options: &str) -> Self {
         Self::build_cluster(|directory, base_port| {
-            let options = format!("--banks {BANK_COUNT} --accounts {ACCOUNT_COUNT} {SMALL_SIZES} {extra_options}");
-            run_command(directory.get_root(), &format!("cluster init . --base-port {base_port} {options}")).expect_success();
+            let options = format!(
+                "--banks {BANK_COUNT} --accounts {ACCOUNT_COUNT} {SMALL_SIZES} {extra_options}"
+            );
+            run_command(
+                directory.get_root(),
+                &format!("cluster init . --base-port {base_port} {options}"),
+            )
+            .expect_success();
         })
     }
 
     /// Lets `write_files` fill an empty directory with a network that listens from a given port.
     pub fn build_cluster(write_files: impl FnOnce(&ClusterDirectory, u16)) -> Self {
         let permit = ClusterPermit::acquire_permit();
-        let (root, ports) = (TempDir::new().unwrap(), PortReservation::reserve_ports().unwrap());
+        let (root, ports) = (
+            TempDir::new().unwrap(),
+            PortReservation::reserve_ports().unwrap(),
+        );
         let (directory, base_port) = (ClusterDirectory::new(root.path()), ports.get_base_port());
         write_files(&directory, base_port);
         let processes = ReplicaProcesses::new(directory.clone(), PROGRAM);
-        Self { processes, directory, base_port, _resources: (root, ports, permit) }
+        Self {
+            processes,
+            directory,
+            base_port,
+            _resources: (root, ports, permit),
+        }
     }
 
     /// Like [`Self::init_cluster`], then starts every replica and waits until it is ready.
@@ -84,23 +102,33 @@ impl TestCluster {
     }
 
     pub fn connect_bank(&self, bank_id: u32) -> Client {
-        Client::connect(&BankConfig::load(self.directory.get_bank_config_path(bank_id)).unwrap()).unwrap()
+        Client::connect(&BankConfig::load(self.directory.get_bank_config_path(bank_id)).unwrap())
+            .unwrap()
     }
 
     /// Returns the balance that `account get` prints.
     #[track_caller]
     pub fn read_balance(&self, account_id: u64) -> String {
         let bank_id = (account_id - 1) % u64::from(BANK_COUNT) + 1;
-        let account = self.run_command(&format!("account get {account_id} --config bank-{bank_id}/bank.toml"));
-        account.expect_success()["balance"].as_str().unwrap().to_owned()
+        let account = self.run_command(&format!(
+            "account get {account_id} --config bank-{bank_id}/bank.toml"
+        ));
+        account.expect_success()["balance"]
+            .as_str()
+            .unwrap()
+            .to_owned()
     }
 
     pub fn kill_replicas(&mut self, indexes: impl IntoIterator<Item = usize>) {
-        indexes.into_iter().for_each(|index| self.processes.kill_replica(index).unwrap());
+        indexes
+            .into_iter()
+            .for_each(|index| self.processes.kill_replica(index).unwrap());
     }
 
     pub fn start_replicas(&mut self, indexes: impl IntoIterator<Item = usize>) {
-        indexes.into_iter().for_each(|index| self.processes.start_replica(index).unwrap());
+        indexes
+            .into_iter()
+            .for_each(|index| self.processes.start_replica(index).unwrap());
     }
 
     /// Starts the replicas `indexes` and waits until they are ready.
@@ -108,7 +136,10 @@ impl TestCluster {
     pub fn restart_replicas(&mut self, indexes: impl IntoIterator<Item = usize> + Clone) {
         self.start_replicas(indexes.clone());
         self.wait_for_status("the started replicas are ready", |report| {
-            indexes.clone().into_iter().all(|index| report.replicas[index].is_ready())
+            indexes
+                .clone()
+                .into_iter()
+                .all(|index| report.replicas[index].is_ready())
         });
     }
 
@@ -116,40 +147,70 @@ impl TestCluster {
     #[track_caller]
     pub fn stop_replica(&mut self, index: usize) {
         let status = self.processes.stop_replica(index, TIMEOUT).unwrap();
-        assert!(status.success(), "{}", self.processes.describe_exit(index, status));
+        assert!(
+            status.success(),
+            "{}",
+            self.processes.describe_exit(index, status)
+        );
     }
 
     pub fn fetch_report(&self) -> StatusReport {
-        ClusterMonitor::open_cluster(&self.directory).unwrap().fetch_report().unwrap()
+        ClusterMonitor::open_cluster(&self.directory)
+            .unwrap()
+            .fetch_report()
+            .unwrap()
     }
 
     /// Waits until `is_done` holds. Fails at once if a replica crashes or holds evidence.
     #[track_caller]
-    pub fn wait_for_status(&mut self, description: &str, is_done: impl Fn(&StatusReport) -> bool) -> StatusReport {
+    pub fn wait_for_status(
+        &mut self,
+        description: &str,
+        is_done: impl Fn(&StatusReport) -> bool,
+    ) -> StatusReport {
         let monitor = ClusterMonitor::open_cluster(&self.directory).unwrap();
         let check_report = |report: &StatusReport| {
             self.processes.check_for_failure().unwrap();
-            assert!(report.replicas.iter().all(|replica| replica.evidence.is_empty()), "{report}");
+            assert!(
+                report
+                    .replicas
+                    .iter()
+                    .all(|replica| replica.evidence.is_empty()),
+                "{report}"
+            );
             is_done(report)
         };
         let report = monitor.poll_until(TIMEOUT, check_report).unwrap();
-        assert!(is_done(&report), "timeout waiting until {description}:\n{report}");
+        assert!(
+            is_done(&report),
+            "timeout waiting until {description}:\n{report}"
+        );
         report
     }
 
     #[track_caller]
     pub fn wait_for_leader(&mut self) -> ReplicaReport {
-        let report = self.wait_for_status("a replica leads", |report| report.find_leader().is_some());
+        let report =
+            self.wait_for_status("a replica leads", |report| report.find_leader().is_some());
         report.find_leader().unwrap().clone()
     }
 
     /// Waits until every replica has matched a checkpoint that covers all that is committed now.
     #[track_caller]
     pub fn wait_for_new_checkpoint(&mut self) {
-        let newest = self.fetch_report().replicas.iter().filter_map(|replica| replica.stable_checkpoint).max();
+        let newest = self
+            .fetch_report()
+            .replicas
+            .iter()
+            .filter_map(|replica| replica.stable_checkpoint)
+            .max();
         let minimum = newest.map(|number| number + 2);
         self.wait_for_status("every replica matches a new checkpoint", |report| {
-            report.is_all_ready() && report.replicas.iter().all(|replica| replica.stable_checkpoint >= minimum)
+            report.is_all_ready()
+                && report
+                    .replicas
+                    .iter()
+                    .all(|replica| replica.stable_checkpoint >= minimum)
         });
     }
 }
@@ -159,7 +220,9 @@ impl Drop for TestCluster {
         for index in (0..self.processes.get_replica_count()).filter(|_| thread::panicking()) {
             let log = fs::read_to_string(self.directory.get_log_path(index)).unwrap_or_default();
             let skipped_count = log.lines().count().saturating_sub(PRINTED_LOG_LINE_COUNT);
-            log.lines().skip(skipped_count).for_each(|line| eprintln!("replica {index}: {line}"));
+            log.lines()
+                .skip(skipped_count)
+                .for_each(|line| eprintln!("replica {index}: {line}"));
         }
     }
 }

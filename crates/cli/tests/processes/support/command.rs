@@ -38,8 +38,12 @@ impl CommandResult {
     /// Asserts an error exit, not a panic, with `expected_message` on standard error.
     #[track_caller]
     pub fn expect_failure(&self, expected_message: &str) -> &Self {
-        let is_expected = matches!(self.exit_code, Some(1..=3)) && self.stderr.contains(expected_message);
-        assert!(is_expected, "expected_message={expected_message:?}: {self:#?}");
+        let is_expected =
+            matches!(self.exit_code, Some(1..=3)) && self.stderr.contains(expected_message);
+        assert!(
+            is_expected,
+            "expected_message={expected_message:?}: {self:#?}"
+        );
         self
     }
 }
@@ -60,13 +64,25 @@ pub struct BackgroundCommand {
 impl BackgroundCommand {
     /// Starts what [`run_command`] runs.
     pub fn start_program(directory: &Path, arguments: &str) -> Self {
-        Self::start_command(Command::new(PROGRAM).current_dir(directory).arg("--json").args(arguments.split_whitespace()))
+        Self::start_command(
+            Command::new(PROGRAM)
+                .current_dir(directory)
+                .arg("--json")
+                .args(arguments.split_whitespace()),
+        )
     }
 
     pub fn start_command(command: &mut Command) -> Self {
         let (stdout, stderr) = (NamedTempFile::new().unwrap(), NamedTempFile::new().unwrap());
-        command.stdin(Stdio::null()).stdout(stdout.reopen().unwrap()).stderr(stderr.reopen().unwrap());
-        Self { child: command.spawn().unwrap(), stdout, stderr }
+        command
+            .stdin(Stdio::null())
+            .stdout(stdout.reopen().unwrap())
+            .stderr(stderr.reopen().unwrap());
+        Self {
+            child: command.spawn().unwrap(),
+            stdout,
+            stderr,
+        }
     }
 
     pub fn send_signal(&self, signal: Signal) {
@@ -79,14 +95,19 @@ impl BackgroundCommand {
         wait_until(&format!("the command prints {expected_message:?}"), || {
             let has_exited = self.child.try_wait().unwrap().is_some();
             let stderr = fs::read_to_string(&self.stderr).unwrap();
-            assert!(!has_exited || stderr.contains(expected_message), "the command exited: {stderr}");
+            assert!(
+                !has_exited || stderr.contains(expected_message),
+                "the command exited: {stderr}"
+            );
             stderr.contains(expected_message)
         });
     }
 
     #[track_caller]
     pub fn wait_for_exit(mut self) -> CommandResult {
-        wait_until("the command exits", || self.child.try_wait().unwrap().is_some());
+        wait_until("the command exits", || {
+            self.child.try_wait().unwrap().is_some()
+        });
         CommandResult {
             exit_code: self.child.wait().unwrap().code(),
             stdout: fs::read_to_string(&self.stdout).unwrap(),

@@ -6,7 +6,9 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use heronfield_client::{Client, WriteId};
-use heronfield_protocol::{AccountId, Amount, Command, Detail, Operation, Outcome, Reference, ResultCode, Transfer};
+use heronfield_protocol::{
+    AccountId, Amount, Command, Detail, Operation, Outcome, Reference, ResultCode, Transfer,
+};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
@@ -41,9 +43,15 @@ impl Load {
         let shared = Arc::<SharedState>::default();
         let start_bank = |bank_id| {
             let (client, shared) = (cluster.connect_bank(bank_id), shared.clone());
-            (client.clone(), thread::spawn(move || send_transfers(&client, &shared)))
+            (
+                client.clone(),
+                thread::spawn(move || send_transfers(&client, &shared)),
+            )
         };
-        Self { banks: (1..=BANK_COUNT).map(start_bank).collect(), shared }
+        Self {
+            banks: (1..=BANK_COUNT).map(start_bank).collect(),
+            shared,
+        }
     }
 
     pub fn get_saved_count(&self) -> u64 {
@@ -54,19 +62,32 @@ impl Load {
     #[track_caller]
     pub fn wait_for_transfers(&self, transfer_count: u64) {
         let expected_count = self.get_saved_count() + transfer_count;
-        wait_until(&format!("{transfer_count} more transfers are saved"), || self.get_saved_count() >= expected_count);
+        wait_until(
+            &format!("{transfer_count} more transfers are saved"),
+            || self.get_saved_count() >= expected_count,
+        );
     }
 
     /// Stops the load and asserts that the ledger holds exactly the saved transfers: each under its
     /// original sequence number, with no gap or repetition, and with the balances that follow.
     pub fn verify_ledger(mut self) {
         self.shared.is_stopped.store(true, Ordering::Relaxed);
-        let banks = Vec::from_iter(self.banks.drain(..).map(|(client, thread)| (client, thread.join().unwrap())));
+        let banks = Vec::from_iter(
+            self.banks
+                .drain(..)
+                .map(|(client, thread)| (client, thread.join().unwrap())),
+        );
         let all_transfers = || banks.iter().flat_map(|(_, transfers)| transfers);
         let mut sequences = Vec::from_iter(all_transfers().map(|saved| saved.sequence));
         sequences.sort_unstable();
-        let mismatch = sequences.into_iter().zip(1..).find(|(actual, expected)| actual != expected);
-        assert_eq!(mismatch, None, "the sequence numbers have a gap or a repetition");
+        let mismatch = sequences
+            .into_iter()
+            .zip(1..)
+            .find(|(actual, expected)| actual != expected);
+        assert_eq!(
+            mismatch, None,
+            "the sequence numbers have a gap or a repetition"
+        );
 
         let mut expected_balances = vec![OPENING_BALANCE; ACCOUNT_COUNT as usize + 1];
         for SavedTransfer { transfer, .. } in all_transfers() {
@@ -89,7 +110,10 @@ impl Drop for Load {
 }
 
 fn list_accounts(client: &Client) -> Vec<AccountId> {
-    (client.get_bank_id().0.into()..=ACCOUNT_COUNT).step_by(BANK_COUNT as usize).map(AccountId).collect()
+    (client.get_bank_id().0.into()..=ACCOUNT_COUNT)
+        .step_by(BANK_COUNT as usize)
+        .map(AccountId)
+        .collect()
 }
 
 fn send_transfers(client: &Client, shared: &SharedState) -> Vec<SavedTransfer> {
@@ -97,15 +121,39 @@ fn send_transfers(client: &Client, shared: &SharedState) -> Vec<SavedTransfer> {
     let own_accounts = list_accounts(client);
     let mut saved_transfers: Vec<SavedTransfer> = Vec::new();
     while !shared.is_stopped.load(Ordering::Relaxed) {
-        let batch: [_; BATCH_SIZE] = std::array::from_fn(|_| (WriteId::generate(), draw_transfer(&own_accounts, &mut random)));
-        let operations = batch.clone().map(|(write_id, transfer)| write_id.build_write(Command::Transfer(transfer)));
-        let previous_sequence = saved_transfers.iter().rev().take(BATCH_SIZE).map(|saved| saved.sequence).max();
-        for ((write_id, transfer), outcome) in batch.into_iter().zip(execute_until_answered(client, &operations)) {
+        let batch: [_; BATCH_SIZE] = std::array::from_fn(|_| {
+            (
+                WriteId::generate(),
+                draw_transfer(&own_accounts, &mut random),
+            )
+        });
+        let operations = batch
+            .clone()
+            .map(|(write_id, transfer)| write_id.build_write(Command::Transfer(transfer)));
+        let previous_sequence = saved_transfers
+            .iter()
+            .rev()
+            .take(BATCH_SIZE)
+            .map(|saved| saved.sequence)
+            .max();
+        for ((write_id, transfer), outcome) in batch
+            .into_iter()
+            .zip(execute_until_answered(client, &operations))
+        {
             assert_eq!(outcome.result, ResultCode::Ok, "{transfer:?}");
-            assert!(Some(outcome.sequence) > previous_sequence, "{write_id:?} precedes a transfer saved before it was sent");
-            saved_transfers.push(SavedTransfer { write_id, transfer, sequence: outcome.sequence });
+            assert!(
+                Some(outcome.sequence) > previous_sequence,
+                "{write_id:?} precedes a transfer saved before it was sent"
+            );
+            saved_transfers.push(SavedTransfer {
+                write_id,
+                transfer,
+                sequence: outcome.sequence,
+            });
         }
-        shared.saved_count.fetch_add(BATCH_SIZE as u64, Ordering::Relaxed);
+        shared
+            .saved_count
+            .fetch_add(BATCH_SIZE as u64, Ordering::Relaxed);
         thread::sleep(BATCH_INTERVAL);
     }
     saved_transfers
@@ -115,7 +163,9 @@ fn draw_transfer(own_accounts: &[AccountId], random: &mut SmallRng) -> Transfer<
     let debit_account = own_accounts[random.random_range(0..own_accounts.len())];
     Transfer {
         debit_account,
-        credit_account: AccountId((debit_account.0 - 1 + random.random_range(1..ACCOUNT_COUNT)) % ACCOUNT_COUNT + 1),
+        credit_account: AccountId(
+            (debit_account.0 - 1 + random.random_range(1..ACCOUNT_COUNT)) % ACCOUNT_COUNT + 1,
+        ),
         amount: Amount(random.random_range(1..100_000)),
         currency: None,
         reference: Reference::new("load").unwrap(),
@@ -127,7 +177,10 @@ fn execute_until_answered(client: &Client, operations: &[Operation<'_>]) -> Vec<
     loop {
         match Result::from_iter(pollster::block_on(client.execute_batch(operations))) {
             Ok(outcomes) => return outcomes,
-            Err(error) => assert!(Instant::now() < deadline, "no answer within {TIMEOUT:?}: {error}"),
+            Err(error) => assert!(
+                Instant::now() < deadline,
+                "no answer within {TIMEOUT:?}: {error}"
+            ),
         }
     }
 }
@@ -135,8 +188,13 @@ fn execute_until_answered(client: &Client, operations: &[Operation<'_>]) -> Vec<
 fn verify_balances(client: &Client, expected_balances: &[i64]) {
     let reads = Vec::from_iter(list_accounts(client).into_iter().map(Operation::GetAccount));
     for outcome in execute_until_answered(client, &reads) {
-        let Detail::Account(account) = outcome.detail else { panic!("a read failed: {outcome:?}") };
-        assert_eq!(account.balance.0, expected_balances[account.account_id.0 as usize], "{account:?}");
+        let Detail::Account(account) = outcome.detail else {
+            panic!("a read failed: {outcome:?}")
+        };
+        assert_eq!(
+            account.balance.0, expected_balances[account.account_id.0 as usize],
+            "{account:?}"
+        );
     }
 }
 
@@ -144,8 +202,15 @@ fn verify_lookups(client: &Client, transfers: &[SavedTransfer]) {
     for batch in transfers.chunks(LOOKUP_BATCH_SIZE) {
         let lookups = Vec::from_iter(batch.iter().map(|saved| saved.write_id.build_lookup()));
         for (saved, outcome) in batch.iter().zip(execute_until_answered(client, &lookups)) {
-            let Detail::StoredWrite(stored) = outcome.detail else { panic!("{:?} is lost: {outcome:?}", saved.write_id) };
-            assert_eq!((outcome.result, stored.sequence), (ResultCode::Ok, saved.sequence), "{:?}", saved.write_id);
+            let Detail::StoredWrite(stored) = outcome.detail else {
+                panic!("{:?} is lost: {outcome:?}", saved.write_id)
+            };
+            assert_eq!(
+                (outcome.result, stored.sequence),
+                (ResultCode::Ok, saved.sequence),
+                "{:?}",
+                saved.write_id
+            );
         }
     }
 }

@@ -20,14 +20,21 @@ pub const TIMEOUT: Duration = Duration::from_secs(60);
 pub fn wait_until(description: &str, mut is_done: impl FnMut() -> bool) {
     let deadline = Instant::now() + TIMEOUT;
     while !is_done() {
-        assert!(Instant::now() < deadline, "timeout waiting until {description}");
+        assert!(
+            Instant::now() < deadline,
+            "timeout waiting until {description}"
+        );
         std::thread::sleep(Duration::from_millis(20));
     }
 }
 
 /// Returns the entries of `directory`, sorted by name.
 pub fn list_entries(directory: &Path) -> Vec<PathBuf> {
-    let mut paths = Vec::from_iter(fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()));
+    let mut paths = Vec::from_iter(
+        fs::read_dir(directory)
+            .unwrap()
+            .map(|entry| entry.unwrap().path()),
+    );
     paths.sort();
     paths
 }

@@ -1,0 +1,99 @@
+//! The state that the genesis file commits to.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use heronfield_ledger::{HashSeed, Tables};
+use heronfield_protocol::{Digest, Genesis};
+use heronfield_state::{OpeningWriter, share_state_directory};
+use heronfield_storage::{FileSystem, OsFileSystem};
+use rayon::prelude::*;
+use tempfile::TempDir;
+
+use super::prefill::prefill_history;
+use crate::accounts_file::OpeningAccount;
+use crate::progress::start_spinner;
+
+/// An opening state in a temporary directory, which is removed when this is dropped.
+pub struct OpeningState {
+    /// The `state_root` of the genesis file.
+    pub root: Digest,
+    /// The accounts in their original order, with the balances after any prefill.
+    pub accounts: Vec<OpeningAccount>,
+    directory: TempDir,
+}
+
+impl OpeningState {
+    /// Fills a replica's state directory with hard links to the files of this state.
+    pub fn link_into(&self, state_directory: &Path) -> Result<()> {
+        let file_system: Arc<dyn FileSystem> = Arc::new(OsFileSystem);
+        Ok(share_state_directory(
+            &file_system,
+            self.directory.path(),
+            state_directory,
+        )?)
+    }
+}
+
+/// Writes the state of `genesis` and `accounts`, with `history_bytes` of executed transfers, into a
+/// temporary directory below `parent`. The `state_root` of `genesis` is ignored.
+pub fn write_opening_state(
+    parent: &Path,
+    genesis: &Genesis,
+    mut accounts: Vec<OpeningAccount>,
+    history_bytes: u64,
+) -> Result<OpeningState> {
+    let directory = TempDir::with_prefix_in("opening-state-", parent)
+        .with_context(|| format!("cannot create a directory in {}", parent.display()))?;
+    let tables = build_tables(genesis, &accounts)?;
+    let mut writer = OpeningWriter::new(
+        Arc::new(OsFileSystem),
+        directory.path(),
+        &genesis.parameters,
+        tables,
+    )?;
+    if history_bytes > 0 {
+        prefill_history(&mut writer, genesis, &accounts, history_bytes)?;
+    }
+    let _spinner = start_spinner("Writing the opening state");
+    let state = writer.finish()?;
+    accounts.par_iter_mut().for_each(|account| {
+        let (_, current) = state
+            .tables
+            .get_account(account.account_id)
+            .expect("no account is ever removed");
+        account.balance = current.balance;
+    });
+    Ok(OpeningState {
+        root: state.state_root,
+        accounts,
+        directory,
+    })
+}
+
+/// Returns the root that [`write_opening_state`] gives without history.
+pub(super) fn compute_opening_root(
+    genesis: &Genesis,
+    accounts: &[OpeningAccount],
+) -> Result<Digest> {
+    Ok(heronfield_state::compute_opening_root(&mut build_tables(
+        genesis, accounts,
+    )?))
+}
+
+fn build_tables(genesis: &Genesis, accounts: &[OpeningAccount]) -> Result<Tables> {
+    let _spinner = start_spinner("Building the tables");
+    // The root must not depend on the order of the rows in the file.
+    let mut sorted_accounts = accounts.to_vec();
+    sorted_accounts.par_sort_unstable_by_key(|account| account.account_id);
+    let operator_keys = Vec::from_iter(genesis.replicas.iter().map(|replica| replica.operator_key));
+    let seed = HashSeed(rand::random());
+    Ok(Tables::build_opening(
+        &genesis.parameters,
+        &operator_keys,
+        &genesis.banks,
+        sorted_accounts,
+        seed,
+    )?)
+}

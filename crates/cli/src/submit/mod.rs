@@ -13,16 +13,16 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use heronfield_client::{BankConfig, Client};
 use heronfield_gateway::execution::{WriteStatus, get_result_name};
 use heronfield_gateway::iso20022::{self, BankDirectory, Document};
-use heronfield_gateway::table::{DecimalSeparator, TableOptions};
-use heronfield_gateway::text::{Encoding, decode_text};
+use heronfield_gateway::table::TableOptions;
+use heronfield_gateway::text::decode_text;
 use heronfield_gateway::time::DateOrder;
 use heronfield_gateway::transfer_file::{self, TransferRow};
 use result_file::ResultFile;
 use summary::Summary;
 
-use crate::Output;
 use crate::progress::{start_byte_progress, start_item_progress};
 use crate::system::run_async;
+use crate::{Output, TextFormat};
 
 const READ_BUFFER_BYTES: usize = 256 << 10;
 
@@ -40,13 +40,8 @@ pub struct SubmitArguments {
     /// Where to write the results [default: FILE.results.csv, or FILE.pacs.002.xml]
     #[arg(long, value_name = "FILE")]
     results: Option<PathBuf>,
-    /// The encoding of a file without a byte-order mark, such as windows-1252 [default: utf-8]
-    #[arg(long, value_parser = |label: &str| Encoding::for_label(label.as_bytes()).ok_or("unknown encoding"))]
-    encoding: Option<&'static Encoding>,
-    /// The decimal separator in CSV amounts [default: refuse ambiguous amounts]
-    #[arg(long, value_parser = PossibleValuesParser::new(["point", "comma"])
-        .map(|name| if name == "point" { DecimalSeparator::Point } else { DecimalSeparator::Comma }))]
-    decimal_separator: Option<DecimalSeparator>,
+    #[command(flatten)]
+    format: TextFormat,
     /// The order of day and month in CSV dates [default: refuse ambiguous dates]
     #[arg(long, value_parser = PossibleValuesParser::new(["day-first", "month-first"])
         .map(|name| if name == "day-first" { DateOrder::DayFirst } else { DateOrder::MonthFirst }))]
@@ -99,14 +94,14 @@ pub fn run_submit(arguments: SubmitArguments, output: &Output) -> Result<()> {
 fn read_content(arguments: &SubmitArguments) -> Result<Content> {
     let file = File::open(&arguments.file)?;
     let progress = start_byte_progress("Validating", file.metadata()?.len());
-    let text = decode_text(progress.wrap_read(file), arguments.encoding);
+    let text = decode_text(progress.wrap_read(file), arguments.format.encoding);
     let mut text = BufReader::with_capacity(READ_BUFFER_BYTES, text);
     if text.fill_buf()?.trim_ascii_start().starts_with(b"<") {
         return Ok(Content::Iso20022(iso20022::read_document(text)?));
     }
     let options = TableOptions {
         encoding: None,
-        decimal_separator: arguments.decimal_separator,
+        decimal_separator: arguments.format.decimal_separator,
         date_order: arguments.date_order,
     };
     Ok(Content::Csv(transfer_file::read_rows(text, options)?))

@@ -83,8 +83,8 @@ impl FileContents {
         &self.cached
     }
 
-    pub fn get_synced_bytes(&self) -> &[u8] {
-        &self.synced
+    pub fn has_unsynced_changes(&self) -> bool {
+        !self.unsynced_changes.is_empty()
     }
 
     pub fn write_at(&mut self, offset: usize, data: &[u8]) {

@@ -28,7 +28,6 @@ use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
 
-use contents::FileContents;
 pub use contents::PowerLoss;
 use tree::Tree;
 
@@ -155,13 +154,17 @@ impl SimulatedDisk {
         self.state.lock().tree.list_files(directory)
     }
 
-    /// Calls `inspect` with the contents of the file `path` as of its last sync.
-    ///
-    /// # Panics
-    ///
-    /// If the file does not exist.
-    pub fn inspect_synced_contents<T>(&self, path: &Path, inspect: impl FnOnce(&[u8]) -> T) -> T {
-        self.access_file(path, |contents| inspect(contents.get_synced_bytes()))
+    /// Returns whether a power loss could change the contents of a file below `directory`.
+    pub fn has_unsynced_writes(&self, directory: &Path) -> bool {
+        self.state.lock().tree.has_unsynced_writes(directory)
+    }
+
+    /// Returns a separate disk that holds only what has been synced on this one.
+    pub fn copy_synced_state(&self) -> Self {
+        let copy = Self::new(0);
+        copy.state.lock().tree = self.state.lock().tree.clone();
+        copy.lose_power_with(PowerLoss::DropAll);
+        copy
     }
 
     /// Inverts the bit `bit_index` of the file `path`, in the cache and on the device.
@@ -170,7 +173,11 @@ impl SimulatedDisk {
     ///
     /// If the file does not exist.
     pub fn flip_bit(&self, path: &Path, bit_index: u64) {
-        self.access_file(path, |contents| contents.flip_bit(bit_index));
+        let tree = &mut self.state.lock().tree;
+        match tree.find_file(path) {
+            Ok(file_id) => tree.get_file(file_id).contents.flip_bit(bit_index),
+            Err(error) => panic!("cannot flip a bit in {}: {error}", path.display()),
+        }
     }
 
     /// Returns a copy of everything that a reader sees now, as a backup tool would make it.
@@ -190,13 +197,5 @@ impl SimulatedDisk {
     /// Kills the process and removes all files and directories.
     pub fn wipe_contents(&self) {
         self.restore_snapshot(&DiskSnapshot(Tree::new()));
-    }
-
-    fn access_file<T>(&self, path: &Path, access: impl FnOnce(&mut FileContents) -> T) -> T {
-        let tree = &mut self.state.lock().tree;
-        match tree.find_file(path) {
-            Ok(file_id) => access(&mut tree.get_file(file_id).contents),
-            Err(error) => panic!("cannot access {}: {error}", path.display()),
-        }
     }
 }

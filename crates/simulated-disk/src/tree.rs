@@ -163,6 +163,11 @@ impl Tree {
         vec![(path.to_owned(), self.get_file_length(file_id))]
     }
 
+    pub fn has_unsynced_writes(&self, path: &Path) -> bool {
+        self.find_node(path)
+            .is_ok_and(|node| self.has_unsynced_writes_below(node))
+    }
+
     pub fn sync_directory(&mut self, path: &Path) -> io::Result<()> {
         let directory_index = self.find_directory(path)?;
         let directory = &mut self.directories[directory_index];
@@ -197,6 +202,16 @@ impl Tree {
             inode.contents.lose_power(power_loss, random);
         }
         self.collect_unreachable_files();
+    }
+
+    fn has_unsynced_writes_below(&self, node: Node) -> bool {
+        match node {
+            Node::File(file_id) => self.files[&file_id].contents.has_unsynced_changes(),
+            Node::Directory(directory_index) => {
+                let mut children = self.directories[directory_index].cached_entries.values();
+                children.any(|&child| self.has_unsynced_writes_below(child))
+            }
+        }
     }
 
     fn get_file_length(&self, file_id: FileId) -> u64 {

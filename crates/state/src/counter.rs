@@ -24,6 +24,19 @@ pub enum StateCounter {
 }
 
 impl StateCounter {
+    /// Every counter.
+    pub const ALL: &[Self] = &[
+        Self::ImageWritten,
+        Self::SegmentExpired,
+        Self::SegmentFetched,
+        Self::ImageFetched,
+        Self::InvalidAnswer,
+        Self::Retargeted,
+        Self::SynchronizedInMemory,
+        Self::Repaired,
+        Self::Diverged,
+    ];
+
     /// Returns a snake-case name.
     pub fn get_name(self) -> &'static str {
         match self {

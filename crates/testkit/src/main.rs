@@ -5,6 +5,7 @@ use std::process::ExitCode;
 use clap::{Parser, Subcommand};
 use heronfield::GlobalOptions;
 use heronfield_testkit::check::{CheckOptions, run_check};
+use heronfield_testkit::simulation::command::SimulateOptions;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -25,11 +26,13 @@ enum Command {
     #[command(after_help = "Example:\n  heronfield-testkit check \
         --accounts-file network/accounts.csv --history history.csv")]
     Check(CheckOptions),
+    Simulate(SimulateOptions),
 }
 
 fn main() -> ExitCode {
     let CommandLine { options, command } = CommandLine::parse();
     options.run_main(|output| match command {
         Command::Check(options) => run_check(&options, output),
+        Command::Simulate(options) => options.run_command(output),
     })
 }

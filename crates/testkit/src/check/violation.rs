@@ -25,6 +25,14 @@ pub enum ViolationKind {
     WrongBalance,
     /// A replica signed two different messages of one kind for one view or slot.
     ConflictingSignatures,
+    /// Replicas executed different or uncommitted blocks, or computed different checkpoints.
+    Disagreement,
+    /// A replica answered a bank, or trusted its state, before that matched a stable certificate.
+    AnswerBeforeReady,
+    /// A replica discarded log beyond the newest checkpoint with q signatures.
+    TruncationBeforeStable,
+    /// A signature left a replica before its voting record was durable.
+    SignatureBeforeSync,
     /// Transfers were waiting and none was saved for too long.
     CommitStall,
     /// One transfer was saved at two sequence numbers.
@@ -46,7 +54,11 @@ impl ViolationKind {
             Self::SequenceReused | Self::ResultChanged | Self::LostTransfer => "P1",
             Self::RealTimeOrder | Self::WrongResult | Self::WrongBalance => "P2",
             Self::ConflictingSignatures => "P3",
+            Self::Disagreement => "P1",
+            Self::AnswerBeforeReady => "P4",
             Self::CommitStall => "P5",
+            Self::TruncationBeforeStable => "P6",
+            Self::SignatureBeforeSync => "P7",
             Self::DuplicateExecution | Self::UnexplainedWrites | Self::LoadNotVerified => "P8",
             Self::UnexpectedExit | Self::NotRecovered => "recovery",
         }

@@ -3,12 +3,16 @@
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use heronfield_protocol::outcome::{Detail, decode_outcomes, encode_outcomes};
 use heronfield_protocol::peer_message::LatestCertificates;
-use heronfield_protocol::{Height, PeerMessage, Reply, Request, decode, encode};
+use heronfield_protocol::request::MAX_REQUEST_OPERATIONS;
+use heronfield_protocol::{Height, PeerMessage, Reply, Request, ResultCode, decode, encode};
 use heronfield_state::TransferMessage;
 use rand::{Rng, RngExt};
 
 use super::{Delayed, Liar};
+
+const MIN_OUTCOME_BYTES: usize = 3;
 
 /// Flips a bit, or overwrites up to eight bytes with 0xFF, which makes a length or an index huge.
 fn corrupt_bytes(bytes: &mut [u8], random: &mut impl Rng) {
@@ -37,12 +41,20 @@ pub fn corrupt_encoding<T: BorshSerialize + BorshDeserialize>(
 
 /// Returns a reply with other outcomes. It depends only on `reply`, so that liars agree.
 pub fn falsify_reply(reply: Reply) -> Reply {
-    let mut payload = reply.payload.to_vec();
-    if let Some(byte) = payload.last_mut() {
-        *byte ^= 1;
+    // The payload does not state its number of outcomes, but only the right number decodes.
+    let max_count = (reply.payload.len() / MIN_OUTCOME_BYTES).min(MAX_REQUEST_OPERATIONS);
+    let mut counts = (1..=max_count).rev();
+    let outcomes = counts.find_map(|count| decode_outcomes(&reply.payload, count).ok());
+    let mut outcomes = outcomes.unwrap_or_default();
+    for outcome in &mut outcomes {
+        match (&mut outcome.detail, outcome.result) {
+            (Detail::Account(account), _) => account.balance.0 ^= 1 << 20,
+            (_, ResultCode::Ok) => outcome.result = ResultCode::InsufficientFunds,
+            _ => outcome.result = ResultCode::Ok,
+        }
     }
     Reply {
-        payload: payload.into(),
+        payload: encode_outcomes(&outcomes).into(),
         ..reply
     }
 }

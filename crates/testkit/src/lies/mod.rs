@@ -86,6 +86,21 @@ pub fn is_censored(bank_id: BankId) -> bool {
     bank_id.0 % 100 == 1
 }
 
+/// Removes from `message` what could show the stages of `index` a signature that a liar or a twin
+/// has made with their key. They would conclude that their voting record is lost, and stop voting.
+pub fn hide_own_signatures(message: &mut PeerMessage, index: ReplicaIndex) {
+    let certificates = match message {
+        PeerMessage::Heartbeat(heartbeat) => &mut heartbeat.certificates,
+        PeerMessage::HandshakeResponse(response) => {
+            response.witnessed = WitnessedVotes::default();
+            &mut response.certificates
+        }
+        _ => return,
+    };
+    let commit = &mut certificates.commit;
+    commit.take_if(|commit| commit.list_votes().any(|vote| vote.signer == index));
+}
+
 /// A message to send after an extra delay.
 pub type Delayed<M> = (Duration, M);
 
@@ -161,6 +176,7 @@ impl Liar {
         sender: ReplicaIndex,
         mut message: PeerMessage,
     ) -> Option<PeerMessage> {
+        hide_own_signatures(&mut message, self.signer.index);
         match (self.lie, &mut message) {
             (Lie::Censor, PeerMessage::Requests(requests)) => {
                 requests.retain(|request| !is_censored(request.get_header().bank_id));

@@ -1,0 +1,83 @@
+//! One whole run from a seed: start, random faults, recovery and the final checks.
+
+use std::time::Duration;
+
+use clap::ValueEnum;
+use heronfield_protocol::ReplicaIndex;
+use rand::seq::SliceRandom;
+
+use super::random::Random;
+use super::schedule::FaultSchedule;
+use super::{Coverage, Settings, Simulation};
+use crate::check::Violations;
+use crate::lies::Lie;
+
+/// The result of one seed.
+#[derive(Clone, Debug)]
+pub struct SeedReport {
+    /// The promises that were broken. The run ends at the first.
+    pub violations: Violations,
+    /// How often each path was reached.
+    pub coverage: Coverage,
+    /// The simulated duration of the run.
+    pub simulated_time: Duration,
+    /// The simulated time from the end of the faults to the first answer.
+    pub resume_time: Duration,
+    /// The number of calls that were answered.
+    pub answered_call_count: usize,
+    /// Equal for two runs only if they exchanged the same packets at the same times.
+    pub trace_hash: u64,
+}
+
+/// Runs the simulation that `seed` determines.
+pub fn run_seed(seed: u64) -> SeedReport {
+    let mut random = Random::new(seed);
+    let mut settings = Settings::draw_settings(&mut random);
+    let liars = draw_byzantine_replicas(&mut settings, &mut random);
+    tracing::info!(?settings, ?liars);
+    let mut simulation = Simulation::start_cluster(settings, random.draw_seed());
+    for (replica, lie) in liars {
+        simulation.set_lie(replica.into(), Some(lie));
+    }
+    let duration = Duration::from_secs(random.draw_item(&[2, 5, 10]));
+    FaultSchedule::new(random.draw_seed(), &simulation).run_faults(&mut simulation, duration);
+    let resume_time = simulation.check_commits_resume();
+    simulation.check_replicas_recover();
+    simulation.check_history();
+    SeedReport {
+        violations: simulation.get_violations().clone(),
+        coverage: simulation.get_coverage().clone(),
+        simulated_time: simulation.get_time(),
+        resume_time,
+        answered_call_count: simulation.count_answered_calls(),
+        trace_hash: simulation.get_trace_hash(),
+    }
+}
+
+/// Draws up to f Byzantine replicas. Adds the twins to `settings` and returns the liars.
+fn draw_byzantine_replicas(
+    settings: &mut Settings,
+    random: &mut Random,
+) -> Vec<(ReplicaIndex, Lie)> {
+    let mut replicas: Vec<_> = (0..)
+        .map(ReplicaIndex)
+        .take(settings.replica_count)
+        .collect();
+    // Without a shuffle the liars lead the first views that commit, one after the other.
+    replicas.rotate_left(1);
+    if random.draw_bool(0.5) {
+        replicas.shuffle(&mut random.0);
+    }
+    replicas.truncate(random.draw_index(settings.get_fault_limit() + 1));
+    let common_lie = random.draw_item(Lie::value_variants());
+    let mut liars = Vec::new();
+    for replica in replicas {
+        match random.draw_index(6) {
+            0 => settings.twins.push(replica),
+            1 => liars.push((replica, Lie::Equivocate)),
+            2 => liars.push((replica, random.draw_item(Lie::value_variants()))),
+            _ => liars.push((replica, common_lie)),
+        }
+    }
+    liars
+}

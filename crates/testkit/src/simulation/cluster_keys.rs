@@ -1,0 +1,122 @@
+//! The keys, the genesis file and the opening state of a simulated cluster.
+
+use std::path::Path;
+
+use heronfield_ledger::{HashSeed, Tables};
+use heronfield_protocol::{
+    AccountId, Amount, BankId, Committee, Currency, FORMAT_VERSION, Genesis, GenesisBank,
+    GenesisReplica, PublicKey, ReplicaIndex, SigningKey, Timestamp,
+};
+use heronfield_simulated_disk::{DiskSnapshot, SimulatedDisk};
+use heronfield_state::OpeningWriter;
+use heronfield_storage::Identity;
+
+use super::bank::get_bank_id;
+use super::machine::STATE_PATH;
+use super::random::Random;
+use super::settings::Settings;
+use crate::check::OpeningAccount;
+
+/// The calendar time at which every simulation starts.
+pub const GENESIS_TIME: Timestamp = Timestamp(1_800_000_000_000_000);
+/// Indexed by [`OpeningAccount::currency`].
+const CURRENCIES: [Currency; 2] = [Currency::EUR, Currency::USD];
+
+pub struct ClusterKeys {
+    pub genesis: Genesis,
+    pub committee: Committee,
+    pub consensus_keys: Vec<SigningKey>,
+    /// The honest banks' keys, and last the lying bank's.
+    pub bank_keys: Vec<SigningKey>,
+}
+
+impl ClusterKeys {
+    /// Draws the keys. Also returns a disk that holds only the opening state.
+    pub fn create_cluster(settings: &Settings, random: &mut Random) -> (Self, DiskSnapshot) {
+        let consensus_keys = draw_keys(settings.replica_count, random);
+        let bank_keys = draw_keys(settings.bank_count + 1, random);
+        let replicas = consensus_keys.iter().map(|key| GenesisReplica {
+            consensus_key: key.get_public_key(),
+            tls_key: PublicKey(random.draw_bytes()),
+            operator_key: PublicKey(random.draw_bytes()),
+        });
+        let banks = bank_keys
+            .iter()
+            .enumerate()
+            .map(|(index, key)| GenesisBank {
+                bank_id: get_bank_id(index),
+                public_key: key.get_public_key(),
+                bic: None,
+                settlement_accounts: Default::default(),
+            });
+        let mut genesis = Genesis {
+            format_version: FORMAT_VERSION,
+            timestamp: GENESIS_TIME,
+            state_root: Default::default(),
+            parameters: settings.parameters,
+            replicas: replicas.collect(),
+            banks: banks.collect(),
+        };
+        let disk = SimulatedDisk::new(0);
+        write_opening_state(&disk, &mut genesis, settings).expect("the settings are valid");
+        let keys = Self {
+            committee: genesis.build_committee(),
+            genesis,
+            consensus_keys,
+            bank_keys,
+        };
+        (keys, disk.take_snapshot())
+    }
+
+    pub fn get_identity(&self, index: ReplicaIndex) -> Identity {
+        Identity {
+            cluster_id: self.committee.get_cluster_id().0.0,
+            replica_index: index.0.into(),
+        }
+    }
+}
+
+/// Returns the accounts of all banks. The third account of each bank has a second currency.
+pub fn list_opening_accounts(settings: &Settings) -> impl Iterator<Item = OpeningAccount> {
+    (0..=settings.bank_count).flat_map(move |bank_index| {
+        (0..settings.accounts_per_bank).map(move |account_index| OpeningAccount {
+            account_id: settings.get_account_id(bank_index, account_index),
+            bank_id: get_bank_id(bank_index).0,
+            currency: u16::from(account_index == 2),
+            balance: 1_000,
+            credit_limit: 100 * (account_index as i64 % 2),
+        })
+    })
+}
+
+fn draw_keys(key_count: usize, random: &mut Random) -> Vec<SigningKey> {
+    let seeds = std::iter::repeat_with(|| random.draw_bytes());
+    seeds.take(key_count).map(SigningKey::from_seed).collect()
+}
+
+/// Writes the opening state to `disk` and stores its root in `genesis`.
+fn write_opening_state(
+    disk: &SimulatedDisk,
+    genesis: &mut Genesis,
+    settings: &Settings,
+) -> anyhow::Result<()> {
+    genesis.validate()?;
+    let operator_keys: Vec<_> = genesis
+        .replicas
+        .iter()
+        .map(|keys| keys.operator_key)
+        .collect();
+    let accounts =
+        list_opening_accounts(settings).map(|account| heronfield_ledger::OpeningAccount {
+            account_id: AccountId(account.account_id),
+            bank_id: BankId(account.bank_id),
+            currency: CURRENCIES[usize::from(account.currency)],
+            balance: Amount(account.balance),
+            credit_limit: Amount(account.credit_limit),
+        });
+    let (parameters, seed) = (&genesis.parameters, HashSeed([0; 16]));
+    let tables = Tables::build_opening(parameters, &operator_keys, &genesis.banks, accounts, seed)?;
+    let writer = OpeningWriter::new(disk.mount(), Path::new(STATE_PATH), parameters, tables)?;
+    genesis.state_root = writer.finish()?.state_root;
+    Ok(())
+}

@@ -1,0 +1,87 @@
+//! Counts the recovery paths that a simulation reaches, to show that its faults still reach them.
+
+use std::collections::BTreeMap;
+
+use heronfield_protocol::{Evidence, PeerMessage};
+use heronfield_state::StateCounter;
+use serde::Serialize;
+
+/// The paths that a long enough run must reach, besides every [`StateCounter`].
+const REQUIRED_PATHS: &[&str] = &[
+    "block_body_fetch",
+    "block_header_fetch",
+    "crash_at_disk_operation",
+    "exit_on_disk_error",
+    "graceful_exit",
+    "loss_reported_by_peer",
+    "loss_reported_by_wal",
+    "not_ready_refusal",
+    "record_recovered",
+    "request_forward",
+    "state_synchronization",
+    "state_unavailable",
+    "timeout_on_equivocation",
+    "timeout_on_handover",
+    "timeout_on_suspects",
+    "view_change_request",
+    "view_proof_resend",
+    "vote_repeated_after_restart",
+    "wal_torn_tail",
+    "wal_truncation",
+];
+
+/// How often each named path was reached.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Coverage(BTreeMap<&'static str, u64>);
+
+impl Coverage {
+    /// Returns how often `path` was reached.
+    pub fn get_count(&self, path: &str) -> u64 {
+        self.0.get(path).copied().unwrap_or_default()
+    }
+
+    /// Adds the counts of `other`.
+    pub fn add_counts(&mut self, other: &Self) {
+        for (path, count) in &other.0 {
+            *self.0.entry(path).or_default() += count;
+        }
+    }
+
+    /// Returns the required paths that were never reached.
+    pub fn list_missing_paths(&self) -> Vec<&'static str> {
+        let state_paths = StateCounter::ALL.iter().map(|counter| counter.get_name());
+        let paths = REQUIRED_PATHS.iter().copied().chain(state_paths);
+        paths.filter(|path| self.get_count(path) == 0).collect()
+    }
+
+    /// Iterates over the paths that were reached, in alphabetical order.
+    pub fn list_counts(&self) -> impl Iterator<Item = (&'static str, u64)> {
+        self.0.iter().map(|(&path, &count)| (path, count))
+    }
+
+    pub(super) fn count_path(&mut self, path: &'static str) {
+        *self.0.entry(path).or_default() += 1;
+    }
+
+    /// Counts the path that an honest replica takes when it sends `message`.
+    pub(super) fn count_message(&mut self, message: &PeerMessage) {
+        self.count_path(match message {
+            PeerMessage::Proposal(_) => "proposal",
+            PeerMessage::Prepare(_) => "prepare_vote",
+            PeerMessage::Commit(_) => "commit_vote",
+            PeerMessage::Checkpoint(_) => "checkpoint_vote",
+            PeerMessage::Suspect(_) => "suspect",
+            PeerMessage::Timeout(timeout) => match timeout.evidence {
+                Evidence::Suspects(..) => "timeout_on_suspects",
+                Evidence::Handover(_) => "timeout_on_handover",
+                Evidence::Equivocation(_) => "timeout_on_equivocation",
+            },
+            PeerMessage::NewView(_) => "view_proof_resend",
+            PeerMessage::Requests(_) => "request_forward",
+            PeerMessage::GetBlocks { .. } => "block_header_fetch",
+            PeerMessage::GetBodies { .. } => "block_body_fetch",
+            PeerMessage::ViewChangeRequest(_) => "view_change_request",
+            _ => "other_message",
+        });
+    }
+}

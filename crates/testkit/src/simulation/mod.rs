@@ -1,0 +1,252 @@
+//! Deterministic simulation of a whole cluster on one thread.
+//!
+//! The replicas' real stages and the SDK's real session run against a simulated network, simulated
+//! disks and simulated clocks. Every choice comes from one seed, so a seed replays exactly.
+//!
+//! [`Simulation`] is the cluster, with a method for each fault; scripted scenarios call those
+//! directly. [`run_seed`] draws the settings and a schedule of faults from a seed instead.
+
+mod bank;
+mod bank_traffic;
+mod campaign;
+mod cluster_keys;
+pub mod command;
+mod coverage;
+mod disk_faults;
+mod event_queue;
+mod faults;
+mod invariants;
+mod lying_bank;
+mod machine;
+mod network;
+mod process;
+mod random;
+mod routing;
+mod schedule;
+mod scheduling;
+mod settings;
+mod verification;
+
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::time::Duration;
+
+use heronfield_protocol::{PeerMessage, ReplicaIndex, ReplicaStatus};
+
+use self::bank::Bank;
+pub use self::campaign::{SeedReport, run_seed};
+use self::cluster_keys::ClusterKeys;
+pub use self::coverage::Coverage;
+pub use self::disk_faults::{Damage, DiskArea};
+use self::event_queue::EventQueue;
+pub use self::faults::Crash;
+use self::invariants::Invariants;
+use self::lying_bank::LyingBank;
+use self::machine::Machine;
+pub use self::network::NodeId;
+use self::network::{Channel, Network};
+use self::process::{Stage, StageOutput};
+use self::random::Random;
+pub use self::settings::Settings;
+use crate::check::Violations;
+
+/// Decides whether a message from a sender to a receiver is sent.
+pub type MessageFilter = Box<dyn FnMut(NodeId, NodeId, &PeerMessage) -> bool>;
+
+/// One stage of one process. Events for a process that has ended are ignored.
+#[derive(Clone, Copy, Debug)]
+struct StageAddress {
+    machine: NodeId,
+    process_number: u64,
+    stage: Stage,
+}
+
+enum Event {
+    /// The stage has input, or its deadline has come.
+    StageStart(StageAddress),
+    /// The stage's simulated latency has passed, and its outputs take effect.
+    StageEnd(StageAddress, Vec<StageOutput>),
+    /// The bank with this index submits its next calls.
+    BankCall(usize),
+    /// The deadline of the bank's session has come.
+    BankTick(usize),
+    LyingBankCall,
+}
+
+/// A simulated cluster with its banks.
+pub struct Simulation {
+    now: Duration,
+    settings: Settings,
+    keys: ClusterKeys,
+    random: Random,
+    events: EventQueue<Event>,
+    network: Network,
+    machines: Vec<Machine>,
+    banks: Vec<Bank>,
+    lying_bank: LyingBank,
+    is_load_enabled: bool,
+    message_filter: Option<MessageFilter>,
+    invariants: Invariants,
+    coverage: Coverage,
+    trace: DefaultHasher,
+}
+
+impl Simulation {
+    /// Initializes a cluster and starts its replicas and its load.
+    pub fn start_cluster(settings: Settings, seed: u64) -> Self {
+        let mut random = Random::new(seed);
+        let (keys, opening_disk) = ClusterKeys::create_cluster(&settings, &mut random);
+        let indexes = keys.committee.list_replicas().chain(settings.twins.clone());
+        let machines: Vec<_> = indexes
+            .map(|index| Machine::new(index, &opening_disk, &settings, &keys, &mut random))
+            .collect();
+        let banks = (0..settings.bank_count).map(|index| Bank::new(index, &settings, &keys));
+        let mut simulation = Self {
+            now: Duration::ZERO,
+            events: EventQueue::default(),
+            network: Network::new(random.draw_seed()),
+            banks: banks.collect(),
+            lying_bank: LyingBank::new(&settings, &keys),
+            is_load_enabled: true,
+            message_filter: None,
+            invariants: Invariants::new(&keys.committee, &machines),
+            coverage: Coverage::default(),
+            trace: DefaultHasher::new(),
+            machines,
+            settings,
+            keys,
+            random,
+        };
+        simulation.add_links();
+        for machine in 0..simulation.machines.len() {
+            simulation.start_replica(machine);
+        }
+        simulation.start_banks();
+        simulation
+    }
+
+    /// Runs for `duration`, or until the first violation.
+    pub fn run_for(&mut self, duration: Duration) {
+        self.run_until(duration, |_| false);
+    }
+
+    /// Runs until `condition` holds, checking it after every event. Returns `false` if `timeout`
+    /// passes or a violation occurs first.
+    pub fn run_until(&mut self, timeout: Duration, condition: impl Fn(&Self) -> bool) -> bool {
+        let end_time = self.now + timeout;
+        while self.get_violations().is_empty() {
+            if condition(self) {
+                return true;
+            }
+            let network_time = self.network.get_next_time();
+            let next_time = self.events.get_next_time().min(network_time);
+            self.now = next_time.min(end_time);
+            self.network.set_time(self.now);
+            if next_time > end_time {
+                break;
+            } else if next_time == network_time {
+                self.run_network_event();
+            } else if let Some(event) = self.events.pop_event() {
+                self.run_event(event);
+            }
+        }
+        false
+    }
+
+    /// Returns the simulated time since the start.
+    pub fn get_time(&self) -> Duration {
+        self.now
+    }
+
+    /// Returns the promises that have been broken so far.
+    pub fn get_violations(&self) -> &Violations {
+        &self.invariants.violations
+    }
+
+    /// Returns how often each path has been reached.
+    pub fn get_coverage(&self) -> &Coverage {
+        &self.coverage
+    }
+
+    /// Returns a hash of the time and the route of every packet and of every signature so far.
+    pub fn get_trace_hash(&self) -> u64 {
+        self.trace.finish()
+    }
+
+    /// Returns the status of the replica on `machine`, or `None` if it is not running.
+    pub fn get_status(&self, machine: NodeId) -> Option<ReplicaStatus> {
+        let machine = &self.machines[machine];
+        let process = machine.process.as_ref()?;
+        Some(process.ordering.get_status(machine.read_clocks(self.now)))
+    }
+
+    /// Returns whether the replica on `machine` is running and ready.
+    pub fn is_ready(&self, machine: NodeId) -> bool {
+        let process = self.machines[machine].process.as_ref();
+        process.is_some_and(|process| process.ordering.is_ready())
+    }
+
+    /// Returns whether the replica on `machine` is running.
+    pub fn is_running(&self, machine: NodeId) -> bool {
+        self.machines[machine].process.is_some()
+    }
+
+    /// Returns the machine that leads the highest view in which an honest replica has signed.
+    pub fn get_leader(&self) -> NodeId {
+        let view = self.invariants.get_highest_view();
+        self.keys.committee.get_leader(view).into()
+    }
+
+    fn run_network_event(&mut self) {
+        if let Some((route, packet)) = self.network.run_next_event() {
+            (self.now, route.sender, route.receiver).hash(&mut self.trace);
+            self.deliver_packet(route, packet);
+        }
+    }
+
+    fn run_event(&mut self, event: Event) {
+        match event {
+            Event::StageStart(address) => self.start_stage(address),
+            Event::StageEnd(address, outputs) => self.end_stage(address, outputs),
+            Event::BankCall(bank_index) => self.submit_random_calls(bank_index),
+            Event::BankTick(bank_index) => self.tick_bank(bank_index),
+            Event::LyingBankCall => self.send_lying_request(),
+        }
+    }
+
+    /// Links every pair of replicas, and every bank to every machine.
+    fn add_links(&mut self) {
+        let machine_count = self.machines.len();
+        self.network.jitter = self.settings.jitter;
+        for first in 0..machine_count {
+            for second in first + 1..=self.get_lying_bank_node() {
+                let max_delay = self.settings.max_link_delay;
+                let delay = max_delay / 4 + self.random.draw_duration(max_delay * 3 / 4);
+                let channels: &[Channel] = match self.machines.get(second) {
+                    None => &[Channel::Bank],
+                    Some(other) if other.index == self.machines[first].index => &[],
+                    Some(_) => &[Channel::Consensus, Channel::Transfer],
+                };
+                for &channel in channels {
+                    self.network.add_link(first, second, channel, delay);
+                }
+            }
+        }
+        self.reassign_twins();
+    }
+
+    /// Returns the machines that run `replica`: one, or two if it has a twin.
+    fn list_machines_of(&self, replica: ReplicaIndex) -> impl Iterator<Item = NodeId> + use<> {
+        let twin_index = self.settings.twins.iter().position(|&twin| twin == replica);
+        let twin = twin_index.map(|index| self.settings.replica_count + index);
+        let original = Some(usize::from(replica)).filter(|&id| id < self.settings.replica_count);
+        original.into_iter().chain(twin)
+    }
+
+    fn get_bank_node(&self, bank_index: usize) -> NodeId {
+        self.machines.len() + bank_index
+    }
+
+    fn get_lying_bank_node(&self) -> NodeId {
+        self.get_bank_node(self.banks.len())
+    }
+}

@@ -1,0 +1,55 @@
+//! The seeded random source of a simulation.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+
+/// A generator whose output is the same on every platform.
+pub struct Random(pub Xoshiro256PlusPlus);
+
+impl Random {
+    pub fn new(seed: u64) -> Self {
+        Self(Xoshiro256PlusPlus::seed_from_u64(seed))
+    }
+
+    pub fn draw_seed(&mut self) -> u64 {
+        self.0.random()
+    }
+
+    pub fn draw_bytes(&mut self) -> [u8; 32] {
+        self.0.random()
+    }
+
+    pub fn draw_bool(&mut self, probability: f64) -> bool {
+        self.0.random_bool(probability)
+    }
+
+    pub fn draw_number(&mut self, range: Range<u64>) -> u64 {
+        self.0.random_range(range)
+    }
+
+    /// Returns a number below `length`, which must be positive.
+    pub fn draw_index(&mut self, length: usize) -> usize {
+        self.0.random_range(0..length)
+    }
+
+    /// Returns one of `items`, which must not be empty.
+    pub fn draw_item<T: Clone>(&mut self, items: &[T]) -> T {
+        let item = items.choose(&mut self.0);
+        item.expect("items is not empty").clone()
+    }
+
+    /// Returns a uniformly distributed duration of at most `limit`.
+    pub fn draw_duration(&mut self, limit: Duration) -> Duration {
+        Duration::from_micros(self.0.random_range(0..=limit.as_micros() as u64))
+    }
+
+    /// Returns a duration of at most `limit`, spread over three orders of magnitude.
+    pub fn draw_skewed_duration(&mut self, limit: Duration) -> Duration {
+        let divisor = 1 << self.0.random_range(0..8);
+        self.draw_duration(limit / divisor)
+    }
+}

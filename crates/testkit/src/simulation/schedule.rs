@@ -1,0 +1,391 @@
+//! Injects random faults within the assumptions of the promises.
+//!
+//! Any number of replicas may crash, pause or be cut off. At most f may be *faulty* at one time:
+//! Byzantine, diverged, or not yet recovered from a lost, rolled-back or damaged disk. Each seed
+//! enables a random subset of the kinds of fault, so that rare combinations get whole runs.
+
+use std::time::Duration;
+
+use clap::ValueEnum;
+use heronfield_protocol::PeerMessage;
+
+use super::event_queue::EventQueue;
+use super::random::Random;
+use super::{Crash, Damage, DiskArea, NodeId, Simulation};
+use crate::lies::Lie;
+
+/// The longest time until a fault is undone or a replica is restarted.
+const MAX_FAULT_DURATION: Duration = Duration::from_secs(5);
+/// How often stopped replicas are noticed.
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// Clocks are at most this far from the true time, so any two agree within the protocol's bound.
+const MAX_CLOCK_OFFSET_US: u64 = 4_000_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+enum Fault {
+    Crash,
+    CrashMany,
+    CrashAtDiskOperation,
+    Stop,
+    Pause,
+    Isolate,
+    CutDirections,
+    Partition,
+    ResetConnection,
+    DropMessages,
+    DelayPackets,
+    SkewClock,
+    SlowDisk,
+    SlowStage,
+    FailSync,
+    FillDisk,
+    WipeDisk,
+    RollBackDisk,
+    DamageWal,
+    DamageState,
+    DivergeState,
+    ChangeLie,
+}
+
+/// Ends an earlier fault.
+#[derive(Debug)]
+enum Undo {
+    Start(NodeId),
+    Resume(NodeId),
+    HealAllCuts,
+    RemoveFilter,
+    RestoreJitter,
+    RestoreSyncLatency(NodeId, Duration),
+    RestoreStageLatency(NodeId, usize),
+    RestoreDisk(NodeId),
+}
+
+pub struct FaultSchedule {
+    random: Random,
+    faults: Vec<Fault>,
+    max_fault_interval: Duration,
+    undo_queue: EventQueue<Undo>,
+    is_start_scheduled: Vec<bool>,
+}
+
+impl FaultSchedule {
+    pub fn new(seed: u64, simulation: &Simulation) -> Self {
+        let mut random = Random::new(seed);
+        let probability = random.draw_item(&[0.15, 0.4, 1.0]);
+        let mut faults = vec![random.draw_item(Fault::value_variants())];
+        faults.extend(
+            Fault::value_variants()
+                .iter()
+                .filter(|_| random.draw_bool(probability)),
+        );
+        Self {
+            faults,
+            max_fault_interval: Duration::from_millis(random.draw_item(&[300, 1_000, 2_500])),
+            undo_queue: EventQueue::default(),
+            is_start_scheduled: vec![false; simulation.machines.len()],
+            random,
+        }
+    }
+
+    /// Injects faults for `duration`, and then ends all of them except the lies.
+    pub fn run_faults(mut self, simulation: &mut Simulation, duration: Duration) {
+        let end_time = simulation.now + duration;
+        let mut fault_time = simulation.now + self.random.draw_duration(self.max_fault_interval);
+        while simulation.now < end_time && simulation.get_violations().is_empty() {
+            let next_time = self.undo_queue.get_next_time().min(fault_time);
+            simulation.run_for(next_time.saturating_sub(simulation.now).min(POLL_INTERVAL));
+            while self.undo_queue.get_next_time() <= simulation.now {
+                self.undo_next_fault(simulation);
+            }
+            if fault_time <= simulation.now {
+                self.wait_for_trigger(simulation);
+                self.inject_fault(simulation);
+                fault_time = simulation.now + self.random.draw_duration(self.max_fault_interval);
+            }
+            self.schedule_restarts(simulation);
+        }
+        while self.undo_queue.get_next_time() < Duration::MAX {
+            self.undo_next_fault(simulation);
+        }
+        simulation.finish_planned_stops();
+        simulation.end_faults();
+    }
+
+    /// Often delays the next fault until a moment at which it is likely to do harm.
+    fn wait_for_trigger(&mut self, simulation: &mut Simulation) {
+        if self.random.draw_bool(0.5) {
+            return;
+        }
+        let path = self.random.draw_item(&[
+            "proposal",
+            "prepare_vote",
+            "commit_vote",
+            "checkpoint_vote",
+            "timeout_on_suspects",
+            "timeout_on_handover",
+            "state_synchronization",
+        ]);
+        let count = simulation.coverage.get_count(path) + self.random.draw_number(0..4);
+        simulation.run_until(Duration::from_millis(300), |simulation| {
+            simulation.coverage.get_count(path) > count
+        });
+    }
+
+    fn inject_fault(&mut self, simulation: &mut Simulation) {
+        let fault = self.random.draw_item(&self.faults);
+        let machine = match self.random.draw_bool(0.3) {
+            true => simulation.get_leader(),
+            false => self.random.draw_index(simulation.machines.len()),
+        };
+        let duration = self.draw_fault_duration();
+        tracing::info!(time = ?simulation.now, ?fault, machine, ?duration, "injecting");
+        let undo = self
+            .inject_process_fault(simulation, fault, machine, duration)
+            .or_else(|| self.inject_network_fault(simulation, fault, machine))
+            .or_else(|| self.inject_disk_fault(simulation, fault, machine));
+        if let Some(undo) = undo {
+            self.undo_queue.push_event(simulation.now + duration, undo);
+        }
+    }
+
+    fn inject_process_fault(
+        &mut self,
+        simulation: &mut Simulation,
+        fault: Fault,
+        machine: NodeId,
+        duration: Duration,
+    ) -> Option<Undo> {
+        let crash = self.random.draw_item(&[Crash::Kill, Crash::PowerLoss]);
+        match fault {
+            Fault::Crash => simulation.crash_replica(machine, crash),
+            Fault::CrashMany => {
+                for machine in self.draw_machines(simulation, &[0.5, 1.0]) {
+                    simulation.crash_replica(machine, crash);
+                }
+            }
+            Fault::CrashAtDiskOperation => {
+                let limit = self.random.draw_item(&[4, 30, 200]);
+                for machine in self.draw_machines(simulation, &[0.3, 0.3, 1.0]) {
+                    simulation.schedule_crash(machine, self.random.draw_number(0..limit), crash);
+                }
+            }
+            Fault::Stop => simulation.stop_replica(machine),
+            Fault::Pause => {
+                simulation.pause_replica(machine, duration);
+                return Some(Undo::Resume(machine));
+            }
+            Fault::SkewClock => {
+                let offset_us = self.random.draw_number(0..2 * MAX_CLOCK_OFFSET_US);
+                simulation.set_clock_offset(machine, offset_us as i64 - MAX_CLOCK_OFFSET_US as i64);
+            }
+            Fault::SlowStage => {
+                let latencies = &mut simulation.machines[machine].stage_latencies;
+                let stage_index = self.random.draw_index(latencies.len());
+                latencies[stage_index] = self.random.draw_duration(Duration::from_millis(150));
+                return Some(Undo::RestoreStageLatency(machine, stage_index));
+            }
+            Fault::DivergeState if simulation.can_become_faulty(machine) => {
+                simulation.diverge_state(machine);
+            }
+            Fault::ChangeLie => {
+                simulation.reassign_twins();
+                if simulation.machines[machine].is_byzantine {
+                    simulation.set_lie(machine, Some(self.random.draw_item(Lie::value_variants())));
+                }
+            }
+            _ => {}
+        }
+        None
+    }
+
+    fn inject_network_fault(
+        &mut self,
+        simulation: &mut Simulation,
+        fault: Fault,
+        machine: NodeId,
+    ) -> Option<Undo> {
+        let node_count = simulation.get_lying_bank_node() + 1;
+        match fault {
+            Fault::Isolate => {
+                simulation.isolate_machine(machine);
+                Some(Undo::Resume(machine))
+            }
+            Fault::CutDirections => {
+                let is_outbound = self.random.draw_bool(0.5);
+                for other in (0..node_count).filter(|_| self.random.draw_bool(0.6)) {
+                    match is_outbound {
+                        true => simulation.cut_direction(machine, other),
+                        false => simulation.cut_direction(other, machine),
+                    }
+                }
+                Some(Undo::Resume(machine))
+            }
+            Fault::Partition => {
+                let side = self.draw_machines(simulation, &[0.5]);
+                simulation.partition_machines(&side);
+                Some(Undo::HealAllCuts)
+            }
+            Fault::ResetConnection => {
+                for other in (0..node_count).filter(|_| self.random.draw_bool(0.5)) {
+                    simulation.network.reset_connections(machine, other);
+                }
+                None
+            }
+            Fault::DropMessages => {
+                self.drop_messages(simulation);
+                Some(Undo::RemoveFilter)
+            }
+            Fault::DelayPackets => {
+                simulation.network.jitter = self.random.draw_duration(Duration::from_millis(800));
+                Some(Undo::RestoreJitter)
+            }
+            _ => None,
+        }
+    }
+
+    /// Drops one kind of message, or a share of all, on the way to some machines.
+    fn drop_messages(&mut self, simulation: &mut Simulation) {
+        let receivers = self.draw_machines(simulation, &[0.4, 0.7, 1.0]);
+        let kind = self.random.draw_index(7);
+        let mut random = Random::new(self.random.draw_seed());
+        simulation.set_message_filter(Some(Box::new(move |_, receiver, message| {
+            let is_dropped = match (kind, message) {
+                (0, PeerMessage::Proposal(_))
+                | (1, PeerMessage::Prepare(_))
+                | (2, PeerMessage::Commit(_) | PeerMessage::Heartbeat(_))
+                | (3, PeerMessage::Timeout(_) | PeerMessage::NewView(_))
+                | (4, PeerMessage::Checkpoint(_))
+                | (5, PeerMessage::Blocks { .. } | PeerMessage::Bodies { .. }) => true,
+                _ => kind == 6 && random.draw_bool(0.3),
+            };
+            !is_dropped || !receivers.contains(&receiver)
+        })));
+    }
+
+    fn inject_disk_fault(
+        &mut self,
+        simulation: &mut Simulation,
+        fault: Fault,
+        machine: NodeId,
+    ) -> Option<Undo> {
+        let damage = [
+            Damage::FlipBit,
+            Damage::FlipBit,
+            Damage::Truncate,
+            Damage::Remove,
+        ];
+        let damage = self.random.draw_item(&damage);
+        match fault {
+            Fault::SlowDisk => {
+                let latency = self.random.draw_duration(Duration::from_millis(100));
+                simulation.set_sync_latency(machine, latency);
+                let normal_latency = self
+                    .random
+                    .draw_duration(simulation.settings.max_sync_latency);
+                return Some(Undo::RestoreSyncLatency(machine, normal_latency));
+            }
+            Fault::FailSync => simulation.fail_next_sync(machine),
+            Fault::FillDisk => simulation.fill_disk(machine, self.random.draw_number(0..20_000)),
+            Fault::RollBackDisk => {
+                simulation.save_disk(machine);
+                return Some(Undo::RestoreDisk(machine));
+            }
+            _ if !simulation.can_become_faulty(machine) => {}
+            Fault::WipeDisk => simulation.wipe_disk(machine),
+            Fault::DamageWal => simulation.damage_file(machine, DiskArea::Wal, damage),
+            Fault::DamageState => simulation.damage_file(machine, DiskArea::State, damage),
+            _ => {}
+        }
+        None
+    }
+
+    fn undo_next_fault(&mut self, simulation: &mut Simulation) {
+        let Some(undo) = self.undo_queue.pop_event() else {
+            return;
+        };
+        tracing::info!(time = ?simulation.now, ?undo);
+        match undo {
+            Undo::Start(machine) => {
+                self.is_start_scheduled[machine] = false;
+                if self.faults.contains(&Fault::CrashAtDiskOperation)
+                    && !simulation.is_running(machine)
+                    && self.random.draw_bool(0.3)
+                {
+                    let operation_count = self.random.draw_number(0..80);
+                    simulation.schedule_crash(machine, operation_count, Crash::PowerLoss);
+                }
+                simulation.start_replica(machine);
+            }
+            Undo::Resume(machine) => simulation.resume_replica(machine),
+            Undo::HealAllCuts => simulation.heal_cuts(|_, _| true),
+            Undo::RemoveFilter => simulation.set_message_filter(None),
+            Undo::RestoreJitter => simulation.network.jitter = simulation.settings.jitter,
+            Undo::RestoreSyncLatency(machine, latency) => {
+                simulation.set_sync_latency(machine, latency);
+            }
+            Undo::RestoreStageLatency(machine, stage_index) => {
+                let latency = self
+                    .random
+                    .draw_duration(simulation.settings.max_stage_latency);
+                simulation.machines[machine].stage_latencies[stage_index] = latency;
+            }
+            Undo::RestoreDisk(machine) if simulation.can_become_faulty(machine) => {
+                simulation.restore_disk(machine);
+            }
+            Undo::RestoreDisk(_) => {}
+        }
+    }
+
+    fn schedule_restarts(&mut self, simulation: &Simulation) {
+        for machine in 0..simulation.machines.len() {
+            if !simulation.is_running(machine) && !self.is_start_scheduled[machine] {
+                self.is_start_scheduled[machine] = true;
+                let start_time = simulation.now + self.draw_fault_duration();
+                self.undo_queue.push_event(start_time, Undo::Start(machine));
+            }
+        }
+    }
+
+    fn draw_fault_duration(&mut self) -> Duration {
+        let limit = MAX_FAULT_DURATION / self.random.draw_item(&[1, 3, 20]);
+        self.random.draw_duration(limit)
+    }
+
+    /// Draws a subset of the machines, each with one of `probabilities`.
+    fn draw_machines(&mut self, simulation: &Simulation, probabilities: &[f64]) -> Vec<NodeId> {
+        let probability = self.random.draw_item(probabilities);
+        let machines = 0..simulation.machines.len();
+        machines
+            .filter(|_| self.random.draw_bool(probability))
+            .collect()
+    }
+}
+
+impl Simulation {
+    /// Returns whether at most f replicas are faulty if the one on `machine` is.
+    fn can_become_faulty(&self, machine: NodeId) -> bool {
+        let index = self.machines[machine].index;
+        let other_faulty_count = (0..self.settings.replica_count)
+            .filter(|&other| other != usize::from(index) && self.is_faulty(other))
+            .count();
+        other_faulty_count < self.settings.get_fault_limit()
+    }
+
+    fn is_faulty(&self, machine_id: NodeId) -> bool {
+        let machine = &self.machines[machine_id];
+        machine.is_byzantine
+            || machine.should_diverge
+            || machine.state_damage_process_number.is_some()
+            || self.invariants.is_recovering_from_fault(machine_id)
+    }
+
+    /// Kills the replicas that have been asked to stop, so that none exits after the faults end.
+    fn finish_planned_stops(&mut self) {
+        for machine in 0..self.machines.len() {
+            let process = self.machines[machine].process.as_ref();
+            if process.is_some_and(|process| process.is_stopping) {
+                self.crash_replica(machine, Crash::Kill);
+            }
+        }
+    }
+}

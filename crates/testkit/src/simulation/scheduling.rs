@@ -1,0 +1,232 @@
+//! Runs each stage as if it had its own thread.
+//!
+//! A step takes all queued input at once. Its outputs take effect after a random latency, which
+//! grows with the syncs that it made, and the stage takes no input meanwhile.
+
+use std::time::Duration;
+
+use heronfield_recovery::{OrderingAction, OrderingInput};
+use heronfield_state::StageId;
+
+use super::machine::WAL_PATH;
+use super::process::{Process, Stage, StageOutput, ThreadState};
+use super::{Crash, Event, NodeId, Simulation, StageAddress};
+use crate::check::ViolationKind;
+
+/// Keeps time moving when a stage is always due.
+const MIN_STEP_LATENCY: Duration = Duration::from_micros(5);
+/// The probability that a thread is descheduled, during a step or between two of its outputs.
+const PREEMPTION_PROBABILITY: f64 = 0.02;
+/// The latency of a descheduled step, relative to a normal one.
+const PREEMPTION_FACTOR: u32 = 10;
+
+impl Simulation {
+    /// Starts the replica on `machine`, unless it is running.
+    pub fn start_replica(&mut self, machine: NodeId) {
+        if self.is_running(machine) {
+            return;
+        }
+        let _span = self.enter_span(machine);
+        tracing::info!("starting");
+        let result = Process::open_data_directory(
+            &self.machines[machine],
+            &self.settings,
+            &self.keys,
+            self.now,
+            &mut self.random,
+            &mut self.coverage,
+        );
+        self.machines[machine].process_number += 1;
+        match result {
+            Ok(process) => self.machines[machine].process = Some(process),
+            Err(error) => return self.handle_fatal_error(machine, &error),
+        }
+        self.invariants.record_start(machine);
+        self.network.start_node(machine);
+        self.schedule_stage(machine, Stage::Ordering);
+        for stage_id in StageId::ALL {
+            self.schedule_stage(machine, Stage::State(stage_id));
+        }
+    }
+
+    /// Lets `push_input` add to the queue of `stage`, if the replica on `machine` is running.
+    pub(super) fn queue_input(
+        &mut self,
+        machine: NodeId,
+        stage: Stage,
+        push_input: impl FnOnce(&mut Process),
+    ) {
+        if let Some(process) = &mut self.machines[machine].process {
+            push_input(process);
+            self.schedule_stage(machine, stage);
+        }
+    }
+
+    pub(super) fn queue_ordering_input(&mut self, machine: NodeId, input: OrderingInput) {
+        self.queue_input(machine, Stage::Ordering, |process| {
+            process.ordering_inputs.push(input);
+        });
+    }
+
+    pub(super) fn start_stage(&mut self, address: StageAddress) {
+        let StageAddress { machine, stage, .. } = address;
+        let now = self.now;
+        let is_paused = self.machines[machine].paused_until > now;
+        let Some(thread) = self.find_thread(address) else {
+            return;
+        };
+        if *thread != ThreadState::WaitingUntil(now) {
+            return;
+        }
+        if is_paused {
+            *thread = ThreadState::WaitingUntil(Duration::MAX);
+            return self.schedule_stage(machine, stage);
+        }
+        *thread = ThreadState::Busy;
+        let _span = self.enter_span(machine);
+        let sync_count = self.machines[machine].disk.get_statistics().sync_count;
+        match self.run_step(machine, stage) {
+            Ok(outputs) => {
+                let statistics = self.machines[machine].disk.get_statistics();
+                let sync_count = statistics.sync_count - sync_count;
+                self.check_step(machine, &outputs, sync_count);
+                let latency = self.draw_latency(machine, stage, sync_count);
+                let event = Event::StageEnd(address, outputs);
+                self.events.push_event(now + latency, event);
+            }
+            Err(error) => self.handle_fatal_error(machine, &error),
+        }
+    }
+
+    pub(super) fn end_stage(&mut self, address: StageAddress, mut outputs: Vec<StageOutput>) {
+        let StageAddress { machine, stage, .. } = address;
+        if self.find_thread(address).is_none() {
+            return;
+        }
+        let paused_until = self.machines[machine].paused_until;
+        if paused_until > self.now {
+            let event = Event::StageEnd(address, outputs);
+            return self.events.push_event(paused_until, event);
+        }
+        let mut later_outputs = Vec::new();
+        if outputs.len() > 1 && self.random.draw_bool(PREEMPTION_PROBABILITY) {
+            later_outputs = outputs.split_off(self.random.draw_index(outputs.len()));
+        }
+        let _span = self.enter_span(machine);
+        for output in outputs {
+            self.route_output(machine, output);
+        }
+        if !later_outputs.is_empty() {
+            let latency = self.draw_latency(machine, stage, 0) * PREEMPTION_FACTOR;
+            let event = Event::StageEnd(address, later_outputs);
+            self.events.push_event(self.now + latency, event);
+        } else if let Some(thread) = self.find_thread(address) {
+            *thread = ThreadState::WaitingUntil(Duration::MAX);
+            self.schedule_stage(machine, stage);
+        }
+    }
+
+    /// Prefixes log lines with the simulated time and `machine`.
+    pub(super) fn enter_span(&self, machine: NodeId) -> tracing::span::EnteredSpan {
+        tracing::error_span!("simulation", time = ?self.now, machine).entered()
+    }
+
+    fn find_thread(&mut self, address: StageAddress) -> Option<&mut ThreadState> {
+        let machine = &mut self.machines[address.machine];
+        let process = machine.process.as_mut();
+        let process = process.filter(|_| machine.process_number == address.process_number)?;
+        Some(&mut process.threads[address.stage.get_index()])
+    }
+
+    /// Wakes the thread of `stage` when it next has work, unless it is busy or wakes earlier.
+    fn schedule_stage(&mut self, machine_id: NodeId, stage: Stage) {
+        let machine = &mut self.machines[machine_id];
+        let Some(process) = &mut machine.process else {
+            return;
+        };
+        let start_time = process
+            .get_due_time(stage)
+            .max(self.now)
+            .max(machine.paused_until);
+        let thread = &mut process.threads[stage.get_index()];
+        if matches!(*thread, ThreadState::WaitingUntil(time) if start_time < time) {
+            *thread = ThreadState::WaitingUntil(start_time);
+            let address = StageAddress {
+                machine: machine_id,
+                process_number: machine.process_number,
+                stage,
+            };
+            self.events
+                .push_event(start_time, Event::StageStart(address));
+        }
+    }
+
+    fn run_step(&mut self, machine_id: NodeId, stage: Stage) -> anyhow::Result<Vec<StageOutput>> {
+        let machine = &mut self.machines[machine_id];
+        let now = machine.read_clocks(self.now);
+        let process = machine.process.as_mut().expect("its thread exists");
+        let was_ready = process.ordering.is_ready();
+        let outputs = process.run_step(stage, now)?;
+        if process.ordering.is_ready() != was_ready {
+            let status = process.ordering.get_status(now);
+            if status.is_ready && machine.state_damage_process_number < Some(machine.process_number)
+            {
+                machine.state_damage_process_number = None;
+            }
+            self.invariants.check_readiness(machine_id, &status);
+        }
+        Ok(outputs)
+    }
+
+    /// Checks what can be checked only before another step changes the disk.
+    fn check_step(&mut self, machine: NodeId, outputs: &[StageOutput], sync_count: u64) {
+        for output in outputs {
+            match output {
+                StageOutput::Wal(persisted) if !persisted.get_messages().is_empty() => {
+                    let disk = &self.machines[machine].disk;
+                    if sync_count == 0 || disk.has_unsynced_writes(WAL_PATH.as_ref()) {
+                        let message = "signatures were released with unsynced WAL writes";
+                        let kind = ViolationKind::SignatureBeforeSync;
+                        self.invariants.add_violation(kind, machine, message);
+                    }
+                    self.probe_voting_record(machine, persisted.get_messages());
+                }
+                StageOutput::Ordering(OrderingAction::Wal(command)) => {
+                    if let Some(height) = command.get_truncation_height() {
+                        self.coverage.count_path("wal_truncation");
+                        self.invariants.check_truncation(machine, height);
+                    }
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn draw_latency(&mut self, machine: NodeId, stage: Stage, sync_count: u64) -> Duration {
+        let machine = &self.machines[machine];
+        let mut limit = machine.stage_latencies[stage.get_index()];
+        limit += machine.sync_latency * sync_count as u32;
+        if self.random.draw_bool(PREEMPTION_PROBABILITY) {
+            limit *= PREEMPTION_FACTOR;
+        }
+        MIN_STEP_LATENCY + self.random.draw_duration(limit)
+    }
+
+    /// Ends the process on `machine`. That is a violation unless an injected fault explains `error`.
+    fn handle_fatal_error(&mut self, machine: NodeId, error: &anyhow::Error) {
+        tracing::info!(%error, "exiting");
+        let mut crash = Crash::Kill;
+        if self.machines[machine].disk.has_crashed() {
+            self.coverage.count_path("crash_at_disk_operation");
+            crash = self.machines[machine].scheduled_crash;
+        } else if self.machines[machine].has_disk_error {
+            self.coverage.count_path("exit_on_disk_error");
+            self.repair_disk(machine);
+        } else {
+            let kind = ViolationKind::UnexpectedExit;
+            self.invariants
+                .add_violation(kind, machine, format_args!("{error:#}"));
+        }
+        self.crash_replica(machine, crash);
+    }
+}

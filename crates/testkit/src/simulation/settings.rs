@@ -1,0 +1,150 @@
+//! The size, the parameters and the latencies of a simulated cluster.
+
+use std::time::Duration;
+
+use heronfield_protocol::{Parameters, ReplicaIndex};
+use heronfield_recovery::ConsensusConfig;
+use heronfield_storage::WalConfig;
+
+use super::random::Random;
+
+/// Everything about a simulated cluster that is fixed at its start.
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// n = 3f+1.
+    pub replica_count: usize,
+    /// The replicas that also run on a second machine with the same keys.
+    pub twins: Vec<ReplicaIndex>,
+    /// The number of honest banks.
+    pub bank_count: usize,
+    /// Whether one more bank sends invalid, partial and replayed requests.
+    pub has_lying_bank: bool,
+    /// The number of accounts of each bank.
+    pub accounts_per_bank: u64,
+    /// The mean time between two submissions of one bank.
+    pub call_interval: Duration,
+    /// The most operations in one submission.
+    pub max_calls_per_submission: u64,
+    /// The time after which the SDK reports an unknown outcome.
+    pub call_timeout: Duration,
+    /// The genesis parameters.
+    pub parameters: Parameters,
+    /// The limits of ordering.
+    pub consensus: ConsensusConfig,
+    /// The size of the WAL's files.
+    pub wal: WalConfig,
+    /// The size of the history that stays in memory.
+    pub history_cache_bytes: u64,
+    /// The rate of the scrubber.
+    pub scrub_bytes_per_second: u64,
+    /// How long files stay after they leave the state.
+    pub removal_delay: Duration,
+    /// Whether expired segments are archived rather than deleted.
+    pub has_archive: bool,
+    /// Each link's one-way delay lies between a quarter of this and this.
+    pub max_link_delay: Duration,
+    /// The largest random delay that is added to a packet.
+    pub jitter: Duration,
+    /// The largest time that one step of a stage takes, without its syncs.
+    pub max_stage_latency: Duration,
+    /// The largest time that one sync takes.
+    pub max_sync_latency: Duration,
+}
+
+impl Settings {
+    /// Returns settings under which checkpoints, truncation and expiry happen several times a second.
+    pub fn new(replica_count: usize) -> Self {
+        Self {
+            replica_count,
+            twins: Vec::new(),
+            bank_count: 3,
+            has_lying_bank: false,
+            accounts_per_bank: 4,
+            call_interval: Duration::from_millis(60),
+            max_calls_per_submission: 12,
+            call_timeout: Duration::from_secs(600),
+            parameters: Parameters {
+                checkpoint_operation_count: 32,
+                checkpoint_interval_us: 1_000_000,
+                checkpoint_block_count: 16,
+                max_request_lifetime_us: 60_000_000,
+                retention_bytes: 48 << 10,
+                min_retention_us: 0,
+                segment_record_count: 64,
+                recent_record_count: 32,
+                account_quota: 8,
+                hold_quota: 8,
+                ..Parameters::default()
+            },
+            consensus: ConsensusConfig {
+                window_block_count: 4,
+                min_block_interval_us: 400,
+                run_ahead_bytes: 1,
+                tail_bytes: 16 << 10,
+                pool_bytes: 1 << 20,
+                in_flight_bytes: 256 << 10,
+            },
+            wal: WalConfig {
+                segment_size: 64 << 10,
+                prewritten_segment_count: 1,
+            },
+            history_cache_bytes: 4 << 10,
+            scrub_bytes_per_second: 50_000,
+            removal_delay: Duration::from_millis(500),
+            has_archive: false,
+            max_link_delay: Duration::from_millis(10),
+            jitter: Duration::from_millis(2),
+            max_stage_latency: Duration::from_micros(500),
+            max_sync_latency: Duration::from_millis(2),
+        }
+    }
+
+    /// Draws every setting independently, so that seeds differ in kind and not only in timing.
+    pub(super) fn draw_settings(random: &mut Random) -> Self {
+        let mut settings = Self::new(random.draw_item(&[4, 4, 7]));
+        settings.draw_workload(random);
+        settings.draw_limits(random);
+        settings.max_link_delay = Duration::from_micros(random.draw_item(&[200, 5_000, 35_000]));
+        settings.jitter = Duration::from_micros(random.draw_item(&[100, 5_000, 20_000]));
+        settings.max_stage_latency = Duration::from_micros(random.draw_item(&[50, 500, 4_000]));
+        settings.max_sync_latency = Duration::from_micros(random.draw_item(&[200, 2_000, 10_000]));
+        settings
+    }
+
+    fn draw_workload(&mut self, random: &mut Random) {
+        self.bank_count = random.draw_item(&[2, 3]);
+        self.has_lying_bank = random.draw_bool(0.3);
+        self.accounts_per_bank = random.draw_item(&[3, 4, 20, 300]);
+        self.call_interval = Duration::from_millis(random.draw_item(&[50, 150, 150, 1_000]));
+        self.max_calls_per_submission = random.draw_item(&[1, 12, 40]);
+        self.call_timeout = Duration::from_secs(random.draw_item(&[3, 600, 600]));
+    }
+
+    fn draw_limits(&mut self, random: &mut Random) {
+        let parameters = &mut self.parameters;
+        parameters.checkpoint_operation_count = random.draw_item(&[1, 32, 128, 4096]);
+        parameters.checkpoint_interval_us = random.draw_item(&[200_000, 1_000_000]);
+        parameters.checkpoint_block_count = random.draw_item(&[4, 16, 64]);
+        parameters.segment_record_count = random.draw_item(&[4, 16, 64, 256]);
+        parameters.retention_bytes = random.draw_item(&[4 << 10, 16 << 10, 48 << 10, 256 << 10]);
+        parameters.min_retention_us = random.draw_item(&[0, 0, 2_000_000]);
+        self.consensus.window_block_count = random.draw_item(&[2, 4, 16]);
+        self.consensus.tail_bytes = random.draw_item(&[1 << 10, 16 << 10, 1 << 20]);
+        self.consensus.in_flight_bytes = random.draw_item(&[40 << 10, 1 << 20]);
+        self.wal.segment_size = random.draw_item(&[16 << 10, 128 << 10]);
+        self.history_cache_bytes = random.draw_item(&[0, 4 << 10, 1 << 20]);
+        self.scrub_bytes_per_second = random.draw_item(&[0, 20_000, 200_000]);
+        self.removal_delay = Duration::from_millis(random.draw_item(&[100, 2_000]));
+        self.has_archive = random.draw_bool(0.5);
+    }
+
+    /// Returns f.
+    pub fn get_fault_limit(&self) -> usize {
+        self.replica_count / 3
+    }
+
+    /// Returns the id of the account `account_index` of the bank `bank_index`, both from 0.
+    pub(super) fn get_account_id(&self, bank_index: usize, account_index: u64) -> u64 {
+        bank_index as u64 * self.accounts_per_bank + account_index + 1
+    }
+}

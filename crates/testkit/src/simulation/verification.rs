@@ -1,0 +1,211 @@
+//! The checks that need more than one step: liveness, recovery, durability and the banks' history.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use heronfield_client::session::Input;
+use heronfield_protocol::{PeerMessage, SignedStatement, encode};
+use heronfield_recovery::WalStage;
+
+use super::cluster_keys::list_opening_accounts;
+use super::machine::WAL_PATH;
+use super::{NodeId, Simulation};
+use crate::check::{CallOperation, HistoryChecker, LivenessOptions, ViolationKind};
+
+/// P5: a call is answered within this time once the faults have ended.
+const COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
+/// Every bank's call is answered within this time, even if the leader censors some.
+const ALL_BANKS_TIMEOUT: Duration = Duration::from_secs(10);
+/// Every honest replica votes again within this time. A lost record waits for a rate-limited view
+/// change.
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(40);
+/// The share of WAL appends after which the synced voting record is read back.
+const PROBE_PROBABILITY: f64 = 0.01;
+
+impl Simulation {
+    /// Ends every fault except the lies, and starts every replica.
+    pub fn end_faults(&mut self) {
+        tracing::info!(time = ?self.now, "ending the faults");
+        let paused_until = self
+            .machines
+            .iter()
+            .map(|machine| machine.paused_until)
+            .max();
+        self.run_for(paused_until.unwrap_or_default().saturating_sub(self.now));
+        self.set_message_filter(None);
+        self.network.jitter = self.settings.jitter;
+        self.heal_cuts(|_, _| true);
+        for machine_id in 0..self.machines.len() {
+            self.repair_disk(machine_id);
+            let machine = &mut self.machines[machine_id];
+            machine.sync_latency = machine.sync_latency.min(self.settings.max_sync_latency);
+            machine.should_diverge = false;
+            self.start_replica(machine_id);
+        }
+    }
+
+    /// Checks P5 from now on: each bank submits a call, one is answered within 5 s and all within
+    /// 10 s. Returns the time until the first answer.
+    pub fn check_commits_resume(&mut self) -> Duration {
+        let start_time = self.now;
+        self.submit_to_all_banks(|simulation, bank_index| {
+            let account_id = simulation.settings.get_account_id(bank_index, 0);
+            vec![CallOperation::GetAccount { account_id }]
+        });
+        let count_answered_banks = |simulation: &Self| {
+            let banks = simulation.banks.iter();
+            banks
+                .filter(|bank| bank.last_answered_invoke_time >= Some(start_time))
+                .count()
+        };
+        let has_resumed =
+            self.run_until(COMMIT_TIMEOUT, |cluster| count_answered_banks(cluster) > 0);
+        let stall = self.now - start_time;
+        self.require_progress(
+            has_resumed,
+            ViolationKind::CommitStall,
+            "no bank has an answer",
+        );
+        let serves_all_banks = self.run_until(ALL_BANKS_TIMEOUT - stall, |cluster| {
+            count_answered_banks(cluster) == cluster.banks.len()
+        });
+        self.require_progress(
+            serves_all_banks,
+            ViolationKind::CommitStall,
+            "a bank has no answer",
+        );
+        stall
+    }
+
+    /// Checks that every honest running replica becomes ready and signs a new commit vote.
+    pub fn check_replicas_recover(&mut self) {
+        let start_time = self.now;
+        let has_recovered = self.run_until(RECOVERY_TIMEOUT, |cluster| {
+            (0..cluster.machines.len()).all(|machine| {
+                cluster.machines[machine].is_byzantine
+                    || !cluster.is_running(machine)
+                    || (cluster.is_ready(machine)
+                        && cluster.invariants.get_last_commit_time(machine) > start_time)
+            })
+        });
+        self.require_progress(
+            has_recovered,
+            ViolationKind::NotRecovered,
+            "a replica does not vote",
+        );
+    }
+
+    /// Stops the load, resends every unanswered transfer, reads the balances back, and checks the
+    /// banks' history against the model of the ledger (P1, P2 and P8).
+    pub fn check_history(&mut self) {
+        self.set_load_enabled(false);
+        self.submit_to_all_banks(Self::list_final_calls);
+        let is_complete = self.run_until(ALL_BANKS_TIMEOUT, |cluster| {
+            cluster
+                .banks
+                .iter()
+                .all(|bank| bank.pending_call_count == 0)
+        });
+        self.require_progress(is_complete, ViolationKind::CommitStall, "calls are pending");
+        let mut checker = HistoryChecker::new(list_opening_accounts(&self.settings));
+        let honest_calls = self.banks.iter().flat_map(|bank| &bank.calls);
+        honest_calls
+            .chain(&self.lying_bank.calls)
+            .for_each(|call| checker.add_call(call));
+        // `check_commits_resume` checks liveness, because it knows when the faults ended.
+        let report = checker.finish(&LivenessOptions {
+            max_stall_us: u64::MAX,
+            outages_us: Vec::new(),
+        });
+        self.invariants.violations.merge(report.violations);
+    }
+
+    /// Sometimes checks P7 directly: the voting record that would survive a power loss now must
+    /// hold the last statement of each kind in `messages`.
+    pub(super) fn probe_voting_record(&mut self, machine: NodeId, messages: &[PeerMessage]) {
+        if !self.random.draw_bool(PROBE_PROBABILITY) {
+            return;
+        }
+        let file_system = self.machines[machine].disk.copy_synced_state().mount();
+        let (config, committee) = (self.settings.wal, &self.keys.committee);
+        let (_, log) = WalStage::open(file_system, WAL_PATH.as_ref(), config, committee)
+            .expect("the copy of the disk has no faults");
+        let record = encode(log.get_record());
+        let mut checked_kinds = BTreeSet::new();
+        for statement in messages.iter().rev().filter_map(PeerMessage::get_statement) {
+            let bytes = encode_without_signature(&statement);
+            if checked_kinds.insert(statement.get_kind_and_position().0)
+                && !record.windows(bytes.len()).any(|window| window == bytes)
+            {
+                let message = format!("released {statement:?}, which the synced record lacks");
+                let kind = ViolationKind::SignatureBeforeSync;
+                self.invariants.add_violation(kind, machine, message);
+            }
+        }
+    }
+
+    fn submit_to_all_banks(&mut self, list_calls: impl Fn(&Self, usize) -> Vec<CallOperation>) {
+        for bank_index in 0..self.banks.len() {
+            for call in list_calls(self, bank_index) {
+                self.banks[bank_index].submit_call(call, self.now);
+            }
+            self.run_session(bank_index, Input::Tick);
+        }
+    }
+
+    fn list_final_calls(&self, bank_index: usize) -> Vec<CallOperation> {
+        let calls = self.banks[bank_index].calls.iter();
+        let unanswered = calls
+            .filter(|call| call.answer.is_none())
+            .map(|call| call.operation);
+        let reads = (0..self.settings.accounts_per_bank).map(|account_index| {
+            let account_id = self.settings.get_account_id(bank_index, account_index);
+            CallOperation::GetAccount { account_id }
+        });
+        let transfers = unanswered.filter(|call| matches!(call, CallOperation::Transfer { .. }));
+        transfers.chain(reads).collect()
+    }
+
+    /// Reports a violation with every replica's status, unless `has_progressed` or an earlier
+    /// violation has stopped the simulation.
+    fn require_progress(&mut self, has_progressed: bool, kind: ViolationKind, problem: &str) {
+        if has_progressed || !self.get_violations().is_empty() {
+            return;
+        }
+        let mut message = format!("{problem} at {:?}", self.now);
+        for machine in 0..self.machines.len() {
+            message += &format!(
+                "\n    machine {machine}: {}",
+                self.describe_machine(machine)
+            );
+        }
+        self.invariants.violations.add(kind, message);
+    }
+
+    fn describe_machine(&self, machine: NodeId) -> String {
+        let Some(status) = self.get_status(machine) else {
+            return "stopped".to_owned();
+        };
+        format!(
+            "{:?} view={} height={} executed={} voted={} checkpoint={:?} byzantine={} alarms={:?}",
+            status.progress.phase,
+            status.view,
+            status.height,
+            status.executed_height,
+            status.voted_height,
+            status.stable_checkpoint.map(|checkpoint| checkpoint.number),
+            self.machines[machine].is_byzantine,
+            status.alarms.keys(),
+        )
+    }
+}
+
+fn encode_without_signature(statement: &SignedStatement) -> Vec<u8> {
+    match statement {
+        SignedStatement::Prepare(signed) => encode(&signed.statement),
+        SignedStatement::Commit(signed) => encode(&signed.statement),
+        SignedStatement::Suspect(signed) => encode(&signed.statement),
+        SignedStatement::Timeout(signed) => encode(&signed.statement),
+        SignedStatement::Checkpoint(signed) => encode(&signed.statement),
+    }
+}

@@ -1,8 +1,10 @@
 //! The WAL stays bounded, and is discarded only behind a checkpoint with five signatures.
 
-use std::fs;
+use std::io::{self, Write};
+use std::net::TcpStream;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,49 +15,47 @@ use crate::support::{Load, TestCluster, list_entries, wait_until};
 
 const MEBIBYTE: u64 = 1 << 20;
 
-fn read_wal_files(cluster: &TestCluster, index: usize) -> impl Iterator<Item = Vec<u8>> {
+/// Returns the size of the WAL files of replica `index`, the recycled ones included.
+fn measure_wal_files(cluster: &TestCluster, index: usize) -> u64 {
     let paths = list_entries(&cluster.directory.get_data_directory(index).join("wal"));
     // A temporary file may be renamed after it was listed.
-    paths.into_iter().filter_map(|path| fs::read(path).ok())
-}
-
-fn measure_wal(cluster: &TestCluster, index: usize) -> u64 {
-    read_wal_files(cluster, index)
-        .map(|content| content.len() as u64)
+    paths
+        .iter()
+        .filter_map(|path| path.metadata().ok())
+        .map(|metadata| metadata.len())
         .sum()
 }
 
-/// Returns whether the WAL files of replica `index` contain `reference`, 32 bytes of which are
-/// enough: a sector boundary may split the rest.
-fn is_in_wal(cluster: &TestCluster, index: usize, reference: &str) -> bool {
-    read_wal_files(cluster, index)
-        .any(|content| memchr::memmem::find(&content, &reference.as_bytes()[..32]).is_some())
-}
-
-/// Saves a transfer with a recognizable reference, and returns that reference.
-fn write_marker(cluster: &TestCluster) -> String {
-    let reference = "MARKER..".repeat(20);
-    // A rejection is recorded like any transfer, and changes no balance.
-    let options =
-        format!("--config bank-1/bank.toml --from 1 --to 1 --amount 1 --reference {reference}");
-    cluster
-        .run_command(&format!("transfer {options}"))
-        .expect_failure("same_account");
-    reference
+/// Returns the size of the appends that replica `index` has not truncated, from its metrics.
+fn fetch_retained_size(cluster: &TestCluster, index: usize) -> u64 {
+    let config =
+        ReplicaConfig::read_file(&cluster.directory.get_replica_config_path(index)).unwrap();
+    let mut stream = TcpStream::connect(config.monitoring_address.unwrap()).unwrap();
+    stream
+        .write_all(b"GET /metrics HTTP/1.0\r\nHost: localhost\r\n\r\n")
+        .unwrap();
+    let response = io::read_to_string(stream).unwrap();
+    let value = response
+        .lines()
+        .find_map(|line| line.strip_prefix("heronfield_wal_size_bytes "));
+    value
+        .unwrap_or_else(|| panic!("no WAL size in {response}"))
+        .parse()
+        .unwrap()
 }
 
 #[test]
 fn keep_wal_bounded() {
-    const MAX_WAL_BYTES: u64 = 16 * MEBIBYTE;
+    const MAX_WAL_BYTES: u64 = 8 * MEBIBYTE;
     /// Every block takes at least one 4 KiB sector, so these take twice the bound or more.
     const BLOCK_COUNT: u64 = 2 * MAX_WAL_BYTES / 4096;
     let mut cluster = TestCluster::start_cluster(
-        "--replica-setting consensus.run_ahead_bytes=4194304 --replica-setting consensus.tail_bytes=1048576",
+        "--replica-setting consensus.run_ahead_bytes=2097152 --replica-setting consensus.tail_bytes=1048576",
     );
     let load = Load::start_load(&cluster);
     while cluster.wait_for_leader().height < Some(BLOCK_COUNT) {
         load.wait_for_transfers(2000);
-        let wal_sizes = Vec::from_iter((0..7).map(|index| measure_wal(&cluster, index)));
+        let wal_sizes = Vec::from_iter((0..7).map(|index| measure_wal_files(&cluster, index)));
         assert!(
             wal_sizes.iter().all(|&size| size <= MAX_WAL_BYTES),
             "wal_sizes={wal_sizes:?}"
@@ -120,21 +120,41 @@ fn keep_wal_while_four_replicas_sign_checkpoints() {
     cluster.wait_for_new_checkpoint();
 
     filter.is_active.store(true, Ordering::SeqCst);
-    let reference = write_marker(&cluster);
+    // Checkpoints that were signed before the filter may still become stable and truncate.
+    thread::sleep(Duration::from_secs(2));
+    let list_checkpoints = |cluster: &TestCluster| {
+        Vec::from_iter(
+            cluster
+                .fetch_report()
+                .replicas
+                .iter()
+                .map(|replica| replica.stable_checkpoint),
+        )
+    };
+    let last_checkpoint = list_checkpoints(&cluster).into_iter().max().unwrap();
     let load = Load::start_load(&cluster);
-    load.wait_for_transfers(1000);
-    let get_checkpoint =
-        |cluster: &TestCluster| cluster.fetch_report().replicas[0].stable_checkpoint;
-    let (last_checkpoint, initial_size) = (get_checkpoint(&cluster), measure_wal(&cluster, 0));
-    wait_until("the WAL grows by 16 segments", || {
-        measure_wal(&cluster, 0) >= initial_size + 16 * MEBIBYTE
+    let mut retained_sizes = [0; 4];
+    wait_until("each WAL retains 8 segments", || {
+        for (index, previous_size) in retained_sizes.iter_mut().enumerate() {
+            let size = fetch_retained_size(&cluster, index);
+            assert!(
+                size >= *previous_size,
+                "replica {index} truncated its WAL from {previous_size} to {size} bytes"
+            );
+            *previous_size = size;
+        }
+        retained_sizes.iter().all(|&size| size >= 8 * MEBIBYTE)
     });
-    assert_eq!(get_checkpoint(&cluster), last_checkpoint);
-    assert!((0..4).all(|index| is_in_wal(&cluster, index, &reference)));
+    assert!((0..4).all(|index| measure_wal_files(&cluster, index) >= 8 * MEBIBYTE));
+    assert!(
+        list_checkpoints(&cluster)
+            .into_iter()
+            .all(|checkpoint| checkpoint <= last_checkpoint)
+    );
 
     filter.is_active.store(false, Ordering::SeqCst);
-    cluster.wait_for_new_checkpoint();
-    wait_until("the old segments are recycled", || {
-        (0..4).all(|index| !is_in_wal(&cluster, index, &reference))
+    load.verify_ledger();
+    wait_until("each WAL is truncated", || {
+        (0..4).all(|index| fetch_retained_size(&cluster, index) < 2 * MEBIBYTE)
     });
 }

@@ -9,9 +9,9 @@
 
 mod budget;
 mod decide;
+mod expiry;
 mod plan;
 mod recorder;
-mod retention;
 mod run;
 
 use bytes::Bytes;
@@ -88,7 +88,6 @@ pub struct Executor {
     tables: Tables,
     index: HistoryIndex,
     parameters: Parameters,
-    #[expect(dead_code, reason = "governance approvals are signed for one cluster")]
     cluster_id: ClusterId,
 }
 
@@ -174,9 +173,10 @@ impl Executor {
             timestamp,
             plan.steps.len(),
         );
+        expiry::expire_holds_and_keys(&mut recorder)?;
         plan.budgets.record_charges(&mut recorder)?;
-        let replies = run::run_requests(plan, &mut recorder)?;
-        retention::expire_segments(&mut recorder, &self.parameters)?;
+        let replies = run::run_requests(plan, &mut recorder, &self.cluster_id)?;
+        expiry::expire_segments(&mut recorder, &self.parameters)?;
         Ok(recorder.finish_block(replies))
     }
 }

@@ -1,4 +1,4 @@
-//! The mutable part of the state: accounts, banks, keys, issuance accounts and a few counters.
+//! The mutable part of the state: accounts, banks, keys, issuance accounts, holds and a few counters.
 //!
 //! Invariants:
 //! - After the opening, only [`Tables::apply_record`] changes a row, so equal histories give equal
@@ -7,7 +7,9 @@
 //! - The root is the hash of the counters and of each table's size and Merkle root.
 
 mod apply;
+mod holds;
 mod image;
+mod keys;
 mod lookups;
 mod opening;
 mod pages;
@@ -18,18 +20,17 @@ use std::collections::BTreeMap;
 
 pub use apply::ApplyError;
 use borsh::{BorshDeserialize, BorshSerialize};
-use heronfield_protocol::{
-    AccountId, AccountState, BankId, Currency, Digest, PublicKey, Timestamp,
-};
+use heronfield_protocol::{AccountId, AccountState, BankId, Currency, Digest, Timestamp};
 pub use image::{ImageError, ImageImporter, ImageManifest, MAX_CHUNK_HEIGHT, Snapshot};
+pub use keys::BankKey;
 use lookups::Lookups;
 pub use opening::{OpeningAccount, OpeningError};
-use rows::{AccountRow, BankRow, IssuanceRow, KeyRow};
+use rows::{AccountRow, BankRow, HoldRow, IssuanceRow, KeyRow};
 use table::{RawTable, Table};
 
 use crate::prefetch::prefetch_line;
 
-const TABLE_COUNT: usize = 4;
+const TABLE_COUNT: usize = 5;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct Counters {
@@ -39,17 +40,9 @@ struct Counters {
     key_version: u64,
     /// The timestamp of the last record.
     timestamp: Timestamp,
-}
-
-/// A key with which a bank may connect and sign.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct BankKey {
-    /// The owner.
-    pub bank_id: BankId,
-    /// The key.
-    pub public_key: PublicKey,
-    /// The first block time at which the key is invalid; `u64::MAX` unless it is being retired.
-    pub expires_at: Timestamp,
+    /// The quotas of a newly admitted bank.
+    account_quota: u32,
+    hold_quota: u32,
 }
 
 /// The two sides of one currency, in minor units. They always sum to zero.
@@ -68,6 +61,7 @@ pub struct Tables {
     banks: Table<BankRow>,
     keys: Table<KeyRow>,
     issuance: Table<IssuanceRow>,
+    holds: Table<HoldRow>,
     lookups: Lookups,
 }
 
@@ -77,13 +71,14 @@ impl Tables {
         raw_tables: [RawTable; TABLE_COUNT],
         lookups: Lookups,
     ) -> Self {
-        let [accounts, banks, keys, issuance] = raw_tables;
+        let [accounts, banks, keys, issuance, holds] = raw_tables;
         Self {
             counters,
             accounts: accounts.into(),
             banks: banks.into(),
             keys: keys.into(),
             issuance: issuance.into(),
+            holds: holds.into(),
             lookups,
         }
     }
@@ -95,6 +90,7 @@ impl Tables {
             &mut self.banks.raw,
             &mut self.keys.raw,
             &mut self.issuance.raw,
+            &mut self.holds.raw,
         ]
     }
 
@@ -129,21 +125,6 @@ impl Tables {
     /// Returns the index of the oldest record in the state, which is the start of a segment.
     pub fn get_first_retained_index(&self) -> u64 {
         self.counters.first_retained_index
-    }
-
-    /// Returns a number that changes whenever [`Self::list_bank_keys`] does.
-    pub fn get_key_version(&self) -> u64 {
-        self.counters.key_version
-    }
-
-    /// Returns the keys of all banks, the operators included.
-    pub fn list_bank_keys(&self) -> Vec<BankKey> {
-        let describe_key = |(_, key): (u32, &KeyRow)| BankKey {
-            bank_id: BankId(self.banks.get_row(key.bank_index).bank_id),
-            public_key: PublicKey(key.public_key),
-            expires_at: Timestamp(key.expires_at),
-        };
-        self.keys.iterate_rows().map(describe_key).collect()
     }
 
     /// Returns the number of accounts, closed ones included.
@@ -202,11 +183,6 @@ impl Tables {
         Some((row_index, self.banks.get_row(row_index)))
     }
 
-    pub(crate) fn find_key(&self, public_key: PublicKey) -> Option<(u32, &KeyRow)> {
-        let row_index = *self.lookups.key_indexes.get(&public_key)?;
-        Some((row_index, self.keys.get_row(row_index)))
-    }
-
     pub(crate) fn find_issuance(&self, currency: Currency) -> Option<(u32, &IssuanceRow)> {
         (self.issuance.iterate_rows()).find(|(_, row)| row.currency == currency.to_bytes())
     }
@@ -214,19 +190,6 @@ impl Tables {
     #[inline]
     pub(crate) fn get_bank(&self, bank_index: u32) -> &BankRow {
         self.banks.get_row(bank_index)
-    }
-
-    /// Returns the index of the bank's row, if `public_key` is one of its keys at `timestamp`.
-    #[inline]
-    pub(crate) fn authorize_key(
-        &self,
-        bank_id: BankId,
-        public_key: PublicKey,
-        timestamp: Timestamp,
-    ) -> Option<u32> {
-        let (_, key) = self.find_key(public_key)?;
-        let is_owner = self.get_bank(key.bank_index).bank_id == bank_id.0;
-        (is_owner && timestamp.0 < key.expires_at).then_some(key.bank_index)
     }
 
     /// Prefetches the look-up entries of `account_ids`, then their rows.

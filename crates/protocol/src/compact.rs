@@ -9,10 +9,15 @@
 //! | Unsigned integer below 2^56 | The fewest bytes `n` (1 to 8) that hold `(2 * value + 1) << (n - 1)`, little-endian |
 //! | Larger unsigned integer | A zero byte, then 8 bytes, little-endian |
 //! | Signed integer | Zigzag, then as unsigned |
+//! | 128-bit integer | 16 bytes, little-endian |
 //! | Text, list | The length, then the elements |
 //! | `Option` | A byte 0, or a byte 1 and the value |
 //! | Struct | The fields in order |
 //! | Enum | A tag byte, then the fields |
+
+mod list;
+
+pub use list::{BoundedList, ListLengthError};
 
 use crate::{BankId, Digest, PublicKey, Signature, Timestamp};
 
@@ -143,6 +148,16 @@ impl Compact<'_> for i64 {
     fn decode(input: &mut &[u8]) -> Result<Self, FormatError> {
         let zigzag = u64::decode(input)?;
         Ok((zigzag >> 1).cast_signed() ^ -(zigzag & 1).cast_signed())
+    }
+}
+
+impl Compact<'_> for i128 {
+    fn encode(&self, output: &mut Vec<u8>) {
+        self.to_le_bytes().encode(output);
+    }
+
+    fn decode(input: &mut &[u8]) -> Result<Self, FormatError> {
+        Compact::decode(input).map(Self::from_le_bytes)
     }
 }
 

@@ -40,11 +40,14 @@ pub use genesis::{Genesis, GenesisBank, GenesisReplica, Parameters};
 pub use identifiers::{BankId, ClusterId, Height, ReplicaIndex, SessionId, View};
 pub use keys::{PublicKey, Signature, SigningKey};
 pub use money::{Amount, Currency};
-pub use operation::{AccountId, Command, Operation, OperationId, Reference, Transfer, Write};
-pub use outcome::{AccountState, Detail, Outcome, ResultCode, StoredWrite};
+pub use operation::{
+    AccountAmount, AccountId, Approval, Command, Governance, GovernanceAction, Group, GroupLeg,
+    Hold, Operation, OperationId, Proposal, Reference, Transfer, Write,
+};
+pub use outcome::{AccountState, Detail, HoldState, Outcome, ResultCode, StoredWrite};
 pub use peer_message::PeerMessage;
 pub use pipeline::{CommittedBlock, StateCommand, StateEvent};
-pub use record::{Event, Record, WriteEvent};
+pub use record::{Event, Posting, Record, ReleaseReason, WriteEvent};
 pub use request::{Request, RequestHeader, VerifiedRequest};
 pub use state_summary::{ImageRef, StateSummary};
 pub use statement::{

@@ -3,14 +3,23 @@
 //!
 //! A decoded operation borrows its text from the payload; one that a client builds is `'static`.
 
+mod command;
+mod governance;
 mod identifiers;
 
+pub use command::{
+    Command, Group, GroupLeg, Hold, MAX_BANK_KEYS, MAX_GROUP_LEGS, MAX_HOLD_TIMEOUT_US, Transfer,
+};
+pub use governance::{
+    AccountAmount, Approval, Governance, GovernanceAction, MAX_APPROVALS, Proposal,
+    compute_approval_quorum,
+};
 pub use identifiers::{AccountId, MAX_REFERENCE_BYTES, OperationId, Reference, ReferenceError};
 
 use crate::compact::{
     Compact, FormatError, implement_compact_enum, implement_compact_struct, require_end,
 };
-use crate::{Amount, Currency, Timestamp};
+use crate::{Currency, Timestamp};
 
 /// One ordered step.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -26,12 +35,19 @@ pub enum Operation<'a> {
         /// Its `created_at`, which tells `not_found` from `too_old`.
         created_at: Timestamp,
     },
+    /// Reads the bank's open hold with this id.
+    GetHold(OperationId),
+    /// Reads the sum of the bank's balances in one currency; for the operators, the balance of the
+    /// issuance account.
+    GetPosition(Currency),
 }
 
 implement_compact_enum!(<'a> Operation<'a> {
     0 => Write(write),
     1 => GetAccount(account_id),
     2 => GetTransfer { id, created_at },
+    3 => GetHold(hold_id),
+    4 => GetPosition(currency),
 });
 
 impl<'a> Operation<'a> {
@@ -57,47 +73,6 @@ pub struct Write<'a> {
 }
 
 implement_compact_struct!(<'a> Write<'a> { id, created_at, command });
-
-/// A change to the ledger.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Command<'a> {
-    /// Moves money from one of the bank's accounts to any account.
-    Transfer(Transfer<'a>),
-}
-
-implement_compact_enum!(<'a> Command<'a> {
-    0 => Transfer(transfer),
-});
-
-/// A movement of money between two accounts of one currency.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Transfer<'a> {
-    /// The paying account.
-    pub debit_account: AccountId,
-    /// The receiving account.
-    pub credit_account: AccountId,
-    /// Minor units; must be positive.
-    pub amount: Amount,
-    /// If given, must be the currency of both accounts. A record names the debit account's
-    /// currency where the operation named none.
-    pub currency: Option<Currency>,
-    /// Text for the receiver.
-    pub reference: Reference<'a>,
-}
-
-implement_compact_struct!(<'a> Transfer<'a> {
-    debit_account, credit_account, amount, currency, reference,
-});
-
-impl Transfer<'_> {
-    /// Copies the borrowed text.
-    pub fn into_owned(self) -> Transfer<'static> {
-        Transfer {
-            reference: self.reference.into_owned(),
-            ..self
-        }
-    }
-}
 
 /// Returns the payload of a request that holds `operations`.
 pub fn encode_operations(operations: &[Operation<'_>]) -> Vec<u8> {

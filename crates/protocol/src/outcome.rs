@@ -11,7 +11,7 @@ pub use result_code::{ResultCode, UnknownResultError};
 use crate::compact::{
     Compact, FormatError, implement_compact_enum, implement_compact_struct, require_end,
 };
-use crate::{AccountId, Amount, Currency, Timestamp, Transfer};
+use crate::{AccountId, Amount, BankId, Currency, Digest, OperationId, Timestamp, Transfer};
 
 /// An upper bound on the encoded size of one outcome.
 pub const MAX_OUTCOME_BYTES: usize = 256;
@@ -50,12 +50,18 @@ pub enum Detail {
     Account(AccountState),
     /// The answer to [`Operation::GetTransfer`](crate::Operation::GetTransfer).
     StoredWrite(Box<StoredWrite>),
+    /// The answer to [`Operation::GetHold`](crate::Operation::GetHold).
+    Hold(Box<HoldState>),
+    /// The answer to [`Operation::GetPosition`](crate::Operation::GetPosition), in minor units.
+    Position(i128),
 }
 
 implement_compact_enum!(<'a> Detail {
     0 => None,
     1 => Account(account),
     2 => StoredWrite(write),
+    3 => Hold(hold),
+    4 => Position(minor_units),
 });
 
 /// An account as its bank sees it.
@@ -83,6 +89,34 @@ implement_compact_struct!(<'a> AccountState {
     account_id, currency, balance, credit_limit, held, is_debit_blocked, is_credit_blocked, is_closed,
 });
 
+/// A hold, as long as it is open.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct HoldState {
+    /// The bank that created it.
+    pub bank_id: BankId,
+    /// The id of the write that created it.
+    pub hold_id: OperationId,
+    /// The account on which the amount is reserved.
+    pub debit_account: AccountId,
+    /// The account that a posting credits.
+    pub credit_account: AccountId,
+    /// The bank of `credit_account`.
+    pub credit_bank_id: BankId,
+    /// The reserved amount.
+    pub amount: Amount,
+    /// The currency of both accounts.
+    pub currency: Currency,
+    /// The first block time at which the hold cannot be posted.
+    pub expires_at: Timestamp,
+    /// The group that may post it.
+    pub group_digest: Option<Digest>,
+}
+
+implement_compact_struct!(<'a> HoldState {
+    bank_id, hold_id, debit_account, credit_account, credit_bank_id, amount, currency, expires_at,
+    group_digest,
+});
+
 /// The record of an earlier write, in short.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct StoredWrite {
@@ -92,7 +126,7 @@ pub struct StoredWrite {
     pub sequence: u64,
     /// The timestamp of the block that executed it.
     pub timestamp: Timestamp,
-    /// Its terms, if it is a transfer.
+    /// Its terms, if it is a transfer or created a hold.
     pub transfer: Option<Transfer<'static>>,
 }
 

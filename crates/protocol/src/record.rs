@@ -3,6 +3,7 @@
 //! A record is `length ‖ sequence ‖ timestamp ‖ event` in the [compact encoding](crate::compact),
 //! where `length` counts the bytes after it. Records are therefore self-delimiting, and a run of
 //! zeros is not a record. A record holds no balance, so a receipt reveals none.
+//! A write that posts or voids a hold, or is a group, is followed by one record per effect.
 //!
 //! Two numbers locate a record. Its *index* counts all records, from 0, and is implicit. Its
 //! *sequence* counts only writes, from 1; a record that is not a write repeats the last write's.
@@ -11,7 +12,7 @@ use crate::compact::{
     Compact, FormatError, decode_length, implement_compact_enum, implement_compact_struct,
     require_end, take_bytes,
 };
-use crate::{BankId, Command, OperationId, ResultCode, Timestamp};
+use crate::{BankId, Command, HoldState, OperationId, PublicKey, ResultCode, Timestamp, Transfer};
 
 /// An upper bound on the size of one record, with its length prefix.
 pub const MAX_RECORD_BYTES: usize = 8 << 10;
@@ -51,6 +52,17 @@ pub enum Event<'a> {
         /// The block time at which the budget is full again.
         refilled_at: Timestamp,
     },
+    /// The preceding write moved money: it posted a hold, or this is a leg of its group.
+    Posting(Posting<'a>),
+    /// A hold is no longer open, and its whole amount is available again.
+    HoldReleased {
+        /// The hold.
+        hold: Box<HoldState>,
+        /// Why it ended.
+        reason: ReleaseReason,
+    },
+    /// The overlap of a retired key has ended.
+    KeyExpired(PublicKey),
 }
 
 implement_compact_enum!(<'a> Event<'a> {
@@ -58,7 +70,40 @@ implement_compact_enum!(<'a> Event<'a> {
     1 => HorizonAdvanced { bank_id, horizon },
     2 => RetentionAdvanced { first_retained_index },
     3 => ReadsCharged { bank_id, refilled_at },
+    4 => Posting(posting),
+    5 => HoldReleased { hold, reason },
+    6 => KeyExpired(public_key),
 });
+
+/// Why a hold ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReleaseReason {
+    /// It was posted in full or in part; a [`Posting`] follows.
+    Posted,
+    /// Its bank voided it.
+    Voided,
+    /// Its timeout passed.
+    Expired,
+}
+
+implement_compact_enum!(<'a> ReleaseReason { 0 => Posted, 1 => Voided, 2 => Expired });
+
+/// A transfer that is an effect of a write. It says nothing about the write's other effects.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Posting<'a> {
+    /// The id of the write.
+    pub id: OperationId,
+    /// The debit bank's hold that was posted, if any.
+    pub hold_id: Option<OperationId>,
+    /// The bank of the debit account.
+    pub debit_bank_id: BankId,
+    /// The bank of the credit account.
+    pub credit_bank_id: BankId,
+    /// The transfer, with its currency.
+    pub transfer: Transfer<'a>,
+}
+
+implement_compact_struct!(<'a> Posting<'a> { id, hold_id, debit_bank_id, credit_bank_id, transfer });
 
 /// A write with its final outcome.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -71,14 +116,15 @@ pub struct WriteEvent<'a> {
     pub age_us: i64,
     /// The result. The command took effect only if it is [`ResultCode::Ok`].
     pub result: ResultCode,
-    /// The bank of the credited account, if the command moved money.
-    pub credit_bank_id: Option<BankId>,
+    /// If the command took effect: the credited bank of a transfer or a new hold, or the bank that
+    /// governance acted on.
+    pub counterparty_id: Option<BankId>,
     /// The command.
     pub command: Command<'a>,
 }
 
 implement_compact_struct!(<'a> WriteEvent<'a> {
-    bank_id, id, age_us, result, credit_bank_id, command,
+    bank_id, id, age_us, result, counterparty_id, command,
 });
 
 impl WriteEvent<'_> {

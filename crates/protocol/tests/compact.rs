@@ -28,7 +28,7 @@ fn build_record(reference_length: usize) -> Record<'static> {
             id: OperationId::from_u128(0x0102),
             age_us: 30_000,
             result: ResultCode::Ok,
-            credit_bank_id: Some(BankId(5)),
+            counterparty_id: Some(BankId(5)),
             command: Command::Transfer(build_transfer(reference_length)),
         }),
     }
@@ -61,7 +61,7 @@ fn decode_integers_at_every_length_boundary() {
 fn keep_the_record_format_stable() {
     let expected = concat!(
         "6b 10c0687804 8000809828176506 00 ", // length, sequence, timestamp, event tag
-        "221c 00000000000000000000000000000102 045307 00 010b ", // bank, id, age, result, credit bank
+        "221c 00000000000000000000000000000102 045307 00 010b ", // bank, id, age, result, counterparty
         "00 041bb7 848b08 84841e 01455552 01", // command tag, accounts, amount, currency, reference
     );
     let bytes = build_record(0).encode_to_vec();

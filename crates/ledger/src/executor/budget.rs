@@ -6,13 +6,21 @@
 //!
 //! The bucket is one timestamp in the bank's row, changed by a record like any other state. A
 //! block's charge of at most one old read is waived, so ordinary traffic adds few such records.
+//!
+//! The operators share a bank id but do not trust each other, so they have no common budget that
+//! one of them could exhaust. Instead, each operator key gets a few operations per block.
 
 use std::collections::BTreeMap;
 
-use heronfield_protocol::{BankId, Event, Operation, Parameters, Timestamp};
+use heronfield_protocol::{
+    BankId, Event, Operation, Parameters, PublicKey, RequestHeader, Timestamp,
+};
 
 use super::recorder::Recorder;
 use crate::{ApplyError, Tables};
+
+/// Bounds the history reads and signature checks that one operator causes in a block.
+const MAX_OPERATOR_OPERATIONS: u32 = 4;
 
 #[derive(Clone)]
 pub(super) struct ReadBudgets {
@@ -21,6 +29,7 @@ pub(super) struct ReadBudgets {
     first_recent_index: u64,
     /// This block's charges in microseconds, by the index of the bank's row.
     charges: BTreeMap<u32, u64>,
+    operator_operation_counts: BTreeMap<PublicKey, u32>,
 }
 
 impl ReadBudgets {
@@ -32,6 +41,7 @@ impl ReadBudgets {
                 .get_record_count()
                 .saturating_sub(parameters.recent_record_count),
             charges: BTreeMap::new(),
+            operator_operation_counts: BTreeMap::new(),
         }
     }
 
@@ -49,14 +59,28 @@ impl ReadBudgets {
             .saturating_add(charge)
     }
 
-    /// Returns whether a bank with `debt_us` is refused `operation`.
+    /// Returns whether `operation` may read the history, given the `debt_us` of its bank.
     #[inline]
-    pub fn is_throttled(&self, debt_us: u64, operation: &Operation<'_>) -> bool {
-        match operation {
-            Operation::Write(_) => debt_us >= self.parameters.read_budget_us,
-            Operation::GetTransfer { .. } => debt_us >= self.parameters.read_budget_us.div_ceil(2),
-            _ => false,
+    pub fn admit_operation(
+        &mut self,
+        header: &RequestHeader,
+        debt_us: u64,
+        operation: &Operation<'_>,
+    ) -> bool {
+        let max_debt_us = match operation {
+            Operation::Write(_) => self.parameters.read_budget_us,
+            Operation::GetTransfer { .. } => self.parameters.read_budget_us.div_ceil(2),
+            _ => return true,
+        };
+        if header.bank_id != BankId::OPERATORS {
+            return debt_us < max_debt_us;
         }
+        let count = self
+            .operator_operation_counts
+            .entry(header.public_key)
+            .or_default();
+        *count += 1;
+        *count <= MAX_OPERATOR_OPERATIONS
     }
 
     pub fn charge_read(&mut self, bank_index: u32, record_index: u64) {
@@ -71,11 +95,12 @@ impl ReadBudgets {
 
     pub fn record_charges(&self, recorder: &mut Recorder<'_>) -> Result<(), ApplyError> {
         for (&bank_index, &charge) in &self.charges {
-            if charge > self.parameters.old_read_cost_us {
-                let tables = recorder.get_tables();
+            let tables = recorder.get_tables();
+            let bank_id = BankId(tables.get_bank(bank_index).bank_id);
+            if charge > self.parameters.old_read_cost_us && bank_id != BankId::OPERATORS {
                 let debt_us = self.get_debt(tables, bank_index);
                 recorder.record_event(Event::ReadsCharged {
-                    bank_id: BankId(tables.get_bank(bank_index).bank_id),
+                    bank_id,
                     refilled_at: Timestamp(self.timestamp.0.saturating_add(debt_us)),
                 })?;
             }

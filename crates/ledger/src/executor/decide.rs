@@ -1,9 +1,22 @@
 //! The rules of each command. Deciding reads the tables and changes nothing.
+//!
+//! Each function checks its conditions in a fixed order and returns the first rejection. Ownership
+//! comes first, so a bank learns nothing about the state of an account that it may not use.
 
-use heronfield_protocol::{AccountId, BankId, Command, RequestHeader, ResultCode, Transfer};
+mod accounts;
+mod governance;
+mod groups;
+mod holds;
+mod keys;
+mod transfers;
+
+use heronfield_protocol::{
+    AccountId, BankId, ClusterId, Command, Detail, Event, Operation, Proposal, RequestHeader,
+    ResultCode, Timestamp, Transfer, Write,
+};
 
 use crate::Tables;
-use crate::tables::rows::AccountRow;
+use crate::tables::rows::{AccountRow, BankRow};
 
 /// The authorized sender of a request.
 #[derive(Clone, Copy)]
@@ -13,84 +26,179 @@ pub(super) struct Sender<'a> {
     pub bank_index: u32,
 }
 
-/// Returns the credited bank, or the rejection. Fills in a currency that `command` leaves out.
-#[inline]
-pub(super) fn decide_command(
-    tables: &Tables,
-    sender: Sender<'_>,
-    command: &mut Command<'_>,
-) -> Result<BankId, ResultCode> {
-    match command {
-        Command::Transfer(transfer) => decide_transfer(tables, sender, transfer),
+/// Everything that a decision depends on.
+pub(super) struct Decider<'a> {
+    pub tables: &'a Tables,
+    pub sender: Sender<'a>,
+    pub timestamp: Timestamp,
+    pub cluster_id: &'a ClusterId,
+}
+
+/// The consequences of an accepted command.
+#[derive(Default)]
+pub(super) struct Acceptance<'a> {
+    pub counterparty_id: Option<BankId>,
+    /// The events that follow the record of the write.
+    pub effects: Vec<Event<'a>>,
+}
+
+impl From<BankId> for Acceptance<'_> {
+    #[inline]
+    fn from(counterparty_id: BankId) -> Self {
+        Self {
+            counterparty_id: Some(counterparty_id),
+            effects: Vec::new(),
+        }
+    }
+}
+
+impl From<()> for Acceptance<'_> {
+    fn from((): ()) -> Self {
+        Self::default()
+    }
+}
+
+impl<'a> From<Vec<Event<'a>>> for Acceptance<'a> {
+    fn from(effects: Vec<Event<'a>>) -> Self {
+        Self {
+            counterparty_id: None,
+            effects,
+        }
+    }
+}
+
+/// A value, or the reason why the operation fails.
+type Verdict<T> = Result<T, ResultCode>;
+
+impl<'a> Decider<'a> {
+    /// Decides a write with an unused id. Fills in a currency that a transfer leaves out.
+    #[inline]
+    pub fn decide_write<'text>(&self, write: &mut Write<'text>) -> Verdict<Acceptance<'text>> {
+        let header = self.sender.header;
+        require(write.created_at <= header.expires_at, ResultCode::TooNew)?;
+        // The operators share one space of ids, so none of them may use an id without a quorum.
+        let is_governance = matches!(write.command, Command::Govern(_));
+        require(
+            is_governance == (header.bank_id == BankId::OPERATORS),
+            ResultCode::Unauthorized,
+        )?;
+        let (id, created_at) = (write.id, write.created_at);
+        Ok(match &mut write.command {
+            Command::Transfer(transfer) => self.decide_transfer(transfer)?.into(),
+            Command::OpenAccount {
+                account_id,
+                currency,
+            } => self.decide_opening(*account_id, *currency)?.into(),
+            Command::SetAccountBlocks { account_id, .. } => {
+                self.find_open_account(*account_id).map(drop)?.into()
+            }
+            Command::CloseAccount(account_id) => self.decide_closing(*account_id)?.into(),
+            Command::CreateHold(hold) => self.decide_hold(id, hold)?.into(),
+            Command::PostHold {
+                hold_id,
+                amount,
+                reference,
+            } => self
+                .decide_posting(id, *hold_id, *amount, reference)?
+                .into(),
+            Command::VoidHold(hold_id) => self.decide_voiding(*hold_id)?.into(),
+            Command::TransferGroup(group) => self.decide_group(id, group)?.into(),
+            Command::AddKey(public_key) => self.decide_new_key(*public_key)?.into(),
+            Command::RetireKey { public_key, .. } => self.decide_retirement(*public_key)?.into(),
+            Command::Govern(governance) => {
+                let (action, expires_at) = (governance.action, governance.expires_at);
+                self.decide_proposal(
+                    &Proposal {
+                        id,
+                        created_at,
+                        expires_at,
+                        action,
+                    },
+                    &governance.approvals,
+                )?
+            }
+        })
+    }
+
+    /// Answers an operation that reads only the tables.
+    #[inline]
+    pub fn answer_read(&self, operation: &Operation<'_>) -> Verdict<Detail> {
+        let bank_id = self.sender.header.bank_id;
+        Ok(match *operation {
+            Operation::GetAccount(account_id) => {
+                Detail::Account(self.find_own_account(account_id)?.build_state())
+            }
+            Operation::GetHold(hold_id) => {
+                Detail::Hold(Box::new(self.find_open_hold(bank_id, hold_id)?))
+            }
+            Operation::GetPosition(currency) => {
+                self.tables
+                    .find_issuance(currency)
+                    .ok_or(ResultCode::UnknownCurrency)?;
+                Detail::Position(self.tables.get_position(bank_id, currency))
+            }
+            Operation::Write(_) | Operation::GetTransfer { .. } => {
+                unreachable!("these need the history")
+            }
+        })
+    }
+
+    fn get_own_bank(&self) -> &'a BankRow {
+        self.tables.get_bank(self.sender.bank_index)
+    }
+
+    #[inline]
+    fn find_account(&self, account_id: AccountId) -> Verdict<&'a AccountRow> {
+        let (_, account) =
+            (self.tables.find_account(account_id)).ok_or(ResultCode::UnknownAccount)?;
+        Ok(account)
+    }
+
+    #[inline]
+    fn find_own_account(&self, account_id: AccountId) -> Verdict<&'a AccountRow> {
+        let account = self.find_account(account_id)?;
+        require(
+            account.bank_index == self.sender.bank_index,
+            ResultCode::Unauthorized,
+        )?;
+        Ok(account)
     }
 }
 
 /// Returns whether `command` repeats the `recorded` one, rather than conflicting with it.
+///
+/// References, timeouts and the choice of approvals are not terms.
 pub(super) fn has_same_terms(recorded: &Command<'_>, command: &Command<'_>) -> bool {
-    let (Command::Transfer(recorded), Command::Transfer(transfer)) = (recorded, command);
-    let get_terms = |transfer: &Transfer<'_>| {
+    use Command::{CreateHold, Govern, PostHold, TransferGroup};
+    match (recorded, command) {
+        (Command::Transfer(first), Command::Transfer(second)) => is_same_transfer(first, second),
+        (CreateHold(first), CreateHold(second)) => {
+            is_same_transfer(&first.transfer, &second.transfer)
+                && first.group_digest == second.group_digest
+        }
         (
-            transfer.debit_account,
-            transfer.credit_account,
-            transfer.amount,
-        )
-    };
-    get_terms(recorded) == get_terms(transfer)
-        && (recorded.currency.zip(transfer.currency)).is_none_or(|(first, second)| first == second)
+            PostHold {
+                hold_id, amount, ..
+            },
+            PostHold {
+                hold_id: other_id,
+                amount: other_amount,
+                ..
+            },
+        ) => (hold_id, amount) == (other_id, other_amount),
+        (TransferGroup(first), TransferGroup(second)) => first.legs == second.legs,
+        (Govern(first), Govern(second)) => first.action == second.action,
+        _ => recorded == command,
+    }
+}
+
+fn is_same_transfer(first: &Transfer<'_>, second: &Transfer<'_>) -> bool {
+    (first.debit_account, first.credit_account, first.amount)
+        == (second.debit_account, second.credit_account, second.amount)
+        && (first.currency.zip(second.currency)).is_none_or(|(first, second)| first == second)
 }
 
 #[inline]
-pub(super) fn find_own_account<'a>(
-    tables: &'a Tables,
-    sender: Sender<'_>,
-    account_id: AccountId,
-) -> Result<&'a AccountRow, ResultCode> {
-    let (_, account) = tables
-        .find_account(account_id)
-        .ok_or(ResultCode::UnknownAccount)?;
-    require(
-        account.bank_index == sender.bank_index,
-        ResultCode::Unauthorized,
-    )?;
-    Ok(account)
-}
-
-#[inline]
-fn decide_transfer(
-    tables: &Tables,
-    sender: Sender<'_>,
-    transfer: &mut Transfer<'_>,
-) -> Result<BankId, ResultCode> {
-    let debit = find_own_account(tables, sender, transfer.debit_account)?;
-    let currency = transfer
-        .currency
-        .get_or_insert(debit.get_currency())
-        .to_bytes();
-    let amount = transfer.amount.0;
-    require(amount > 0, ResultCode::InvalidAmount)?;
-    require(
-        transfer.debit_account != transfer.credit_account,
-        ResultCode::SameAccount,
-    )?;
-    let (_, credit) = tables
-        .find_account(transfer.credit_account)
-        .ok_or(ResultCode::UnknownAccount)?;
-    require(
-        debit.currency == currency && credit.currency == currency,
-        ResultCode::CurrencyMismatch,
-    )?;
-    require(
-        debit.compute_available() >= amount.into(),
-        ResultCode::InsufficientFunds,
-    )?;
-    require(
-        credit.balance.checked_add(amount).is_some(),
-        ResultCode::BalanceOverflow,
-    )?;
-    Ok(BankId(credit.bank_id))
-}
-
-#[inline]
-fn require(condition: bool, rejection: ResultCode) -> Result<(), ResultCode> {
+fn require(condition: bool, rejection: ResultCode) -> Verdict<()> {
     if condition { Ok(()) } else { Err(rejection) }
 }

@@ -140,9 +140,11 @@ impl<'a> BlockPlan<'a> {
         {
             let request_index = (self.requests)
                 .partition_point(|request| request.operation_indexes.end <= operation_index);
-            if let Ok(bank_index) = self.requests[request_index].admission
+            let request = &self.requests[request_index];
+            if let Ok(bank_index) = request.admission
                 && !budgets.is_recent(record_index)
-                && !budgets.is_throttled(
+                && budgets.admit_operation(
+                    request.header,
                     budgets.get_debt(tables, bank_index),
                     &self.operations[operation_index],
                 )
@@ -169,7 +171,10 @@ impl<'a> BlockPlan<'a> {
             let mut debt_us = self.budgets.get_debt(tables, bank_index);
             for index in request.operation_indexes.clone() {
                 let (operation, step) = (&self.operations[index], &mut self.steps[index]);
-                if self.budgets.is_throttled(debt_us, operation) {
+                if !self
+                    .budgets
+                    .admit_operation(request.header, debt_us, operation)
+                {
                     *step = Step::Throttled;
                 }
                 while let Some(candidate) = candidates.next_if(|next| next.operation_index == index)

@@ -5,11 +5,11 @@ use std::ops::ControlFlow;
 use bytes::Bytes;
 use heronfield_protocol::outcome::OutcomeEncoder;
 use heronfield_protocol::{
-    AccountId, BankId, Command, Compact, Detail, Event, Operation, OperationId, Outcome, Record,
-    ResultCode, StoredWrite, Timestamp, Write, WriteEvent,
+    AccountId, BankId, ClusterId, Command, Compact, Detail, Event, Operation, OperationId, Outcome,
+    Record, ResultCode, StoredWrite, Timestamp, Write, WriteEvent,
 };
 
-use super::decide::{self, Sender};
+use super::decide::{self, Decider, Sender};
 use super::plan::{BlockPlan, RequestPlan, Step, prefetch_ids};
 use super::recorder::Recorder;
 use crate::ApplyError;
@@ -20,9 +20,11 @@ use crate::tag_table::KeyHash;
 pub(super) fn run_requests(
     plan: BlockPlan<'_>,
     recorder: &mut Recorder<'_>,
+    cluster_id: &ClusterId,
 ) -> Result<Vec<Bytes>, ApplyError> {
     let mut runner = Runner {
         recorder,
+        cluster_id,
         operations: plan.operations.into_iter(),
         steps: &plan.steps,
         found_records: &plan.found_records,
@@ -40,6 +42,7 @@ pub(super) fn run_requests(
 
 struct Runner<'a, 'state> {
     recorder: &'a mut Recorder<'state>,
+    cluster_id: &'a ClusterId,
     /// The operations that have not run yet.
     operations: std::vec::IntoIter<Operation<'a>>,
     steps: &'a [Step],
@@ -145,17 +148,13 @@ impl Runner<'_, '_> {
         operation: Operation<'_>,
         step: Step,
     ) -> Result<Outcome, ApplyError> {
-        let tables = self.recorder.get_tables();
-        let sequence = tables.get_sequence();
+        let sequence = self.recorder.get_tables().get_sequence();
         let answer = match operation {
             Operation::Write(write) => return self.run_write(sender, write, step),
             Operation::GetTransfer { id, created_at } => {
                 return Ok(self.look_up_write(sender, id, created_at, step));
             }
-            Operation::GetAccount(account_id) => {
-                decide::find_own_account(tables, sender, account_id)
-                    .map(|account| Detail::Account(account.build_state()))
-            }
+            read => self.build_decider(sender).answer_read(&read),
         };
         Ok(match answer {
             Ok(detail) => Outcome {
@@ -168,19 +167,25 @@ impl Runner<'_, '_> {
     }
 
     #[inline]
+    fn build_decider<'a>(&'a self, sender: Sender<'a>) -> Decider<'a> {
+        Decider {
+            tables: self.recorder.get_tables(),
+            sender,
+            timestamp: self.recorder.timestamp,
+            cluster_id: self.cluster_id,
+        }
+    }
+
+    #[inline]
     fn run_write(
         &mut self,
         sender: Sender<'_>,
-        write: Write<'_>,
+        mut write: Write<'_>,
         step: Step,
     ) -> Result<Outcome, ApplyError> {
-        let Write {
-            id,
-            created_at,
-            mut command,
-        } = write;
+        let (id, created_at) = (write.id, write.created_at);
         let answer_duplicate = |original: Original<'_>| {
-            let is_retry = decide::has_same_terms(&original.write.command, &command);
+            let is_retry = decide::has_same_terms(&original.write.command, &write.command);
             let result = if is_retry {
                 original.write.result
             } else {
@@ -192,23 +197,23 @@ impl Runner<'_, '_> {
             ControlFlow::Break(outcome) => return Ok(outcome),
             ControlFlow::Continue(hash) => hash,
         };
-        let (tables, timestamp) = (self.recorder.get_tables(), self.recorder.timestamp);
-        let decision = if created_at > sender.header.expires_at {
-            Err(ResultCode::TooNew)
-        } else {
-            decide::decide_command(tables, sender, &mut command)
+        let (result, acceptance) = match self.build_decider(sender).decide_write(&mut write) {
+            Ok(acceptance) => (ResultCode::Ok, acceptance),
+            Err(result) => (result, Default::default()),
         };
-        let result = decision.err().unwrap_or(ResultCode::Ok);
         if result.is_recorded() {
             let record_index = self.recorder.record_event(Event::Write(WriteEvent {
                 bank_id: sender.header.bank_id,
                 id,
-                age_us: WriteEvent::compute_age(created_at, timestamp),
+                age_us: WriteEvent::compute_age(created_at, self.recorder.timestamp),
                 result,
-                credit_bank_id: decision.ok(),
-                command,
+                counterparty_id: acceptance.counterparty_id,
+                command: write.command,
             }))?;
             self.recorder.index.insert_id(hash, record_index);
+            for effect in acceptance.effects {
+                self.recorder.record_event(effect)?;
+            }
         }
         Ok(Outcome::new(
             result,
@@ -233,6 +238,8 @@ impl Runner<'_, '_> {
                 timestamp: original.timestamp,
                 transfer: match original.write.command {
                     Command::Transfer(transfer) => Some(transfer.into_owned()),
+                    Command::CreateHold(hold) => Some(hold.transfer.into_owned()),
+                    _ => None,
                 },
             })),
         };

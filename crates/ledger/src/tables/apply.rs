@@ -3,10 +3,12 @@
 //! Policy (limits, blocks, quotas) is the executor's. This module checks only what keeps the tables
 //! well-formed and money conserved, and returns an error for any record that would not.
 
+mod governance;
+
 use heronfield_protocol::record::decode_records;
 use heronfield_protocol::{
-    AccountId, BankId, Command, Currency, Event, FormatError, PublicKey, Record, ResultCode,
-    Transfer, WriteEvent,
+    AccountId, BankId, Command, Currency, Event, FormatError, OperationId, PublicKey, Record,
+    ResultCode, Timestamp, Transfer, WriteEvent,
 };
 
 use super::Tables;
@@ -35,6 +37,12 @@ pub enum ApplyError {
     /// The record names a bank that does not exist.
     #[error("bank {0} does not exist")]
     UnknownBank(BankId),
+    /// The record names a key that is not registered.
+    #[error("public key {0} is not registered")]
+    UnknownKey(PublicKey),
+    /// The record creates a hold that is open, or releases one that is not.
+    #[error("hold {1} of bank {0} is not in the state that the record needs")]
+    Hold(BankId, OperationId),
     /// The account exists already.
     #[error("account_id {0} is used twice")]
     DuplicateAccount(AccountId),
@@ -105,6 +113,9 @@ impl Tables {
         match record.event {
             Event::Write(ref write) if write.result == ResultCode::Ok => self.apply_write(write),
             Event::Write(_) => Ok(()),
+            Event::Posting(ref posting) => self.apply_transfer(&posting.transfer),
+            Event::HoldReleased { ref hold, .. } => self.remove_hold(hold.bank_id, hold.hold_id),
+            Event::KeyExpired(public_key) => self.limit_key(public_key, KeyRow::ENDED),
             Event::HorizonAdvanced { bank_id, horizon } => {
                 let bank = self.get_bank_mut(bank_id)?;
                 bank.min_created_at = bank.min_created_at.max(horizon.0.saturating_add(1));
@@ -129,8 +140,46 @@ impl Tables {
 
     #[inline]
     fn apply_write(&mut self, write: &WriteEvent<'_>) -> Result<(), ApplyError> {
-        match &write.command {
-            Command::Transfer(transfer) => self.apply_transfer(transfer),
+        match write.command {
+            Command::Transfer(ref transfer) => self.apply_transfer(transfer),
+            Command::OpenAccount {
+                account_id,
+                currency,
+            } => self.insert_account(AccountRow {
+                account_id: account_id.0,
+                bank_id: write.bank_id.0,
+                bank_index: self.locate_bank(write.bank_id)?,
+                currency: currency.to_bytes(),
+                ..AccountRow::default()
+            }),
+            Command::SetAccountBlocks {
+                account_id,
+                is_debit_blocked,
+                is_credit_blocked,
+            } => {
+                let account = self.get_account_mut(account_id)?;
+                account.is_debit_blocked = is_debit_blocked.into();
+                account.is_credit_blocked = is_credit_blocked.into();
+                Ok(())
+            }
+            Command::CloseAccount(account_id) => {
+                self.get_account_mut(account_id)?.is_closed = true.into();
+                Ok(())
+            }
+            Command::CreateHold(ref hold) => self.insert_hold(write.bank_id, write.id, hold),
+            // The records that follow hold the effects.
+            Command::PostHold { .. } | Command::VoidHold(_) | Command::TransferGroup(_) => Ok(()),
+            Command::AddKey(public_key) => {
+                self.insert_key(self.locate_bank(write.bank_id)?, public_key)
+            }
+            Command::RetireKey {
+                public_key,
+                overlap_us,
+            } => {
+                let expires_at = self.counters.timestamp.0.saturating_add(overlap_us);
+                self.limit_key(public_key, Timestamp(expires_at))
+            }
+            Command::Govern(ref governance) => self.apply_governance(governance.action),
         }
     }
 
@@ -177,17 +226,27 @@ impl Tables {
     }
 
     #[inline]
-    fn get_account_mut(&mut self, account_id: AccountId) -> Result<&mut AccountRow, ApplyError> {
-        let (row_index, _) =
-            (self.find_account(account_id)).ok_or(ApplyError::UnknownAccount(account_id))?;
-        Ok(self.accounts.get_row_mut(row_index))
+    pub(super) fn locate_account(&self, account_id: AccountId) -> Result<u32, ApplyError> {
+        let (row_index, _) = self
+            .find_account(account_id)
+            .ok_or(ApplyError::UnknownAccount(account_id))?;
+        Ok(row_index)
     }
 
-    fn get_bank_mut(&mut self, bank_id: BankId) -> Result<&mut BankRow, ApplyError> {
+    fn locate_bank(&self, bank_id: BankId) -> Result<u32, ApplyError> {
         let (row_index, _) = self
             .find_bank(bank_id)
             .ok_or(ApplyError::UnknownBank(bank_id))?;
-        Ok(self.banks.get_row_mut(row_index))
+        Ok(row_index)
+    }
+
+    #[inline]
+    fn get_account_mut(&mut self, account_id: AccountId) -> Result<&mut AccountRow, ApplyError> {
+        Ok(self.accounts.get_row_mut(self.locate_account(account_id)?))
+    }
+
+    fn get_bank_mut(&mut self, bank_id: BankId) -> Result<&mut BankRow, ApplyError> {
+        Ok(self.banks.get_row_mut(self.locate_bank(bank_id)?))
     }
 
     pub(super) fn insert_account(&mut self, row: AccountRow) -> Result<(), ApplyError> {
@@ -208,25 +267,6 @@ impl Tables {
         let row_index = self.banks.push_row(row);
         self.lookups.add_bank(row_index, &row);
         Ok(row_index)
-    }
-
-    pub(super) fn insert_key(
-        &mut self,
-        bank_index: u32,
-        public_key: PublicKey,
-    ) -> Result<(), ApplyError> {
-        if self.find_key(public_key).is_some() {
-            return Err(ApplyError::DuplicateKey(public_key));
-        }
-        let row = KeyRow {
-            public_key: public_key.0,
-            expires_at: u64::MAX,
-            bank_index,
-            ..KeyRow::default()
-        };
-        self.lookups.add_key(self.keys.push_row(row), &row);
-        self.counters.key_version += 1;
-        Ok(())
     }
 }
 

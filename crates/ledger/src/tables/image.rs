@@ -202,6 +202,17 @@ impl Tables {
             }
             self.lookups.add_account(row_index, row);
         }
+        let account_count = self.accounts.get_row_count();
+        for (row_index, row) in self.holds.iterate_rows() {
+            if row
+                .account_indexes
+                .iter()
+                .any(|&index| index >= account_count)
+            {
+                return Err(ImageError::Row("hold", row_index));
+            }
+            self.lookups.add_hold(row_index, row);
+        }
         Ok(())
     }
 }

@@ -1,11 +1,12 @@
 //! Maps from identifiers to row indexes, and running sums. All are derived from the rows.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher as _;
 
 use foldhash::quality::FixedState;
-use heronfield_protocol::{AccountId, BankId, Currency, PublicKey};
+use heronfield_protocol::{AccountId, BankId, Currency, OperationId, PublicKey, Timestamp};
 
-use super::rows::{AccountRow, BankRow, KeyRow};
+use super::rows::{AccountRow, BankRow, HoldRow, KeyRow};
 use crate::hash_seed::{HashSeed, SeededMap};
 use crate::tag_table::{KeyHash, TagTable};
 
@@ -15,6 +16,11 @@ pub(crate) struct Lookups {
     account_shards: Box<[TagTable]>,
     pub bank_indexes: SeededMap<BankId, u32>,
     pub key_indexes: SeededMap<PublicKey, u32>,
+    /// The keys that are being retired.
+    pub key_expiries: BTreeSet<(Timestamp, PublicKey)>,
+    pub hold_indexes: BTreeMap<(BankId, OperationId), u32>,
+    pub hold_expiries: BTreeSet<(Timestamp, u32)>,
+    pub free_hold_indexes: BTreeSet<u32>,
     /// By the index of the bank's row.
     pub banks: Vec<BankLookups>,
 }
@@ -54,6 +60,10 @@ impl Lookups {
             account_shards: TagTable::build_shards(account_count, max_account_count).collect(),
             bank_indexes: seed.build_map(),
             key_indexes: seed.build_map(),
+            key_expiries: BTreeSet::new(),
+            hold_indexes: BTreeMap::new(),
+            hold_expiries: BTreeSet::new(),
+            free_hold_indexes: BTreeSet::new(),
             banks: Vec::new(),
         }
     }
@@ -86,5 +96,24 @@ impl Lookups {
         self.banks[row.bank_index as usize]
             .key_indexes
             .push(row_index);
+        self.schedule_key_expiry(row);
+    }
+
+    pub fn schedule_key_expiry(&mut self, row: &KeyRow) {
+        if row.is_retiring() {
+            self.key_expiries
+                .insert((Timestamp(row.expires_at), PublicKey(row.public_key)));
+        }
+    }
+
+    pub fn add_hold(&mut self, row_index: u32, row: &HoldRow) {
+        if row.amount == 0 {
+            self.free_hold_indexes.insert(row_index);
+        } else {
+            self.hold_indexes
+                .insert((BankId(row.bank_id), OperationId(row.hold_id)), row_index);
+            self.hold_expiries
+                .insert((Timestamp(row.expires_at), row_index));
+        }
     }
 }

@@ -51,7 +51,12 @@ impl Tables {
         let account_count = accounts.size_hint().0 as u64;
         let quota_sum = banks.len() as u64 * u64::from(parameters.account_quota);
         let lookups = Lookups::new(seed, account_count, account_count + quota_sum);
-        let mut tables = Self::assemble_tables(Counters::default(), Default::default(), lookups);
+        let counters = Counters {
+            account_quota: parameters.account_quota,
+            hold_quota: parameters.hold_quota,
+            ..Counters::default()
+        };
+        let mut tables = Self::assemble_tables(counters, Default::default(), lookups);
 
         let operators_index = tables.insert_bank(BankRow::new(BankId::OPERATORS, 0, 0))?;
         for &public_key in operator_keys {

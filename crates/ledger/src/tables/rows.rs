@@ -99,6 +99,34 @@ pub(crate) struct KeyRow {
     pub reserved: [u8; 20],
 }
 
+impl KeyRow {
+    /// The `expires_at` of a key that has been revoked, or whose expiry has been recorded.
+    pub const ENDED: Timestamp = Timestamp(0);
+
+    pub fn is_valid(&self) -> bool {
+        self.expires_at != Self::ENDED.0
+    }
+
+    pub fn is_retiring(&self) -> bool {
+        self.is_valid() && self.expires_at != u64::MAX
+    }
+}
+
+/// An open hold, or all zeros.
+#[derive(Clone, Copy, Default, FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(C)]
+pub(crate) struct HoldRow {
+    pub hold_id: [u8; 16],
+    pub group_digest: [u8; 32],
+    pub amount: i64,
+    pub expires_at: u64,
+    pub bank_id: u32,
+    /// The indexes of the rows of the debit and the credit account.
+    pub account_indexes: [u32; 2],
+    pub has_group_digest: u32,
+    pub reserved: [u64; 6],
+}
+
 /// The issuance account of one currency. Its balance is minus the sum of all other balances.
 #[derive(Clone, Copy, Default, FromBytes, IntoBytes, Immutable, KnownLayout)]
 #[repr(C)]

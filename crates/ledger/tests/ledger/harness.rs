@@ -200,11 +200,15 @@ impl TestLedger {
         }
     }
 
+    fn generate_id(&mut self) -> OperationId {
+        self.last_id += 1;
+        OperationId::from_u128(self.last_id)
+    }
+
     /// Wraps `command` in a write with a new id, dated now.
     pub fn build_write(&mut self, command: Command<'static>) -> Write<'static> {
-        self.last_id += 1;
         Write {
-            id: OperationId::from_u128(self.last_id),
+            id: self.generate_id(),
             created_at: self.now,
             command,
         }
@@ -270,6 +274,47 @@ impl TestLedger {
         self.submit_write(bank_id, &write).result
     }
 
+    /// Submits each command as its bank in a block of its own, restarting before each.
+    #[track_caller]
+    pub fn expect_results(
+        &mut self,
+        cases: impl IntoIterator<Item = (u32, Command<'static>, ResultCode)>,
+    ) {
+        for (case_index, (bank_id, command, expected)) in cases.into_iter().enumerate() {
+            self.restart_executor(case_index as u8);
+            assert_eq!(
+                self.submit_command(bank_id, command),
+                expected,
+                "case_index={case_index}"
+            );
+        }
+    }
+
+    pub fn build_proposal(&mut self, action: GovernanceAction) -> Proposal {
+        let expires_at = Timestamp(self.now.0 + 1_000_000);
+        Proposal {
+            id: self.generate_id(),
+            created_at: self.now,
+            expires_at,
+            action,
+        }
+    }
+
+    #[track_caller]
+    pub fn expect_governance(
+        &mut self,
+        cases: impl IntoIterator<Item = (GovernanceAction, ResultCode)>,
+    ) {
+        for (action, expected) in cases {
+            let write = approve_proposal(&self.build_proposal(action));
+            assert_eq!(
+                self.submit_write(0, &write).result,
+                expected,
+                "action={action:?}"
+            );
+        }
+    }
+
     pub fn get_account(&self, number: u64) -> AccountState {
         let account = self.executor.get_tables().get_account(AccountId(number));
         assert_eq!(account, self.follower.get_account(AccountId(number)));
@@ -290,4 +335,11 @@ pub fn build_lookup(write: &Write<'_>) -> Operation<'static> {
 
 pub fn list_results(outcomes: &[Outcome]) -> Vec<ResultCode> {
     outcomes.iter().map(|outcome| outcome.result).collect()
+}
+
+pub fn approve_proposal(proposal: &Proposal) -> Write<'static> {
+    let approvals = OPERATOR_KEYS[1..]
+        .iter()
+        .map(|key| proposal.sign_approval(CLUSTER_ID, key));
+    proposal.build_write(approvals.collect::<Vec<_>>().try_into().unwrap())
 }

@@ -46,6 +46,40 @@ define_result_codes! {
     InvalidAmount = 5 "invalid_amount",
     /// A balance would leave the range of a signed 64-bit integer.
     BalanceOverflow = 6 "balance_overflow",
+    /// The debit account is blocked for debits, or the credit account for credits.
+    AccountBlocked = 7 "account_blocked",
+    /// An account is closed.
+    AccountClosed = 8 "account_closed",
+    /// The bank of an account is suspended.
+    BankSuspended = 9 "bank_suspended",
+    /// An account with this id exists, or has existed.
+    AccountExists = 10 "account_exists",
+    /// The account has a balance or an open hold.
+    AccountNotEmpty = 11 "account_not_empty",
+    /// The currency has no issuance account.
+    UnknownCurrency = 12 "unknown_currency",
+    /// The bank has as many accounts, open holds or keys as it may.
+    QuotaExceeded = 13 "quota_exceeded",
+    /// The bank has no open hold with this id: there was none, or it is posted, voided or expired.
+    UnknownHold = 14 "unknown_hold",
+    /// A hold with this id is still open, although its record has left the state.
+    HoldExists = 15 "hold_exists",
+    /// The timeout of a hold is zero or too long.
+    InvalidTimeout = 16 "invalid_timeout",
+    /// A leg of a group lacks an open hold for exactly this group.
+    ConsentMissing = 17 "consent_missing",
+    /// The key is not a valid key of the bank.
+    UnknownKey = 18 "unknown_key",
+    /// The key is registered, or recently was.
+    KeyInUse = 19 "key_in_use",
+    /// Retiring the key would leave the bank without one.
+    LastKey = 20 "last_key",
+    /// No member bank has this id.
+    UnknownBank = 21 "unknown_bank",
+    /// A bank with this id exists.
+    BankExists = 22 "bank_exists",
+    /// The proposal's `expires_at` has passed.
+    ProposalExpired = 23 "proposal_expired",
 
     /// The id belongs to an earlier write with other terms. That write stands; this one is ignored.
     IdConflict = 64 "id_conflict",
@@ -61,6 +95,8 @@ define_result_codes! {
     Throttled = 69 "throttled",
     /// The request's payload cannot be decoded. None of its operations was executed.
     Malformed = 70 "malformed",
+    /// The approvals are too few, or one is invalid, repeated or not an operator's.
+    NotApproved = 71 "not_approved",
 }
 
 impl ResultCode {
@@ -71,7 +107,12 @@ impl ResultCode {
     pub fn is_indeterminate(self) -> bool {
         matches!(
             self,
-            Self::TooOld | Self::TooNew | Self::Unauthorized | Self::Throttled | Self::Malformed
+            Self::TooOld
+                | Self::TooNew
+                | Self::Unauthorized
+                | Self::Throttled
+                | Self::Malformed
+                | Self::NotApproved
         )
     }
 

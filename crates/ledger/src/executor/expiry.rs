@@ -1,10 +1,30 @@
-//! Decides when the oldest segment leaves the state.
+//! The events that block time and the growth of the history cause, without any request.
 
-use heronfield_protocol::{Event, Parameters};
+use heronfield_protocol::{Event, Parameters, ReleaseReason};
 
 use super::recorder::Recorder;
 use crate::ApplyError;
 use crate::history_index::MAX_RETAINED_RECORD_COUNT;
+
+/// The most holds that one block releases, which bounds its work when many expire together.
+const MAX_HOLD_EXPIRIES: usize = 4096;
+
+/// Records the end of the holds and retired keys whose time has passed.
+pub(super) fn expire_holds_and_keys(recorder: &mut Recorder<'_>) -> Result<(), ApplyError> {
+    while let Some(public_key) = recorder.get_tables().find_expired_key(recorder.timestamp) {
+        recorder.record_event(Event::KeyExpired(public_key))?;
+    }
+    for _ in 0..MAX_HOLD_EXPIRIES {
+        let Some(hold) = recorder.get_tables().find_expired_hold(recorder.timestamp) else {
+            break;
+        };
+        recorder.record_event(Event::HoldReleased {
+            hold: Box::new(hold),
+            reason: ReleaseReason::Expired,
+        })?;
+    }
+    Ok(())
+}
 
 /// Expires each oldest segment that retention no longer needs, by recording the horizons that rise
 /// and then the new start of the history.

@@ -1,0 +1,119 @@
+//! Actions approved by a quorum of operators.
+
+use heronfield_protocol::operation::compute_approval_quorum;
+use heronfield_protocol::{
+    AccountAmount, Approval, BankId, GovernanceAction, Proposal, ResultCode,
+};
+
+use super::{Acceptance, Decider, Verdict, require};
+use crate::tables::rows::AccountRow;
+
+impl<'a> Decider<'a> {
+    pub(super) fn decide_proposal(
+        &self,
+        proposal: &Proposal,
+        approvals: &[Approval],
+    ) -> Verdict<Acceptance<'static>> {
+        require(
+            self.is_approved(proposal, approvals),
+            ResultCode::NotApproved,
+        )?;
+        require(
+            self.timestamp <= proposal.expires_at,
+            ResultCode::ProposalExpired,
+        )?;
+        let bank_id = match proposal.action {
+            GovernanceAction::AdmitBank {
+                bank_id,
+                public_key,
+            } => {
+                require(
+                    self.tables.find_bank(bank_id).is_none(),
+                    ResultCode::BankExists,
+                )?;
+                self.check_unused_key(public_key)?;
+                bank_id
+            }
+            GovernanceAction::SetSuspended { bank_id, .. }
+            | GovernanceAction::SetQuotas { bank_id, .. } => {
+                self.check_member(bank_id)?;
+                bank_id
+            }
+            GovernanceAction::RevokeKey(public_key) => (self.tables.find_key(public_key))
+                .filter(|(_, key)| key.is_valid())
+                .map(|(_, key)| BankId(self.tables.get_bank(key.bank_index).bank_id))
+                .filter(|&bank_id| bank_id != BankId::OPERATORS)
+                .ok_or(ResultCode::UnknownKey)?,
+            GovernanceAction::ReplaceKeys {
+                bank_id,
+                public_key,
+            } => {
+                self.check_member(bank_id)?;
+                self.check_unused_key(public_key)?;
+                bank_id
+            }
+            GovernanceAction::AddCurrency(_) => return Ok(Acceptance::default()),
+            GovernanceAction::SetCreditLimit(limit) => {
+                BankId(self.find_governed_account(limit, 0)?.bank_id)
+            }
+            GovernanceAction::Fund(funding) => {
+                let account = self.find_governed_account(funding, 1)?;
+                require(
+                    account.balance.checked_add(funding.amount.0).is_some(),
+                    ResultCode::BalanceOverflow,
+                )?;
+                BankId(account.bank_id)
+            }
+            GovernanceAction::Defund(funding) => {
+                let account = self.find_governed_account(funding, 1)?;
+                let own_funds = account.balance.saturating_sub(account.held);
+                require(own_funds >= funding.amount.0, ResultCode::InsufficientFunds)?;
+                BankId(account.bank_id)
+            }
+        };
+        Ok(bank_id.into())
+    }
+
+    /// Verifies signatures last, and only as many as there are operators.
+    fn is_approved(&self, proposal: &Proposal, approvals: &[Approval]) -> bool {
+        let operator_keys: Vec<_> = self
+            .tables
+            .iterate_valid_keys(self.sender.bank_index)
+            .collect();
+        let has_approved = |key: [u8; 32]| {
+            approvals
+                .iter()
+                .any(|approval| approval.public_key.0 == key)
+        };
+        let approver_count = operator_keys
+            .iter()
+            .filter(|key| has_approved(key.public_key))
+            .count();
+        approver_count == approvals.len()
+            && approver_count >= compute_approval_quorum(operator_keys.len())
+            && approvals
+                .iter()
+                .all(|approval| proposal.verify_approval(*self.cluster_id, approval))
+    }
+
+    fn check_member(&self, bank_id: BankId) -> Verdict<()> {
+        let is_member = bank_id != BankId::OPERATORS && self.tables.find_bank(bank_id).is_some();
+        require(is_member, ResultCode::UnknownBank)
+    }
+
+    /// Blocks and suspensions do not bind the operators.
+    fn find_governed_account(
+        &self,
+        terms: AccountAmount,
+        min_amount: i64,
+    ) -> Verdict<&'a AccountRow> {
+        let account = self.find_account(terms.account_id)?;
+        require(terms.amount.0 >= min_amount, ResultCode::InvalidAmount)?;
+        require(
+            account.currency == terms.currency.to_bytes(),
+            ResultCode::CurrencyMismatch,
+        )?;
+        require(account.is_closed == 0, ResultCode::AccountClosed)?;
+        Ok(account)
+    }
+}

@@ -1,0 +1,75 @@
+//! Applies the operators' actions.
+
+use heronfield_protocol::{AccountAmount, GovernanceAction, PublicKey};
+
+use crate::tables::rows::{BankRow, KeyRow};
+use crate::{ApplyError, Tables};
+
+impl Tables {
+    pub(super) fn apply_governance(&mut self, action: GovernanceAction) -> Result<(), ApplyError> {
+        match action {
+            GovernanceAction::AdmitBank {
+                bank_id,
+                public_key,
+            } => {
+                let row = BankRow::new(
+                    bank_id,
+                    self.counters.account_quota,
+                    self.counters.hold_quota,
+                );
+                let bank_index = self.insert_bank(row)?;
+                self.insert_key(bank_index, public_key)?;
+            }
+            GovernanceAction::SetSuspended {
+                bank_id,
+                is_suspended,
+            } => {
+                self.get_bank_mut(bank_id)?.is_suspended = is_suspended.into();
+            }
+            GovernanceAction::SetQuotas {
+                bank_id,
+                account_quota,
+                hold_quota,
+            } => {
+                let bank = self.get_bank_mut(bank_id)?;
+                (bank.account_quota, bank.hold_quota) = (account_quota, hold_quota);
+            }
+            GovernanceAction::RevokeKey(public_key) => self.limit_key(public_key, KeyRow::ENDED)?,
+            GovernanceAction::ReplaceKeys {
+                bank_id,
+                public_key,
+            } => {
+                let bank_index = self.locate_bank(bank_id)?;
+                let old_keys: Vec<_> = self
+                    .iterate_valid_keys(bank_index)
+                    .map(|key| PublicKey(key.public_key))
+                    .collect();
+                for old_key in old_keys {
+                    self.limit_key(old_key, KeyRow::ENDED)?;
+                }
+                self.insert_key(bank_index, public_key)?;
+            }
+            GovernanceAction::AddCurrency(currency) => self.debit_issuance(currency, 0),
+            GovernanceAction::SetCreditLimit(limit) => {
+                self.get_account_mut(limit.account_id)?.credit_limit = limit.amount.0;
+            }
+            GovernanceAction::Fund(funding) => self.apply_funding(funding, 1)?,
+            GovernanceAction::Defund(funding) => self.apply_funding(funding, -1)?,
+        }
+        Ok(())
+    }
+
+    fn apply_funding(&mut self, funding: AccountAmount, sign: i64) -> Result<(), ApplyError> {
+        let AccountAmount {
+            account_id,
+            amount,
+            currency,
+        } = funding;
+        if amount.0 <= 0 {
+            return Err(ApplyError::Amount(account_id, amount.0));
+        }
+        self.add_to_balance(account_id, currency, sign * amount.0)?;
+        self.debit_issuance(currency, sign * amount.0);
+        Ok(())
+    }
+}

@@ -1,0 +1,94 @@
+//! The table of open holds.
+//!
+//! A released hold's row is zeroed, and a new hold takes the lowest free row, so the layout is a
+//! function of the history.
+
+use heronfield_protocol::{
+    AccountId, Amount, BankId, Digest, Hold, HoldState, OperationId, Timestamp,
+};
+
+use super::rows::HoldRow;
+use super::{ApplyError, Tables};
+
+impl Tables {
+    pub(crate) fn find_hold(&self, bank_id: BankId, hold_id: OperationId) -> Option<HoldState> {
+        let row_index = *self.lookups.hold_indexes.get(&(bank_id, hold_id))?;
+        Some(self.describe_hold(row_index))
+    }
+
+    /// Returns the hold that expires first, if it has expired at `timestamp`.
+    pub(crate) fn find_expired_hold(&self, timestamp: Timestamp) -> Option<HoldState> {
+        let &(expires_at, row_index) = self.lookups.hold_expiries.first()?;
+        (expires_at <= timestamp).then(|| self.describe_hold(row_index))
+    }
+
+    fn describe_hold(&self, row_index: u32) -> HoldState {
+        let row = self.holds.get_row(row_index);
+        let [debit, credit] = row
+            .account_indexes
+            .map(|index| self.accounts.get_row(index));
+        HoldState {
+            bank_id: BankId(row.bank_id),
+            hold_id: OperationId(row.hold_id),
+            debit_account: AccountId(debit.account_id),
+            credit_account: AccountId(credit.account_id),
+            credit_bank_id: BankId(credit.bank_id),
+            amount: Amount(row.amount),
+            currency: debit.get_currency(),
+            expires_at: Timestamp(row.expires_at),
+            group_digest: (row.has_group_digest != 0).then_some(Digest(row.group_digest)),
+        }
+    }
+
+    pub(super) fn insert_hold(
+        &mut self,
+        bank_id: BankId,
+        hold_id: OperationId,
+        hold: &Hold<'_>,
+    ) -> Result<(), ApplyError> {
+        let (account_id, amount) = (hold.transfer.debit_account, hold.transfer.amount.0);
+        if self.lookups.hold_indexes.contains_key(&(bank_id, hold_id)) {
+            return Err(ApplyError::Hold(bank_id, hold_id));
+        }
+        let row = HoldRow {
+            hold_id: hold_id.0,
+            group_digest: hold.group_digest.unwrap_or_default().0,
+            amount,
+            expires_at: self.counters.timestamp.0.saturating_add(hold.timeout_us),
+            bank_id: bank_id.0,
+            account_indexes: [
+                self.locate_account(account_id)?,
+                self.locate_account(hold.transfer.credit_account)?,
+            ],
+            has_group_digest: hold.group_digest.is_some().into(),
+            ..HoldRow::default()
+        };
+        let debit = self.accounts.get_row_mut(row.account_indexes[0]);
+        debit.held = (debit.held.checked_add(amount).filter(|_| amount > 0))
+            .ok_or(ApplyError::Amount(account_id, amount))?;
+        self.banks.get_row_mut(debit.bank_index).hold_count += 1;
+        let row_index = (self.lookups.free_hold_indexes.pop_first())
+            .unwrap_or_else(|| self.holds.push_row(row));
+        *self.holds.get_row_mut(row_index) = row;
+        self.lookups.add_hold(row_index, &row);
+        Ok(())
+    }
+
+    pub(super) fn remove_hold(
+        &mut self,
+        bank_id: BankId,
+        hold_id: OperationId,
+    ) -> Result<(), ApplyError> {
+        let row_index = (self.lookups.hold_indexes.remove(&(bank_id, hold_id)))
+            .ok_or(ApplyError::Hold(bank_id, hold_id))?;
+        let row = std::mem::take(self.holds.get_row_mut(row_index));
+        self.lookups
+            .hold_expiries
+            .remove(&(Timestamp(row.expires_at), row_index));
+        self.lookups.free_hold_indexes.insert(row_index);
+        let debit = self.accounts.get_row_mut(row.account_indexes[0]);
+        debit.held -= row.amount;
+        self.banks.get_row_mut(debit.bank_index).hold_count -= 1;
+        Ok(())
+    }
+}

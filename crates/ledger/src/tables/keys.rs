@@ -1,0 +1,124 @@
+//! The table of bank keys.
+//!
+//! An ended key keeps its row, which stops anyone from adding it again, until its bank has
+//! [`MAX_BANK_KEYS`] rows and needs one for a new key.
+
+use heronfield_protocol::operation::MAX_BANK_KEYS;
+use heronfield_protocol::{BankId, PublicKey, Timestamp};
+
+use super::rows::KeyRow;
+use super::{ApplyError, Tables};
+
+/// A key with which a bank may connect and sign.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BankKey {
+    /// The owner.
+    pub bank_id: BankId,
+    /// The key.
+    pub public_key: PublicKey,
+    /// The first block time at which the key is invalid; `u64::MAX` unless it is being retired.
+    pub expires_at: Timestamp,
+}
+
+impl Tables {
+    /// Returns a number that changes whenever [`Self::list_bank_keys`] does.
+    pub fn get_key_version(&self) -> u64 {
+        self.counters.key_version
+    }
+
+    /// Returns the keys of all banks, the operators included. A record removes a key that expires.
+    pub fn list_bank_keys(&self) -> Vec<BankKey> {
+        let describe_key = |(_, key): (u32, &KeyRow)| BankKey {
+            bank_id: BankId(self.get_bank(key.bank_index).bank_id),
+            public_key: PublicKey(key.public_key),
+            expires_at: Timestamp(key.expires_at),
+        };
+        self.keys
+            .iterate_rows()
+            .filter(|(_, key)| key.is_valid())
+            .map(describe_key)
+            .collect()
+    }
+
+    /// Returns the index of the bank's row, if `public_key` is one of its keys at `timestamp`.
+    #[inline]
+    pub(crate) fn authorize_key(
+        &self,
+        bank_id: BankId,
+        public_key: PublicKey,
+        timestamp: Timestamp,
+    ) -> Option<u32> {
+        let (_, key) = self.find_key(public_key)?;
+        let is_owner = self.get_bank(key.bank_index).bank_id == bank_id.0;
+        (is_owner && timestamp.0 < key.expires_at).then_some(key.bank_index)
+    }
+
+    #[inline]
+    pub(crate) fn find_key(&self, public_key: PublicKey) -> Option<(u32, &KeyRow)> {
+        let row_index = *self.lookups.key_indexes.get(&public_key)?;
+        Some((row_index, self.keys.get_row(row_index)))
+    }
+
+    pub(crate) fn iterate_valid_keys(&self, bank_index: u32) -> impl Iterator<Item = &KeyRow> {
+        let row_indexes = self.lookups.banks[bank_index as usize].key_indexes.iter();
+        row_indexes
+            .map(|&index| self.keys.get_row(index))
+            .filter(|key| key.is_valid())
+    }
+
+    /// Returns the retired key that expires first, if it has expired at `timestamp`.
+    pub(crate) fn find_expired_key(&self, timestamp: Timestamp) -> Option<PublicKey> {
+        let &(expires_at, public_key) = self.lookups.key_expiries.first()?;
+        (expires_at <= timestamp).then_some(public_key)
+    }
+
+    pub(super) fn insert_key(
+        &mut self,
+        bank_index: u32,
+        public_key: PublicKey,
+    ) -> Result<(), ApplyError> {
+        if self.find_key(public_key).is_some() {
+            return Err(ApplyError::DuplicateKey(public_key));
+        }
+        let row = KeyRow {
+            public_key: public_key.0,
+            expires_at: u64::MAX,
+            bank_index,
+            ..KeyRow::default()
+        };
+        let row_indexes = &self.lookups.banks[bank_index as usize].key_indexes;
+        let reusable_index = (row_indexes.iter().copied()).find(|&index| {
+            row_indexes.len() >= MAX_BANK_KEYS && !self.keys.get_row(index).is_valid()
+        });
+        if let Some(row_index) = reusable_index {
+            let old_row = std::mem::replace(self.keys.get_row_mut(row_index), row);
+            self.lookups
+                .key_indexes
+                .remove(&PublicKey(old_row.public_key));
+            self.lookups.key_indexes.insert(public_key, row_index);
+        } else {
+            self.lookups.add_key(self.keys.push_row(row), &row);
+        }
+        self.counters.key_version += 1;
+        Ok(())
+    }
+
+    /// Lowers a key's `expires_at`; it is never raised. [`KeyRow::ENDED`] ends the key.
+    pub(super) fn limit_key(
+        &mut self,
+        public_key: PublicKey,
+        expires_at: Timestamp,
+    ) -> Result<(), ApplyError> {
+        let (row_index, _) = self
+            .find_key(public_key)
+            .ok_or(ApplyError::UnknownKey(public_key))?;
+        let row = self.keys.get_row_mut(row_index);
+        self.lookups
+            .key_expiries
+            .remove(&(Timestamp(row.expires_at), public_key));
+        row.expires_at = row.expires_at.min(expires_at.0);
+        self.lookups.schedule_key_expiry(row);
+        self.counters.key_version += 1;
+        Ok(())
+    }
+}

@@ -1,0 +1,269 @@
+//! Governance and keys.
+
+use heronfield_protocol::GovernanceAction::*;
+use heronfield_protocol::ResultCode::*;
+use heronfield_protocol::operation::MAX_APPROVALS;
+use heronfield_protocol::record::MAX_RECORD_BYTES;
+use heronfield_protocol::*;
+
+use crate::harness::*;
+
+fn build_euros(number: u64, amount: i64) -> AccountAmount {
+    AccountAmount {
+        account_id: AccountId(number),
+        amount: Amount(amount),
+        currency: Currency::EUR,
+    }
+}
+
+fn read_with_key(ledger: &mut TestLedger, bank_id: u32, public_key: PublicKey) -> ResultCode {
+    let mut request = ledger.build_request(bank_id, &[Operation::GetPosition(Currency::EUR)]);
+    request.header.public_key = public_key;
+    let result = ledger.execute_block(&[request])[0][0].result;
+    let is_listed = ledger
+        .follower
+        .list_bank_keys()
+        .iter()
+        .any(|key| key.public_key == public_key);
+    assert_eq!(is_listed, result == Ok, "public_key={public_key}");
+    result
+}
+
+#[test]
+fn create_money_only_with_a_quorum_and_only_once() {
+    let mut ledger = TestLedger::default();
+    let proposal = ledger.build_proposal(Fund(build_euros(1, 500)));
+    let [first, second, third, _] = OPERATOR_KEYS
+        .each_ref()
+        .map(|key| proposal.sign_approval(CLUSTER_ID, key));
+    let other_proposal = Proposal {
+        action: Fund(build_euros(1, 501)),
+        ..proposal
+    };
+    for last in [
+        None,
+        Some(second),
+        Some(proposal.sign_approval(CLUSTER_ID, &SigningKey::from_seed([8; 32]))),
+        Some(proposal.sign_approval(ClusterId::default(), &OPERATOR_KEYS[2])),
+        Some(other_proposal.sign_approval(CLUSTER_ID, &OPERATOR_KEYS[2])),
+    ] {
+        let approvals: Vec<_> = [first, second].into_iter().chain(last).collect();
+        let write = proposal.build_write(approvals.try_into().unwrap());
+        assert_eq!(ledger.submit_write(0, &write), Outcome::new(NotApproved, 0));
+    }
+    let write = proposal.build_write(vec![first, second, third].try_into().unwrap());
+    let squatter = Write {
+        command: build_transfer_command(99, 1, 1),
+        ..write.clone()
+    };
+    let replay = Write {
+        id: OperationId::from_u128(1),
+        ..write.clone()
+    };
+    assert_eq!(ledger.submit_write(0, &squatter).result, Unauthorized);
+    assert_eq!(ledger.submit_write(1, &write).result, Unauthorized);
+    assert_eq!(ledger.submit_write(0, &write), Outcome::new(Ok, 1));
+    assert_eq!(ledger.submit_write(0, &write), Outcome::new(Ok, 1));
+    assert_eq!(ledger.submit_write(0, &replay).result, NotApproved);
+    assert_eq!(ledger.get_balance(1), 1500);
+
+    let late_write = approve_proposal(&ledger.build_proposal(Fund(build_euros(1, 1))));
+    ledger.now.0 += 2_000_000;
+    assert_eq!(ledger.submit_write(0, &late_write).result, ProposalExpired);
+}
+
+#[test]
+fn keep_one_operator_from_throttling_another() {
+    let mut ledger = TestLedger::new(Parameters {
+        recent_read_cost_us: 1 << 40,
+        ..Parameters::default()
+    });
+    let [first, second] =
+        [1, 2].map(|amount| approve_proposal(&ledger.build_proposal(Fund(build_euros(1, amount)))));
+    ledger.submit_write(0, &first);
+    let flood = ledger.build_request(0, &vec![Operation::Write(first); 5]);
+    let mut request = ledger.build_request(0, &[Operation::Write(second)]);
+    request.header.public_key = OPERATOR_KEYS[1].get_public_key();
+    for _ in 0..2 {
+        let outcomes = ledger
+            .execute_block(&[flood.clone(), request.clone()])
+            .concat();
+        assert_eq!(list_results(&outcomes), [Ok, Ok, Ok, Ok, Throttled, Ok]);
+    }
+}
+
+#[test]
+fn admit_fund_limit_and_suspend_a_bank() {
+    let mut ledger = TestLedger::default();
+    let (bank_id, currency) = (BankId(9), "JPY".parse().unwrap());
+    let yen = |amount| AccountAmount {
+        currency,
+        ..build_euros(90, amount)
+    };
+    let open_account = |number| Command::OpenAccount {
+        account_id: AccountId(number),
+        currency,
+    };
+    ledger.expect_governance([
+        (
+            AdmitBank {
+                bank_id: BankId(0),
+                public_key: get_bank_key(9),
+            },
+            BankExists,
+        ),
+        (
+            AdmitBank {
+                bank_id,
+                public_key: get_bank_key(1),
+            },
+            KeyInUse,
+        ),
+        (
+            SetSuspended {
+                bank_id,
+                is_suspended: true,
+            },
+            UnknownBank,
+        ),
+        (
+            AdmitBank {
+                bank_id,
+                public_key: get_bank_key(9),
+            },
+            Ok,
+        ),
+        (AddCurrency(currency), Ok),
+        (
+            SetQuotas {
+                bank_id,
+                account_quota: 1,
+                hold_quota: 0,
+            },
+            Ok,
+        ),
+    ]);
+    ledger.expect_results([
+        (9, open_account(90), Ok),
+        (9, open_account(91), QuotaExceeded),
+        (1, open_account(91), Ok),
+    ]);
+    ledger.expect_governance([
+        (Fund(build_euros(90, 5)), CurrencyMismatch),
+        (Fund(yen(-5)), InvalidAmount),
+        (Fund(yen(100)), Ok),
+        (Fund(yen(i64::MAX)), BalanceOverflow),
+        (SetCreditLimit(yen(-1)), InvalidAmount),
+        (SetCreditLimit(yen(50)), Ok),
+        (Defund(yen(101)), InsufficientFunds),
+        (Defund(yen(30)), Ok),
+        (
+            SetSuspended {
+                bank_id,
+                is_suspended: true,
+            },
+            Ok,
+        ),
+    ]);
+    ledger.expect_results([
+        (9, build_transfer_command(90, 91, 1), BankSuspended),
+        (1, build_transfer_command(91, 90, 1), BankSuspended),
+    ]);
+    ledger.expect_governance([(
+        SetSuspended {
+            bank_id,
+            is_suspended: false,
+        },
+        Ok,
+    )]);
+    ledger.expect_results([
+        (9, build_transfer_command(90, 91, 121), InsufficientFunds),
+        (9, build_transfer_command(90, 91, 120), Ok),
+    ]);
+    assert_eq!(
+        ledger.follower.get_position(BankId::OPERATORS, currency),
+        -70
+    );
+}
+
+#[test]
+fn rotate_a_key_with_an_overlap() {
+    let mut ledger = TestLedger::default();
+    let (old_key, new_key) = (get_bank_key(1), get_bank_key(50));
+    let retire_key = |public_key| Command::RetireKey {
+        public_key,
+        overlap_us: 1_000_000,
+    };
+    ledger.expect_results([
+        (1, retire_key(old_key), LastKey),
+        (1, Command::AddKey(get_bank_key(2)), KeyInUse),
+        (1, Command::AddKey(new_key), Ok),
+        (2, retire_key(new_key), UnknownKey),
+        (1, retire_key(old_key), Ok),
+        (1, retire_key(new_key), LastKey),
+    ]);
+    assert_eq!(
+        [old_key, new_key].map(|key| read_with_key(&mut ledger, 1, key)),
+        [Ok, Ok]
+    );
+    let key_version = ledger.follower.get_key_version();
+    ledger.now.0 += 1_000_000;
+    assert_eq!(
+        [old_key, new_key].map(|key| read_with_key(&mut ledger, 1, key)),
+        [Unauthorized, Ok]
+    );
+    assert_ne!(ledger.follower.get_key_version(), key_version);
+}
+
+#[test]
+fn end_stolen_keys_within_the_block() {
+    let mut ledger = TestLedger::default();
+    ledger.expect_results((50..54).map(|seed| {
+        (
+            1,
+            Command::AddKey(get_bank_key(seed)),
+            if seed < 53 { Ok } else { QuotaExceeded },
+        )
+    }));
+    ledger.expect_governance([
+        (RevokeKey(get_bank_key(0)), UnknownKey),
+        (RevokeKey(get_bank_key(50)), Ok),
+        (RevokeKey(get_bank_key(50)), UnknownKey),
+    ]);
+    ledger.expect_results([(1, Command::AddKey(get_bank_key(50)), KeyInUse)]);
+    let replacement = ReplaceKeys {
+        bank_id: BankId(1),
+        public_key: get_bank_key(60),
+    };
+    let writes = [
+        (0, approve_proposal(&ledger.build_proposal(replacement))),
+        (1, ledger.build_write(build_transfer_command(1, 2, 5))),
+        (2, ledger.build_write(build_transfer_command(2, 1, 7))),
+    ];
+    let requests =
+        writes.map(|(bank_id, write)| ledger.build_request(bank_id, &[Operation::Write(write)]));
+    assert_eq!(
+        list_results(&ledger.execute_block(&requests).concat()),
+        [Ok, Unauthorized, Ok]
+    );
+    let results = [1, 50, 51, 52, 60].map(|seed| read_with_key(&mut ledger, 1, get_bank_key(seed)));
+    assert_eq!(
+        results,
+        [Unauthorized, Unauthorized, Unauthorized, Unauthorized, Ok]
+    );
+    assert_eq!(ledger.get_balance(1), 1007);
+}
+
+#[test]
+fn fit_the_largest_governance_write_in_a_record() {
+    let proposal = TestLedger::default().build_proposal(Fund(build_euros(u64::MAX, i64::MAX)));
+    let approvals = vec![proposal.sign_approval(CLUSTER_ID, &OPERATOR_KEYS[0]); MAX_APPROVALS];
+    assert!(
+        proposal
+            .build_write(approvals.try_into().unwrap())
+            .encode_to_vec()
+            .len()
+            + 100
+            < MAX_RECORD_BYTES
+    );
+}

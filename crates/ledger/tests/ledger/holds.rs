@@ -1,0 +1,225 @@
+//! Holds and all-or-nothing groups.
+
+use heronfield_protocol::ResultCode::*;
+use heronfield_protocol::*;
+
+use crate::harness::*;
+
+const TIMEOUT_US: u64 = 1_000_000;
+
+fn build_hold(
+    transfer: Transfer<'static>,
+    timeout_us: u64,
+    group_digest: Option<Digest>,
+) -> Command<'static> {
+    Command::CreateHold(Box::new(Hold {
+        transfer,
+        timeout_us,
+        group_digest,
+    }))
+}
+
+fn create_hold(ledger: &mut TestLedger, amount: i64) -> OperationId {
+    let write = ledger.build_write(build_hold(build_transfer(1, 2, amount), TIMEOUT_US, None));
+    assert_eq!(ledger.submit_write(1, &write).result, Ok);
+    write.id
+}
+
+fn build_post(hold_id: OperationId, amount: Option<i64>) -> Command<'static> {
+    Command::PostHold {
+        hold_id,
+        amount: amount.map(Amount),
+        reference: Reference::default(),
+    }
+}
+
+fn build_leg(
+    debit_account: u64,
+    credit_account: u64,
+    amount: i64,
+    hold_id: Option<OperationId>,
+) -> GroupLeg {
+    GroupLeg {
+        debit_account: AccountId(debit_account),
+        credit_account: AccountId(credit_account),
+        amount: Amount(amount),
+        currency: build_opening_account(debit_account).currency,
+        hold_id,
+    }
+}
+
+fn build_group(legs: &[GroupLeg]) -> Group<'static> {
+    Group {
+        legs: legs.to_vec().try_into().unwrap(),
+        reference: Reference::default(),
+    }
+}
+
+fn give_consent(ledger: &mut TestLedger, bank_id: u32, leg: GroupLeg, group: &Group<'_>) {
+    let command = build_hold(
+        leg.build_transfer(Reference::default()),
+        TIMEOUT_US,
+        Some(group.compute_digest()),
+    );
+    let write = Write {
+        id: leg.hold_id.unwrap(),
+        ..ledger.build_write(command)
+    };
+    assert_eq!(ledger.submit_write(bank_id, &write).result, Ok);
+}
+
+#[test]
+fn reserve_funds_until_a_partial_posting() {
+    let mut ledger = TestLedger::default();
+    let hold_id = create_hold(&mut ledger, 1000);
+    let outcome = ledger
+        .submit_operations(1, &[Operation::GetHold(hold_id)])
+        .remove(0);
+    assert!(
+        matches!(outcome.detail, Detail::Hold(hold) if hold.expires_at.0 == START_TIME.0 + TIMEOUT_US)
+    );
+    ledger.expect_results([
+        (1, build_transfer_command(1, 3, 101), InsufficientFunds),
+        (
+            1,
+            build_hold(build_transfer(1, 3, 101), TIMEOUT_US, None),
+            InsufficientFunds,
+        ),
+        (
+            1,
+            build_hold(build_transfer(1, 3, 1), 0, None),
+            InvalidTimeout,
+        ),
+        (
+            1,
+            build_hold(build_transfer(1, 3, 1), u64::MAX, None),
+            InvalidTimeout,
+        ),
+        (2, build_post(hold_id, None), UnknownHold),
+        (1, build_post(hold_id, Some(1001)), InvalidAmount),
+        (1, build_post(hold_id, Some(0)), InvalidAmount),
+        (1, build_post(hold_id, Some(400)), Ok),
+        (1, build_post(hold_id, Some(400)), UnknownHold),
+    ]);
+    assert_eq!(
+        [
+            ledger.get_balance(1),
+            ledger.get_balance(2),
+            ledger.get_account(1).held.0
+        ],
+        [600, 1400, 0]
+    );
+}
+
+#[test]
+fn release_holds_by_voiding_and_by_block_time() {
+    let mut ledger = TestLedger::new(Parameters {
+        hold_quota: 2,
+        ..Parameters::default()
+    });
+    let [expiring_id, voided_id] = [300, 50].map(|amount| create_hold(&mut ledger, amount));
+    ledger.expect_results([
+        (
+            1,
+            build_hold(build_transfer(1, 3, 1), TIMEOUT_US, None),
+            QuotaExceeded,
+        ),
+        (1, Command::VoidHold(voided_id), Ok),
+        (1, Command::VoidHold(voided_id), UnknownHold),
+    ]);
+    for (elapsed_us, expected_held) in [(TIMEOUT_US - 1, 300), (TIMEOUT_US, 0)] {
+        ledger.now.0 = START_TIME.0 + elapsed_us;
+        ledger.execute_block(&[]);
+        assert_eq!(ledger.get_account(1).held.0, expected_held);
+    }
+    assert_eq!(
+        ledger.submit_command(1, build_post(expiring_id, None)),
+        UnknownHold
+    );
+    assert_eq!(ledger.get_balance(1), OPENING_BALANCE);
+}
+
+#[test]
+fn release_many_holds_over_several_blocks_without_posting_an_expired_one() {
+    let mut ledger = TestLedger::with_accounts(
+        Parameters::default(),
+        (1..=2).map(|number| heronfield_ledger::OpeningAccount {
+            balance: Amount(5000),
+            ..build_opening_account(number)
+        }),
+    );
+    let writes: Vec<_> = (0..5000)
+        .map(|_| ledger.build_write(build_hold(build_transfer(1, 2, 1), 1, None)))
+        .collect();
+    let post = build_post(writes[4999].id, None);
+    ledger.submit_operations(
+        1,
+        &writes.into_iter().map(Operation::Write).collect::<Vec<_>>(),
+    );
+    assert_eq!(ledger.submit_command(1, post), UnknownHold);
+    assert_eq!(ledger.get_account(1).held.0, 5000 - 4096);
+    ledger.execute_block(&[]);
+    assert_eq!(ledger.get_account(1).held.0, 0);
+}
+
+#[test]
+fn apply_all_legs_in_order_or_none() {
+    let mut ledger = TestLedger::default();
+    let [first, second] = [build_leg(1, 4, 1000, None), build_leg(4, 2, 2000, None)];
+    ledger.expect_results([
+        (
+            1,
+            Command::TransferGroup(build_group(&[second, first])),
+            InsufficientFunds,
+        ),
+        (
+            1,
+            Command::TransferGroup(build_group(&[first, first])),
+            InsufficientFunds,
+        ),
+        (1, Command::TransferGroup(build_group(&[first, second])), Ok),
+    ]);
+    assert_eq!(
+        [1, 4, 2].map(|number| ledger.get_balance(number)),
+        [0, 0, 3000]
+    );
+}
+
+#[test]
+fn exchange_currencies_only_on_the_agreed_terms() {
+    let mut ledger = TestLedger::default();
+    let hold_id = Some(OperationId::from_u128(1));
+    let [euros, dollars] = [build_leg(1, 2, 500, None), build_leg(11, 10, 550, hold_id)];
+    let build_command = |legs: &[GroupLeg]| Command::TransferGroup(build_group(legs));
+    ledger.expect_results([(1, build_command(&[euros, dollars]), ConsentMissing)]);
+    give_consent(&mut ledger, 2, dollars, &build_group(&[euros, dollars]));
+    ledger.expect_results([
+        (1, build_command(&[dollars]), ConsentMissing),
+        (
+            1,
+            build_command(&[build_leg(1, 2, 499, None), dollars]),
+            ConsentMissing,
+        ),
+        (
+            1,
+            build_command(&[euros, build_leg(11, 10, 550, None)]),
+            ConsentMissing,
+        ),
+        (3, build_command(&[euros, dollars]), ConsentMissing),
+        (1, build_command(&[euros, dollars]), Ok),
+        (1, build_command(&[euros, dollars]), ConsentMissing),
+    ]);
+    assert_eq!(
+        [1, 2, 10, 11].map(|number| ledger.get_balance(number)),
+        [500, 1500, 1550, 450]
+    );
+}
+
+#[test]
+fn refuse_one_hold_for_two_legs() {
+    let mut ledger = TestLedger::default();
+    let leg = build_leg(2, 1, 10, Some(OperationId::from_u128(1)));
+    let group = build_group(&[leg, leg]);
+    give_consent(&mut ledger, 2, leg, &group);
+    ledger.expect_results([(1, Command::TransferGroup(group), ConsentMissing)]);
+}

@@ -1,0 +1,174 @@
+//! The changes that a bank can ask for.
+
+use super::{AccountId, Governance, OperationId, Reference};
+use crate::compact::{BoundedList, Compact, implement_compact_enum, implement_compact_struct};
+use crate::{Amount, Currency, Digest, PublicKey};
+
+/// The largest number of legs in a [`Group`].
+pub const MAX_GROUP_LEGS: usize = 16;
+/// The longest timeout of a [`Hold`]: 31 days.
+pub const MAX_HOLD_TIMEOUT_US: u64 = 31 * 24 * 3600 * 1_000_000;
+/// The largest number of valid keys of one bank.
+pub const MAX_BANK_KEYS: usize = 4;
+
+/// A change to the ledger.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Command<'a> {
+    /// Moves money from one of the bank's accounts to any account.
+    Transfer(Transfer<'a>),
+    /// Opens an account of the bank, with no balance and no credit limit.
+    OpenAccount {
+        /// An id that no account has ever had.
+        account_id: AccountId,
+        /// A currency that has an issuance account.
+        currency: Currency,
+    },
+    /// Blocks or unblocks one of the bank's accounts. Both settings are replaced.
+    SetAccountBlocks {
+        /// The account.
+        account_id: AccountId,
+        /// Whether debits are refused from now on.
+        is_debit_blocked: bool,
+        /// Whether credits are refused from now on.
+        is_credit_blocked: bool,
+    },
+    /// Closes one of the bank's accounts for good. It must have no balance and no open hold.
+    CloseAccount(AccountId),
+    /// Reserves money for a transfer. The id of this write is the id of the hold.
+    CreateHold(Box<Hold<'a>>),
+    /// Makes the transfer of one of the bank's holds, and releases the whole hold.
+    PostHold {
+        /// The id of the hold.
+        hold_id: OperationId,
+        /// The part to transfer, or `None` for all of it.
+        amount: Option<Amount>,
+        /// Text for the receiver.
+        reference: Reference<'a>,
+    },
+    /// Releases the bank's hold with this id.
+    VoidHold(OperationId),
+    /// Makes several transfers, or none of them.
+    TransferGroup(Group<'a>),
+    /// Adds a key to the bank. It is valid from the next block.
+    AddKey(PublicKey),
+    /// Ends one of the bank's keys. Another key that is not being retired must remain.
+    RetireKey {
+        /// The key.
+        public_key: PublicKey,
+        /// How long the key stays valid, in block time.
+        overlap_us: u64,
+    },
+    /// An action of the operators. It is their only command, and no bank's.
+    Govern(Box<Governance>),
+}
+
+implement_compact_enum!(<'a> Command<'a> {
+    0 => Transfer(transfer),
+    1 => OpenAccount { account_id, currency },
+    2 => SetAccountBlocks { account_id, is_debit_blocked, is_credit_blocked },
+    3 => CloseAccount(account_id),
+    4 => CreateHold(hold),
+    5 => PostHold { hold_id, amount, reference },
+    6 => VoidHold(hold_id),
+    7 => TransferGroup(group),
+    8 => AddKey(public_key),
+    9 => RetireKey { public_key, overlap_us },
+    10 => Govern(governance),
+});
+
+/// A movement of money between two accounts of one currency.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Transfer<'a> {
+    /// The paying account.
+    pub debit_account: AccountId,
+    /// The receiving account.
+    pub credit_account: AccountId,
+    /// Minor units; must be positive.
+    pub amount: Amount,
+    /// If given, must be the currency of both accounts. A record names the debit account's
+    /// currency where the operation named none.
+    pub currency: Option<Currency>,
+    /// Text for the receiver.
+    pub reference: Reference<'a>,
+}
+
+implement_compact_struct!(<'a> Transfer<'a> {
+    debit_account, credit_account, amount, currency, reference,
+});
+
+impl Transfer<'_> {
+    /// Copies the borrowed text.
+    pub fn into_owned(self) -> Transfer<'static> {
+        Transfer {
+            reference: self.reference.into_owned(),
+            ..self
+        }
+    }
+}
+
+/// A reservation for a later transfer.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Hold<'a> {
+    /// The transfer; its amount is reserved on the debit account.
+    pub transfer: Transfer<'a>,
+    /// The block time after which the hold expires, from 1 to [`MAX_HOLD_TIMEOUT_US`].
+    pub timeout_us: u64,
+    /// If given, the bank consents that anyone posts the hold as a leg of the group with this
+    /// [digest](Group::compute_digest).
+    pub group_digest: Option<Digest>,
+}
+
+implement_compact_struct!(<'a> Hold<'a> { transfer, timeout_us, group_digest });
+
+/// Transfers that take effect together, in order, or not at all. They may differ in currency.
+///
+/// To debit another bank's account, a leg names a hold by which that bank consented to exactly
+/// these legs. The banks agree on the legs, hold ids included; the others create their holds; then
+/// one submits the group.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Group<'a> {
+    /// The transfers.
+    pub legs: BoundedList<GroupLeg, MAX_GROUP_LEGS>,
+    /// Text for the receivers.
+    pub reference: Reference<'a>,
+}
+
+implement_compact_struct!(<'a> Group<'a> { legs, reference });
+
+impl Group<'_> {
+    /// Hashes the legs, which is what a bank consents to.
+    pub fn compute_digest(&self) -> Digest {
+        Digest::compute("heronfield/group", &self.legs.encode_to_vec())
+    }
+}
+
+/// One transfer of a [`Group`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct GroupLeg {
+    /// The paying account.
+    pub debit_account: AccountId,
+    /// The receiving account.
+    pub credit_account: AccountId,
+    /// Minor units; must be positive.
+    pub amount: Amount,
+    /// The currency of both accounts.
+    pub currency: Currency,
+    /// The hold of the debit account's bank that this leg posts, with the same accounts and amount.
+    /// Required unless the account is the submitter's.
+    pub hold_id: Option<OperationId>,
+}
+
+implement_compact_struct!(<'a> GroupLeg { debit_account, credit_account, amount, currency, hold_id });
+
+impl GroupLeg {
+    /// Returns the transfer that the leg makes, which is also the transfer of its hold.
+    pub fn build_transfer<'a>(&self, reference: Reference<'a>) -> Transfer<'a> {
+        Transfer {
+            debit_account: self.debit_account,
+            credit_account: self.credit_account,
+            amount: self.amount,
+            currency: Some(self.currency),
+            reference,
+        }
+    }
+}

@@ -1,0 +1,174 @@
+//! Actions that need the approval of 2f+1 operators.
+//!
+//! Operators sign a [`Proposal`] offline. Any one of them then submits it with the approvals, as a
+//! write of [`BankId::OPERATORS`] under the proposal's id, so it takes effect at most once.
+
+use super::{AccountId, Command, OperationId, Write};
+use crate::compact::{BoundedList, Compact, implement_compact_enum, implement_compact_struct};
+use crate::genesis::MAX_REPLICA_COUNT;
+use crate::keys::{Message, SignatureClaim};
+use crate::{
+    Amount, BankId, ClusterId, Currency, Digest, PublicKey, Signature, SigningKey, Timestamp,
+};
+
+/// The largest number of approvals in one write, which is the quorum of the largest cluster.
+pub const MAX_APPROVALS: usize = compute_approval_quorum(MAX_REPLICA_COUNT);
+
+const DOMAIN: &str = "heronfield/governance";
+
+/// Returns the number of approvals that an action needs: 2f+1 of 3f+1.
+pub const fn compute_approval_quorum(operator_count: usize) -> usize {
+    operator_count * 2 / 3 + 1
+}
+
+/// What the operators can do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum GovernanceAction {
+    /// Admits a member bank, with the quotas of the genesis parameters.
+    AdmitBank {
+        /// An id that no bank has.
+        bank_id: BankId,
+        /// The bank's first key.
+        public_key: PublicKey,
+    },
+    /// Suspends or reinstates a bank. While it is suspended, no transfer touches its accounts and
+    /// it opens none; it can still read, void holds and change keys.
+    SetSuspended {
+        /// The bank.
+        bank_id: BankId,
+        /// Whether it is suspended from now on.
+        is_suspended: bool,
+    },
+    /// Sets a bank's row quotas. Rows beyond a lowered quota stay.
+    SetQuotas {
+        /// The bank.
+        bank_id: BankId,
+        /// The largest number of its accounts, closed ones included.
+        account_quota: u32,
+        /// The largest number of its open holds.
+        hold_quota: u32,
+    },
+    /// Ends a bank's key at once.
+    RevokeKey(PublicKey),
+    /// Ends all keys of a bank at once, those that a thief added included, and gives it a new one.
+    ReplaceKeys {
+        /// The bank.
+        bank_id: BankId,
+        /// Its only key from now on.
+        public_key: PublicKey,
+    },
+    /// Creates the issuance account of a currency, if there is none.
+    AddCurrency(Currency),
+    /// Sets the credit limit of an account, to zero or more.
+    SetCreditLimit(AccountAmount),
+    /// Moves a positive amount from the issuance account to an account.
+    Fund(AccountAmount),
+    /// Moves a positive amount from an account to the issuance account, without using credit.
+    Defund(AccountAmount),
+}
+
+implement_compact_enum!(<'a> GovernanceAction {
+    0 => AdmitBank { bank_id, public_key },
+    1 => SetSuspended { bank_id, is_suspended },
+    2 => SetQuotas { bank_id, account_quota, hold_quota },
+    3 => RevokeKey(public_key),
+    4 => ReplaceKeys { bank_id, public_key },
+    5 => AddCurrency(currency),
+    6 => SetCreditLimit(limit),
+    7 => Fund(funding),
+    8 => Defund(funding),
+});
+
+/// An amount for one account.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct AccountAmount {
+    /// The account.
+    pub account_id: AccountId,
+    /// Minor units.
+    pub amount: Amount,
+    /// Must be the currency of the account.
+    pub currency: Currency,
+}
+
+implement_compact_struct!(<'a> AccountAmount { account_id, amount, currency });
+
+/// What each operator signs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Proposal {
+    /// The id of the write.
+    pub id: OperationId,
+    /// The `created_at` of the write.
+    pub created_at: Timestamp,
+    /// The last block time at which the action may take effect.
+    pub expires_at: Timestamp,
+    /// The action.
+    pub action: GovernanceAction,
+}
+
+implement_compact_struct!(<'a> Proposal { id, created_at, expires_at, action });
+
+impl Proposal {
+    /// Approves the proposal for one cluster.
+    pub fn sign_approval(&self, cluster_id: ClusterId, operator_key: &SigningKey) -> Approval {
+        Approval {
+            public_key: operator_key.get_public_key(),
+            signature: operator_key.sign(&self.build_message(cluster_id)),
+        }
+    }
+
+    /// Returns whether `approval` is a valid signature. The ledger checks whose key it is.
+    pub fn verify_approval(&self, cluster_id: ClusterId, approval: &Approval) -> bool {
+        let claim = SignatureClaim {
+            public_key: approval.public_key,
+            message: self.build_message(cluster_id),
+            signature: approval.signature,
+        };
+        claim.verify()
+    }
+
+    /// Builds the write that enacts the proposal.
+    pub fn build_write(&self, approvals: BoundedList<Approval, MAX_APPROVALS>) -> Write<'static> {
+        let governance = Governance {
+            action: self.action,
+            expires_at: self.expires_at,
+            approvals,
+        };
+        Write {
+            id: self.id,
+            created_at: self.created_at,
+            command: Command::Govern(Box::new(governance)),
+        }
+    }
+
+    fn build_message(&self, cluster_id: ClusterId) -> Message {
+        Message::new(
+            DOMAIN,
+            cluster_id,
+            Digest::compute(DOMAIN, &self.encode_to_vec()),
+        )
+    }
+}
+
+/// One operator's signature of a [`Proposal`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct Approval {
+    /// An operator key of the genesis file.
+    pub public_key: PublicKey,
+    /// The signature.
+    pub signature: Signature,
+}
+
+implement_compact_struct!(<'a> Approval { public_key, signature });
+
+/// An approved proposal, without the fields that its write holds.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Governance {
+    /// The action.
+    pub action: GovernanceAction,
+    /// The last block time at which the action may take effect.
+    pub expires_at: Timestamp,
+    /// At least a quorum, all valid and from different operators. The record keeps them.
+    pub approvals: BoundedList<Approval, MAX_APPROVALS>,
+}
+
+implement_compact_struct!(<'a> Governance { action, expires_at, approvals });

@@ -8,6 +8,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use crate::merkle::FAN_OUT;
 use crate::{
     AccountId, BankId, Checkpoint, ClusterId, Committee, Currency, Digest, FORMAT_VERSION,
     PublicKey, Timestamp,
@@ -15,6 +16,8 @@ use crate::{
 
 /// The largest supported number of replicas.
 pub const MAX_REPLICA_COUNT: usize = 100;
+/// The most Merkle levels between a record and its segment.
+const MAX_SEGMENT_HEIGHT: u32 = 9;
 
 /// The public keys of one replica.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
@@ -148,6 +151,9 @@ pub enum GenesisError {
     /// A bank id is reserved or repeated.
     #[error("bank_id {0} is reserved or appears twice in the genesis file")]
     BankId(BankId),
+    /// A segment would not be one Merkle subtree, or could exceed 2 GiB.
+    #[error("segment_record_count is {0}, expected a power of 4 from 4 to 262144")]
+    SegmentRecordCount(u64),
     /// A parameter is zero.
     #[error("genesis parameter {0} must be positive")]
     ZeroParameter(&'static str),
@@ -212,6 +218,10 @@ impl Genesis {
             if value == 0 {
                 return Err(GenesisError::ZeroParameter(name));
             }
+        }
+        let count = parameters.segment_record_count;
+        if !(1..=MAX_SEGMENT_HEIGHT).any(|height| (FAN_OUT as u64).pow(height) == count) {
+            return Err(GenesisError::SegmentRecordCount(count));
         }
         let mut bank_ids = HashSet::from([BankId::OPERATORS]);
         if let Some(bank) = self

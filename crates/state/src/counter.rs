@@ -1,5 +1,9 @@
 //! Events that a runtime may count.
 
+use heronfield_protocol::StateEvent;
+
+use crate::StateAction;
+
 /// An event worth counting, for metrics and for a simulator's coverage.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum StateCounter {
@@ -51,4 +55,14 @@ impl StateCounter {
             Self::Diverged => "diverged",
         }
     }
+}
+
+/// Logs and counts a divergence, and raises its alarm, which stays until the process restarts.
+pub(crate) fn report_divergence(text: String, actions: &mut Vec<StateAction>) {
+    tracing::error!("the state has diverged and will be rebuilt: {text}");
+    actions.push(StateAction::Count(StateCounter::Diverged));
+    actions.push(StateAction::Event(StateEvent::Alarm {
+        kind: "state_diverged",
+        text: Some(text),
+    }));
 }

@@ -1,20 +1,26 @@
 //! Writes the state directory that a new cluster starts from.
 
+mod prefill;
+
 use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use heronfield_ledger::{ExecutionError, Executor, HashSeed, HistoryIndex, RequestContent, Tables};
+use heronfield_protocol::block::MAX_BLOCK_OPERATIONS;
 use heronfield_protocol::{ClusterId, Digest, ImageRef, Parameters, StateSummary, Timestamp};
 use heronfield_storage::{FileSystem, IoError};
 
+use self::prefill::{GeneratedBlock, TRANSFER_INTERVAL_US, TransferGenerator};
 use crate::certified::{CheckpointWriter, ClaimedState};
 use crate::directory::{Directory, StateFile};
 use crate::history::{Geometry, HistoryStore, HistoryWriter, ReadError};
 use crate::image::{ImageWriter, NewImage};
 
-/// Prefilled history is written in pieces of about this size.
-const WRITE_BYTES: u64 = 8 << 20;
+/// The transfers that a prefill writes at once.
+const BATCH_TRANSFER_COUNT: u64 = 16 * MAX_BLOCK_OPERATIONS as u64;
+/// Above the size of a prefilled record: the estimate until one is measured.
+const MAX_RECORD_SIZE: f64 = 128.0;
 
 /// Why an opening state cannot be written.
 #[derive(Debug, thiserror::Error)]
@@ -22,6 +28,9 @@ pub enum OpeningWriteError {
     /// A write failed.
     #[error(transparent)]
     Io(#[from] IoError),
+    /// History was requested without an account to make it with.
+    #[error("cannot prefill history: the opening state has no account")]
+    NoAccount,
     /// A prefill block cannot be executed.
     #[error(transparent)]
     Execution(#[from] ExecutionError<ReadError>),
@@ -35,15 +44,13 @@ pub struct OpeningState {
     pub tables: Tables,
 }
 
-/// Writes an opening state, optionally with history from executing requests.
+/// Writes an opening state, optionally with history from executing transfers.
 pub struct OpeningWriter {
     geometry: Geometry,
     directory: Directory,
     history: Arc<HistoryStore>,
     writer: HistoryWriter,
     executor: Executor,
-    history_bytes: u64,
-    written_bytes: u64,
     first_segment: u64,
 }
 
@@ -69,42 +76,66 @@ impl OpeningWriter {
             directory,
             history,
             executor: executor.expect("opening tables have no history"),
-            history_bytes: 0,
-            written_bytes: 0,
             first_segment: 0,
         })
     }
 
-    /// Executes unsigned `requests` as one block and returns their encoded outcomes.
+    /// Executes random transfers, dated up to `end`, until about `history_bytes` are recorded.
     ///
-    /// Timestamps must increase, and must be earlier than that of the genesis file. Segments that
-    /// expire meanwhile are deleted.
-    pub fn execute_requests(
+    /// `end` must not be later than the genesis timestamp. Segments that expire meanwhile are
+    /// deleted. `report_progress` gets the bytes so far. Equal arguments give an equal state.
+    pub fn prefill_history(
         &mut self,
-        timestamp: Timestamp,
-        requests: &[RequestContent<'_>],
-    ) -> Result<Vec<Bytes>, OpeningWriteError> {
-        let output = (self.executor).execute_requests(timestamp, requests, &*self.history)?;
-        self.writer.append_records(&output.records)?;
-        self.history_bytes += output.records.len() as u64;
-        (self.history).push_recent(output.first_record_index, output.records.into());
-        if self.history_bytes - self.written_bytes >= WRITE_BYTES {
-            self.write_history()?;
+        history_bytes: u64,
+        end: Timestamp,
+        seed: u64,
+        mut report_progress: impl FnMut(u64),
+    ) -> Result<(), OpeningWriteError> {
+        let generator = TransferGenerator::new(self.executor.get_tables(), seed);
+        let mut generator = generator.ok_or(OpeningWriteError::NoAccount)?;
+        let (mut blocks, mut records) = (Vec::new(), Vec::new());
+        let (mut generated_count, mut executed_count, mut executed_bytes) = (0, 0, 0);
+        let mut timestamp = Timestamp(0);
+        // Each pass generates one batch, executes the previous one and writes the one before that.
+        loop {
+            let record_size =
+                (executed_bytes as f64 + MAX_RECORD_SIZE) / (executed_count + 1) as f64;
+            let total_count = (history_bytes as f64 / record_size) as u64;
+            let remaining_count = total_count.saturating_sub(generated_count);
+            let batch_count = remaining_count.min(BATCH_TRANSFER_COUNT);
+            if batch_count == 0 && blocks.is_empty() && records.is_empty() {
+                return Ok(());
+            }
+            let offsets = (0..batch_count).step_by(MAX_BLOCK_OPERATIONS);
+            let generate_block = |offset: u64| {
+                let age_us = (remaining_count - offset) * TRANSFER_INTERVAL_US;
+                timestamp = timestamp.max(Timestamp(end.0.saturating_sub(age_us)));
+                let count = (batch_count - offset).min(MAX_BLOCK_OPERATIONS as u64);
+                generator.generate_block(timestamp, count)
+            };
+            let (next_records, (next_blocks, write_result)) = rayon::join(
+                || execute_blocks(&mut self.executor, &self.history, &blocks),
+                || {
+                    rayon::join(
+                        || offsets.map(generate_block).collect(),
+                        || write_records(&mut self.writer, &self.history, &records),
+                    )
+                },
+            );
+            write_result?;
+            (blocks, records) = (next_blocks, next_records?);
+            executed_count = generated_count;
+            generated_count += batch_count;
+            executed_bytes += records.iter().map(|bytes| bytes.len() as u64).sum::<u64>();
+            self.remove_expired_segments()?;
+            report_progress(executed_bytes.min(history_bytes));
         }
-        Ok(output.replies)
     }
 
-    /// Returns the size of all records so far.
-    pub fn get_history_bytes(&self) -> u64 {
-        self.history_bytes
-    }
-
-    fn write_history(&mut self) -> Result<(), IoError> {
-        self.writer.sync_records()?;
-        self.written_bytes = self.history_bytes;
-        self.history.trim_recent(self.writer.get_record_count(), 0);
+    fn remove_expired_segments(&mut self) -> Result<(), IoError> {
         let first_retained_index = self.executor.get_tables().get_first_retained_index();
-        while self.first_segment < self.geometry.get_segment_number(first_retained_index) {
+        let end_index = first_retained_index.min(self.writer.get_record_count());
+        while self.first_segment < self.geometry.get_segment_number(end_index) {
             (self.directory).remove_file(StateFile::Segment(self.first_segment))?;
             self.first_segment += 1;
         }
@@ -112,8 +143,7 @@ impl OpeningWriter {
     }
 
     /// Writes the base image and the checkpoint file, and syncs everything.
-    pub fn finish(mut self) -> Result<OpeningState, OpeningWriteError> {
-        self.write_history()?;
+    pub fn finish(self) -> Result<OpeningState, OpeningWriteError> {
         let (mut tables, _) = self.executor.into_parts();
         let mut summary = summarize_tables(&mut tables);
         self.writer.fill_summary(&mut summary);
@@ -130,6 +160,37 @@ impl OpeningWriter {
             tables,
         })
     }
+}
+
+fn execute_blocks(
+    executor: &mut Executor,
+    history: &HistoryStore,
+    blocks: &[GeneratedBlock],
+) -> Result<Vec<Bytes>, ExecutionError<ReadError>> {
+    let execute_block = |block: &GeneratedBlock| {
+        let requests = block.requests.iter();
+        let requests: Vec<_> = requests
+            .map(|(header, payload)| RequestContent { header, payload })
+            .collect();
+        let output = executor.execute_requests(block.timestamp, &requests, history)?;
+        let records = Bytes::from(output.records);
+        history.push_recent(output.first_record_index, records.clone());
+        Ok(records)
+    };
+    blocks.iter().map(execute_block).collect()
+}
+
+fn write_records(
+    writer: &mut HistoryWriter,
+    history: &HistoryStore,
+    records: &[Bytes],
+) -> Result<(), IoError> {
+    records
+        .iter()
+        .try_for_each(|bytes| writer.append_records(bytes))?;
+    writer.sync_records()?;
+    history.trim_recent(writer.get_record_count(), 0);
+    Ok(())
 }
 
 /// Returns the root of the opening state that has `tables` and no history.

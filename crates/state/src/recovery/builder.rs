@@ -21,6 +21,7 @@ use super::roots_download::RootsDownload;
 use super::segment_download::{Segment, SegmentDownload, SegmentTarget};
 use crate::certified::{CertifiedState, read_segment_roots};
 use crate::context::Context;
+use crate::counter::report_divergence;
 use crate::directory::StateFile;
 use crate::history::HistoryWriter;
 use crate::image::{ImageWriter, import_tables, open_image};
@@ -114,7 +115,7 @@ impl StateBuilder {
         actions: &mut Vec<StateAction>,
     ) -> Result<Step, StateError> {
         if !self.has_roots {
-            return Ok(self.finish_roots(resources));
+            return Ok(self.finish_roots(resources, actions));
         }
         if self.needs_image(&resources.context) {
             return Ok(self.obtain_image(resources, actions)?);
@@ -145,14 +146,15 @@ impl StateBuilder {
         Ok(())
     }
 
-    fn finish_roots(&mut self, resources: &mut Resources) -> Step {
+    fn finish_roots(&mut self, resources: &mut Resources, actions: &mut Vec<StateAction>) -> Step {
         let Some(roots) = resources.downloads.take_roots() else {
             return Step::Blocked;
         };
         let context = &resources.context;
         let first_number = context.get_certified_segment_count() as usize;
-        if !roots.starts_with(&context.history.get_sealed_roots_from(first_number)) {
-            self.discard_replay(context);
+        let executed_roots = context.history.get_sealed_roots_from(first_number);
+        if self.replay.is_some() && !roots.starts_with(&executed_roots) {
+            self.discard_executed_state(context, actions);
         }
         context.history.set_sealed_roots(first_number, &roots);
         *context.certified.write() = Some(Arc::clone(&self.target));
@@ -271,8 +273,11 @@ impl StateBuilder {
     }
 
     fn discard_executed_state(&mut self, context: &Context, actions: &mut Vec<StateAction>) {
-        tracing::error!("the executed state does not lead to the certified one; rebuilding it");
-        actions.push(StateAction::Count(StateCounter::Diverged));
+        let number = self.target.checkpoint.number;
+        report_divergence(
+            format!("the executed state did not lead to checkpoint {number}"),
+            actions,
+        );
         self.discard_replay(context);
     }
 

@@ -13,9 +13,10 @@ use heronfield_protocol::{
 
 use crate::certified::CertifiedState;
 use crate::context::Context;
+use crate::counter::report_divergence;
 use crate::history::HistoryWriter;
 use crate::internal::{Batch, LoadedState, Message, Suspension};
-use crate::{StageId, StateAction, StateCounter, StateError, StateInput, StateStage};
+use crate::{StageId, StateAction, StateError, StateInput, StateStage};
 
 /// The most checkpoints that wait for their certificate, and the most certificates that wait for
 /// their checkpoint. Dropping one only postpones the next match.
@@ -150,7 +151,7 @@ impl HistoryStage {
             };
             loaded.unmatched = loaded.unmatched.split_off(&number);
             if checkpoint != certificate.statement {
-                return loaded.report_divergence(checkpoint, certificate.statement, actions);
+                return loaded.stop_diverged(checkpoint, certificate.statement, actions);
             }
             let certified = Arc::new(CertifiedState {
                 checkpoint,
@@ -168,7 +169,7 @@ impl HistoryStage {
 }
 
 impl Loaded {
-    fn report_divergence(
+    fn stop_diverged(
         &mut self,
         local: Checkpoint,
         certified: Checkpoint,
@@ -180,14 +181,9 @@ impl Loaded {
             "at checkpoint {} the local state_root was {}, but the certified one is {}",
             local.number, local.state_root, certified.state_root
         );
-        tracing::error!("the state has diverged and will be fetched: {text}");
         let (generation, height) = (self.generation, certified.block.height);
         actions.push(Message::Diverged { generation, height }.address_to(StageId::Execution));
-        actions.push(StateAction::Count(StateCounter::Diverged));
-        actions.push(StateAction::Event(StateEvent::Alarm {
-            kind: "state_diverged",
-            text: Some(text),
-        }));
+        report_divergence(text, actions);
     }
 }
 

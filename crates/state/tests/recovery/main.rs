@@ -1,0 +1,9 @@
+//! The state stages of several replicas on simulated disks, under a model of ordering.
+
+mod cluster;
+mod damage;
+mod power_loss;
+mod replica;
+mod running;
+mod transfer;
+mod workload;

@@ -1,0 +1,147 @@
+//! One replica's state stages, and what ordering knows of them.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use heronfield_protocol::{Digest, Genesis, Now, ReplicaIndex};
+use heronfield_simulated_disk::SimulatedDisk;
+use heronfield_state::*;
+
+use crate::workload::{ARCHIVE_PATH, STATE_PATH};
+
+/// How a replica's server treats its answers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Behavior {
+    Honest,
+    Silent,
+    /// Flips one bit of every payload.
+    Corrupting,
+    /// Drops the second half of every payload.
+    Truncating,
+    /// Repeats its first payload whatever the request.
+    Replaying,
+    /// Claims to have nothing.
+    Refusing,
+    /// Answers after 400 ms.
+    Slow,
+}
+
+pub struct Replica {
+    pub config: StateConfig,
+    pub disk: SimulatedDisk,
+    pub behavior: Behavior,
+    /// Empty while the replica is down.
+    stages: Vec<(Box<dyn StateStage>, VecDeque<StateInput>)>,
+    /// The open generation and the next height to execute.
+    pub feed: Option<(u64, u64)>,
+    /// Whether committed blocks and certificates reach the replica.
+    pub is_connected: bool,
+    /// The height of a block that the replica will execute wrongly.
+    pub corrupted_height: Option<u64>,
+    pub may_diverge: bool,
+    pub last_stable_number: Option<u64>,
+    pub durable_number: Option<u64>,
+    pub alarms: BTreeMap<&'static str, String>,
+    pub counters: BTreeMap<StateCounter, u64>,
+    pub received_bytes: usize,
+    pub error: Option<StateError>,
+}
+
+impl Replica {
+    pub fn new(index: usize, disk: SimulatedDisk) -> Self {
+        let (index, seed) = (ReplicaIndex(index as u16), [index as u8; 32]);
+        let defaults = StateConfig::new(index, STATE_PATH.into(), Some(ARCHIVE_PATH.into()), seed);
+        Self {
+            config: StateConfig {
+                is_parallel: false,
+                scrub_bytes_per_second: 0,
+                history_cache_bytes: 0,
+                certificate_interval: Duration::from_millis(20),
+                removal_delay: Duration::from_millis(30),
+                low_disk_bytes: 0,
+                ..defaults
+            },
+            disk,
+            behavior: Behavior::Honest,
+            stages: Vec::new(),
+            feed: None,
+            is_connected: true,
+            corrupted_height: None,
+            may_diverge: false,
+            last_stable_number: None,
+            durable_number: None,
+            alarms: BTreeMap::new(),
+            counters: BTreeMap::new(),
+            received_bytes: 0,
+            error: None,
+        }
+    }
+
+    pub fn start_process(&mut self, genesis: &Genesis) {
+        self.config.hash_seed = Digest::compute("test", &self.config.hash_seed).0;
+        let stages = build_stages(self.config.clone(), genesis, self.disk.mount());
+        self.stages = stages
+            .into_iter()
+            .map(|stage| (stage, VecDeque::new()))
+            .collect();
+        self.last_stable_number = None;
+        (self.received_bytes, self.error) = (0, None);
+        self.counters.clear();
+        self.alarms.clear();
+    }
+
+    pub fn lose_power(&mut self) {
+        (self.stages, self.feed) = (Vec::new(), None);
+        self.disk.lose_power();
+    }
+
+    pub fn kill_process(&mut self) {
+        (self.stages, self.feed) = (Vec::new(), None);
+        self.disk.kill_process();
+    }
+
+    pub fn is_running(&self) -> bool {
+        !self.stages.is_empty()
+    }
+
+    pub fn queue_input(&mut self, (stage_id, input): (StageId, StateInput)) {
+        if let Some((_, queue)) = self.stages.get_mut(stage_id as usize) {
+            queue.push_back(input);
+        }
+    }
+
+    /// Gives each stage its queued inputs and a timer if it is due. A fatal error stops the replica.
+    pub fn run_stages(&mut self, now: Now, actions: &mut Vec<StateAction>) {
+        let result = self.stages.iter_mut().try_for_each(|(stage, queue)| {
+            (queue.drain(..)).try_for_each(|input| stage.handle(input, now, actions))?;
+            if stage
+                .get_deadline()
+                .is_some_and(|time| time <= now.monotonic)
+            {
+                stage.handle(StateInput::Timer, now, actions)?;
+            }
+            Ok(())
+        });
+        if let Err(error) = result {
+            (self.stages, self.error) = (Vec::new(), Some(error));
+        }
+    }
+
+    pub fn get_count(&self, counter: StateCounter) -> u64 {
+        self.counters.get(&counter).copied().unwrap_or(0)
+    }
+
+    /// Returns the paths and lengths of the files in `directory` whose names start with `prefix`.
+    pub fn list_files(&self, directory: &str, prefix: &str) -> Vec<(PathBuf, u64)> {
+        let mut files = self.disk.list_files(Path::new(directory));
+        files.retain(|(path, _)| {
+            path.file_name()
+                .unwrap()
+                .to_str()
+                .unwrap()
+                .starts_with(prefix)
+        });
+        files
+    }
+}

@@ -1,0 +1,150 @@
+//! Checkpoints, retention and restarts without any damage.
+
+use std::path::Path;
+
+use heronfield_protocol::Parameters;
+use heronfield_state::{StateCounter, StateError, share_state_directory};
+
+use crate::cluster::Cluster;
+use crate::replica::Behavior;
+use crate::workload::{ARCHIVE_PATH, STATE_PATH, build_parameters};
+
+#[test]
+fn keep_the_state_bounded_and_archive_every_expired_segment() {
+    let mut cluster = Cluster::start(4);
+    cluster.replicas[1].config.archive_directory = None;
+    cluster.replicas[1].kill_process();
+    cluster.start_replica(1);
+    cluster.run_blocks(600);
+
+    let replica = &cluster.replicas[0];
+    let segments = replica.list_files(STATE_PATH, "segment-0");
+    let archived = replica.list_files(ARCHIVE_PATH, "");
+    let state_bytes: u64 = segments.iter().map(|(_, length)| length).sum();
+    assert!((30_000..40_000).contains(&state_bytes), "{state_bytes}");
+    assert!((2..=3).contains(&replica.list_files(STATE_PATH, "image-").len()));
+    assert!(archived.len() > 100);
+    for (number, (path, _)) in archived.iter().chain(&segments).enumerate() {
+        assert!(
+            path.ends_with(format!("segment-{number:010}.v1")),
+            "{path:?}"
+        );
+    }
+    assert!(cluster.replicas[1].get_count(StateCounter::SegmentExpired) > 100);
+    assert_eq!(cluster.replicas[1].list_files(ARCHIVE_PATH, ""), []);
+}
+
+#[test]
+fn load_an_intact_disk_without_any_peer() {
+    for history_bytes in [0, 20_000, 100_000] {
+        let mut cluster = Cluster::start_with(4, build_parameters(), history_bytes);
+        cluster.log_length = u64::from(u32::MAX);
+        for block_count in [0, 1, 5, 17, 60, 200] {
+            cluster.run_blocks(block_count);
+            for index in 0..4 {
+                cluster.replicas[index].behavior = Behavior::Silent;
+                cluster.replicas[index].lose_power();
+                cluster.start_replica(index);
+            }
+            for index in 0..4 {
+                cluster.wait_until_caught_up(index);
+                assert_eq!(cluster.replicas[index].received_bytes, 0);
+            }
+        }
+    }
+}
+
+#[test]
+fn restart_and_transfer_with_every_segment_size() {
+    for segment_record_count in [4, 64, 4096, 1 << 18] {
+        let parameters = Parameters {
+            segment_record_count,
+            ..build_parameters()
+        };
+        let mut cluster = Cluster::start_with(4, parameters, 50_000);
+        cluster.run_blocks(100);
+        cluster.replicas[1].lose_power();
+        cluster.replicas[2].lose_power();
+        cluster.replicas[2].disk.wipe_contents();
+        cluster.run_blocks(50);
+        for index in [1, 2] {
+            cluster.replicas[index].config.is_parallel = true;
+            cluster.start_replica(index);
+            cluster.wait_until_caught_up(index);
+        }
+    }
+}
+
+#[test]
+fn leave_hard_linked_files_unchanged() {
+    let mut cluster = Cluster::start_with(4, build_parameters(), 20_500);
+    let replica = &mut cluster.replicas[1];
+    replica.kill_process();
+    let (source, copy) = (Path::new(STATE_PATH), Path::new("/copy"));
+    share_state_directory(&replica.disk.mount(), source, copy).unwrap();
+    let read_copy = |cluster: &Cluster| {
+        let disk = &cluster.replicas[1].disk;
+        let files = disk.list_files(copy).into_iter();
+        Vec::from_iter(files.map(|(path, _)| disk.inspect_synced_contents(&path, <[u8]>::to_vec)))
+    };
+    let expected_contents = read_copy(&cluster);
+    cluster.start_replica(1);
+    cluster.run_blocks(200);
+    assert!(expected_contents.len() > 10);
+    assert!(read_copy(&cluster) == expected_contents);
+}
+
+#[test]
+fn refuse_the_state_of_another_cluster() {
+    let mut cluster = Cluster::start(4);
+    let other_cluster = Cluster::start_with(4, build_parameters(), 1_000);
+    cluster.replicas[1].kill_process();
+    let snapshot = other_cluster.replicas[1].disk.take_snapshot();
+    cluster.replicas[1].disk.restore_snapshot(&snapshot);
+    cluster.start_replica(1);
+    cluster.run_blocks(1);
+    assert!(matches!(
+        cluster.replicas[1].error,
+        Some(StateError::ForeignState(_))
+    ));
+}
+
+#[test]
+fn warn_then_stop_on_a_full_disk_and_recover_with_space() {
+    let mut cluster = Cluster::start(4);
+    let replica = &mut cluster.replicas[1];
+    replica.kill_process();
+    replica.config.low_disk_bytes = 100_000;
+    replica.disk.set_capacity(Some(60_000));
+    cluster.start_replica(1);
+    cluster.run_until(|cluster| cluster.replicas[1].error.is_some());
+
+    let replica = &mut cluster.replicas[1];
+    assert!(replica.alarms["disk_space"].contains("bytes free"));
+    let message = replica.error.as_ref().unwrap().to_string();
+    assert!(
+        message.contains(STATE_PATH) && message.contains("storage"),
+        "{message}"
+    );
+    replica.kill_process();
+    replica.disk.clear_faults();
+    cluster.start_replica(1);
+    cluster.wait_until_caught_up(1);
+    assert!(cluster.replicas[1].alarms.is_empty());
+}
+
+#[test]
+fn stop_on_a_failed_sync_and_keep_every_durable_checkpoint() {
+    let mut cluster = Cluster::start(4);
+    for step_count in 0..60 {
+        (0..step_count).for_each(|_| cluster.run_step());
+        cluster.replicas[1].disk.fail_next_sync();
+        cluster.run_until(|cluster| cluster.replicas[1].error.is_some());
+        let message = cluster.replicas[1].error.as_ref().unwrap().to_string();
+        assert!(message.contains("cannot sync"), "{message}");
+        cluster.replicas[1].kill_process();
+        cluster.start_replica(1);
+        cluster.wait_until_caught_up(1);
+        assert_eq!(cluster.replicas[1].received_bytes, 0);
+    }
+}

@@ -1,0 +1,210 @@
+//! State transfer under load, with peers that lie or stall.
+
+use std::time::Duration;
+
+use heronfield_protocol::{ImageRef, Parameters, ReplicaIndex, encode};
+use heronfield_state::{StateCounter, TransferMessage, TransferRequest, route_peer_message};
+
+use crate::cluster::Cluster;
+use crate::replica::Behavior;
+use crate::workload::{ARCHIVE_PATH, STATE_PATH, build_parameters};
+
+fn restart_with_empty_disk(cluster: &mut Cluster, index: usize) {
+    let replica = &mut cluster.replicas[index];
+    replica.kill_process();
+    replica.disk.wipe_contents();
+    replica.durable_number = None;
+    cluster.start_replica(index);
+}
+
+#[test]
+fn advance_the_state_in_memory_without_reading_it_again() {
+    let parameters = Parameters {
+        retention_bytes: 1 << 30,
+        ..build_parameters()
+    };
+    let mut cluster = Cluster::start_with(4, parameters, 200_000);
+    cluster.wait_until_caught_up(1);
+    // A reload would find these files missing and fetch them.
+    let replica = &cluster.replicas[1];
+    for (path, _) in &replica.list_files(STATE_PATH, "segment-0")[..100] {
+        replica.disk.mount().remove_file(path).unwrap();
+    }
+    for transfer_count in 1..=10 {
+        cluster.replicas[1].is_connected = false;
+        cluster.replicas[1].received_bytes = 0;
+        cluster.run_blocks(40 + transfer_count);
+        cluster.replicas[1].is_connected = true;
+        cluster.run_blocks(1);
+        cluster.wait_until_caught_up(1);
+        let replica = &cluster.replicas[1];
+        assert_eq!(
+            replica.get_count(StateCounter::SynchronizedInMemory),
+            transfer_count
+        );
+        assert!(
+            replica.received_bytes < 40_000,
+            "{}",
+            replica.received_bytes
+        );
+    }
+}
+
+#[test]
+fn catch_up_from_any_distance() {
+    let mut cluster = Cluster::start(4);
+    for block_count in (30..200).step_by(9) {
+        cluster.replicas[1].is_connected = false;
+        cluster.replicas[2].lose_power();
+        cluster.run_blocks(block_count);
+        cluster.replicas[1].is_connected = true;
+        cluster.start_replica(2);
+        cluster.run_blocks(1);
+        cluster.wait_until_caught_up(1);
+        cluster.wait_until_caught_up(2);
+    }
+    cluster.run_blocks(10);
+    assert!(cluster.replicas[1].get_count(StateCounter::ImageFetched) > 0);
+    assert!(cluster.replicas[1].get_count(StateCounter::SynchronizedInMemory) > 0);
+    for (path, _) in cluster.replicas[1].list_files(ARCHIVE_PATH, "") {
+        if path.extension().unwrap() != "partial" {
+            let read = |index: usize| {
+                cluster.replicas[index]
+                    .disk
+                    .inspect_synced_contents(&path, <[u8]>::to_vec)
+            };
+            assert!(read(1) == read(0), "{path:?}");
+        }
+    }
+}
+
+#[test]
+fn refill_an_empty_disk_despite_two_faulty_peers() {
+    use Behavior::*;
+    let behaviors = [Silent, Corrupting, Truncating, Replaying, Refusing, Slow];
+    let mut cluster = Cluster::start(7);
+    cluster.run_blocks(150);
+    for first in behaviors {
+        for second in behaviors {
+            // These are the peers that a fresh replica asks first.
+            (cluster.replicas[0].behavior, cluster.replicas[1].behavior) = (first, second);
+            restart_with_empty_disk(&mut cluster, 6);
+            let started_at = cluster.now.monotonic;
+            cluster.wait_until_caught_up(6);
+            let elapsed = cluster.now.monotonic - started_at;
+            assert!(
+                elapsed < Duration::from_secs(2),
+                "{first:?}, {second:?}: {elapsed:?}"
+            );
+            let invalid_count = cluster.replicas[6].get_count(StateCounter::InvalidAnswer);
+            assert!(invalid_count <= 8, "{first:?}, {second:?}: {invalid_count}");
+        }
+    }
+}
+
+#[test]
+fn refill_from_slow_peers_while_their_retention_moves() {
+    let parameters = Parameters {
+        retention_bytes: 150_000,
+        ..build_parameters()
+    };
+    let mut cluster = Cluster::start_with(4, parameters, 150_000);
+    cluster.chain.operations_per_block = 3;
+    for index in [0, 2, 3] {
+        // Every answer is charged 16 kB, so this allows 120 per second.
+        cluster.replicas[index].config.serve_bytes_per_second = 2_000_000;
+        cluster.replicas[index].kill_process();
+        cluster.start_replica(index);
+    }
+    for _ in 0..5 {
+        cluster.run_blocks(100);
+        restart_with_empty_disk(&mut cluster, 1);
+        cluster.wait_until_caught_up(1);
+        assert!(
+            cluster.replicas[1].received_bytes < 400_000,
+            "{}",
+            cluster.replicas[1].received_bytes
+        );
+    }
+}
+
+#[test]
+fn keep_fetched_segments_across_a_crash() {
+    let mut cluster = Cluster::start_with(4, build_parameters(), 100_000);
+    cluster.has_load = false;
+    restart_with_empty_disk(&mut cluster, 1);
+    cluster.wait_until_caught_up(1);
+    let total_count = cluster.replicas[1].get_count(StateCounter::SegmentFetched);
+
+    restart_with_empty_disk(&mut cluster, 1);
+    cluster.run_until(|cluster| cluster.replicas[1].get_count(StateCounter::SegmentFetched) >= 12);
+    cluster.replicas[1].lose_power();
+    cluster.start_replica(1);
+    cluster.wait_until_caught_up(1);
+    let replica = &cluster.replicas[1];
+    assert_eq!(replica.get_count(StateCounter::ImageFetched), 0);
+    assert!(replica.get_count(StateCounter::SegmentFetched) <= total_count - 12);
+}
+
+#[test]
+fn reload_when_asked_to_synchronize_at_the_head() {
+    let mut cluster = Cluster::start(4);
+    cluster.run_blocks(21);
+    cluster.has_load = false;
+    cluster.wait_until_caught_up(1);
+    let (generation, _) = cluster.replicas[1].feed.take().unwrap();
+    let command = heronfield_protocol::StateCommand::Synchronize { generation };
+    cluster.replicas[1].queue_input(heronfield_state::route_command(command));
+    cluster.wait_until_caught_up(1);
+    cluster.has_load = true;
+    cluster.wait_until_caught_up(1);
+}
+
+#[test]
+fn survive_requests_with_extreme_values() {
+    let mut cluster = Cluster::start(4);
+    cluster.run_blocks(100);
+    let values = [
+        0,
+        1,
+        3,
+        16,
+        17,
+        500,
+        u64::from(u32::MAX),
+        u64::MAX / 16,
+        u64::MAX - 1,
+        u64::MAX,
+    ];
+    for first in values {
+        for second in values {
+            let (record_count, image) = (second as u32, ImageRef::default());
+            for request in [
+                TransferRequest::SegmentRoots {
+                    sealed_count: first,
+                    group: second,
+                },
+                TransferRequest::PageHashes {
+                    number: first,
+                    record_count,
+                },
+                TransferRequest::Records {
+                    first_index: first,
+                    record_count,
+                },
+                TransferRequest::ImageChunk(image, record_count),
+            ] {
+                let frame = encode(&TransferMessage::Request {
+                    request_id: first,
+                    request,
+                });
+                cluster.replicas[1]
+                    .queue_input(route_peer_message(ReplicaIndex(2), &frame).unwrap());
+                cluster.run_step();
+            }
+        }
+    }
+    cluster.wait_until_caught_up(1);
+    assert!(cluster.replicas[1].alarms.is_empty());
+    assert!(cluster.replicas[2].received_bytes > 0);
+}

@@ -1,0 +1,178 @@
+//! A genesis file with tiny sizes, and a chain of blocks with fresh and repeated transfers.
+
+use std::path::Path;
+
+use heronfield_ledger::{HashSeed, OpeningAccount, Tables};
+use heronfield_protocol::operation::encode_operations;
+use heronfield_protocol::*;
+use heronfield_simulated_disk::SimulatedDisk;
+use heronfield_state::OpeningWriter;
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
+
+pub const STATE_PATH: &str = "/state";
+pub const ARCHIVE_PATH: &str = "/archive";
+pub const ACCOUNT_COUNT: u64 = 40;
+const GENESIS_TIME: Timestamp = Timestamp(1_000_000_000_000);
+
+pub fn build_key(role: u8, index: usize) -> SigningKey {
+    let mut seed = [role; 32];
+    seed[0] = index as u8;
+    SigningKey::from_seed(seed)
+}
+
+/// Segments of 16 records, about 600 retained records and an image every 160.
+pub fn build_parameters() -> Parameters {
+    Parameters {
+        checkpoint_operation_count: 12,
+        retention_bytes: 30_000,
+        min_retention_us: 0,
+        segment_record_count: 16,
+        ..Parameters::default()
+    }
+}
+
+/// Writes an opening state with `history_bytes` of history to `disk`.
+pub fn write_opening_state(
+    disk: &SimulatedDisk,
+    replica_count: usize,
+    parameters: Parameters,
+    history_bytes: u64,
+) -> Genesis {
+    let banks = vec![GenesisBank {
+        bank_id: BankId(1),
+        public_key: build_key(4, 0).get_public_key(),
+        bic: None,
+        settlement_accounts: Default::default(),
+    }];
+    let accounts = (1..=ACCOUNT_COUNT).map(|number| OpeningAccount {
+        account_id: AccountId(number),
+        bank_id: BankId(1),
+        currency: Currency::EUR,
+        balance: Amount(500),
+        credit_limit: Amount(0),
+    });
+    let tables = Tables::build_opening(&parameters, &[], &banks, accounts, HashSeed([0; 16]));
+    let path = Path::new(STATE_PATH);
+    let mut writer = OpeningWriter::new(disk.mount(), path, &parameters, tables.unwrap()).unwrap();
+    if history_bytes > 0 {
+        writer
+            .prefill_history(history_bytes, GENESIS_TIME, 1, drop)
+            .unwrap();
+    }
+    let build_replica = |index| GenesisReplica {
+        consensus_key: build_key(1, index).get_public_key(),
+        tls_key: build_key(2, index).get_public_key(),
+        operator_key: build_key(3, index).get_public_key(),
+    };
+    Genesis {
+        format_version: FORMAT_VERSION,
+        timestamp: GENESIS_TIME,
+        state_root: writer.finish().unwrap().state_root,
+        parameters,
+        replicas: (0..replica_count).map(build_replica).collect(),
+        banks,
+    }
+}
+
+pub struct Chain {
+    /// The block at height h is at index h - 1.
+    pub blocks: Vec<CommittedBlock>,
+    pub operations_per_block: usize,
+    committee: Committee,
+    bank_key: SigningKey,
+    random: Xoshiro256PlusPlus,
+    writes: Vec<Operation<'static>>,
+}
+
+impl Chain {
+    pub fn new(genesis: &Genesis) -> Self {
+        Self {
+            blocks: Vec::new(),
+            operations_per_block: 7,
+            committee: genesis.build_committee(),
+            bank_key: build_key(4, 0),
+            random: Xoshiro256PlusPlus::seed_from_u64(7),
+            writes: Vec::new(),
+        }
+    }
+
+    /// Appends a block in which a fifth of the operations repeat a write of any age.
+    pub fn append_block(&mut self) {
+        let height = Height(self.blocks.len() as u64 + 1);
+        let timestamp = Timestamp(GENESIS_TIME.0 + height.0 * 10_000);
+        let operations: Vec<_> = (0..self.operations_per_block)
+            .map(|_| self.draw_operation(timestamp))
+            .collect();
+        let request = self.sign_request(&operations, timestamp);
+        let parent = self.blocks.last().map(|parent| parent.block.get_ref());
+        let block = Block::new(BlockHeader {
+            epoch: 0,
+            view: View(0),
+            height,
+            parent_digest: parent.unwrap_or(self.committee.get_genesis_block()).digest,
+            timestamp,
+            request_digests: vec![request.get_digest()],
+        });
+        self.blocks.push(CommittedBlock {
+            block,
+            requests: vec![request],
+            should_reply: true,
+        });
+    }
+
+    /// Returns `block` with other transfers, as a faulty memory would execute it.
+    pub fn corrupt_block(&mut self, mut block: CommittedBlock) -> CommittedBlock {
+        let timestamp = block.block.timestamp;
+        let operations: Vec<_> = (0..self.operations_per_block)
+            .map(|_| self.draw_transfer(timestamp))
+            .collect();
+        block.requests = vec![self.sign_request(&operations, timestamp)];
+        block.should_reply = false;
+        block
+    }
+
+    fn sign_request(&self, operations: &[Operation<'_>], expires_at: Timestamp) -> Request {
+        let header = RequestHeader {
+            bank_id: BankId(1),
+            public_key: self.bank_key.get_public_key(),
+            session_id: SessionId(0),
+            nonce: 0,
+            expires_at,
+            operation_count: operations.len() as u16,
+        };
+        let cluster_id = self.committee.get_cluster_id();
+        Request::sign(
+            header,
+            &encode_operations(operations),
+            cluster_id,
+            &self.bank_key,
+        )
+        .unwrap()
+    }
+
+    fn draw_operation(&mut self, timestamp: Timestamp) -> Operation<'static> {
+        if !self.writes.is_empty() && self.random.random_ratio(1, 5) {
+            return self.writes[self.random.random_range(0..self.writes.len())].clone();
+        }
+        let write = self.draw_transfer(timestamp);
+        self.writes.push(write.clone());
+        write
+    }
+
+    fn draw_transfer(&mut self, timestamp: Timestamp) -> Operation<'static> {
+        let random = &mut self.random;
+        let transfer = Transfer {
+            debit_account: AccountId(random.random_range(1..=ACCOUNT_COUNT)),
+            credit_account: AccountId(random.random_range(1..=ACCOUNT_COUNT)),
+            amount: Amount(random.random_range(1..200)),
+            currency: None,
+            reference: Reference::new("r".repeat(random.random_range(0..20))).unwrap(),
+        };
+        Operation::build_write(
+            OperationId(random.random()),
+            timestamp,
+            Command::Transfer(transfer),
+        )
+    }
+}

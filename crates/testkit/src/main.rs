@@ -1,10 +1,13 @@
 //! The `heronfield-testkit` binary.
 
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 use heronfield::GlobalOptions;
+use heronfield_testkit::chaos::{ChaosOptions, run_chaos};
 use heronfield_testkit::check::{CheckOptions, run_check};
+use heronfield_testkit::faulty_replica::run_faulty_replica;
 use heronfield_testkit::simulation::command::SimulateOptions;
 
 #[global_allocator]
@@ -22,16 +25,35 @@ struct CommandLine {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Run real replica processes under load and faults, then check the promises
+    #[command(after_help = "Example:\n  heronfield-testkit chaos \
+        --banks 50 --accounts 10000 --rate 5000 --duration 60 --seed 7")]
+    Chaos(Box<ChaosOptions>),
     /// Check a recorded client history and recorded signed messages against the promises
     #[command(after_help = "Example:\n  heronfield-testkit check \
         --accounts-file network/accounts.csv --history history.csv")]
     Check(CheckOptions),
     Simulate(SimulateOptions),
+    /// The replica that `chaos` starts
+    #[command(subcommand, hide = true)]
+    Replica(ReplicaCommand),
+}
+
+#[derive(Subcommand)]
+enum ReplicaCommand {
+    /// Run one replica with its disk and traffic wrapped
+    Run {
+        /// The replica's configuration
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+    },
 }
 
 fn main() -> ExitCode {
     let CommandLine { options, command } = CommandLine::parse();
     options.run_main(|output| match command {
+        Command::Chaos(options) => run_chaos(&options, output),
+        Command::Replica(ReplicaCommand::Run { config }) => run_faulty_replica(&config),
         Command::Check(options) => run_check(&options, output),
         Command::Simulate(options) => options.run_command(output),
     })

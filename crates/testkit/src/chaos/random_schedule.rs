@@ -1,0 +1,222 @@
+//! Draws a `faults.csv` from a seed, within the assumptions of the promises.
+//!
+//! A schedule is a series of episodes, each of which ends with every replica ready. In most, at
+//! most f replicas suffer any fault. In the rest, more than f crash, pause or are cut off with
+//! their disks intact, which may stop commits but must not break any other promise.
+
+use std::fmt::{Display, Write};
+use std::ops::Range;
+use std::time::Duration;
+
+use clap::ValueEnum;
+use rand::rngs::StdRng;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{RngExt, SeedableRng};
+
+use crate::lies::Lie;
+
+const DISK_PATTERNS: &[&str] = &["", "wal", "state"];
+const CRASH_PATTERNS: &[&str] = &[
+    "write:wal",
+    "sync:wal",
+    "write:state",
+    "sync:state",
+    "rename",
+    "remove",
+    "sync_directory",
+];
+
+struct ScheduleBuilder {
+    random: StdRng,
+    replica_count: usize,
+    is_shipped_binary: bool,
+    offset_ms: u64,
+    text: String,
+}
+
+/// Returns the contents of a `faults.csv` that lasts at least `duration`.
+pub fn draw_schedule(
+    seed: u64,
+    duration: Duration,
+    replica_count: usize,
+    is_shipped_binary: bool,
+) -> String {
+    let mut builder = ScheduleBuilder {
+        random: StdRng::seed_from_u64(seed),
+        replica_count,
+        is_shipped_binary,
+        offset_ms: 0,
+        text: "offset_ms,action,target,argument\n".to_owned(),
+    };
+    while u128::from(builder.offset_ms) < duration.as_millis() {
+        builder.add_episode();
+    }
+    builder.text
+}
+
+impl ScheduleBuilder {
+    fn add_row(&mut self, action: &str, target: impl Display, argument: &str) {
+        writeln!(self.text, "{},{action},{target},{argument}", self.offset_ms)
+            .expect("a String accepts every write");
+    }
+
+    fn add_delay(&mut self, range_ms: Range<u64>) {
+        self.offset_ms += self.random.random_range(range_ms);
+    }
+
+    fn choose_name(&mut self, names: &[&'static str]) -> &'static str {
+        names.choose(&mut self.random).expect("names is not empty")
+    }
+
+    fn add_episode(&mut self) {
+        self.add_delay(100..1000);
+        let mut indexes = Vec::from_iter(0..self.replica_count);
+        indexes.shuffle(&mut self.random);
+        let fault_limit = self.replica_count / 3;
+        if fault_limit == 0 || self.random.random_ratio(1, 5) {
+            let victim_count = self
+                .random
+                .random_range(fault_limit + 1..=self.replica_count);
+            self.add_outage(&indexes[..victim_count]);
+        } else {
+            self.add_tolerated_faults(&indexes[..fault_limit]);
+        }
+        // One episode in eight lasts longer than the 5 s in which commits must resume.
+        let is_long = self.random.random_ratio(1, 8);
+        self.add_delay(if is_long { 6000..8000 } else { 50..2500 });
+        for action in [
+            "repair_disk",
+            "lie",
+            "heal",
+            "resume",
+            "start",
+            "wait_ready",
+        ] {
+            self.add_row(action, "all", "");
+        }
+    }
+
+    fn add_outage(&mut self, indexes: &[usize]) {
+        if self.random.random_bool(0.5) {
+            return indexes
+                .iter()
+                .for_each(|index| self.add_benign_fault(index));
+        }
+        for _ in 0..self.random.random_range(1..4) {
+            let action = self.choose_crash();
+            self.add_row("start", "all", "");
+            self.add_delay(0..600);
+            self.add_row(action, "all", "");
+        }
+    }
+
+    fn add_tolerated_faults(&mut self, indexes: &[usize]) {
+        for (position, index) in indexes.iter().enumerate() {
+            if position == 0 && self.random.random_bool(0.6) {
+                self.add_any_fault("leader", "previous");
+            } else if self.random.random_bool(0.8) {
+                self.add_any_fault(index, index);
+            }
+            if self.random.random_bool(0.5) {
+                self.add_delay(0..1200);
+            }
+        }
+    }
+
+    fn choose_crash(&mut self) -> &'static str {
+        self.choose_name(if self.is_shipped_binary {
+            &["kill"]
+        } else {
+            &["kill", "power_loss", "power_loss"]
+        })
+    }
+
+    /// Adds a fault that leaves synced data intact.
+    fn add_benign_fault(&mut self, target: impl Display) {
+        let actions = ["kill", "stop", "pause", "isolate", "power_loss"];
+        let action = self.choose_name(&actions[..if self.is_shipped_binary { 3 } else { 5 }]);
+        self.add_row(action, target, "");
+    }
+
+    /// Adds one fault whose first row has `target` and whose other rows have `later_target`.
+    fn add_any_fault(&mut self, target: impl Display, later_target: impl Display) {
+        match self
+            .random
+            .random_range(0..if self.is_shipped_binary { 6 } else { 13 })
+        {
+            0..3 => self.add_benign_fault(target),
+            3 => {
+                let action = self.choose_crash();
+                self.add_row(action, target, "");
+                self.add_crash_loop(later_target);
+            }
+            4..6 => {
+                self.add_row("kill", target, "");
+                self.add_disk_damage(&later_target);
+                if self.random.random_bool(0.3) {
+                    self.add_crash_loop(later_target);
+                }
+            }
+            6 => {
+                let pattern = self.choose_name(CRASH_PATTERNS);
+                self.add_row("power_loss_at", target, pattern);
+            }
+            7 => {
+                let pattern = self.choose_name(DISK_PATTERNS);
+                let faults = [
+                    ("fail_sync", pattern),
+                    ("hold_sync", pattern),
+                    ("fill_disk", ""),
+                    ("slow_sync", "50"),
+                ];
+                let (action, argument) = faults[self.random.random_range(0..faults.len())];
+                self.add_row(action, target, argument);
+            }
+            8 => {
+                self.add_row("diverge", target, "");
+                // The replica notices at its next checkpoint, which must lie within this episode.
+                self.add_delay(2000..3000);
+            }
+            _ => {
+                let lie = Lie::value_variants()
+                    .choose(&mut self.random)
+                    .and_then(Lie::to_possible_value);
+                self.add_row("lie", target, lie.expect("every lie has a name").get_name());
+            }
+        }
+    }
+
+    fn add_crash_loop(&mut self, target: impl Display) {
+        for _ in 0..self.random.random_range(1..4) {
+            self.add_row("start", &target, "");
+            self.add_delay(0..500);
+            let action = self.choose_crash();
+            self.add_row(action, &target, "");
+        }
+        self.add_row("start", target, "");
+    }
+
+    /// Damages the disk of a replica that is down.
+    fn add_disk_damage(&mut self, target: impl Display) {
+        match self.choose_name(&[
+            "wipe_disk",
+            "restore_disk",
+            "flip_bit",
+            "truncate_file",
+            "remove_file",
+        ]) {
+            "wipe_disk" => self.add_row("wipe_disk", target, ""),
+            "restore_disk" => {
+                self.add_row("save_disk", &target, "");
+                self.add_row("start", &target, "");
+                self.add_delay(500..2000);
+                self.add_row("kill", &target, "");
+                self.add_row("restore_disk", target, "");
+            }
+            action => {
+                let pattern = self.choose_name(DISK_PATTERNS);
+                self.add_row(action, target, pattern);
+            }
+        }
+    }
+}

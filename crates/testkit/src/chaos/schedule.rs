@@ -1,0 +1,195 @@
+//! `faults.csv`: `offset_ms,action,target,argument`. `docs/chaos.md` describes the actions.
+
+use std::path::Path;
+use std::str::FromStr;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use serde::Deserialize;
+
+use super::damage::Damage;
+use crate::check::files::read_records;
+use crate::faulty_replica::DiskFault;
+use crate::lies::Lie;
+
+/// One row of a schedule.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Fault {
+    /// The time since the load started. Time spent in [`Action::WaitReady`] does not count.
+    pub offset: Duration,
+    /// What happens.
+    pub action: Action,
+    /// To which replicas it happens.
+    pub target: Target,
+}
+
+/// The replicas that an action applies to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Target {
+    /// The replica with this index.
+    Index(usize),
+    /// The leader of the highest view that any replica has reported.
+    Leader,
+    /// The replica that leads the view after that one.
+    NextLeader,
+    /// A replica without a fault that is as far as possible from leading.
+    Follower,
+    /// The last target resolved.
+    Previous,
+    /// Every replica.
+    All,
+}
+
+/// A fault, or the end of one. An action that is already in effect does nothing.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Action {
+    /// SIGKILL. Unsynced data stays in the page cache.
+    Kill,
+    /// SIGTERM.
+    Stop,
+    /// Starts the process again.
+    Start,
+    /// Kills the process and undoes each unsynced change with this probability, or a random one.
+    PowerLoss(Option<f64>),
+    /// SIGSTOP.
+    Pause,
+    /// SIGCONT.
+    Resume,
+    /// Silently blocks all traffic (`true`), or restores it.
+    SetIsolated(bool),
+    /// Empties the data directory of a replica that is down.
+    WipeDisk,
+    /// Copies the data directory of a replica that is down.
+    SaveDisk,
+    /// Replaces the data directory of a replica that is down with the last copy.
+    RestoreDisk,
+    /// Damages one non-empty file whose path within the data directory contains the pattern.
+    DamageFile(Damage, String),
+    /// Starts or ends a fault of the disk. [`DiskFault::Crash`] is followed by a power loss.
+    SetDiskFault(Option<DiskFault>),
+    /// Starts or ends a lie.
+    SetLie(Option<Lie>),
+    /// Corrupts balances in memory. The replica counts as faulty until [`Action::WaitReady`].
+    Diverge,
+    /// Suspends the schedule until the replica is ready and has voted again.
+    WaitReady,
+}
+
+impl Action {
+    /// Parses the columns `action` and `argument`.
+    pub fn parse_columns(name: &str, argument: &str) -> Result<Self> {
+        let pattern = argument.to_owned();
+        let set_disk_fault = |fault| Self::SetDiskFault(Some(fault));
+        Ok(match (name, argument) {
+            ("kill", "") => Self::Kill,
+            ("stop", "") => Self::Stop,
+            ("start", "") => Self::Start,
+            ("power_loss", "") => Self::PowerLoss(None),
+            ("power_loss", "drop") => Self::PowerLoss(Some(1.0)),
+            ("power_loss", "tear") => Self::PowerLoss(Some(0.5)),
+            ("pause", "") => Self::Pause,
+            ("resume", "") => Self::Resume,
+            ("isolate", "") => Self::SetIsolated(true),
+            ("heal", "") => Self::SetIsolated(false),
+            ("wipe_disk", "") => Self::WipeDisk,
+            ("save_disk", "") => Self::SaveDisk,
+            ("restore_disk", "") => Self::RestoreDisk,
+            ("flip_bit", _) => Self::DamageFile(Damage::FlipBit, pattern),
+            ("truncate_file", _) => Self::DamageFile(Damage::Truncate, pattern),
+            ("remove_file", _) => Self::DamageFile(Damage::Remove, pattern),
+            ("power_loss_at", _) => set_disk_fault(DiskFault::Crash(pattern)),
+            ("fail_sync", _) => set_disk_fault(DiskFault::FailSync(pattern)),
+            ("hold_sync", _) => set_disk_fault(DiskFault::HoldSync(pattern)),
+            ("slow_sync", _) => {
+                let delay_ms = argument
+                    .parse()
+                    .context("slow_sync needs a delay in milliseconds")?;
+                set_disk_fault(DiskFault::SlowSync(Duration::from_millis(delay_ms)))
+            }
+            ("fill_disk", "") => set_disk_fault(DiskFault::Full),
+            ("repair_disk", "") => Self::SetDiskFault(None),
+            ("lie", "") => Self::SetLie(None),
+            ("lie", _) => Self::SetLie(Some(
+                argument.parse().map_err(|text: String| anyhow!(text))?,
+            )),
+            ("diverge", "") => Self::Diverge,
+            ("wait_ready", "") => Self::WaitReady,
+            _ => bail!("there is no action={name:?} with argument={argument:?}"),
+        })
+    }
+
+    /// Returns whether the action works only on the testkit's replica binary.
+    pub fn needs_wrapped_replica(&self) -> bool {
+        matches!(
+            self,
+            Self::PowerLoss(_)
+                | Self::Diverge
+                | Self::SetIsolated(true)
+                | Self::SetDiskFault(Some(_))
+                | Self::SetLie(Some(_))
+        )
+    }
+}
+
+impl FromStr for Target {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        Ok(match text {
+            "leader" => Self::Leader,
+            "next_leader" => Self::NextLeader,
+            "follower" => Self::Follower,
+            "previous" => Self::Previous,
+            "all" => Self::All,
+            _ => Self::Index(text.parse().ok().with_context(|| {
+                format!("target={text:?} is not an index, leader, next_leader, follower, previous or all")
+            })?),
+        })
+    }
+}
+
+/// Reads a schedule for `replica_count` replicas, and checks every row before anything runs.
+pub fn read_schedule(
+    path: &Path,
+    replica_count: usize,
+    is_shipped_binary: bool,
+) -> Result<Vec<Fault>> {
+    #[derive(Deserialize)]
+    struct FaultRecord<'a> {
+        offset_ms: u64,
+        action: &'a str,
+        target: &'a str,
+        argument: Option<&'a str>,
+    }
+    let mut faults: Vec<Fault> = Vec::new();
+    read_records(path, |record, header| {
+        let record: FaultRecord = record.deserialize(Some(header))?;
+        let action = Action::parse_columns(record.action, record.argument.unwrap_or_default())?;
+        ensure!(
+            !(is_shipped_binary && action.needs_wrapped_replica()),
+            "action={:?} is not possible with --shipped-binary",
+            record.action
+        );
+        let target = record.target.parse()?;
+        if let Target::Index(index) = target {
+            ensure!(
+                index < replica_count,
+                "target={index} is not below replica_count={replica_count}"
+            );
+        }
+        faults.push(Fault {
+            offset: Duration::from_millis(record.offset_ms),
+            action,
+            target,
+        });
+        Ok(())
+    })?;
+    faults.sort_by_key(|fault| fault.offset);
+    let first_target = faults.first().map(|fault| fault.target);
+    ensure!(
+        first_target != Some(Target::Previous),
+        "{}: the first target cannot be previous",
+        path.display()
+    );
+    Ok(faults)
+}

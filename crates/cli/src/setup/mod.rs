@@ -12,7 +12,6 @@ mod keys;
 mod member;
 mod opening_state;
 mod overrides;
-mod prefill;
 
 pub use genesis::{GenesisCommand, ParameterOptions, assemble_genesis};
 pub use keys::{Descriptor, KeysCommand, generate_bank_keys, generate_replica_keys};

@@ -2,6 +2,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use heronfield_ledger::{HashSeed, Tables};
@@ -11,9 +12,11 @@ use heronfield_storage::{FileSystem, OsFileSystem};
 use rayon::prelude::*;
 use tempfile::TempDir;
 
-use super::prefill::prefill_history;
 use crate::accounts_file::OpeningAccount;
-use crate::progress::start_spinner;
+use crate::progress::{start_byte_progress, start_spinner};
+
+/// Prefilled history ends this long before the genesis block.
+const HISTORY_AGE: Duration = Duration::from_secs(86_400);
 
 /// An opening state in a temporary directory, which is removed when this is dropped.
 pub struct OpeningState {
@@ -54,7 +57,10 @@ pub fn write_opening_state(
         tables,
     )?;
     if history_bytes > 0 {
-        prefill_history(&mut writer, genesis, &accounts, history_bytes)?;
+        let progress = start_byte_progress("Executing transfers", history_bytes);
+        let end = genesis.timestamp.saturating_sub(HISTORY_AGE);
+        let report_progress = |byte_count| progress.set_position(byte_count);
+        writer.prefill_history(history_bytes, end, rand::random(), report_progress)?;
     }
     let _spinner = start_spinner("Writing the opening state");
     let state = writer.finish()?;

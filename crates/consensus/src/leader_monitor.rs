@@ -58,6 +58,8 @@ pub(crate) struct LeaderMonitor {
     /// When the last block committed that could have held any further request.
     last_spare_room_at: Duration,
     last_overload_at: Option<Duration>,
+    /// When checkpoints last lagged so far that the leader could order no request.
+    last_throttled_at: Duration,
     slow_period: Option<SlowPeriod>,
 }
 
@@ -89,6 +91,11 @@ impl LeaderMonitor {
         } else {
             self.last_overload_at = Some(now);
         }
+    }
+
+    /// Restarts the censorship timeout of every forward.
+    pub(crate) fn record_throttling(&mut self, now: Duration) {
+        self.last_throttled_at = now;
     }
 
     /// Retires the forwards that are no longer waiting, and returns the leader's fault, if any.
@@ -138,7 +145,8 @@ impl LeaderMonitor {
 
     fn is_censoring(&self, round_trip: Duration, now: Duration) -> bool {
         self.forwards.front().is_some_and(|forward| {
-            let deadline = forward.sent_at + CENSORSHIP_TIMEOUT + 2 * round_trip;
+            let waiting_since = forward.sent_at.max(self.last_throttled_at);
+            let deadline = waiting_since + CENSORSHIP_TIMEOUT + 2 * round_trip;
             self.last_spare_room_at > deadline
                 || (now > deadline
                     && self.block_count > forward.sent_at_block_count + CENSORSHIP_BLOCK_COUNT)

@@ -74,6 +74,11 @@ impl VotingRecord {
         self.last_prepare
     }
 
+    /// Returns the latest checkpoint that the replica has signed.
+    pub fn get_last_checkpoint(&self) -> Option<Checkpoint> {
+        self.last_checkpoint
+    }
+
     /// Returns the evidence on which the replica left the current view, if it has.
     pub fn get_timeout_evidence(&self) -> Option<&Evidence> {
         self.timeout_evidence.as_ref()

@@ -48,7 +48,12 @@ impl Consensus {
         let tail_bytes = self.config.tail_bytes;
         self.tail
             .evict(stable_height.min(executed_height), tail_bytes);
-        self.tail.evict(stable_height, 3 * tail_bytes);
+        // After a restart, a signer of the stable checkpoint reproduces it from these blocks. If all
+        // signers have restarted, there is no peer to transfer it from.
+        let signed_checkpoint = self.get_record().get_last_checkpoint();
+        if signed_checkpoint.is_none_or(|signed| signed.block.height < stable_height) {
+            self.tail.evict(stable_height, 3 * tail_bytes);
+        }
     }
 
     /// Continues after `checkpoint`, which is stable, if that is above the tip.
@@ -145,6 +150,9 @@ impl Consensus {
         // A leader near the run-ahead bound has a reason to leave blocks empty.
         let is_throttled =
             self.compute_run_ahead(&self.get_tip_position()) > self.config.run_ahead_bytes / 2;
+        if is_throttled {
+            self.view.monitor.record_throttling(now.monotonic);
+        }
         self.view
             .monitor
             .record_commit(!is_throttled && has_spare_room(&full), now.monotonic);

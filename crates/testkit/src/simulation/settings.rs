@@ -121,11 +121,17 @@ impl Settings {
     }
 
     fn draw_limits(&mut self, random: &mut Random) {
+        let calls_per_round = self.bank_count as u64 * self.max_calls_per_submission.div_ceil(2);
+        let calls_per_second = calls_per_round as f64 / self.call_interval.as_secs_f64();
         let parameters = &mut self.parameters;
         parameters.checkpoint_operation_count = random.draw_item(&[1, 32, 128, 4096]);
         parameters.checkpoint_interval_us = random.draw_item(&[200_000, 1_000_000]);
         parameters.checkpoint_block_count = random.draw_item(&[4, 16, 64]);
-        parameters.segment_record_count = random.draw_item(&[4, 16, 64, 256]);
+        let mut segment_sizes = vec![4, 16, 64, 256];
+        // State transfer and history syncs handle a bounded number of segments per round trip, so
+        // they could never keep up with a load that seals many more than 25 segments per second.
+        segment_sizes.retain(|&record_count| 25.0 * record_count as f64 >= calls_per_second);
+        parameters.segment_record_count = random.draw_item(&segment_sizes);
         parameters.retention_bytes = random.draw_item(&[4 << 10, 16 << 10, 48 << 10, 256 << 10]);
         parameters.min_retention_us = random.draw_item(&[0, 0, 2_000_000]);
         self.consensus.window_block_count = random.draw_item(&[2, 4, 16]);

@@ -77,15 +77,17 @@ impl Simulation {
         stall
     }
 
-    /// Checks that every honest running replica becomes ready and signs a new commit vote.
+    /// Checks that every honest running replica becomes ready and signs a new commit vote. Under a
+    /// Byzantine leader, which can make a quorum without it, being ready is enough.
     pub fn check_replicas_recover(&mut self) {
         let start_time = self.now;
         let has_recovered = self.run_until(RECOVERY_TIMEOUT, |cluster| {
+            let is_leader_byzantine = cluster.machines[cluster.get_leader()].is_byzantine;
             (0..cluster.machines.len()).all(|machine| {
+                let has_voted = cluster.invariants.get_last_commit_time(machine) > start_time;
                 cluster.machines[machine].is_byzantine
                     || !cluster.is_running(machine)
-                    || (cluster.is_ready(machine)
-                        && cluster.invariants.get_last_commit_time(machine) > start_time)
+                    || (cluster.is_ready(machine) && (has_voted || is_leader_byzantine))
             })
         });
         self.require_progress(

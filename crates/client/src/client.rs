@@ -1,6 +1,7 @@
 //! The handle through which a bank calls the ledger.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use futures_channel::oneshot;
@@ -135,21 +136,19 @@ impl Client {
             ..
         } = &*self.0;
         let (callback, now) = (Box::new(callback), pool.read_clock());
-        let mut session = shared.session.lock();
-        let previous_deadline = session.get_queue_deadline();
-        let result = session.submit(operations, callback, now);
-        let must_wake = session.get_queue_deadline() != previous_deadline;
-        drop(session);
-        if must_wake {
-            pool.send_command(
+        let result = shared
+            .queue
+            .lock()
+            .push_submission(operations, callback, now);
+        match result {
+            Ok(false) => {}
+            Ok(true) => pool.send_command(
                 *client_index,
                 Command::Wake {
                     client_index: *client_index,
                 },
-            );
-        }
-        if let Err((callback, reason)) = result {
-            callback(&vec![Err(reason.into()); operations.len()]);
+            ),
+            Err((callback, reason)) => callback(&vec![Err(reason.into()); operations.len()]),
         }
     }
 
@@ -165,7 +164,8 @@ impl Client {
 
     /// Returns how many replicas are connected now.
     pub fn get_connected_count(&self) -> usize {
-        self.0.shared.session.lock().get_connected_count()
+        let errors = self.0.shared.connection_errors.lock();
+        errors.iter().filter(|error| error.is_none()).count()
     }
 
     /// Returns each replica that is not connected now, with the reason.
@@ -179,6 +179,6 @@ impl Client {
 
     /// Returns how many requests this client has signed.
     pub fn get_request_count(&self) -> u64 {
-        self.0.shared.session.lock().get_request_count()
+        self.0.shared.request_count.load(Ordering::Relaxed)
     }
 }

@@ -1,11 +1,12 @@
 //! Drives the sessions of any number of banks on one event loop.
 //!
-//! A session is shared with its callers under a mutex. A caller only appends to the queue, and
-//! wakes this thread only if that moves the session's deadline forward, so a busy bank costs one
-//! wake-up per request, not per operation. Signing, sending and callbacks happen here.
+//! A caller only appends to the session's queue, and wakes this thread only if that opens a new
+//! batch, so a busy bank costs one wake-up per request, not per operation. Signing, sending and
+//! callbacks happen here, outside the queue's lock.
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use heronfield_protocol::{Now, ReplicaIndex, decode};
@@ -13,14 +14,15 @@ use heronfield_transport::{CloseReason, ConnectionId, Connections, DialOptions, 
 use parking_lot::Mutex;
 
 use crate::CallResult;
-use crate::session::{Action, Input, Session, WINDOW_BYTES};
+use crate::session::{Action, BatchQueue, Input, Session, WINDOW_BYTES};
 
 /// Receives the results of one submission.
 pub(crate) type Callback = Box<dyn FnOnce(&[CallResult]) + Send>;
 
 /// The state that a client shares with its network thread.
 pub(crate) struct SharedSession {
-    pub session: Mutex<Session<Callback>>,
+    pub queue: Arc<Mutex<BatchQueue<Callback>>>,
+    pub request_count: AtomicU64,
     /// Why each replica is not connected.
     pub connection_errors: Mutex<Vec<Option<String>>>,
 }
@@ -29,6 +31,7 @@ pub(crate) struct SharedSession {
 pub(crate) enum Command {
     Open {
         client_index: u32,
+        session: Box<Session<Callback>>,
         shared: Arc<SharedSession>,
         replicas: Vec<DialOptions>,
     },
@@ -41,6 +44,7 @@ pub(crate) enum Command {
 }
 
 struct ClientEntry {
+    session: Box<Session<Callback>>,
     shared: Arc<SharedSession>,
     /// By replica index.
     connection_ids: Vec<ConnectionId>,
@@ -81,10 +85,13 @@ impl NetworkThread {
         let Some(client) = self.clients.get_mut(&client_index) else {
             return;
         };
-        let mut session = client.shared.session.lock();
+        let session = &mut client.session;
         session.handle(input, Now::read_clocks(self.origin), &mut self.actions);
         let deadline = session.get_next_deadline();
-        drop(session);
+        client
+            .shared
+            .request_count
+            .store(session.get_request_count(), Ordering::Relaxed);
         if deadline != client.deadline {
             if let Some(previous) = std::mem::replace(&mut client.deadline, deadline) {
                 self.timers.remove(&(previous, client_index));
@@ -120,7 +127,7 @@ impl NetworkThread {
     }
 
     fn close_client(&mut self, connections: &mut Connections, client_index: u32) {
-        let Some(client) = self.clients.remove(&client_index) else {
+        let Some(mut client) = self.clients.remove(&client_index) else {
             return;
         };
         client
@@ -130,8 +137,7 @@ impl NetworkThread {
         if let Some(deadline) = client.deadline {
             self.timers.remove(&(deadline, client_index));
         }
-        let completions = client.shared.session.lock().abort_submissions();
-        for completion in completions {
+        for completion in client.session.abort_submissions() {
             completion.deliver_results(|callback, results| callback(results));
         }
     }
@@ -144,6 +150,7 @@ impl Handler for NetworkThread {
         match command {
             Command::Open {
                 client_index,
+                session,
                 shared,
                 replicas,
             } => {
@@ -157,6 +164,7 @@ impl Handler for NetworkThread {
                 self.clients.insert(
                     client_index,
                     ClientEntry {
+                        session,
                         shared,
                         connection_ids,
                         deadline: None,

@@ -77,14 +77,16 @@ impl ClientPool {
         let key = SigningKey::read_file(&config.key_file)?;
         let session_id = SessionId(rand::random());
         let replicas = self.build_dial_options(config, &key, session_id)?;
+        let session = Box::new(Session::new(
+            self.0.cluster,
+            config.bank_id,
+            session_id,
+            key,
+            limits,
+        ));
         let shared = Arc::new(SharedSession {
-            session: Mutex::new(Session::new(
-                self.0.cluster,
-                config.bank_id,
-                session_id,
-                key,
-                limits,
-            )),
+            queue: session.share_queue(),
+            request_count: 0.into(),
             connection_errors: Mutex::new(vec![
                 Some("not connected yet".to_owned());
                 replicas.len()
@@ -95,6 +97,7 @@ impl ClientPool {
             client_index,
             Command::Open {
                 client_index,
+                session,
                 shared: shared.clone(),
                 replicas,
             },

@@ -4,15 +4,16 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use hashbrown::HashMap;
-use heronfield_gateway::table::{Column, TableReader};
+use heronfield_gateway::table::TableOptions;
 use heronfield_protocol::Currency;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 
 use super::BankRange;
+use crate::accounts_file::read_accounts;
 
 const UNKNOWN_INDEX: u32 = u32::MAX;
 
@@ -45,22 +46,10 @@ pub(super) struct AccountTable {
 impl AccountTable {
     /// Reads `path` and selects the banks in `bank_range`.
     pub(super) fn read_file(path: &Path, bank_range: Option<BankRange>, seed: u64) -> Result<Self> {
-        let read_rows = || -> Result<_> {
-            let mut reader = TableReader::open(
-                path,
-                ["account_id", "bank_id", "currency"].map(Column::required),
-            )?;
-            let mut rows = Vec::new();
-            while let Some([account_id, bank_id, currency]) = reader.read_row()? {
-                rows.push((
-                    account_id.parse_u64()?,
-                    bank_id.parse_u64()?.try_into()?,
-                    currency.text.parse()?,
-                ));
-            }
-            Ok(rows)
-        };
-        let rows = read_rows().with_context(|| format!("cannot read {}", path.display()))?;
+        let rows = read_accounts(path, TableOptions::default())?
+            .into_iter()
+            .map(|row| (row.account_id.0, row.bank_id.0, row.currency))
+            .collect();
         Self::from_rows(rows, bank_range, seed)
     }
 

@@ -87,7 +87,7 @@ impl Banks {
 
     fn wait_until_connected(&self, replica_count: usize) -> Result<()> {
         let expected_count = (self.clients.len() * replica_count) as u64;
-        let progress = start_item_progress("connecting", expected_count);
+        let progress = start_item_progress("Connecting", expected_count);
         let mut progress_at = Instant::now();
         while progress.position() < expected_count {
             std::thread::sleep(POLL_INTERVAL);

@@ -178,7 +178,7 @@ impl Generator<'_> {
         receiver: &Receiver<CompletedArrival>,
         recorder: &mut Recorder,
     ) -> Result<()> {
-        let progress = start_spinner("running");
+        let progress = start_spinner("Running");
         let mut shown_second = 0;
         loop {
             match receiver.try_recv() {
@@ -192,7 +192,7 @@ impl Generator<'_> {
             let second = recorder.statistics.last_saved_us / 1_000_000;
             if std::mem::replace(&mut shown_second, second) != second {
                 progress.set_message(format!(
-                    "running: {} transfers saved",
+                    "Running: {} transfers saved",
                     recorder.statistics.saved_count
                 ));
             }

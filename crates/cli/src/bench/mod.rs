@@ -27,7 +27,6 @@ mod verification;
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use clap::Args;
@@ -48,10 +47,7 @@ use self::recorder::Recorder;
 use self::verification::BankAccounts;
 use crate::Output;
 use crate::cluster::ClusterDirectory;
-use crate::progress::start_spinner;
 
-/// A call counts as never answered after this time.
-const CALL_TIMEOUT: Duration = Duration::from_secs(20);
 const MONTH_END_REFERENCE: &str = "INV/2027-01/HERONFIELD/000000012345";
 const _: () = assert!(MONTH_END_REFERENCE.len() == 35);
 
@@ -91,7 +87,6 @@ pub fn run_bench(
         .get_duration()
         .map_or(u64::MAX, convert_to_microseconds);
 
-    let spinner = start_spinner("reading accounts");
     let table = Arc::new(AccountTable::read_file(
         &directory.get_accounts_path(),
         options.bank_range,
@@ -103,7 +98,7 @@ pub fn run_bench(
         HistoryWriter::create(path).with_context(|| format!("cannot create {}", path.display()))
     });
     let mut recorder = Recorder::new(table.clone(), history.transpose()?);
-    drop(spinner);
+
     let banks = connect_banks(&directory, options, &table)?;
     accounts.read_opening_balances(&banks, &mut recorder)?;
 
@@ -175,7 +170,7 @@ fn connect_banks(
         ""
     })?;
     let limits = Limits {
-        timeout: CALL_TIMEOUT,
+        timeout: options.call_timeout,
         ..Limits::default()
     };
     Banks::connect(

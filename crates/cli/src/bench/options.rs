@@ -8,6 +8,7 @@ use std::time::Duration;
 use clap::Args;
 
 use super::Profile;
+use crate::parsers::parse_seconds;
 
 const DEFAULT_RATE: NonZeroU64 = NonZeroU64::new(25_000).unwrap();
 const DEFAULT_PROFILE_DURATION: Duration = Duration::from_secs(10);
@@ -39,6 +40,9 @@ pub struct LoadOptions {
     /// Send only these banks' share of the load; give concurrent processes disjoint ranges
     #[arg(long, value_name = "FIRST-LAST")]
     pub bank_range: Option<BankRange>,
+    /// A call counts as never answered after this time
+    #[arg(long, value_name = "SECONDS", default_value = "20", value_parser = parse_seconds)]
+    pub call_timeout: Duration,
     /// Network threads of the SDK [default: one per four cores]
     #[arg(long, value_name = "N")]
     pub client_threads: Option<NonZeroUsize>,
@@ -55,6 +59,7 @@ impl Default for LoadOptions {
             history: None,
             plot: None,
             bank_range: None,
+            call_timeout: Duration::from_secs(20),
             client_threads: None,
         }
     }
@@ -66,16 +71,6 @@ impl LoadOptions {
         self.duration
             .or(self.trace.is_none().then_some(DEFAULT_PROFILE_DURATION))
     }
-}
-
-fn parse_seconds(text: &str) -> Result<Duration, &'static str> {
-    let duration = text
-        .parse()
-        .ok()
-        .and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
-    duration
-        .filter(|duration| !duration.is_zero())
-        .ok_or("expected a positive number of seconds")
 }
 
 /// An inclusive range of bank ids.

@@ -9,7 +9,6 @@ use std::sync::Arc;
 use anyhow::Result;
 use hashbrown::{HashMap, HashSet};
 use heronfield_gateway::table::{Cell, Column, TableError, TableReader};
-use heronfield_protocol::Amount;
 use smallvec::smallvec;
 use uuid::Uuid;
 
@@ -128,11 +127,7 @@ impl RowParser {
         let id = parse_id(id)?;
         let (bank_index, debit) = self.parse_sender(debit)?;
         let credit = (self.resolve_account)(credit.parse_u64()?);
-        let currency = self.table.get_currency(debit);
-        let decimal = amount.normalize_amount(Some(currency))?;
-        let amount = Amount::parse_decimal(&decimal, currency)
-            .map_err(|error| amount.create_error(format_args!("is invalid: {error}")))?
-            .0;
+        let amount = amount.parse_amount(self.table.get_currency(debit))?.0;
         if bank_index == OTHER_BANK_INDEX {
             self.externally_credited_accounts.insert(credit.id);
         }

@@ -87,7 +87,7 @@ impl BankAccounts {
         self.read_balances(
             banks,
             clock,
-            "reading opening balances",
+            "Reading opening balances",
             |_, account, answer| {
                 if let Answer::Result {
                     sequence, balance, ..
@@ -121,7 +121,7 @@ impl BankAccounts {
         excluded_accounts: &HashSet<u64>,
         recorder: &mut Recorder,
     ) -> Result<u64> {
-        let spinner = start_spinner("resending unanswered transfers");
+        let spinner = start_spinner("Resending unanswered transfers");
         let unresolved = std::mem::take(&mut recorder.unresolved);
         banks
             .execute_until_answered(unresolved, clock, |completed| {
@@ -135,7 +135,7 @@ impl BankAccounts {
         self.read_balances(
             banks,
             clock,
-            "verifying balances",
+            "Verifying balances",
             |completed, account, answer| {
                 if recorder.model.is_changed(account) {
                     recorder.write_history(completed, &Call::GetAccount(account), answer)?;

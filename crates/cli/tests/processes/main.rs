@@ -1,6 +1,7 @@
 //! Tests of the `heronfield` binary on real processes, sockets and files.
 
 mod authorization;
+mod bench;
 mod command_line;
 mod crashes;
 mod demo;

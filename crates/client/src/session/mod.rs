@@ -17,6 +17,7 @@ mod reply_quorum;
 #[cfg(test)]
 mod tests;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -26,10 +27,12 @@ use heronfield_protocol::{
     BankId, BankMessage, ClusterId, Compact, Genesis, Now, Outcome, PublicKey, ReplicaIndex, Reply,
     Request, RequestHeader, SessionId, SigningKey,
 };
+use parking_lot::Mutex;
 
 use self::in_flight::InFlightBatch;
 use self::pacer::Pacer;
-use self::queue::BatchQueue;
+use self::queue::Batch;
+pub(crate) use self::queue::BatchQueue;
 use crate::{CallResult, ClientError, NotSent, OutcomeUnknown};
 
 /// Half of what a replica holds for a bank, which leaves room for requests signed again.
@@ -149,7 +152,8 @@ pub struct Session<Token> {
     /// The nonce of the next request.
     request_count: u64,
     connected_replicas: Vec<ReplicaIndex>,
-    queue: BatchQueue<Token>,
+    /// Shared with callers on other threads. It is never locked while a request is signed.
+    queue: Arc<Mutex<BatchQueue<Token>>>,
     pacer: Pacer,
     /// In order of first signing.
     in_flight: Vec<InFlightBatch<Token>>,
@@ -174,7 +178,7 @@ impl<Token> Session<Token> {
             timeout: limits.timeout,
             request_count: 0,
             connected_replicas: Vec::new(),
-            queue: BatchQueue::new(limits.max_queued_bytes),
+            queue: Arc::new(Mutex::new(BatchQueue::new(limits.max_queued_bytes))),
             pacer: Pacer::default(),
             in_flight: Vec::new(),
             in_flight_bytes: 0,
@@ -189,7 +193,15 @@ impl<Token> Session<Token> {
         token: Token,
         now: Duration,
     ) -> Result<(), (Token, NotSent)> {
-        self.queue.push_submission(operations, token, now)
+        self.queue
+            .lock()
+            .push_submission(operations, token, now)
+            .map(drop)
+    }
+
+    /// Returns the queue, for callers on other threads. A new batch calls for an [`Input::Tick`].
+    pub(crate) fn share_queue(&self) -> Arc<Mutex<BatchQueue<Token>>> {
+        self.queue.clone()
     }
 
     /// Applies `input`, performs all work that is due at `now`, and appends to `actions`.
@@ -244,11 +256,11 @@ impl<Token> Session<Token> {
         timers.chain(self.get_queue_deadline()).min()
     }
 
-    /// Returns the part of [`Self::get_next_deadline`] that [`Self::submit`] can change.
-    pub(crate) fn get_queue_deadline(&self) -> Option<Duration> {
-        let expires_at = self.queue.get_oldest()?.opened_at + self.timeout;
+    fn get_queue_deadline(&self) -> Option<Duration> {
+        let queue = self.queue.lock();
+        let expires_at = queue.get_oldest()?.opened_at + self.timeout;
         Some(
-            self.get_send_time()
+            self.get_send_time(&queue)
                 .map_or(expires_at, |send_time| send_time.min(expires_at)),
         )
     }
@@ -260,7 +272,7 @@ impl<Token> Session<Token> {
             .in_flight
             .drain(..)
             .map(|batch| (batch.submissions, OutcomeUnknown::Closed.into()));
-        let queued = std::iter::from_fn(|| self.queue.pop_oldest_if(|_| true))
+        let queued = std::iter::from_fn(|| self.queue.lock().pop_oldest_if(|_| true))
             .map(|batch| (batch.submissions, NotSent::Closed.into()));
         sent.chain(queued)
             .map(|(submissions, error)| Completion {
@@ -268,11 +280,6 @@ impl<Token> Session<Token> {
                 result: Err(error),
             })
             .collect()
-    }
-
-    /// Returns how many replicas are connected.
-    pub fn get_connected_count(&self) -> usize {
-        self.connected_replicas.len()
     }
 
     /// Returns how many requests have been signed, including those signed again.
@@ -325,6 +332,7 @@ impl<Token> Session<Token> {
         }
         while let Some(batch) = self
             .queue
+            .lock()
             .pop_oldest_if(|batch| batch.opened_at + timeout <= now)
         {
             push_completion(
@@ -365,12 +373,12 @@ impl<Token> Session<Token> {
     }
 
     /// Returns when the oldest queued batch is due, or `None` if it must wait for the window.
-    fn get_send_time(&self) -> Option<Duration> {
-        let batch = self.queue.get_oldest()?;
+    fn get_send_time(&self, queue: &BatchQueue<Token>) -> Option<Duration> {
+        let batch = queue.get_oldest()?;
         let fits_in_window = self.in_flight.len() < MAX_IN_FLIGHT_BATCHES
             && self.in_flight_bytes + batch.get_request_bytes() <= WINDOW_BYTES;
         fits_in_window.then(|| {
-            if self.queue.is_oldest_sealed() {
+            if queue.is_oldest_sealed() {
                 batch.opened_at
             } else {
                 self.pacer.get_next_send_time()
@@ -378,14 +386,16 @@ impl<Token> Session<Token> {
         })
     }
 
+    fn pop_due_batch(&self, now: Duration) -> Option<Batch<Token>> {
+        let mut queue = self.queue.lock();
+        let is_due = self
+            .get_send_time(&queue)
+            .is_some_and(|send_time| send_time <= now);
+        queue.pop_oldest_if(|_| is_due)
+    }
+
     fn send_batches(&mut self, now: Now, actions: &mut Vec<Action<Token>>) {
-        loop {
-            let is_due = self
-                .get_send_time()
-                .is_some_and(|send_time| send_time <= now.monotonic);
-            let Some(batch) = self.queue.pop_oldest_if(|_| is_due) else {
-                return;
-            };
+        while let Some(batch) = self.pop_due_batch(now.monotonic) {
             let request =
                 self.broadcast_request(&batch.payload, batch.operation_count, now, actions);
             self.pacer.record_send(now.monotonic);

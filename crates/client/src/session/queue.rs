@@ -32,7 +32,7 @@ impl<Token> Batch<Token> {
 const MAX_OPEN_TIME: Duration = Duration::from_millis(250);
 
 /// Batches in order of submission. Only the last one still grows.
-pub(super) struct BatchQueue<Token> {
+pub(crate) struct BatchQueue<Token> {
     batches: VecDeque<Batch<Token>>,
     queued_bytes: usize,
     max_queued_bytes: usize,
@@ -47,13 +47,14 @@ impl<Token> BatchQueue<Token> {
         }
     }
 
-    /// Appends `operations` to one batch, or returns `token` with the reason why not.
-    pub(super) fn push_submission<'a>(
+    /// Appends `operations` to one batch and returns whether that batch is new, or returns `token`
+    /// with the reason why not.
+    pub(crate) fn push_submission<'a>(
         &mut self,
         operations: &[impl Compact<'a>],
         token: Token,
         now: Duration,
-    ) -> Result<(), (Token, NotSent)> {
+    ) -> Result<bool, (Token, NotSent)> {
         if self.queued_bytes >= self.max_queued_bytes {
             return Err((
                 token,
@@ -82,7 +83,7 @@ impl<Token> BatchQueue<Token> {
                     self.queued_bytes += batch.payload.len() - start;
                     batch.operation_count += operation_count;
                     batch.submissions.push((token, operation_count));
-                    return Ok(());
+                    return Ok(false);
                 }
                 batch.payload.split_off(start)
             }
@@ -110,7 +111,7 @@ impl<Token> BatchQueue<Token> {
             submissions: vec![(token, operation_count)],
             opened_at: now,
         });
-        Ok(())
+        Ok(true)
     }
 
     pub(super) fn get_oldest(&self) -> Option<&Batch<Token>> {

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use heronfield_ledger::HashSeed;
-use heronfield_protocol::{Checkpoint, Committee, Genesis, ImageRef, Parameters, ReplicaIndex};
+use heronfield_protocol::{
+    Checkpoint, Committee, Genesis, ImageRef, Parameters, ReplicaIndex, StateSummary,
+};
 use heronfield_storage::FileSystem;
 use parking_lot::RwLock;
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
@@ -12,7 +14,7 @@ use rayon::iter::{IntoParallelIterator, ParallelIterator};
 use crate::StateConfig;
 use crate::certified::CertifiedState;
 use crate::directory::Directory;
-use crate::history::{Geometry, HistoryStore};
+use crate::history::{Geometry, HistoryStore, SegmentTarget};
 use crate::image::ImageLayout;
 
 /// The settings, and the description of what is verified on disk.
@@ -64,6 +66,26 @@ impl Context {
             .get_certified()
             .map_or(0, |state| state.summary.record_count);
         self.geometry.get_segment_number(record_count)
+    }
+
+    /// Returns segment `number` of the state with `summary`, whose sealed roots must be known.
+    pub fn find_segment_target(
+        &self,
+        summary: &StateSummary,
+        number: u64,
+    ) -> Option<SegmentTarget> {
+        let indexes = self.geometry.get_record_range(number, summary.record_count);
+        let record_count = indexes.end - indexes.start;
+        let root = match record_count {
+            0 => return None,
+            count if count < self.geometry.get_segment_size() => summary.open_root,
+            _ => (self.history).get_sealed_roots(number as usize..number as usize + 1)?[0],
+        };
+        Some(SegmentTarget {
+            number,
+            record_count,
+            root,
+        })
     }
 
     /// Returns the key of the in-memory hash tables.

@@ -5,11 +5,13 @@
 
 mod geometry;
 mod recent;
+mod segment;
 mod segment_index;
 mod store;
 mod writer;
 
 pub use geometry::Geometry;
+pub use segment::{Segment, SegmentTarget};
 pub use segment_index::{SegmentIndex, compute_segment_root, skip_records};
 pub use store::{HistoryStore, ReadError};
 pub use writer::HistoryWriter;

@@ -21,6 +21,7 @@ mod history;
 mod image;
 mod internal;
 mod message;
+mod offline;
 mod opening;
 mod pacer;
 mod recovery;
@@ -38,6 +39,9 @@ pub use error::StateError;
 pub use history::ReadError;
 pub use internal::InternalMessage;
 pub use message::{MAX_TRANSFER_MESSAGE_BYTES, TransferMessage, TransferRequest};
+pub use offline::{
+    AuditReport, OfflineError, StoredState, format_segment_name, parse_segment_name,
+};
 pub use opening::{
     OpeningState, OpeningWriteError, OpeningWriter, compute_opening_root, share_state_directory,
 };

@@ -18,12 +18,12 @@ use heronfield_storage::IoError;
 use super::Resources;
 use super::replay::{Replay, ReplayError, get_first_stored_index};
 use super::roots_download::RootsDownload;
-use super::segment_download::{Segment, SegmentDownload, SegmentTarget};
+use super::segment_download::SegmentDownload;
 use crate::certified::{CertifiedState, read_segment_roots};
 use crate::context::Context;
 use crate::counter::report_divergence;
 use crate::directory::StateFile;
-use crate::history::HistoryWriter;
+use crate::history::{HistoryWriter, Segment, SegmentTarget};
 use crate::image::{ImageWriter, import_tables, open_image};
 use crate::{StateAction, StateCounter, StateError};
 
@@ -261,7 +261,7 @@ impl StateBuilder {
         let (context, downloads) = (&resources.context, &mut resources.downloads);
         let mut tasks: Vec<_> = (first_number..first_number + WINDOW_SEGMENT_COUNT)
             .filter(|number| !self.verified.contains_key(number) && !downloads.has_segment(*number))
-            .map_while(|number| SegmentTarget::find(context, &self.target.summary, number))
+            .map_while(|number| context.find_segment_target(&self.target.summary, number))
             .take(BATCH_SEGMENT_COUNT)
             .map(SegmentTask::Read)
             .collect();

@@ -11,8 +11,9 @@ use heronfield_storage::IoError;
 use super::fetcher::Fetcher;
 use super::image_download::ImageDownload;
 use super::roots_download::RootsDownload;
-use super::segment_download::{Segment, SegmentDownload, SegmentTarget};
+use super::segment_download::SegmentDownload;
 use crate::context::Context;
+use crate::history::{Segment, SegmentTarget};
 use crate::{StateAction, StateCounter, TransferRequest};
 
 /// Enough to fill the windows of six peers.

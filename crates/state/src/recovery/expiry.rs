@@ -6,9 +6,9 @@ use std::time::Duration;
 use heronfield_protocol::StateSummary;
 use heronfield_storage::IoError;
 
-use super::segment_download::{Segment, SegmentTarget};
 use crate::context::Context;
 use crate::directory::{Directory, StateFile};
+use crate::history::Segment;
 use crate::{StateAction, StateCounter};
 
 /// The files that one step removes.
@@ -90,7 +90,9 @@ fn archive_file(
     let StateFile::Segment(number) = file else {
         return Ok(());
     };
-    let target = SegmentTarget::find(context, summary, number).expect("the segment is sealed");
+    let target = context
+        .find_segment_target(summary, number)
+        .expect("the segment is sealed");
     let index = context.history.get_segment(number);
     let is_intact = index.is_some_and(|index| index.compute_root() == target.root)
         || Segment::read_file(&context.directory, context.geometry, target)?.matches(target);

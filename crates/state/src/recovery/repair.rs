@@ -7,9 +7,9 @@ use heronfield_protocol::{StateEvent, StateSummary};
 use heronfield_storage::IoError;
 
 use super::Resources;
-use super::segment_download::{Segment, SegmentTarget};
 use crate::context::Context;
 use crate::directory::StateFile;
+use crate::history::Segment;
 use crate::{StateAction, StateCounter};
 
 /// Repairs one file at a time. The open segment waits until it is sealed and certified.
@@ -80,7 +80,7 @@ impl Repair {
             self.current = Some(file);
         } else if let StateFile::Segment(number) = file
             && number < context.geometry.get_segment_number(summary.record_count)
-            && let Some(target) = SegmentTarget::find(context, summary, number)
+            && let Some(target) = context.find_segment_target(summary, number)
         {
             let local = Segment::read_file(&context.directory, context.geometry, target)?;
             if local.matches(target) {

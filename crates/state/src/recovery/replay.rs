@@ -3,9 +3,8 @@
 use heronfield_ledger::{ApplyError, HistoryIndex, Tables};
 use heronfield_protocol::{Digest, ImageRef, StateSummary};
 
-use super::segment_download::Segment;
 use crate::context::Context;
-use crate::history::{SegmentIndex, skip_records};
+use crate::history::{Segment, SegmentIndex, skip_records};
 use crate::image::NewImage;
 
 /// Why records cannot continue a [`Replay`].

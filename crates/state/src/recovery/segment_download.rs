@@ -1,4 +1,4 @@
-//! Verifies a segment file, and fetches the pages that are missing or wrong.
+//! Fetches the pages of a segment that are missing or wrong.
 //!
 //! A segment is assembled in memory and replaces its file as a whole, so a file never holds a
 //! mixture that a crash would have to untangle.
@@ -6,73 +6,16 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use heronfield_protocol::record::MAX_RECORD_BYTES;
-use heronfield_protocol::{Digest, StateSummary};
+use heronfield_protocol::Digest;
 use heronfield_storage::{AlignedBuffer, IoError};
 
 use crate::TransferRequest;
-use crate::context::Context;
 use crate::directory::{Directory, StateFile};
-use crate::history::{Geometry, SegmentIndex, compute_segment_root};
+use crate::history::{Geometry, Segment, SegmentIndex, SegmentTarget, compute_segment_root};
 use crate::message::{FULL_ANSWER_BYTES, MAX_REQUEST_PAGES};
 
 /// Small segments are still split into this many requests, so that several peers share the work.
 const MIN_REQUESTS_PER_SEGMENT: usize = 2;
-
-/// The certified content of a segment.
-#[derive(Clone, Copy, Debug)]
-pub struct SegmentTarget {
-    pub number: u64,
-    /// Less than a full segment's only for the open one.
-    pub record_count: u64,
-    pub root: Digest,
-}
-
-impl SegmentTarget {
-    /// Returns segment `number` of the state with `summary`, whose sealed roots must be known.
-    pub fn find(context: &Context, summary: &StateSummary, number: u64) -> Option<Self> {
-        let indexes = (context.geometry).get_record_range(number, summary.record_count);
-        let record_count = indexes.end - indexes.start;
-        let root = match record_count {
-            0 => return None,
-            count if count < context.geometry.get_segment_size() => summary.open_root,
-            _ => (context.history).get_sealed_roots(number as usize..number as usize + 1)?[0],
-        };
-        Some(Self {
-            number,
-            record_count,
-            root,
-        })
-    }
-}
-
-/// Records with their index.
-#[derive(Debug)]
-pub struct Segment {
-    pub bytes: AlignedBuffer,
-    pub index: SegmentIndex,
-}
-
-impl Segment {
-    /// Reads as many of the records of `target` as the file holds. They are not yet verified.
-    pub fn read_file(
-        directory: &Directory,
-        geometry: Geometry,
-        target: SegmentTarget,
-    ) -> Result<Self, IoError> {
-        let max_length = target.record_count * MAX_RECORD_BYTES as u64;
-        let mut bytes = directory.read_file(StateFile::Segment(target.number), max_length)?;
-        let index = SegmentIndex::scan(geometry, &bytes, target.record_count);
-        bytes.set_length(index.get_byte_count());
-        Ok(Self { bytes, index })
-    }
-
-    /// Returns whether these are exactly the records of `target`.
-    pub fn matches(&self, target: SegmentTarget) -> bool {
-        self.index.get_record_count() == target.record_count
-            && self.index.compute_root() == target.root
-    }
-}
 
 /// The download of one segment.
 #[derive(Debug)]

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod damage;
+mod offline;
 mod power_loss;
 mod replica;
 mod running;

@@ -32,19 +32,16 @@ pub fn build_parameters() -> Parameters {
     }
 }
 
-/// Writes an opening state with `history_bytes` of history to `disk`.
-pub fn write_opening_state(
-    disk: &SimulatedDisk,
-    replica_count: usize,
-    parameters: Parameters,
-    history_bytes: u64,
-) -> Genesis {
-    let banks = vec![GenesisBank {
+fn build_banks() -> Vec<GenesisBank> {
+    vec![GenesisBank {
         bank_id: BankId(1),
         public_key: build_key(4, 0).get_public_key(),
         bic: None,
         settlement_accounts: Default::default(),
-    }];
+    }]
+}
+
+pub fn build_opening_tables(parameters: &Parameters) -> Tables {
     let accounts = (1..=ACCOUNT_COUNT).map(|number| OpeningAccount {
         account_id: AccountId(number),
         bank_id: BankId(1),
@@ -52,9 +49,24 @@ pub fn write_opening_state(
         balance: Amount(500),
         credit_limit: Amount(0),
     });
-    let tables = Tables::build_opening(&parameters, &[], &banks, accounts, HashSeed([0; 16]));
+    Tables::build_opening(parameters, &[], &build_banks(), accounts, HashSeed([0; 16])).unwrap()
+}
+
+/// Writes an opening state with `history_bytes` of history to `disk`.
+pub fn write_opening_state(
+    disk: &SimulatedDisk,
+    replica_count: usize,
+    parameters: Parameters,
+    history_bytes: u64,
+) -> Genesis {
     let path = Path::new(STATE_PATH);
-    let mut writer = OpeningWriter::new(disk.mount(), path, &parameters, tables.unwrap()).unwrap();
+    let mut writer = OpeningWriter::new(
+        disk.mount(),
+        path,
+        &parameters,
+        build_opening_tables(&parameters),
+    )
+    .unwrap();
     if history_bytes > 0 {
         writer
             .prefill_history(history_bytes, GENESIS_TIME, 1, drop)
@@ -71,7 +83,7 @@ pub fn write_opening_state(
         state_root: writer.finish().unwrap().state_root,
         parameters,
         replicas: (0..replica_count).map(build_replica).collect(),
-        banks,
+        banks: build_banks(),
     }
 }
 

@@ -1,0 +1,165 @@
+//! Tools that read a state directory from outside its replica: backup and audit.
+//!
+//! They never write to the directory and trust nothing in it but what hashes to its certificate.
+//! They may run beside the replica. If it removes a file meanwhile, they fail and can be run again.
+
+mod audit;
+mod backup;
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use heronfield_protocol::{Checkpoint, Digest, Genesis, StateSummary};
+use heronfield_storage::{FileSystem, IoError};
+
+pub use audit::AuditReport;
+
+use crate::StateError;
+use crate::certified::{CertifiedState, ClaimedState, read_segment_roots};
+use crate::directory::{Directory, StateFile};
+use crate::history::{Geometry, Segment, SegmentIndex, SegmentTarget};
+
+/// Why a stored state cannot be copied or audited.
+#[derive(Debug, thiserror::Error)]
+pub enum OfflineError {
+    /// The state is foreign or inconsistent, or a file operation failed.
+    #[error(transparent)]
+    State(#[from] StateError),
+    /// A file that the certificate covers is missing or does not match it.
+    #[error("{0} is missing or does not match the certificate")]
+    BadFile(PathBuf),
+    /// The destination holds a state that this one does not continue.
+    #[error("{0} already holds a newer state or one of another cluster")]
+    UnrelatedBackup(PathBuf),
+    /// The replayed tables are not the certified ones.
+    #[error("replaying the history gives tables_root {actual}, but {expected} is certified")]
+    TablesRoot {
+        /// The computed root.
+        actual: Digest,
+        /// The certified root.
+        expected: Digest,
+    },
+}
+
+impl From<IoError> for OfflineError {
+    fn from(error: IoError) -> Self {
+        Self::State(error.into())
+    }
+}
+
+/// The certified checkpoint of a state directory, with the root of every segment since genesis.
+#[derive(Debug)]
+pub struct StoredState {
+    geometry: Geometry,
+    directory: Directory,
+    archives: Vec<Directory>,
+    certified: CertifiedState,
+    sealed_roots: Vec<Digest>,
+}
+
+impl StoredState {
+    /// Verifies the checkpoint in `state_path`. Segments are also looked for in `archive_paths`.
+    pub fn open(
+        file_system: &Arc<dyn FileSystem>,
+        genesis: &Genesis,
+        state_path: &Path,
+        archive_paths: &[&Path],
+    ) -> Result<Self, OfflineError> {
+        let open_directory = |path: &Path| Directory::new(Arc::clone(file_system), path);
+        let directory = open_directory(state_path);
+        let path = directory.get_path(StateFile::Checkpoint);
+        let claim =
+            ClaimedState::read_file(&directory)?.ok_or(OfflineError::BadFile(path.clone()))?;
+        let certified = claim.verify(&genesis.build_committee(), &genesis.build_checkpoint());
+        let certified = certified.ok_or(StateError::ForeignState(path))?;
+        let geometry = Geometry::new(&genesis.parameters);
+        let sealed_count = geometry.get_segment_number(certified.summary.record_count);
+        let sealed_roots =
+            read_segment_roots(&directory, sealed_count, certified.summary.sealed_root)?
+                .ok_or_else(|| {
+                    OfflineError::BadFile(directory.get_path(StateFile::SegmentRoots))
+                })?;
+        Ok(Self {
+            geometry,
+            directory,
+            archives: archive_paths
+                .iter()
+                .map(|path| open_directory(path))
+                .collect(),
+            certified,
+            sealed_roots,
+        })
+    }
+
+    /// Returns the certified checkpoint.
+    pub fn get_checkpoint(&self) -> Checkpoint {
+        self.certified.checkpoint
+    }
+
+    /// Returns the preimage of its state root.
+    pub fn get_summary(&self) -> &StateSummary {
+        &self.certified.summary
+    }
+
+    /// Returns the number of the oldest segment in the state. All earlier ones belong in an archive.
+    pub fn get_first_stored_segment(&self) -> u64 {
+        (self.geometry).get_segment_number(self.get_summary().get_first_stored_index())
+    }
+
+    /// Returns whether `contents` are exactly the sealed segment `number`.
+    pub fn verify_segment(&self, number: u64, contents: &[u8]) -> bool {
+        let size = self.geometry.get_segment_size();
+        let index = SegmentIndex::scan(self.geometry, contents, size);
+        index.get_byte_count() == contents.len()
+            && self.sealed_roots.get(number as usize) == Some(&index.compute_root())
+    }
+
+    /// Returns the number of segments, the open one included unless it is empty.
+    fn get_segment_count(&self) -> u64 {
+        (self.get_summary().record_count).div_ceil(self.geometry.get_segment_size())
+    }
+
+    fn get_segment_target(&self, number: u64) -> SegmentTarget {
+        let summary = self.get_summary();
+        let indexes = self.geometry.get_record_range(number, summary.record_count);
+        SegmentTarget {
+            number,
+            record_count: indexes.end - indexes.start,
+            root: *(self.sealed_roots.get(number as usize)).unwrap_or(&summary.open_root),
+        }
+    }
+
+    /// Reads segment `number` from the first directory that has it intact, or returns `None` if none
+    /// has a file of that name.
+    fn read_segment(&self, number: u64) -> Result<Option<Segment>, OfflineError> {
+        let (target, file) = (self.get_segment_target(number), StateFile::Segment(number));
+        let mut result = Ok(None);
+        for directory in [&self.directory].into_iter().chain(&self.archives) {
+            let segment = Segment::read_file(directory, self.geometry, target)?;
+            if segment.matches(target) {
+                return Ok(Some(segment));
+            }
+            if directory.open_file(file)?.is_some() {
+                result = Err(OfflineError::BadFile(directory.get_path(file)));
+            }
+        }
+        result
+    }
+
+    fn report_bad_file(&self, file: StateFile) -> OfflineError {
+        OfflineError::BadFile(self.directory.get_path(file))
+    }
+}
+
+/// Returns the file name of segment `number`, in a state directory or an archive.
+pub fn format_segment_name(number: u64) -> String {
+    StateFile::Segment(number).get_name()
+}
+
+/// Returns the number of the segment whose file has `name`, or `None` for any other file.
+pub fn parse_segment_name(name: &str) -> Option<u64> {
+    match StateFile::parse_name(name)? {
+        StateFile::Segment(number) => Some(number),
+        _ => None,
+    }
+}

@@ -1,0 +1,106 @@
+//! Verifies every stored and archived segment, and recomputes the certified tables.
+
+use std::ops::Range;
+
+use heronfield_ledger::{HashSeed, Tables};
+use rayon::iter::{IntoParallelIterator, ParallelIterator};
+
+use super::{OfflineError, StoredState};
+use crate::StateError;
+use crate::directory::StateFile;
+use crate::history::skip_records;
+use crate::image::{import_tables, open_image};
+
+/// The segments that are read and verified at once.
+const BATCH_SEGMENT_COUNT: u64 = 8;
+
+/// The result of a successful audit.
+pub struct AuditReport {
+    /// The recomputed tables, whose root equals the certified one.
+    pub tables: Tables,
+    /// The index of the first record that was applied: 0, or the position of a base image.
+    pub first_replayed_index: u64,
+    /// The number of records that were read and match the certificate.
+    pub verified_record_count: u64,
+    /// The numbers of the expired segments that no archive holds.
+    pub missing_segments: Vec<Range<u64>>,
+}
+
+impl StoredState {
+    /// Verifies all segments in order, and replays them onto `opening_tables`, which needs a
+    /// complete archive, or else onto the oldest stored image.
+    ///
+    /// `inspect_records` gets each verified segment with the index of its first record.
+    pub fn audit_history(
+        &self,
+        opening_tables: Option<Tables>,
+        seed: HashSeed,
+        mut inspect_records: impl FnMut(u64, &[u8]),
+    ) -> Result<AuditReport, OfflineError> {
+        let tables = opening_tables.map_or_else(|| self.load_oldest_image(seed), Ok)?;
+        let mut report = AuditReport {
+            first_replayed_index: tables.get_record_count(),
+            tables,
+            verified_record_count: 0,
+            missing_segments: Vec::new(),
+        };
+        let segment_count = self.get_segment_count();
+        for start in (0..segment_count).step_by(BATCH_SEGMENT_COUNT as usize) {
+            let numbers = start..segment_count.min(start + BATCH_SEGMENT_COUNT);
+            let read_segment = |number| self.read_segment(number);
+            let segments: Vec<_> = numbers.clone().into_par_iter().map(read_segment).collect();
+            for (number, segment) in numbers.zip(segments) {
+                let indexes =
+                    (self.geometry).get_record_range(number, self.get_summary().record_count);
+                if let Some(segment) = segment? {
+                    inspect_records(indexes.start, &segment.bytes);
+                    report.add_records(indexes, &segment.bytes)?;
+                } else if number < self.get_first_stored_segment()
+                    && indexes.end <= report.first_replayed_index
+                {
+                    report.add_missing_segment(number);
+                } else {
+                    return Err(self.report_bad_file(StateFile::Segment(number)));
+                }
+            }
+        }
+        let (actual, summary) = (report.tables.compute_root(), self.get_summary());
+        if actual != summary.tables_root {
+            return Err(OfflineError::TablesRoot {
+                actual,
+                expected: summary.tables_root,
+            });
+        }
+        Ok(report)
+    }
+
+    fn load_oldest_image(&self, seed: HashSeed) -> Result<Tables, OfflineError> {
+        let images = self.get_summary().images;
+        for image in images.into_iter().rev() {
+            if let Some((layout, file)) = open_image(&self.directory, self.geometry, image)? {
+                let name = StateFile::Image(image.record_count);
+                return import_tables(&layout, &*file, seed)
+                    .ok_or_else(|| self.report_bad_file(name));
+            }
+        }
+        Err(self.report_bad_file(StateFile::Image(images[0].record_count)))
+    }
+}
+
+impl AuditReport {
+    fn add_records(&mut self, indexes: Range<u64>, bytes: &[u8]) -> Result<(), StateError> {
+        self.verified_record_count += indexes.end - indexes.start;
+        let next_index = self.tables.get_record_count();
+        if indexes.contains(&next_index) {
+            (self.tables).apply_records(skip_records(bytes, next_index - indexes.start))?;
+        }
+        Ok(())
+    }
+
+    fn add_missing_segment(&mut self, number: u64) {
+        match self.missing_segments.last_mut() {
+            Some(range) if range.end == number => range.end += 1,
+            _ => self.missing_segments.push(number..number + 1),
+        }
+    }
+}

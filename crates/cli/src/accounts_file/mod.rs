@@ -6,8 +6,9 @@
 #[cfg(test)]
 mod tests;
 
+use std::fmt::Write as _;
 use std::fs::File;
-use std::io::{BufWriter, Read, Write};
+use std::io::{Read, Write};
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -27,7 +28,8 @@ const COLUMNS: [Column; 5] = [
 ];
 /// 1,000,000,000.00: a benchmark's busiest account does not run out of funds.
 const GENERATED_BALANCE: Amount = Amount(100_000_000_000);
-const WRITE_BUFFER_BYTES: usize = 1 << 20;
+/// This many rows are formatted in parallel and then written.
+const WRITE_BATCH_ROW_COUNT: usize = 1 << 18;
 
 /// Generates funded euro accounts from 1. Account k belongs to bank `(k - 1) % bank_count + 1`.
 pub fn generate_accounts(account_count: u64, bank_count: u32) -> Vec<OpeningAccount> {
@@ -56,28 +58,33 @@ pub fn read_accounts(path: &Path, options: TableOptions) -> Result<Vec<OpeningAc
 /// Writes `accounts` to `path` in the canonical form.
 pub fn write_accounts(path: &Path, accounts: &[OpeningAccount]) -> Result<()> {
     let write_file = || {
-        let mut file = BufWriter::with_capacity(WRITE_BUFFER_BYTES, File::create(path)?);
+        let mut file = File::create(path)?;
         writeln!(file, "account_id,bank_id,currency,balance,credit_limit")?;
-        for &OpeningAccount {
-            account_id,
-            bank_id,
-            currency,
-            balance,
-            credit_limit,
-        } in accounts
-        {
-            let (balance, credit_limit) = (
-                balance.format_decimal(currency),
-                credit_limit.format_decimal(currency),
-            );
-            writeln!(
-                file,
-                "{account_id},{bank_id},{currency},{balance},{credit_limit}"
-            )?;
-        }
-        file.flush()
+        accounts
+            .chunks(WRITE_BATCH_ROW_COUNT)
+            .try_for_each(|batch| {
+                let text: String = batch.par_iter().fold(String::new, append_row).collect();
+                file.write_all(text.as_bytes())
+            })
     };
     write_file().with_context(|| format!("cannot write accounts file {}", path.display()))
+}
+
+fn append_row(mut text: String, account: &OpeningAccount) -> String {
+    let &OpeningAccount {
+        account_id,
+        bank_id,
+        currency,
+        ..
+    } = account;
+    let [balance, credit_limit] =
+        [account.balance, account.credit_limit].map(|amount| amount.format_decimal(currency));
+    writeln!(
+        text,
+        "{account_id},{bank_id},{currency},{balance},{credit_limit}"
+    )
+    .expect("a String accepts every write");
+    text
 }
 
 fn parse_accounts(input: impl Read, options: TableOptions) -> Result<Vec<OpeningAccount>> {

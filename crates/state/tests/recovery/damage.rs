@@ -7,6 +7,7 @@ use heronfield_state::StateCounter;
 use heronfield_storage::OpenMode;
 
 use crate::cluster::Cluster;
+use crate::replica::read_synced_file;
 use crate::workload::STATE_PATH;
 
 #[derive(Clone, Copy, Debug)]
@@ -137,7 +138,7 @@ fn scrub_and_repair_without_leaving_service() {
     ];
     for (repair_count, ((path, length), damage)) in (1..).zip(damages) {
         let disk = cluster.replicas[1].disk.clone();
-        let expected_contents = disk.inspect_synced_contents(path, <[u8]>::to_vec);
+        let expected_contents = read_synced_file(&disk, path);
         damage_file(&disk, path, *length, damage);
         cluster.run_until(|cluster| cluster.replicas[1].alarms.contains_key("state_damaged"));
         cluster.run_until(|cluster| cluster.replicas[1].alarms.is_empty());
@@ -145,7 +146,7 @@ fn scrub_and_repair_without_leaving_service() {
             cluster.replicas[1].get_count(StateCounter::Repaired),
             repair_count
         );
-        assert!(disk.inspect_synced_contents(path, |contents| contents == expected_contents));
+        assert!(read_synced_file(&disk, path) == expected_contents);
     }
     assert_eq!(cluster.replicas[1].feed, feed);
 }

@@ -6,6 +6,7 @@ use heronfield_ledger::HashSeed;
 use heronfield_state::{OfflineError, StoredState, parse_segment_name, share_state_directory};
 
 use crate::cluster::Cluster;
+use crate::replica::read_synced_file;
 use crate::workload::{ARCHIVE_PATH, STATE_PATH, build_opening_tables};
 
 const SEED: HashSeed = HashSeed([1; 16]);
@@ -80,11 +81,7 @@ fn replay_the_archive_from_genesis_and_name_a_damaged_segment() {
     let replica = &cluster.replicas[1];
     let (path, _) = &replica.list_files(ARCHIVE_PATH, "segment-")[5];
     let number = parse_segment_name(path.file_name().unwrap().to_str().unwrap()).unwrap();
-    let verify_file = || {
-        replica
-            .disk
-            .inspect_synced_contents(path, |bytes| state.verify_segment(number, bytes))
-    };
+    let verify_file = || state.verify_segment(number, &read_synced_file(&replica.disk, path));
     assert!(verify_file());
     replica.disk.flip_bit(path, 500);
     assert!(!verify_file());

@@ -145,3 +145,9 @@ impl Replica {
         files
     }
 }
+
+/// Returns what `path` would hold after a power loss that drops every unsynced write.
+pub fn read_synced_file(disk: &SimulatedDisk, path: &Path) -> Vec<u8> {
+    let contents = heronfield_storage::read_file(&*disk.copy_synced_state().mount(), path);
+    contents.unwrap().expect("the file exists")
+}

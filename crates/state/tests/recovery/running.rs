@@ -6,7 +6,7 @@ use heronfield_protocol::Parameters;
 use heronfield_state::{StateCounter, StateError, share_state_directory};
 
 use crate::cluster::Cluster;
-use crate::replica::Behavior;
+use crate::replica::{Behavior, read_synced_file};
 use crate::workload::{ARCHIVE_PATH, STATE_PATH, build_parameters};
 
 #[test]
@@ -85,7 +85,7 @@ fn leave_hard_linked_files_unchanged() {
     let read_copy = |cluster: &Cluster| {
         let disk = &cluster.replicas[1].disk;
         let files = disk.list_files(copy).into_iter();
-        Vec::from_iter(files.map(|(path, _)| disk.inspect_synced_contents(&path, <[u8]>::to_vec)))
+        Vec::from_iter(files.map(|(path, _)| read_synced_file(disk, &path)))
     };
     let expected_contents = read_copy(&cluster);
     cluster.start_replica(1);

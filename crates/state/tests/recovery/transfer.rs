@@ -6,7 +6,7 @@ use heronfield_protocol::{ImageRef, Parameters, ReplicaIndex, encode};
 use heronfield_state::{StateCounter, TransferMessage, TransferRequest, route_peer_message};
 
 use crate::cluster::Cluster;
-use crate::replica::Behavior;
+use crate::replica::{Behavior, read_synced_file};
 use crate::workload::{ARCHIVE_PATH, STATE_PATH, build_parameters};
 
 fn restart_with_empty_disk(cluster: &mut Cluster, index: usize) {
@@ -68,11 +68,7 @@ fn catch_up_from_any_distance() {
     assert!(cluster.replicas[1].get_count(StateCounter::SynchronizedInMemory) > 0);
     for (path, _) in cluster.replicas[1].list_files(ARCHIVE_PATH, "") {
         if path.extension().unwrap() != "partial" {
-            let read = |index: usize| {
-                cluster.replicas[index]
-                    .disk
-                    .inspect_synced_contents(&path, <[u8]>::to_vec)
-            };
+            let read = |index: usize| read_synced_file(&cluster.replicas[index].disk, &path);
             assert!(read(1) == read(0), "{path:?}");
         }
     }

@@ -22,10 +22,13 @@ impl ChaosCluster {
     pub fn apply_action(&mut self, action: &Action, target: Target) -> Result<Vec<usize>> {
         self.observe_replicas()?;
         let indexes = self.resolve_target(target)?;
-        tracing::info!(
-            "{action:?} on replicas {indexes:?} in view {}",
-            self.get_view()
-        );
+        // A random schedule ends each episode with every kind of repair, whether needed or not.
+        if target != Target::All || !action.is_repair() {
+            tracing::info!(
+                "{action:?} on replicas {indexes:?} in view {}",
+                self.get_view()
+            );
+        }
         match action {
             Action::WaitReady => self.wait_until_voting(&indexes)?,
             // No replica may outlive the others by the time that it takes to reap a process.

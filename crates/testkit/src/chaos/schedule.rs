@@ -118,6 +118,14 @@ impl Action {
         })
     }
 
+    /// Returns whether the action ends a fault of a running replica.
+    pub fn is_repair(&self) -> bool {
+        matches!(
+            self,
+            Self::Resume | Self::SetIsolated(false) | Self::SetDiskFault(None) | Self::SetLie(None)
+        )
+    }
+
     /// Returns whether the action works only on the testkit's replica binary.
     pub fn needs_wrapped_replica(&self) -> bool {
         matches!(

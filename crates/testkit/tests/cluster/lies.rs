@@ -1,0 +1,98 @@
+//! Two lying replicas, one of them the leader.
+
+use anyhow::Result;
+use heronfield_testkit::chaos::{ChaosCluster, Target};
+
+use crate::harness::{ScenarioSteps, check_scenario};
+
+/// Makes the leader and the next leader tell `lie`, and returns the leader's view.
+fn start_lying(cluster: &mut ChaosCluster, lie: &str) -> Result<u64> {
+    let (step, view) = (format!("lie {lie}"), cluster.get_view());
+    cluster.inject_at(&step, Target::NextLeader)?;
+    cluster.inject_at(&step, Target::Leader)?;
+    Ok(view)
+}
+
+#[test]
+fn replace_leaders_that_obstruct_commits() {
+    let report = check_scenario("", |cluster, _| {
+        for lie in ["silent", "censor", "slow_leader"] {
+            let view = start_lying(cluster, lie)?;
+            cluster
+                .wait_for_condition("two view changes", |cluster| cluster.get_view() >= view + 2)?;
+            cluster.wait_for_checkpoints(2)?;
+            cluster.restore_replicas()?;
+        }
+        Ok(())
+    });
+    assert_eq!(report.bench.unanswered, 0);
+}
+
+#[test]
+fn keep_evidence_against_equivocating_leader() {
+    check_scenario("", |cluster, _| {
+        let leader = cluster.resolve_target(Target::Leader)?[0];
+        start_lying(cluster, "equivocate")?;
+        cluster.wait_for_condition("evidence in a status", |cluster| {
+            let mut evidence = (0..7)
+                .filter_map(|index| cluster.get_status(index))
+                .flat_map(|status| status.equivocations);
+            evidence.any(|pair| usize::from(pair.0.get_signer()) == leader)
+        })?;
+        cluster.wait_for_checkpoints(5)
+    });
+}
+
+#[test]
+fn answer_correctly_despite_wrong_replies() {
+    let report = check_scenario("", |cluster, _| {
+        start_lying(cluster, "wrong_reply")?;
+        cluster.wait_for_checkpoints(10)
+    });
+    assert_eq!(report.bench.unanswered, 0);
+}
+
+#[test]
+fn keep_committing_despite_other_lies() {
+    check_scenario("", |cluster, _| {
+        for lie in [
+            "hide_proposals",
+            "wrong_checkpoint",
+            "replay",
+            "corrupt",
+            "invalid_proposal",
+            "revert_chain",
+        ] {
+            start_lying(cluster, lie)?;
+            cluster.wait_for_checkpoints(6)?;
+            cluster.restore_replicas()?;
+        }
+        Ok(())
+    });
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn bound_memory_under_flood_of_future_views() {
+    const MAX_GROWTH_KB: u64 = 64 << 10;
+    let read_resident_kb = |cluster: &ChaosCluster| -> u64 {
+        let status = std::fs::read_to_string(format!(
+            "/proc/{}/status",
+            cluster.get_process_id(6).unwrap()
+        ))
+        .unwrap();
+        let line = status
+            .lines()
+            .find(|line| line.starts_with("VmRSS:"))
+            .unwrap();
+        line.split_whitespace().nth(1).unwrap().parse().unwrap()
+    };
+    check_scenario("", |cluster, _| {
+        let resident_kb = read_resident_kb(cluster);
+        cluster.inject_steps(&["lie flood"], &[3, 4])?;
+        cluster.wait_for_checkpoints(20)?;
+        let growth_kb = read_resident_kb(cluster).saturating_sub(resident_kb);
+        assert!(growth_kb < MAX_GROWTH_KB, "growth_kb={growth_kb}");
+        Ok(())
+    });
+}

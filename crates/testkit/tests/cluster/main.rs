@@ -1,0 +1,14 @@
+//! Fault tests on seven real replica processes under load.
+//!
+//! Every test ends by requiring that all replicas vote again, and by checking the client history
+//! and the signed messages against the promises. A failed test keeps its directory and names it.
+
+mod catch_up;
+mod commands;
+mod damage;
+mod disk_errors;
+mod harness;
+mod lies;
+mod power_loss;
+mod probes;
+mod restarts;

@@ -134,13 +134,20 @@ fn measure_execution(options: &Options, executor: &mut Executor) -> MemoryHistor
             .collect();
         let contents: Vec<_> = requests
             .iter()
-            .map(|(header, payload)| RequestContent { header, payload })
+            .map(|(header, payload)| RequestContent {
+                header,
+                digest: Digest::default(),
+                payload,
+            })
             .collect();
         let output = record_time(&mut block_times, || {
             executor.execute_requests(now, &contents, &history).unwrap()
         });
         for reply in output.replies {
-            let outcomes = decode_outcomes(&reply, options.request_size as usize).unwrap();
+            let BankMessage::Reply(reply) = reply.message else {
+                unreachable!("execution refuses no request")
+            };
+            let outcomes = decode_outcomes(&reply.payload, options.request_size as usize).unwrap();
             assert!(
                 outcomes
                     .iter()

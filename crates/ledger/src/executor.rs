@@ -14,15 +14,15 @@ mod plan;
 mod recorder;
 mod run;
 
-use bytes::Bytes;
 use heronfield_protocol::bank_message::AddressedMessage;
 use heronfield_protocol::{
-    ClusterId, CommittedBlock, FormatError, Parameters, RequestHeader, Timestamp,
+    ClusterId, CommittedBlock, Digest, FormatError, Parameters, RequestHeader, Timestamp,
 };
 use plan::BlockPlan;
 use recorder::Recorder;
 
-use crate::{ApplyError, CoverageError, HistoryIndex, Tables};
+use crate::activity::Subscriptions;
+use crate::{ApplyError, CoverageError, HistoryIndex, PageJob, Tables};
 
 /// Access to the retained records of earlier blocks.
 pub trait HistoryReader {
@@ -66,21 +66,25 @@ pub enum ExecutionError<E> {
 pub struct RequestContent<'a> {
     /// The header.
     pub header: &'a RequestHeader,
+    /// The digest that the replies name.
+    pub digest: Digest,
     /// The encoded operations.
     pub payload: &'a [u8],
 }
 
 /// The result of one block.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct BlockOutput<Reply = AddressedMessage> {
+#[derive(Debug)]
+pub struct BlockOutput {
     /// The index of the first of `records`.
     pub first_record_index: u64,
     /// The number of `records`.
     pub record_count: u64,
     /// The encoded records, to be appended to the history.
     pub records: Vec<u8>,
-    /// One reply per request, in order.
-    pub replies: Vec<Reply>,
+    /// The reply to each request without a job, in order, and the pages of live feeds.
+    pub replies: Vec<AddressedMessage>,
+    /// The queries to be answered off the execution thread.
+    pub page_jobs: Vec<PageJob>,
 }
 
 /// The state of execution.
@@ -89,6 +93,7 @@ pub struct Executor {
     index: HistoryIndex,
     parameters: Parameters,
     cluster_id: ClusterId,
+    subscriptions: Subscriptions,
 }
 
 impl Executor {
@@ -104,6 +109,7 @@ impl Executor {
         index.expire_records(retained_indexes.start);
         index.get_summaries().check_coverage(retained_indexes)?;
         Ok(Self {
+            subscriptions: Subscriptions::new(index.seed),
             tables,
             index,
             parameters,
@@ -126,7 +132,7 @@ impl Executor {
         (self.tables, self.index)
     }
 
-    /// Executes the next block. The output has no replies unless `block.should_reply` is set.
+    /// Executes the next block. The output has no replies or jobs unless `block.should_reply` is set.
     pub fn execute_block<R: HistoryReader>(
         &mut self,
         block: &CommittedBlock,
@@ -135,28 +141,25 @@ impl Executor {
         let requests: Vec<_> = (block.requests.iter())
             .map(|request| RequestContent {
                 header: request.get_header(),
+                digest: request.get_digest(),
                 payload: request.get_payload(),
             })
             .collect();
-        let output = self.execute_requests(block.block.timestamp, &requests, reader)?;
-        let replies = (block.requests.iter().zip(output.replies))
-            .filter(|_| block.should_reply)
-            .map(|(request, payload)| AddressedMessage::build_reply(request, payload));
-        Ok(BlockOutput {
-            first_record_index: output.first_record_index,
-            record_count: output.record_count,
-            records: output.records,
-            replies: replies.collect(),
-        })
+        let mut output = self.execute_requests(block.block.timestamp, &requests, reader)?;
+        if !block.should_reply {
+            output.replies.clear();
+            output.page_jobs.clear();
+        }
+        Ok(output)
     }
 
-    /// Executes `requests` as one block at `timestamp`. The replies are the encoded outcomes.
+    /// Executes `requests` as one block at `timestamp`.
     pub fn execute_requests<R: HistoryReader>(
         &mut self,
         timestamp: Timestamp,
         requests: &[RequestContent<'_>],
         reader: &R,
-    ) -> Result<BlockOutput<Bytes>, ExecutionError<R::Error>> {
+    ) -> Result<BlockOutput, ExecutionError<R::Error>> {
         let plan = BlockPlan::build_plan(self, timestamp, requests, reader)?;
         Ok(self.run_plan(plan, timestamp)?)
     }
@@ -166,17 +169,13 @@ impl Executor {
         &mut self,
         plan: BlockPlan<'_>,
         timestamp: Timestamp,
-    ) -> Result<BlockOutput<Bytes>, ApplyError> {
-        let mut recorder = Recorder::new(
-            &mut self.tables,
-            &mut self.index,
-            timestamp,
-            plan.steps.len(),
-        );
+    ) -> Result<BlockOutput, ApplyError> {
+        let (parameters, cluster_id) = (self.parameters, self.cluster_id);
+        let mut recorder = Recorder::new(self, timestamp, &plan);
         expiry::expire_holds_and_keys(&mut recorder)?;
         plan.budgets.record_charges(&mut recorder)?;
-        let replies = run::run_requests(plan, &mut recorder, &self.cluster_id)?;
-        expiry::expire_segments(&mut recorder, &self.parameters)?;
-        Ok(recorder.finish_block(replies))
+        run::run_requests(plan, &mut recorder, &cluster_id)?;
+        expiry::expire_segments(&mut recorder, &parameters)?;
+        Ok(recorder.finish_block())
     }
 }

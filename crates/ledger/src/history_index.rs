@@ -17,6 +17,7 @@ pub(crate) use segments::SegmentSummaries;
 use siphasher::sip::SipHasher13;
 
 use crate::HashSeed;
+use crate::counting_sort::sort_by_small_key;
 use crate::tag_table::{KeyHash, TagTable};
 
 /// The most records that 32-bit entries can tell from expired ones. Retention never exceeds it.
@@ -26,7 +27,7 @@ const TYPICAL_RECORD_BYTES: u64 = 80;
 
 /// The id index and the segment summaries of the retained history.
 pub struct HistoryIndex {
-    seed: HashSeed,
+    pub(crate) seed: HashSeed,
     hasher: SipHasher13,
     first_retained_index: u64,
     /// The locks serve [`Self::add_records`]. The executor has exclusive access and takes none.
@@ -166,26 +167,6 @@ impl HistoryIndex {
     pub(crate) fn get_summaries(&mut self) -> &mut SegmentSummaries {
         self.summaries.get_mut()
     }
-}
-
-/// Returns `items` sorted by `get_key`, whose values are below `key_count` (a counting sort).
-fn sort_by_small_key<T: Copy + Default>(
-    items: &[T],
-    key_count: usize,
-    get_key: impl Fn(&T) -> usize,
-) -> Vec<T> {
-    let mut offsets = vec![0_usize; key_count];
-    items.iter().for_each(|item| offsets[get_key(item)] += 1);
-    offsets
-        .iter_mut()
-        .fold(0, |start, offset| start + std::mem::replace(offset, start));
-    let mut sorted_items = vec![T::default(); items.len()];
-    for item in items {
-        let offset = &mut offsets[get_key(item)];
-        sorted_items[*offset] = *item;
-        *offset += 1;
-    }
-    sorted_items
 }
 
 #[cfg(test)]

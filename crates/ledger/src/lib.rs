@@ -4,17 +4,21 @@
 //! records and replies. Only [`Tables::apply_record`] changes the [`Tables`], so the records are
 //! also their redo log. The [`HistoryIndex`] is derived from the retained records.
 
+mod activity;
+mod counting_sort;
 mod executor;
 mod hash_seed;
 mod history_index;
 mod prefetch;
+mod reply_address;
 mod tables;
 mod tag_table;
 
+pub use activity::{PageError, PageJob, PageSource, build_activity_index};
 pub use executor::{BlockOutput, ExecutionError, Executor, HistoryReader, RequestContent};
 pub use hash_seed::HashSeed;
 pub use history_index::{CoverageError, HistoryIndex};
 pub use tables::{
-    ApplyError, BankKey, CurrencyTotals, ImageError, ImageImporter, ImageManifest,
-    MAX_CHUNK_HEIGHT, OpeningAccount, OpeningError, Snapshot, Tables,
+    ApplyError, CurrencyTotals, ImageError, ImageImporter, ImageManifest, MAX_CHUNK_HEIGHT,
+    OpeningAccount, OpeningError, Snapshot, Tables,
 };

@@ -22,7 +22,6 @@ pub use apply::ApplyError;
 use borsh::{BorshDeserialize, BorshSerialize};
 use heronfield_protocol::{AccountId, AccountState, BankId, Currency, Digest, Timestamp};
 pub use image::{ImageError, ImageImporter, ImageManifest, MAX_CHUNK_HEIGHT, Snapshot};
-pub use keys::BankKey;
 use lookups::Lookups;
 pub use opening::{OpeningAccount, OpeningError};
 use rows::{AccountRow, BankRow, HoldRow, IssuanceRow, KeyRow};

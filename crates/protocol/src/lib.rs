@@ -5,6 +5,7 @@
 //! This crate performs no I/O, except that [`Genesis`] and [`SigningKey`]
 //! can read and write their own files.
 
+pub mod activity;
 pub mod bank_message;
 pub mod block;
 pub mod certificate;
@@ -29,6 +30,7 @@ pub mod status;
 pub mod time;
 pub mod view_change;
 
+pub use activity::{ActivityQuery, HistoryRange, Page};
 pub use bank_message::{BankMessage, RefusalReason, Reply};
 pub use block::{Block, BlockHeader, BlockRef, Slot};
 pub use certificate::{Certificate, CertificateError, StableCertificate};
@@ -47,7 +49,7 @@ pub use operation::{
 pub use outcome::{AccountState, Detail, HoldState, Outcome, ResultCode, StoredWrite};
 pub use peer_message::PeerMessage;
 pub use pipeline::{CommittedBlock, StateCommand, StateEvent};
-pub use record::{Event, Posting, Record, ReleaseReason, WriteEvent};
+pub use record::{Event, Movement, Posting, Record, ReleaseReason, WriteEvent};
 pub use request::{Request, RequestHeader, VerifiedRequest};
 pub use state_summary::{ImageRef, StateSummary};
 pub use statement::{

@@ -19,7 +19,7 @@ pub use identifiers::{AccountId, MAX_REFERENCE_BYTES, OperationId, Reference, Re
 use crate::compact::{
     Compact, FormatError, implement_compact_enum, implement_compact_struct, require_end,
 };
-use crate::{Currency, Timestamp};
+use crate::{ActivityQuery, Currency, Timestamp};
 
 /// One ordered step.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -40,6 +40,8 @@ pub enum Operation<'a> {
     /// Reads the sum of the bank's balances in one currency; for the operators, the balance of the
     /// issuance account.
     GetPosition(Currency),
+    /// Reads a statement or the feed. A request with other operations beside it is malformed.
+    Query(ActivityQuery),
 }
 
 implement_compact_enum!(<'a> Operation<'a> {
@@ -48,6 +50,7 @@ implement_compact_enum!(<'a> Operation<'a> {
     2 => GetTransfer { id, created_at },
     3 => GetHold(hold_id),
     4 => GetPosition(currency),
+    5 => Query(query),
 });
 
 impl<'a> Operation<'a> {
@@ -85,7 +88,7 @@ pub fn encode_operations(operations: &[Operation<'_>]) -> Vec<u8> {
 
 /// Appends the operations of `payload` to `operations`, which is unchanged on an error.
 ///
-/// The payload must hold exactly `operation_count` operations.
+/// The payload must hold exactly `operation_count` operations, and a query must be alone.
 pub fn decode_operations<'a>(
     mut payload: &'a [u8],
     operation_count: usize,
@@ -93,7 +96,15 @@ pub fn decode_operations<'a>(
 ) -> Result<(), FormatError> {
     let original_length = operations.len();
     (0..operation_count)
-        .try_for_each(|_| Operation::decode(&mut payload).map(|value| operations.push(value)))
+        .try_for_each(|_| match Operation::decode(&mut payload)? {
+            Operation::Query(_) if operation_count > 1 => {
+                FormatError::reject("operation_count of a query", operation_count as u64)
+            }
+            operation => {
+                operations.push(operation);
+                Ok(())
+            }
+        })
         .and_then(|()| require_end(payload))
         .inspect_err(|_| operations.truncate(original_length))
 }

@@ -11,9 +11,12 @@ pub use result_code::{ResultCode, UnknownResultError};
 use crate::compact::{
     Compact, FormatError, implement_compact_enum, implement_compact_struct, require_end,
 };
-use crate::{AccountId, Amount, BankId, Currency, Digest, OperationId, Timestamp, Transfer};
+use crate::{
+    AccountId, Amount, BankId, Currency, Digest, HistoryRange, OperationId, Page, Timestamp,
+    Transfer,
+};
 
-/// An upper bound on the encoded size of one outcome.
+/// An upper bound on the encoded size of one outcome, other than a [`Page`].
 pub const MAX_OUTCOME_BYTES: usize = 256;
 
 /// The answer to one operation.
@@ -54,6 +57,10 @@ pub enum Detail {
     Hold(Box<HoldState>),
     /// The answer to [`Operation::GetPosition`](crate::Operation::GetPosition), in minor units.
     Position(i128),
+    /// The answer to [`ActivityQuery::FindRange`](crate::ActivityQuery::FindRange).
+    Range(Box<HistoryRange>),
+    /// The answer to the other [queries](crate::ActivityQuery).
+    Page(Box<Page>),
 }
 
 implement_compact_enum!(<'a> Detail {
@@ -62,6 +69,8 @@ implement_compact_enum!(<'a> Detail {
     2 => StoredWrite(write),
     3 => Hold(hold),
     4 => Position(minor_units),
+    5 => Range(range),
+    6 => Page(page),
 });
 
 /// An account as its bank sees it.
@@ -126,7 +135,7 @@ pub struct StoredWrite {
     pub sequence: u64,
     /// The timestamp of the block that executed it.
     pub timestamp: Timestamp,
-    /// Its terms, if it is a transfer or created a hold.
+    /// Its terms, if it is a plain transfer.
     pub transfer: Option<Transfer<'static>>,
 }
 

@@ -8,6 +8,10 @@
 //! Two numbers locate a record. Its *index* counts all records, from 0, and is implicit. Its
 //! *sequence* counts only writes, from 1; a record that is not a write repeats the last write's.
 
+mod meaning;
+
+pub use meaning::Movement;
+
 use crate::compact::{
     Compact, FormatError, decode_length, implement_compact_enum, implement_compact_struct,
     require_end, take_bytes,

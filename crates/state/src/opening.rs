@@ -170,7 +170,11 @@ fn execute_blocks(
     let execute_block = |block: &GeneratedBlock| {
         let requests = block.requests.iter();
         let requests: Vec<_> = requests
-            .map(|(header, payload)| RequestContent { header, payload })
+            .map(|(header, payload)| RequestContent {
+                header,
+                digest: Default::default(),
+                payload,
+            })
             .collect();
         let output = executor.execute_requests(block.timestamp, &requests, history)?;
         let records = Bytes::from(output.records);

@@ -22,6 +22,9 @@ use crate::{ApplyError, Tables};
 /// Bounds the history reads and signature checks that one operator causes in a block.
 const MAX_OPERATOR_OPERATIONS: u32 = 4;
 
+/// The cost of a statement or feed query, in old reads.
+const QUERY_READ_COUNT: u64 = 25;
+
 #[derive(Clone)]
 pub(super) struct ReadBudgets {
     parameters: Parameters,
@@ -69,7 +72,9 @@ impl ReadBudgets {
     ) -> bool {
         let max_debt_us = match operation {
             Operation::Write(_) => self.parameters.read_budget_us,
-            Operation::GetTransfer { .. } => self.parameters.read_budget_us.div_ceil(2),
+            Operation::GetTransfer { .. } | Operation::Query(_) => {
+                self.parameters.read_budget_us.div_ceil(2)
+            }
             _ => return true,
         };
         if header.bank_id != BankId::OPERATORS {
@@ -89,6 +94,19 @@ impl ReadBudgets {
         } else {
             self.parameters.old_read_cost_us
         };
+        self.add_charge(bank_index, cost_us);
+    }
+
+    pub fn charge_query(&mut self, bank_index: u32) {
+        self.add_charge(
+            bank_index,
+            self.parameters
+                .old_read_cost_us
+                .saturating_mul(QUERY_READ_COUNT),
+        );
+    }
+
+    fn add_charge(&mut self, bank_index: u32, cost_us: u64) {
         let charge = self.charges.entry(bank_index).or_default();
         *charge = charge.saturating_add(cost_us);
     }

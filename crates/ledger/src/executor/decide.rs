@@ -137,7 +137,7 @@ impl<'a> Decider<'a> {
                     .ok_or(ResultCode::UnknownCurrency)?;
                 Detail::Position(self.tables.get_position(bank_id, currency))
             }
-            Operation::Write(_) | Operation::GetTransfer { .. } => {
+            Operation::Write(_) | Operation::GetTransfer { .. } | Operation::Query(_) => {
                 unreachable!("these need the history")
             }
         })
@@ -155,7 +155,7 @@ impl<'a> Decider<'a> {
     }
 
     #[inline]
-    fn find_own_account(&self, account_id: AccountId) -> Verdict<&'a AccountRow> {
+    pub fn find_own_account(&self, account_id: AccountId) -> Verdict<&'a AccountRow> {
         let account = self.find_account(account_id)?;
         require(
             account.bank_index == self.sender.bank_index,

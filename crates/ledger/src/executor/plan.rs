@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use heronfield_protocol::operation::decode_operations;
 use heronfield_protocol::{
-    BankId, Compact, Event, Operation, OperationId, Record, RequestHeader, ResultCode, Timestamp,
+    BankId, Compact, Event, Operation, OperationId, Record, ResultCode, Timestamp,
 };
 
 use super::budget::ReadBudgets;
@@ -25,7 +25,7 @@ pub(super) struct BlockPlan<'a> {
 }
 
 pub(super) struct RequestPlan<'a> {
-    pub header: &'a RequestHeader,
+    pub content: RequestContent<'a>,
     /// The index of the bank's row, or the result of every operation.
     pub admission: Result<u32, ResultCode>,
     /// The request's part of [`BlockPlan::operations`]; empty if it is refused.
@@ -83,7 +83,10 @@ impl<'a> BlockPlan<'a> {
             found_records: Vec::new(),
             budgets: ReadBudgets::new(executor.parameters, &executor.tables, timestamp),
         };
-        for request @ &RequestContent { header, payload } in requests {
+        for request @ &RequestContent {
+            header, payload, ..
+        } in requests
+        {
             let start = plan.operations.len();
             let admission = (executor.tables)
                 .authorize_key(header.bank_id, header.public_key, timestamp)
@@ -100,7 +103,7 @@ impl<'a> BlockPlan<'a> {
                 }));
             let operation_indexes = start..plan.operations.len();
             plan.requests.push(RequestPlan {
-                header,
+                content: *request,
                 admission,
                 operation_indexes,
             });
@@ -144,7 +147,7 @@ impl<'a> BlockPlan<'a> {
             if let Ok(bank_index) = request.admission
                 && !budgets.is_recent(record_index)
                 && budgets.admit_operation(
-                    request.header,
+                    request.content.header,
                     budgets.get_debt(tables, bank_index),
                     &self.operations[operation_index],
                 )
@@ -173,16 +176,18 @@ impl<'a> BlockPlan<'a> {
                 let (operation, step) = (&self.operations[index], &mut self.steps[index]);
                 if !self
                     .budgets
-                    .admit_operation(request.header, debt_us, operation)
+                    .admit_operation(request.content.header, debt_us, operation)
                 {
                     *step = Step::Throttled;
+                } else if matches!(operation, Operation::Query(_)) {
+                    self.budgets.charge_query(bank_index);
                 }
                 while let Some(candidate) = candidates.next_if(|next| next.operation_index == index)
                 {
                     let (record_index, offset) = (candidate.record_index, self.found_records.len());
                     if matches!(step, Step::Absent(_))
                         && read_id(reader, record_index, &mut self.found_records)?
-                            == get_id(operation).map(|id| (request.header.bank_id, id))
+                            == get_id(operation).map(|id| (request.content.header.bank_id, id))
                     {
                         *step = Step::Found {
                             record_index,

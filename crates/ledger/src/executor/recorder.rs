@@ -1,8 +1,13 @@
-//! The single path from a decided event to the tables, the index and the block's record bytes.
+//! Collects the output of a block. It is the single path from a decided event to the tables, the
+//! index, the record bytes and the live feeds.
 
-use heronfield_protocol::{Compact, Event, Record, Timestamp};
+use heronfield_protocol::bank_message::AddressedMessage;
+use heronfield_protocol::{AccountState, ActivityQuery, Compact, Event, Record, Timestamp};
 
-use super::BlockOutput;
+use super::plan::BlockPlan;
+use super::{BlockOutput, Executor, RequestContent};
+use crate::activity::{PageJob, ReadPosition, Subscriptions};
+use crate::reply_address::ReplyAddress;
 use crate::{ApplyError, HistoryIndex, Tables};
 
 /// The record size for which the output is allocated.
@@ -13,6 +18,9 @@ pub(super) struct Recorder<'a> {
     pub index: &'a mut HistoryIndex,
     pub timestamp: Timestamp,
     pub records: BlockRecords,
+    pub replies: Vec<AddressedMessage>,
+    page_jobs: Vec<PageJob>,
+    subscriptions: &'a mut Subscriptions,
 }
 
 /// The records of the current block.
@@ -30,12 +38,14 @@ impl BlockRecords {
 }
 
 impl<'a> Recorder<'a> {
-    pub fn new(
-        tables: &'a mut Tables,
-        index: &'a mut HistoryIndex,
-        timestamp: Timestamp,
-        operation_count: usize,
-    ) -> Self {
+    pub fn new(executor: &'a mut Executor, timestamp: Timestamp, plan: &BlockPlan<'_>) -> Self {
+        let Executor {
+            tables,
+            index,
+            subscriptions,
+            ..
+        } = executor;
+        let operation_count = plan.operations.len();
         let records = BlockRecords {
             first_record_index: tables.get_record_count(),
             bytes: Vec::with_capacity(operation_count * EXPECTED_RECORD_BYTES),
@@ -46,6 +56,9 @@ impl<'a> Recorder<'a> {
             index,
             timestamp,
             records,
+            replies: Vec::with_capacity(plan.requests.len()),
+            page_jobs: Vec::new(),
+            subscriptions,
         }
     }
 
@@ -67,19 +80,75 @@ impl<'a> Recorder<'a> {
         let offset = self.records.bytes.len();
         self.records.offsets.push(offset);
         record.encode(&mut self.records.bytes);
-        let byte_count = self.records.bytes.len() - offset;
+        let encoded = &self.records.bytes[offset..];
         self.index
             .get_summaries()
-            .add_record(record_index, &record, byte_count);
+            .add_record(record_index, &record, encoded.len());
+        self.subscriptions
+            .publish_record(&record, encoded, self.tables, &mut self.replies);
         Ok(record_index)
     }
 
-    pub fn finish_block<Reply>(self, replies: Vec<Reply>) -> BlockOutput<Reply> {
+    /// Starts an authorized `query` at the current position. `account` is the one that it names.
+    pub fn start_query(
+        &mut self,
+        request: &RequestContent<'_>,
+        query: ActivityQuery,
+        account: Option<AccountState>,
+    ) {
+        let address = ReplyAddress::new(request);
+        let position = ReadPosition {
+            sequence: self.tables.get_sequence(),
+            timestamp: self.timestamp,
+            first_retained_index: self.tables.get_first_retained_index(),
+            record_count: self.tables.get_record_count(),
+            segment_record_count: self.index.get_summaries().get_segment_record_count(),
+        };
+        let job = match query {
+            ActivityQuery::FindRange { from, to, .. } => {
+                PageJob::build_range_job(address, position, account, (from, to))
+            }
+            ActivityQuery::ReadPage {
+                account_id,
+                start_index,
+                end_index,
+                max_entry_count,
+            } => PageJob::build_page_job(
+                address,
+                position,
+                account_id,
+                start_index..end_index,
+                max_entry_count,
+            ),
+            ActivityQuery::Subscribe {
+                interval_us,
+                duration_us,
+            } => {
+                let (sender, timing) = (
+                    (address, request.header.public_key),
+                    (interval_us, duration_us),
+                );
+                return self.subscriptions.add_subscription(
+                    sender,
+                    timing,
+                    self.tables,
+                    self.timestamp,
+                    &mut self.replies,
+                );
+            }
+        };
+        self.page_jobs.push(job);
+    }
+
+    pub fn finish_block(mut self) -> BlockOutput {
+        self.subscriptions
+            .send_due_pages(self.tables, self.timestamp, &mut self.replies);
         BlockOutput {
             first_record_index: self.records.first_record_index,
             record_count: self.records.offsets.len() as u64,
             records: self.records.bytes,
-            replies,
+            replies: self.replies,
+            page_jobs: self.page_jobs,
         }
     }
 }

@@ -5,8 +5,8 @@ use std::ops::ControlFlow;
 use bytes::Bytes;
 use heronfield_protocol::outcome::OutcomeEncoder;
 use heronfield_protocol::{
-    AccountId, BankId, ClusterId, Command, Compact, Detail, Event, Operation, OperationId, Outcome,
-    Record, ResultCode, StoredWrite, Timestamp, Write, WriteEvent,
+    AccountId, ActivityQuery, BankId, ClusterId, Command, Compact, Detail, Event, Operation,
+    OperationId, Outcome, Record, ResultCode, StoredWrite, Timestamp, Write, WriteEvent,
 };
 
 use super::decide::{self, Decider, Sender};
@@ -14,14 +14,15 @@ use super::plan::{BlockPlan, RequestPlan, Step, prefetch_ids};
 use super::recorder::Recorder;
 use crate::ApplyError;
 use crate::prefetch::PREFETCH_BATCH_SIZE;
+use crate::reply_address::ReplyAddress;
 use crate::tag_table::KeyHash;
 
-/// Executes the requests of `plan` and returns their reply payloads.
+/// Executes the requests of `plan` and adds their replies to `recorder`.
 pub(super) fn run_requests(
     plan: BlockPlan<'_>,
     recorder: &mut Recorder<'_>,
     cluster_id: &ClusterId,
-) -> Result<Vec<Bytes>, ApplyError> {
+) -> Result<(), ApplyError> {
     let mut runner = Runner {
         recorder,
         cluster_id,
@@ -30,14 +31,18 @@ pub(super) fn run_requests(
         found_records: &plan.found_records,
         account_ids: Vec::new(),
     };
-    let mut replies = Vec::with_capacity(plan.requests.len());
     let mut payload = Vec::new();
     for request in &plan.requests {
         payload.clear();
         runner.run_request(request, &mut OutcomeEncoder::new(&mut payload))?;
-        replies.push(Bytes::copy_from_slice(&payload));
+        // A query that has started has no outcome yet.
+        if !payload.is_empty() {
+            let reply =
+                ReplyAddress::new(&request.content).build_reply(Bytes::copy_from_slice(&payload));
+            runner.recorder.replies.push(reply);
+        }
     }
-    Ok(replies)
+    Ok(())
 }
 
 struct Runner<'a, 'state> {
@@ -84,7 +89,7 @@ impl Runner<'_, '_> {
         request: &RequestPlan<'_>,
         encoder: &mut OutcomeEncoder<'_>,
     ) -> Result<(), ApplyError> {
-        let header = request.header;
+        let header = request.content.header;
         // An earlier request of this block may have revoked the key.
         let admission = request.admission.and_then(|_| {
             (self.recorder.get_tables())
@@ -111,12 +116,41 @@ impl Runner<'_, '_> {
                 .operations
                 .next()
                 .expect("the ranges partition the operations");
-            encoder.push_outcome(&self.run_operation(
-                sender,
-                operation,
-                self.steps[operation_index],
-            )?);
+            let step = self.steps[operation_index];
+            if let Operation::Query(query) = operation {
+                if let Err(result) = self.run_query(request, sender, query, step) {
+                    encoder.push_outcome(&Outcome::new(
+                        result,
+                        self.recorder.get_tables().get_sequence(),
+                    ));
+                }
+            } else {
+                encoder.push_outcome(&self.run_operation(sender, operation, step)?);
+            }
         }
+        Ok(())
+    }
+
+    fn run_query(
+        &mut self,
+        request: &RequestPlan<'_>,
+        sender: Sender<'_>,
+        query: ActivityQuery,
+        step: Step,
+    ) -> Result<(), ResultCode> {
+        if matches!(step, Step::Throttled) {
+            return Err(ResultCode::Throttled);
+        }
+        let decider = self.build_decider(sender);
+        let account = query
+            .get_account_id()
+            .map(|id| decider.find_own_account(id))
+            .transpose()?;
+        self.recorder.start_query(
+            &request.content,
+            query,
+            account.map(|row| row.build_state()),
+        );
         Ok(())
     }
 
@@ -238,7 +272,6 @@ impl Runner<'_, '_> {
                 timestamp: original.timestamp,
                 transfer: match original.write.command {
                     Command::Transfer(transfer) => Some(transfer.into_owned()),
-                    Command::CreateHold(hold) => Some(hold.transfer.into_owned()),
                     _ => None,
                 },
             })),

@@ -6,19 +6,8 @@
 use heronfield_protocol::operation::MAX_BANK_KEYS;
 use heronfield_protocol::{BankId, PublicKey, Timestamp};
 
-use super::rows::KeyRow;
+use super::rows::{BankRow, KeyRow};
 use super::{ApplyError, Tables};
-
-/// A key with which a bank may connect and sign.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct BankKey {
-    /// The owner.
-    pub bank_id: BankId,
-    /// The key.
-    pub public_key: PublicKey,
-    /// The first block time at which the key is invalid; `u64::MAX` unless it is being retired.
-    pub expires_at: Timestamp,
-}
 
 impl Tables {
     /// Returns a number that changes whenever [`Self::list_bank_keys`] does.
@@ -26,18 +15,15 @@ impl Tables {
         self.counters.key_version
     }
 
-    /// Returns the keys of all banks, the operators included. A record removes a key that expires.
-    pub fn list_bank_keys(&self) -> Vec<BankKey> {
-        let describe_key = |(_, key): (u32, &KeyRow)| BankKey {
-            bank_id: BankId(self.get_bank(key.bank_index).bank_id),
-            public_key: PublicKey(key.public_key),
-            expires_at: Timestamp(key.expires_at),
+    /// Returns every bank, the operators included, with its valid keys, of which it may have none.
+    pub fn list_bank_keys(&self) -> Vec<(BankId, Vec<PublicKey>)> {
+        let describe_bank = |(bank_index, bank): (u32, &BankRow)| {
+            let keys = self
+                .iterate_valid_keys(bank_index)
+                .map(|key| PublicKey(key.public_key));
+            (BankId(bank.bank_id), keys.collect())
         };
-        self.keys
-            .iterate_rows()
-            .filter(|(_, key)| key.is_valid())
-            .map(describe_key)
-            .collect()
+        self.banks.iterate_rows().map(describe_bank).collect()
     }
 
     /// Returns the index of the bank's row, if `public_key` is one of its keys at `timestamp`.

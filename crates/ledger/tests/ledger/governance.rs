@@ -24,7 +24,7 @@ fn read_with_key(ledger: &mut TestLedger, bank_id: u32, public_key: PublicKey) -
         .follower
         .list_bank_keys()
         .iter()
-        .any(|key| key.public_key == public_key);
+        .any(|(_, keys)| keys.contains(&public_key));
     assert_eq!(is_listed, result == Ok, "public_key={public_key}");
     result
 }

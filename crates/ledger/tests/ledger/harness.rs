@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::sync::LazyLock;
 
 use heronfield_ledger::*;
+use heronfield_protocol::bank_message::AddressedMessage;
 use heronfield_protocol::operation::encode_operations;
 use heronfield_protocol::outcome::decode_outcomes;
 use heronfield_protocol::record::{MAX_RECORD_BYTES, split_records};
@@ -218,9 +219,13 @@ impl TestLedger {
     pub fn try_execute_block(
         &mut self,
         requests: &[TestRequest],
-    ) -> Result<Vec<Vec<Outcome>>, ExecutionError<&'static str>> {
+    ) -> Result<BlockOutput, ExecutionError<&'static str>> {
         let contents: Vec<_> = (requests.iter())
-            .map(|TestRequest { header, payload }| RequestContent { header, payload })
+            .map(|TestRequest { header, payload }| RequestContent {
+                header,
+                digest: Digest::compute("test", payload),
+                payload,
+            })
             .collect();
         let output = self
             .executor
@@ -244,15 +249,16 @@ impl TestLedger {
                 "currency={currency}"
             );
         }
-        Ok((requests.iter().zip(output.replies))
-            .map(|(request, reply)| {
-                decode_outcomes(&reply, request.header.operation_count.into()).unwrap()
-            })
-            .collect())
+        Ok(output)
     }
 
+    /// Executes one block in which every request is answered at once.
     pub fn execute_block(&mut self, requests: &[TestRequest]) -> Vec<Vec<Outcome>> {
-        self.try_execute_block(requests).unwrap()
+        let replies = self.try_execute_block(requests).unwrap().replies;
+        assert_eq!(replies.len(), requests.len());
+        (requests.iter().zip(&replies))
+            .map(|(request, reply)| decode_reply(reply, request.header.operation_count.into()))
+            .collect()
     }
 
     pub fn submit_operations(
@@ -342,4 +348,11 @@ pub fn approve_proposal(proposal: &Proposal) -> Write<'static> {
         .iter()
         .map(|key| proposal.sign_approval(CLUSTER_ID, key));
     proposal.build_write(approvals.collect::<Vec<_>>().try_into().unwrap())
+}
+
+pub fn decode_reply(reply: &AddressedMessage, operation_count: usize) -> Vec<Outcome> {
+    let BankMessage::Reply(reply) = &reply.message else {
+        panic!("expected a reply: {reply:?}")
+    };
+    decode_outcomes(&reply.payload, operation_count).unwrap()
 }

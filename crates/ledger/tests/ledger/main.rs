@@ -1,9 +1,13 @@
 //! Tests of the ledger through its public interface.
 
 mod accounts;
+mod activity;
 mod exactly_once;
 mod governance;
 mod harness;
 mod holds;
 mod images;
+mod model;
+mod properties;
 mod transfers;
+mod workload;

@@ -43,7 +43,9 @@ impl TransferGenerator {
     /// Returns `None` if `tables` have no account.
     pub fn new(tables: &Tables, seed: u64) -> Option<Self> {
         let keys = tables.list_bank_keys().into_iter();
-        let keys: BTreeMap<_, _> = keys.map(|key| (key.bank_id, key.public_key)).collect();
+        let keys: BTreeMap<_, _> = keys
+            .filter_map(|(bank_id, keys)| Some((bank_id, *keys.first()?)))
+            .collect();
         let mut groups = BTreeMap::<_, Vec<_>>::new();
         let mut accounts_by_currency = BTreeMap::<_, Vec<_>>::new();
         for (bank_id, account) in tables.iterate_accounts() {

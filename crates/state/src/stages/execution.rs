@@ -1,6 +1,5 @@
 //! Executes committed blocks, replies to banks and decides where checkpoints fall.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -247,12 +246,8 @@ impl Execution {
         let tables = self.executor.get_tables();
         let version = Some(tables.get_key_version());
         if std::mem::replace(&mut self.reported_key_version, version) != version {
-            let mut banks = BTreeMap::<_, Vec<_>>::new();
-            for key in tables.list_bank_keys() {
-                let keys = banks.entry(key.bank_id).or_default();
-                keys.extend((tables.get_timestamp() < key.expires_at).then_some(key.public_key));
-            }
-            let banks = banks
+            let banks = tables
+                .list_bank_keys()
                 .into_iter()
                 .map(|(bank_id, keys)| BankKeys { bank_id, keys });
             actions.push(StateAction::BankKeys(banks.collect()));

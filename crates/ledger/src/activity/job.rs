@@ -1,0 +1,179 @@
+//! An ordered query whose reply is still to be built from the history.
+
+use heronfield_protocol::activity::HistoryRange;
+use heronfield_protocol::bank_message::AddressedMessage;
+use heronfield_protocol::{
+    AccountId, AccountState, BankId, Compact, Detail, Outcome, Record, ResultCode, Timestamp,
+};
+
+use super::pager::Pager;
+use super::{PageError, PageSource, Subject};
+use crate::reply_address::ReplyAddress;
+
+/// The state of the ledger where a query was ordered.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct ReadPosition {
+    pub sequence: u64,
+    pub timestamp: Timestamp,
+    pub first_retained_index: u64,
+    pub record_count: u64,
+    pub segment_record_count: u64,
+}
+
+/// The work that remains to answer one query. A replica may drop it; the bank then asks again.
+#[derive(Debug)]
+pub struct PageJob {
+    address: ReplyAddress,
+    position: ReadPosition,
+    task: Task,
+}
+
+#[derive(Debug)]
+enum Task {
+    FindRange {
+        account: Option<AccountState>,
+        from: Option<Timestamp>,
+        to: Option<Timestamp>,
+    },
+    ReadPage(Pager),
+}
+
+impl PageJob {
+    pub(crate) fn build_range_job(
+        address: ReplyAddress,
+        position: ReadPosition,
+        account: Option<AccountState>,
+        (from, to): (Option<Timestamp>, Option<Timestamp>),
+    ) -> Self {
+        Self {
+            address,
+            position,
+            task: Task::FindRange { account, from, to },
+        }
+    }
+
+    pub(crate) fn build_page_job(
+        address: ReplyAddress,
+        position: ReadPosition,
+        account_id: Option<AccountId>,
+        record_indexes: std::ops::Range<u64>,
+        max_entry_count: u32,
+    ) -> Self {
+        let subject = account_id.map_or(Subject::Bank(address.bank_id), Subject::Account);
+        let record_indexes = record_indexes.start.min(position.record_count)
+            ..record_indexes.end.min(position.record_count);
+        let pager = Pager::new(
+            subject,
+            record_indexes,
+            max_entry_count,
+            position.segment_record_count,
+        );
+        Self {
+            address,
+            position,
+            task: Task::ReadPage(pager),
+        }
+    }
+
+    /// Returns the bank that asked, so that banks can take turns.
+    pub fn get_bank_id(&self) -> BankId {
+        self.address.bank_id
+    }
+
+    /// Returns how many records the source must be able to read before the job starts.
+    pub fn get_record_count(&self) -> u64 {
+        self.position.record_count
+    }
+
+    /// Does a bounded step, at most one segment, and returns the reply once it is complete.
+    /// After the reply or an error, drop the job.
+    pub fn run_step<S: PageSource>(
+        &mut self,
+        source: &S,
+    ) -> Result<Option<AddressedMessage>, PageError<S::Error>> {
+        let sequence = self.position.sequence;
+        let outcome = match self.compute_detail(source) {
+            Ok(None) => return Ok(None),
+            Ok(Some(detail)) => Outcome {
+                result: ResultCode::Ok,
+                sequence,
+                detail,
+            },
+            Err(PageError::Missing(index)) if index < self.position.first_retained_index => {
+                Outcome::new(ResultCode::TooOld, sequence)
+            }
+            Err(error) => return Err(error),
+        };
+        Ok(Some(self.address.build_single_reply(outcome)))
+    }
+
+    fn compute_detail<S: PageSource>(
+        &mut self,
+        source: &S,
+    ) -> Result<Option<Detail>, PageError<S::Error>> {
+        let ReadPosition {
+            timestamp,
+            first_retained_index,
+            record_count,
+            ..
+        } = self.position;
+        match self.task {
+            Task::FindRange { account, from, to } => {
+                let find_index = |time: Option<Timestamp>| {
+                    time.map(|time| self.position.find_first_record(source, time))
+                        .transpose()
+                };
+                let start_index = find_index(from)?.unwrap_or(first_retained_index);
+                let end_index = find_index(to)?.unwrap_or(record_count);
+                // An empty range stays at `to`, so that its closing balance is the one at that time.
+                let start_index = start_index.min(end_index);
+                let range = HistoryRange {
+                    start_index,
+                    end_index,
+                    record_count,
+                    timestamp,
+                    account,
+                };
+                Ok(Some(Detail::Range(Box::new(range))))
+            }
+            Task::ReadPage(ref mut pager) => {
+                if !pager.is_complete() {
+                    pager.read_segment(source)?;
+                }
+                Ok(pager
+                    .is_complete()
+                    .then(|| Detail::Page(Box::new(std::mem::take(&mut pager.page)))))
+            }
+        }
+    }
+}
+
+impl ReadPosition {
+    /// Returns the index of the first record at or after `time`, by binary search.
+    ///
+    /// The search passes over records that the replica lacks, but the result counts only if the
+    /// record before it was read.
+    fn find_first_record<S: PageSource>(
+        &self,
+        source: &S,
+        time: Timestamp,
+    ) -> Result<u64, PageError<S::Error>> {
+        let (mut low, mut high, mut is_proven) = (0, self.record_count, true);
+        while low < high {
+            let middle = low.midpoint(high);
+            let bytes = source
+                .read_records(middle..middle + 1)
+                .map_err(PageError::Read)?;
+            let record = bytes.as_deref().map(Record::decode_exact).transpose()?;
+            match record {
+                Some(record) if record.timestamp >= time => high = middle,
+                record => (low, is_proven) = (middle + 1, record.is_some()),
+            }
+        }
+        if is_proven {
+            Ok(low)
+        } else {
+            Err(PageError::Missing(low - 1))
+        }
+    }
+}

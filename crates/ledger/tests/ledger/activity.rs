@@ -1,0 +1,452 @@
+//! Statements, feed pages and live feeds.
+
+use std::cell::Cell;
+use std::ops::Range;
+
+use bytes::Bytes;
+use heronfield_ledger::{PageSource, build_activity_index};
+use heronfield_protocol::activity::MAX_PAGE_BYTES;
+use heronfield_protocol::*;
+use rand::rngs::StdRng;
+use rand::{RngExt as _, SeedableRng as _};
+
+use crate::harness::*;
+use crate::workload::Workload;
+
+const SEGMENT_RECORD_COUNT: u64 = 512;
+
+struct TestSource {
+    records: Vec<Vec<u8>>,
+    first_stored_index: u64,
+    indexes: Vec<Vec<u8>>,
+    read_record_count: Cell<u64>,
+    discarded_count: Cell<u64>,
+}
+
+impl TestSource {
+    fn new(ledger: &TestLedger) -> Self {
+        let records = ledger.history.records.clone();
+        let segments = (0..).zip(records.chunks_exact(SEGMENT_RECORD_COUNT as usize));
+        let indexes = segments
+            .map(|(number, segment)| {
+                build_activity_index(number, SEGMENT_RECORD_COUNT, &segment.concat()).unwrap()
+            })
+            .collect();
+        Self {
+            records,
+            first_stored_index: 0,
+            indexes,
+            read_record_count: Cell::new(0),
+            discarded_count: Cell::new(0),
+        }
+    }
+}
+
+impl PageSource for TestSource {
+    type Error = ();
+
+    fn read_records(&self, Range { start, end }: Range<u64>) -> Result<Option<Bytes>, ()> {
+        assert_eq!(
+            start / SEGMENT_RECORD_COUNT,
+            (end - 1) / SEGMENT_RECORD_COUNT
+        );
+        self.read_record_count.update(|count| count + end - start);
+        Ok((start >= self.first_stored_index)
+            .then(|| self.records[start as usize..end as usize].concat().into()))
+    }
+
+    fn read_activity_index(&self, segment_number: u64, byte_range: Range<usize>) -> Option<Bytes> {
+        Some(
+            self.indexes
+                .get(segment_number as usize)?
+                .get(byte_range)?
+                .to_vec()
+                .into(),
+        )
+    }
+
+    fn discard_activity_index(&self, _segment_number: u64) {
+        self.discarded_count.update(|count| count + 1);
+    }
+}
+
+/// Queries cost nothing, so they add no record to the history that a [`TestSource`] copied.
+fn build_parameters() -> Parameters {
+    Parameters {
+        segment_record_count: SEGMENT_RECORD_COUNT,
+        retention_bytes: 60_000,
+        min_retention_us: 0,
+        old_read_cost_us: 0,
+        recent_read_cost_us: 0,
+        ..Parameters::default()
+    }
+}
+
+/// Returns a ledger after a random workload, with the accounts as they were before each block.
+fn build_history(seed: u64) -> (TestLedger, Vec<(Timestamp, Vec<i64>)>) {
+    let (mut ledger, mut workload) = (TestLedger::new(build_parameters()), Workload::new(seed));
+    let mut balances = Vec::new();
+    while ledger.history.records.len() < 5 * SEGMENT_RECORD_COUNT as usize + 100 {
+        balances.push((
+            ledger.now,
+            (1..=ACCOUNT_COUNT)
+                .map(|number| ledger.get_balance(number))
+                .collect(),
+        ));
+        let requests = workload.generate_block(&ledger);
+        ledger.execute_block(&requests);
+    }
+    // Every hold expires, so later blocks add no record.
+    ledger.now.0 += 1_000_000;
+    ledger.execute_block(&[]);
+    (ledger, balances)
+}
+
+fn run_query(
+    ledger: &mut TestLedger,
+    source: &TestSource,
+    bank_id: u32,
+    query: ActivityQuery,
+) -> Outcome {
+    let mut output = ledger
+        .try_execute_block(&[ledger.build_request(bank_id, &[Operation::Query(query)])])
+        .unwrap();
+    let reply = output.replies.pop().unwrap_or_else(|| {
+        loop {
+            if let Some(reply) = output.page_jobs[0].run_step(source).unwrap() {
+                break reply;
+            }
+        }
+    });
+    decode_reply(&reply, 1).remove(0)
+}
+
+fn unwrap_page(outcome: Outcome) -> Page {
+    let Detail::Page(page) = outcome.detail else {
+        panic!("expected a page: {outcome:?}")
+    };
+    *page
+}
+
+fn read_pages(
+    ledger: &mut TestLedger,
+    source: &TestSource,
+    (bank_id, account_id): (u32, Option<AccountId>),
+    Range {
+        start: mut start_index,
+        end: end_index,
+    }: Range<u64>,
+    max_entry_count: u32,
+) -> Vec<Page> {
+    let mut pages = Vec::new();
+    while start_index < end_index {
+        let query = ActivityQuery::ReadPage {
+            account_id,
+            start_index,
+            end_index,
+            max_entry_count,
+        };
+        let page = unwrap_page(run_query(ledger, source, bank_id, query));
+        assert!(page.start_index == start_index && page.end_index > start_index);
+        assert!(page.entries.iterate_records().count() <= max_entry_count as usize);
+        start_index = page.end_index;
+        pages.push(page);
+    }
+    pages
+}
+
+fn list_entries(pages: &[Page]) -> Vec<(u64, Record<'_>)> {
+    pages
+        .iter()
+        .flat_map(|page| page.entries.iterate_records())
+        .collect()
+}
+
+fn list_expected_feed(
+    records: &[Vec<u8>],
+    bank_id: u32,
+    indexes: Range<u64>,
+) -> Vec<(u64, Record<'_>)> {
+    indexes
+        .map(|index| {
+            (
+                index,
+                Record::decode_exact(&records[index as usize]).unwrap(),
+            )
+        })
+        .filter(|(_, record)| record.list_parties().any(|id| id.0 == bank_id))
+        .collect()
+}
+
+#[test]
+fn add_statement_entries_up_to_the_balances_at_both_ends() {
+    let (mut ledger, balances) = build_history(1);
+    let (source, mut random) = (TestSource::new(&ledger), StdRng::seed_from_u64(1));
+    assert!(
+        ledger.follower.get_first_retained_index() > 0,
+        "the test covers the archive"
+    );
+    for _ in 0..60 {
+        let number = random.random_range(1..=ACCOUNT_COUNT);
+        let subject @ (bank_id, account_id) = (
+            build_opening_account(number).bank_id.0,
+            Some(AccountId(number)),
+        );
+        let first = random.random_range(0..balances.len());
+        let [(from, opening), (to, closing)] = [first, random.random_range(first..balances.len())]
+            .map(|index| {
+                (
+                    Some(balances[index].0),
+                    balances[index].1[number as usize - 1],
+                )
+            });
+        let outcome = run_query(
+            &mut ledger,
+            &source,
+            bank_id,
+            ActivityQuery::FindRange {
+                account_id,
+                from,
+                to,
+            },
+        );
+        let Detail::Range(range) = outcome.detail else {
+            panic!("expected a range: {outcome:?}")
+        };
+        let mut sum_range = |indexes| -> i64 {
+            read_pages(&mut ledger, &source, subject, indexes, 0)
+                .iter()
+                .map(|page| page.net_amount.0)
+                .sum()
+        };
+        assert_eq!(
+            range.account.unwrap().balance.0 - sum_range(range.end_index..range.record_count),
+            closing
+        );
+        assert_eq!(
+            closing - sum_range(range.start_index..range.end_index),
+            opening
+        );
+        let pages = read_pages(
+            &mut ledger,
+            &source,
+            subject,
+            range.start_index..range.end_index,
+            7,
+        );
+        let get_change = |(_, record): &(u64, Record<'_>)| {
+            record
+                .get_movement()
+                .unwrap()
+                .get_change(AccountId(number))
+                .unwrap()
+                .0
+        };
+        assert_eq!(
+            opening + list_entries(&pages).iter().map(get_change).sum::<i64>(),
+            closing
+        );
+    }
+}
+
+#[test]
+fn send_identical_pages_with_intact_missing_and_damaged_indexes() {
+    let (mut ledger, _) = build_history(2);
+    let mut random = StdRng::seed_from_u64(2);
+    let [intact, mut missing, mut damaged] = [(); 3].map(|()| TestSource::new(&ledger));
+    missing.indexes.clear();
+    damaged.indexes.swap(0, 1);
+    for index in &mut damaged.indexes[2..] {
+        let offset = random.random_range(0..index.len());
+        index[offset] ^= 1;
+    }
+    for _ in 0..100 {
+        let number = random.random_range(1..=ACCOUNT_COUNT);
+        let subject = (
+            build_opening_account(number).bank_id.0,
+            random.random_bool(0.5).then_some(AccountId(number)),
+        );
+        let start = random.random_range(0..intact.records.len() as u64);
+        let indexes = start..random.random_range(start..=intact.records.len() as u64);
+        let max_entry_count = [0, 13, u32::MAX][random.random_range(0..3)];
+        let [pages, others @ ..] = [&intact, &missing, &damaged].map(|source| {
+            read_pages(
+                &mut ledger,
+                source,
+                subject,
+                indexes.clone(),
+                max_entry_count,
+            )
+        });
+        assert_eq!(others, [pages.clone(), pages.clone()]);
+        if subject.1.is_none() && max_entry_count > 0 {
+            assert_eq!(
+                list_entries(&pages),
+                list_expected_feed(&intact.records, subject.0, indexes)
+            );
+        }
+    }
+    assert!(intact.read_record_count < missing.read_record_count);
+    assert!(intact.discarded_count.get() == 0 && damaged.discarded_count.get() > 0);
+}
+
+#[test]
+fn refuse_foreign_accounts_mixed_requests_and_discarded_history() {
+    let (mut ledger, _) = build_history(3);
+    let first_stored_index = ledger.follower.get_first_retained_index();
+    let source = TestSource {
+        first_stored_index,
+        ..TestSource::new(&ledger)
+    };
+    let account_id = Some(AccountId(1));
+    let build_page_query = |start_index| ActivityQuery::ReadPage {
+        account_id,
+        start_index,
+        end_index: u64::MAX,
+        max_entry_count: 0,
+    };
+    let build_range_query = |from| ActivityQuery::FindRange {
+        account_id,
+        from,
+        to: None,
+    };
+    for (bank_id, query, expected) in [
+        (
+            2,
+            build_page_query(first_stored_index),
+            ResultCode::Unauthorized,
+        ),
+        (2, build_range_query(None), ResultCode::Unauthorized),
+        (1, build_page_query(first_stored_index), ResultCode::Ok),
+        (1, build_page_query(u64::MAX), ResultCode::Ok),
+        (
+            1,
+            build_page_query(first_stored_index - 1),
+            ResultCode::TooOld,
+        ),
+        (1, build_range_query(None), ResultCode::Ok),
+        (1, build_range_query(Some(ledger.now)), ResultCode::Ok),
+        (1, build_range_query(Some(START_TIME)), ResultCode::TooOld),
+    ] {
+        assert_eq!(
+            run_query(&mut ledger, &source, bank_id, query).result,
+            expected,
+            "{query:?}"
+        );
+    }
+    let outcomes = ledger.submit_operations(1, &vec![Operation::Query(build_range_query(None)); 2]);
+    assert_eq!(list_results(&outcomes), [ResultCode::Malformed; 2]);
+}
+
+#[test]
+fn throttle_a_flood_of_queries() {
+    let mut ledger = TestLedger::default();
+    let query = ActivityQuery::FindRange {
+        account_id: None,
+        from: None,
+        to: None,
+    };
+    let output = ledger
+        .try_execute_block(&vec![
+            ledger.build_request(1, &[Operation::Query(query)]);
+            60
+        ])
+        .unwrap();
+    assert_eq!((output.page_jobs.len(), output.replies.len()), (50, 10));
+    assert_eq!(
+        decode_reply(&output.replies[0], 1)[0].result,
+        ResultCode::Throttled
+    );
+}
+
+const FEED_SESSION: SessionId = SessionId(77);
+
+fn build_subscription(ledger: &TestLedger, interval_us: u64, duration_us: u64) -> TestRequest {
+    let mut request = ledger.build_request(
+        2,
+        &[Operation::Query(ActivityQuery::Subscribe {
+            interval_us,
+            duration_us,
+        })],
+    );
+    request.header.session_id = FEED_SESSION;
+    request
+}
+
+/// Executes a block and returns the pages that it sends to the subscriber.
+fn collect_live_pages(ledger: &mut TestLedger, requests: &[TestRequest]) -> Vec<Page> {
+    let replies = ledger.try_execute_block(requests).unwrap().replies;
+    (replies
+        .iter()
+        .filter(|reply| reply.session_id == FEED_SESSION))
+    .map(|reply| unwrap_page(decode_reply(reply, 1).remove(0)))
+    .collect()
+}
+
+#[test]
+fn stream_the_feed_without_a_gap_across_renewals() {
+    let (mut ledger, mut workload) = (TestLedger::new(build_parameters()), Workload::new(4));
+    let mut pages = Vec::new();
+    for block_index in 0..100 {
+        let mut requests = workload.generate_block(&ledger);
+        if block_index % 20 == 5 && block_index < 60 {
+            requests.insert(
+                requests.len() / 2,
+                build_subscription(&ledger, 3000, 30_000),
+            );
+        }
+        pages.extend(collect_live_pages(&mut ledger, &requests));
+    }
+    assert!(
+        pages
+            .windows(2)
+            .all(|pair| pair[0].end_index == pair[1].start_index)
+    );
+    let indexes = pages[0].start_index..pages.last().unwrap().end_index;
+    assert!(
+        indexes.end < ledger.history.records.len() as u64,
+        "the subscription ends"
+    );
+    assert!(
+        (15..35).contains(&pages.len()),
+        "page_count={}",
+        pages.len()
+    );
+    assert_eq!(
+        list_entries(&pages),
+        list_expected_feed(&ledger.history.records, 2, indexes)
+    );
+}
+
+#[test]
+fn send_heartbeats_split_large_pages_and_stop_for_a_revoked_key() {
+    let mut ledger = TestLedger::new(build_parameters());
+    let subscription = [build_subscription(&ledger, 0, u64::MAX)];
+    assert_eq!(
+        collect_live_pages(&mut ledger, &subscription),
+        [Page::build_empty(0)]
+    );
+    assert_eq!(collect_live_pages(&mut ledger, &[]), []);
+    ledger.now.0 += 1_000_000;
+    assert_eq!(collect_live_pages(&mut ledger, &[]), [Page::build_empty(0)]);
+
+    let reference = Reference::new("r".repeat(175)).unwrap();
+    let requests = [1, 4, 7].map(|number| {
+        let command = Command::Transfer(Transfer {
+            reference: reference.clone(),
+            ..build_transfer(number, 2, 1)
+        });
+        let writes: Vec<_> = (0..1000)
+            .map(|_| Operation::Write(ledger.build_write(command.clone())))
+            .collect();
+        ledger.build_request(1, &writes)
+    });
+    let pages = collect_live_pages(&mut ledger, &requests);
+    assert_eq!((pages.len(), list_entries(&pages).len()), (2, 3000));
+    assert!(pages[0].entries.encode_to_vec().len() <= MAX_PAGE_BYTES);
+
+    let revocation =
+        approve_proposal(&ledger.build_proposal(GovernanceAction::RevokeKey(get_bank_key(2))));
+    let requests = [ledger.build_request(0, &[Operation::Write(revocation)])];
+    assert_eq!(collect_live_pages(&mut ledger, &requests), []);
+}

@@ -1,0 +1,171 @@
+//! Seeded random workloads: against the model, against a twin, and with damaged records.
+
+use std::collections::BTreeSet;
+
+use heronfield_protocol::operation::decode_operations;
+use heronfield_protocol::*;
+use rand::RngExt as _;
+
+use crate::harness::*;
+use crate::model::Model;
+use crate::workload::Workload;
+
+fn build_parameters(seed: u64) -> Parameters {
+    Parameters {
+        retention_bytes: 3000 << (seed % 4),
+        min_retention_us: seed % 3 * 20_000,
+        segment_record_count: 4 << (2 * (seed % 3)),
+        account_quota: 2,
+        hold_quota: 4,
+        ..Parameters::default()
+    }
+}
+
+/// Returns the operations of `request` with a `'static` lifetime, which the model stores.
+fn leak_operations(request: &TestRequest) -> Vec<Operation<'static>> {
+    let mut operations = Vec::new();
+    decode_operations(
+        request.payload.clone().leak(),
+        request.header.operation_count.into(),
+        &mut operations,
+    )
+    .unwrap();
+    operations
+}
+
+#[test]
+fn agree_with_the_model_through_expiry_and_restarts() {
+    let mut results = BTreeSet::new();
+    let mut consented_group_count = 0;
+    for seed in 0..40 {
+        let parameters = build_parameters(seed);
+        let (mut ledger, mut workload) = (TestLedger::new(parameters), Workload::new(seed));
+        let mut model = Model::new(parameters, &ledger.follower);
+        for block_index in 0..150 {
+            let requests = workload.generate_block(&ledger);
+            model.start_block(ledger.now);
+            for (request, outcomes) in requests.iter().zip(ledger.execute_block(&requests)) {
+                for (operation, outcome) in leak_operations(request).iter().zip(outcomes) {
+                    let expected = model.execute_operation(request.header.bank_id, operation);
+                    assert_eq!(
+                        (outcome.result, outcome.sequence),
+                        expected,
+                        "seed={seed}, {operation:?}"
+                    );
+                    results.insert(outcome.result.as_str());
+                }
+            }
+            let mut accounts: Vec<_> = ledger.follower.iterate_accounts().collect();
+            accounts.sort_by_key(|(_, account)| account.account_id);
+            assert!(
+                accounts.iter().eq(model.books.accounts.values()),
+                "seed={seed}, block_index={block_index}"
+            );
+            if let Some(index) = ledger.follower.get_first_retained_index().checked_sub(1) {
+                model.expire_writes(
+                    Record::decode_exact(&ledger.history.records[index as usize])
+                        .unwrap()
+                        .sequence,
+                );
+            }
+            if workload.random.random_ratio(1, 20) {
+                ledger.restart_executor(workload.random.random());
+            }
+        }
+        let is_consented_group = |bytes: &&Vec<u8>| {
+            matches!(Record::decode_exact(bytes).unwrap().event, Event::Write(WriteEvent {
+                result: ResultCode::Ok, command: Command::TransferGroup(group), ..
+            }) if group.legs.iter().any(|leg| leg.hold_id.is_some()))
+        };
+        consented_group_count += ledger
+            .history
+            .records
+            .iter()
+            .filter(is_consented_group)
+            .count();
+    }
+    assert!(results.len() >= 19, "the workload reached only {results:?}");
+    assert!(
+        consented_group_count > 40,
+        "consented_group_count={consented_group_count}"
+    );
+}
+
+#[test]
+fn produce_identical_bytes_under_other_seeds_and_restart_points() {
+    let mut throttled_count = 0;
+    for seed in 0..20 {
+        let parameters = Parameters {
+            recent_record_count: 30,
+            old_read_cost_us: 1000,
+            read_budget_us: 2500,
+            ..build_parameters(seed)
+        };
+        let (mut ledger, mut twin) = (TestLedger::new(parameters), TestLedger::new(parameters));
+        let mut workload = Workload::new(seed);
+        for _ in 0..150 {
+            let mut requests = workload.generate_block(&ledger);
+            if let Some(request) = requests
+                .first_mut()
+                .filter(|_| workload.random.random_ratio(1, 3))
+            {
+                let offset = workload.random.random_range(0..request.payload.len());
+                request.payload[offset] = workload.random.random();
+            }
+            let [output, twin_output] =
+                [&mut ledger, &mut twin].map(|ledger| ledger.try_execute_block(&requests).unwrap());
+            assert_eq!(
+                (&output.records, &output.replies),
+                (&twin_output.records, &twin_output.replies),
+                "seed={seed}"
+            );
+            assert_eq!(
+                ledger.follower.compute_root(),
+                twin.follower.compute_root(),
+                "seed={seed}"
+            );
+            for (request, reply) in requests
+                .iter()
+                .zip(&output.replies)
+                .filter(|_| output.page_jobs.is_empty())
+            {
+                let results =
+                    list_results(&decode_reply(reply, request.header.operation_count.into()));
+                throttled_count += usize::from(results.contains(&ResultCode::Throttled));
+            }
+            if workload.random.random_ratio(1, 5) {
+                twin.restart_executor(workload.random.random());
+            }
+        }
+        assert_eq!(
+            ledger.executor.into_parts().0.compute_root(),
+            twin.follower.compute_root()
+        );
+    }
+    assert!(throttled_count > 0);
+}
+
+#[test]
+fn conserve_money_or_fail_without_a_panic_on_damaged_records() {
+    let (mut ledger, mut workload) = (TestLedger::new(build_parameters(0)), Workload::new(0));
+    let mut verdicts = BTreeSet::new();
+    for _ in 0..300 {
+        let (mut tables, requests) = (ledger.follower.fork(), workload.generate_block(&ledger));
+        let records = ledger.try_execute_block(&requests).unwrap().records;
+        for _ in 0..if records.is_empty() { 0 } else { 100 } {
+            let (mut tables, mut bytes) = (tables.fork(), records.clone());
+            let offset = workload.random.random_range(0..bytes.len());
+            bytes[offset] = workload.random.random::<u8>() >> workload.random.random_range(0..8);
+            let is_accepted = tables.apply_records(&bytes).is_ok();
+            let totals = tables.compute_currency_totals();
+            assert!(
+                !is_accepted
+                    || totals
+                        .values()
+                        .all(|totals| totals.account_sum == -totals.issuance_balance)
+            );
+            verdicts.insert(is_accepted);
+        }
+    }
+    assert_eq!(verdicts.len(), 2);
+}

@@ -1,0 +1,172 @@
+//! Statements and the feed: reading a bank's or an account's part of the history.
+//!
+//! Each [`ActivityQuery`] is ordered like any read, but must be the only operation of its request,
+//! because its reply is built later. A [`Page`] holds *every* matching record of an index range, and
+//! honest replicas send identical pages, so f+1 matching replies rule out forgery and omission.
+//!
+//! A statement starts with [`ActivityQuery::FindRange`], which fixes the index range and gives the
+//! current balance. The closing balance is that balance less the `net_amount` of the pages from
+//! `end_index` to `record_count`; the opening balance is the closing balance less the `net_amount`
+//! of the pages from `start_index` to `end_index`. Use wrapping arithmetic, which is exact.
+
+use crate::compact::{
+    Compact, FormatError, decode_length, implement_compact_enum, implement_compact_struct,
+    take_bytes,
+};
+use crate::record::MAX_RECORD_BYTES;
+use crate::{AccountId, AccountState, Amount, Record, Timestamp};
+
+/// The most entries in a page that is read. A page of a subscription is limited only in bytes.
+pub const MAX_PAGE_ENTRIES: u32 = 1000;
+/// The largest size of the entries of one page.
+pub const MAX_PAGE_BYTES: usize = 512 << 10;
+/// The longest duration of a subscription.
+pub const MAX_SUBSCRIPTION_US: u64 = 300_000_000;
+/// A subscription gets a page, even an empty one, after this much block time without one.
+pub const HEARTBEAT_INTERVAL_US: u64 = 1_000_000;
+
+/// A read of the history. Records before the retained ones come from the archive; a replica that
+/// has not kept them answers `too_old`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ActivityQuery {
+    /// Converts a range of block time to a [`HistoryRange`].
+    FindRange {
+        /// One of the bank's accounts, to be read at the same position.
+        account_id: Option<AccountId>,
+        /// The first block time, or `None` to start at the oldest retained record.
+        from: Option<Timestamp>,
+        /// The block time after the last, or `None` to end at this read.
+        to: Option<Timestamp>,
+    },
+    /// Reads a [`Page`]. It may end before `end_index`, even without entries: continue from its end.
+    ReadPage {
+        /// One of the bank's accounts, for its [movements](Record::get_movement); or `None` for the
+        /// [feed](Record::list_parties) of the bank.
+        account_id: Option<AccountId>,
+        /// The index of the first record to consider.
+        start_index: u64,
+        /// The index after the last. It is capped at the position of this read.
+        end_index: u64,
+        /// Capped at [`MAX_PAGE_ENTRIES`]. With 0, the page has only a `net_amount`, which is fast.
+        max_entry_count: u32,
+    },
+    /// Starts the live feed of the bank. The request gets many replies, each with one [`Page`] that
+    /// starts where the previous one ended; the first is empty.
+    ///
+    /// A session has one subscription, which the next replaces without a gap. A replica forgets it on
+    /// a restart, so renew it when pages stop. Read any missed range with [`Self::ReadPage`].
+    Subscribe {
+        /// The least block time between pages, at most [`HEARTBEAT_INTERVAL_US`].
+        interval_us: u64,
+        /// How long pages are sent, at most [`MAX_SUBSCRIPTION_US`].
+        duration_us: u64,
+    },
+}
+
+implement_compact_enum!(<'a> ActivityQuery {
+    0 => FindRange { account_id, from, to },
+    1 => ReadPage { account_id, start_index, end_index, max_entry_count },
+    2 => Subscribe { interval_us, duration_us },
+});
+
+impl ActivityQuery {
+    /// Returns the account that the query names.
+    pub fn get_account_id(&self) -> Option<AccountId> {
+        match *self {
+            Self::FindRange { account_id, .. } | Self::ReadPage { account_id, .. } => account_id,
+            Self::Subscribe { .. } => None,
+        }
+    }
+}
+
+/// The answer to [`ActivityQuery::FindRange`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct HistoryRange {
+    /// The index of the first record in the range.
+    pub start_index: u64,
+    /// The index after the last; at least `start_index`, and at most `record_count`.
+    pub end_index: u64,
+    /// The number of records before the read.
+    pub record_count: u64,
+    /// The block time of the read.
+    pub timestamp: Timestamp,
+    /// The account after `record_count` records, if the query named one.
+    pub account: Option<AccountState>,
+}
+
+implement_compact_struct!(<'a> HistoryRange { start_index, end_index, record_count, timestamp, account });
+
+/// Every matching record in `start_index..end_index`.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Page {
+    /// The index of the first record considered.
+    pub start_index: u64,
+    /// The index after the last, where the next page starts.
+    pub end_index: u64,
+    /// For an account, its credits less its debits in the range, modulo 2^64. Otherwise 0.
+    pub net_amount: Amount,
+    /// The records.
+    pub entries: PageEntries,
+}
+
+implement_compact_struct!(<'a> Page { start_index, end_index, net_amount, entries });
+
+impl Page {
+    /// Builds the page that covers no records, at `record_index`.
+    pub fn build_empty(record_index: u64) -> Self {
+        Self {
+            start_index: record_index,
+            end_index: record_index,
+            ..Self::default()
+        }
+    }
+}
+
+/// Records with their indexes, kept encoded: `byte count ‖ (index ‖ record)*`.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct PageEntries(Vec<u8>);
+
+impl PageEntries {
+    /// Appends the encoding of a valid record. The entries must not be [full](Self::is_full).
+    pub fn push_record(&mut self, record_index: u64, encoded_record: &[u8]) {
+        record_index.encode(&mut self.0);
+        self.0.extend_from_slice(encoded_record);
+    }
+
+    /// Returns whether there are no records.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Returns whether another record might exceed [`MAX_PAGE_BYTES`].
+    pub fn is_full(&self) -> bool {
+        self.0.len() + 2 * size_of::<u64>() + MAX_RECORD_BYTES > MAX_PAGE_BYTES
+    }
+
+    /// Returns each record with its index, in order.
+    pub fn iterate_records(&self) -> impl Iterator<Item = (u64, Record<'_>)> {
+        let mut input = self.0.as_slice();
+        std::iter::from_fn(move || decode_entry(&mut input).ok())
+    }
+}
+
+fn decode_entry<'a>(input: &mut &'a [u8]) -> Result<(u64, Record<'a>), FormatError> {
+    Ok((Compact::decode(input)?, Compact::decode(input)?))
+}
+
+impl Compact<'_> for PageEntries {
+    fn encode(&self, output: &mut Vec<u8>) {
+        (self.0.len() as u64).encode(output);
+        output.extend_from_slice(&self.0);
+    }
+
+    fn decode(input: &mut &[u8]) -> Result<Self, FormatError> {
+        let length = decode_length(input, "page size", MAX_PAGE_BYTES)?;
+        let bytes = take_bytes(input, length)?;
+        let mut rest = bytes;
+        while !rest.is_empty() {
+            decode_entry(&mut rest)?;
+        }
+        Ok(Self(bytes.to_vec()))
+    }
+}

@@ -5,21 +5,21 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use heronfield_client::{BankConfig, Client};
 use heronfield_gateway::http::{self, Server, TlsFiles, Token};
 use tempfile::NamedTempFile;
 
 use crate::Output;
+use crate::bank::ConnectionOptions;
 use crate::system::{raise_file_limit, run_async, watch_termination_signals};
 
 const MIN_OPEN_FILE_COUNT: u64 = 256;
 
 /// The arguments of `gateway`.
 #[derive(Debug, clap::Args)]
+#[command(mut_arg("config", |config| config.required(false).required_unless_present("print_openapi")))]
 pub struct GatewayArguments {
-    /// The bank's configuration file
-    #[arg(long, value_name = "FILE", required_unless_present = "print_openapi")]
-    config: Option<PathBuf>,
+    #[command(flatten)]
+    connection: Option<ConnectionOptions>,
     /// The address to listen on. Any but a loopback address requires TLS
     #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:8400")]
     listen: String,
@@ -39,15 +39,15 @@ pub struct GatewayArguments {
 
 /// Serves the API until SIGINT or SIGTERM.
 pub fn run_gateway(arguments: GatewayArguments, output: &Output) -> Result<()> {
-    let Some(config_path) = arguments.config.filter(|_| !arguments.print_openapi) else {
+    let Some(connection) = arguments.connection.filter(|_| !arguments.print_openapi) else {
         let document = http::build_openapi();
         return output.print_result(&document, document.to_pretty_json()?);
     };
     raise_file_limit(MIN_OPEN_FILE_COUNT)?;
-    let client = Client::connect(&BankConfig::load(&config_path)?)?;
+    let client = connection.open_connection()?.client;
     let token_file = arguments
         .token_file
-        .unwrap_or_else(|| config_path.with_file_name("gateway.token"));
+        .unwrap_or_else(|| connection.config.with_file_name("gateway.token"));
     let token =
         load_token(&token_file).with_context(|| format!("token file {}", token_file.display()))?;
     let tls_files =

@@ -16,7 +16,7 @@ use crate::progress::start_spinner;
 pub struct ConnectionOptions {
     /// The bank's bank.toml
     #[arg(long, value_name = "FILE")]
-    config: PathBuf,
+    pub config: PathBuf,
     /// How long to wait for matching replies
     #[arg(long, value_name = "SECONDS", default_value = "10", value_parser = parse_seconds)]
     timeout: Duration,

@@ -10,7 +10,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use heronfield_client::{BankConfig, Client};
+use heronfield_client::Client;
 use heronfield_gateway::execution::{WriteStatus, get_result_name};
 use heronfield_gateway::iso20022::{self, BankDirectory, Document};
 use heronfield_gateway::table::TableOptions;
@@ -20,6 +20,7 @@ use heronfield_gateway::transfer_file::{self, TransferRow};
 use result_file::ResultFile;
 use summary::Summary;
 
+use crate::bank::ConnectionOptions;
 use crate::progress::{start_byte_progress, start_item_progress};
 use crate::system::run_async;
 use crate::{Output, TextFormat};
@@ -28,12 +29,12 @@ const READ_BUFFER_BYTES: usize = 256 << 10;
 
 /// The arguments of `submit`.
 #[derive(Debug, clap::Args)]
+#[command(mut_arg("config", |config| config.required(false).required_unless_present("dry_run")))]
 pub struct SubmitArguments {
     /// A CSV file, or a pacs.008, pacs.009 or pacs.028 document
     file: PathBuf,
-    /// The bank's configuration file
-    #[arg(long, value_name = "FILE", required_unless_present = "dry_run")]
-    config: Option<PathBuf>,
+    #[command(flatten)]
+    connection: Option<ConnectionOptions>,
     /// Only parse the file and list its transfers
     #[arg(long)]
     dry_run: bool,
@@ -63,10 +64,10 @@ pub fn run_submit(arguments: SubmitArguments, output: &Output) -> Result<()> {
         )
     };
     let content = read_content(&arguments).with_context(describe_refusal)?;
-    let Some(config_path) = arguments.config.as_ref().filter(|_| !arguments.dry_run) else {
+    let Some(connection) = arguments.connection.as_ref().filter(|_| !arguments.dry_run) else {
         return listing::print_listing(&content, output);
     };
-    let client = Client::connect(&BankConfig::load(config_path)?)?;
+    let client = connection.open_connection()?.client;
     let suffix = match content {
         Content::Csv(_) => "results.csv",
         Content::Iso20022(_) => "pacs.002.xml",

@@ -5,6 +5,8 @@
 
 mod accounts;
 mod admission;
+mod groups;
+mod holds;
 mod iso20022;
 mod problem;
 mod server;
@@ -53,7 +55,16 @@ fn list_routes() -> OpenApiRouter<Arc<Gateway>> {
         .routes(routes!(transfers::create_transfer))
         .routes(routes!(transfers::create_transfer_batch))
         .routes(routes!(transfers::get_transfer))
+        .routes(routes!(groups::create_group))
+        .routes(routes!(holds::create_hold))
+        .routes(routes!(holds::get_hold))
+        .routes(routes!(holds::post_hold))
+        .routes(routes!(holds::void_hold))
+        .routes(routes!(accounts::open_account))
         .routes(routes!(accounts::get_account))
+        .routes(routes!(accounts::set_account_blocks))
+        .routes(routes!(accounts::close_account))
+        .routes(routes!(accounts::get_position))
         .routes(routes!(iso20022::submit_iso20022))
 }
 

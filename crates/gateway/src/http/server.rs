@@ -59,14 +59,14 @@ impl Server {
         address: SocketAddr,
         tls_files: Option<TlsFiles>,
     ) -> Result<Self, ServerError> {
+        check_encryption(address, tls_files.is_some())?;
         let tls_config = match tls_files {
             Some(files) => {
                 let result =
                     RustlsConfig::from_pem_file(&files.certificate_file, &files.key_file).await;
                 Some(result.map_err(|error| ServerError::Tls { files, error })?)
             }
-            None if address.ip().is_loopback() => None,
-            None => return Err(ServerError::TlsRequired(address)),
+            None => None,
         };
         let bind_listener = || {
             let listener = TcpListener::bind(address)?;
@@ -118,6 +118,36 @@ impl Server {
                     .await
             }
             None => server.serve(service).await,
+        }
+    }
+}
+
+/// The token and the bank's data must not cross a network in clear text.
+fn check_encryption(address: SocketAddr, has_tls: bool) -> Result<(), ServerError> {
+    (has_tls || address.ip().is_loopback())
+        .then_some(())
+        .ok_or(ServerError::TlsRequired(address))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn require_tls_off_loopback() {
+        for (text, is_loopback) in [
+            ("127.0.0.1:1", true),
+            ("[::1]:1", true),
+            ("0.0.0.0:1", false),
+            ("[::]:1", false),
+        ] {
+            let address = text.parse().unwrap();
+            assert_eq!(
+                check_encryption(address, false).is_ok(),
+                is_loopback,
+                "{text}"
+            );
+            assert!(check_encryption(address, true).is_ok(), "{text}");
         }
     }
 }

@@ -3,14 +3,14 @@
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use heronfield_client::WriteId;
-use heronfield_protocol::{Command, Detail, Reference, Transfer};
+use heronfield_protocol::{Command, Detail, Transfer};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::SharedGateway;
 use super::problem::Problem;
-use super::values::{AccountNumber, CurrencyCode, Decimal, FieldError, Id, Time};
-use super::writes::{WriteResult, execute_write, parse_write_id};
+use super::values::{AccountNumber, CurrencyCode, Decimal, FieldError, Id, Time, parse_reference};
+use super::writes::{WriteResponse, WriteResult, execute_write, parse_write_id};
 use crate::execution::execute_in_order;
 
 const MAX_BATCH_LENGTH: usize = 10_000;
@@ -34,16 +34,25 @@ pub(super) struct TransferRequest {
 
 impl TransferRequest {
     fn parse_transfer(&self) -> Result<(WriteId, Transfer<'_>), FieldError> {
-        let transfer = Transfer {
-            debit_account: self.debit_account.0,
-            credit_account: self.credit_account.0,
-            amount: self.amount.to_amount(&self.currency)?,
-            currency: Some(self.currency.0),
-            reference: Reference::new(&self.reference)
-                .map_err(|error| FieldError::new("reference", error))?,
-        };
+        let accounts = [&self.debit_account, &self.credit_account];
+        let transfer = build_transfer(accounts, &self.amount, &self.currency, &self.reference)?;
         Ok((parse_write_id(&self.id, &self.created_at)?, transfer))
     }
+}
+
+fn build_transfer<'a>(
+    [debit_account, credit_account]: [&AccountNumber; 2],
+    amount: &Decimal,
+    currency: &CurrencyCode,
+    reference: &'a str,
+) -> Result<Transfer<'a>, FieldError> {
+    Ok(Transfer {
+        debit_account: debit_account.0,
+        credit_account: credit_account.0,
+        amount: amount.to_amount(currency)?,
+        currency: Some(currency.0),
+        reference: parse_reference(reference)?,
+    })
 }
 
 /// Transfer money.
@@ -52,7 +61,7 @@ impl TransferRequest {
 pub(super) async fn create_transfer(
     State(gateway): SharedGateway,
     Json(request): Json<TransferRequest>,
-) -> Result<Json<WriteResult>, Problem> {
+) -> WriteResponse {
     let (write_id, transfer) = request.parse_transfer()?;
     execute_write(&gateway.client, write_id, Command::Transfer(transfer)).await
 }
@@ -120,17 +129,30 @@ impl LookupQuery {
     }
 }
 
-/// The terms of a recorded transfer.
-#[derive(Serialize, ToSchema)]
+/// The terms of a transfer.
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub(super) struct TransferTerms {
     debit_account: AccountNumber,
     credit_account: AccountNumber,
     amount: Decimal,
     currency: CurrencyCode,
+    /// Text for the receiver, at most 175 bytes of UTF-8.
+    #[serde(default)]
+    #[schema(max_length = 175)]
     reference: String,
 }
 
 impl TransferTerms {
+    pub(super) fn parse_transfer(&self) -> Result<Transfer<'_>, FieldError> {
+        build_transfer(
+            [&self.debit_account, &self.credit_account],
+            &self.amount,
+            &self.currency,
+            &self.reference,
+        )
+    }
+
     /// Returns `None` for a transfer that named no currency and no existing debit account.
     pub(super) fn from_transfer(transfer: &Transfer) -> Option<Self> {
         let currency = transfer.currency?;
@@ -149,7 +171,7 @@ impl TransferTerms {
 pub(super) struct RecordedWrite {
     write: WriteResult,
     executed_at: Time,
-    /// The terms, if the write is a transfer.
+    /// The terms, if the write is a transfer or created a hold.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     transfer: Option<TransferTerms>,

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::fmt;
 
-use heronfield_protocol::{Amount, Timestamp};
+use heronfield_protocol::{Amount, Reference, Timestamp};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use utoipa::openapi::RefOr;
 use utoipa::openapi::schema::{ObjectBuilder, Schema, SchemaFormat, Type};
@@ -120,6 +120,11 @@ impl Decimal {
     pub(super) fn to_amount(&self, currency: &CurrencyCode) -> Result<Amount, FieldError> {
         Amount::parse_decimal(&self.0, currency.0).map_err(|error| FieldError::new("amount", error))
     }
+}
+
+/// Checks the value of the field `reference`.
+pub(super) fn parse_reference(text: &str) -> Result<Reference<'_>, FieldError> {
+    Reference::new(text).map_err(|error| FieldError::new("reference", error))
 }
 
 /// An invalid value in a request body.

@@ -4,7 +4,7 @@ use axum::Json;
 use axum::http::StatusCode;
 use heronfield_client::{CallResult, Client, WriteId};
 use heronfield_protocol::{Command, OperationId, Timestamp};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::problem::Problem;
@@ -37,6 +37,24 @@ impl WriteResult {
     }
 }
 
+/// The response to a single write.
+pub(super) type WriteResponse = Result<Json<WriteResult>, Problem>;
+
+/// A write that has no parameters beyond its path.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct WriteIdentity {
+    id: Id,
+    /// When `id` was first used. Required unless `id` is a UUIDv7; never change it in a retry.
+    created_at: Option<Time>,
+}
+
+impl WriteIdentity {
+    pub(super) fn parse_write_id(&self) -> Result<WriteId, FieldError> {
+        parse_write_id(&self.id, &self.created_at)
+    }
+}
+
 /// Combines the fields `id` and `created_at`.
 pub(super) fn parse_write_id(id: &Id, created_at: &Option<Time>) -> Result<WriteId, FieldError> {
     let write_id = WriteId::from_parts(id.0, created_at.as_ref().map(|time| time.0))
@@ -52,7 +70,7 @@ pub(super) async fn execute_write(
     client: &Client,
     write_id: WriteId,
     command: Command<'_>,
-) -> Result<Json<WriteResult>, Problem> {
+) -> WriteResponse {
     let answer = client.execute(write_id.build_write(command)).await;
     let write = WriteResult::from_answer(write_id.id, &answer);
     let problem = match answer {

@@ -1,0 +1,318 @@
+//! `heronfield gateway`. `.ci/gateway-checks` adds checks with outside tools.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::os::unix::fs::PermissionsExt;
+use std::process::{Child, Command, Stdio};
+
+use heronfield_client::WriteId;
+use serde_json::{Value, json};
+
+use crate::support::{PROGRAM, TestCluster};
+
+/// A running gateway, which is killed when dropped.
+struct Gateway {
+    process: Child,
+    agent: ureq::Agent,
+    url: String,
+    token: String,
+}
+
+impl Gateway {
+    fn start_gateway(cluster: &TestCluster, bank_id: u32, extra_options: &str) -> Self {
+        let arguments = format!(
+            "gateway --json --config bank-{bank_id}/bank.toml --listen 127.0.0.1:0 {extra_options}"
+        );
+        let mut process = Command::new(PROGRAM)
+            .current_dir(cluster.directory.get_root())
+            .args(arguments.split_whitespace())
+            .stdout(Stdio::piped())
+            .spawn()
+            .unwrap();
+        let line = BufReader::new(process.stdout.take().unwrap())
+            .lines()
+            .next();
+        let started: Value = serde_json::from_str(&line.unwrap().unwrap()).unwrap();
+        let token_path = cluster
+            .directory
+            .get_root()
+            .join(started["token_file"].as_str().unwrap());
+        assert_eq!(
+            fs::metadata(&token_path).unwrap().permissions().mode() & 0o777,
+            0o600
+        );
+        Self {
+            process,
+            agent: ureq::Agent::config_builder()
+                .http_status_as_error(false)
+                .proxy(None)
+                .build()
+                .into(),
+            url: started["url"].as_str().unwrap().to_owned(),
+            token: fs::read_to_string(token_path).unwrap().trim().to_owned(),
+        }
+    }
+
+    fn get_json(&self, path: &str) -> (u16, Value) {
+        let request = self.agent.get(format!("{}{path}", self.url));
+        parse_response(
+            request
+                .header("Authorization", format!("Bearer {}", self.token))
+                .call()
+                .unwrap(),
+        )
+    }
+
+    fn post_json(&self, path: &str, body: &Value) -> (u16, Value) {
+        let request = self
+            .agent
+            .post(format!("{}{path}", self.url))
+            .content_type("application/json");
+        let request = request
+            .header("Authorization", format!("Bearer {}", self.token))
+            .header("Expect", "100-continue");
+        parse_response(request.send(body.to_string()).unwrap())
+    }
+
+    /// Posts `body`, with a new id if it has none, and returns `ok` or the code of the problem.
+    fn post_write(&self, path: &str, mut body: Value) -> String {
+        body.as_object_mut()
+            .unwrap()
+            .entry("id")
+            .or_insert_with(generate_id);
+        let (status, response) = self.post_json(path, &body);
+        response[if status == 200 { "result" } else { "code" }]
+            .as_str()
+            .unwrap()
+            .to_owned()
+    }
+
+    fn read_account(&self, account_id: u64, field: &str) -> Value {
+        self.get_json(&format!("/v1/accounts/{account_id}")).1[field].take()
+    }
+}
+
+impl Drop for Gateway {
+    fn drop(&mut self) {
+        let _ = self.process.kill();
+        let _ = self.process.wait();
+    }
+}
+
+fn parse_response(mut response: ureq::http::Response<ureq::Body>) -> (u16, Value) {
+    let expected_type = if response.status().is_success() {
+        "application/json"
+    } else {
+        "application/problem+json"
+    };
+    assert_eq!(response.headers()["content-type"], expected_type);
+    let body = response.body_mut().read_to_vec().unwrap();
+    (
+        response.status().as_u16(),
+        serde_json::from_slice(&body).unwrap(),
+    )
+}
+
+fn generate_id() -> Value {
+    json!(WriteId::generate().id)
+}
+
+fn build_terms(debit_account: u64, credit_account: u64, amount: &str) -> Value {
+    json!({
+        "debit_account": debit_account.to_string(), "credit_account": credit_account.to_string(),
+        "amount": amount, "currency": "EUR",
+    })
+}
+
+fn set_field(mut object: Value, name: &str, value: impl Into<Value>) -> Value {
+    object[name] = value.into();
+    object
+}
+
+fn build_transfer(amount: &str) -> Value {
+    set_field(build_terms(1, 2, amount), "id", generate_id())
+}
+
+#[test]
+fn apply_once_through_two_gateways() {
+    let cluster = TestCluster::start_cluster("");
+    let [first, second] = [1, 1].map(|bank_id| Gateway::start_gateway(&cluster, bank_id, ""));
+    let transfer = build_transfer("12.50");
+    let expected =
+        json!({ "id": transfer["id"], "status": "applied", "result": "ok", "sequence": 1 });
+    assert_eq!(
+        first.post_json("/v1/transfers", &transfer),
+        (200, expected.clone())
+    );
+    assert_eq!(
+        second.post_json("/v1/transfers", &transfer),
+        (200, expected.clone())
+    );
+    assert_eq!(second.read_account(1, "balance"), "999999987.50");
+
+    let (_, record) = first.get_json(&format!(
+        "/v1/transfers/{}",
+        transfer["id"].as_str().unwrap()
+    ));
+    assert_eq!(
+        (&record["write"], &record["transfer"]["amount"]),
+        (&expected, &transfer["amount"])
+    );
+    let (status, problem) =
+        first.post_json("/v1/transfers", &set_field(transfer.clone(), "amount", "1"));
+    assert_eq!(
+        (status, &problem["code"], &problem["write"]["status"]),
+        (409, &json!("id_conflict"), &json!("rejected"))
+    );
+    assert_eq!(first.get_json("/v1/accounts/2").0, 403);
+
+    let batch =
+        json!({ "transfers": [build_transfer("1"), build_transfer("9000000000"), transfer] });
+    let (_, response) = first.post_json("/v1/transfer-batches", &batch);
+    let results = [0, 1, 2].map(|index| &response["results"][index]);
+    assert_eq!(
+        results.map(|result| result["result"].as_str().unwrap()),
+        ["ok", "insufficient_funds", "ok"]
+    );
+    assert_eq!(
+        results.map(|result| result["sequence"].as_u64().unwrap()),
+        [2, 3, 1]
+    );
+    assert_eq!(
+        first.get_json("/v1/positions/EUR").1["balance"],
+        "49999999986.50"
+    );
+}
+
+#[test]
+fn manage_accounts_and_holds() {
+    let cluster = TestCluster::start_cluster("");
+    let gateway = Gateway::start_gateway(&cluster, 1, "");
+    assert_eq!(
+        gateway.post_write(
+            "/v1/accounts",
+            json!({ "account_id": "900", "currency": "EUR" })
+        ),
+        "ok"
+    );
+    for (is_blocked, expected) in [(true, "account_blocked"), (false, "ok")] {
+        let blocks = json!({ "is_debit_blocked": false, "is_credit_blocked": is_blocked });
+        assert_eq!(gateway.post_write("/v1/accounts/900/blocks", blocks), "ok");
+        assert_eq!(
+            gateway.post_write("/v1/transfers", build_terms(1, 900, "4")),
+            expected
+        );
+    }
+    let [voided_path, posted_path] = ["1", "3"].map(|amount| {
+        let hold = json!({ "id": generate_id(), "transfer": build_terms(900, 2, amount), "timeout_seconds": 600 });
+        assert_eq!(gateway.post_write("/v1/holds", hold.clone()), "ok");
+        format!("/v1/holds/{}", hold["id"].as_str().unwrap())
+    });
+    assert_eq!(gateway.read_account(900, "held"), "4.00");
+    assert_eq!(gateway.get_json(&posted_path).1["amount"], "3.00");
+    assert_eq!(
+        gateway.post_write(&format!("{voided_path}/void"), json!({})),
+        "ok"
+    );
+
+    let posting = json!({ "id": generate_id(), "amount": "2", "currency": "JPY" });
+    for (currency, expected) in [("JPY", "invalid_request"), ("EUR", "ok"), ("EUR", "ok")] {
+        let posting = set_field(posting.clone(), "currency", currency);
+        assert_eq!(
+            gateway.post_write(&format!("{posted_path}/post"), posting),
+            expected
+        );
+    }
+    assert_eq!(gateway.get_json(&posted_path).0, 404);
+    assert_eq!(
+        gateway.post_write("/v1/transfers", build_terms(900, 1, "2")),
+        "ok"
+    );
+    assert_eq!(
+        gateway.post_write("/v1/accounts/900/close", json!({})),
+        "ok"
+    );
+    assert_eq!(gateway.read_account(900, "is_closed"), true);
+}
+
+#[test]
+fn settle_a_group_only_with_consent() {
+    let cluster = TestCluster::start_cluster("");
+    let [first, second] = [1, 2].map(|bank_id| Gateway::start_gateway(&cluster, bank_id, ""));
+    let hold_id = generate_id();
+    let legs = json!([
+        build_terms(1, 2, "5"),
+        set_field(build_terms(2, 5, "7"), "hold_id", hold_id.clone())
+    ]);
+    assert_eq!(
+        first.post_write("/v1/groups", json!({ "legs": legs })),
+        "consent_missing"
+    );
+
+    let hold = json!({ "id": hold_id, "timeout_seconds": 600, "group_legs": legs });
+    for (amount, expected) in [("8", "invalid_request"), ("7", "ok")] {
+        assert_eq!(
+            second.post_write(
+                "/v1/holds",
+                set_field(hold.clone(), "transfer", build_terms(2, 5, amount))
+            ),
+            expected
+        );
+    }
+    assert_eq!(
+        first.post_write("/v1/groups", json!({ "legs": legs })),
+        "ok"
+    );
+    assert_eq!(second.read_account(2, "balance"), "999999998.00");
+}
+
+#[test]
+fn refuse_invalid_requests_without_the_ledger() {
+    let cluster = TestCluster::init_cluster("");
+    let mut gateway = Gateway::start_gateway(&cluster, 1, "");
+    for (field, value, expected_detail) in [
+        ("amount", json!(12.5), "amount: invalid type"),
+        ("amount", json!("1,250"), "amount: invalid value"),
+        ("amount", json!("0.001"), "decimal places of EUR"),
+        (
+            "id",
+            json!("6d0f8a52-1c3e-4b7a-8e94-2f5a7c1d9b38"),
+            "created_at is required",
+        ),
+        (
+            "reference",
+            json!("é".repeat(100)),
+            "reference has 200 bytes",
+        ),
+        ("referense", json!(""), "unknown field"),
+    ] {
+        let batch = json!({ "transfers": [build_transfer("1"), set_field(build_transfer("1"), field, value)] });
+        let (status, problem) = gateway.post_json("/v1/transfer-batches", &batch);
+        let detail = problem["detail"].as_str().unwrap();
+        assert!(
+            status == 422 && detail.contains("transfers[1]") && detail.contains(expected_detail),
+            "{problem}"
+        );
+    }
+    assert_eq!(
+        gateway
+            .post_json("/v1/transfers", &json!("x".repeat(9 << 20)))
+            .0,
+        413
+    );
+    assert_eq!(gateway.get_json("/v1/unknown").0, 404);
+    assert_eq!(gateway.get_json("/openapi.json").0, 200);
+    gateway.token.push('0');
+    assert_eq!(gateway.get_json("/openapi.json").0, 401);
+}
+
+#[test]
+fn report_an_unknown_outcome_without_a_quorum() {
+    let cluster = TestCluster::init_cluster("");
+    let gateway = Gateway::start_gateway(&cluster, 1, "--timeout 0.2");
+    let (status, problem) = gateway.post_json("/v1/transfers", &build_transfer("1"));
+    assert_eq!(
+        (status, &problem["write"]["status"]),
+        (504, &json!("unknown"))
+    );
+}

@@ -1,0 +1,154 @@
+//! `heronfield submit`.
+
+use std::fmt::Write;
+use std::fs;
+
+use heronfield_protocol::{Amount, Currency};
+use rustix::process::Signal;
+use serde_json::json;
+
+use crate::support::{BackgroundCommand, OPENING_BALANCE, TestCluster, run_command, wait_until};
+
+const TRANSFERS: &str = include_str!("../../../gateway/tests/fixtures/transfers.csv");
+const PACS_008: &str = include_str!("../../../gateway/tests/fixtures/pacs.008.xml");
+const PACS_028: &str = include_str!("../../../gateway/tests/fixtures/pacs.028.xml");
+
+fn write_file(cluster: &TestCluster, name: &str, content: &str) {
+    fs::write(cluster.directory.get_root().join(name), content).unwrap();
+}
+
+fn read_file(cluster: &TestCluster, name: &str) -> String {
+    fs::read_to_string(cluster.directory.get_root().join(name)).unwrap()
+}
+
+fn format_balance(change: i64) -> String {
+    Amount(OPENING_BALANCE + change).format_decimal(Currency::EUR)
+}
+
+/// Returns the text of every element `name` in `document`.
+fn list_values<'a>(document: &'a str, name: &str) -> Vec<&'a str> {
+    let tag = format!("<{name}>");
+    let remainders = document.split(&tag).skip(1);
+    remainders
+        .map(|text| text.split('<').next().unwrap())
+        .collect()
+}
+
+#[test]
+fn parse_without_configuration() {
+    let directory = tempfile::tempdir().unwrap();
+    fs::write(directory.path().join("transfers.csv"), TRANSFERS).unwrap();
+    let listing = run_command(directory.path(), "submit transfers.csv --dry-run").expect_success();
+    let expected = json!({
+        "id": "083f3618-cb13-8850-9ed3-a8de3936ed72", "created_at": "2026-12-15T09:30:00Z",
+        "debit_account": 1, "credit_account": 2, "amount": "1250.50", "currency": "EUR", "reference": "Café, thé",
+    });
+    assert_eq!(listing["transfers"][0], expected);
+}
+
+#[test]
+fn send_nothing_from_an_invalid_file() {
+    let cluster = TestCluster::start_cluster("");
+    for (last_row, expected_message) in [
+        (
+            "b,2026-12-15,1,2,\"1,250\"",
+            "row 3, column amount: \"1,250\" is ambiguous",
+        ),
+        ("b,2026-12-15,1,2,0.001", "row 3, column amount"),
+        (
+            "b,2026-12-15,2,1,1",
+            "row 3, column debit_account: 2 is not an account of this bank",
+        ),
+        (
+            "b,2126-12-15,1,2,1",
+            "row 3, column created_at: 2126-12-15T00:00:00Z is in the future",
+        ),
+    ] {
+        let text = format!(
+            "id,created_at,debit_account,credit_account,amount\na,2026-12-15,1,2,1\n{last_row}"
+        );
+        write_file(&cluster, "invalid.csv", &text);
+        cluster
+            .run_command("submit invalid.csv --config bank-1/bank.toml")
+            .expect_failure(expected_message);
+    }
+    assert_eq!(cluster.read_balance(2), format_balance(0));
+}
+
+#[test]
+fn pay_once_after_an_interruption() {
+    const ROW_COUNT: i64 = 30_000;
+    let cluster = TestCluster::start_cluster("--rtt-ms 40");
+    let mut text = String::from("id,created_at,debit_account,credit_account,amount\n");
+    (0..ROW_COUNT).for_each(|index| writeln!(text, "row-{index},2026-12-15,1,2,0.01").unwrap());
+    write_file(&cluster, "large.csv", &text);
+
+    let arguments = "submit large.csv --config bank-1/bank.toml";
+    let interrupted = BackgroundCommand::start_program(cluster.directory.get_root(), arguments);
+    wait_until("some rows are applied", || {
+        cluster.read_balance(2) != format_balance(0)
+    });
+    interrupted.send_signal(Signal::KILL);
+
+    let mut result_files = Vec::new();
+    for _ in 0..2 {
+        assert_eq!(
+            cluster.run_command(arguments).expect_success()["applied_count"],
+            ROW_COUNT
+        );
+        assert_eq!(cluster.read_balance(2), format_balance(ROW_COUNT));
+        result_files.push(read_file(&cluster, "large.csv.results.csv"));
+    }
+    assert_eq!(result_files[0], result_files[1]);
+    let sequences = result_files[0]
+        .lines()
+        .skip(1)
+        .map(|line| line.rsplit(',').next().unwrap().parse::<u64>().unwrap());
+    assert!(
+        sequences.is_sorted(),
+        "the rows were not applied in file order"
+    );
+}
+
+#[test]
+fn answer_payments_and_status_requests() {
+    let cluster = TestCluster::start_cluster("");
+    write_file(&cluster, "payments.xml", PACS_008);
+    for _ in 0..2 {
+        cluster
+            .run_command("submit payments.xml --config bank-1/bank.toml")
+            .expect_failure("2 of 4 transfers were rejected");
+        let report = read_file(&cluster, "payments.xml.pacs.002.xml");
+        assert_eq!(
+            list_values(&report, "TxSts"),
+            ["ACSC", "ACSC", "RJCT", "RJCT"]
+        );
+        assert_eq!(list_values(&report, "Cd"), ["AM04", "CNOR"]);
+        assert_eq!(
+            [2, 5].map(|account_id| cluster.read_balance(account_id)),
+            [125_050, 1225].map(format_balance)
+        );
+    }
+    write_file(&cluster, "request.xml", PACS_028);
+    cluster
+        .run_command("submit request.xml --config bank-1/bank.toml --results report.xml")
+        .expect_failure("is unknown");
+    assert_eq!(
+        list_values(&read_file(&cluster, "report.xml"), "TxSts"),
+        ["ACSC", "ACSC", "RJCT", "PDNG"]
+    );
+}
+
+#[test]
+fn report_pending_without_a_quorum() {
+    let cluster = TestCluster::init_cluster("");
+    write_file(&cluster, "payments.xml", PACS_008);
+    cluster
+        .run_command("submit payments.xml --config bank-1/bank.toml --timeout 0.2")
+        .expect_failure("3 of 4 transfers is unknown");
+    let report = read_file(&cluster, "payments.xml.pacs.002.xml");
+    assert_eq!(
+        list_values(&report, "TxSts"),
+        ["PDNG", "PDNG", "PDNG", "RJCT"]
+    );
+}

@@ -1,0 +1,53 @@
+"""Calls the gateway at $URL through a client generated from its OpenAPI document."""
+
+import os
+from datetime import UTC, datetime
+from decimal import Decimal
+from uuid import uuid4
+
+from gateway_client import AuthenticatedClient, models
+from gateway_client.api.accounts import get_account
+from gateway_client.api.transfers import (
+    create_transfer,
+    create_transfer_batch,
+    get_transfer,
+)
+
+client = AuthenticatedClient(os.environ["URL"], os.environ["TOKEN"])
+
+
+def build_transfer(amount: str) -> models.TransferRequest:
+    return models.TransferRequest(
+        id=uuid4(),
+        created_at=datetime.now(UTC),
+        debit_account="1",
+        credit_account="2",
+        amount=amount,
+        currency="EUR",
+    )
+
+
+def read_balance() -> Decimal:
+    account = get_account.sync("1", client=client)
+    assert isinstance(account, models.Account), account
+    return Decimal(account.balance)
+
+
+opening_balance = read_balance()
+transfer = build_transfer("1.25")
+result = create_transfer.sync(client=client, body=transfer)
+assert isinstance(result, models.WriteResult), result
+assert result.status == models.WriteStatus.APPLIED, result
+
+record = get_transfer.sync(transfer.id, client=client)
+assert isinstance(record, models.RecordedWrite) and record.write == result, record
+
+problem = create_transfer.sync(client=client, body=build_transfer("9000000000000"))
+assert isinstance(problem, models.Problem), problem
+assert problem.code == "insufficient_funds", problem
+
+batch = models.BatchRequest([transfer, build_transfer("2")])
+batch_result = create_transfer_batch.sync(client=client, body=batch)
+assert isinstance(batch_result, models.BatchResult), batch_result
+assert batch_result.results[0] == result, batch_result
+assert read_balance() == opening_balance - Decimal("3.25")

@@ -394,6 +394,7 @@ impl OrderingStage {
             let matched = feed.get_matched();
             matched.is_some_and(|matched| matched.number >= self.required_checkpoint_number)
                 && lag <= self.config.window_block_count
+                && feed.get_next_height() >= self.consensus.get_tail_start_height()
         })
     }
 

@@ -93,6 +93,7 @@ impl SimulatedDisk {
         let mut state = self.state.lock();
         state.process_number += 1;
         state.locked_paths.clear();
+        state.tree.close_handles();
         state.operations_until_crash = None;
         state.has_crashed = false;
     }
@@ -154,7 +155,7 @@ impl SimulatedDisk {
         self.state.lock().tree.list_files(directory)
     }
 
-    /// Returns whether a power loss could change the contents of a file below `directory`.
+    /// Returns whether a power loss could change the contents of an open file below `directory`.
     pub fn has_unsynced_writes(&self, directory: &Path) -> bool {
         self.state.lock().tree.has_unsynced_writes(directory)
     }
@@ -184,6 +185,7 @@ impl SimulatedDisk {
     pub fn take_snapshot(&self) -> DiskSnapshot {
         let state = &mut *self.state.lock();
         let mut tree = state.tree.clone();
+        tree.close_handles();
         tree.lose_power(PowerLoss::KeepAll, &mut state.random);
         DiskSnapshot(tree)
     }

@@ -187,6 +187,12 @@ impl Tree {
         file_ids.map(|file_id| self.get_file_length(file_id)).sum()
     }
 
+    pub fn close_handles(&mut self) {
+        for inode in self.files.values_mut() {
+            inode.handle_count = 0;
+        }
+    }
+
     pub fn lose_power(&mut self, power_loss: PowerLoss, random: &mut impl Rng) {
         for directory in &mut self.directories {
             let probability = power_loss.draw_survival_probability(random);
@@ -198,7 +204,6 @@ impl Tree {
             directory.cached_entries = directory.synced_entries.clone();
         }
         for inode in self.files.values_mut() {
-            inode.handle_count = 0;
             inode.contents.lose_power(power_loss, random);
         }
         self.collect_unreachable_files();
@@ -206,7 +211,10 @@ impl Tree {
 
     fn has_unsynced_writes_below(&self, node: Node) -> bool {
         match node {
-            Node::File(file_id) => self.files[&file_id].contents.has_unsynced_changes(),
+            Node::File(file_id) => {
+                let inode = &self.files[&file_id];
+                inode.handle_count > 0 && inode.contents.has_unsynced_changes()
+            }
             Node::Directory(directory_index) => {
                 let mut children = self.directories[directory_index].cached_entries.values();
                 children.any(|&child| self.has_unsynced_writes_below(child))

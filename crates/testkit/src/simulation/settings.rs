@@ -8,6 +8,8 @@ use heronfield_storage::WalConfig;
 
 use super::random::Random;
 
+const MAX_SEGMENTS_PER_SECOND: f64 = 25.0;
+
 /// Everything about a simulated cluster that is fixed at its start.
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -99,15 +101,13 @@ impl Settings {
         }
     }
 
-    /// Draws every setting independently, so that seeds differ in kind and not only in timing.
+    /// Draws the settings at random, so that seeds differ in kind and not only in timing.
     pub(super) fn draw_settings(random: &mut Random) -> Self {
         let mut settings = Self::new(random.draw_item(&[4, 4, 7]));
         settings.draw_workload(random);
+        settings.draw_latencies(random);
         settings.draw_limits(random);
-        settings.max_link_delay = Duration::from_micros(random.draw_item(&[200, 5_000, 35_000]));
-        settings.jitter = Duration::from_micros(random.draw_item(&[100, 5_000, 20_000]));
-        settings.max_stage_latency = Duration::from_micros(random.draw_item(&[50, 500, 4_000]));
-        settings.max_sync_latency = Duration::from_micros(random.draw_item(&[200, 2_000, 10_000]));
+        settings.draw_transfer_limits(random);
         settings
     }
 
@@ -120,28 +120,42 @@ impl Settings {
         self.call_timeout = Duration::from_secs(random.draw_item(&[3, 600, 600]));
     }
 
+    fn draw_latencies(&mut self, random: &mut Random) {
+        self.max_link_delay = Duration::from_micros(random.draw_item(&[200, 5_000, 35_000]));
+        self.jitter = Duration::from_micros(random.draw_item(&[100, 5_000, 20_000]));
+        self.max_stage_latency = Duration::from_micros(random.draw_item(&[50, 500, 4_000]));
+        self.max_sync_latency = Duration::from_micros(random.draw_item(&[200, 2_000, 10_000]));
+    }
+
     fn draw_limits(&mut self, random: &mut Random) {
-        let calls_per_round = self.bank_count as u64 * self.max_calls_per_submission.div_ceil(2);
-        let calls_per_second = calls_per_round as f64 / self.call_interval.as_secs_f64();
         let parameters = &mut self.parameters;
         parameters.checkpoint_operation_count = random.draw_item(&[1, 32, 128, 4096]);
         parameters.checkpoint_interval_us = random.draw_item(&[200_000, 1_000_000]);
         parameters.checkpoint_block_count = random.draw_item(&[4, 16, 64]);
-        let mut segment_sizes = vec![4, 16, 64, 256];
-        // State transfer and history syncs handle a bounded number of segments per round trip, so
-        // they could never keep up with a load that seals many more than 25 segments per second.
-        segment_sizes.retain(|&record_count| 25.0 * record_count as f64 >= calls_per_second);
-        parameters.segment_record_count = random.draw_item(&segment_sizes);
         parameters.retention_bytes = random.draw_item(&[4 << 10, 16 << 10, 48 << 10, 256 << 10]);
         parameters.min_retention_us = random.draw_item(&[0, 0, 2_000_000]);
         self.consensus.window_block_count = random.draw_item(&[2, 4, 16]);
-        self.consensus.tail_bytes = random.draw_item(&[1 << 10, 16 << 10, 1 << 20]);
         self.consensus.in_flight_bytes = random.draw_item(&[40 << 10, 1 << 20]);
         self.wal.segment_size = random.draw_item(&[16 << 10, 128 << 10]);
         self.history_cache_bytes = random.draw_item(&[0, 4 << 10, 1 << 20]);
         self.scrub_bytes_per_second = random.draw_item(&[0, 20_000, 200_000]);
         self.removal_delay = Duration::from_millis(random.draw_item(&[100, 2_000]));
         self.has_archive = random.draw_bool(0.5);
+    }
+
+    /// Draws the two sizes below which no state transfer can catch up with the load.
+    fn draw_transfer_limits(&mut self, random: &mut Random) {
+        let request_rate = self.bank_count as f64 / self.call_interval.as_secs_f64();
+        let call_rate = request_rate * self.max_calls_per_submission.div_ceil(2) as f64;
+        // A transfer fetches a bounded number of segments per round trip.
+        let mut segment_sizes = vec![4, 16, 64, 256];
+        segment_sizes.retain(|&size| call_rate / size as f64 <= MAX_SEGMENTS_PER_SECOND);
+        self.parameters.segment_record_count = random.draw_item(&segment_sizes);
+        // The tail must hold the blocks that commit during the last round of a transfer.
+        let block_byte_rate = 3_000.0 + 700.0 * request_rate + 140.0 * call_rate;
+        let step_time = self.max_link_delay + self.max_stage_latency + self.max_sync_latency;
+        let tail_time = (Duration::from_millis(50) + 8 * step_time) * random.draw_item(&[1, 3, 50]);
+        self.consensus.tail_bytes = (block_byte_rate * tail_time.as_secs_f64()) as usize;
     }
 
     /// Returns f.

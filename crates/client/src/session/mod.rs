@@ -417,6 +417,22 @@ impl<Token> Session<Token> {
         now: Now,
         actions: &mut Vec<Action<Token>>,
     ) -> Request {
+        let request = self.sign_request(payload, operation_count, now);
+        actions.extend(
+            self.connected_replicas
+                .iter()
+                .map(|&replica| Action::Send(replica, request.clone())),
+        );
+        request
+    }
+
+    /// Signs `payload`, which must fit in a request, under the next nonce.
+    pub(crate) fn sign_request(
+        &mut self,
+        payload: &[u8],
+        operation_count: usize,
+        now: Now,
+    ) -> Request {
         let header = RequestHeader {
             bank_id: self.bank_id,
             public_key: self.public_key,
@@ -428,14 +444,8 @@ impl<Token> Session<Token> {
             operation_count: operation_count as u16,
         };
         self.request_count += 1;
-        let request = Request::sign(header, payload, self.cluster.cluster_id, &self.key)
-            .expect("the queue keeps a batch within the request limits");
-        actions.extend(
-            self.connected_replicas
-                .iter()
-                .map(|&replica| Action::Send(replica, request.clone())),
-        );
-        request
+        Request::sign(header, payload, self.cluster.cluster_id, &self.key)
+            .expect("the payload is within the request limits")
     }
 }
 

@@ -12,7 +12,7 @@ mod subscriptions;
 use std::ops::Range;
 
 use bytes::Bytes;
-use heronfield_protocol::{AccountId, Amount, BankId, FormatError, Record};
+use heronfield_protocol::{AccountId, Amount, BankId, FormatError, Receipt, Record};
 pub use index::build_activity_index;
 pub use job::PageJob;
 pub(crate) use job::ReadPosition;
@@ -33,6 +33,11 @@ pub trait PageSource {
 
     /// Reports that an activity index failed its checksum and should be rebuilt.
     fn discard_activity_index(&self, _segment_number: u64) {}
+
+    /// Returns the receipt of a record, or `None` if this replica cannot prove it.
+    fn build_receipt(&self, _record_index: u64) -> Result<Option<Receipt>, Self::Error> {
+        Ok(None)
+    }
 }
 
 /// Why this replica cannot answer a query. Others still can.

@@ -61,12 +61,20 @@ pub enum ActivityQuery {
         /// How long pages are sent, at most [`MAX_SUBSCRIPTION_US`].
         duration_us: u64,
     },
+    /// Gets the [`Receipt`](crate::Receipt) of a record that the bank may see; otherwise `not_found`.
+    ///
+    /// Each replica uses its newest certificate, so their receipts differ. One valid one is enough.
+    GetReceipt {
+        /// The index of the record, from a look-up or a page.
+        record_index: u64,
+    },
 }
 
 implement_compact_enum!(<'a> ActivityQuery {
     0 => FindRange { account_id, from, to },
     1 => ReadPage { account_id, start_index, end_index, max_entry_count },
     2 => Subscribe { interval_us, duration_us },
+    3 => GetReceipt { record_index },
 });
 
 impl ActivityQuery {
@@ -74,7 +82,7 @@ impl ActivityQuery {
     pub fn get_account_id(&self) -> Option<AccountId> {
         match *self {
             Self::FindRange { account_id, .. } | Self::ReadPage { account_id, .. } => account_id,
-            Self::Subscribe { .. } => None,
+            Self::Subscribe { .. } | Self::GetReceipt { .. } => None,
         }
     }
 }

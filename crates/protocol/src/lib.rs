@@ -22,6 +22,7 @@ pub mod operation;
 pub mod outcome;
 pub mod peer_message;
 pub mod pipeline;
+pub mod receipt;
 pub mod record;
 pub mod request;
 pub mod state_summary;
@@ -49,6 +50,7 @@ pub use operation::{
 pub use outcome::{AccountState, Detail, HoldState, Outcome, ResultCode, StoredWrite};
 pub use peer_message::PeerMessage;
 pub use pipeline::{CommittedBlock, StateCommand, StateEvent};
+pub use receipt::{Receipt, ReceiptError};
 pub use record::{Event, Movement, Posting, Record, ReleaseReason, WriteEvent};
 pub use request::{Request, RequestHeader, VerifiedRequest};
 pub use state_summary::{ImageRef, StateSummary};

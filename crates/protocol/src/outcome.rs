@@ -12,11 +12,11 @@ use crate::compact::{
     Compact, FormatError, implement_compact_enum, implement_compact_struct, require_end,
 };
 use crate::{
-    AccountId, Amount, BankId, Currency, Digest, HistoryRange, OperationId, Page, Timestamp,
-    Transfer,
+    AccountId, Amount, BankId, Currency, Digest, HistoryRange, OperationId, Page, Receipt,
+    Timestamp, Transfer,
 };
 
-/// An upper bound on the encoded size of one outcome, other than a [`Page`].
+/// An upper bound on the encoded size of one outcome, other than a [`Page`] or a [`Receipt`].
 pub const MAX_OUTCOME_BYTES: usize = 256;
 
 /// The answer to one operation.
@@ -59,8 +59,10 @@ pub enum Detail {
     Position(i128),
     /// The answer to [`ActivityQuery::FindRange`](crate::ActivityQuery::FindRange).
     Range(Box<HistoryRange>),
-    /// The answer to the other [queries](crate::ActivityQuery).
+    /// The answer to a [query](crate::ActivityQuery) that reads or subscribes to pages.
     Page(Box<Page>),
+    /// The answer to [`ActivityQuery::GetReceipt`](crate::ActivityQuery::GetReceipt).
+    Receipt(Box<Receipt>),
 }
 
 implement_compact_enum!(<'a> Detail {
@@ -71,6 +73,7 @@ implement_compact_enum!(<'a> Detail {
     4 => Position(minor_units),
     5 => Range(range),
     6 => Page(page),
+    7 => Receipt(receipt),
 });
 
 /// An account as its bank sees it.

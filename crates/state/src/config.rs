@@ -24,6 +24,9 @@ pub struct StateConfig {
     pub serve_bytes_per_second: u64,
     /// The limit on re-reading files to find damage. Zero disables scrubbing.
     pub scrub_bytes_per_second: u64,
+    /// The limit on reading segments to index them for statements. With zero, a query that needs an
+    /// index builds it.
+    pub index_bytes_per_second: u64,
     /// The size of the newest records that stay in memory after they are written.
     pub history_cache_bytes: u64,
     /// The shortest time between two writes of the certificate file.
@@ -53,6 +56,7 @@ impl StateConfig {
             image_bytes_per_second: 100_000_000,
             serve_bytes_per_second: 200_000_000,
             scrub_bytes_per_second: 4_000_000,
+            index_bytes_per_second: 10_000_000,
             history_cache_bytes: 32 << 20,
             certificate_interval: Duration::from_millis(250),
             removal_delay: Duration::from_secs(2),

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use heronfield_ledger::HashSeed;
+use heronfield_protocol::merkle::MerkleTree;
 use heronfield_protocol::{
     Checkpoint, Committee, Genesis, ImageRef, Parameters, ReplicaIndex, StateSummary,
 };
@@ -33,6 +34,8 @@ pub struct Context {
     pub images: RwLock<BTreeMap<ImageRef, Arc<ImageLayout>>>,
     /// The newest certified state whose sealed roots are in `history`.
     pub certified: RwLock<Option<Arc<CertifiedState>>>,
+    /// The last result of [`Self::get_sealed_tree`].
+    sealed_tree: RwLock<Arc<MerkleTree>>,
 }
 
 impl Context {
@@ -51,6 +54,7 @@ impl Context {
             directory,
             images: RwLock::default(),
             certified: RwLock::default(),
+            sealed_tree: RwLock::default(),
             config,
         }
     }
@@ -66,6 +70,21 @@ impl Context {
             .get_certified()
             .map_or(0, |state| state.summary.record_count);
         self.geometry.get_segment_number(record_count)
+    }
+
+    /// Returns the tree above the first `sealed_count` segments, if they are all certified.
+    pub fn get_sealed_tree(&self, sealed_count: u64) -> Option<Arc<MerkleTree>> {
+        let cached = Arc::clone(&self.sealed_tree.read());
+        if cached.get_level(0).len() as u64 == sealed_count {
+            return Some(cached);
+        }
+        if sealed_count > self.get_certified_segment_count() {
+            return None;
+        }
+        let roots = self.history.get_sealed_roots(0..sealed_count as usize)?;
+        let tree = Arc::new(MerkleTree::new(roots));
+        *self.sealed_tree.write() = Arc::clone(&tree);
+        Some(tree)
     }
 
     /// Returns segment `number` of the state with `summary`, whose sealed roots must be known.

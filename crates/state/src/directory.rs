@@ -5,6 +5,7 @@
 //! | `checkpoint` | The newest stored certificate and its summary, checksummed |
 //! | `segment-roots` | The 32-byte root of every sealed segment since genesis |
 //! | `segment-N.v1` | The records of segment N, one after the other |
+//! | `index-N.v1` | Derived from segment N, for statements; rebuilt when needed |
 //! | `image-N.v1` | The chunks of the tables after N records |
 //!
 //! A process modifies in place only files that it created itself: everything else is replaced by a
@@ -35,6 +36,8 @@ pub enum StateFile {
     Segment(u64),
     /// In the archive: a segment that left the state before it was complete and verified.
     PartialSegment(u64),
+    /// The derived index of a sealed segment.
+    Index(u64),
     /// A base image, by its record count.
     Image(u64),
     /// A base image that is being written or fetched.
@@ -49,6 +52,7 @@ impl StateFile {
             Self::SegmentRoots => "segment-roots".into(),
             Self::Segment(number) => format!("segment-{number:010}.v{FORMAT_VERSION}"),
             Self::PartialSegment(number) => Self::Segment(number).get_name() + ".partial",
+            Self::Index(number) => format!("index-{number:010}.v{FORMAT_VERSION}"),
             Self::Image(count) => format!("image-{count:015}.v{FORMAT_VERSION}"),
             Self::PartialImage(count) => Self::Image(count).get_name() + ".partial",
         }
@@ -63,6 +67,7 @@ impl StateFile {
             Self::SegmentRoots,
             Self::Segment(number),
             Self::PartialSegment(number),
+            Self::Index(number),
             Self::Image(number),
             Self::PartialImage(number),
         ]

@@ -13,5 +13,5 @@ mod writer;
 pub use geometry::Geometry;
 pub use segment::{Segment, SegmentTarget};
 pub use segment_index::{SegmentIndex, compute_segment_root, skip_records};
-pub use store::{HistoryStore, ReadError};
+pub use store::{HistoryStore, ReadError, read_verified_records};
 pub use writer::HistoryWriter;

@@ -4,7 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use heronfield_ledger::{HistoryIndex, Tables};
+use heronfield_ledger::{HistoryIndex, PageJob, Tables};
 use heronfield_protocol::{BlockRef, Height, StateSummary, Timestamp};
 
 use crate::certified::CertifiedState;
@@ -39,8 +39,12 @@ pub enum Message {
     WriteImage(NewImage),
     /// History ─► recovery: the synced state has matched a certificate.
     Matched(Arc<CertifiedState>),
-    /// Server ─► recovery: a file failed verification.
+    /// Server or query ─► recovery: a file failed verification.
     Damaged(StateFile),
+    /// Execution ─► query: ordered queries to answer.
+    Queries(Vec<PageJob>),
+    /// Execution ─► query: a generation has opened or closed, which cancels all queries.
+    SetLoaded(bool),
 }
 
 impl Message {

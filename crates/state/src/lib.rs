@@ -2,8 +2,8 @@
 //!
 //! ```text
 //! ordering ─► execution ─► checkpoint ─► history ─► recovery ◄─► peers ◄─► server
-//!                 ▲                                     │
-//!                 └──────────── loaded state ───────────┘
+//!               │  ▲                                    │
+//!     query ◄───┘  └─────────── loaded state ───────────┘
 //! ```
 //!
 //! The state moves along this ring. Recovery builds it from disk and from peers and passes it to
@@ -24,6 +24,7 @@ mod message;
 mod offline;
 mod opening;
 mod pacer;
+mod query;
 mod recovery;
 mod stage;
 mod stages;
@@ -61,6 +62,7 @@ pub fn build_stages(
         Box::new(stages::CheckpointStage::new(Arc::clone(&context))),
         Box::new(stages::HistoryStage::new(Arc::clone(&context))),
         Box::new(stages::RecoveryStage::new(Arc::clone(&context))),
-        Box::new(stages::ServerStage::new(context)),
+        Box::new(stages::ServerStage::new(Arc::clone(&context))),
+        Box::new(stages::QueryStage::new(context)),
     ]
 }

@@ -27,16 +27,19 @@ pub enum StageId {
     Recovery,
     /// Answers peers' transfer requests.
     Server,
+    /// Answers banks' statement, feed and receipt queries.
+    Query,
 }
 
 impl StageId {
     /// Every stage, in the order of [`crate::build_stages`] and of `stage_id as usize`.
-    pub const ALL: [Self; 5] = [
+    pub const ALL: [Self; 6] = [
         Self::Execution,
         Self::Checkpoint,
         Self::History,
         Self::Recovery,
         Self::Server,
+        Self::Query,
     ];
 
     /// Returns a name for threads and metrics.
@@ -47,6 +50,7 @@ impl StageId {
             Self::History => "history",
             Self::Recovery => "recovery",
             Self::Server => "state_server",
+            Self::Query => "query",
         }
     }
 }

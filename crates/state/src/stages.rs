@@ -1,13 +1,15 @@
-//! The five implementations of [`StateStage`](crate::StateStage).
+//! The implementations of [`StateStage`](crate::StateStage).
 
 mod checkpoint;
 mod execution;
 mod history;
+mod query;
 mod recovery;
 mod server;
 
 pub use checkpoint::CheckpointStage;
 pub use execution::ExecutionStage;
 pub use history::HistoryStage;
+pub use query::QueryStage;
 pub use recovery::RecoveryStage;
 pub use server::ServerStage;

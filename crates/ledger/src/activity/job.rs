@@ -36,6 +36,9 @@ enum Task {
         to: Option<Timestamp>,
     },
     ReadPage(Pager),
+    GetReceipt {
+        record_index: u64,
+    },
 }
 
 impl PageJob {
@@ -75,6 +78,28 @@ impl PageJob {
         }
     }
 
+    pub(crate) fn build_receipt_job(
+        address: ReplyAddress,
+        position: ReadPosition,
+        record_index: u64,
+    ) -> Self {
+        Self {
+            address,
+            position,
+            task: Task::GetReceipt { record_index },
+        }
+    }
+
+    /// Returns how many records a stable certificate must cover before the job starts.
+    pub fn get_required_certified_count(&self) -> u64 {
+        match self.task {
+            Task::GetReceipt { record_index } if record_index < self.position.record_count => {
+                record_index + 1
+            }
+            _ => 0,
+        }
+    }
+
     /// Returns the bank that asked, so that banks can take turns.
     pub fn get_bank_id(&self) -> BankId {
         self.address.bank_id
@@ -94,6 +119,7 @@ impl PageJob {
         let sequence = self.position.sequence;
         let outcome = match self.compute_detail(source) {
             Ok(None) => return Ok(None),
+            Ok(Some(Detail::None)) => Outcome::new(ResultCode::NotFound, sequence),
             Ok(Some(detail)) => Outcome {
                 result: ResultCode::Ok,
                 sequence,
@@ -105,6 +131,25 @@ impl PageJob {
             Err(error) => return Err(error),
         };
         Ok(Some(self.address.build_single_reply(outcome)))
+    }
+
+    /// Returns no detail if the record does not exist or the bank may not see it.
+    fn build_receipt<S: PageSource>(
+        &self,
+        source: &S,
+        record_index: u64,
+    ) -> Result<Detail, PageError<S::Error>> {
+        if record_index >= self.position.record_count {
+            return Ok(Detail::None);
+        }
+        let receipt = source
+            .build_receipt(record_index)
+            .map_err(PageError::Read)?;
+        let receipt = receipt.ok_or(PageError::Missing(record_index))?;
+        if !Record::decode_exact(&receipt.record)?.is_visible_to(self.address.bank_id) {
+            return Ok(Detail::None);
+        }
+        Ok(Detail::Receipt(Box::new(receipt)))
     }
 
     fn compute_detail<S: PageSource>(
@@ -136,6 +181,7 @@ impl PageJob {
                 };
                 Ok(Some(Detail::Range(Box::new(range))))
             }
+            Task::GetReceipt { record_index } => self.build_receipt(source, record_index).map(Some),
             Task::ReadPage(ref mut pager) => {
                 if !pager.is_complete() {
                     pager.read_segment(source)?;

@@ -120,6 +120,9 @@ impl<'a> Recorder<'a> {
                 start_index..end_index,
                 max_entry_count,
             ),
+            ActivityQuery::GetReceipt { record_index } => {
+                PageJob::build_receipt_job(address, position, record_index)
+            }
             ActivityQuery::Subscribe {
                 interval_us,
                 duration_us,

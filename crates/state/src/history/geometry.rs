@@ -39,6 +39,11 @@ impl Geometry {
         (FAN_OUT as u64).pow(self.segment_height as u32)
     }
 
+    /// Returns the number of pages in a sealed segment.
+    pub fn get_page_count(self) -> usize {
+        (self.get_segment_size() / self.get_page_size()) as usize
+    }
+
     /// Returns the number of the segment that holds `record_index`. For a record count, that is the
     /// number of sealed segments.
     pub fn get_segment_number(self, record_index: u64) -> u64 {

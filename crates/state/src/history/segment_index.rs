@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use heronfield_protocol::Digest;
 use heronfield_protocol::merkle::{compute_subtree_root, hash_leaves, hash_level};
-use heronfield_protocol::record::take_record;
+use heronfield_protocol::record::{MAX_RECORD_BYTES, take_record};
 
 use super::Geometry;
 
@@ -113,6 +113,44 @@ impl SegmentIndex {
     pub fn get_byte_range(&self, pages: Range<usize>) -> Range<usize> {
         let get_start = |page: usize| page.checked_sub(1).map_or(0, |last| self.page_ends[last]);
         get_start(pages.start) as usize..get_start(pages.end) as usize
+    }
+
+    /// Returns the size of a sealed segment's page table.
+    pub fn get_page_table_size(geometry: Geometry) -> usize {
+        geometry.get_page_count() * (size_of::<Digest>() + size_of::<u32>())
+    }
+
+    /// Returns the page hashes followed by the page ends.
+    pub fn encode_page_table(&self) -> Vec<u8> {
+        let ends = self.page_ends.iter().flat_map(|end| end.to_le_bytes());
+        self.page_hashes
+            .iter()
+            .flat_map(|hash| hash.0)
+            .chain(ends)
+            .collect()
+    }
+
+    /// Decodes the untrusted page table of a sealed segment.
+    pub fn decode_page_table(geometry: Geometry, bytes: &[u8]) -> Option<Self> {
+        let (hashes, ends) =
+            bytes.split_at_checked(geometry.get_page_count() * size_of::<Digest>())?;
+        let index = Self {
+            record_count: geometry.get_segment_size(),
+            page_hashes: hashes.as_chunks().0.iter().copied().map(Digest).collect(),
+            page_ends: ends
+                .as_chunks()
+                .0
+                .iter()
+                .copied()
+                .map(u32::from_le_bytes)
+                .collect(),
+            ..Self::new(geometry)
+        };
+        let max_byte_count = index.record_count as usize * MAX_RECORD_BYTES;
+        (index.page_ends.len() == index.page_hashes.len()
+            && index.page_ends.is_sorted()
+            && index.get_byte_count() <= max_byte_count)
+            .then_some(index)
     }
 
     /// Returns the root of the segment.

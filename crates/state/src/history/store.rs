@@ -75,6 +75,36 @@ impl HistoryStore {
         self.segments.read().get(&number).cloned()
     }
 
+    /// Returns the index of segment `number`, if it has at least `record_count` verified records.
+    pub fn get_covering_segment(
+        &self,
+        number: u64,
+        record_count: u64,
+    ) -> Result<Arc<SegmentIndex>, ReadError> {
+        let index = self.get_segment(number);
+        let index = index.filter(|index| record_count <= index.get_record_count());
+        index.ok_or(ReadError::Missing(number))
+    }
+
+    /// Returns the page hashes that segment `number` had when it held `record_count` records.
+    pub fn read_page_hashes(
+        &self,
+        number: u64,
+        record_count: u64,
+    ) -> Result<Vec<Digest>, ReadError> {
+        let geometry = self.geometry;
+        let index = self.get_covering_segment(number, record_count)?;
+        let full_page_count = (record_count / geometry.get_page_size()) as usize;
+        let mut hashes = index.get_page_hashes()[..full_page_count].to_vec();
+        let tail_count = record_count % geometry.get_page_size();
+        if tail_count > 0 {
+            let end = number * geometry.get_segment_size() + record_count;
+            let tail = self.read_records(end - tail_count..end)?;
+            hashes.extend(SegmentIndex::scan(geometry, &tail, tail_count).get_page_hashes());
+        }
+        Ok(hashes)
+    }
+
     /// Returns the number of the first verified segment at or after `number`.
     pub fn find_segment(&self, number: u64) -> Option<u64> {
         let segments = self.segments.read();
@@ -114,6 +144,20 @@ impl HistoryStore {
         match batch.and_then(|batch| batch.get_record(record_index)) {
             Some(record) => Ok(record),
             None => self.read_records(record_index..record_index + 1),
+        }
+    }
+
+    /// Like [`Self::read_records`], but also for records that are executed and not yet written.
+    pub fn read_executed_records(&self, indexes: Range<u64>) -> Result<Bytes, ReadError> {
+        match self.read_records(indexes.clone()) {
+            Err(ReadError::Missing(_)) => {
+                let mut bytes = Vec::new();
+                for record_index in indexes {
+                    bytes.extend_from_slice(&self.get_record(record_index)?);
+                }
+                Ok(bytes.into())
+            }
+            result => result,
         }
     }
 

@@ -49,7 +49,7 @@ impl Expiry {
         let (first_segment, first_image) = get_bounds(context, &summary);
         let mut files = context.directory.list_files()?;
         files.retain(|file| match *file {
-            StateFile::Segment(number) => number < first_segment,
+            StateFile::Segment(number) | StateFile::Index(number) => number < first_segment,
             StateFile::Image(count) | StateFile::PartialImage(count) => count < first_image,
             _ => false,
         });
@@ -80,15 +80,27 @@ fn get_bounds(context: &Context, summary: &StateSummary) -> (u64, u64) {
     (first_segment, summary.images[1].record_count)
 }
 
-/// Links `file` into `archive` if it is a segment. An incomplete one gets another name.
+/// Links `file` into `archive` if it is a segment or its index. An incomplete segment gets another name.
 fn archive_file(
     context: &Context,
     archive: &Directory,
     summary: &StateSummary,
     file: StateFile,
 ) -> Result<(), IoError> {
-    let StateFile::Segment(number) = file else {
-        return Ok(());
+    let number = match file {
+        StateFile::Segment(number) => number,
+        // The query stage may have discarded it since the directory was listed.
+        StateFile::Index(_) => {
+            let result = context.directory.share_file(file, archive, file);
+            return result.or_else(|error| {
+                if error.is_not_found() {
+                    Ok(())
+                } else {
+                    Err(error)
+                }
+            });
+        }
+        _ => return Ok(()),
     };
     let target = context
         .find_segment_target(summary, number)

@@ -97,6 +97,7 @@ impl ExecutionStage {
             checkpoint,
             certificate: state.certified.certificate.clone(),
         }));
+        actions.push(Message::SetLoaded(true).address_to(StageId::Query));
         actions.push(Message::Resume(state).address_to(StageId::Checkpoint));
     }
 
@@ -128,6 +129,7 @@ impl ExecutionStage {
             min_height: execution.height.get_next(),
         };
         actions.push(Message::Batch(batch).address_to(StageId::Checkpoint));
+        actions.push(Message::SetLoaded(false).address_to(StageId::Query));
         actions.push(Message::Suspend(suspension).address_to(StageId::Checkpoint));
     }
 
@@ -140,6 +142,7 @@ impl ExecutionStage {
             min_height,
         };
         actions.push(StateAction::Event(StateEvent::Unavailable));
+        actions.push(Message::SetLoaded(false).address_to(StageId::Query));
         actions.push(Message::Suspend(suspension).address_to(StageId::Checkpoint));
     }
 
@@ -190,6 +193,9 @@ impl Execution {
             let records = Bytes::from(output.records.into_boxed_slice());
             (context.history).push_recent(output.first_record_index, records.clone());
             self.interval.records.push(records);
+        }
+        if committed.should_reply && !output.page_jobs.is_empty() {
+            actions.push(Message::Queries(output.page_jobs).address_to(StageId::Query));
         }
         self.advance_interval(context, committed, actions);
         self.report_height(actions);

@@ -8,12 +8,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use heronfield_protocol::merkle::MerkleTree;
 use heronfield_protocol::{Now, ReplicaIndex, encode};
 
 use crate::context::Context;
 use crate::directory::StateFile;
-use crate::history::{ReadError, SegmentIndex};
+use crate::history::ReadError;
 use crate::internal::Message;
 use crate::message::{FULL_ANSWER_BYTES, MAX_REQUEST_PAGES, MAX_REQUESTS_IN_FLIGHT, RootGroup};
 use crate::pacer::Pacer;
@@ -38,8 +37,6 @@ pub struct ServerStage {
     /// When the certified `history_bytes` were last sampled, and their value.
     rate_sample: Option<(Duration, u64)>,
     commit_bytes_per_second: u64,
-    /// The tree of the last [`TransferRequest::SegmentRoots`].
-    sealed_tree: MerkleTree,
 }
 
 impl ServerStage {
@@ -51,7 +48,6 @@ impl ServerStage {
             pacer: Pacer::default(),
             rate_sample: None,
             commit_bytes_per_second: 0,
-            sealed_tree: MerkleTree::default(),
         }
     }
 
@@ -100,7 +96,7 @@ impl ServerStage {
         configured_rate.max(2 * self.commit_bytes_per_second)
     }
 
-    fn look_up(&mut self, request: TransferRequest) -> Lookup {
+    fn look_up(&self, request: TransferRequest) -> Lookup {
         let context = &self.context;
         let history_result = match request {
             TransferRequest::Checkpoint => {
@@ -126,7 +122,10 @@ impl ServerStage {
             TransferRequest::PageHashes {
                 number,
                 record_count,
-            } => self.read_page_hashes(number, record_count.into()),
+            } => (context
+                .history
+                .read_page_hashes(number, record_count.into()))
+            .map(|hashes| hashes.iter().flat_map(|hash| hash.0).collect()),
             TransferRequest::Records {
                 first_index,
                 record_count,
@@ -139,38 +138,15 @@ impl ServerStage {
         }
     }
 
-    fn build_root_group(&mut self, sealed_count: u64, group: u64) -> Option<Bytes> {
-        let roots = (self.context.history).get_sealed_roots(0..sealed_count as usize)?;
-        if self.sealed_tree.get_level(0) != roots {
-            self.sealed_tree = MerkleTree::new(roots);
-        }
+    fn build_root_group(&self, sealed_count: u64, group: u64) -> Option<Bytes> {
+        let tree = self.context.get_sealed_tree(sealed_count)?;
         let (height, size) = RootGroup::get_dimensions(sealed_count);
-        let mut groups = self.sealed_tree.get_level(0).chunks(size as usize);
+        let mut groups = tree.get_level(0).chunks(size as usize);
         let answer = RootGroup {
             roots: groups.nth(group as usize)?.to_vec(),
-            path: self.sealed_tree.build_path(height, group as usize),
+            path: tree.build_path(height, group as usize),
         };
         Some(encode(&answer).into())
-    }
-
-    fn get_segment(&self, number: u64, record_count: u64) -> Result<Arc<SegmentIndex>, ReadError> {
-        let index = self.context.history.get_segment(number);
-        let index = index.filter(|index| record_count <= index.get_record_count());
-        index.ok_or(ReadError::Missing(number))
-    }
-
-    fn read_page_hashes(&self, number: u64, record_count: u64) -> Result<Bytes, ReadError> {
-        let geometry = self.context.geometry;
-        let index = self.get_segment(number, record_count)?;
-        let full_page_count = (record_count / geometry.get_page_size()) as usize;
-        let mut hashes = index.get_page_hashes()[..full_page_count].to_vec();
-        let tail_count = record_count % geometry.get_page_size();
-        if tail_count > 0 {
-            let end = number * geometry.get_segment_size() + record_count;
-            let tail = self.context.history.read_records(end - tail_count..end)?;
-            hashes.extend(SegmentIndex::scan(geometry, &tail, tail_count).get_page_hashes());
-        }
-        Ok(hashes.iter().flat_map(|hash| hash.0).collect())
     }
 
     fn read_records(&self, first_index: u64, record_count: u64) -> Result<Bytes, ReadError> {
@@ -178,7 +154,10 @@ impl ServerStage {
         let page_size = geometry.get_page_size();
         let offset = geometry.get_record_offset(first_index);
         let number = geometry.get_segment_number(first_index);
-        let index = self.get_segment(number, offset + record_count)?;
+        let index = self
+            .context
+            .history
+            .get_covering_segment(number, offset + record_count)?;
         let first_page = (offset / page_size) as usize;
         let is_full = |&page_count: &usize| {
             let bytes = index.get_byte_range(first_page..first_page + page_count);

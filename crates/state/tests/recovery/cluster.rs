@@ -177,6 +177,17 @@ impl Cluster {
                     let BankMessage::Reply(reply) = addressed.message else {
                         panic!("execution refused a request");
                     };
+                    replica
+                        .replies
+                        .insert(reply.request_digest, reply.payload.clone());
+                    let outcomes = outcome::decode_outcomes(&reply.payload, 1).unwrap_or_default();
+                    // Receipts depend on the newest certificate, and `too_old` on the archive.
+                    if outcomes.iter().any(|outcome| {
+                        matches!(outcome.detail, Detail::Receipt(_))
+                            || outcome.result == ResultCode::TooOld
+                    }) {
+                        continue;
+                    }
                     let entry = self.replies.entry(reply.request_digest);
                     assert_eq!(*entry.or_insert(reply.payload.clone()), reply.payload);
                 }

@@ -4,6 +4,7 @@ mod cluster;
 mod damage;
 mod offline;
 mod power_loss;
+mod query;
 mod replica;
 mod running;
 mod transfer;

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use bytes::Bytes;
 use heronfield_protocol::{Digest, Genesis, Now, ReplicaIndex};
 use heronfield_simulated_disk::SimulatedDisk;
 use heronfield_state::*;
@@ -45,6 +46,7 @@ pub struct Replica {
     pub alarms: BTreeMap<&'static str, String>,
     pub counters: BTreeMap<StateCounter, u64>,
     pub received_bytes: usize,
+    pub replies: BTreeMap<Digest, Bytes>,
     pub error: Option<StateError>,
 }
 
@@ -56,6 +58,7 @@ impl Replica {
             config: StateConfig {
                 is_parallel: false,
                 scrub_bytes_per_second: 0,
+                index_bytes_per_second: 0,
                 history_cache_bytes: 0,
                 certificate_interval: Duration::from_millis(20),
                 removal_delay: Duration::from_millis(30),
@@ -74,6 +77,7 @@ impl Replica {
             alarms: BTreeMap::new(),
             counters: BTreeMap::new(),
             received_bytes: 0,
+            replies: BTreeMap::new(),
             error: None,
         }
     }

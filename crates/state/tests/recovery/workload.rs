@@ -111,12 +111,21 @@ impl Chain {
 
     /// Appends a block in which a fifth of the operations repeat a write of any age.
     pub fn append_block(&mut self) {
+        self.append_block_with(None);
+    }
+
+    /// Appends a block that ends with `query`, and returns the digest of its last request.
+    pub fn append_block_with(&mut self, query: Option<ActivityQuery>) -> Digest {
         let height = Height(self.blocks.len() as u64 + 1);
         let timestamp = Timestamp(GENESIS_TIME.0 + height.0 * 10_000);
         let operations: Vec<_> = (0..self.operations_per_block)
             .map(|_| self.draw_operation(timestamp))
             .collect();
-        let request = self.sign_request(&operations, timestamp);
+        let mut requests = vec![self.sign_request(&operations, timestamp)];
+        requests
+            .extend(query.map(|query| self.sign_request(&[Operation::Query(query)], timestamp)));
+        let request_digests: Vec<_> = requests.iter().map(Request::get_digest).collect();
+        let last_digest = *request_digests.last().unwrap();
         let parent = self.blocks.last().map(|parent| parent.block.get_ref());
         let block = Block::new(BlockHeader {
             epoch: 0,
@@ -124,13 +133,14 @@ impl Chain {
             height,
             parent_digest: parent.unwrap_or(self.committee.get_genesis_block()).digest,
             timestamp,
-            request_digests: vec![request.get_digest()],
+            request_digests,
         });
         self.blocks.push(CommittedBlock {
             block,
-            requests: vec![request],
+            requests,
             should_reply: true,
         });
+        last_digest
     }
 
     /// Returns `block` with other transfers, as a faulty memory would execute it.

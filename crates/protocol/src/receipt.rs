@@ -1,0 +1,92 @@
+//! Transferable proof that a record is in the ledger.
+//!
+//! A receipt holds one record and otherwise only hashes and counts, so it reveals no balance and
+//! nothing about another record.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::compact::{Compact, FormatError, decode_length, take_bytes};
+use crate::merkle::{MerklePath, compute_height, hash_leaf};
+use crate::{CertificateError, Committee, Parameters, Record, StableCertificate, StateSummary};
+
+/// Above the size of a receipt with the largest record and committee.
+const MAX_RECEIPT_BYTES: usize = 32 << 10;
+
+/// Why a receipt proves nothing.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ReceiptError {
+    /// A quorum of this cluster did not sign the checkpoint.
+    #[error("the receipt's certificate is not valid for this genesis file: {0}")]
+    Certificate(#[from] CertificateError),
+    /// The summary is not the certified one.
+    #[error("the receipt's summary does not hash to the certified state_root")]
+    Summary,
+    /// The record is not in the certified history at its index.
+    #[error("the receipt's record is not at record_index {0} of the certified history")]
+    Path(u64),
+    /// The record cannot be decoded.
+    #[error("the receipt's record is malformed: {0}")]
+    Record(#[from] FormatError),
+}
+
+/// A record, its Merkle path and a stable certificate.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Receipt {
+    /// The position of the record in the history.
+    pub record_index: u64,
+    /// The encoded record.
+    #[serde(with = "hex")]
+    pub record: Vec<u8>,
+    /// From the record to the summary's `sealed_root` or `open_root`.
+    pub path: MerklePath,
+    /// The preimage of the certified state root.
+    pub summary: StateSummary,
+    /// The certificate.
+    pub certificate: StableCertificate,
+}
+
+impl Receipt {
+    /// Checks the proof against the committee and parameters of a genesis file, and returns the record.
+    pub fn verify(
+        &self,
+        committee: &Committee,
+        parameters: &Parameters,
+    ) -> Result<Record<'_>, ReceiptError> {
+        self.certificate.verify(committee)?;
+        let summary = &self.summary;
+        if summary.compute_root() != self.certificate.statement.state_root {
+            return Err(ReceiptError::Summary);
+        }
+        let segment_size = parameters.segment_record_count;
+        let sealed_count = summary.record_count / segment_size;
+        let (root, upper_height) = if self.record_index / segment_size < sealed_count {
+            (summary.sealed_root, compute_height(sealed_count))
+        } else {
+            (summary.open_root, 0)
+        };
+        if self.record_index >= summary.record_count
+            || self.path.siblings.len() != compute_height(segment_size) + upper_height
+            || (self.path).compute_ancestor(hash_leaf(&self.record), self.record_index) != root
+        {
+            return Err(ReceiptError::Path(self.record_index));
+        }
+        Ok(Record::decode_exact(&self.record)?)
+    }
+}
+
+/// `byte count ‖ borsh encoding`.
+impl Compact<'_> for Receipt {
+    fn encode(&self, output: &mut Vec<u8>) {
+        let bytes = crate::encode(self);
+        (bytes.len() as u64).encode(output);
+        output.extend(bytes);
+    }
+
+    fn decode(input: &mut &[u8]) -> Result<Self, FormatError> {
+        let length = decode_length(input, "receipt size", MAX_RECEIPT_BYTES)?;
+        let result = crate::decode(take_bytes(input, length)?);
+        result.or_else(|_| FormatError::reject("receipt of this size", length as u64))
+    }
+}

@@ -1,0 +1,144 @@
+//! Answers statements, feed pages and receipts off the execution thread.
+//!
+//! Banks take turns, one bounded step each. A query that does not fit or that fails is dropped: the
+//! other replicas answer it, or the bank asks again.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Bound;
+use std::sync::Arc;
+use std::time::Duration;
+
+use heronfield_ledger::{PageError, PageJob};
+use heronfield_protocol::{BankId, Now};
+
+use crate::context::Context;
+use crate::directory::StateFile;
+use crate::history::ReadError;
+use crate::internal::Message;
+use crate::query::{HistorySource, Indexer};
+use crate::{StageId, StateAction, StateError, StateInput, StateStage};
+
+/// Only the oldest query of a bank holds a partial page, so these are small.
+const MAX_BANK_JOB_COUNT: usize = 256;
+const MAX_WAITING_JOB_COUNT: usize = 16_384;
+/// How often receipts check whether a certificate covers their records.
+const CERTIFICATE_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// See the module documentation.
+pub struct QueryStage {
+    context: Arc<Context>,
+    source: HistorySource,
+    /// `None` while the state is not loaded.
+    indexer: Option<Indexer>,
+    /// Only banks with runnable jobs have an entry.
+    queues: BTreeMap<BankId, VecDeque<PageJob>>,
+    last_bank: BankId,
+    /// Receipts for records that no certificate covers yet.
+    waiting: Vec<PageJob>,
+    next_poll: Duration,
+}
+
+impl QueryStage {
+    pub fn new(context: Arc<Context>) -> Self {
+        Self {
+            source: HistorySource::new(Arc::clone(&context)),
+            context,
+            indexer: None,
+            queues: BTreeMap::new(),
+            last_bank: BankId(0),
+            waiting: Vec::new(),
+            next_poll: Duration::ZERO,
+        }
+    }
+
+    fn add_jobs(&mut self, jobs: Vec<PageJob>) {
+        // The opening state has no certificate to put into a receipt.
+        let certified = self
+            .context
+            .get_certified()
+            .filter(|state| state.certificate.is_some());
+        let certified_count = certified.map_or(0, |state| state.summary.record_count);
+        for job in jobs {
+            if job.get_required_certified_count() > certified_count {
+                if self.waiting.len() < MAX_WAITING_JOB_COUNT {
+                    self.waiting.push(job);
+                }
+                continue;
+            }
+            let queue = self.queues.entry(job.get_bank_id()).or_default();
+            if queue.len() < MAX_BANK_JOB_COUNT {
+                queue.push_back(job);
+            }
+        }
+    }
+
+    fn run_next_job(&mut self, actions: &mut Vec<StateAction>) {
+        let later_banks = (Bound::Excluded(self.last_bank), Bound::Unbounded);
+        let Some((&bank_id, _)) = self.queues.range(later_banks).chain(&self.queues).next() else {
+            return;
+        };
+        self.last_bank = bank_id;
+        let queue = self
+            .queues
+            .get_mut(&bank_id)
+            .expect("the key was just found");
+        match queue[0].run_step(&self.source) {
+            Ok(None) => return,
+            Ok(Some(reply)) => actions.push(StateAction::Replies(vec![reply])),
+            Err(PageError::Read(ReadError::Damaged(number))) => {
+                actions.push(
+                    Message::Damaged(StateFile::Segment(number)).address_to(StageId::Recovery),
+                );
+            }
+            Err(error) => tracing::warn!(%bank_id, %error, "cannot answer a query"),
+        }
+        queue.pop_front();
+        if queue.is_empty() {
+            self.queues.remove(&bank_id);
+        }
+    }
+
+    fn advance(&mut self, now: Duration, actions: &mut Vec<StateAction>) -> Result<(), StateError> {
+        if self.next_poll <= now {
+            self.next_poll = now + CERTIFICATE_POLL_INTERVAL;
+            let jobs = std::mem::take(&mut self.waiting);
+            self.add_jobs(jobs);
+        }
+        self.run_next_job(actions);
+        self.source.check_writes()?;
+        (self.indexer.as_mut()).map_or(Ok(()), |indexer| indexer.advance(&self.context, now))
+    }
+}
+
+impl StateStage for QueryStage {
+    fn handle(
+        &mut self,
+        input: StateInput,
+        now: Now,
+        actions: &mut Vec<StateAction>,
+    ) -> Result<(), StateError> {
+        match input {
+            StateInput::Timer => self.advance(now.monotonic, actions)?,
+            StateInput::Internal(message) => match *message.0 {
+                Message::Queries(jobs) => self.add_jobs(jobs),
+                Message::SetLoaded(is_loaded) => {
+                    self.indexer = is_loaded.then(Indexer::default);
+                    self.queues.clear();
+                    self.waiting.clear();
+                }
+                _ => unreachable!("the message is not for the query stage"),
+            },
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn get_deadline(&self) -> Option<Duration> {
+        let deadlines = [
+            (!self.queues.is_empty()).then_some(Duration::ZERO),
+            (!self.waiting.is_empty()).then_some(self.next_poll),
+            (self.indexer.as_ref()).and_then(|indexer| indexer.get_deadline(&self.context)),
+        ];
+        deadlines.into_iter().flatten().min()
+    }
+}

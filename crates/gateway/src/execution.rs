@@ -1,5 +1,7 @@
 //! Executes any number of operations in order, and classifies what the bank knows about each.
 
+use std::time::{Duration, Instant};
+
 use heronfield_client::{CallResult, Client, ClientError, OutcomeUnknown};
 use heronfield_protocol::request::{
     MAX_REQUEST_BYTES, MAX_REQUEST_OPERATIONS, REQUEST_OVERHEAD_BYTES,
@@ -7,6 +9,10 @@ use heronfield_protocol::request::{
 use heronfield_protocol::{Compact, Operation, ResultCode};
 use serde::Serialize;
 use tokio::sync::oneshot;
+
+const THROTTLE_DELAY: Duration = Duration::from_millis(50);
+/// How long `throttled` may prevent all progress before it is reported.
+const THROTTLE_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// What the bank knows about a write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, utoipa::ToSchema)]
@@ -56,24 +62,39 @@ pub fn get_sequence(answer: &CallResult) -> Option<u64> {
 /// answers so far.
 ///
 /// One request is in flight at a time, because the ledger may reorder concurrent requests and a
-/// transfer may spend what an earlier one received. For the same reason nothing is sent after a
-/// request without a reply; the remaining operations share its error.
+/// transfer may spend what an earlier one received. For the same reason nothing is sent after an
+/// operation that stays unanswered or throttled; the remaining operations share its error.
 pub async fn execute_in_order(
     client: &Client,
     operations: &[Operation<'_>],
     report_progress: impl Fn(usize),
 ) -> Vec<CallResult> {
     let mut answers = Vec::with_capacity(operations.len());
+    let mut progressed_at = Instant::now();
     while answers.len() < operations.len() {
         let batch = select_batch(&operations[answers.len()..]);
-        let batch_answers = execute_as_one_request(client, batch).await;
-        let unanswered = batch_answers
+        let mut batch_answers = execute_as_one_request(client, batch).await;
+        let is_interruption = |answer: &CallResult| {
+            matches!(get_result_code(answer), None | Some(ResultCode::Throttled))
+        };
+        let answered_count = batch_answers
             .iter()
-            .find(|answer| get_result_code(answer).is_none())
-            .cloned();
-        answers.extend(batch_answers);
-        if let Some(error) = unanswered {
-            answers.resize(operations.len(), error);
+            .position(is_interruption)
+            .unwrap_or(batch.len());
+        if answered_count > 0 {
+            progressed_at = Instant::now();
+        }
+        answers.extend(batch_answers.drain(..answered_count));
+        match batch_answers.first() {
+            // The rows of a file that is submitted again exceed the bank's budget of history reads.
+            Some(answer)
+                if get_result_code(answer).is_some()
+                    && progressed_at.elapsed() < THROTTLE_TIMEOUT =>
+            {
+                tokio::time::sleep(THROTTLE_DELAY).await;
+            }
+            Some(error) => answers.resize(operations.len(), error.clone()),
+            None => {}
         }
         report_progress(answers.len());
     }
@@ -99,20 +120,5 @@ async fn execute_as_one_request(client: &Client, batch: &[Operation<'_>]) -> Vec
     let (sender, receiver) = oneshot::channel();
     client.submit(batch, move |answers| drop(sender.send(answers.to_vec())));
     let closed = |_| vec![Err(ClientError::from(OutcomeUnknown::Closed)); batch.len()];
-    let mut answers = receiver.await.unwrap_or_else(closed);
-
-    // The rows of a file that is submitted again exceed the bank's budget of history reads.
-    // `execute_batch` repeats such operations until they are answered.
-    let (throttled_answers, throttled_operations): (Vec<_>, Vec<_>) =
-        (answers.iter_mut().zip(batch))
-            .filter(|(answer, _)| get_result_code(answer) == Some(ResultCode::Throttled))
-            .map(|(answer, operation)| (answer, operation.clone()))
-            .unzip();
-    for (answer, new_answer) in throttled_answers
-        .into_iter()
-        .zip(client.execute_batch(&throttled_operations).await)
-    {
-        *answer = new_answer;
-    }
-    answers
+    receiver.await.unwrap_or_else(closed)
 }

@@ -10,11 +10,15 @@ use axum_server::Handle;
 use axum_server::accept::NoDelayAcceptor;
 use axum_server::tls_rustls::{RustlsAcceptor, RustlsConfig};
 use hyper_util::rt::TokioTimer;
+use tokio::net::TcpSocket;
 
 /// How long a connection may stay idle, or take to send the headers of a request.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(120);
 /// How long a new connection may take to start its first request.
 const FIRST_REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+/// When the ledger pauses, callers open many connections at once. One that overflows the backlog
+/// waits a second for its retransmission.
+const LISTEN_BACKLOG: u32 = 4096;
 const MAX_HEADER_BYTES: usize = 64 << 10;
 /// How long the requests in progress may continue after a shutdown.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(15);
@@ -69,8 +73,14 @@ impl Server {
             None => None,
         };
         let bind_listener = || {
-            let listener = TcpListener::bind(address)?;
-            listener.set_nonblocking(true)?;
+            let socket = if address.is_ipv4() {
+                TcpSocket::new_v4()
+            } else {
+                TcpSocket::new_v6()
+            }?;
+            socket.set_reuseaddr(true)?;
+            socket.bind(address)?;
+            let listener = socket.listen(LISTEN_BACKLOG)?.into_std()?;
             Ok(Self {
                 address: listener.local_addr()?,
                 listener,

@@ -6,6 +6,7 @@
 use std::io;
 use std::sync::Arc;
 use std::thread::JoinHandle;
+use std::time::Instant;
 
 use mio::{Poll, Token, Waker};
 use parking_lot::{Condvar, Mutex};
@@ -16,6 +17,7 @@ pub(crate) const WAKER_TOKEN: Token = Token(usize::MAX);
 pub(crate) struct Mailbox<T> {
     state: Mutex<State<T>>,
     drained: Condvar,
+    filled: Condvar,
     waker: Waker,
 }
 
@@ -36,6 +38,7 @@ impl<T> Mailbox<T> {
         Ok(Arc::new(Self {
             state: Mutex::new(state),
             drained: Condvar::new(),
+            filled: Condvar::new(),
             waker,
         }))
     }
@@ -50,6 +53,7 @@ impl<T> Mailbox<T> {
         let must_wake =
             !state.messages.is_empty() && std::mem::take(&mut state.is_receiver_sleeping);
         drop(state);
+        self.filled.notify_one();
         if must_wake {
             self.wake_receiver();
         }
@@ -68,6 +72,15 @@ impl<T> Mailbox<T> {
         self.state.lock().is_closed = true;
         self.drained.notify_all();
         self.wake_receiver();
+    }
+
+    /// Blocks the receiver, outside its poller, until `deadline` or the next message. Returns
+    /// whether a message is waiting.
+    pub fn wait_for_message(&self, deadline: Instant) -> bool {
+        let mut state = self.state.lock();
+        self.filled
+            .wait_while_until(&mut state, |state| state.messages.is_empty(), deadline);
+        !state.messages.is_empty()
     }
 
     /// Announces that the receiver is about to sleep. Returns `false` if it must not.

@@ -1,7 +1,8 @@
 //! An event loop that serves a share of the banks: it admits their requests and routes the replies.
 //!
 //! The requests of one iteration are one signature batch and one command to ordering. A connection
-//! that causes refusals is not read for a while, so its flood waits in its own TCP window.
+//! that causes refusals, or whose bank exceeds its request rate, is not read for a while, so a flood
+//! waits in its own TCP window.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use super::budget::ByteBudget;
 use super::filtered_io::FilteredIo;
 use super::ordering_loop::OrderingCommand;
 use super::pause_schedule::PauseSchedule;
+use super::request_limiter::RequestLimiter;
 use super::router::Router;
 use crate::monitoring::{Histogram, LatencySampler};
 use crate::{AdmissionOutput, AdmissionStage, Endpoint};
@@ -34,11 +36,18 @@ pub(super) enum BankCommand {
     CheckKeys(BankId),
 }
 
+#[derive(Default)]
+struct Bank {
+    /// Oldest first.
+    sessions: Vec<(SessionId, ConnectionId)>,
+    limiter: RequestLimiter,
+}
+
 pub(super) struct BankLoop {
     router: Arc<Router>,
     admission: AdmissionStage,
-    /// Each bank's connections, oldest first.
-    sessions: HashMap<BankId, Vec<(SessionId, ConnectionId)>>,
+    /// An entry outlives the bank's connections, so reconnecting does not reset its limiter.
+    banks: HashMap<BankId, Bank>,
     ordering_budget: ByteBudget,
     pauses: PauseSchedule,
     io: FilteredIo,
@@ -51,7 +60,7 @@ impl BankLoop {
     pub fn new(router: Arc<Router>) -> Self {
         Self {
             admission: AdmissionStage::new(router.cluster_id),
-            sessions: HashMap::new(),
+            banks: HashMap::new(),
             ordering_budget: ByteBudget::new(ORDERING_BUDGET_SIZE),
             pauses: PauseSchedule::default(),
             io: FilteredIo::new(router.traffic_filter.clone()),
@@ -69,8 +78,8 @@ impl BankLoop {
             message,
         } in messages
         {
-            let sessions = self.sessions.get(&bank_id).into_iter().flatten();
-            let Some(&(_, id)) = { sessions }.find(|(other, _)| *other == session_id) else {
+            let sessions = self.get_sessions(bank_id);
+            let Some(&(_, id)) = sessions.iter().find(|(other, _)| *other == session_id) else {
                 continue;
             };
             match &message {
@@ -113,7 +122,7 @@ impl BankLoop {
 
     fn check_keys(&self, connections: &mut Connections, bank_id: BankId) {
         let directory = self.router.bank_keys.read();
-        for &(_, id) in self.sessions.get(&bank_id).into_iter().flatten() {
+        for &(_, id) in self.get_sessions(bank_id) {
             if connections
                 .get_peer(id)
                 .is_some_and(|peer| !directory.is_bank_key(bank_id, &PublicKey(peer.public_key)))
@@ -153,7 +162,24 @@ impl BankLoop {
         self.send_messages(connections, refusals);
     }
 
-    fn get_session(&self, peer: Option<&Peer>) -> Option<(BankId, SessionId)> {
+    fn get_sessions(&self, bank_id: BankId) -> &[(SessionId, ConnectionId)] {
+        self.banks.get(&bank_id).map_or(&[], |bank| &bank.sessions)
+    }
+
+    fn limit_request_rate(&mut self, connections: &mut Connections, bank_id: BankId) {
+        let (bank, now) = (
+            self.banks.entry(bank_id).or_default(),
+            connections.get_time(),
+        );
+        bank.limiter.record_request(now);
+        if let Some(duration) = bank.limiter.get_required_pause(now) {
+            for &(_, id) in &bank.sessions {
+                self.pauses.pause_connection(connections, id, duration);
+            }
+        }
+    }
+
+    fn identify_session(&self, peer: Option<&Peer>) -> Option<(BankId, SessionId)> {
         match self.router.identify_endpoint(peer?)? {
             Endpoint::Bank(bank_id, session_id) => Some((bank_id, session_id)),
             _ => None,
@@ -173,10 +199,13 @@ impl Handler for BankLoop {
 
     fn handle_connected(&mut self, connections: &mut Connections, id: ConnectionId, peer: &Peer) {
         self.router.metrics.bank_connections.inc();
-        let Some((bank_id, session_id)) = self.get_session(Some(peer)) else {
+        let Some((bank_id, session_id)) = self.identify_session(Some(peer)) else {
             return connections.disconnect(id);
         };
-        let sessions = self.sessions.entry(bank_id).or_default();
+        let Bank { sessions, limiter } = self.banks.entry(bank_id).or_default();
+        if let Some(duration) = limiter.get_required_pause(connections.get_time()) {
+            self.pauses.pause_connection(connections, id, duration);
+        }
         let replaced_index = sessions.iter().position(|(other, _)| *other == session_id);
         if let Some(index) = replaced_index.or((sessions.len() >= MAX_SESSION_COUNT).then_some(0)) {
             connections.disconnect(sessions.remove(index).1);
@@ -187,10 +216,13 @@ impl Handler for BankLoop {
     }
 
     fn handle_frame(&mut self, connections: &mut Connections, id: ConnectionId, frame: &[u8]) {
-        if let Some((bank_id, session_id)) = self.get_session(connections.get_peer(id))
-            && self
-                .io
-                .accept_frame(Endpoint::Bank(bank_id, session_id), frame)
+        let Some((bank_id, session_id)) = self.identify_session(connections.get_peer(id)) else {
+            return;
+        };
+        self.limit_request_rate(connections, bank_id);
+        if self
+            .io
+            .accept_frame(Endpoint::Bank(bank_id, session_id), frame)
             && let Err(error) = self.admission.handle_frame(bank_id, session_id, frame)
         {
             tracing::debug!(%bank_id, %error, "malformed request");
@@ -202,8 +234,8 @@ impl Handler for BankLoop {
         let bank_id = BankId(id.get_tag() as u32);
         tracing::debug!(%bank_id, %reason, "bank disconnected");
         self.router.metrics.bank_connections.dec();
-        if let Some(sessions) = self.sessions.get_mut(&bank_id) {
-            sessions.retain(|(_, other)| *other != id);
+        if let Some(bank) = self.banks.get_mut(&bank_id) {
+            bank.sessions.retain(|(_, other)| *other != id);
         }
     }
 

@@ -8,6 +8,7 @@ mod key_directory;
 mod ordering_loop;
 mod pause_schedule;
 mod peer_links;
+mod request_limiter;
 mod router;
 mod startup;
 mod status_loop;

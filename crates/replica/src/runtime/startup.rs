@@ -2,7 +2,7 @@
 
 use std::num::NonZeroUsize;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, bounded, unbounded};
 use heronfield_protocol::{ClusterId, Genesis, SigningKey};
@@ -158,6 +158,7 @@ fn build_router(
     let bank_thread_count = config
         .bank_thread_count
         .map_or((get_core_count() / 2).clamp(1, 4), NonZeroUsize::get);
+    let input_interval = Duration::from_micros(config.bank_input_interval_us.into());
     let (wal_sender, wal_queue) = unbounded();
     let (state_senders, state_queues) = StageId::ALL.iter().map(|_| unbounded()).unzip();
     let (outcome_sender, outcome_queue) = bounded(1);
@@ -166,7 +167,10 @@ fn build_router(
         transfer_loop: EventLoop::new(&dialer)?,
         status_loop: EventLoop::new(&dialer)?,
         bank_loops: (0..bank_thread_count)
-            .map(|_| EventLoop::new(&dialer))
+            .map(|_| {
+                EventLoop::new(&dialer)
+                    .map(|bank_loop| bank_loop.with_input_interval(input_interval))
+            })
             .collect::<Result<_, _>>()?,
         wal_queue,
         state_queues,

@@ -1,7 +1,7 @@
 //! One established connection: its socket, TLS session, send queue and delayed input.
 
 use std::collections::VecDeque;
-use std::io::{BufRead, ErrorKind, Read, Write};
+use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
 use std::time::Instant;
 
 use bytes::{Buf, BytesMut};
@@ -15,6 +15,8 @@ use crate::link::Link;
 
 /// The most plaintext that one connection writes per flush, so that bulk data delays no other.
 const MAX_FLUSH_SIZE: usize = 512 * 1024;
+/// A client's small frames cost far more per byte than a replica's, so its share is smaller.
+const MAX_CLIENT_READ_SIZE: usize = 32 * 1024;
 /// Reading stops while this much input waits for its injected delay.
 const MAX_DELAYED_SIZE: usize = 8 * 1024 * 1024;
 
@@ -103,7 +105,7 @@ impl Connection {
             } else {
                 self.send_queue.clear();
             }
-            match self.session.write_tls(&mut self.stream) {
+            match self.session.write_tls(&mut SocketWriter(&self.stream)) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => self.is_write_blocked = true,
                 // The read side reports the close, after the input that precedes it.
                 Err(error)
@@ -127,6 +129,12 @@ impl Connection {
 
     /// Reads once. Returns the size read, which is zero at the end of input, or `None`.
     pub fn read(&mut self, buffer: &mut [u8]) -> Result<Option<usize>, CloseReason> {
+        let is_replica = self.link.peer.hello.kind.is_between_replicas();
+        let buffer = if is_replica {
+            buffer
+        } else {
+            &mut buffer[..MAX_CLIENT_READ_SIZE]
+        };
         let size = match self.stream.read(buffer) {
             Err(error) if error.kind() == ErrorKind::WouldBlock => None,
             Err(error) if error.kind() == ErrorKind::ConnectionReset => Some(0),
@@ -174,5 +182,25 @@ impl Connection {
             self.session.read_tls(&mut records)?;
             self.session.process_new_packets()?;
         }
+    }
+}
+
+/// Writes a single record with `send`, which skips the file layer that `writev` goes through.
+struct SocketWriter<'a>(&'a TcpStream);
+
+impl Write for SocketWriter<'_> {
+    fn write(&mut self, record: &[u8]) -> io::Result<usize> {
+        self.0.write(record)
+    }
+
+    fn write_vectored(&mut self, records: &[IoSlice<'_>]) -> io::Result<usize> {
+        match records {
+            [record] => self.0.write(record),
+            _ => self.0.write_vectored(records),
+        }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }

@@ -17,10 +17,10 @@ use crate::CloseReason;
 use crate::handshake::Established;
 use crate::mailbox::Mailbox;
 
-/// The most bytes read from one connection per iteration.
+/// The most bytes read from one replica per iteration.
 const READ_BUFFER_SIZE: usize = 128 * 1024;
 /// The most bytes read per iteration. The remaining connections are first in the next one.
-const MAX_ITERATION_INPUT_SIZE: usize = 1024 * 1024;
+const MAX_ITERATION_INPUT_SIZE: usize = 512 * 1024;
 /// Delayed input that is due within this time is delivered now, which saves a wake-up.
 const DELAY_TOLERANCE: Duration = Duration::from_micros(50);
 
@@ -35,6 +35,9 @@ pub(super) struct Driver<H: Handler> {
     /// An empty vector that is swapped with the queue being processed, to keep both allocations.
     spare_ids: Vec<ConnectionId>,
     next_check_at: Instant,
+    input_interval: Duration,
+    /// The start of the last iteration that read or delivered input.
+    last_input_at: Instant,
 }
 
 impl<H: Handler> Driver<H> {
@@ -43,6 +46,7 @@ impl<H: Handler> Driver<H> {
         mailbox: Arc<Mailbox<Message<H::Command>>>,
         connections: Connections,
         handler: H,
+        input_interval: Duration,
     ) -> io::Result<Self> {
         Ok(Self {
             timer: Timer::new(&poll)?,
@@ -54,6 +58,8 @@ impl<H: Handler> Driver<H> {
             plaintext: Vec::new(),
             spare_ids: Vec::new(),
             next_check_at: Instant::now(),
+            input_interval,
+            last_input_at: Instant::now(),
         })
     }
 
@@ -61,7 +67,10 @@ impl<H: Handler> Driver<H> {
         let (mut events, mut messages) = (Events::with_capacity(1024), Vec::new());
         let (mut handler_deadline, mut is_running) = (None, true);
         while is_running {
-            self.wait_for_events(&mut events, handler_deadline)?;
+            let is_input_due = self.wait_for_input_interval();
+            if is_input_due {
+                self.wait_for_events(&mut events, handler_deadline)?;
+            }
             is_running = self.mailbox.receive(&mut messages);
             for message in messages.drain(..) {
                 match message {
@@ -72,14 +81,28 @@ impl<H: Handler> Driver<H> {
                 }
             }
             self.flush_connections();
-            self.read_connections();
-            self.fire_timers();
-            self.check_liveness();
+            if is_input_due {
+                self.read_connections();
+                self.fire_timers();
+                self.check_liveness();
+            }
             self.close_connections();
             handler_deadline = self.handler.finish_iteration(&mut self.connections);
             self.flush_connections();
         }
         Ok(())
+    }
+
+    /// Returns `true` once input may be read, or `false` earlier if there is other work.
+    fn wait_for_input_interval(&mut self) -> bool {
+        let input_due_at = self.last_input_at + self.input_interval;
+        if self.input_interval.is_zero() || Instant::now() >= input_due_at {
+            return true;
+        }
+        let has_work =
+            !self.connections.flush_queue.is_empty() || self.mailbox.wait_for_message(input_due_at);
+        self.connections.now = Instant::now();
+        !has_work
     }
 
     fn wait_for_events(
@@ -224,6 +247,7 @@ impl<H: Handler> Driver<H> {
             return Ok(0);
         };
         connection.liveness.record_input(now);
+        self.last_input_at = now;
         let injected_delay = connection.link.peer.hello.get_injected_delay();
         if injected_delay.is_zero() {
             self.deliver_input(id, &buffer[..size])?;
@@ -277,6 +301,7 @@ impl<H: Handler> Driver<H> {
             } else if let Some(connection) = self.connections.get_open_connection(id)
                 && let Some(records) = connection.take_due_input(horizon)
             {
+                self.last_input_at = self.connections.now;
                 let result = self.deliver_input(id, &records);
                 self.connections.finish_operation(id, result);
             }

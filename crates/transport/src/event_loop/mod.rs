@@ -11,7 +11,7 @@ mod handle;
 mod liveness;
 mod timer;
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 pub use connections::{ConnectionId, Connections};
 pub use handle::{LoopAddress, LoopHandle};
@@ -63,6 +63,7 @@ pub struct EventLoop<C> {
     poll: mio::Poll,
     handle: LoopHandle<C>,
     dialer: Dialer,
+    input_interval: Duration,
 }
 
 impl<C: Send + 'static> EventLoop<C> {
@@ -74,7 +75,20 @@ impl<C: Send + 'static> EventLoop<C> {
             poll,
             handle,
             dialer: dialer.clone(),
+            input_interval: Duration::ZERO,
         })
+    }
+
+    /// Sets the shortest time between two iterations that read input; zero by default.
+    ///
+    /// Like a network card's interrupt moderation, it trades up to `input_interval` of latency under
+    /// load for fewer wake-ups and larger batches. Commands are handled at once, and so is input
+    /// after a quiet period. The handler's deadline may be late by the same interval.
+    pub fn with_input_interval(self, input_interval: Duration) -> Self {
+        Self {
+            input_interval,
+            ..self
+        }
     }
 
     /// Returns a handle. Commands sent before [`Self::spawn`] are kept.
@@ -90,7 +104,13 @@ impl<C: Send + 'static> EventLoop<C> {
         handler: impl Handler<Command = C>,
     ) -> Result<ThreadGuard, TransportError> {
         let connections = Connections::new(self.dialer, self.handle.get_address());
-        let driver = driver::Driver::new(self.poll, self.handle.0.clone(), connections, handler)?;
+        let driver = driver::Driver::new(
+            self.poll,
+            self.handle.0.clone(),
+            connections,
+            handler,
+            self.input_interval,
+        )?;
         Ok(self.handle.0.spawn_receiver(thread_name, || driver.run())?)
     }
 }

@@ -2,7 +2,7 @@ use std::time::{Duration, Instant};
 
 use heronfield_transport::{CloseReason, ConnectionKind};
 
-use crate::support::{BANK, LIMITS, Server};
+use crate::support::{BANK, LIMITS, Node, Server};
 
 #[test]
 fn frames_of_every_size_arrive_in_order_in_both_directions() {
@@ -155,4 +155,23 @@ fn injected_delay_applies_to_both_directions_and_to_the_close() {
         "elapsed={:?}",
         closed_at.elapsed()
     );
+}
+
+#[test]
+fn input_interval_spaces_reads_and_loses_nothing() {
+    let (input_interval, frame_count) = (Duration::from_millis(50), 5);
+    let (server, client) = (
+        Server::start(),
+        Node::start_with_input_interval(input_interval),
+    );
+    let client_id = client.dial(server.build_dial_options(BANK));
+    client.wait_for_connection();
+    let (server_id, started_at) = (server.node.wait_for_connection().0, Instant::now());
+    for frame in (0..frame_count).map(|index| [index]) {
+        client.send_frame(client_id, &frame);
+        assert_eq!(server.node.wait_for_frame(), frame);
+        server.node.send_frame(server_id, &frame);
+        assert_eq!(client.wait_for_frame(), frame);
+    }
+    assert!(started_at.elapsed() >= input_interval * u32::from(frame_count - 1));
 }

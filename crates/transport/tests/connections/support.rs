@@ -78,7 +78,13 @@ pub struct Node {
 
 impl Node {
     pub fn start() -> Self {
-        let event_loop = EventLoop::new(&Dialer::start(1).unwrap()).unwrap();
+        Self::start_with_input_interval(Duration::ZERO)
+    }
+
+    pub fn start_with_input_interval(input_interval: Duration) -> Self {
+        let event_loop = EventLoop::new(&Dialer::start(1).unwrap())
+            .unwrap()
+            .with_input_interval(input_interval);
         let (handle, (sender, events)) = (event_loop.get_handle(), channel());
         Self {
             _thread: event_loop.spawn("test-loop", Reporter(sender)).unwrap(),

@@ -1,0 +1,55 @@
+//! The limit on one bank's requests per second, which bounds its share of signature verification.
+//!
+//! It counts requests, not operations. The SDK batches, so it stays far below the limit.
+
+use std::time::{Duration, Instant};
+
+/// The inverse of the sustained rate: 10,000 requests per second.
+const REQUEST_INTERVAL: Duration = Duration::from_micros(100);
+/// How far a bank may run ahead of the sustained rate: 1,000 requests.
+const BURST_DURATION: Duration = Duration::from_millis(100);
+
+/// The generic cell rate algorithm, with a pause in place of a refusal.
+#[derive(Default)]
+pub(super) struct RequestLimiter {
+    /// When the recorded requests would have ended at the sustained rate.
+    scheduled_until: Option<Instant>,
+}
+
+impl RequestLimiter {
+    pub fn record_request(&mut self, now: Instant) {
+        self.scheduled_until =
+            Some(self.scheduled_until.unwrap_or(now).max(now) + REQUEST_INTERVAL);
+    }
+
+    /// Returns how long the bank's connections must not be read.
+    pub fn get_required_pause(&self, now: Instant) -> Option<Duration> {
+        self.scheduled_until?
+            .checked_duration_since(now + BURST_DURATION)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pause_covers_only_the_excess_over_the_burst() {
+        let (mut limiter, start) = (RequestLimiter::default(), Instant::now());
+        for request_index in 0..5000 {
+            let now = start + request_index * REQUEST_INTERVAL;
+            limiter.record_request(now);
+            assert_eq!(
+                limiter.get_required_pause(now),
+                None,
+                "request_index={request_index}"
+            );
+        }
+        let now = start + Duration::from_secs(60);
+        (0..1500).for_each(|_| limiter.record_request(now));
+        assert_eq!(
+            limiter.get_required_pause(now),
+            Some(500 * REQUEST_INTERVAL)
+        );
+    }
+}

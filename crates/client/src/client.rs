@@ -9,12 +9,13 @@ use futures_timer::Delay;
 use heronfield_protocol::{BankId, Genesis, Operation, ReplicaIndex, ResultCode};
 
 use crate::network_thread::{Command, SharedSession};
+use crate::query::QueryCommand;
 use crate::{BankConfig, CallResult, ClientError, ClientPool, ConfigError, Limits, OutcomeUnknown};
 
 /// [`Client::execute_batch`] submits this many operations at a time, which always fit in a request.
 const CHUNK_OPERATION_COUNT: usize = 32;
 /// The time until an operation that was answered `throttled` is sent again.
-const THROTTLE_DELAY: Duration = Duration::from_millis(50);
+pub(crate) const THROTTLE_DELAY: Duration = Duration::from_millis(50);
 
 /// One bank's connections to every replica. Clones share them, and the last one closes them.
 ///
@@ -150,6 +151,22 @@ impl Client {
             ),
             Err((callback, reason)) => callback(&vec![Err(reason.into()); operations.len()]),
         }
+    }
+
+    pub(crate) fn send_query_command(&self, command: QueryCommand) {
+        let client_index = self.0.client_index;
+        self.0.pool.send_command(
+            client_index,
+            Command::Query {
+                client_index,
+                command,
+            },
+        );
+    }
+
+    /// Returns the timeout and the queue size.
+    pub fn get_limits(&self) -> Limits {
+        self.0.limits
     }
 
     /// Returns the bank that this client acts for.

@@ -25,6 +25,7 @@
 //! # }
 //! ```
 //!
+//! [`Client::open_statement`], [`Client::open_feed`] and [`Client::get_receipt`] read the history.
 //! [`ClientPool`] shares network threads among many banks. [`Session`] is the same logic without
 //! I/O, for simulation or another runtime.
 
@@ -33,6 +34,7 @@ mod config;
 mod error;
 mod network_thread;
 mod pool;
+mod query;
 pub mod session;
 mod write_id;
 
@@ -40,5 +42,6 @@ pub use client::Client;
 pub use config::{BankConfig, ConfigError, ReplicaEndpoint};
 pub use error::{CallResult, ClientError, NotSent, OutcomeUnknown};
 pub use pool::ClientPool;
+pub use query::{Feed, QueryError, Statement, StatementEntry};
 pub use session::{Limits, Session};
 pub use write_id::{MissingCreatedAt, WriteId};

@@ -9,11 +9,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use heronfield_protocol::{Now, ReplicaIndex, decode};
+use heronfield_protocol::{BankMessage, Compact, Now, Operation, ReplicaIndex, decode};
 use heronfield_transport::{CloseReason, ConnectionId, Connections, DialOptions, Handler, Peer};
 use parking_lot::Mutex;
 
 use crate::CallResult;
+use crate::query::{QueryCommand, QueryTable};
 use crate::session::{Action, BatchQueue, Input, Session, WINDOW_BYTES};
 
 /// Receives the results of one submission.
@@ -38,12 +39,17 @@ pub(crate) enum Command {
     Wake {
         client_index: u32,
     },
+    Query {
+        client_index: u32,
+        command: QueryCommand,
+    },
     Close {
         client_index: u32,
     },
 }
 
 struct ClientEntry {
+    queries: QueryTable,
     session: Box<Session<Callback>>,
     shared: Arc<SharedSession>,
     /// By replica index.
@@ -118,6 +124,33 @@ impl NetworkThread {
         }
     }
 
+    fn apply_query_command(
+        &mut self,
+        connections: &mut Connections,
+        client_index: u32,
+        command: QueryCommand,
+    ) {
+        let Some(client) = self.clients.get_mut(&client_index) else {
+            return;
+        };
+        let sign_query = |query| {
+            client.session.sign_request(
+                &Operation::Query(query).encode_to_vec(),
+                1,
+                Now::read_clocks(self.origin),
+            )
+        };
+        if let Some(request) = client.queries.apply_command(command, sign_query) {
+            for &id in &client.connection_ids {
+                connections.send(id, request.as_bytes());
+            }
+        }
+    }
+
+    fn get_queries(&mut self, client_index: u32) -> Option<&mut QueryTable> {
+        Some(&mut self.clients.get_mut(&client_index)?.queries)
+    }
+
     fn set_connection_error(&self, id: ConnectionId, reason: Option<&CloseReason>) {
         let (client_index, replica) = split_tag(id);
         if let Some(client) = self.clients.get(&client_index) {
@@ -154,6 +187,7 @@ impl Handler for NetworkThread {
                 shared,
                 replicas,
             } => {
+                let queries = QueryTable::new(replicas.len());
                 let dial_replica = |(index, options)| {
                     connections.dial(DialOptions {
                         tag: build_tag(client_index, index),
@@ -164,6 +198,7 @@ impl Handler for NetworkThread {
                 self.clients.insert(
                     client_index,
                     ClientEntry {
+                        queries,
                         session,
                         shared,
                         connection_ids,
@@ -174,6 +209,10 @@ impl Handler for NetworkThread {
             Command::Wake { client_index } => {
                 self.apply_input(connections, client_index, Input::Tick)
             }
+            Command::Query {
+                client_index,
+                command,
+            } => self.apply_query_command(connections, client_index, command),
             Command::Close { client_index } => self.close_client(connections, client_index),
         }
     }
@@ -182,11 +221,23 @@ impl Handler for NetworkThread {
         let (client_index, replica) = split_tag(id);
         self.set_connection_error(id, None);
         self.apply_input(connections, client_index, Input::Connected(replica));
+        for request in self
+            .get_queries(client_index)
+            .iter()
+            .flat_map(|queries| queries.list_unanswered_requests())
+        {
+            connections.send(id, request.as_bytes());
+        }
     }
 
     fn handle_frame(&mut self, connections: &mut Connections, id: ConnectionId, frame: &[u8]) {
         let (client_index, replica) = split_tag(id);
         match decode(frame) {
+            Ok(BankMessage::Reply(reply))
+                if self
+                    .get_queries(client_index)
+                    .is_some_and(|queries| queries.handle_reply(replica, &reply)) => {}
+
             Ok(message) => {
                 self.apply_input(connections, client_index, Input::Message(replica, message))
             }

@@ -8,6 +8,7 @@ mod demo;
 mod exactly_once;
 mod gateway;
 mod lifecycle;
+mod sdk_queries;
 mod setup;
 mod submit;
 mod support;

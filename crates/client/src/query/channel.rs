@@ -1,0 +1,115 @@
+//! The bounded channel that carries a query's replies from the network thread to its caller.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Instant;
+
+use bytes::Bytes;
+use futures_channel::mpsc;
+use futures_timer::Delay;
+use futures_util::StreamExt;
+use futures_util::future::{Either, select};
+use heronfield_protocol::ActivityQuery;
+
+use super::QueryCommand;
+use crate::Client;
+
+/// Events are dropped while this many bytes wait for the caller. A feed then reads what it missed.
+const MAX_BUFFERED_BYTES: usize = 32 << 20;
+/// What an event costs beyond its payload.
+const EVENT_OVERHEAD_BYTES: usize = 128;
+
+/// A reply payload for the caller of a query.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum QueryEvent {
+    /// f+1 replicas sent it.
+    Agreed(Bytes),
+    /// One replica's first reply to a request, which counts only if it carries its own proof.
+    Unconfirmed(Bytes),
+}
+
+impl QueryEvent {
+    fn get_memory_bytes(&self) -> usize {
+        let (Self::Agreed(payload) | Self::Unconfirmed(payload)) = self;
+        payload.len() + EVENT_OVERHEAD_BYTES
+    }
+}
+
+/// The network thread's end.
+pub(crate) struct QuerySender {
+    events: mpsc::UnboundedSender<QueryEvent>,
+    buffered_bytes: Arc<AtomicUsize>,
+}
+
+impl QuerySender {
+    pub(super) fn send_event(&self, event: QueryEvent) {
+        if self.buffered_bytes.load(Ordering::Relaxed) < MAX_BUFFERED_BYTES {
+            self.buffered_bytes
+                .fetch_add(event.get_memory_bytes(), Ordering::Relaxed);
+            // An error means that the caller has gone, and its `Close` command follows.
+            let _ = self.events.unbounded_send(event);
+        }
+    }
+}
+
+/// The caller's end. Dropping it ends the query.
+pub(super) struct QueryReceiver {
+    client: Client,
+    query_id: u64,
+    events: mpsc::UnboundedReceiver<QueryEvent>,
+    buffered_bytes: Arc<AtomicUsize>,
+}
+
+impl QueryReceiver {
+    /// Registers a query. All feeds of a client share one subscription.
+    pub(super) fn open(client: &Client, is_feed: bool) -> Self {
+        let (query_id, buffered_bytes) = (rand::random(), Arc::<AtomicUsize>::default());
+        let (sender, events) = mpsc::unbounded();
+        let sender = QuerySender {
+            events: sender,
+            buffered_bytes: buffered_bytes.clone(),
+        };
+        client.send_query_command(QueryCommand::Open {
+            query_id,
+            is_feed,
+            sender,
+        });
+        Self {
+            client: client.clone(),
+            query_id,
+            events,
+            buffered_bytes,
+        }
+    }
+
+    pub(super) fn get_client(&self) -> &Client {
+        &self.client
+    }
+
+    /// Signs `query` and sends it to every replica. Replies to earlier attempts still count.
+    pub(super) fn send_query(&self, query: ActivityQuery) {
+        self.client.send_query_command(QueryCommand::Send {
+            query_id: self.query_id,
+            query,
+        });
+    }
+
+    /// Returns the next event, or `None` at `deadline`.
+    pub(super) async fn receive_until(&mut self, deadline: Instant) -> Option<QueryEvent> {
+        let timer = Delay::new(deadline.saturating_duration_since(Instant::now()));
+        let Either::Left((Some(event), _)) = select(self.events.next(), timer).await else {
+            return None;
+        };
+        self.buffered_bytes
+            .fetch_sub(event.get_memory_bytes(), Ordering::Relaxed);
+        Some(event)
+    }
+}
+
+impl Drop for QueryReceiver {
+    fn drop(&mut self) {
+        self.client.send_query_command(QueryCommand::Close {
+            query_id: self.query_id,
+        });
+    }
+}

@@ -1,0 +1,183 @@
+//! The ordered, resumable feed of everything that touches a bank's accounts.
+//!
+//! Live pages come from a subscription. Each names the index range that it covers, so a gap shows
+//! whatever caused it (a restart, a slow consumer, a cursor from last week) and is read from the
+//! history. Both kinds of page need f+1 matching replies, so f replicas can neither forge nor hide
+//! an entry.
+
+use std::time::{Duration, Instant};
+
+use heronfield_protocol::activity::{HEARTBEAT_INTERVAL_US, MAX_PAGE_ENTRIES, Page};
+use heronfield_protocol::{ActivityQuery, Compact, Detail, ResultCode};
+
+use super::channel::{QueryEvent, QueryReceiver};
+use super::{QueryError, decode_detail};
+use crate::Client;
+
+/// The subscription is renewed after this time without a page: replicas forget it on a restart.
+const SILENCE_TIMEOUT: Duration = Duration::from_micros(2 * HEARTBEAT_INTERVAL_US);
+/// It is also renewed at this interval, which brings restarted replicas back into it.
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(30);
+const SUBSCRIPTION: ActivityQuery = ActivityQuery::Subscribe {
+    // Pages of a busy bank are this far apart, which bounds the messages that its feed costs.
+    interval_us: 10_000,
+    duration_us: 2 * RENEWAL_INTERVAL.as_micros() as u64,
+};
+
+/// A bank's records in ledger order, without a gap or a repetition.
+///
+/// ```no_run
+/// # async fn run_example(client: heronfield_client::Client, stored_cursor: u64) -> Result<(), heronfield_client::QueryError> {
+/// let mut feed = client.open_feed(Some(stored_cursor));
+/// loop {
+///     let page = feed.read_page().await?;
+///     for (record_index, record) in page.entries.iterate_records() {
+///         println!("{record_index}: {:?}", record.get_movement());
+///     }
+///     // Store `page.end_index` in the same transaction as the effects of the page.
+/// }
+/// # }
+/// ```
+pub struct Feed {
+    receiver: QueryReceiver,
+    cursor: Option<u64>,
+    /// A live page that waits until the records before it have been read.
+    live_page: Option<Page>,
+    renewal_at: Instant,
+}
+
+impl Client {
+    /// Opens the feed at the record index `cursor`, or without one at the present. The feeds of one
+    /// client share a subscription.
+    pub fn open_feed(&self, cursor: Option<u64>) -> Feed {
+        Feed {
+            receiver: QueryReceiver::open(self, true),
+            cursor,
+            live_page: None,
+            renewal_at: Instant::now(),
+        }
+    }
+}
+
+impl Feed {
+    /// Returns the page that starts where the previous one ended. On a quiet ledger an empty page
+    /// arrives every second. After an error, or if the future is dropped, call it again.
+    pub async fn read_page(&mut self) -> Result<Page, QueryError> {
+        let live_page = match self.live_page.take() {
+            Some(page) => page,
+            None => self.receive_live_page().await?,
+        };
+        let (cursor, live_index) = (
+            self.cursor.unwrap_or(live_page.start_index),
+            live_page.start_index,
+        );
+        let page = if cursor < live_index {
+            self.live_page = Some(live_page);
+            self.receiver
+                .get_client()
+                .read_existing_page(None, cursor..live_index, MAX_PAGE_ENTRIES)
+                .await?
+        } else {
+            skip_records_before(live_page, cursor)
+        };
+        self.cursor = Some(page.end_index);
+        self.renew_if_due();
+        Ok(page)
+    }
+
+    /// Returns the index at which the next page starts, once it is known.
+    pub fn get_cursor(&self) -> Option<u64> {
+        self.cursor
+    }
+
+    fn renew_if_due(&mut self) {
+        if Instant::now() >= self.renewal_at {
+            self.receiver.send_query(SUBSCRIPTION);
+            self.renewal_at = Instant::now() + RENEWAL_INTERVAL;
+        }
+    }
+
+    async fn receive_live_page(&mut self) -> Result<Page, QueryError> {
+        let timeout = self
+            .receiver
+            .get_client()
+            .get_limits()
+            .timeout
+            .max(SILENCE_TIMEOUT);
+        let deadline = Instant::now() + timeout;
+        while Instant::now() < deadline {
+            self.renew_if_due();
+            let Some(QueryEvent::Agreed(payload)) = self
+                .receiver
+                .receive_until(deadline.min(Instant::now() + SILENCE_TIMEOUT))
+                .await
+            else {
+                self.renewal_at = Instant::now();
+                continue;
+            };
+            match decode_detail(&payload) {
+                Ok(Detail::Page(page)) => return Ok(*page),
+                Ok(_) => return Err(QueryError::MalformedReply),
+                // The subscription is renewed if no page follows.
+                Err(QueryError::Refused(ResultCode::Throttled)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Err(QueryError::Timeout(timeout))
+    }
+}
+
+/// Returns the part of `page` from `cursor`, which is not below its start.
+fn skip_records_before(page: Page, cursor: u64) -> Page {
+    if page.start_index == cursor {
+        return page;
+    }
+    let mut remainder = Page {
+        end_index: page.end_index.max(cursor),
+        ..Page::build_empty(cursor)
+    };
+    for (index, record) in page
+        .entries
+        .iterate_records()
+        .filter(|&(index, _)| index >= cursor)
+    {
+        remainder
+            .entries
+            .push_record(index, &record.encode_to_vec());
+    }
+    remainder
+}
+
+#[cfg(test)]
+mod tests {
+    use heronfield_protocol::{Event, Record, Timestamp};
+
+    use super::*;
+
+    #[test]
+    fn skip_records_that_an_earlier_page_covered() {
+        let record = Record {
+            sequence: 1,
+            timestamp: Timestamp(1),
+            event: Event::RetentionAdvanced {
+                first_retained_index: 0,
+            },
+        };
+        let mut page = Page {
+            end_index: 20,
+            ..Page::build_empty(10)
+        };
+        [11, 15, 19]
+            .into_iter()
+            .for_each(|index| page.entries.push_record(index, &record.encode_to_vec()));
+        let remainder = skip_records_before(page.clone(), 15);
+        assert_eq!((remainder.start_index, remainder.end_index), (15, 20));
+        assert!(
+            remainder
+                .entries
+                .iterate_records()
+                .eq([(15, record.clone()), (19, record)])
+        );
+        assert_eq!(skip_records_before(page, 25), Page::build_empty(25));
+    }
+}

@@ -1,0 +1,162 @@
+//! Statements, the feed and receipts.
+//!
+//! An [`ActivityQuery`] is alone in its request and may get many replies, so it bypasses the
+//! session's batching. The network thread counts replies ([`QueryTable`]); timeouts and retries run
+//! in the caller's future.
+
+mod channel;
+mod feed;
+mod receipt;
+mod statement;
+mod table;
+mod tally;
+
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use heronfield_protocol::activity::{HistoryRange, Page};
+use heronfield_protocol::outcome::decode_outcomes;
+use heronfield_protocol::{AccountId, ActivityQuery, Detail, ResultCode, Timestamp};
+
+use self::channel::{QueryEvent, QueryReceiver};
+pub use self::feed::Feed;
+pub use self::statement::{Statement, StatementEntry};
+pub(crate) use self::table::{QueryCommand, QueryTable};
+use crate::Client;
+use crate::client::THROTTLE_DELAY;
+
+/// The time until an unanswered query is signed again. It doubles with each attempt.
+const INITIAL_RETRY_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Why a query has no answer. A query has no effect, so it is always safe to repeat.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum QueryError {
+    /// f+1 replicas answered with this result, such as `unauthorized`, or `too_old` if they have
+    /// not kept the records.
+    #[error("the ledger answered {0}")]
+    Refused(ResultCode),
+    /// No f+1 replicas sent matching replies in time.
+    #[error("no matching replies within {0:?}")]
+    Timeout(Duration),
+    /// The replicas agree on a reply that does not answer the query.
+    #[error("the reply does not match the query; the SDK and the replicas may differ in version")]
+    MalformedReply,
+}
+
+/// Returns the detail of a reply that holds one successful outcome.
+fn decode_detail(payload: &[u8]) -> Result<Detail, QueryError> {
+    let outcome = decode_outcomes(payload, 1)
+        .or(Err(QueryError::MalformedReply))?
+        .remove(0);
+    match outcome.result {
+        ResultCode::Ok => Ok(outcome.detail),
+        result => Err(QueryError::Refused(result)),
+    }
+}
+
+impl Client {
+    /// Converts the block times `from..to` to record indexes, and reads `account_id` at the same
+    /// position. `None` stands for the oldest retained record and for now.
+    pub async fn find_range(
+        &self,
+        account_id: Option<AccountId>,
+        from: Option<Timestamp>,
+        to: Option<Timestamp>,
+    ) -> Result<HistoryRange, QueryError> {
+        match self
+            .run_query(
+                ActivityQuery::FindRange {
+                    account_id,
+                    from,
+                    to,
+                },
+                |_| None,
+            )
+            .await?
+        {
+            Detail::Range(range) => Ok(*range),
+            _ => Err(QueryError::MalformedReply),
+        }
+    }
+
+    /// Reads the movements of `account_id`, or without one the bank's feed, from the start of
+    /// `record_indexes`. The page may end early, even without entries: continue from its end.
+    pub async fn read_page(
+        &self,
+        account_id: Option<AccountId>,
+        record_indexes: Range<u64>,
+        max_entry_count: u32,
+    ) -> Result<Page, QueryError> {
+        let Range {
+            start: start_index,
+            end: end_index,
+        } = record_indexes;
+        match self
+            .run_query(
+                ActivityQuery::ReadPage {
+                    account_id,
+                    start_index,
+                    end_index,
+                    max_entry_count,
+                },
+                |_| None,
+            )
+            .await?
+        {
+            Detail::Page(page) => Ok(*page),
+            _ => Err(QueryError::MalformedReply),
+        }
+    }
+
+    /// Like [`Self::read_page`] for records that are known to exist, so the page must advance.
+    async fn read_existing_page(
+        &self,
+        account_id: Option<AccountId>,
+        record_indexes: Range<u64>,
+        max_entry_count: u32,
+    ) -> Result<Page, QueryError> {
+        let page = self
+            .read_page(account_id, record_indexes.clone(), max_entry_count)
+            .await?;
+        let is_valid = page.start_index == record_indexes.start
+            && (page.start_index + 1..=record_indexes.end).contains(&page.end_index);
+        is_valid.then_some(page).ok_or(QueryError::MalformedReply)
+    }
+
+    /// Sends `query` until f+1 replicas agree on its answer, or `verify` accepts that of one.
+    async fn run_query(
+        &self,
+        query: ActivityQuery,
+        verify: impl Fn(&[u8]) -> Option<Detail>,
+    ) -> Result<Detail, QueryError> {
+        let timeout = self.get_limits().timeout;
+        let deadline = Instant::now() + timeout;
+        let mut receiver = QueryReceiver::open(self, false);
+        let (mut send_at, mut retry_timeout) = (Instant::now(), INITIAL_RETRY_TIMEOUT);
+        let mut error = QueryError::Timeout(timeout);
+        while Instant::now() < deadline {
+            if Instant::now() >= send_at {
+                receiver.send_query(query);
+                send_at = Instant::now() + retry_timeout;
+                retry_timeout *= 2;
+            }
+            match receiver.receive_until(send_at.min(deadline)).await {
+                Some(QueryEvent::Agreed(payload)) => match decode_detail(&payload) {
+                    Err(throttled @ QueryError::Refused(ResultCode::Throttled)) => {
+                        (error, receiver) = (throttled, QueryReceiver::open(self, false));
+                        (send_at, retry_timeout) =
+                            (Instant::now() + THROTTLE_DELAY, INITIAL_RETRY_TIMEOUT);
+                    }
+                    result => return result,
+                },
+                Some(QueryEvent::Unconfirmed(payload)) => {
+                    if let Some(detail) = verify(&payload) {
+                        return Ok(detail);
+                    }
+                }
+                None => {}
+            }
+        }
+        Err(error)
+    }
+}

@@ -9,13 +9,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use heronfield_protocol::{BankMessage, Compact, Now, Operation, ReplicaIndex, decode};
+use heronfield_protocol::{BankMessage, Compact, Now, Operation, ReplicaIndex, Route, decode};
 use heronfield_transport::{CloseReason, ConnectionId, Connections, DialOptions, Handler, Peer};
 use parking_lot::Mutex;
 
 use crate::CallResult;
 use crate::query::{QueryCommand, QueryTable};
-use crate::session::{Action, BatchQueue, Input, Session, WINDOW_BYTES};
+use crate::session::{Action, BatchQueue, Input, MAX_WINDOW_BYTES, Session};
 
 /// Receives the results of one submission.
 pub(crate) type Callback = Box<dyn FnOnce(&[CallResult]) + Send>;
@@ -112,7 +112,7 @@ impl NetworkThread {
                     let id = client.connection_ids[usize::from(replica)];
                     if connections
                         .get_queued_size(id)
-                        .is_some_and(|size| size <= WINDOW_BYTES)
+                        .is_some_and(|size| size <= MAX_WINDOW_BYTES)
                     {
                         connections.send(id, request.as_bytes());
                     }
@@ -137,6 +137,7 @@ impl NetworkThread {
             client.session.sign_request(
                 &Operation::Query(query).encode_to_vec(),
                 1,
+                Route::BROADCAST,
                 Now::read_clocks(self.origin),
             )
         };

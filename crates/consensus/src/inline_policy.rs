@@ -54,9 +54,9 @@ impl InlinePolicy {
         }
     }
 
-    /// Returns whether some follower needs bodies inline.
-    pub(crate) fn is_active(&self) -> bool {
-        !self.followers.is_empty()
+    /// Returns the followers that have fetched recently.
+    pub(crate) fn list_followers(&self) -> impl Iterator<Item = ReplicaIndex> {
+        self.followers.keys().copied()
     }
 
     pub(crate) fn should_inline(

@@ -113,6 +113,7 @@ fn generate_request(
         bank_id: BankId(bank_id as u32),
         public_key: get_bank_key(bank_id),
         session_id: SessionId(0),
+        route: Route::BROADCAST,
         nonce: 0,
         expires_at: now,
         operation_count: options.request_size as u16,

@@ -22,6 +22,7 @@ use plan::BlockPlan;
 use recorder::Recorder;
 
 use crate::activity::Subscriptions;
+use crate::reply_address::select_replies;
 use crate::{ApplyError, CoverageError, HistoryIndex, PageJob, Tables};
 
 /// Access to the retained records of earlier blocks.
@@ -132,7 +133,7 @@ impl Executor {
         (self.tables, self.index)
     }
 
-    /// Executes the next block. The output has no replies or jobs unless `block.should_reply` is set.
+    /// Executes the next block. The output has only the replies that `block.replier` owes.
     pub fn execute_block<R: HistoryReader>(
         &mut self,
         block: &CommittedBlock,
@@ -146,8 +147,8 @@ impl Executor {
             })
             .collect();
         let mut output = self.execute_requests(block.block.timestamp, &requests, reader)?;
-        if !block.should_reply {
-            output.replies.clear();
+        select_replies(&mut output.replies, block);
+        if block.replier.is_none() {
             output.page_jobs.clear();
         }
         Ok(output)

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-use crate::{BankId, Digest, Request, SessionId};
+use crate::{BankId, Digest, Request, SessionId, View};
 
 /// A message from a replica to a bank. The connection authenticates the replica.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -24,6 +24,8 @@ pub enum BankMessage {
 pub struct Reply {
     /// The digest of the request.
     pub request_digest: Digest,
+    /// The view of the block, which tells the bank where to send direct requests. It is only a hint.
+    pub view: View,
     /// The encoded outcomes.
     pub payload: Bytes,
 }
@@ -39,6 +41,8 @@ pub enum RefusalReason {
     InvalidExpiry,
     /// The signature is invalid, or the request names another bank than the connection does.
     Unauthorized,
+    /// The request is direct, and this replica is not proposing.
+    NotLeader,
 }
 
 /// A [`BankMessage`] with its destination.
@@ -53,25 +57,12 @@ pub struct AddressedMessage {
 }
 
 impl AddressedMessage {
-    /// Addresses the encoded outcomes of `request` to its sender.
-    pub fn build_reply(request: &Request, payload: Bytes) -> Self {
-        let reply = Reply {
-            request_digest: request.get_digest(),
-            payload,
-        };
-        Self::address_to_sender(request, BankMessage::Reply(reply))
-    }
-
     /// Addresses a refusal of `request` to its sender.
     pub fn build_refusal(request: &Request, reason: RefusalReason) -> Self {
-        let refusal = BankMessage::Refusal {
+        let message = BankMessage::Refusal {
             request_digest: request.get_digest(),
             reason,
         };
-        Self::address_to_sender(request, refusal)
-    }
-
-    fn address_to_sender(request: &Request, message: BankMessage) -> Self {
         let header = request.get_header();
         Self {
             bank_id: header.bank_id,

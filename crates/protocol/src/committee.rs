@@ -57,7 +57,7 @@ impl Committee {
 
     /// Returns the leader of `view`.
     pub fn get_leader(&self, view: View) -> ReplicaIndex {
-        ReplicaIndex((view.0 % self.keys.len() as u64) as u16)
+        view.get_leader(self.keys.len())
     }
 
     /// Returns the consensus key of `replica`, if it is a member.

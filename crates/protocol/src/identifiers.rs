@@ -66,6 +66,11 @@ impl From<ReplicaIndex> for usize {
 }
 
 impl View {
+    /// Returns the leader of this view among `replica_count` replicas.
+    pub fn get_leader(self, replica_count: usize) -> ReplicaIndex {
+        ReplicaIndex((self.0 % replica_count as u64) as u16)
+    }
+
     /// Returns the following view.
     pub fn get_next(self) -> Self {
         Self(self.0.saturating_add(1))

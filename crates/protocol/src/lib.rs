@@ -25,6 +25,7 @@ pub mod pipeline;
 pub mod receipt;
 pub mod record;
 pub mod request;
+pub mod route;
 pub mod state_summary;
 pub mod statement;
 pub mod status;
@@ -53,6 +54,7 @@ pub use pipeline::{CommittedBlock, StateCommand, StateEvent};
 pub use receipt::{Receipt, ReceiptError};
 pub use record::{Event, Movement, Posting, Record, ReleaseReason, WriteEvent};
 pub use request::{Request, RequestHeader, VerifiedRequest};
+pub use route::Route;
 pub use state_summary::{ImageRef, StateSummary};
 pub use statement::{
     Checkpoint, Commit, Prepare, Signed, SignedStatement, Statement, Suspect, Timeout,

@@ -5,7 +5,7 @@
 //! name the old generation, and the state ignores them.
 
 use crate::status::RecoveryProgress;
-use crate::{Block, Checkpoint, Height, Request, StableCertificate};
+use crate::{Block, Checkpoint, Height, ReplicaIndex, Request, StableCertificate};
 
 /// A committed block with its requests.
 #[derive(Clone, Debug)]
@@ -14,8 +14,8 @@ pub struct CommittedBlock {
     pub block: Block,
     /// Its requests, in order.
     pub requests: Vec<Request>,
-    /// Whether banks get replies: false while the replica is not ready.
-    pub should_reply: bool,
+    /// This replica, which replies where a request's route names it; `None` while it is not ready.
+    pub replier: Option<ReplicaIndex>,
 }
 
 /// From ordering to state.

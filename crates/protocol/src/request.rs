@@ -9,7 +9,9 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::keys::{self, Message, SignatureClaim};
-use crate::{BankId, ClusterId, Digest, PublicKey, SessionId, Signature, SigningKey, Timestamp};
+use crate::{
+    BankId, ClusterId, Digest, PublicKey, Route, SessionId, Signature, SigningKey, Timestamp,
+};
 
 /// The largest number of operations in one request.
 pub const MAX_REQUEST_OPERATIONS: usize = 4096;
@@ -20,7 +22,7 @@ pub const REQUEST_OVERHEAD_BYTES: usize = HEADER_BYTES + SIGNATURE_BYTES;
 /// The most bytes of unanswered requests that a replica holds for one bank.
 pub const BANK_WINDOW_BYTES: usize = 8 << 20;
 
-const HEADER_BYTES: usize = 62;
+const HEADER_BYTES: usize = 66;
 const SIGNATURE_BYTES: usize = 64;
 const DOMAIN: &str = "heronfield/request";
 
@@ -33,6 +35,8 @@ pub struct RequestHeader {
     pub public_key: PublicKey,
     /// The client that receives the replies.
     pub session_id: SessionId,
+    /// Which replicas receive the request from the bank, and which reply.
+    pub route: Route,
     /// Distinguishes requests of one session that have equal payloads.
     pub nonce: u64,
     /// No block with a later timestamp may contain the request.

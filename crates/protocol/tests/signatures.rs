@@ -90,6 +90,7 @@ fn bind_request_signature_to_every_byte_and_to_cluster() {
         bank_id: BankId(1),
         public_key: key.get_public_key(),
         session_id: SessionId(2),
+        route: Route::BROADCAST,
         nonce: 3,
         expires_at: Timestamp(4),
         operation_count: 2,

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use heronfield_consensus::Consensus;
-use heronfield_protocol::{Checkpoint, CommittedBlock, Height, StateCommand};
+use heronfield_protocol::{Checkpoint, CommittedBlock, Height, ReplicaIndex, StateCommand};
 
 /// The position of execution in one generation of the state.
 #[derive(Debug)]
@@ -71,7 +71,7 @@ impl ExecutionFeed {
         &mut self,
         consensus: &mut Consensus,
         byte_limit: usize,
-        should_reply: bool,
+        replier: Option<ReplicaIndex>,
     ) -> Option<StateCommand> {
         if self.in_flight_bytes >= byte_limit {
             return None;
@@ -86,7 +86,7 @@ impl ExecutionFeed {
             block: CommittedBlock {
                 block: full.block,
                 requests: full.requests.to_vec(),
-                should_reply,
+                replier,
             },
         })
     }

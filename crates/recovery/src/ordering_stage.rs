@@ -350,9 +350,8 @@ impl OrderingStage {
         let mut fed_height = Height(0);
         if let Some(feed) = &mut self.feed {
             let byte_limit = self.config.in_flight_bytes;
-            while let Some(command) =
-                feed.take_command(&mut self.consensus, byte_limit, self.is_ready)
-            {
+            let replier = self.is_ready.then_some(self.index);
+            while let Some(command) = feed.take_command(&mut self.consensus, byte_limit, replier) {
                 actions.push(OrderingAction::State(command));
             }
             fed_height = feed.get_executed_height();

@@ -92,7 +92,7 @@ impl AdmissionStage {
 
 #[cfg(test)]
 mod tests {
-    use heronfield_protocol::{Digest, RequestHeader, SigningKey, Timestamp};
+    use heronfield_protocol::{Digest, RequestHeader, Route, SigningKey, Timestamp};
 
     use super::*;
 
@@ -104,6 +104,7 @@ mod tests {
             bank_id: BankId(bank_id),
             public_key: key.get_public_key(),
             session_id: SessionId(5),
+            route: Route::BROADCAST,
             nonce,
             expires_at: Timestamp(1),
             operation_count: 1,

@@ -10,7 +10,7 @@ use heronfield_protocol::operation::encode_operations;
 use heronfield_protocol::outcome::decode_outcomes;
 use heronfield_protocol::{
     AccountId, Amount, BankId, BankMessage, Command, Genesis, Reference, RefusalReason, Request,
-    RequestHeader, ResultCode, SessionId, SigningKey, Timestamp, Transfer, decode,
+    RequestHeader, ResultCode, Route, SessionId, SigningKey, Timestamp, Transfer, decode,
 };
 use heronfield_transport::{
     ConnectionKind, ConnectionLimits, DialOptions, Hello, Identity, query_each,
@@ -56,6 +56,7 @@ impl RawClient {
             bank_id: BankId(1),
             public_key: header_key.get_public_key(),
             session_id: SESSION_ID,
+            route: Route::BROADCAST,
             nonce: rand::random(),
             expires_at: Timestamp::read_clock().saturating_add(Duration::from_secs(120)),
             operation_count: 1,

@@ -12,9 +12,24 @@ const MAX_EARLIER_ATTEMPTS: usize = 7;
 /// The time from a refusal until that replica gets the request again.
 const RESEND_DELAY: Duration = Duration::from_millis(200);
 
+/// A broadcast with no sign of loss is most likely queued, and executing it twice would add to the
+/// overload. It is signed again only after this many timeouts.
+const QUEUED_TIMEOUT_FACTOR: u32 = 4;
+
+/// The times without progress after which a batch is signed again.
+#[derive(Clone, Copy)]
+pub(super) struct RetryTimeouts {
+    pub direct: Duration,
+    pub broadcast: Duration,
+}
+
 /// A batch with its newest request.
 pub(super) struct InFlightBatch<Token> {
     pub request: Request,
+    /// The only receiver of the request, if it is direct.
+    pub leader: Option<ReplicaIndex>,
+    /// Whether the request or its replies may have been lost to a refusal or a closed connection.
+    is_disturbed: bool,
     signed_at: Duration,
     /// The digests of earlier requests with the same operations, and when each was signed.
     earlier_attempts: Vec<(Digest, Duration)>,
@@ -31,12 +46,15 @@ pub(super) struct InFlightBatch<Token> {
 impl<Token> InFlightBatch<Token> {
     pub(super) fn new(
         request: Request,
+        leader: Option<ReplicaIndex>,
         submissions: Submissions<Token>,
         deadline: Duration,
         now: Duration,
     ) -> Self {
         Self {
             request,
+            leader,
+            is_disturbed: false,
             signed_at: now,
             earlier_attempts: Vec::new(),
             progress_at: now,
@@ -58,24 +76,36 @@ impl<Token> InFlightBatch<Token> {
             .map(|attempt| attempt.1)
     }
 
-    /// Makes `request` the newest attempt.
+    /// Makes `request`, a broadcast, the newest attempt.
     pub(super) fn replace_request(&mut self, request: Request, now: Duration) {
         self.earlier_attempts
             .insert(0, (self.request.get_digest(), self.signed_at));
         self.earlier_attempts.truncate(MAX_EARLIER_ATTEMPTS);
         (self.request, self.signed_at, self.progress_at) = (request, now, now);
+        self.leader = None;
+        self.is_disturbed = false;
         self.take_refusing_replicas();
     }
 
-    /// Returns when to sign a new request: after `timeout` without progress, doubled once for a
-    /// batch that was already signed again.
-    pub(super) fn get_retry_time(&self, timeout: Duration) -> Duration {
-        self.progress_at
-            + if self.earlier_attempts.is_empty() {
-                timeout
-            } else {
-                2 * timeout
-            }
+    /// Returns when to sign a new request.
+    pub(super) fn get_retry_time(&self, timeouts: RetryTimeouts) -> Duration {
+        let timeout = match self.leader {
+            Some(_) if self.is_disturbed => Duration::ZERO,
+            Some(_) => timeouts.direct,
+            None if self.is_disturbed || !self.quorum.is_empty() => timeouts.broadcast,
+            None => QUEUED_TIMEOUT_FACTOR * timeouts.broadcast,
+        };
+        self.progress_at + timeout
+    }
+
+    /// Returns when the request was sent, if it is direct and has failed by silence alone.
+    pub(super) fn get_direct_timeout_start(&self) -> Option<Duration> {
+        (self.leader.is_some() && !self.is_disturbed).then_some(self.signed_at)
+    }
+
+    pub(super) fn record_connection_change(&mut self, replica: ReplicaIndex) {
+        self.is_disturbed |=
+            self.leader == Some(replica) || self.request.get_header().route.has_replier(replica);
     }
 
     pub(super) fn record_refusal(
@@ -84,7 +114,11 @@ impl<Token> InFlightBatch<Token> {
         reason: RefusalReason,
         now: Duration,
     ) {
+        if self.leader.is_some_and(|leader| leader != replica) {
+            return;
+        }
         self.last_refusal = Some(reason);
+        self.is_disturbed |= reason != RefusalReason::Busy;
         let is_transient = matches!(reason, RefusalReason::NotReady | RefusalReason::Busy);
         if is_transient && !self.refusing_replicas.contains(&replica) {
             self.refusing_replicas.push(replica);

@@ -7,37 +7,39 @@
 //!                                       └ deadline ─► Complete, outcome unknown
 //! ```
 //!
-//! Every accepted submission appears in exactly one [`Completion`]. Requests go to all replicas in
-//! one order. Signing again is safe because writes are deduplicated by id and reads have no effect.
+//! Every accepted submission appears in exactly one [`Completion`]. A request is broadcast or
+//! direct; a direct one that fails in any way is signed again and broadcast. Signing again is safe because writes are deduplicated by id and reads have no effect.
 
 mod in_flight;
 mod pacer;
 mod queue;
 mod reply_quorum;
+mod routing;
 #[cfg(test)]
 mod tests;
+mod window;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use heronfield_protocol::outcome::decode_outcomes;
-use heronfield_protocol::request::BANK_WINDOW_BYTES;
 use heronfield_protocol::{
-    BankId, BankMessage, ClusterId, Compact, Genesis, Now, Outcome, PublicKey, ReplicaIndex, Reply,
-    Request, RequestHeader, SessionId, SigningKey,
+    BankId, BankMessage, ClusterId, Compact, Genesis, Now, Outcome, PublicKey, RefusalReason,
+    ReplicaIndex, Reply, Request, RequestHeader, Route, SessionId, SigningKey,
 };
 use parking_lot::Mutex;
 
-use self::in_flight::InFlightBatch;
+use self::in_flight::{InFlightBatch, RetryTimeouts};
 use self::pacer::Pacer;
 use self::queue::Batch;
 pub(crate) use self::queue::BatchQueue;
+use self::routing::Router;
+pub(crate) use self::window::MAX_WINDOW_BYTES;
+use self::window::Window;
 use crate::{CallResult, ClientError, NotSent, OutcomeUnknown};
 
-/// Half of what a replica holds for a bank, which leaves room for requests signed again.
-pub(crate) const WINDOW_BYTES: usize = BANK_WINDOW_BYTES / 2;
-const MAX_IN_FLIGHT_BATCHES: usize = 64;
+const MAX_IN_FLIGHT_BATCHES: usize = 128;
 /// The time without progress after which a batch is signed again, while latency is low.
 const MIN_RETRY_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_RETRY_TIMEOUT: Duration = Duration::from_secs(8);
@@ -86,7 +88,7 @@ impl From<&Genesis> for ClusterParameters {
 /// An event for [`Session::handle`].
 #[derive(Clone, Debug)]
 pub enum Input {
-    /// The connection to a replica opened. It gets every request in flight.
+    /// The connection to a replica opened. It gets every broadcast request in flight.
     Connected(ReplicaIndex),
     /// The connection to a replica closed.
     Disconnected(ReplicaIndex),
@@ -151,13 +153,13 @@ pub struct Session<Token> {
     timeout: Duration,
     /// The nonce of the next request.
     request_count: u64,
-    connected_replicas: Vec<ReplicaIndex>,
+    router: Router,
     /// Shared with callers on other threads. It is never locked while a request is signed.
     queue: Arc<Mutex<BatchQueue<Token>>>,
     pacer: Pacer,
     /// In order of first signing.
     in_flight: Vec<InFlightBatch<Token>>,
-    in_flight_bytes: usize,
+    window: Window,
 }
 
 impl<Token> Session<Token> {
@@ -177,11 +179,11 @@ impl<Token> Session<Token> {
             key,
             timeout: limits.timeout,
             request_count: 0,
-            connected_replicas: Vec::new(),
+            router: Router::new(cluster.replica_count),
             queue: Arc::new(Mutex::new(BatchQueue::new(limits.max_queued_bytes))),
             pacer: Pacer::default(),
             in_flight: Vec::new(),
-            in_flight_bytes: 0,
+            window: Window::default(),
         }
     }
 
@@ -208,17 +210,12 @@ impl<Token> Session<Token> {
     pub fn handle(&mut self, input: Input, now: Now, actions: &mut Vec<Action<Token>>) {
         match input {
             Input::Connected(replica) => {
-                self.connected_replicas.retain(|&other| other != replica);
-                self.connected_replicas.push(replica);
-                actions.extend(
-                    self.in_flight
-                        .iter()
-                        .map(|batch| Action::Send(replica, batch.request.clone())),
-                );
+                self.record_connection_change(replica, true);
+                let broadcasts = self.in_flight.iter().filter(|batch| batch.leader.is_none());
+                actions
+                    .extend(broadcasts.map(|batch| Action::Send(replica, batch.request.clone())));
             }
-            Input::Disconnected(replica) => {
-                self.connected_replicas.retain(|&other| other != replica)
-            }
+            Input::Disconnected(replica) => self.record_connection_change(replica, false),
             Input::Message(replica, BankMessage::Reply(reply)) => {
                 self.count_reply(replica, reply, now.monotonic, actions)
             }
@@ -235,6 +232,11 @@ impl<Token> Session<Token> {
                     .find(|batch| batch.request.get_digest() == request_digest)
                 {
                     batch.record_refusal(replica, reason, now.monotonic);
+                    if reason == RefusalReason::Busy {
+                        self.window.record_busy_refusal();
+                    } else if batch.leader == Some(replica) {
+                        self.router.forget_route();
+                    }
                 }
             }
             Input::Tick => {}
@@ -267,7 +269,7 @@ impl<Token> Session<Token> {
 
     /// Completes every pending submission with an error.
     pub fn abort_submissions(&mut self) -> Vec<Completion<Token>> {
-        self.in_flight_bytes = 0;
+        self.window = Window::default();
         let sent = self
             .in_flight
             .drain(..)
@@ -287,6 +289,13 @@ impl<Token> Session<Token> {
         self.request_count
     }
 
+    fn record_connection_change(&mut self, replica: ReplicaIndex, is_connected: bool) {
+        self.router.set_connected(replica, is_connected);
+        for batch in &mut self.in_flight {
+            batch.record_connection_change(replica);
+        }
+    }
+
     fn count_reply(
         &mut self,
         replica: ReplicaIndex,
@@ -294,6 +303,7 @@ impl<Token> Session<Token> {
         now: Duration,
         actions: &mut Vec<Action<Token>>,
     ) {
+        self.router.record_view(replica, reply.view);
         let find_attempt = |(index, batch): (usize, &InFlightBatch<Token>)| {
             Some((index, batch.find_attempt(reply.request_digest)?))
         };
@@ -310,22 +320,29 @@ impl<Token> Session<Token> {
             return;
         }
         let batch = self.in_flight.remove(index);
-        self.in_flight_bytes -= batch.request.as_bytes().len();
+        let latency = now - signed_at;
+        if batch.leader.is_none() && reply.request_digest == batch.request.get_digest() {
+            self.router
+                .record_broadcast(batch.quorum.list_senders(&reply.payload), latency);
+        }
         // A bank's requests are ordered first in, first out, so later ones are queued and not lost.
         self.in_flight[index..]
             .iter_mut()
             .for_each(|later| later.progress_at = now);
-        self.pacer.record_latency(now - signed_at, now);
+        let queueing_delay = self.pacer.record_latency(latency, now);
+        self.window
+            .record_completion(batch.request.as_bytes().len(), queueing_delay);
         push_completion(batch.submissions, Ok(reply.payload), actions);
     }
 
     fn expire_batches(&mut self, now: Duration, actions: &mut Vec<Action<Token>>) {
-        let (timeout, connected_count) = (self.timeout, self.connected_replicas.len());
+        let timeout = self.timeout;
         for batch in self.in_flight.extract_if(.., |batch| batch.deadline <= now) {
-            self.in_flight_bytes -= batch.request.as_bytes().len();
+            self.window
+                .record_completion(batch.request.as_bytes().len(), timeout);
             let cause = OutcomeUnknown::Timeout {
                 timeout,
-                connected_count,
+                connected_count: self.router.list_connected().count(),
                 last_refusal: batch.last_refusal,
             };
             push_completion(batch.submissions, Err(cause.into()), actions);
@@ -343,8 +360,12 @@ impl<Token> Session<Token> {
         }
     }
 
-    fn get_retry_timeout(&self) -> Duration {
-        (2 * self.pacer.get_smoothed_latency()).clamp(MIN_RETRY_TIMEOUT, MAX_RETRY_TIMEOUT)
+    fn get_retry_timeout(&self) -> RetryTimeouts {
+        RetryTimeouts {
+            direct: self.router.get_direct_timeout(),
+            broadcast: (2 * self.pacer.get_smoothed_latency())
+                .clamp(MIN_RETRY_TIMEOUT, MAX_RETRY_TIMEOUT),
+        }
     }
 
     fn retry_batches(&mut self, now: Now, actions: &mut Vec<Action<Token>>) {
@@ -352,17 +373,21 @@ impl<Token> Session<Token> {
         for index in 0..self.in_flight.len() {
             let batch = &mut self.in_flight[index];
             if batch.get_retry_time(retry_timeout) <= now.monotonic {
+                if let Some(sent_at) = batch.get_direct_timeout_start() {
+                    self.router.record_timeout(sent_at, now.monotonic);
+                }
                 let previous = batch.request.clone();
-                let request = self.broadcast_request(
+                let request = self.send_request(
                     previous.get_payload(),
                     previous.get_operation_count(),
+                    None,
                     now,
                     actions,
                 );
                 self.in_flight[index].replace_request(request, now.monotonic);
             } else if batch.get_resend_time() <= now.monotonic {
                 let mut replicas = batch.take_refusing_replicas();
-                replicas.retain(|replica| self.connected_replicas.contains(replica));
+                replicas.retain(|&replica| self.router.is_connected(replica));
                 actions.extend(
                     replicas
                         .into_iter()
@@ -376,7 +401,7 @@ impl<Token> Session<Token> {
     fn get_send_time(&self, queue: &BatchQueue<Token>) -> Option<Duration> {
         let batch = queue.get_oldest()?;
         let fits_in_window = self.in_flight.len() < MAX_IN_FLIGHT_BATCHES
-            && self.in_flight_bytes + batch.get_request_bytes() <= WINDOW_BYTES;
+            && self.window.has_room_for(batch.get_request_bytes());
         fits_in_window.then(|| {
             if queue.is_oldest_sealed() {
                 batch.opened_at
@@ -396,12 +421,21 @@ impl<Token> Session<Token> {
 
     fn send_batches(&mut self, now: Now, actions: &mut Vec<Action<Token>>) {
         while let Some(batch) = self.pop_due_batch(now.monotonic) {
-            let request =
-                self.broadcast_request(&batch.payload, batch.operation_count, now, actions);
+            let direct_route = self
+                .router
+                .choose_direct_route(batch.payload.len(), now.monotonic);
+            let request = self.send_request(
+                &batch.payload,
+                batch.operation_count,
+                direct_route,
+                now,
+                actions,
+            );
             self.pacer.record_send(now.monotonic);
-            self.in_flight_bytes += request.as_bytes().len();
+            self.window.record_send(request.as_bytes().len());
             self.in_flight.push(InFlightBatch::new(
                 request,
+                direct_route.map(|(leader, _)| leader),
                 batch.submissions,
                 batch.opened_at + self.timeout,
                 now.monotonic,
@@ -409,20 +443,22 @@ impl<Token> Session<Token> {
         }
     }
 
-    /// Signs a new request and sends it to every connected replica.
-    fn broadcast_request(
+    /// Signs a new request and sends it to the leader of `direct_route`, or else to all replicas.
+    fn send_request(
         &mut self,
         payload: &[u8],
         operation_count: usize,
+        direct_route: Option<(ReplicaIndex, Route)>,
         now: Now,
         actions: &mut Vec<Action<Token>>,
     ) -> Request {
-        let request = self.sign_request(payload, operation_count, now);
-        actions.extend(
-            self.connected_replicas
-                .iter()
-                .map(|&replica| Action::Send(replica, request.clone())),
-        );
+        let route = direct_route.map_or(Route::BROADCAST, |(_, route)| route);
+        let request = self.sign_request(payload, operation_count, route, now);
+        let receivers = self
+            .router
+            .list_connected()
+            .filter(|&replica| direct_route.is_none_or(|(leader, _)| replica == leader));
+        actions.extend(receivers.map(|replica| Action::Send(replica, request.clone())));
         request
     }
 
@@ -431,12 +467,14 @@ impl<Token> Session<Token> {
         &mut self,
         payload: &[u8],
         operation_count: usize,
+        route: Route,
         now: Now,
     ) -> Request {
         let header = RequestHeader {
             bank_id: self.bank_id,
             public_key: self.public_key,
             session_id: self.session_id,
+            route,
             nonce: self.request_count,
             expires_at: now
                 .wall

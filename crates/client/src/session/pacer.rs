@@ -28,8 +28,9 @@ pub(super) struct Pacer {
 }
 
 impl Pacer {
-    /// Records that a request was answered at `now`, `latency` after it was signed.
-    pub(super) fn record_latency(&mut self, latency: Duration, now: Duration) {
+    /// Records that a request was answered at `now`, `latency` after it was signed, and returns
+    /// the queueing delay.
+    pub(super) fn record_latency(&mut self, latency: Duration, now: Duration) -> Duration {
         self.smoothed_latency = match latency.checked_sub(self.smoothed_latency) {
             Some(rise) if !self.smoothed_latency.is_zero() => {
                 self.smoothed_latency + rise.mul_f64(RISE_WEIGHT)
@@ -47,6 +48,7 @@ impl Pacer {
         self.interval = (base_latency.mul_f64(BASE_LATENCY_FRACTION)
             + queueing_delay.mul_f64(QUEUEING_DELAY_GAIN))
         .min(MAX_INTERVAL);
+        latency - base_latency
     }
 
     pub(super) fn record_send(&mut self, now: Duration) {

@@ -31,6 +31,9 @@ impl<Token> Batch<Token> {
 /// A batch accepts submissions for this long, so that none loses more of its timeout.
 const MAX_OPEN_TIME: Duration = Duration::from_millis(250);
 
+/// Beyond this size a request's fixed cost no longer matters, and smaller ones share a block more fairly.
+const MAX_OPEN_BYTES: usize = 48 << 10;
+
 /// Batches in order of submission. Only the last one still grows.
 pub(crate) struct BatchQueue<Token> {
     batches: VecDeque<Batch<Token>>,
@@ -69,11 +72,9 @@ impl<Token> BatchQueue<Token> {
                 .iter()
                 .for_each(|operation| operation.encode(buffer))
         };
-        let payload = match self
-            .batches
-            .back_mut()
-            .filter(|batch| now < batch.opened_at + MAX_OPEN_TIME)
-        {
+        let payload = match self.batches.back_mut().filter(|batch| {
+            now < batch.opened_at + MAX_OPEN_TIME && batch.payload.len() < MAX_OPEN_BYTES
+        }) {
             Some(batch) => {
                 let start = batch.payload.len();
                 encode_operations(&mut batch.payload);

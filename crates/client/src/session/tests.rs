@@ -1,5 +1,5 @@
 use heronfield_protocol::request::{MAX_REQUEST_BYTES, MAX_REQUEST_OPERATIONS};
-use heronfield_protocol::{RefusalReason, ResultCode, Timestamp, VerifiedRequest};
+use heronfield_protocol::{RefusalReason, ResultCode, Timestamp, VerifiedRequest, View};
 
 use super::*;
 
@@ -9,6 +9,8 @@ const MILLISECOND: Duration = Duration::from_millis(1);
 struct Harness {
     session: Session<u64>,
     time: Duration,
+    /// The view that replies report.
+    view: View,
     sent: Vec<(ReplicaIndex, Request)>,
     completions: Vec<Completion<u64>>,
 }
@@ -30,6 +32,7 @@ impl Harness {
         let mut harness = Self {
             session,
             time: Duration::ZERO,
+            view: View(0),
             sent: Vec::new(),
             completions: Vec::new(),
         };
@@ -85,6 +88,7 @@ impl Harness {
     fn send_replies(&mut self, replicas: &[u16], request: &Request, payload: &'static [u8]) {
         for &index in replicas {
             let reply = Reply {
+                view: self.view,
                 request_digest: request.get_digest(),
                 payload: payload.into(),
             };
@@ -178,7 +182,9 @@ fn resend_same_bytes_after_refusal_and_reconnect() {
 #[test]
 fn sign_again_without_replies_and_accept_replies_to_the_first_request() {
     let (mut harness, first) = start_one_request();
-    harness.advance_time(MIN_RETRY_TIMEOUT);
+    harness.advance_time(4 * MIN_RETRY_TIMEOUT - MILLISECOND);
+    assert_eq!(harness.take_requests(), []);
+    harness.advance_time(MILLISECOND);
     let second = harness.take_requests().remove(0);
     assert_ne!(first.get_digest(), second.get_digest());
     assert_eq!(first.get_payload(), second.get_payload());
@@ -192,6 +198,7 @@ fn postpone_retry_only_while_earlier_requests_are_answered() {
     let (mut harness, _lost) = start_one_request();
     (8..10).for_each(|operation| harness.submit_operation(operation));
     let answered = harness.take_requests().remove(0);
+    harness.apply_input(Input::Disconnected(ReplicaIndex(6)));
     harness.advance_time(400 * MILLISECOND);
     harness.send_replies(&[0, 1, 2], &answered, b"ok");
     harness.advance_time(700 * MILLISECOND);
@@ -227,7 +234,7 @@ fn batch_more_as_latency_rises() {
         let mut harness = Harness::connect_session(Limits::default());
         harness.complete_round_trip(40 * MILLISECOND);
         (0..10).for_each(|_| harness.complete_round_trip(latency_ms * MILLISECOND));
-        for operation in 0..200 {
+        for operation in 0..150 {
             harness.submit_operation(operation);
             harness.advance_time(MILLISECOND);
         }
@@ -270,7 +277,7 @@ fn bound_window_and_queue_and_complete_each_submission_once() {
             .iter()
             .map(|request| request.as_bytes().len())
             .sum::<usize>()
-            <= WINDOW_BYTES
+            <= MAX_WINDOW_BYTES
     );
 
     harness.advance_time(Duration::from_secs(60));
@@ -342,4 +349,106 @@ fn deliver_rejections_as_outcomes_and_indeterminate_results_as_unknown() {
         deliver(vec![('a', 1)]),
         [('a', vec![Err(OutcomeUnknown::MalformedReply.into())])]
     );
+}
+
+/// Returns a session that has learned of view 8 from replicas 2, 4 and 5, and its next request.
+fn start_direct_request() -> (Harness, Request) {
+    let (mut harness, broadcast) = start_one_request();
+    harness.advance_time(50 * MILLISECOND);
+    harness.view = View(100);
+    harness.send_replies(&[3, 6], &broadcast, b"forged");
+    harness.view = View(8);
+    harness.send_replies(&[2, 4, 5], &broadcast, b"ok");
+    harness.submit_operation(8);
+    let [(ReplicaIndex(1), request)] = &std::mem::take(&mut harness.sent)[..] else {
+        panic!("expected one request, to the leader of view 8");
+    };
+    (harness, request.clone())
+}
+
+#[test]
+fn send_small_request_to_leader_and_name_fastest_repliers() {
+    let (mut harness, request) = start_direct_request();
+    assert_eq!(
+        request.get_header().route,
+        Route::build_direct([2, 4, 5].map(ReplicaIndex))
+    );
+    harness
+        .session
+        .submit(&[[0_u8; 100]; 100], 9, harness.time)
+        .unwrap();
+    harness.advance_time(20 * MILLISECOND);
+    assert_eq!(harness.sent.len(), 7);
+}
+
+#[test]
+fn broadcast_at_once_when_direct_route_fails() {
+    let build_inputs = |request: &Request| {
+        let refusal = BankMessage::Refusal {
+            request_digest: request.get_digest(),
+            reason: RefusalReason::NotLeader,
+        };
+        [
+            (Input::Disconnected(ReplicaIndex(1)), true),
+            (Input::Disconnected(ReplicaIndex(4)), true),
+            (Input::Message(ReplicaIndex(1), refusal.clone()), true),
+            (Input::Disconnected(ReplicaIndex(6)), false),
+            (Input::Message(ReplicaIndex(6), refusal), false),
+        ]
+    };
+    for (input, is_failure) in build_inputs(&start_direct_request().1) {
+        let (mut harness, _) = start_direct_request();
+        harness.apply_input(input.clone());
+        let routes = Vec::from_iter(
+            harness
+                .take_requests()
+                .iter()
+                .map(|request| request.get_header().route),
+        );
+        assert_eq!(
+            routes,
+            Vec::from_iter(is_failure.then_some(Route::BROADCAST)),
+            "{input:?}"
+        );
+    }
+}
+
+#[test]
+fn suspend_direct_requests_after_two_timeouts() {
+    let (mut harness, _) = start_direct_request();
+    for expected_receiver_count in [1, 7] {
+        harness.advance_time(300 * MILLISECOND);
+        let broadcast = harness.take_requests().remove(0);
+        harness.send_replies(&[2, 4, 5], &broadcast, b"ok");
+        harness.submit_operation(9);
+        assert_eq!(
+            std::mem::take(&mut harness.sent).len(),
+            expected_receiver_count
+        );
+    }
+}
+
+#[test]
+fn shrink_window_when_replicas_are_busy() {
+    for (reason, expected_count) in [(RefusalReason::Busy, 0), (RefusalReason::NotReady, 2)] {
+        let mut harness = Harness::connect_session(Limits::default());
+        for token in 0..20 {
+            harness
+                .session
+                .submit(&[[0_u8; 100]; 1000], token, harness.time)
+                .unwrap();
+        }
+        harness.advance_time(Duration::ZERO);
+        let requests = harness.take_requests();
+        let request_digest = requests[4].get_digest();
+        harness.apply_input(Input::Message(
+            ReplicaIndex(1),
+            BankMessage::Refusal {
+                request_digest,
+                reason,
+            },
+        ));
+        harness.send_replies(&[0, 1, 2], &requests[0], b"ok");
+        assert_eq!(harness.take_requests().len(), expected_count, "{reason:?}");
+    }
 }

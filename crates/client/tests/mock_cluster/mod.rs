@@ -84,6 +84,7 @@ impl Handler for MockReplica {
                 .map(|operation| self.decide_outcome(operation)),
         );
         let reply = Reply {
+            view: heronfield_protocol::View(0),
             request_digest: request.get_digest(),
             payload: encode_outcomes(&outcomes).into(),
         };

@@ -1,9 +1,14 @@
 //! Checkpoint votes and stable certificates.
 
+use std::time::Duration;
+
 use heronfield_protocol::{Checkpoint, Height, Now, Signed, StableCertificate};
 use heronfield_safety::{RuleViolation, Verified};
 
 use super::Consensus;
+
+const STALL_ALARM_DELAY: Duration = Duration::from_secs(4);
+const STALL_ALARM_BLOCK_COUNT: u64 = 16;
 
 impl Consensus {
     /// Returns the stable certificate with the highest number.
@@ -76,6 +81,28 @@ impl Consensus {
 
     pub(super) fn get_stable_checkpoint(&self) -> Option<Checkpoint> {
         Some(self.stable_certificate.as_ref()?.statement)
+    }
+
+    /// Returns an alarm if blocks commit but checkpoints do not become stable.
+    pub(super) fn find_checkpoint_alarm(&self) -> Option<(String, String)> {
+        let stable = self.get_stable_checkpoint()?;
+        let lag = self
+            .tail
+            .get_tip_timestamp()
+            .duration_since(stable.timestamp);
+        let block_count = self.tail.get_tip().height.count_since(stable.block.height);
+        // One block after an outage is far ahead in time, but has had no chance of a checkpoint.
+        (lag > self.checkpoint_interval + STALL_ALARM_DELAY
+            && block_count > STALL_ALARM_BLOCK_COUNT)
+            .then(|| {
+                let text = format!(
+                    "no checkpoint has become stable for {} s of block time after checkpoint {}; \
+                 ordering stops at the run-ahead bound",
+                    lag.as_secs(),
+                    stable.number
+                );
+                ("checkpoint_stalled".to_owned(), text)
+            })
     }
 
     pub(super) fn get_stable_height(&self) -> Height {

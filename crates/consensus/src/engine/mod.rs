@@ -123,6 +123,7 @@ pub struct Consensus {
     committee: Committee,
     config: ConsensusConfig,
     max_request_lifetime: Duration,
+    checkpoint_interval: Duration,
     participation: Participation,
     signer: Signer,
     peers: Peers,
@@ -194,6 +195,7 @@ impl Consensus {
             index,
             config,
             max_request_lifetime: genesis.parameters.get_max_request_lifetime(),
+            checkpoint_interval: Duration::from_micros(genesis.parameters.checkpoint_interval_us),
             participation: Participation::Following,
             signer: Signer::new(index, committee.clone(), consensus_key, record),
             peers: Peers::new(index, &committee),
@@ -358,7 +360,10 @@ impl Consensus {
             committed_operation_count: self.committed_operation_count,
             pool_bytes: self.pool.get_memory_bytes() as u64,
             peers: self.peers.list_statuses(now.monotonic),
-            alarms: fork_alarm.into_iter().collect(),
+            alarms: fork_alarm
+                .into_iter()
+                .chain(self.find_checkpoint_alarm())
+                .collect(),
             equivocations: self.equivocations.values().copied().collect(),
             ..ReplicaStatus::default()
         }

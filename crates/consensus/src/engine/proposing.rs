@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use heronfield_protocol::committee::EPOCH;
-use heronfield_protocol::{Block, BlockHeader, Now, PeerMessage};
+use heronfield_protocol::{Block, BlockHeader, Now, PeerMessage, Request};
 use heronfield_safety::Anchor;
 
 use super::voting::{Acceptance, ChainPosition};
@@ -139,17 +139,24 @@ impl Consensus {
         Some(position)
     }
 
+    /// Sends the bodies that followers cannot have. They verify them while the proposal is synced.
     fn send_inline_bodies(&mut self, batch: &Batch, now: Now) {
-        let policy = &self.view.inline_policy;
-        if batch.forwarded_count == 0 && !policy.is_active() {
-            return;
+        let (forwarded, from_banks) = batch.requests.split_at(batch.forwarded_count);
+        let is_direct = |request: &&Request| request.get_header().route.is_direct();
+        let for_all: Vec<_> = forwarded
+            .iter()
+            .chain(from_banks.iter().filter(is_direct))
+            .cloned()
+            .collect();
+        if !for_all.is_empty() {
+            self.outbox.broadcast(PeerMessage::Requests(for_all));
         }
-        let (forwarded, direct) = batch.requests.split_at(batch.forwarded_count);
-        for (peer, _) in self.peers.list_live(now.monotonic) {
-            let direct = direct.iter();
-            let inline =
-                direct.filter(|request| policy.should_inline(peer, request, now.monotonic));
-            let requests: Vec<_> = forwarded.iter().chain(inline).cloned().collect();
+        let policy = &self.view.inline_policy;
+        for peer in policy.list_followers() {
+            let should_inline = |request: &&Request| {
+                !is_direct(request) && policy.should_inline(peer, request, now.monotonic)
+            };
+            let requests: Vec<_> = from_banks.iter().filter(should_inline).cloned().collect();
             if !requests.is_empty() {
                 self.outbox.send(peer, PeerMessage::Requests(requests));
             }

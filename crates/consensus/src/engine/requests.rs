@@ -7,7 +7,7 @@ use heronfield_protocol::{
     Now, PeerMessage, RefusalReason, ReplicaIndex, Request, VerifiedRequest,
 };
 
-use super::Consensus;
+use super::{Consensus, Participation};
 use crate::config::POOL_SCAN_INTERVAL;
 use crate::leader_monitor::{LeaderFault, LeaderMonitor};
 use crate::request_pool::Source;
@@ -35,6 +35,11 @@ impl Consensus {
     ) -> Result<(), (Request, RefusalReason)> {
         if !self.is_participating() {
             return Err((request.into_request(), RefusalReason::NotReady));
+        }
+        if request.get_header().route.is_direct()
+            && !(self.is_leader() && self.participation == Participation::Voting)
+        {
+            return Err((request.into_request(), RefusalReason::NotLeader));
         }
         if !is_valid_at(&request, now.wall, self.max_request_lifetime) {
             return Err((request.into_request(), RefusalReason::InvalidExpiry));

@@ -1,4 +1,4 @@
-use heronfield_protocol::{ClusterId, RequestHeader, SessionId, SigningKey};
+use heronfield_protocol::{ClusterId, RequestHeader, Route, SessionId, SigningKey};
 
 use super::*;
 
@@ -11,6 +11,7 @@ fn build_request(bank_id: u32, nonce: u64, operation_count: u16) -> VerifiedRequ
         bank_id: BankId(bank_id),
         public_key: key.get_public_key(),
         session_id: SessionId(0),
+        route: Route::BROADCAST,
         nonce,
         expires_at: Timestamp(100),
         operation_count,

@@ -191,6 +191,7 @@ impl TestLedger {
             bank_id: BankId(bank_id),
             public_key: get_bank_key(bank_id),
             session_id: SessionId(1),
+            route: Route::BROADCAST,
             nonce: 0,
             expires_at: Timestamp(self.now.0 + 1_000_000),
             operation_count: operations.len() as u16,

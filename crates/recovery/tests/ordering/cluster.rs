@@ -189,6 +189,7 @@ impl Cluster {
             bank_id: BankId(bank_id),
             public_key: key.get_public_key(),
             session_id: SessionId(0),
+            route: Route::BROADCAST,
             nonce: self.event_count,
             expires_at: self.get_now().wall.saturating_add(Duration::from_secs(60)),
             operation_count: 1,

@@ -48,6 +48,7 @@ impl Metrics {
     pub fn count_refusal(&self, reason: RefusalReason) {
         let reason_name = match reason {
             RefusalReason::NotReady => "not_ready",
+            RefusalReason::NotLeader => "not_leader",
             RefusalReason::Busy => "busy",
             RefusalReason::InvalidExpiry => "invalid_expiry",
             RefusalReason::Unauthorized => "unauthorized",

@@ -116,7 +116,7 @@ impl BankLoop {
                 self.pauses
                     .pause_connection(connections, id, UNAUTHORIZED_PAUSE)
             }
-            RefusalReason::NotReady => {}
+            RefusalReason::NotReady | RefusalReason::NotLeader => {}
         }
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use heronfield_protocol::{
     BankId, BankMessage, Digest, FORMAT_VERSION, Genesis, GenesisBank, GenesisReplica, Parameters,
-    ReplicaIndex, Request, RequestHeader, SessionId, SigningKey, Timestamp, decode,
+    ReplicaIndex, Request, RequestHeader, Route, SessionId, SigningKey, Timestamp, decode,
 };
 use heronfield_replica::{
     Environment, Replica, ReplicaAddress, ReplicaConfig, initialize_data_directory,
@@ -139,6 +139,7 @@ impl SingleReplica {
             bank_id: BankId(bank_id),
             public_key: build_bank_key(bank_id).get_public_key(),
             session_id: SessionId(session_id),
+            route: Route::BROADCAST,
             nonce: rand::random(),
             expires_at: Timestamp::read_clock().saturating_add(2 * TIMEOUT),
             operation_count: 1,

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use heronfield_ledger::Tables;
 use heronfield_protocol::{
     AccountId, Amount, BankId, Command, Compact, Currency, Operation, OperationId, PublicKey,
-    Reference, RequestHeader, SessionId, Timestamp, Transfer,
+    Reference, RequestHeader, Route, SessionId, Timestamp, Transfer,
 };
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
@@ -104,6 +104,7 @@ impl TransferGenerator {
             bank_id: group.bank_id,
             public_key: group.public_key,
             session_id: SessionId(0),
+            route: Route::BROADCAST,
             nonce: 0,
             expires_at: timestamp,
             operation_count: count as u16,

@@ -186,7 +186,7 @@ impl Execution {
         self.height = block.height;
         // A bank that has seen the reply to a key change may connect with the new key at once.
         self.report_bank_keys(actions);
-        if committed.should_reply && !output.replies.is_empty() {
+        if !output.replies.is_empty() {
             actions.push(StateAction::Replies(output.replies));
         }
         if !output.records.is_empty() {
@@ -194,7 +194,7 @@ impl Execution {
             (context.history).push_recent(output.first_record_index, records.clone());
             self.interval.records.push(records);
         }
-        if committed.should_reply && !output.page_jobs.is_empty() {
+        if committed.replier.is_some() && !output.page_jobs.is_empty() {
             actions.push(Message::Queries(output.page_jobs).address_to(StageId::Query));
         }
         self.advance_interval(context, committed, actions);

@@ -138,7 +138,7 @@ impl Chain {
         self.blocks.push(CommittedBlock {
             block,
             requests,
-            should_reply: true,
+            replier: Some(heronfield_protocol::ReplicaIndex(0)),
         });
         last_digest
     }
@@ -150,7 +150,7 @@ impl Chain {
             .map(|_| self.draw_transfer(timestamp))
             .collect();
         block.requests = vec![self.sign_request(&operations, timestamp)];
-        block.should_reply = false;
+        block.replier = None;
         block
     }
 
@@ -159,6 +159,7 @@ impl Chain {
             bank_id: BankId(1),
             public_key: self.bank_key.get_public_key(),
             session_id: SessionId(0),
+            route: Route::BROADCAST,
             nonce: 0,
             expires_at,
             operation_count: operations.len() as u16,

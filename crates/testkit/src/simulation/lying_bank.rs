@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use heronfield_protocol::operation::encode_operations;
-use heronfield_protocol::{BankId, ClusterId, Request, RequestHeader, SigningKey};
+use heronfield_protocol::{BankId, ClusterId, Request, RequestHeader, Route, SigningKey};
 
 use super::bank::{SESSION_ID, build_operation, draw_id, get_bank_id, read_bank_clocks};
 use super::cluster_keys::ClusterKeys;
@@ -77,6 +77,7 @@ impl LyingBank {
             bank_id: self.bank_id,
             public_key: self.key.get_public_key(),
             session_id: SESSION_ID,
+            route: Route::BROADCAST,
             nonce: random.draw_seed(),
             expires_at: clock.saturating_add(self.max_request_lifetime / 2),
             operation_count: 1,

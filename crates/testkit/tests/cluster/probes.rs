@@ -8,7 +8,8 @@ use heronfield_client::BankConfig;
 use heronfield_protocol::operation::encode_operations;
 use heronfield_protocol::{
     AccountId, BankId, BankMessage, Genesis, Operation, Prepare, RefusalReason, Request,
-    RequestHeader, SessionId, Signed, SignedStatement, SigningKey, Statement, Timestamp, decode,
+    RequestHeader, Route, SessionId, Signed, SignedStatement, SigningKey, Statement, Timestamp,
+    decode,
 };
 use heronfield_recovery::WalStage;
 use heronfield_storage::{OsFileSystem, Wal, WalAppend, WalConfig, WalRecovery};
@@ -35,6 +36,7 @@ fn ask_replica(cluster: &ChaosCluster, index: usize) -> Result<Option<RefusalRea
         bank_id: BankId(1),
         public_key: key.get_public_key(),
         session_id: SessionId(session_id),
+        route: Route::BROADCAST,
         nonce: 0,
         expires_at: Timestamp::read_clock().saturating_add(TIMEOUT),
         operation_count: 1,

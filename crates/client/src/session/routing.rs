@@ -1,0 +1,143 @@
+//! Chooses between a direct request and a broadcast, and knows which replicas are connected.
+//!
+//! Messages dominate the cost of a small request, so it goes to the leader alone and names the
+//! replicas that answered the last broadcast first. Broadcasts continue at a low rate: they find the
+//! fastest replicas, let followers judge the leader, and measure a latency that the leader cannot
+//! stretch unnoticed, from which the timeout of a direct request derives.
+
+use std::time::Duration;
+
+use heronfield_protocol::{ReplicaIndex, Route, View};
+
+/// Larger requests are broadcast, which keeps bulk traffic off the leader's uplink.
+const MAX_DIRECT_PAYLOAD_BYTES: usize = 4 << 10;
+/// A broadcast follows this many direct requests, or this much time.
+const PROBE_REQUEST_COUNT: u32 = 64;
+const PROBE_INTERVAL: Duration = Duration::from_secs(3);
+/// A direct request is broadcast after this long plus twice the latency of a broadcast.
+const DIRECT_TIMEOUT: Duration = Duration::from_millis(100);
+/// Two timeouts within this time suspend direct requests for half of it.
+const FAILURE_WINDOW: Duration = Duration::from_secs(6);
+
+#[derive(Clone, Copy, Debug, Default)]
+struct ReplicaState {
+    is_connected: bool,
+    /// The highest view in its replies.
+    view: View,
+}
+
+#[derive(Debug)]
+pub(super) struct Router {
+    replicas: Vec<ReplicaState>,
+    /// The route that the last broadcast found; `None` after a failure.
+    direct_route: Option<Route>,
+    broadcast_latency: Duration,
+    direct_request_count: u32,
+    next_probe_at: Duration,
+    last_timeout_at: Option<Duration>,
+    suspended_until: Duration,
+}
+
+impl Router {
+    pub(super) fn new(replica_count: usize) -> Self {
+        Self {
+            replicas: vec![ReplicaState::default(); replica_count],
+            direct_route: None,
+            broadcast_latency: Duration::ZERO,
+            direct_request_count: 0,
+            next_probe_at: Duration::ZERO,
+            last_timeout_at: None,
+            suspended_until: Duration::ZERO,
+        }
+    }
+
+    pub(super) fn set_connected(&mut self, replica: ReplicaIndex, is_connected: bool) {
+        self.replicas[usize::from(replica)].is_connected = is_connected;
+        if self
+            .direct_route
+            .is_some_and(|route| route.has_replier(replica))
+        {
+            self.direct_route = None;
+        }
+    }
+
+    pub(super) fn is_connected(&self, replica: ReplicaIndex) -> bool {
+        self.replicas[usize::from(replica)].is_connected
+    }
+
+    pub(super) fn list_connected(&self) -> impl Iterator<Item = ReplicaIndex> {
+        let replicas = (0..).map(ReplicaIndex).take(self.replicas.len());
+        replicas.filter(|&replica| self.is_connected(replica))
+    }
+
+    pub(super) fn record_view(&mut self, replica: ReplicaIndex, view: View) {
+        let known_view = &mut self.replicas[usize::from(replica)].view;
+        *known_view = view.max(*known_view);
+    }
+
+    /// Records that `repliers` were the first f+1 to answer a broadcast.
+    pub(super) fn record_broadcast(
+        &mut self,
+        repliers: impl Iterator<Item = ReplicaIndex>,
+        latency: Duration,
+    ) {
+        self.broadcast_latency = latency;
+        self.direct_route = Some(Route::build_direct(repliers));
+    }
+
+    /// Returns to broadcasts until one is answered.
+    pub(super) fn forget_route(&mut self) {
+        self.direct_route = None;
+    }
+
+    /// Records the timeout of a direct request that was sent at `sent_at`.
+    pub(super) fn record_timeout(&mut self, sent_at: Duration, now: Duration) {
+        self.forget_route();
+        // Requests that were already in flight at the last timeout share its cause.
+        if self
+            .last_timeout_at
+            .is_some_and(|at| at <= sent_at && now < at + FAILURE_WINDOW)
+        {
+            self.suspended_until = now + FAILURE_WINDOW / 2;
+        }
+        self.last_timeout_at = Some(now);
+    }
+
+    pub(super) fn get_direct_timeout(&self) -> Duration {
+        DIRECT_TIMEOUT + 2 * self.broadcast_latency
+    }
+
+    /// Returns the leader and the route for a direct request, or `None` for a broadcast.
+    pub(super) fn choose_direct_route(
+        &mut self,
+        payload_bytes: usize,
+        now: Duration,
+    ) -> Option<(ReplicaIndex, Route)> {
+        let is_allowed = payload_bytes <= MAX_DIRECT_PAYLOAD_BYTES
+            && self.direct_request_count < PROBE_REQUEST_COUNT
+            && (self.suspended_until..self.next_probe_at).contains(&now);
+        let leader = self.find_leader();
+        let route = self
+            .direct_route
+            .filter(|route| is_allowed && route.is_direct() && self.is_connected(leader));
+        if route.is_some() {
+            self.direct_request_count += 1;
+        } else {
+            (self.direct_request_count, self.next_probe_at) = (0, now + PROBE_INTERVAL);
+        }
+        Some((leader, route?))
+    }
+
+    /// Returns the leader of the highest view that f+1 replicas have reached.
+    fn find_leader(&self) -> ReplicaIndex {
+        let replica_count = self.replicas.len();
+        let views = || self.replicas.iter().map(|replica| replica.view);
+        let is_confirmed =
+            |view: &View| views().filter(|other| other >= view).count() > replica_count / 3;
+        views()
+            .filter(is_confirmed)
+            .max()
+            .unwrap_or_default()
+            .get_leader(replica_count)
+    }
+}

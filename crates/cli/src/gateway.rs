@@ -65,9 +65,7 @@ pub fn run_gateway(arguments: GatewayArguments, output: &Output) -> Result<()> {
             &serde_json::json!({ "url": url, "token_file": token_file }),
             format_args!("Listening on {url}; the bearer token is in {token_file}"),
         )?;
-        Ok(server
-            .serve(http::build_router(client, token), shutdown)
-            .await?)
+        Ok(server.serve(client, token, shutdown).await?)
     })
 }
 

@@ -8,6 +8,7 @@ pub mod execution;
 pub mod http;
 pub mod identity;
 pub mod iso20022;
+pub mod statement_export;
 pub mod table;
 pub mod text;
 pub mod time;

@@ -6,9 +6,10 @@ use std::os::unix::fs::PermissionsExt;
 use std::process::{Child, Command, Stdio};
 
 use heronfield_client::WriteId;
+use heronfield_protocol::{Genesis, Receipt};
 use serde_json::{Value, json};
 
-use crate::support::{PROGRAM, TestCluster};
+use crate::support::{PROGRAM, TIMEOUT, TestCluster};
 
 /// A running gateway, which is killed when dropped.
 struct Gateway {
@@ -46,6 +47,7 @@ impl Gateway {
             agent: ureq::Agent::config_builder()
                 .http_status_as_error(false)
                 .proxy(None)
+                .timeout_global(Some(TIMEOUT))
                 .build()
                 .into(),
             url: started["url"].as_str().unwrap().to_owned(),
@@ -53,14 +55,16 @@ impl Gateway {
         }
     }
 
-    fn get_json(&self, path: &str) -> (u16, Value) {
+    fn send_get(&self, path: &str) -> ureq::http::Response<ureq::Body> {
         let request = self.agent.get(format!("{}{path}", self.url));
-        parse_response(
-            request
-                .header("Authorization", format!("Bearer {}", self.token))
-                .call()
-                .unwrap(),
-        )
+        request
+            .header("Authorization", format!("Bearer {}", self.token))
+            .call()
+            .unwrap()
+    }
+
+    fn get_json(&self, path: &str) -> (u16, Value) {
+        parse_response(self.send_get(path))
     }
 
     fn post_json(&self, path: &str, body: &Value) -> (u16, Value) {
@@ -85,6 +89,27 @@ impl Gateway {
             .as_str()
             .unwrap()
             .to_owned()
+    }
+
+    fn stream_lines(&self, path: &str) -> impl Iterator<Item = String> + use<> {
+        let response = self.send_get(path);
+        assert_eq!(response.status(), 200);
+        BufReader::new(response.into_body().into_reader())
+            .lines()
+            .map(Result::unwrap)
+    }
+
+    /// Returns the id and the data of each event other than a heartbeat.
+    fn follow_feed(&self, query: &str) -> impl Iterator<Item = (String, Value)> + use<> {
+        let mut cursor = String::new();
+        self.stream_lines(&format!("/v1/feed{query}"))
+            .filter_map(move |line| {
+                if let Some(id) = line.strip_prefix("id: ") {
+                    cursor = id.to_owned();
+                }
+                let data = line.strip_prefix("data: ").filter(|&data| data != "{}")?;
+                Some((cursor.clone(), serde_json::from_str(data).unwrap()))
+            })
     }
 
     fn read_account(&self, account_id: u64, field: &str) -> Value {
@@ -264,6 +289,106 @@ fn settle_a_group_only_with_consent() {
         "ok"
     );
     assert_eq!(second.read_account(2, "balance"), "999999998.00");
+}
+
+#[test]
+fn page_and_export_a_statement() {
+    let cluster = TestCluster::start_cluster("");
+    let [first, second] = [1, 1].map(|bank_id| Gateway::start_gateway(&cluster, bank_id, ""));
+    let mut transfers = Vec::from_iter((0..2500).map(|_| build_transfer("1")));
+    transfers[0]["reference"] = "=1+1 <a>\u{0}".into();
+    assert_eq!(
+        first
+            .post_json("/v1/transfer-batches", &json!({ "transfers": transfers }))
+            .0,
+        200
+    );
+
+    let (_, mut statement) = first.get_json("/v1/accounts/1/statement");
+    assert_eq!(
+        [&statement["opening_balance"], &statement["closing_balance"]],
+        ["1000000000.00", "999997500.00"]
+    );
+    assert_eq!(first.post_write("/v1/transfers", build_transfer("1")), "ok");
+    let mut page = statement["first_page"].take();
+    let mut entries = page["entries"].as_array().unwrap().clone();
+    while let Some(token) = page["next_page"].as_str() {
+        page = second.get_json(&format!("/v1/statement-pages/{token}")).1;
+        entries.extend_from_slice(page["entries"].as_array().unwrap());
+    }
+    assert!(
+        entries
+            .iter()
+            .map(|entry| &entry["id"])
+            .eq(transfers.iter().map(|transfer| &transfer["id"]))
+    );
+    assert_eq!(entries[2499]["balance"], statement["closing_balance"]);
+
+    let rows = Vec::from_iter(first.stream_lines("/v1/accounts/1/statement.csv"));
+    assert_eq!(rows.len(), 1 + 2501);
+    assert!(
+        rows[1].ends_with(",-1.00,\"EUR\",999999999.00,\"'=1+1 <a>\0\""),
+        "{}",
+        rows[1]
+    );
+    let document = String::from_iter(first.stream_lines("/v1/accounts/1/statement.xml"));
+    assert_eq!(document.matches("<Ntry>").count(), 2501);
+    assert!(
+        document.contains("<Ustrd>=1+1 &lt;a&gt; </Ustrd>") && document.ends_with("</Document>")
+    );
+
+    let (_, receipt) = first.get_json(&format!("/v1/receipts/{}", entries[7]["record_index"]));
+    let receipt: Receipt = serde_json::from_value(receipt).unwrap();
+    let genesis = Genesis::read_file(&cluster.directory.get_genesis_path()).unwrap();
+    let record = receipt
+        .verify(&genesis.build_committee(), &genesis.parameters)
+        .unwrap();
+    assert_eq!(json!(record.get_movement().unwrap().id), transfers[7]["id"]);
+    assert_eq!(first.get_json("/v1/accounts/2/statement").0, 403);
+}
+
+#[test]
+fn resume_the_feed_without_a_gap() {
+    let cluster = TestCluster::start_cluster("");
+    let [payer, payee] = [1, 2].map(|bank_id| Gateway::start_gateway(&cluster, bank_id, ""));
+    let mut live_events = payee.follow_feed("");
+    assert_eq!(
+        payer.post_write("/v1/transfers", build_terms(1, 3, "9")),
+        "ok"
+    );
+    assert_eq!(
+        payer.post_write("/v1/transfers", build_terms(1, 2, "1")),
+        "ok"
+    );
+    let (cursor, event) = live_events.next().unwrap();
+    assert_eq!(
+        [&event["type"], &event["transfer"]["amount"]],
+        ["transfer", "1.00"]
+    );
+
+    let hold =
+        json!({ "id": generate_id(), "transfer": build_terms(1, 2, "2"), "timeout_seconds": 600 });
+    assert_eq!(payer.post_write("/v1/holds", hold.clone()), "ok");
+    assert_eq!(
+        payer.post_write(
+            &format!("/v1/holds/{}/post", hold["id"].as_str().unwrap()),
+            json!({})
+        ),
+        "ok"
+    );
+    let expected = Vec::from_iter(live_events.take(3));
+    assert!(expected.iter().map(|(_, event)| &event["type"]).eq([
+        "hold_created",
+        "hold_posted",
+        "transfer"
+    ]));
+    assert_eq!(expected[0].1["hold"], expected[1].1["hold"]);
+
+    let restarted = Gateway::start_gateway(&cluster, 2, "");
+    assert_eq!(
+        Vec::from_iter(restarted.follow_feed(&format!("?cursor={cursor}")).take(3)),
+        expected
+    );
 }
 
 #[test]

@@ -4,7 +4,7 @@ use axum::Json;
 use axum::extract::{Path, State};
 use heronfield_protocol::operation::MAX_HOLD_TIMEOUT_US;
 use heronfield_protocol::{
-    Amount, Command, Detail, Digest, HoldState, Operation, OperationId, Transfer,
+    Amount, Command, Detail, Digest, HoldState, Operation, OperationId, Timestamp, Transfer,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -86,7 +86,7 @@ fn compute_consent(
     }
 }
 
-/// An open hold.
+/// A reservation.
 #[derive(Serialize, ToSchema)]
 pub(super) struct Hold {
     hold_id: Id,
@@ -97,6 +97,26 @@ pub(super) struct Hold {
     expires_at: Time,
     /// Whether a group may post the hold.
     is_group_consent: bool,
+}
+
+impl Hold {
+    /// Describes the hold that the write `hold_id` created at `timestamp`.
+    pub(super) fn from_command(
+        hold_id: OperationId,
+        hold: &heronfield_protocol::Hold,
+        timestamp: Timestamp,
+    ) -> Option<Self> {
+        let currency = hold.transfer.currency?;
+        Some(Self {
+            hold_id: Id(hold_id),
+            debit_account: AccountNumber(hold.transfer.debit_account),
+            credit_account: AccountNumber(hold.transfer.credit_account),
+            amount: Decimal::from_amount(hold.transfer.amount, currency),
+            currency: CurrencyCode(currency),
+            expires_at: Time(Timestamp(timestamp.0.saturating_add(hold.timeout_us))),
+            is_group_consent: hold.group_digest.is_some(),
+        })
+    }
 }
 
 impl From<&HoldState> for Hold {

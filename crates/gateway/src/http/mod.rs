@@ -5,11 +5,14 @@
 
 mod accounts;
 mod admission;
+mod feed;
+mod feed_event;
 mod groups;
 mod holds;
 mod iso20022;
 mod problem;
 mod server;
+mod statements;
 mod transfers;
 mod values;
 mod writes;
@@ -17,23 +20,49 @@ mod writes;
 use std::sync::Arc;
 
 use axum::extract::DefaultBodyLimit;
+use axum::http::StatusCode;
 use axum::routing::get;
 use axum::{Json, Router, middleware};
 use heronfield_client::Client;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 pub use admission::{Token, TokenError};
+pub use feed_event::FeedEvent;
 pub use server::{Server, ServerError, TlsFiles};
 
+use self::problem::Problem;
 use crate::iso20022::BankDirectory;
+
+const MAX_STREAM_COUNT: usize = 256;
 
 /// What the handlers share.
 struct Gateway {
     client: Client,
     directory: BankDirectory,
+    stream_permits: Arc<Semaphore>,
+    is_stopping: watch::Receiver<bool>,
+}
+
+impl Gateway {
+    /// A feed or an export outlives its admission, so their number has its own limit.
+    fn acquire_stream_permit(&self) -> Result<OwnedSemaphorePermit, Problem> {
+        self.stream_permits
+            .clone()
+            .try_acquire_owned()
+            .map_err(|_| {
+                let detail = format!("{MAX_STREAM_COUNT} feeds and exports are already open");
+                Problem::new(StatusCode::SERVICE_UNAVAILABLE, "busy", detail)
+            })
+    }
+
+    fn wait_for_shutdown(&self) -> impl Future<Output = ()> + use<> {
+        let mut is_stopping = self.is_stopping.clone();
+        async move { drop(is_stopping.wait_for(|&is_stopping| is_stopping).await) }
+    }
 }
 
 type SharedGateway = axum::extract::State<Arc<Gateway>>;
@@ -46,7 +75,7 @@ type SharedGateway = axum::extract::State<Arc<Gateway>>;
             repeat it unchanged until its status is `applied` or `rejected`."
     ),
     security(("token" = [])),
-    components(schemas(problem::Problem))
+    components(schemas(Problem, FeedEvent))
 )]
 struct ApiDocument;
 
@@ -65,6 +94,12 @@ fn list_routes() -> OpenApiRouter<Arc<Gateway>> {
         .routes(routes!(accounts::set_account_blocks))
         .routes(routes!(accounts::close_account))
         .routes(routes!(accounts::get_position))
+        .routes(routes!(statements::get_statement))
+        .routes(routes!(statements::get_statement_page))
+        .routes(routes!(statements::export_csv_statement))
+        .routes(routes!(statements::export_camt053_statement))
+        .routes(routes!(statements::get_receipt))
+        .routes(routes!(feed::follow_feed))
         .routes(routes!(iso20022::submit_iso20022))
 }
 
@@ -81,12 +116,17 @@ pub fn build_openapi() -> utoipa::openapi::OpenApi {
 }
 
 /// Builds the API of the bank of `client`. Every request must present `token`.
-pub fn build_router(client: Client, token: Token) -> Router {
+fn build_router(client: Client, token: Token, is_stopping: watch::Receiver<bool>) -> Router {
     let directory = BankDirectory::new(&client.get_genesis().banks, client.get_bank_id());
     let admission = Arc::new(admission::Admission::new(token));
     Router::from(list_routes())
         .route("/openapi.json", get(|| async { Json(build_openapi()) }))
-        .with_state(Arc::new(Gateway { client, directory }))
+        .with_state(Arc::new(Gateway {
+            client,
+            directory,
+            stream_permits: Arc::new(Semaphore::new(MAX_STREAM_COUNT)),
+            is_stopping,
+        }))
         .layer(DefaultBodyLimit::disable())
         .layer(middleware::map_response(problem::convert_to_problem))
         .layer(middleware::from_fn_with_state(

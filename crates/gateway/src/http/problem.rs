@@ -5,7 +5,7 @@ use std::fmt::Display;
 use axum::Json;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use heronfield_client::ClientError;
+use heronfield_client::{ClientError, QueryError};
 use heronfield_protocol::ResultCode;
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -66,6 +66,19 @@ impl Problem {
         )
     }
 
+    /// Describes an indeterminate result, or the refusal of a query.
+    fn from_result(result: ResultCode, detail: impl Display) -> Self {
+        let status = match result {
+            ResultCode::Unauthorized => StatusCode::FORBIDDEN,
+            ResultCode::Throttled => StatusCode::TOO_MANY_REQUESTS,
+            ResultCode::TooOld => StatusCode::GONE,
+            ResultCode::TooNew => StatusCode::UNPROCESSABLE_ENTITY,
+            ResultCode::Malformed => StatusCode::BAD_GATEWAY,
+            _ => StatusCode::NOT_FOUND,
+        };
+        Self::new(status, result.as_str(), detail)
+    }
+
     pub(super) fn with_write(self, write: WriteResult) -> Self {
         Self {
             write: Some(write),
@@ -76,19 +89,23 @@ impl Problem {
 
 impl From<ClientError> for Problem {
     fn from(error: ClientError) -> Self {
-        let result = error.get_result_code();
-        let status = match (error, result) {
+        match (error, error.get_result_code()) {
             (ClientError::NotSent(_), _) => {
-                return Self::new(StatusCode::SERVICE_UNAVAILABLE, "busy", error);
+                Self::new(StatusCode::SERVICE_UNAVAILABLE, "busy", error)
             }
-            (_, None) => return Self::new(StatusCode::GATEWAY_TIMEOUT, "no_reply", error),
-            (_, Some(ResultCode::Unauthorized)) => StatusCode::FORBIDDEN,
-            (_, Some(ResultCode::Throttled)) => StatusCode::TOO_MANY_REQUESTS,
-            (_, Some(ResultCode::TooOld)) => StatusCode::GONE,
-            (_, Some(ResultCode::TooNew)) => StatusCode::UNPROCESSABLE_ENTITY,
-            (_, Some(_)) => StatusCode::BAD_GATEWAY,
-        };
-        Self::new(status, result.map_or("no_reply", ResultCode::as_str), error)
+            (_, Some(result)) => Self::from_result(result, error),
+            (_, None) => Self::new(StatusCode::GATEWAY_TIMEOUT, "no_reply", error),
+        }
+    }
+}
+
+impl From<QueryError> for Problem {
+    fn from(error: QueryError) -> Self {
+        match error {
+            QueryError::Refused(result) => Self::from_result(result, error),
+            QueryError::Timeout(_) => Self::new(StatusCode::GATEWAY_TIMEOUT, "no_reply", error),
+            QueryError::MalformedReply => Self::new(StatusCode::BAD_GATEWAY, "no_reply", error),
+        }
     }
 }
 

@@ -5,12 +5,15 @@ use std::net::{SocketAddr, TcpListener};
 use std::path::PathBuf;
 use std::time::Duration;
 
-use axum::Router;
 use axum_server::Handle;
 use axum_server::accept::NoDelayAcceptor;
 use axum_server::tls_rustls::{RustlsAcceptor, RustlsConfig};
+use heronfield_client::Client;
 use hyper_util::rt::TokioTimer;
 use tokio::net::TcpSocket;
+use tokio::sync::watch;
+
+use super::{Token, build_router};
 
 /// How long a connection may stay idle, or take to send the headers of a request.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(120);
@@ -100,10 +103,12 @@ impl Server {
         format!("{scheme}://{}", self.address)
     }
 
-    /// Serves `router` until `shutdown` completes and the requests in progress have ended.
+    /// Serves the API of the bank of `client` until `shutdown` completes and the requests in
+    /// progress have ended.
     pub async fn serve(
         self,
-        router: Router,
+        client: Client,
+        token: Token,
         shutdown: impl Future<Output = ()> + Send + 'static,
     ) -> io::Result<()> {
         let handle = Handle::new();
@@ -115,11 +120,13 @@ impl Server {
             .timer(TokioTimer::new())
             .header_read_timeout(HEADER_TIMEOUT)
             .max_buf_size(MAX_HEADER_BYTES);
+        let (stop_sender, is_stopping) = watch::channel(false);
         tokio::spawn(async move {
             shutdown.await;
+            stop_sender.send_replace(true);
             handle.graceful_shutdown(Some(SHUTDOWN_TIMEOUT));
         });
-        let service = router.into_make_service();
+        let service = build_router(client, token, is_stopping).into_make_service();
         match self.tls_config {
             Some(config) => {
                 server

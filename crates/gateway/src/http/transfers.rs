@@ -170,8 +170,10 @@ impl TransferTerms {
 #[derive(Serialize, ToSchema)]
 pub(super) struct RecordedWrite {
     write: WriteResult,
+    /// The position in the history, by which a receipt is requested.
+    record_index: u64,
     executed_at: Time,
-    /// The terms, if the write is a transfer or created a hold.
+    /// The terms, if the write is a transfer.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     transfer: Option<TransferTerms>,
@@ -199,6 +201,7 @@ pub(super) async fn get_transfer(
     };
     Ok(Json(RecordedWrite {
         write,
+        record_index: stored.record_index,
         executed_at: Time(stored.timestamp),
         transfer: stored
             .transfer

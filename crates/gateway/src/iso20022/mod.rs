@@ -1,4 +1,4 @@
-//! ISO 20022: pacs.008, pacs.009 and pacs.028 in; pacs.002 out.
+//! ISO 20022: pacs.008, pacs.009 and pacs.028 in; pacs.002 and camt.053 out.
 //!
 //! [`read_document`] refuses a malformed document whole. In a well-formed one, each transaction
 //! gets its own status: `ACSC` (settled), `RJCT` (had no effect) or `PDNG` (outcome unknown).
@@ -7,6 +7,7 @@ mod directory;
 mod document;
 mod fields;
 mod processing;
+mod statement;
 mod status_report;
 #[cfg(test)]
 mod tests;
@@ -16,6 +17,7 @@ mod xml_writer;
 pub use directory::BankDirectory;
 pub use document::{Document, Instruction, Party, Payment, Transaction, read_document};
 pub use processing::{TransactionStatus, process_document};
+pub(crate) use statement::StatementWriter;
 pub use status_report::write_status_report;
 
 const NAMESPACE_PREFIX: &str = "urn:iso:std:iso:20022:tech:xsd:";

@@ -3,7 +3,7 @@
 use std::fmt::Display;
 use std::io::{self, Write};
 
-use heronfield_protocol::{OperationId, Timestamp};
+use heronfield_protocol::{Currency, OperationId, Timestamp};
 use quick_xml::Writer;
 use quick_xml::events::{BytesDecl, BytesEnd, BytesStart, BytesText, Event};
 use uuid::{Uuid, Variant, Version};
@@ -27,9 +27,13 @@ impl<W: Write> XmlWriter<W> {
         Ok(Self(writer))
     }
 
-    pub(super) fn finish_document(mut self) -> io::Result<()> {
+    pub(super) fn finish_document(&mut self) -> io::Result<()> {
         self.close_path("Document")?;
         self.0.get_mut().write_all(b"\n")
+    }
+
+    pub(super) fn get_output(&mut self) -> &mut W {
+        self.0.get_mut()
     }
 
     /// Opens the nested elements of `path`, such as `NtryDtls/TxDtls`.
@@ -75,6 +79,21 @@ impl<W: Write> XmlWriter<W> {
         } else {
             self.write_value(path, text)
         }
+    }
+
+    pub(super) fn write_amount(
+        &mut self,
+        name: &str,
+        currency: Currency,
+        decimal: &str,
+    ) -> io::Result<()> {
+        let element = self
+            .0
+            .create_element(name)
+            .with_attribute(("Ccy", currency.as_str()));
+        element
+            .write_text_content(BytesText::new(decimal))
+            .map(drop)
     }
 
     /// Writes a `GrpHdr` with a new message id and the current time.

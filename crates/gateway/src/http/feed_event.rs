@@ -1,0 +1,170 @@
+//! The JSON form of a record in a bank's feed.
+
+use heronfield_protocol::record::{Movement, ReleaseReason};
+use heronfield_protocol::{
+    AccountId, Command, Event, GovernanceAction, OperationId, Record, Timestamp, WriteEvent,
+};
+use serde::Serialize;
+use utoipa::ToSchema;
+
+use super::holds::Hold;
+use super::values::{AccountNumber, CurrencyCode, Decimal, Id, Time};
+
+/// Something that touched the bank or one of its accounts.
+#[derive(Serialize, ToSchema)]
+pub struct FeedEvent {
+    #[serde(rename = "type")]
+    event_type: FeedEventType,
+    /// The position in the history, by which a receipt is requested.
+    record_index: u64,
+    sequence: u64,
+    executed_at: Time,
+    /// The id of the write; for the end of a hold, the id of the hold.
+    id: Id,
+    /// Set for `transfer`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    transfer: Option<FeedTransfer>,
+    /// Set for the `hold_` types.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    hold: Option<Hold>,
+    /// Set for `account_opened`, `account_changed` and `account_closed`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    account_id: Option<AccountNumber>,
+}
+
+/// Money moves only in `transfer` events, one of which follows each `hold_posted`.
+/// `account_changed` covers blocks and credit limits; `bank_changed` keys, quotas and suspension.
+#[derive(Clone, Copy, Serialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+enum FeedEventType {
+    Transfer,
+    HoldCreated,
+    HoldPosted,
+    HoldVoided,
+    HoldExpired,
+    AccountOpened,
+    AccountChanged,
+    AccountClosed,
+    BankChanged,
+}
+
+/// A movement of money. An account is absent where it is the operators' issuance account.
+#[derive(Serialize, ToSchema)]
+struct FeedTransfer {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    debit_account: Option<AccountNumber>,
+    debit_bank_id: u32,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    credit_account: Option<AccountNumber>,
+    credit_bank_id: u32,
+    amount: Decimal,
+    currency: CurrencyCode,
+    reference: String,
+}
+
+/// What distinguishes one event from another, apart from its position.
+enum Subject {
+    Transfer(FeedTransfer),
+    Hold(Hold),
+    Account(AccountId),
+    Bank,
+}
+
+impl FeedEvent {
+    /// Describes a record of the feed. Returns `None` for a write whose effects have their own
+    /// records: a group, and the posting or voiding of a hold.
+    pub fn from_record(record_index: u64, record: &Record<'_>) -> Option<Self> {
+        let (event_type, id, subject) = describe_record(record)?;
+        let mut event = Self {
+            event_type,
+            record_index,
+            sequence: record.sequence,
+            executed_at: Time(record.timestamp),
+            id: Id(id),
+            transfer: None,
+            hold: None,
+            account_id: None,
+        };
+        match subject {
+            Subject::Transfer(transfer) => event.transfer = Some(transfer),
+            Subject::Hold(hold) => event.hold = Some(hold),
+            Subject::Account(account_id) => event.account_id = Some(AccountNumber(account_id)),
+            Subject::Bank => {}
+        }
+        Some(event)
+    }
+}
+
+fn describe_record(record: &Record) -> Option<(FeedEventType, OperationId, Subject)> {
+    if let Some(movement) = record.get_movement() {
+        return Some((
+            FeedEventType::Transfer,
+            movement.id,
+            Subject::Transfer(movement.into()),
+        ));
+    }
+    match &record.event {
+        Event::Write(write) => describe_write(write, record.timestamp)
+            .map(|(event_type, subject)| (event_type, write.id, subject)),
+        Event::HoldReleased { hold, reason } => {
+            let event_type = match reason {
+                ReleaseReason::Posted => FeedEventType::HoldPosted,
+                ReleaseReason::Voided => FeedEventType::HoldVoided,
+                ReleaseReason::Expired => FeedEventType::HoldExpired,
+            };
+            Some((event_type, hold.hold_id, Subject::Hold(Hold::from(&**hold))))
+        }
+        _ => None,
+    }
+}
+
+fn describe_write(write: &WriteEvent, timestamp: Timestamp) -> Option<(FeedEventType, Subject)> {
+    Some(match &write.command {
+        Command::CreateHold(hold) => (
+            FeedEventType::HoldCreated,
+            Subject::Hold(Hold::from_command(write.id, hold, timestamp)?),
+        ),
+        &Command::OpenAccount { account_id, .. } => {
+            (FeedEventType::AccountOpened, Subject::Account(account_id))
+        }
+        &Command::SetAccountBlocks { account_id, .. } => {
+            (FeedEventType::AccountChanged, Subject::Account(account_id))
+        }
+        &Command::CloseAccount(account_id) => {
+            (FeedEventType::AccountClosed, Subject::Account(account_id))
+        }
+        Command::Govern(governance) => match governance.action {
+            GovernanceAction::SetCreditLimit(limit) => (
+                FeedEventType::AccountChanged,
+                Subject::Account(limit.account_id),
+            ),
+            _ => (FeedEventType::BankChanged, Subject::Bank),
+        },
+        Command::AddKey(_) | Command::RetireKey { .. } => {
+            (FeedEventType::BankChanged, Subject::Bank)
+        }
+        Command::Transfer(_)
+        | Command::TransferGroup(_)
+        | Command::PostHold { .. }
+        | Command::VoidHold(_) => return None,
+    })
+}
+
+impl From<Movement<'_>> for FeedTransfer {
+    fn from(movement: Movement) -> Self {
+        Self {
+            debit_account: movement.debit_account.map(AccountNumber),
+            debit_bank_id: movement.debit_bank_id.0,
+            credit_account: movement.credit_account.map(AccountNumber),
+            credit_bank_id: movement.credit_bank_id.0,
+            amount: Decimal::from_amount(movement.amount, movement.currency),
+            currency: CurrencyCode(movement.currency),
+            reference: movement.reference.to_owned(),
+        }
+    }
+}

@@ -1,0 +1,270 @@
+//! Statements and receipts.
+
+use std::str::FromStr;
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::{Path, Query, State};
+use axum::http::header;
+use axum::response::{IntoResponse, Response};
+use heronfield_client::{Client, QueryError};
+use heronfield_protocol::activity::MAX_PAGE_ENTRIES;
+use heronfield_protocol::{AccountId, Amount, Currency, Receipt, Timestamp};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use super::problem::Problem;
+use super::values::{AccountNumber, CurrencyCode, Decimal, Id, Time};
+use super::{Gateway, SharedGateway};
+use crate::statement_export::{StatementExport, StatementFormat};
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+pub(super) struct PeriodQuery {
+    /// The first time included. The default is that of the oldest retained record.
+    #[param(nullable = false)]
+    from: Option<Time>,
+    /// The first time excluded. The default is now.
+    #[param(nullable = false)]
+    to: Option<Time>,
+}
+
+impl PeriodQuery {
+    fn to_timestamps(&self) -> [Option<Timestamp>; 2] {
+        [&self.from, &self.to].map(|time| time.as_ref().map(|time| time.0))
+    }
+}
+
+/// One movement of an account.
+#[derive(Serialize, ToSchema)]
+pub(super) struct StatementEntry {
+    /// The position in the history, by which a receipt is requested.
+    record_index: u64,
+    sequence: u64,
+    executed_at: Time,
+    id: Id,
+    /// Absent for funding by the operators.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    counterparty_account: Option<AccountNumber>,
+    counterparty_bank_id: u32,
+    /// Negative for a debit.
+    amount: Decimal,
+    /// The balance after this entry.
+    balance: Decimal,
+    reference: String,
+}
+
+impl StatementEntry {
+    fn new(entry: heronfield_client::StatementEntry, currency: Currency) -> Self {
+        Self {
+            record_index: entry.record_index,
+            sequence: entry.sequence,
+            executed_at: Time(entry.timestamp),
+            id: Id(entry.id),
+            counterparty_account: entry.counterparty_account.map(AccountNumber),
+            counterparty_bank_id: entry.counterparty_bank_id.0,
+            amount: Decimal::from_amount(entry.amount, currency),
+            balance: Decimal::from_amount(entry.balance, currency),
+            reference: entry.reference,
+        }
+    }
+}
+
+/// Up to 1,000 consecutive entries.
+#[derive(Serialize, ToSchema)]
+pub(super) struct StatementPage {
+    entries: Vec<StatementEntry>,
+    /// The token of the next page, which may be empty. Absent on the last page.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    next_page: Option<String>,
+}
+
+/// A statement: `opening_balance` plus the entries of all pages equals `closing_balance`.
+#[derive(Serialize, ToSchema)]
+pub(super) struct Statement {
+    account_id: AccountNumber,
+    currency: CurrencyCode,
+    opening_balance: Decimal,
+    closing_balance: Decimal,
+    first_page: StatementPage,
+}
+
+/// All that is needed to continue a statement, so that any gateway can serve the next page.
+struct PageToken {
+    account_id: AccountId,
+    currency: Currency,
+    start_index: u64,
+    end_index: u64,
+    balance: Amount,
+}
+
+impl PageToken {
+    fn format_token(&self) -> String {
+        let Self {
+            account_id,
+            currency,
+            start_index,
+            end_index,
+            balance,
+        } = self;
+        format!(
+            "{account_id}.{currency}.{start_index}.{end_index}.{}",
+            balance.0
+        )
+    }
+
+    fn parse_token(text: &str) -> Option<Self> {
+        fn parse_next<T: FromStr>(parts: &mut std::str::SplitN<char>) -> Option<T> {
+            parts.next()?.parse().ok()
+        }
+        let parts = &mut text.splitn(5, '.');
+        Some(Self {
+            account_id: parse_next(parts)?,
+            currency: parse_next(parts)?,
+            start_index: parse_next(parts)?,
+            end_index: parse_next(parts)?,
+            balance: Amount(parse_next(parts)?),
+        })
+    }
+
+    async fn read_page(mut self, client: &Client) -> Result<StatementPage, QueryError> {
+        let mut entries = Vec::new();
+        while entries.is_empty() && self.start_index < self.end_index {
+            let page = client
+                .read_page(
+                    Some(self.account_id),
+                    self.start_index..self.end_index,
+                    MAX_PAGE_ENTRIES,
+                )
+                .await?;
+            for (index, record) in page.entries.iterate_records() {
+                let entry = heronfield_client::StatementEntry::from_record(
+                    index,
+                    &record,
+                    self.account_id,
+                    self.balance,
+                )
+                .ok_or(QueryError::MalformedReply)?;
+                self.balance = entry.balance;
+                entries.push(StatementEntry::new(entry, self.currency));
+            }
+            if page.end_index <= self.start_index {
+                return Err(QueryError::Refused(
+                    heronfield_protocol::ResultCode::NotFound,
+                ));
+            }
+            self.start_index = page.end_index;
+        }
+        Ok(StatementPage {
+            entries,
+            next_page: (self.start_index < self.end_index).then(|| self.format_token()),
+        })
+    }
+}
+
+/// Read the balances and the first entries of a statement.
+#[utoipa::path(get, path = "/v1/accounts/{account_id}/statement", tag = "statements",
+    params(("account_id" = AccountNumber, Path), PeriodQuery),
+    responses((status = OK, description = "The statement.", body = Statement)))]
+pub(super) async fn get_statement(
+    State(gateway): SharedGateway,
+    Path(AccountNumber(account_id)): Path<AccountNumber>,
+    Query(period): Query<PeriodQuery>,
+) -> Result<Json<Statement>, Problem> {
+    let [from, to] = period.to_timestamps();
+    let statement = gateway.client.open_statement(account_id, from, to).await?;
+    let (currency, range) = (statement.currency, statement.range);
+    let token = PageToken {
+        account_id,
+        currency,
+        start_index: range.start_index,
+        end_index: range.end_index,
+        balance: statement.opening_balance,
+    };
+    Ok(Json(Statement {
+        account_id: AccountNumber(account_id),
+        currency: CurrencyCode(currency),
+        opening_balance: Decimal::from_amount(statement.opening_balance, currency),
+        closing_balance: Decimal::from_amount(statement.closing_balance, currency),
+        first_page: token.read_page(&gateway.client).await?,
+    }))
+}
+
+/// Read the next entries of a statement.
+#[utoipa::path(get, path = "/v1/statement-pages/{next_page}", tag = "statements", params(("next_page" = String, Path)),
+    responses((status = OK, description = "The page.", body = StatementPage)))]
+pub(super) async fn get_statement_page(
+    State(gateway): SharedGateway,
+    Path(text): Path<String>,
+) -> Result<Json<StatementPage>, Problem> {
+    let token = PageToken::parse_token(&text).ok_or_else(|| {
+        Problem::from_field("next_page", "expected the token from the previous page")
+    })?;
+    Ok(Json(token.read_page(&gateway.client).await?))
+}
+
+/// Export a whole statement as CSV.
+#[utoipa::path(get, path = "/v1/accounts/{account_id}/statement.csv", tag = "statements",
+    params(("account_id" = AccountNumber, Path), PeriodQuery),
+    responses((status = OK, description = "One row per entry.", body = String, content_type = "text/csv")))]
+pub(super) async fn export_csv_statement(
+    State(gateway): SharedGateway,
+    Path(account): Path<AccountNumber>,
+    Query(period): Query<PeriodQuery>,
+) -> Result<Response, Problem> {
+    let body = stream_statement(&gateway, account.0, period, StatementFormat::Csv).await?;
+    Ok(([(header::CONTENT_TYPE, "text/csv; charset=utf-8")], body).into_response())
+}
+
+/// Export a whole statement as camt.053.
+#[utoipa::path(get, path = "/v1/accounts/{account_id}/statement.xml", tag = "statements",
+    params(("account_id" = AccountNumber, Path), PeriodQuery),
+    responses((status = OK, description = "A camt.053.001.08.", body = String, content_type = "application/xml")))]
+pub(super) async fn export_camt053_statement(
+    State(gateway): SharedGateway,
+    Path(account): Path<AccountNumber>,
+    Query(period): Query<PeriodQuery>,
+) -> Result<Response, Problem> {
+    let body = stream_statement(&gateway, account.0, period, StatementFormat::Camt053).await?;
+    Ok(([(header::CONTENT_TYPE, "application/xml")], body).into_response())
+}
+
+/// An error after the start aborts the response, so that a partial file never looks complete.
+async fn stream_statement(
+    gateway: &Gateway,
+    account_id: AccountId,
+    period: PeriodQuery,
+    format: StatementFormat,
+) -> Result<Body, Problem> {
+    let permit = gateway.acquire_stream_permit()?;
+    let [from, to] = period.to_timestamps();
+    let export = StatementExport::new(
+        gateway.client.open_statement(account_id, from, to).await?,
+        from,
+        to,
+        format,
+    );
+    let chunks = futures_util::stream::try_unfold((export, permit), |(mut export, permit)| async {
+        Ok::<_, QueryError>(
+            export
+                .read_chunk()
+                .await?
+                .map(|chunk| (chunk, (export, permit))),
+        )
+    });
+    Ok(Body::from_stream(chunks))
+}
+
+/// Get transferable proof of a record.
+///
+/// Anyone with the genesis file can check it with `heronfield receipt verify`.
+#[utoipa::path(get, path = "/v1/receipts/{record_index}", tag = "statements", params(("record_index" = u64, Path)),
+    responses((status = OK, description = "The verified receipt.", body = Object)))]
+pub(super) async fn get_receipt(
+    State(gateway): SharedGateway,
+    Path(record_index): Path<u64>,
+) -> Result<Json<Receipt>, Problem> {
+    Ok(Json(gateway.client.get_receipt(record_index).await?))
+}

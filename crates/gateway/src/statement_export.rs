@@ -1,0 +1,108 @@
+//! Streams a statement as CSV or camt.053, one page of entries at a time.
+
+use std::io;
+
+use heronfield_client::{QueryError, Statement, StatementEntry};
+use heronfield_protocol::Timestamp;
+
+use crate::iso20022::StatementWriter;
+use crate::text::escape_formula;
+use crate::time::format_time;
+
+const CSV_HEADER: &str = "executed_at,record_index,sequence,id,counterparty_account,\
+    counterparty_bank_id,amount,currency,balance,reference\n";
+
+/// The file format of a statement.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StatementFormat {
+    /// One row per entry, with the balance after it.
+    Csv,
+    /// camt.053.001.08, with the opening and the closing balance.
+    Camt053,
+}
+
+/// The bytes of one statement file.
+pub struct StatementExport {
+    statement: Statement,
+    period: [Option<Timestamp>; 2],
+    format: StatementFormat,
+    /// Exists from the first chunk of a camt.053.
+    xml_writer: Option<StatementWriter>,
+    is_started: bool,
+    is_finished: bool,
+}
+
+impl StatementExport {
+    /// Starts the export of `statement`, which was opened for the block times `from..to`.
+    pub fn new(
+        statement: Statement,
+        from: Option<Timestamp>,
+        to: Option<Timestamp>,
+        format: StatementFormat,
+    ) -> Self {
+        Self {
+            statement,
+            period: [from, to],
+            format,
+            xml_writer: None,
+            is_started: false,
+            is_finished: false,
+        }
+    }
+
+    /// Returns the next part of the file, or `None` after its end. A file whose export ends with an
+    /// error is incomplete.
+    pub async fn read_chunk(&mut self) -> Result<Option<Vec<u8>>, QueryError> {
+        if self.is_finished {
+            return Ok(None);
+        }
+        let entries = self.statement.read_entries().await?.unwrap_or_default();
+        self.is_finished = entries.is_empty();
+        let chunk = match self.format {
+            StatementFormat::Csv => self.format_csv(&entries),
+            StatementFormat::Camt053 => self.format_camt053(&entries),
+        };
+        self.is_started = true;
+        Ok(Some(chunk.expect("writing to memory succeeds")))
+    }
+
+    fn format_camt053(&mut self, entries: &[StatementEntry]) -> io::Result<Vec<u8>> {
+        let mut writer = match self.xml_writer.take() {
+            Some(writer) => writer,
+            None => {
+                StatementWriter::start_statement(&self.statement, self.period, entries.first())?
+            }
+        };
+        if self.is_finished {
+            return writer.finish_statement();
+        }
+        entries
+            .iter()
+            .try_for_each(|entry| writer.write_entry(entry))?;
+        Ok(self.xml_writer.insert(writer).take_output())
+    }
+
+    fn format_csv(&self, entries: &[StatementEntry]) -> io::Result<Vec<u8>> {
+        let currency = self.statement.currency;
+        let output = Vec::from(if self.is_started { "" } else { CSV_HEADER });
+        // Text is quoted, or a spreadsheet that splits at `;` would start a cell inside a reference.
+        let mut writer = csv::WriterBuilder::new()
+            .quote_style(csv::QuoteStyle::NonNumeric)
+            .from_writer(output);
+        for entry in entries {
+            writer.serialize((
+                format_time(entry.timestamp).to_string(),
+                entry.record_index,
+                entry.sequence,
+                entry.id,
+                entry.counterparty_account,
+                entry.counterparty_bank_id,
+                entry.amount.format_decimal(currency),
+                currency,
+                entry.balance.format_decimal(currency),
+                escape_formula(&entry.reference),
+            ))?;
+        }
+        writer.into_inner().map_err(|error| error.into_error())
+    }
+}

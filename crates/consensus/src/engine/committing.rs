@@ -15,7 +15,7 @@ use crate::validation::has_spare_room;
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Consensus {
-    /// Returns the height of the highest block that a certificate proves committed.
+    /// Returns the height of the highest block that is known to be committed.
     pub fn get_commit_target_height(&self) -> Height {
         self.commit_target.height
     }
@@ -75,26 +75,31 @@ impl Consensus {
             > self.config.window_block_count
     }
 
+    /// Commits on q matching votes without verifying a signature: the connections prove who sent
+    /// them, and so that f+1 honest replicas hold the prepare certificate. Signatures matter only to
+    /// a third party, so [`Self::certify_commit`] verifies them for heartbeats.
     pub(super) fn handle_commit(&mut self, vote: Signed<Commit>, now: Now) {
+        let block = vote.statement.0;
         if self
             .record_vote(|consensus| &mut consensus.commits, vote, now)
             .is_ok()
             && self.is_new_commit(&vote.statement)
             && self.has_quorum(&self.commits, vote.statement)
         {
-            self.commit_quorums
-                .insert(vote.statement.0.height, vote.statement);
+            self.commit_quorums.insert(block.height, vote.statement);
+            self.raise_commit_target(block, now);
         }
     }
 
-    /// Certifies the highest quorum only: it commits the lower blocks too.
-    pub(super) fn certify_commits(&mut self, now: Now) {
+    /// Builds the certificate of the highest quorum with valid signatures. It commits the lower
+    /// blocks too.
+    pub(super) fn certify_commit(&mut self, now: Now) {
         while let Some((_, commit)) = self.commit_quorums.pop_last() {
             if self.is_new_commit(&commit)
                 && let Some(certificate) =
                     self.build_certificate(|consensus| &mut consensus.commits, commit, now)
             {
-                self.adopt_commit_certificate(certificate, now);
+                self.commit_certificate = Some(certificate);
             }
         }
     }

@@ -83,10 +83,10 @@ impl Consensus {
         certificates: LatestCertificates,
         now: Now,
     ) {
-        if let Some(commit) = certificates
-            .commit
-            .filter(|commit| self.is_new_commit(&commit.statement))
-            && let Some(commit) = self.verify_from(sender, commit, now)
+        if let Some(commit) = certificates.commit.filter(|commit| {
+            self.is_new_commit(&commit.statement)
+                && !self.commit_quorums.contains_key(&commit.statement.0.height)
+        }) && let Some(commit) = self.verify_from(sender, commit, now)
         {
             self.adopt_commit_certificate(commit, now);
         }
@@ -104,6 +104,7 @@ impl Consensus {
             return;
         }
         self.next_heartbeat_at = now.monotonic + HEARTBEAT_INTERVAL;
+        self.certify_commit(now);
         self.outbox.broadcast(self.build_heartbeat(now));
         let last_commit_at = self.view.last_commit_at.unwrap_or_default();
         let is_stalled = now.monotonic >= last_commit_at + RESEND_INTERVAL;

@@ -153,7 +153,7 @@ pub struct Consensus {
 
     commit_certificate: Option<Verified<Certificate<Commit>>>,
     stable_certificate: Option<Verified<StableCertificate>>,
-    /// The highest block that a certificate proves committed.
+    /// The highest block that is known to be committed.
     commit_target: BlockRef,
     /// A local checkpoint that the signer has not accepted yet.
     unsigned_checkpoint: Option<Checkpoint>,
@@ -319,7 +319,6 @@ impl Consensus {
 
     /// Does everything that the inputs so far and the time allow.
     pub fn advance(&mut self, now: Now) {
-        self.certify_commits(now);
         self.certify_checkpoints(now);
         self.commit_decided_blocks(now);
         self.run_view_change(now);

@@ -91,7 +91,7 @@ impl Default for Parameters {
             retention_bytes: 60_000_000_000,
             min_retention_us: 3_600_000_000,
             segment_record_count: 1 << 18,
-            recent_record_count: 1 << 22,
+            recent_record_count: 1 << 21,
             recent_read_cost_us: 20,
             old_read_cost_us: 200,
             read_budget_us: 500_000,

@@ -119,7 +119,10 @@ impl Context {
 
     /// Declares that the image of `layout` is verified and synced.
     pub fn publish_image(&self, layout: ImageLayout) {
-        self.images.write().insert(layout.image, Arc::new(layout));
+        let mut images = self.images.write();
+        // A diverged execution may have written another image under the same file name.
+        images.retain(|image, _| image.record_count != layout.image.record_count);
+        images.insert(layout.image, Arc::new(layout));
     }
 
     /// Returns the other replicas.

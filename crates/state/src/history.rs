@@ -3,6 +3,7 @@
 //! A segment file holds its records and nothing else. Memory holds one hash and one offset per
 //! page, and one root per segment.
 
+mod block_reader;
 mod geometry;
 mod recent;
 mod segment;
@@ -10,6 +11,7 @@ mod segment_index;
 mod store;
 mod writer;
 
+pub use block_reader::BlockReader;
 pub use geometry::Geometry;
 pub use segment::{Segment, SegmentTarget};
 pub use segment_index::{SegmentIndex, compute_segment_root, skip_records};

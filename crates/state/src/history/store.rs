@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use heronfield_ledger::HistoryReader;
 use heronfield_protocol::Digest;
 use parking_lot::{Mutex, RwLock};
 
@@ -166,6 +167,15 @@ impl HistoryStore {
         let number = self.geometry.get_segment_number(indexes.start);
         let index = self.get_segment(number).ok_or(ReadError::Missing(number))?;
         read_verified_records(&self.directory, self.geometry, &index, indexes)
+    }
+}
+
+impl HistoryReader for HistoryStore {
+    type Error = ReadError;
+
+    fn read_record(&self, record_index: u64, output: &mut Vec<u8>) -> Result<(), ReadError> {
+        output.extend_from_slice(&self.get_record(record_index)?);
+        Ok(())
     }
 }
 

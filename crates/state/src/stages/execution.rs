@@ -4,13 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use heronfield_ledger::{Executor, HistoryReader};
+use heronfield_ledger::Executor;
 use heronfield_protocol::{
     CommittedBlock, Height, Now, StateCommand, StateEvent, StateSummary, Timestamp,
 };
 
 use crate::context::Context;
-use crate::history::{HistoryStore, ReadError};
+use crate::history::BlockReader;
 use crate::internal::{Batch, LoadedState, Message, PendingCheckpoint, Suspension};
 use crate::{BankKeys, StageId, StateAction, StateError, StateInput, StateStage};
 
@@ -18,15 +18,6 @@ use crate::{BankKeys, StageId, StateAction, StateError, StateInput, StateStage};
 const MAX_UNSYNCED_CHECKPOINTS: u64 = 64;
 /// A checkpoint also follows this many request bytes, which ordering's run-ahead bound relies on.
 const CHECKPOINT_REQUEST_BYTES: usize = 4 << 20;
-
-impl HistoryReader for HistoryStore {
-    type Error = ReadError;
-
-    fn read_record(&self, record_index: u64, output: &mut Vec<u8>) -> Result<(), ReadError> {
-        output.extend_from_slice(&self.get_record(record_index)?);
-        Ok(())
-    }
-}
 
 /// See the module documentation.
 pub struct ExecutionStage {
@@ -181,7 +172,7 @@ impl Execution {
         assert_eq!(block.height, self.height.get_next(), "heights have a gap");
         let output = self
             .executor
-            .execute_block(committed, &*context.history)
+            .execute_block(committed, &BlockReader::new(context))
             .map_err(|error| error.to_string())?;
         self.height = block.height;
         // A bank that has seen the reply to a key change may connect with the new key at once.

@@ -115,6 +115,16 @@ impl SegmentIndex {
         get_start(pages.start) as usize..get_start(pages.end) as usize
     }
 
+    /// Returns the index of a sealed segment whose pages end at `page_ends`.
+    pub fn from_pages(geometry: Geometry, page_hashes: Vec<Digest>, page_ends: Vec<u32>) -> Self {
+        Self {
+            record_count: geometry.get_segment_size(),
+            page_hashes,
+            page_ends,
+            ..Self::new(geometry)
+        }
+    }
+
     /// Returns the size of a sealed segment's page table.
     pub fn get_page_table_size(geometry: Geometry) -> usize {
         geometry.get_page_count() * (size_of::<Digest>() + size_of::<u32>())
@@ -134,18 +144,9 @@ impl SegmentIndex {
     pub fn decode_page_table(geometry: Geometry, bytes: &[u8]) -> Option<Self> {
         let (hashes, ends) =
             bytes.split_at_checked(geometry.get_page_count() * size_of::<Digest>())?;
-        let index = Self {
-            record_count: geometry.get_segment_size(),
-            page_hashes: hashes.as_chunks().0.iter().copied().map(Digest).collect(),
-            page_ends: ends
-                .as_chunks()
-                .0
-                .iter()
-                .copied()
-                .map(u32::from_le_bytes)
-                .collect(),
-            ..Self::new(geometry)
-        };
+        let hashes = hashes.as_chunks().0.iter().copied().map(Digest);
+        let ends = ends.as_chunks().0.iter().copied().map(u32::from_le_bytes);
+        let index = Self::from_pages(geometry, hashes.collect(), ends.collect());
         let max_byte_count = index.record_count as usize * MAX_RECORD_BYTES;
         (index.page_ends.len() == index.page_hashes.len()
             && index.page_ends.is_sorted()

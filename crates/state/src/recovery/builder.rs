@@ -28,9 +28,9 @@ use crate::image::{ImageWriter, import_tables, open_image};
 use crate::{StateAction, StateCounter, StateError};
 
 /// The segments that are read, or replayed, in one step.
-const BATCH_SEGMENT_COUNT: usize = 8;
+const BATCH_SEGMENT_COUNT: usize = 12;
 /// The segments after the replayed ones that may be in memory.
-const WINDOW_SEGMENT_COUNT: u64 = 12;
+const WINDOW_SEGMENT_COUNT: u64 = 16;
 
 /// The result of [`StateBuilder::advance`].
 pub enum Step {

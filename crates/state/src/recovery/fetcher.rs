@@ -1,7 +1,7 @@
 //! Spreads transfer requests over the peers.
 //!
 //! A request goes to the peer that is expected to answer first. Each peer has a window of requests
-//! in flight, which grows with every valid answer. A request that is overdue is also sent to another
+//! in flight, which grows while its answers are valid and prompt. A request that is overdue is also sent to another
 //! peer, and the late peer gets nothing new until it answers or the request expires; a late answer
 //! still counts. A peer that sends an invalid answer is excluded for a while. The fetcher does not
 //! read payloads: its caller verifies them and reports the verdict.
@@ -20,6 +20,7 @@ const EXCLUSION_FACTOR: u32 = 10;
 /// Fractions of the request timeout.
 const MIN_OVERDUE_DIVISOR: u32 = 5;
 const RETRY_DIVISOR: u32 = 5;
+const QUEUEING_DIVISOR: u32 = 2;
 
 #[derive(Debug)]
 struct Peer {
@@ -170,8 +171,15 @@ impl Fetcher {
         if is_valid {
             self.needed.remove(&request);
             self.queued.remove(&request);
+            let max_response_time = self.timeout / QUEUEING_DIVISOR;
             let peer = self.get_peer(peer);
-            peer.window = MAX_REQUESTS_IN_FLIGHT.min(peer.window + 1);
+            let step = if peer.response_time < max_response_time {
+                1
+            } else {
+                -1
+            };
+            peer.window =
+                (peer.window.saturating_add_signed(step)).clamp(1, MAX_REQUESTS_IN_FLIGHT);
             return;
         }
         tracing::warn!(%peer, ?request, "peer sent state that does not match the certificate");

@@ -4,8 +4,11 @@ use heronfield_ledger::{ApplyError, HistoryIndex, Tables};
 use heronfield_protocol::{Digest, ImageRef, StateSummary};
 
 use crate::context::Context;
-use crate::history::{Segment, SegmentIndex, skip_records};
+use crate::history::{Geometry, Segment, SegmentIndex, skip_records};
 use crate::image::NewImage;
+
+/// A quarter of a segment, so that several threads index even a single one.
+const PIECE_PAGE_COUNT: usize = 1024;
 
 /// Why records cannot continue a [`Replay`].
 #[derive(Debug)]
@@ -97,13 +100,8 @@ impl Replay {
             {
                 return Err(ReplayError::Prefix);
             }
-            let piece = Piece {
-                first_index: self.next_index,
-                end_index: self.next_index - offset + segment.index.get_record_count(),
-                bytes: skip_records(&segment.bytes, offset),
-            };
-            self.next_index = piece.end_index;
-            pieces.push(piece);
+            pieces.extend(split_segment(context.geometry, segment, self.next_index));
+            self.next_index += segment.index.get_record_count() - offset;
         }
         let is_retained = |piece: &&Piece| piece.first_index >= summary.first_retained_index;
         let retained_pieces = pieces.iter().filter(is_retained).collect();
@@ -128,6 +126,31 @@ struct Piece<'a> {
     first_index: u64,
     end_index: u64,
     bytes: &'a [u8],
+}
+
+/// Splits the records of `segment` from `first_index` on at page boundaries.
+fn split_segment(
+    geometry: Geometry,
+    segment: &Segment,
+    first_index: u64,
+) -> impl Iterator<Item = Piece<'_>> {
+    let start_offset = geometry.get_record_offset(first_index);
+    let (base_index, page_size) = (first_index - start_offset, geometry.get_page_size());
+    let page_count = segment.index.get_page_hashes().len();
+    let starts = ((start_offset / page_size) as usize..page_count).step_by(PIECE_PAGE_COUNT);
+    starts.map(move |start| {
+        let pages = start..page_count.min(start + PIECE_PAGE_COUNT);
+        let skipped_count = start_offset.saturating_sub(start as u64 * page_size);
+        let end_offset = (segment.index.get_record_count()).min(pages.end as u64 * page_size);
+        Piece {
+            first_index: base_index + start as u64 * page_size + skipped_count,
+            end_index: base_index + end_offset,
+            bytes: skip_records(
+                &segment.bytes[segment.index.get_byte_range(pages)],
+                skipped_count,
+            ),
+        }
+    })
 }
 
 impl Piece<'_> {

@@ -131,15 +131,19 @@ impl SegmentDownload {
     /// Joins the pages. A sealed segment replaces its file; the open one is left to its writer.
     pub fn finish(self, directory: &Directory) -> Result<Segment, IoError> {
         let mut bytes = AlignedBuffer::new(self.byte_count);
+        let mut page_ends = Vec::with_capacity(self.pages.len());
         let mut offset = 0;
         for page in self.pages.into_iter().flatten() {
             bytes[offset..offset + page.len()].copy_from_slice(&page);
             offset += page.len();
+            page_ends.push(offset as u32);
         }
-        let index = SegmentIndex::scan(self.geometry, &bytes, self.target.record_count);
-        if index.is_sealed() {
+        let index = if self.target.record_count == self.geometry.get_segment_size() {
             directory.replace_file(StateFile::Segment(self.target.number), &bytes)?;
-        }
+            SegmentIndex::from_pages(self.geometry, self.page_hashes, page_ends)
+        } else {
+            SegmentIndex::scan(self.geometry, &bytes, self.target.record_count)
+        };
         Ok(Segment { bytes, index })
     }
 }

@@ -125,6 +125,28 @@ fn refill_from_slow_peers_while_their_retention_moves() {
 }
 
 #[test]
+fn transfer_segments_of_the_default_size() {
+    let mut cluster = Cluster::start_with(4, Parameters::default(), 30_000_000);
+    cluster.replicas[1].is_connected = false;
+    cluster.run_blocks(50);
+    cluster.replicas[1].is_connected = true;
+    restart_with_empty_disk(&mut cluster, 2);
+    cluster.run_blocks(1);
+    cluster.wait_until_caught_up(1);
+    cluster.wait_until_caught_up(2);
+    assert!(
+        cluster.replicas[1].received_bytes < 200_000,
+        "{}",
+        cluster.replicas[1].received_bytes
+    );
+    assert!(
+        cluster.replicas[2].received_bytes < 31_000_000,
+        "{}",
+        cluster.replicas[2].received_bytes
+    );
+}
+
+#[test]
 fn keep_fetched_segments_across_a_crash() {
     let mut cluster = Cluster::start_with(4, build_parameters(), 100_000);
     cluster.has_load = false;

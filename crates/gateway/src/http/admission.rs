@@ -12,7 +12,7 @@ use heronfield_protocol::Digest;
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use tokio::sync::Semaphore;
 
-use super::problem::Problem;
+use super::problem::{Problem, convert_to_problem};
 
 const MIN_TOKEN_LENGTH: usize = 16;
 const MAX_JSON_BYTES: u32 = 8 << 20;
@@ -109,7 +109,7 @@ pub(super) async fn admit_request(
         ));
     };
     let body = Body::from(read_body(body, max_bytes).await?);
-    Ok(next.run(Request::from_parts(parts, body)).await)
+    Ok(convert_to_problem(next.run(Request::from_parts(parts, body)).await).await)
 }
 
 async fn read_body(body: Body, max_bytes: u32) -> Result<Bytes, Problem> {

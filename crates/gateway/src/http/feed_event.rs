@@ -2,7 +2,8 @@
 
 use heronfield_protocol::record::{Movement, ReleaseReason};
 use heronfield_protocol::{
-    AccountId, Command, Event, GovernanceAction, OperationId, Record, Timestamp, WriteEvent,
+    AccountId, Command, Event, GovernanceAction, OperationId, Record, ResultCode, Timestamp,
+    WriteEvent,
 };
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -21,6 +22,10 @@ pub struct FeedEvent {
     executed_at: Time,
     /// The id of the write; for the end of a hold, the id of the hold.
     id: Id,
+    /// Set for `write_rejected`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    result: Option<&'static str>,
     /// Set for `transfer`.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
@@ -37,6 +42,8 @@ pub struct FeedEvent {
 
 /// Money moves only in `transfer` events, one of which follows each `hold_posted`.
 /// `account_changed` covers blocks and credit limits; `bank_changed` keys, quotas and suspension.
+/// `write_applied` precedes the effects of the bank's own group, or posting or voiding of a hold.
+/// `write_rejected` occurs in receipts but never in the feed.
 #[derive(Clone, Copy, Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 enum FeedEventType {
@@ -49,6 +56,8 @@ enum FeedEventType {
     AccountChanged,
     AccountClosed,
     BankChanged,
+    WriteApplied,
+    WriteRejected,
 }
 
 /// A movement of money. An account is absent where it is the operators' issuance account.
@@ -72,12 +81,13 @@ enum Subject {
     Transfer(FeedTransfer),
     Hold(Hold),
     Account(AccountId),
-    Bank,
+    Rejection(ResultCode),
+    None,
 }
 
 impl FeedEvent {
-    /// Describes a record of the feed. Returns `None` for a write whose effects have their own
-    /// records: a group, and the posting or voiding of a hold.
+    /// Describes a record of the feed or of a receipt. Returns `None` for the ledger's own
+    /// bookkeeping, which no bank sees.
     pub fn from_record(record_index: u64, record: &Record<'_>) -> Option<Self> {
         let (event_type, id, subject) = describe_record(record)?;
         let mut event = Self {
@@ -86,6 +96,7 @@ impl FeedEvent {
             sequence: record.sequence,
             executed_at: Time(record.timestamp),
             id: Id(id),
+            result: None,
             transfer: None,
             hold: None,
             account_id: None,
@@ -94,7 +105,8 @@ impl FeedEvent {
             Subject::Transfer(transfer) => event.transfer = Some(transfer),
             Subject::Hold(hold) => event.hold = Some(hold),
             Subject::Account(account_id) => event.account_id = Some(AccountNumber(account_id)),
-            Subject::Bank => {}
+            Subject::Rejection(result) => event.result = Some(result.as_str()),
+            Subject::None => {}
         }
         Some(event)
     }
@@ -125,6 +137,10 @@ fn describe_record(record: &Record) -> Option<(FeedEventType, OperationId, Subje
 
 fn describe_write(write: &WriteEvent, timestamp: Timestamp) -> Option<(FeedEventType, Subject)> {
     Some(match &write.command {
+        _ if write.result != ResultCode::Ok => (
+            FeedEventType::WriteRejected,
+            Subject::Rejection(write.result),
+        ),
         Command::CreateHold(hold) => (
             FeedEventType::HoldCreated,
             Subject::Hold(Hold::from_command(write.id, hold, timestamp)?),
@@ -143,15 +159,15 @@ fn describe_write(write: &WriteEvent, timestamp: Timestamp) -> Option<(FeedEvent
                 FeedEventType::AccountChanged,
                 Subject::Account(limit.account_id),
             ),
-            _ => (FeedEventType::BankChanged, Subject::Bank),
+            _ => (FeedEventType::BankChanged, Subject::None),
         },
         Command::AddKey(_) | Command::RetireKey { .. } => {
-            (FeedEventType::BankChanged, Subject::Bank)
+            (FeedEventType::BankChanged, Subject::None)
         }
         Command::Transfer(_)
         | Command::TransferGroup(_)
         | Command::PostHold { .. }
-        | Command::VoidHold(_) => return None,
+        | Command::VoidHold(_) => (FeedEventType::WriteApplied, Subject::None),
     })
 }
 

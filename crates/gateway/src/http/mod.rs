@@ -33,6 +33,7 @@ use utoipa_axum::routes;
 pub use admission::{Token, TokenError};
 pub use feed_event::FeedEvent;
 pub use server::{Server, ServerError, TlsFiles};
+pub use statements::StatementEntry;
 
 use self::problem::Problem;
 use crate::iso20022::BankDirectory;
@@ -128,7 +129,6 @@ fn build_router(client: Client, token: Token, is_stopping: watch::Receiver<bool>
             is_stopping,
         }))
         .layer(DefaultBodyLimit::disable())
-        .layer(middleware::map_response(problem::convert_to_problem))
         .layer(middleware::from_fn_with_state(
             admission,
             admission::admit_request,

@@ -37,7 +37,7 @@ impl PeriodQuery {
 
 /// One movement of an account.
 #[derive(Serialize, ToSchema)]
-pub(super) struct StatementEntry {
+pub struct StatementEntry {
     /// The position in the history, by which a receipt is requested.
     record_index: u64,
     sequence: u64,
@@ -56,7 +56,8 @@ pub(super) struct StatementEntry {
 }
 
 impl StatementEntry {
-    fn new(entry: heronfield_client::StatementEntry, currency: Currency) -> Self {
+    /// Builds the JSON form of `entry`, whose account is in `currency`.
+    pub fn new(entry: heronfield_client::StatementEntry, currency: Currency) -> Self {
         Self {
             record_index: entry.record_index,
             sequence: entry.sequence,

@@ -6,7 +6,9 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 use futures_executor::block_on;
-use heronfield_client::{Client, ClientError, ConfigError, Limits, OutcomeUnknown, WriteId};
+use heronfield_client::{
+    Client, ClientError, ConfigError, Limits, OutcomeUnknown, QueryError, WriteId,
+};
 use heronfield_protocol::{
     AccountId, Amount, Command, Operation, Outcome, Reference, ResultCode, Transfer,
 };
@@ -137,5 +139,25 @@ fn refuse_configuration_with_a_missing_replica() {
             })
         ),
         "error={error:?}"
+    );
+}
+
+#[test]
+fn ignore_pages_and_receipt_replies_of_two_liars() {
+    let cluster = MockCluster::start([
+        Lies,
+        Lies,
+        NeverReads,
+        NeverReads,
+        DropsFirstConnection,
+        Honest,
+        Honest,
+    ]);
+    let client = Client::connect(&cluster.config).unwrap();
+    let page = block_on(client.open_feed(Some(4)).read_page()).unwrap();
+    assert_eq!((page.start_index, page.end_index), (4, 10));
+    assert_eq!(
+        block_on(client.get_receipt(4)),
+        Err(QueryError::Refused(ResultCode::NotFound))
     );
 }

@@ -4,12 +4,14 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use heronfield_client::{BankConfig, ReplicaEndpoint};
+use heronfield_protocol::activity::Page;
 use heronfield_protocol::operation::decode_operations;
 use heronfield_protocol::outcome::encode_outcomes;
 use heronfield_protocol::request::{BANK_WINDOW_BYTES, MAX_REQUEST_BYTES};
 use heronfield_protocol::{
-    AccountId, BankId, BankMessage, Digest, FORMAT_VERSION, Genesis, GenesisReplica, Operation,
-    Outcome, Parameters, Reply, Request, ResultCode, SigningKey, Timestamp, encode,
+    AccountId, ActivityQuery, BankId, BankMessage, Detail, Digest, FORMAT_VERSION, Genesis,
+    GenesisReplica, Operation, Outcome, Parameters, Reply, Request, ResultCode, SigningKey,
+    Timestamp, encode,
 };
 use heronfield_transport::{
     Admission, Authorizer, CloseReason, ConnectionId, ConnectionLimits, Connections, Dialer,
@@ -43,6 +45,9 @@ struct MockReplica {
 
 impl MockReplica {
     fn decide_outcome(&mut self, operation: &Operation<'_>) -> Outcome {
+        if let Operation::Query(query) = operation {
+            return answer_query(*query, self.behavior == Behavior::Lies);
+        }
         let account = if let Operation::GetAccount(account) = operation {
             *account
         } else {
@@ -55,6 +60,32 @@ impl MockReplica {
             }
             _ => Outcome::new(ResultCode::Ok, account.0),
         }
+    }
+}
+
+/// The history has 10 records, of which the bank may see none. A liar claims another length.
+fn answer_query(query: ActivityQuery, is_lying: bool) -> Outcome {
+    let record_count = if is_lying { 99 } else { 10 };
+    let page = match query {
+        ActivityQuery::Subscribe { .. } => Page::build_empty(record_count),
+        ActivityQuery::ReadPage { start_index, .. } => Page {
+            end_index: record_count,
+            ..Page::build_empty(start_index)
+        },
+        _ => {
+            return Outcome::new(
+                if is_lying {
+                    ResultCode::Ok
+                } else {
+                    ResultCode::NotFound
+                },
+                0,
+            );
+        }
+    };
+    Outcome {
+        detail: Detail::Page(Box::new(page)),
+        ..Outcome::new(ResultCode::Ok, 0)
     }
 }
 

@@ -1,5 +1,7 @@
 //! Replicas that return after the peers have pruned what they missed.
 
+use std::fs;
+
 use anyhow::Result;
 use heronfield_testkit::chaos::{ChaosCluster, list_files};
 
@@ -59,6 +61,26 @@ fn catch_up_while_two_peers_serve_bad_state() {
     check_scenario(LARGE_HISTORY, |cluster, _| {
         cluster.inject_steps(&["lie bad_state"], &[0, 1])?;
         cluster.inject_steps(&["kill", "wipe_disk", "start", "wait_ready"], &[LAGGING])?;
+        let log = cluster.read_log(LAGGING);
+        assert!(
+            !log.contains("ERROR") && !log.contains("damaged and will be"),
+            "wrong state got past the download:\n{log}"
+        );
+        for name in &list_segments(cluster, LAGGING)[..200] {
+            let read_segment = |index| {
+                fs::read(
+                    cluster
+                        .get_directory()
+                        .get_data_directory(index)
+                        .join("state")
+                        .join(name),
+                )
+            };
+            assert!(
+                read_segment(LAGGING)? == read_segment(2)?,
+                "wrong state got past the download into {name}"
+            );
+        }
         cluster.inject_steps(&["kill"], &[LAGGING])?;
         cluster.wait_for_checkpoints(20)?;
         restart_and_require_transfer(cluster)

@@ -1,7 +1,10 @@
 //! Two lying replicas, one of them the leader.
 
+use std::collections::BTreeSet;
+
 use anyhow::Result;
 use heronfield_testkit::chaos::{ChaosCluster, Target};
+use heronfield_testkit::check::ViolationKind;
 
 use crate::harness::{ScenarioSteps, check_scenario};
 
@@ -39,7 +42,16 @@ fn keep_evidence_against_equivocating_leader() {
                 .flat_map(|status| status.equivocations);
             evidence.any(|pair| usize::from(pair.0.get_signer()) == leader)
         })?;
-        cluster.wait_for_checkpoints(5)
+        cluster.wait_for_checkpoints(5)?;
+        // The check of P3 finds the same conflict once the liars are not exempt.
+        let log = cluster.get_message_log();
+        log.write_liars(&BTreeSet::new())?;
+        assert!(
+            log.check_signatures()?
+                .violations
+                .contains(ViolationKind::ConflictingSignatures)
+        );
+        log.write_liars(&[leader, (leader + 1) % 7].map(|index| index as u16).into())
     });
 }
 

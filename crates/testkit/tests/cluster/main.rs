@@ -11,4 +11,5 @@ mod harness;
 mod lies;
 mod power_loss;
 mod probes;
+mod reads;
 mod restarts;

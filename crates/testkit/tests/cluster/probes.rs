@@ -182,7 +182,11 @@ fn keep_wal_while_only_four_replicas_sign_checkpoints() {
         cluster.wait_for_status(0, "eight checkpoints' worth of commits", |status| {
             status.committed_operation_count > operation_count + 8 * 256
         })?;
-        assert_eq!(cluster.get_checkpoint_number(), Some(stable.number));
+        assert_eq!(
+            cluster.get_checkpoint_number(),
+            Some(stable.number),
+            "a checkpoint became stable with four signatures"
+        );
         let oldest_height = read_oldest_append(cluster, 0)?.height;
         let stable_height = stable.block.height.0;
         assert!(

@@ -65,6 +65,7 @@ pub(super) struct Observations {
     /// The times in which more than f replicas were faulty.
     pub outages: Vec<Range<Instant>>,
     pub highest_view: u64,
+    pub highest_height: u64,
     pub violations: Violations,
 }
 
@@ -133,10 +134,9 @@ impl ChaosCluster {
         self.processes.get_process_id(index)
     }
 
-    /// Returns the highest committed height that any replica reports.
+    /// Returns the highest committed height that any replica has reported.
     pub fn get_height(&self) -> u64 {
-        let statuses = (0..self.replicas.len()).filter_map(|index| self.get_status(index));
-        statuses.map(|status| status.height.0).max().unwrap_or(0)
+        self.observations.highest_height
     }
 
     /// Returns the highest view that any replica has reported.
@@ -287,6 +287,7 @@ impl ChaosCluster {
             return;
         };
         self.observations.highest_view = self.observations.highest_view.max(status.view.0);
+        self.observations.highest_height = self.observations.highest_height.max(status.height.0);
         let replica = &mut self.replicas[index];
         if status.alarms.contains_key(RECORD_LOST_ALARM)
             && !self.liars.contains(&(index as u16))

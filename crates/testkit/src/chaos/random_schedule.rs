@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use clap::ValueEnum;
 use rand::rngs::StdRng;
-use rand::seq::{IndexedRandom, SliceRandom};
+use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 
 use crate::lies::Lie;
@@ -178,7 +178,12 @@ impl ScheduleBuilder {
                 self.add_delay(2000..3000);
             }
             _ => {
-                let lie = Lie::value_variants()
+                // A key that has signed for far future views loses its voting record at every later
+                // start, so its replica would stay faulty beyond this episode.
+                let lies = Lie::value_variants()
+                    .iter()
+                    .filter(|lie| **lie != Lie::Flood);
+                let lie = lies
                     .choose(&mut self.random)
                     .and_then(Lie::to_possible_value);
                 self.add_row("lie", target, lie.expect("every lie has a name").get_name());

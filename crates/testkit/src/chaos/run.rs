@@ -91,6 +91,7 @@ pub fn run_scenario(
         outages,
         highest_view,
         mut violations,
+        ..
     } = std::mem::take(&mut cluster.observations);
     drop(cluster);
 

@@ -187,6 +187,9 @@ fn keep_wal_while_only_four_replicas_sign_checkpoints() {
             Some(stable.number),
             "a checkpoint became stable with four signatures"
         );
+        cluster.wait_for_status(0, "an alarm", |status| {
+            status.alarms.contains_key("checkpoint_stalled")
+        })?;
         let oldest_height = read_oldest_append(cluster, 0)?.height;
         let stable_height = stable.block.height.0;
         assert!(

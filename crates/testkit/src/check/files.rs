@@ -6,6 +6,7 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use hashbrown::HashMap;
 use iso_currency::Currency;
+use rayon::prelude::*;
 use serde::Deserialize;
 use uuid::Uuid;
 
@@ -13,6 +14,8 @@ use super::{Answer, Call, CallOperation, CallResult, HistoryChecker, OpeningAcco
 
 /// Decimal places of an amount whose accounts do not exist: the most that any currency has.
 const MAX_EXPONENT: u32 = 4;
+/// Number of records that are read before they are parsed in parallel.
+const BATCH_RECORD_COUNT: usize = 16 << 10;
 
 #[derive(Deserialize)]
 struct AccountRecord<'a> {
@@ -57,9 +60,18 @@ pub fn read_history(accounts_path: &Path, history_path: &Path) -> Result<History
         Ok(())
     })?;
     let mut checker = HistoryChecker::new(accounts);
-    read_records(history_path, |record, header| {
-        checker.add_call(&parse_call(&record.deserialize(Some(header))?, &exponents)?);
-        Ok(())
+    read_batches(history_path, |records, header| {
+        let parse_record = |record: &csv::StringRecord| {
+            let fields = record
+                .deserialize(Some(header))
+                .map_err(anyhow::Error::from);
+            let call = fields.and_then(|fields| parse_call(&fields, &exponents));
+            call.with_context(|| describe_line(history_path, record))
+        };
+        let calls: Vec<_> = records.par_iter().map(parse_record).collect();
+        calls
+            .into_iter()
+            .try_for_each(|call| call.map(|call| checker.add_call(&call)))
     })?;
     Ok(checker)
 }
@@ -86,18 +98,41 @@ pub(crate) fn read_records(
     path: &Path,
     mut visit: impl FnMut(&csv::StringRecord, &csv::StringRecord) -> Result<()>,
 ) -> Result<()> {
+    read_batches(path, |records, header| {
+        records.iter().try_for_each(|record| {
+            visit(record, header).with_context(|| describe_line(path, record))
+        })
+    })
+}
+
+fn read_batches(
+    path: &Path,
+    mut visit: impl FnMut(&[csv::StringRecord], &csv::StringRecord) -> Result<()>,
+) -> Result<()> {
     let describe_file = || format!("cannot read {}", path.display());
     let mut reader = csv::Reader::from_path(path).with_context(describe_file)?;
     let header = reader.headers().with_context(describe_file)?.clone();
-    let mut record = csv::StringRecord::new();
-    while reader
-        .read_record(&mut record)
-        .with_context(describe_file)?
-    {
-        let line = record.position().map_or(0, csv::Position::line);
-        visit(&record, &header).with_context(|| format!("{}, line {line}", path.display()))?;
+    let mut records = vec![csv::StringRecord::new(); BATCH_RECORD_COUNT];
+    while !reader.is_done() {
+        let mut count = 0;
+        while count < records.len()
+            && reader
+                .read_record(&mut records[count])
+                .with_context(describe_file)?
+        {
+            count += 1;
+        }
+        visit(&records[..count], &header)?;
     }
     Ok(())
+}
+
+fn describe_line(path: &Path, record: &csv::StringRecord) -> String {
+    format!(
+        "{}, line {}",
+        path.display(),
+        record.position().map_or(0, csv::Position::line)
+    )
 }
 
 fn parse_account(record: &AccountRecord) -> Result<(OpeningAccount, u32)> {

@@ -39,13 +39,10 @@ pub struct ReplicaConfig {
     /// The number of threads that serve banks. The default follows the number of cores.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub bank_thread_count: Option<NonZeroUsize>,
-    /// The shortest time between two reads of a bank thread's connections.
-    ///
-    /// 500 saves about 15% of the bank threads' CPU through larger signature batches. It is 0 by
-    /// default because it adds about 0.4 ms under load; set it where cores are scarce and round
-    /// trips are long. See `journal/transport.md`.
-    #[serde(default, skip_serializing_if = "is_default")]
-    pub bank_input_interval_us: u16,
+    /// The upper limit of the pause between two reads of a bank thread's connections, which makes
+    /// signature batches larger. The default is 1,000; 0 reads at once. See `journal/transport.md`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_input_interval_us: Option<u16>,
     /// Every replica in index order, this one included.
     pub replicas: Vec<ReplicaAddress>,
     /// The limits of the ordering stage.
@@ -139,7 +136,7 @@ impl ReplicaConfig {
             monitoring_address: None,
             archive: ArchivePolicy::default(),
             bank_thread_count: None,
-            bank_input_interval_us: 0,
+            max_input_interval_us: None,
             replicas,
             consensus: ConsensusConfig::default(),
             wal: WalTuning::default(),

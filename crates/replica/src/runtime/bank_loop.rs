@@ -15,12 +15,13 @@ use heronfield_transport::{CloseReason, ConnectionId, Connections, Handler, Peer
 
 use super::budget::ByteBudget;
 use super::filtered_io::FilteredIo;
+use super::input_interval::InputInterval;
 use super::ordering_loop::OrderingCommand;
 use super::pause_schedule::PauseSchedule;
 use super::request_limiter::RequestLimiter;
 use super::router::Router;
 use crate::monitoring::{Histogram, LatencySampler};
-use crate::{AdmissionOutput, AdmissionStage, Endpoint};
+use crate::{AdmissionOutput, AdmissionStage, Endpoint, ReplicaConfig};
 
 /// A further connection of a bank closes its oldest one.
 const MAX_SESSION_COUNT: usize = 16;
@@ -50,6 +51,7 @@ pub(super) struct BankLoop {
     banks: HashMap<BankId, Bank>,
     ordering_budget: ByteBudget,
     pauses: PauseSchedule,
+    input_interval: InputInterval,
     io: FilteredIo,
     frame: Vec<u8>,
     latency_sampler: LatencySampler,
@@ -57,12 +59,13 @@ pub(super) struct BankLoop {
 }
 
 impl BankLoop {
-    pub fn new(router: Arc<Router>) -> Self {
+    pub fn new(config: &ReplicaConfig, router: Arc<Router>) -> Self {
         Self {
             admission: AdmissionStage::new(router.cluster_id),
             banks: HashMap::new(),
             ordering_budget: ByteBudget::new(ORDERING_BUDGET_SIZE),
             pauses: PauseSchedule::default(),
+            input_interval: InputInterval::new(config),
             io: FilteredIo::new(router.traffic_filter.clone()),
             frame: Vec::new(),
             latency_sampler: LatencySampler::new(router.metrics.request_seconds.clone()),
@@ -239,8 +242,14 @@ impl Handler for BankLoop {
         }
     }
 
+    fn get_input_interval(&self) -> Duration {
+        self.input_interval.duration
+    }
+
     fn finish_iteration(&mut self, connections: &mut Connections) -> Option<Instant> {
         self.forward_requests(connections);
+        self.input_interval
+            .update_duration(&self.router.status, connections.get_time());
         let deadline = self.pauses.resume_connections(connections);
         self.io.send_due_frames(connections, deadline)
     }

@@ -4,6 +4,7 @@ mod authorizer;
 mod bank_loop;
 mod budget;
 mod filtered_io;
+mod input_interval;
 mod key_directory;
 mod ordering_loop;
 mod pause_schedule;

@@ -2,7 +2,7 @@
 
 use std::num::NonZeroUsize;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use crossbeam_channel::{Receiver, bounded, unbounded};
 use heronfield_protocol::{ClusterId, Genesis, SigningKey};
@@ -129,9 +129,10 @@ pub(super) fn start_replica(
         .event_loops
         .push(inputs.transfer_loop.spawn("transfer", transfer_loop)?);
     for (index, bank_loop) in inputs.bank_loops.into_iter().enumerate() {
-        replica
-            .event_loops
-            .push(bank_loop.spawn(&format!("bank-{index}"), BankLoop::new(router.clone()))?);
+        replica.event_loops.push(bank_loop.spawn(
+            &format!("bank-{index}"),
+            BankLoop::new(config, router.clone()),
+        )?);
     }
     replica.start_state_stages(config, &genesis, file_system, inputs.state_queues)?;
     tracing::info!(index = %config.index, address = config.listen_address, "replica started");
@@ -157,8 +158,7 @@ fn build_router(
     let dialer = Dialer::start(1)?;
     let bank_thread_count = config
         .bank_thread_count
-        .map_or((get_core_count() / 2).clamp(1, 4), NonZeroUsize::get);
-    let input_interval = Duration::from_micros(config.bank_input_interval_us.into());
+        .map_or((get_core_count() / 2).clamp(1, 2), NonZeroUsize::get);
     let (wal_sender, wal_queue) = unbounded();
     let (state_senders, state_queues) = StageId::ALL.iter().map(|_| unbounded()).unzip();
     let (outcome_sender, outcome_queue) = bounded(1);
@@ -167,10 +167,7 @@ fn build_router(
         transfer_loop: EventLoop::new(&dialer)?,
         status_loop: EventLoop::new(&dialer)?,
         bank_loops: (0..bank_thread_count)
-            .map(|_| {
-                EventLoop::new(&dialer)
-                    .map(|bank_loop| bank_loop.with_input_interval(input_interval))
-            })
+            .map(|_| EventLoop::new(&dialer))
             .collect::<Result<_, _>>()?,
         wal_queue,
         state_queues,

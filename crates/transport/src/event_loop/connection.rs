@@ -1,13 +1,14 @@
 //! One established connection: its socket, TLS session, send queue and delayed input.
 
 use std::collections::VecDeque;
-use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
+use std::io::{BufRead, ErrorKind, Read, Write};
 use std::time::Instant;
 
 use bytes::{Buf, BytesMut};
 use mio::net::TcpStream;
 
 use super::liveness::Liveness;
+use super::socket::{SocketWriter, read_with_arrival_time};
 use crate::CloseReason;
 use crate::frame::{FrameDecoder, HEADER_SIZE, RETAINED_CAPACITY, encode_header};
 use crate::handshake::Established;
@@ -127,29 +128,46 @@ impl Connection {
         self.is_readable && !is_stopped && self.close_reason.is_none() && self.link.is_open()
     }
 
-    /// Reads once. Returns the size read, which is zero at the end of input, or `None`.
-    pub fn read(&mut self, buffer: &mut [u8]) -> Result<Option<usize>, CloseReason> {
-        let is_replica = self.link.peer.hello.kind.is_between_replicas();
-        let buffer = if is_replica {
-            buffer
-        } else {
-            &mut buffer[..MAX_CLIENT_READ_SIZE]
+    /// Reads once. Returns the size read, which is zero at the end of input, and the time at which
+    /// that input is due if a delay is injected.
+    pub fn read(
+        &mut self,
+        buffer: &mut [u8],
+    ) -> Result<Option<(usize, Option<Instant>)>, CloseReason> {
+        let hello = &self.link.peer.hello;
+        let buffer = match hello.kind.is_between_replicas() {
+            true => buffer,
+            false => &mut buffer[..MAX_CLIENT_READ_SIZE],
         };
-        let size = match self.stream.read(buffer) {
+        let delay = Some(hello.get_injected_delay()).filter(|delay| !delay.is_zero());
+        let result = match delay {
+            None => self.stream.read(buffer).map(|size| (size, None)),
+            Some(delay) => read_with_arrival_time(&self.stream, buffer)
+                .map(|(size, arrived_at)| (size, Some(arrived_at + delay))),
+        };
+        let input = match result {
             Err(error) if error.kind() == ErrorKind::WouldBlock => None,
-            Err(error) if error.kind() == ErrorKind::ConnectionReset => Some(0),
+            Err(error) if error.kind() == ErrorKind::ConnectionReset => {
+                Some((0, delay.map(|delay| Instant::now() + delay)))
+            }
             result => Some(result?),
         };
         // A short read has drained a stream socket (see epoll(7)), which saves a second call.
         self.is_readable =
-            size.is_some_and(|size| size == buffer.len() || (size > 0 && self.is_hung_up));
-        Ok(size)
+            input.is_some_and(|(size, _)| size == buffer.len() || (size > 0 && self.is_hung_up));
+        Ok(input)
     }
 
-    /// Stores `records` until `due_at`. Empty `records` stand for the end of input.
-    pub fn delay_input(&mut self, records: &[u8], due_at: Instant) {
+    /// Stores `records` until `due_at`, or until earlier input is due if that is later, and returns
+    /// that time. Empty `records` stand for the end of input.
+    pub fn delay_input(&mut self, records: &[u8], due_at: Instant) -> Instant {
+        let due_at = self
+            .delayed_input
+            .back()
+            .map_or(due_at, |(previous, _)| due_at.max(*previous));
         self.delayed_size += records.len();
         self.delayed_input.push_back((due_at, records.to_vec()));
+        due_at
     }
 
     pub fn take_due_input(&mut self, now: Instant) -> Option<Vec<u8>> {
@@ -182,25 +200,5 @@ impl Connection {
             self.session.read_tls(&mut records)?;
             self.session.process_new_packets()?;
         }
-    }
-}
-
-/// Writes a single record with `send`, which skips the file layer that `writev` goes through.
-struct SocketWriter<'a>(&'a TcpStream);
-
-impl Write for SocketWriter<'_> {
-    fn write(&mut self, record: &[u8]) -> io::Result<usize> {
-        self.0.write(record)
-    }
-
-    fn write_vectored(&mut self, records: &[IoSlice<'_>]) -> io::Result<usize> {
-        match records {
-            [record] => self.0.write(record),
-            _ => self.0.write_vectored(records),
-        }
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
     }
 }

@@ -11,6 +11,7 @@ use super::connection::Connection;
 use super::connections::TimerKind;
 use super::handle::{Arrival, Message};
 use super::liveness::{CHECK_INTERVAL, Liveness, Role, Verdict};
+use super::socket::enable_arrival_times;
 use super::timer::{Timer, poll_events};
 use super::{ConnectionId, Connections, Handler};
 use crate::CloseReason;
@@ -35,7 +36,6 @@ pub(super) struct Driver<H: Handler> {
     /// An empty vector that is swapped with the queue being processed, to keep both allocations.
     spare_ids: Vec<ConnectionId>,
     next_check_at: Instant,
-    input_interval: Duration,
     /// The start of the last iteration that read or delivered input.
     last_input_at: Instant,
 }
@@ -46,7 +46,6 @@ impl<H: Handler> Driver<H> {
         mailbox: Arc<Mailbox<Message<H::Command>>>,
         connections: Connections,
         handler: H,
-        input_interval: Duration,
     ) -> io::Result<Self> {
         Ok(Self {
             timer: Timer::new(&poll)?,
@@ -58,7 +57,6 @@ impl<H: Handler> Driver<H> {
             plaintext: Vec::new(),
             spare_ids: Vec::new(),
             next_check_at: Instant::now(),
-            input_interval,
             last_input_at: Instant::now(),
         })
     }
@@ -95,8 +93,9 @@ impl<H: Handler> Driver<H> {
 
     /// Returns `true` once input may be read, or `false` earlier if there is other work.
     fn wait_for_input_interval(&mut self) -> bool {
-        let input_due_at = self.last_input_at + self.input_interval;
-        if self.input_interval.is_zero() || Instant::now() >= input_due_at {
+        let input_interval = self.handler.get_input_interval();
+        let input_due_at = self.last_input_at + input_interval;
+        if input_interval.is_zero() || Instant::now() >= input_due_at {
             return true;
         }
         let has_work =
@@ -180,6 +179,9 @@ impl<H: Handler> Driver<H> {
             .registry()
             .register(&mut established.stream, Token(id.index), interest)?;
         let (peer, now) = (established.link.peer, self.connections.now);
+        if !peer.hello.get_injected_delay().is_zero() {
+            enable_arrival_times(&established.stream)?;
+        }
         let role = match (peer.hello.kind.is_between_replicas(), is_dialled) {
             (true, _) => Role::Replica,
             (false, true) => Role::Client,
@@ -243,20 +245,19 @@ impl<H: Handler> Driver<H> {
         if !connection.needs_read() {
             return Ok(0);
         }
-        let Some(size) = connection.read(buffer)? else {
+        let Some((size, due_at)) = connection.read(buffer)? else {
             return Ok(0);
         };
         connection.liveness.record_input(now);
         self.last_input_at = now;
-        let injected_delay = connection.link.peer.hello.get_injected_delay();
-        if injected_delay.is_zero() {
-            self.deliver_input(id, &buffer[..size])?;
-        } else {
-            let due_at = now + injected_delay;
-            connection.delay_input(&buffer[..size], due_at);
-            self.connections
-                .timers
-                .push(Reverse((due_at, TimerKind::DelayedInput, id)));
+        match due_at {
+            None => self.deliver_input(id, &buffer[..size])?,
+            Some(due_at) => {
+                let due_at = connection.delay_input(&buffer[..size], due_at);
+                self.connections
+                    .timers
+                    .push(Reverse((due_at, TimerKind::DelayedInput, id)));
+            }
         }
         Ok(size)
     }

@@ -9,6 +9,7 @@ mod connections;
 mod driver;
 mod handle;
 mod liveness;
+mod socket;
 mod timer;
 
 use std::time::{Duration, Instant};
@@ -56,6 +57,15 @@ pub trait Handler: Send + 'static {
     fn finish_iteration(&mut self, _connections: &mut Connections) -> Option<Instant> {
         None
     }
+
+    /// Returns the shortest time between two iterations that read input.
+    ///
+    /// Like a network card's interrupt moderation, it trades up to that much latency under load for
+    /// fewer wake-ups and larger batches. Commands are handled at once, and so is input after a
+    /// quiet period. The deadline of `finish_iteration` may be late by the same interval.
+    fn get_input_interval(&self) -> Duration {
+        Duration::ZERO
+    }
 }
 
 /// An event loop that has not started yet, so that handlers can be given each other's handles.
@@ -63,7 +73,6 @@ pub struct EventLoop<C> {
     poll: mio::Poll,
     handle: LoopHandle<C>,
     dialer: Dialer,
-    input_interval: Duration,
 }
 
 impl<C: Send + 'static> EventLoop<C> {
@@ -75,20 +84,7 @@ impl<C: Send + 'static> EventLoop<C> {
             poll,
             handle,
             dialer: dialer.clone(),
-            input_interval: Duration::ZERO,
         })
-    }
-
-    /// Sets the shortest time between two iterations that read input; zero by default.
-    ///
-    /// Like a network card's interrupt moderation, it trades up to `input_interval` of latency under
-    /// load for fewer wake-ups and larger batches. Commands are handled at once, and so is input
-    /// after a quiet period. The handler's deadline may be late by the same interval.
-    pub fn with_input_interval(self, input_interval: Duration) -> Self {
-        Self {
-            input_interval,
-            ..self
-        }
     }
 
     /// Returns a handle. Commands sent before [`Self::spawn`] are kept.
@@ -104,13 +100,7 @@ impl<C: Send + 'static> EventLoop<C> {
         handler: impl Handler<Command = C>,
     ) -> Result<ThreadGuard, TransportError> {
         let connections = Connections::new(self.dialer, self.handle.get_address());
-        let driver = driver::Driver::new(
-            self.poll,
-            self.handle.0.clone(),
-            connections,
-            handler,
-            self.input_interval,
-        )?;
+        let driver = driver::Driver::new(self.poll, self.handle.0.clone(), connections, handler)?;
         Ok(self.handle.0.spawn_receiver(thread_name, || driver.run())?)
     }
 }

@@ -38,25 +38,32 @@ pub enum Event {
 
 type Command = Box<dyn FnOnce(&mut Connections) + Send>;
 
-struct Reporter(Sender<Event>);
+struct Reporter {
+    events: Sender<Event>,
+    input_interval: Duration,
+}
 
 impl Handler for Reporter {
     type Command = Command;
+
+    fn get_input_interval(&self) -> Duration {
+        self.input_interval
+    }
 
     fn handle_command(&mut self, connections: &mut Connections, command: Command) {
         command(connections);
     }
 
     fn handle_connected(&mut self, _: &mut Connections, id: ConnectionId, peer: &Peer) {
-        self.0.send(Event::Connected(id, *peer)).unwrap();
+        self.events.send(Event::Connected(id, *peer)).unwrap();
     }
 
     fn handle_frame(&mut self, _: &mut Connections, _: ConnectionId, frame: &[u8]) {
-        self.0.send(Event::Frame(frame.to_vec())).unwrap();
+        self.events.send(Event::Frame(frame.to_vec())).unwrap();
     }
 
     fn handle_disconnected(&mut self, _: &mut Connections, _: ConnectionId, reason: &CloseReason) {
-        self.0.send(Event::Closed(reason.clone())).unwrap();
+        self.events.send(Event::Closed(reason.clone())).unwrap();
     }
 
     fn handle_dial_failed(
@@ -82,12 +89,18 @@ impl Node {
     }
 
     pub fn start_with_input_interval(input_interval: Duration) -> Self {
-        let event_loop = EventLoop::new(&Dialer::start(1).unwrap())
-            .unwrap()
-            .with_input_interval(input_interval);
+        let event_loop = EventLoop::new(&Dialer::start(1).unwrap()).unwrap();
         let (handle, (sender, events)) = (event_loop.get_handle(), channel());
         Self {
-            _thread: event_loop.spawn("test-loop", Reporter(sender)).unwrap(),
+            _thread: event_loop
+                .spawn(
+                    "test-loop",
+                    Reporter {
+                        events: sender,
+                        input_interval,
+                    },
+                )
+                .unwrap(),
             handle,
             events,
         }

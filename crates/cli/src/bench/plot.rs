@@ -67,24 +67,31 @@ fn draw_panels(path: &Path, title: &str, timeline: &Timeline) -> Result<()> {
     let (upper, lower) = root.titled(title, (FONT, 20))?.split_vertically(270);
     let top = find_maximum(&rates) * 1.1;
     draw_panel(&upper, "transfers/s", duration_s, (0.0..top, top), &rates)?;
-    let top = find_maximum(&latencies) * 2.0;
+    let top = find_maximum(&latencies) * 1.5;
+    let bottom = iterate_finite_values(&latencies)
+        .fold(top, f64::min)
+        .max(0.1)
+        / 1.5;
     draw_panel(
         &lower,
-        "latency (ms)",
+        "latency (ms); top edge: unanswered",
         duration_s,
-        ((1.0..top).log_scale(), top),
+        ((bottom..top).log_scale(), top),
         &latencies,
     )?;
     Ok(root.present()?)
 }
 
+fn iterate_finite_values(series: &[Series]) -> impl Iterator<Item = f64> {
+    let points = series.iter().flat_map(|series| &series.points);
+    points
+        .map(|&(_, value)| value)
+        .filter(|value| value.is_finite())
+}
+
 /// Returns the highest finite value, and at least 1.
 fn find_maximum(series: &[Series]) -> f64 {
-    let values = series
-        .iter()
-        .flat_map(|series| &series.points)
-        .map(|&(_, value)| value);
-    values.filter(|value| value.is_finite()).fold(1.0, f64::max)
+    iterate_finite_values(series).fold(1.0, f64::max)
 }
 
 fn draw_panel<Axis>(
@@ -108,7 +115,7 @@ where
         .label_style((FONT, 14))
         .x_desc("time (s)")
         .y_desc(axis_label)
-        .y_label_formatter(&|value| format!("{value:.0}"))
+        .y_label_formatter(&|value| format!("{}", (value * 10.0).round() / 10.0))
         .draw()?;
     for series in all_series {
         let color = series.color;

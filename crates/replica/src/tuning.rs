@@ -38,6 +38,8 @@ pub struct StateTuning {
     pub serve_bytes_per_second: Option<NonZeroU64>,
     /// See [`StateConfig::scrub_bytes_per_second`].
     pub scrub_bytes_per_second: Option<u64>,
+    /// See [`StateConfig::index_bytes_per_second`].
+    pub index_bytes_per_second: Option<u64>,
     /// See [`StateConfig::history_cache_bytes`].
     pub history_cache_bytes: Option<u64>,
     /// See [`StateConfig::low_disk_bytes`].
@@ -58,6 +60,10 @@ impl StateTuning {
             (
                 self.scrub_bytes_per_second,
                 &mut config.scrub_bytes_per_second,
+            ),
+            (
+                self.index_bytes_per_second,
+                &mut config.index_bytes_per_second,
             ),
             (self.history_cache_bytes, &mut config.history_cache_bytes),
             (self.low_disk_bytes, &mut config.low_disk_bytes),

@@ -18,6 +18,7 @@ mod replay;
 mod roots_download;
 mod scrubber;
 mod segment_download;
+mod segment_task;
 
 pub use checkpoint_poll::POLL_REQUEST_ID;
 pub use downloads::Downloads;

@@ -18,12 +18,11 @@ use heronfield_storage::IoError;
 use super::Resources;
 use super::replay::{Replay, ReplayError, get_first_stored_index};
 use super::roots_download::RootsDownload;
-use super::segment_download::SegmentDownload;
+use super::segment_task::{SegmentTask, Verdict};
 use crate::certified::{CertifiedState, read_segment_roots};
 use crate::context::Context;
 use crate::counter::report_divergence;
-use crate::directory::StateFile;
-use crate::history::{HistoryWriter, Segment, SegmentTarget};
+use crate::history::{HistoryWriter, Segment};
 use crate::image::{ImageWriter, import_tables, open_image};
 use crate::{StateAction, StateCounter, StateError};
 
@@ -53,11 +52,6 @@ pub struct StateBuilder {
     verified: BTreeMap<u64, Segment>,
     /// The target's open segment, once it is replayed.
     open_segment: Option<Segment>,
-}
-
-enum SegmentTask {
-    Read(SegmentTarget),
-    Finish(Box<SegmentDownload>),
 }
 
 impl StateBuilder {
@@ -216,12 +210,8 @@ impl StateBuilder {
         actions: &mut Vec<StateAction>,
     ) -> Result<Step, StateError> {
         let context = Arc::clone(&resources.context);
-        let next_index = self
-            .replay
-            .as_ref()
-            .expect("the image is loaded")
-            .next_index;
-        let next_number = context.geometry.get_segment_number(next_index);
+        let replay = self.replay.as_ref().expect("the image is loaded");
+        let next_number = context.geometry.get_segment_number(replay.next_index);
         let numbers = (next_number..).take(BATCH_SEGMENT_COUNT);
         let mut batch: Vec<_> = numbers.map_while(|n| self.verified.remove(&n)).collect();
         let tasks = self.plan_tasks(resources, next_number + batch.len() as u64, actions);
@@ -236,8 +226,10 @@ impl StateBuilder {
         );
         for result in task_results {
             match result? {
-                (target, segment, true) => _ = self.verified.insert(target.number, segment),
-                (target, segment, false) => resources.downloads.start_segment(target, segment),
+                Verdict::Verified(number, segment) => _ = self.verified.insert(number, segment),
+                Verdict::Incomplete(target, segment) => {
+                    resources.downloads.start_segment(target, segment)
+                }
             }
         }
         match replay_result {
@@ -322,37 +314,6 @@ impl StateBuilder {
             .as_ref()
             .map_or(first_index, |replay| replay.next_index);
         (next_index - first_index, summary.record_count - first_index)
-    }
-}
-
-impl SegmentTask {
-    /// Returns the segment and whether it matches its target. A sealed match is synced and published.
-    fn run(
-        self,
-        context: &Context,
-        synced_count: u64,
-    ) -> Result<(SegmentTarget, Segment, bool), IoError> {
-        let directory = &context.directory;
-        let (target, segment) = match self {
-            Self::Finish(download) => (download.target, download.finish(directory)?),
-            Self::Read(target) => {
-                let segment = Segment::read_file(directory, context.geometry, target)?;
-                if !segment.matches(target) {
-                    return Ok((target, segment, false));
-                }
-                // A process that was killed may have left the file in the page cache only.
-                if target.number >= synced_count
-                    && let Some(file) = directory.open_file(StateFile::Segment(target.number))?
-                {
-                    file.sync()?;
-                }
-                (target, segment)
-            }
-        };
-        if segment.index.is_sealed() {
-            (context.history).publish_segment(target.number, Arc::new(segment.index.clone()));
-        }
-        Ok((target, segment, true))
     }
 }
 

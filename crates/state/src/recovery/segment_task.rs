@@ -1,0 +1,59 @@
+//! The work on one segment file that a load runs in parallel with others.
+
+use std::sync::Arc;
+
+use heronfield_storage::IoError;
+
+use super::segment_download::SegmentDownload;
+use crate::context::Context;
+use crate::directory::{Directory, StateFile};
+use crate::history::{Segment, SegmentTarget};
+
+/// A unit of work on one segment.
+pub enum SegmentTask {
+    /// Reads and verifies the local file.
+    Read(SegmentTarget),
+    /// Writes a complete download.
+    Finish(Box<SegmentDownload>),
+}
+
+/// The result of a [`SegmentTask`].
+pub enum Verdict {
+    /// The segment with this number matches its target. If it is sealed, it is synced and published.
+    Verified(u64, Segment),
+    /// What the local file holds, which is not the target.
+    Incomplete(SegmentTarget, Segment),
+}
+
+impl SegmentTask {
+    /// Runs the task. The files below `synced_count` are known to be durable.
+    pub fn run(self, context: &Context, synced_count: u64) -> Result<Verdict, IoError> {
+        let directory = &context.directory;
+        let (number, segment) = match self {
+            Self::Finish(download) => (download.target.number, download.finish(directory)?),
+            Self::Read(target) => {
+                let segment = Segment::read_file(directory, context.geometry, target)?;
+                if !segment.matches(target) {
+                    return Ok(Verdict::Incomplete(target, segment));
+                }
+                if target.number >= synced_count && segment.index.is_sealed() {
+                    complete_seal(directory, target.number, &segment)?;
+                }
+                (target.number, segment)
+            }
+        };
+        if segment.index.is_sealed() {
+            (context.history).publish_segment(number, Arc::new(segment.index.clone()));
+        }
+        Ok(Verdict::Verified(number, segment))
+    }
+}
+
+/// A killed process may have left a full segment unsynced, or with the padding of its last write.
+fn complete_seal(directory: &Directory, number: u64, segment: &Segment) -> Result<(), IoError> {
+    let name = StateFile::Segment(number);
+    match directory.open_file(name)? {
+        Some(file) if file.get_length()? == segment.bytes.len() as u64 => file.sync(),
+        _ => directory.replace_file(name, &segment.bytes).map(drop),
+    }
+}

@@ -156,6 +156,11 @@ pub fn format_segment_name(number: u64) -> String {
     StateFile::Segment(number).get_name()
 }
 
+/// Returns the name of the derived index file that may lie beside segment `number`.
+pub fn format_index_name(number: u64) -> String {
+    StateFile::Index(number).get_name()
+}
+
 /// Returns the number of the segment whose file has `name`, or `None` for any other file.
 pub fn parse_segment_name(name: &str) -> Option<u64> {
     match StateFile::parse_name(name)? {

@@ -9,8 +9,9 @@ mod segments;
 
 use std::ops::Range;
 
-use heronfield_protocol::record::take_record;
-use heronfield_protocol::{BankId, Compact, Event, FormatError, OperationId, Parameters, Record};
+use heronfield_protocol::prefetch::PREFETCH_DISTANCE;
+use heronfield_protocol::record::{RecordHeader, take_record};
+use heronfield_protocol::{BankId, FormatError, OperationId, Parameters};
 use parking_lot::Mutex;
 pub use segments::CoverageError;
 pub(crate) use segments::SegmentSummaries;
@@ -18,7 +19,7 @@ use siphasher::sip::SipHasher13;
 
 use crate::HashSeed;
 use crate::counting_sort::sort_by_small_key;
-use crate::tag_table::{KeyHash, TagTable};
+use crate::tag_table::{DenseTable, KeyHash};
 
 /// The most records that 32-bit entries can tell from expired ones. Retention never exceeds it.
 pub(crate) const MAX_RETAINED_RECORD_COUNT: u64 = (1 << 31) - (1 << 24);
@@ -31,7 +32,7 @@ pub struct HistoryIndex {
     hasher: SipHasher13,
     first_retained_index: u64,
     /// The locks serve [`Self::add_records`]. The executor has exclusive access and takes none.
-    shards: Box<[Mutex<TagTable>]>,
+    shards: Box<[Mutex<DenseTable>]>,
     summaries: Mutex<SegmentSummaries>,
 }
 
@@ -41,7 +42,7 @@ impl HistoryIndex {
     /// The range may be an estimate, but must not start after the first retained record.
     pub fn new(parameters: &Parameters, seed: HashSeed, retained_indexes: Range<u64>) -> Self {
         let record_count = retained_indexes.end.saturating_sub(retained_indexes.start);
-        let shards = TagTable::build_shards(
+        let shards = DenseTable::build_shards(
             record_count.min(MAX_RETAINED_RECORD_COUNT),
             parameters.retention_bytes / TYPICAL_RECORD_BYTES,
         );
@@ -69,10 +70,10 @@ impl HistoryIndex {
         let mut record_index = first_record_index;
         while !bytes.is_empty() {
             let encoded = take_record(&mut bytes)?;
-            let record = Record::decode_exact(encoded)?;
-            summaries.add_record(record_index, &record, encoded.len());
-            if let Event::Write(write) = &record.event {
-                entries.push((self.hash_id(write.bank_id, write.id), record_index as u32));
+            let header = RecordHeader::decode_prefix(encoded)?;
+            summaries.add_record(record_index, header, encoded.len());
+            if let Some((bank_id, id, _)) = header.write {
+                entries.push((self.hash_id(bank_id, id), record_index as u32));
             }
             record_index += 1;
         }
@@ -89,7 +90,7 @@ impl HistoryIndex {
         let is_live = self.build_live_filter();
         for run in sorted_entries.chunk_by(|a, b| get_shard_index(a) == get_shard_index(b)) {
             let mut shard = self.shards[get_shard_index(&run[0])].lock();
-            for batch in run.chunks(crate::prefetch::PREFETCH_BATCH_SIZE) {
+            for batch in run.chunks(4 * PREFETCH_DISTANCE) {
                 batch
                     .iter()
                     .for_each(|&(hash, _)| shard.prefetch_bucket(hash));
@@ -132,7 +133,7 @@ impl HistoryIndex {
     }
 
     #[inline]
-    fn get_shard(&mut self, hash: KeyHash) -> &mut TagTable {
+    fn get_shard(&mut self, hash: KeyHash) -> &mut DenseTable {
         self.shards[hash.get_shard_index(self.shards.len())].get_mut()
     }
 

@@ -9,7 +9,6 @@ mod counting_sort;
 mod executor;
 mod hash_seed;
 mod history_index;
-mod prefetch;
 mod reply_address;
 mod tables;
 mod tag_table;

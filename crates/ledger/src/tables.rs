@@ -19,15 +19,15 @@ mod table;
 use std::collections::BTreeMap;
 
 pub use apply::ApplyError;
+pub(crate) use apply::get_transfer_accounts;
 use borsh::{BorshDeserialize, BorshSerialize};
+use heronfield_protocol::prefetch::{PREFETCH_DISTANCE, prefetch_line, select_ahead};
 use heronfield_protocol::{AccountId, AccountState, BankId, Currency, Digest, Timestamp};
 pub use image::{ImageError, ImageImporter, ImageManifest, MAX_CHUNK_HEIGHT, Snapshot};
 use lookups::Lookups;
 pub use opening::{OpeningAccount, OpeningError};
 use rows::{AccountRow, BankRow, HoldRow, IssuanceRow, KeyRow};
 use table::{RawTable, Table};
-
-use crate::prefetch::prefetch_line;
 
 const TABLE_COUNT: usize = 5;
 
@@ -164,12 +164,21 @@ impl Tables {
                 .map_or(0, |(_, row)| row.balance);
         }
         self.find_bank(bank_id).map_or(0, |(bank_index, _)| {
-            self.lookups.banks[bank_index as usize].get_position(currency)
+            self.lookups.get_position(bank_index, currency)
         })
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn find_account(&self, account_id: AccountId) -> Option<(u32, &AccountRow)> {
+        let hint = self.lookups.get_account_hint(account_id);
+        match (hint < self.accounts.get_row_count()).then(|| self.accounts.get_row(hint)) {
+            Some(row) if row.account_id == account_id.0 => Some((hint, row)),
+            _ => self.search_account(account_id),
+        }
+    }
+
+    #[inline(never)]
+    fn search_account(&self, account_id: AccountId) -> Option<(u32, &AccountRow)> {
         let (hash, shard) = self.lookups.locate_account(account_id);
         shard.find_value(hash, |row_index| {
             let row = self.accounts.get_row(row_index);
@@ -191,17 +200,31 @@ impl Tables {
         self.banks.get_row(bank_index)
     }
 
-    /// Prefetches the look-up entries of `account_ids`, then their rows.
     #[inline]
-    pub(crate) fn prefetch_accounts(&self, account_ids: &[AccountId]) {
-        for &account_id in account_ids {
-            let (hash, shard) = self.lookups.locate_account(account_id);
-            shard.prefetch_bucket(hash);
+    pub(crate) fn is_suspended(&self, bank_index: u32) -> bool {
+        self.lookups.suspended_bank_count > 0 && self.get_bank(bank_index).is_suspended != 0
+    }
+
+    /// Prefetches for `upcoming` items, before the first is processed: the look-up entries of the
+    /// accounts of a distant item, and the rows of a nearer one.
+    #[inline]
+    pub(crate) fn prefetch_accounts<T>(
+        &mut self,
+        upcoming: &[T],
+        is_start: bool,
+        get_accounts: impl Fn(&T) -> Option<[AccountId; 2]>,
+    ) {
+        for item in select_ahead(upcoming, 2 * PREFETCH_DISTANCE, is_start) {
+            for account_id in get_accounts(item).as_slice().as_flattened() {
+                let (hash, shard) = self.lookups.locate_account(*account_id);
+                shard.prefetch_bucket(hash);
+            }
         }
-        for &account_id in account_ids {
-            let (hash, shard) = self.lookups.locate_account(account_id);
-            if let Some(row_index) = shard.find_value(hash, Some) {
-                prefetch_line(self.accounts.get_row(row_index));
+        for item in select_ahead(upcoming, PREFETCH_DISTANCE, is_start) {
+            for account_id in get_accounts(item).as_slice().as_flattened() {
+                if let Some(row_index) = self.lookups.update_account_hint(*account_id) {
+                    prefetch_line(self.accounts.get_row(row_index));
+                }
             }
         }
     }

@@ -1,38 +1,53 @@
-//! A multimap from a 32-bit hash tag to a 32-bit value, at about 10 bytes per entry.
+//! A multimap from a 32-bit hash tag to a 32-bit value.
 //!
 //! It stores no keys: the caller confirms each candidate value against the row or record it names.
 //! A large map is split into shards of this type by the low bits of the hash, so growth rebuilds
 //! one small shard at a time and never pauses execution. Nothing is deleted in place; a rebuild
 //! drops the entries that the caller declares dead.
 //!
-//! Buckets of 16 entries are probed linearly, and fill from the front. A miss reads only tags.
+//! Buckets are probed linearly, and fill from the front. A miss reads only tags.
 
-use crate::prefetch::prefetch_line;
+use heronfield_protocol::prefetch::prefetch_line;
+use wide::u32x4;
 
-const BUCKET_SIZE: usize = 16;
+/// For many entries and mostly misses: about 10 bytes per entry, and one line of tags per bucket.
+pub(crate) type DenseTable = TagTable<16, 900>;
+/// For hits: about 16 bytes per entry, and nearly every probe reads a single cache line.
+pub(crate) type SparseTable = TagTable<8, 560>;
+
 const EMPTY_TAG: u32 = 0;
-/// A shard of this many entries is rebuilt in about 0.1 ms.
-const TARGET_SHARD_SIZE: u64 = 1 << 15;
-const MAX_SHARD_COUNT: u64 = 1 << 15;
-/// The load factor that triggers a rebuild, in thousandths.
-const MAX_LOAD: usize = 900;
-/// The load factors after a rebuild. They differ by shard, so shards do not all grow at once.
-const INITIAL_LOADS: std::ops::Range<usize> = 760..824;
+/// A shard of this many entries is rebuilt in under a millisecond.
+const TARGET_SHARD_SIZE: u64 = 1 << 17;
+const MAX_SHARD_COUNT: u64 = 1 << 14;
+/// How full a shard is after a rebuild, in thousandths of its capacity. The value differs by shard,
+/// so that shards do not all grow at once.
+const INITIAL_FILLS: std::ops::Range<u16> = 848..912;
+/// A rebuild also leaves room for the entries to double, up to this many in the whole map (150 MB).
+/// That makes rebuilds several times rarer in a small map, and adds under 3% at 600 million entries.
+const MAX_SPARE_COUNT: u64 = 1 << 24;
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 #[repr(C, align(64))]
-struct Bucket {
+struct Bucket<const BUCKET_SIZE: usize> {
     tags: [u32; BUCKET_SIZE],
     values: [u32; BUCKET_SIZE],
 }
 
-impl Bucket {
+impl<const BUCKET_SIZE: usize> Bucket<BUCKET_SIZE> {
+    const EMPTY: Self = Self {
+        tags: [EMPTY_TAG; BUCKET_SIZE],
+        values: [0; BUCKET_SIZE],
+    };
+
     /// Returns a bit mask of the slots that hold `tag`.
     #[inline]
     fn match_tag(&self, tag: u32) -> u32 {
-        (self.tags.iter().enumerate()).fold(0, |mask, (slot, &other)| {
-            mask | u32::from(other == tag) << slot
-        })
+        let match_lanes = |tags: &[u32; 4]| {
+            u32x4::from_array(*tags)
+                .simd_eq(u32x4::splat(tag))
+                .to_bitmask()
+        };
+        (self.tags.as_chunks().0.iter().rev()).fold(0, |mask, tags| mask << 4 | match_lanes(tags))
     }
 
     #[inline]
@@ -49,7 +64,7 @@ impl KeyHash {
     /// Returns the index of the key's shard. `shard_count` is a power of two.
     #[inline]
     pub fn get_shard_index(self, shard_count: usize) -> usize {
-        self.0 as usize & (shard_count - 1)
+        self.0 as usize & shard_count.wrapping_sub(1)
     }
 
     #[inline]
@@ -58,31 +73,47 @@ impl KeyHash {
     }
 }
 
-/// One shard. At least one bucket is never full, which ends every probe.
+/// One shard. Its capacity is `MAX_LOAD` thousandths of its slots, so at least one bucket is never
+/// full, which ends every probe.
 #[derive(Clone)]
-pub(crate) struct TagTable {
-    buckets: Box<[Bucket]>,
+pub(crate) struct TagTable<const BUCKET_SIZE: usize, const MAX_LOAD: usize> {
+    buckets: Box<[Bucket<BUCKET_SIZE>]>,
     /// The number of insertions left before the next rebuild.
     free_count: u32,
-    initial_load: u16,
+    max_spare_count: u32,
+    initial_fill: u16,
 }
 
-impl TagTable {
+impl<const BUCKET_SIZE: usize, const MAX_LOAD: usize> TagTable<BUCKET_SIZE, MAX_LOAD> {
     /// Builds the shards of a map with room for `entry_count` that may grow to `max_entry_count`.
     pub fn build_shards(entry_count: u64, max_entry_count: u64) -> impl Iterator<Item = Self> {
         let shard_count = (entry_count.max(max_entry_count) / TARGET_SHARD_SIZE)
             .clamp(1, MAX_SHARD_COUNT)
             .next_power_of_two();
-        (INITIAL_LOADS.cycle().take(shard_count as usize))
-            .map(move |load| Self::with_capacity((entry_count / shard_count) as usize, load as u16))
+        let max_spare_count = (MAX_SPARE_COUNT / shard_count) as u32;
+        (INITIAL_FILLS.cycle().take(shard_count as usize)).map(move |fill| {
+            Self::with_capacity(
+                (entry_count / shard_count) as usize,
+                0,
+                max_spare_count,
+                fill,
+            )
+        })
     }
 
-    fn with_capacity(entry_count: usize, initial_load: u16) -> Self {
-        let bucket_count = entry_count * 1000 / usize::from(initial_load) / BUCKET_SIZE + 1;
+    fn with_capacity(
+        entry_count: usize,
+        spare_count: usize,
+        max_spare_count: u32,
+        initial_fill: u16,
+    ) -> Self {
+        let capacity = entry_count * 1000 / usize::from(initial_fill) + spare_count + 1;
+        let bucket_count = (capacity * 1000).div_ceil(MAX_LOAD * BUCKET_SIZE);
         Self {
-            buckets: vec![Bucket::default(); bucket_count].into(),
+            buckets: vec![Bucket::EMPTY; bucket_count].into(),
             free_count: (bucket_count * BUCKET_SIZE * MAX_LOAD / 1000) as u32,
-            initial_load,
+            max_spare_count,
+            initial_fill,
         }
     }
 
@@ -93,7 +124,7 @@ impl TagTable {
     /// Returns the first bucket to probe. The mapping is monotonic, so a rebuild is sequential.
     #[inline]
     fn get_home_index(&self, tag: u32) -> usize {
-        ((u64::from(tag) * self.buckets.len() as u64) >> 32) as usize
+        (u64::from(tag).wrapping_mul(self.buckets.len() as u64) >> 32) as usize
     }
 
     #[inline]
@@ -110,12 +141,14 @@ impl TagTable {
     pub fn prefetch_bucket(&self, hash: KeyHash) {
         let index = self.get_home_index(hash.get_tag());
         prefetch_line(&self.buckets[index].tags);
-        prefetch_line(&self.buckets[index].values);
-        prefetch_line(&self.buckets[self.get_next_index(index)].tags);
+        if size_of::<Bucket<BUCKET_SIZE>>() > 64 {
+            prefetch_line(&self.buckets[index].values);
+            prefetch_line(&self.buckets[self.get_next_index(index)].tags);
+        }
     }
 
     /// Passes each value stored under the tag of `hash` to `confirm`, until that returns `Some`.
-    #[inline]
+    #[inline(always)]
     pub fn find_value<T>(
         &self,
         hash: KeyHash,
@@ -172,7 +205,13 @@ impl TagTable {
                 live_count += usize::from((tag != EMPTY_TAG) & is_live(value));
             }
         }
-        *self = Self::with_capacity(live_count + 1, self.initial_load);
+        let spare_count = live_count.min(self.max_spare_count as usize);
+        *self = Self::with_capacity(
+            live_count + 1,
+            spare_count,
+            self.max_spare_count,
+            self.initial_fill,
+        );
         let mut lengths = vec![0_u8; self.buckets.len()];
         for &(tag, value) in &entries[..live_count] {
             let mut index = self.get_home_index(tag);

@@ -15,6 +15,7 @@
 //! | Struct | The fields in order |
 //! | Enum | A tag byte, then the fields |
 
+mod integers;
 mod list;
 
 pub use list::{BoundedList, ListLengthError};
@@ -27,6 +28,9 @@ pub enum FormatError {
     /// The input ends inside a value.
     #[error("the input ends inside a value")]
     Truncated,
+    /// An integer is cut off, or longer than its value needs.
+    #[error("an integer is truncated or overlong")]
+    Integer,
     /// The input continues after the last value.
     #[error("{0} bytes follow the last value")]
     TrailingBytes(usize),
@@ -62,7 +66,7 @@ pub trait Compact<'a>: Sized {
     }
 
     /// Decodes a value that occupies all of `input`.
-    #[inline]
+    #[inline(always)]
     fn decode_exact(mut input: &'a [u8]) -> Result<Self, FormatError> {
         let value = Self::decode(&mut input)?;
         require_end(input)?;
@@ -84,7 +88,7 @@ pub(crate) fn take_bytes<'a>(input: &mut &'a [u8], length: usize) -> Result<&'a 
 }
 
 /// Decodes the length of a text or list that may be at most `max_length`.
-#[inline]
+#[inline(always)]
 pub(crate) fn decode_length(
     input: &mut &[u8],
     field: &'static str,
@@ -96,91 +100,13 @@ pub(crate) fn decode_length(
     }
 }
 
-/// Returns the size of the encoding of `value`, in bytes.
-#[inline]
-fn measure_integer(value: u64) -> usize {
-    ((value | 1).ilog2() as usize / 7 + 1).min(9)
-}
-
-impl Compact<'_> for u64 {
-    #[inline]
-    fn encode(&self, output: &mut Vec<u8>) {
-        let length = measure_integer(*self);
-        if length == 9 {
-            output.push(0);
-            output.extend_from_slice(&self.to_le_bytes());
-        } else {
-            // A fixed-size store and a truncation avoid a branch on the length.
-            let end = output.len() + length;
-            output.extend_from_slice(&((self << 1 | 1) << (length - 1)).to_le_bytes());
-            output.truncate(end);
-        }
-    }
-
-    #[inline]
-    fn decode(input: &mut &[u8]) -> Result<Self, FormatError> {
-        let word = match input.first_chunk() {
-            Some(bytes) => Self::from_le_bytes(*bytes),
-            None => (input.iter().rev()).fold(0, |word, &byte| word << 8 | Self::from(byte)),
-        };
-        let length = (word as u8).trailing_zeros() as usize + 1;
-        let mut bytes = take_bytes(input, length)?;
-        let value = if length == 9 {
-            bytes = &bytes[1..];
-            Self::from_le_bytes(Compact::decode(&mut bytes)?)
-        } else {
-            word << (64 - 8 * length) >> (64 - 7 * length)
-        };
-        if measure_integer(value) != length {
-            return FormatError::reject("overlong integer", value);
-        }
-        Ok(value)
-    }
-}
-
-impl Compact<'_> for i64 {
-    #[inline]
-    fn encode(&self, output: &mut Vec<u8>) {
-        (self << 1 ^ self >> 63).cast_unsigned().encode(output);
-    }
-
-    #[inline]
-    fn decode(input: &mut &[u8]) -> Result<Self, FormatError> {
-        let zigzag = u64::decode(input)?;
-        Ok((zigzag >> 1).cast_signed() ^ -(zigzag & 1).cast_signed())
-    }
-}
-
-impl Compact<'_> for i128 {
-    fn encode(&self, output: &mut Vec<u8>) {
-        self.to_le_bytes().encode(output);
-    }
-
-    fn decode(input: &mut &[u8]) -> Result<Self, FormatError> {
-        Compact::decode(input).map(Self::from_le_bytes)
-    }
-}
-
-impl Compact<'_> for u32 {
-    #[inline]
-    fn encode(&self, output: &mut Vec<u8>) {
-        u64::from(*self).encode(output);
-    }
-
-    #[inline]
-    fn decode(input: &mut &[u8]) -> Result<Self, FormatError> {
-        let value = u64::decode(input)?;
-        Self::try_from(value).or(FormatError::reject("32-bit integer", value))
-    }
-}
-
 impl Compact<'_> for u8 {
-    #[inline]
+    #[inline(always)]
     fn encode(&self, output: &mut Vec<u8>) {
         output.push(*self);
     }
 
-    #[inline]
+    #[inline(always)]
     fn decode(input: &mut &[u8]) -> Result<Self, FormatError> {
         let byte = input.split_off_first().ok_or(FormatError::Truncated)?;
         Ok(*byte)
@@ -188,12 +114,12 @@ impl Compact<'_> for u8 {
 }
 
 impl Compact<'_> for bool {
-    #[inline]
+    #[inline(always)]
     fn encode(&self, output: &mut Vec<u8>) {
         output.push((*self).into());
     }
 
-    #[inline]
+    #[inline(always)]
     fn decode(input: &mut &[u8]) -> Result<Self, FormatError> {
         match u8::decode(input)? {
             byte @ 0..=1 => Ok(byte == 1),
@@ -203,12 +129,12 @@ impl Compact<'_> for bool {
 }
 
 impl<const LENGTH: usize> Compact<'_> for [u8; LENGTH] {
-    #[inline]
+    #[inline(always)]
     fn encode(&self, output: &mut Vec<u8>) {
         output.extend_from_slice(self);
     }
 
-    #[inline]
+    #[inline(always)]
     fn decode(input: &mut &[u8]) -> Result<Self, FormatError> {
         let (bytes, rest) = input.split_first_chunk().ok_or(FormatError::Truncated)?;
         *input = rest;
@@ -217,7 +143,7 @@ impl<const LENGTH: usize> Compact<'_> for [u8; LENGTH] {
 }
 
 impl<'a, T: Compact<'a>> Compact<'a> for Option<T> {
-    #[inline]
+    #[inline(always)]
     fn encode(&self, output: &mut Vec<u8>) {
         self.is_some().encode(output);
         if let Some(value) = self {
@@ -225,7 +151,7 @@ impl<'a, T: Compact<'a>> Compact<'a> for Option<T> {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn decode(input: &mut &'a [u8]) -> Result<Self, FormatError> {
         bool::decode(input)?.then(|| T::decode(input)).transpose()
     }
@@ -245,12 +171,12 @@ impl<'a, T: Compact<'a>> Compact<'a> for Box<T> {
 macro_rules! implement_compact_newtypes {
     ($($name:ty),*) => {$(
         impl $crate::compact::Compact<'_> for $name {
-            #[inline]
+            #[inline(always)]
             fn encode(&self, output: &mut Vec<u8>) {
                 $crate::compact::Compact::encode(&self.0, output);
             }
 
-            #[inline]
+            #[inline(always)]
             fn decode(input: &mut &[u8]) -> Result<Self, $crate::compact::FormatError> {
                 $crate::compact::Compact::decode(input).map(Self)
             }
@@ -262,12 +188,12 @@ macro_rules! implement_compact_newtypes {
 macro_rules! implement_compact_struct {
     (<$input:lifetime> $name:ty { $($field:ident),* $(,)? }) => {
         impl<$input> $crate::compact::Compact<$input> for $name {
-            #[inline]
+            #[inline(always)]
             fn encode(&self, output: &mut Vec<u8>) {
                 $($crate::compact::Compact::encode(&self.$field, output);)*
             }
 
-            #[inline]
+            #[inline(always)]
             fn decode(input: &mut &$input [u8]) -> Result<Self, $crate::compact::FormatError> {
                 Ok(Self { $($field: $crate::compact::Compact::decode(input)?),* })
             }
@@ -281,7 +207,7 @@ macro_rules! implement_compact_enum {
         $($tag:literal => $variant:ident $(($value:ident))? $({ $($field:ident),* })?),* $(,)?
     }) => {
         impl<$input> $crate::compact::Compact<$input> for $name {
-            #[inline]
+            #[inline(always)]
             fn encode(&self, output: &mut Vec<u8>) {
                 match self {$(
                     Self::$variant $(($value))? $({ $($field),* })? => {
@@ -292,7 +218,7 @@ macro_rules! implement_compact_enum {
                 )*}
             }
 
-            #[inline]
+            #[inline(always)]
             fn decode(input: &mut &$input [u8]) -> Result<Self, $crate::compact::FormatError> {
                 match <u8 as $crate::compact::Compact>::decode(input)? {
                     $($tag => {

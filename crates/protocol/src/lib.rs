@@ -22,6 +22,7 @@ pub mod operation;
 pub mod outcome;
 pub mod peer_message;
 pub mod pipeline;
+pub mod prefetch;
 pub mod receipt;
 pub mod record;
 pub mod request;

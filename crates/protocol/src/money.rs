@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::str::FromStr;
+use std::sync::OnceLock;
 
 use borsh::BorshSerialize;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -69,7 +70,14 @@ impl Currency {
     }
 
     fn find_exponent(self) -> Option<u16> {
-        iso_currency::Currency::from_code(self.as_str())?.exponent()
+        // The library searches its table linearly, which would dominate the parsing of a large file.
+        const CODE_COUNT: usize = 26 * 26 * 26;
+        static EXPONENTS: [OnceLock<Option<u16>>; CODE_COUNT] =
+            [const { OnceLock::new() }; CODE_COUNT];
+        let index =
+            (self.0.iter()).fold(0, |index, letter| index * 26 + usize::from(letter - b'A'));
+        *EXPONENTS[index]
+            .get_or_init(|| iso_currency::Currency::from_code(self.as_str())?.exponent())
     }
 }
 
@@ -112,12 +120,12 @@ impl<'de> Deserialize<'de> for Currency {
 }
 
 impl Compact<'_> for Currency {
-    #[inline]
+    #[inline(always)]
     fn encode(&self, output: &mut Vec<u8>) {
         self.0.encode(output);
     }
 
-    #[inline]
+    #[inline(always)]
     fn decode(input: &mut &[u8]) -> Result<Self, FormatError> {
         let bytes @ [first, second, third] = Compact::decode(input)?;
         Self::from_bytes(bytes).ok_or(FormatError::Invalid {

@@ -14,7 +14,7 @@ pub use meaning::Movement;
 
 use crate::compact::{
     Compact, FormatError, decode_length, implement_compact_enum, implement_compact_struct,
-    require_end, take_bytes,
+    take_bytes,
 };
 use crate::{BankId, Command, HoldState, OperationId, PublicKey, ResultCode, Timestamp, Transfer};
 
@@ -141,12 +141,12 @@ impl WriteEvent<'_> {
     /// Returns the write's `created_at`, given the `timestamp` of its record.
     #[inline]
     pub fn get_created_at(&self, timestamp: Timestamp) -> Timestamp {
-        Timestamp(timestamp.0.wrapping_sub(self.age_us.cast_unsigned()))
+        subtract_age(timestamp, self.age_us)
     }
 }
 
 impl<'a> Compact<'a> for Record<'a> {
-    #[inline]
+    #[inline(always)]
     fn encode(&self, output: &mut Vec<u8>) {
         // Reserve the one-byte length that most records need.
         let start = output.len();
@@ -164,31 +164,93 @@ impl<'a> Compact<'a> for Record<'a> {
         output.pop();
     }
 
-    #[inline]
+    #[inline(always)]
     fn decode(input: &mut &'a [u8]) -> Result<Self, FormatError> {
-        let mut body = take_body(input)?;
+        // Decoding from all of `input` keeps the last integers on their fast path.
+        let length = decode_record_length(input)?;
+        let expected_rest_length = input
+            .len()
+            .checked_sub(length)
+            .ok_or(FormatError::Truncated)?;
         let record = Self {
-            sequence: Compact::decode(&mut body)?,
-            timestamp: Compact::decode(&mut body)?,
-            event: Compact::decode(&mut body)?,
+            sequence: Compact::decode(input)?,
+            timestamp: Compact::decode(input)?,
+            event: Compact::decode(input)?,
         };
-        require_end(body)?;
+        if input.len() != expected_rest_length {
+            return FormatError::reject("record length", length as u64);
+        }
         Ok(record)
     }
 }
 
+#[inline(always)]
+fn decode_record_length(input: &mut &[u8]) -> Result<usize, FormatError> {
+    decode_length(input, "record length", MAX_RECORD_BYTES - 2)
+}
+
+/// What the duplicate check and retention need of a record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RecordHeader {
+    /// The timestamp of the record.
+    pub timestamp: Timestamp,
+    /// The bank, the id and the `created_at` of a write.
+    pub write: Option<(BankId, OperationId, Timestamp)>,
+}
+
+impl RecordHeader {
+    /// Decodes only the start of an encoded record, which must be known to be valid.
+    #[inline]
+    pub fn decode_prefix(mut encoded: &[u8]) -> Result<Self, FormatError> {
+        const WRITE_TAG: u8 = 0;
+        let input = &mut encoded;
+        decode_record_length(input)?;
+        let (_sequence, timestamp) = (u64::decode(input)?, Timestamp::decode(input)?);
+        if u8::decode(input)? != WRITE_TAG {
+            return Ok(Self {
+                timestamp,
+                write: None,
+            });
+        }
+        let (bank_id, id) = (Compact::decode(input)?, Compact::decode(input)?);
+        let created_at = subtract_age(timestamp, Compact::decode(input)?);
+        Ok(Self {
+            timestamp,
+            write: Some((bank_id, id, created_at)),
+        })
+    }
+}
+
+impl Record<'_> {
+    /// Returns the header of the record.
+    #[inline]
+    pub fn get_header(&self) -> RecordHeader {
+        let write = match &self.event {
+            Event::Write(write) => Some((
+                write.bank_id,
+                write.id,
+                write.get_created_at(self.timestamp),
+            )),
+            _ => None,
+        };
+        RecordHeader {
+            timestamp: self.timestamp,
+            write,
+        }
+    }
+}
+
 #[inline]
-fn take_body<'a>(input: &mut &'a [u8]) -> Result<&'a [u8], FormatError> {
-    let length = decode_length(input, "record length", MAX_RECORD_BYTES - 2)?;
-    take_bytes(input, length)
+fn subtract_age(timestamp: Timestamp, age_us: i64) -> Timestamp {
+    Timestamp(timestamp.0.wrapping_sub(age_us.cast_unsigned()))
 }
 
 /// Removes the first record from `input` and returns its bytes, checking only the length prefix.
 #[inline]
 pub fn take_record<'a>(input: &mut &'a [u8]) -> Result<&'a [u8], FormatError> {
     let mut rest = *input;
-    take_body(&mut rest)?;
-    take_bytes(input, input.len() - rest.len())
+    let length = decode_record_length(&mut rest)?;
+    take_bytes(input, input.len() - rest.len() + length)
 }
 
 /// Splits `bytes` into encoded records, checking only the length prefixes. An error is the last item.

@@ -80,6 +80,10 @@ fn split_and_decode_records_of_every_length() {
     );
     for (encoded, record) in split_records(&bytes).zip(&records) {
         assert_eq!(encoded.unwrap(), record.encode_to_vec());
+        assert_eq!(
+            record::RecordHeader::decode_prefix(encoded.unwrap()),
+            Ok(record.get_header())
+        );
     }
     bytes.extend([0; 100]);
     let mut digests = Vec::new();

@@ -3,13 +3,13 @@
 use std::ops::Range;
 
 use heronfield_protocol::operation::decode_operations;
+use heronfield_protocol::prefetch::PREFETCH_DISTANCE;
 use heronfield_protocol::{
     BankId, Compact, Event, Operation, OperationId, Record, ResultCode, Timestamp,
 };
 
 use super::budget::ReadBudgets;
 use super::{ExecutionError, Executor, HistoryReader, RequestContent};
-use crate::prefetch::PREFETCH_BATCH_SIZE;
 use crate::tag_table::KeyHash;
 use crate::{HistoryIndex, Tables};
 
@@ -95,12 +95,6 @@ impl<'a> BlockPlan<'a> {
                     decode_operations(payload, count_operations(request), &mut plan.operations)
                         .map_or(Err(ResultCode::Malformed), |()| Ok(bank_index))
                 });
-            plan.steps
-                .extend(plan.operations[start..].iter().map(|operation| {
-                    get_id(operation).map_or(Step::NoId, |id| {
-                        Step::Absent(executor.index.hash_id(header.bank_id, id))
-                    })
-                }));
             let operation_indexes = start..plan.operations.len();
             plan.requests.push(RequestPlan {
                 content: *request,
@@ -111,15 +105,15 @@ impl<'a> BlockPlan<'a> {
         plan
     }
 
-    /// Returns the candidates of all operations, by ascending operation index.
-    fn probe_index(&self, index: &mut HistoryIndex, tables: &Tables) -> Vec<Candidate> {
+    /// Fills in `steps`, and returns the candidates of all operations by ascending operation index.
+    ///
+    /// Each probe trails its prefetch, so the cache misses overlap with the hashing of later ids.
+    fn probe_index(&mut self, index: &mut HistoryIndex, tables: &Tables) -> Vec<Candidate> {
+        const LAG: usize = 4 * PREFETCH_DISTANCE;
         let retained_indexes = tables.get_first_retained_index()..tables.get_record_count();
         let mut candidates = Vec::new();
-        for (operation_index, &step) in self.steps.iter().enumerate() {
-            if operation_index.is_multiple_of(PREFETCH_BATCH_SIZE) {
-                prefetch_ids(index, &self.steps[operation_index..]);
-            }
-            if let Step::Absent(hash) = step {
+        let mut probe_step = |index: &mut HistoryIndex, steps: &[Step], operation_index: usize| {
+            if let Step::Absent(hash) = steps[operation_index] {
                 index.find_candidate(hash, retained_indexes.clone(), |record_index| {
                     candidates.push(Candidate {
                         operation_index,
@@ -128,6 +122,20 @@ impl<'a> BlockPlan<'a> {
                     None::<()>
                 });
             }
+        };
+        for request in &self.requests {
+            for operation_index in request.operation_indexes.clone() {
+                let id = get_id(&self.operations[operation_index]);
+                let hash = id.map(|id| index.hash_id(request.content.header.bank_id, id));
+                hash.inspect(|&hash| index.prefetch_id(hash));
+                self.steps.push(hash.map_or(Step::NoId, Step::Absent));
+                if let Some(lagging_index) = operation_index.checked_sub(LAG) {
+                    probe_step(index, &self.steps, lagging_index);
+                }
+            }
+        }
+        for operation_index in self.steps.len().saturating_sub(LAG)..self.steps.len() {
+            probe_step(index, &self.steps, operation_index);
         }
         candidates
     }
@@ -223,16 +231,6 @@ fn read_id<R: HistoryReader>(
         Event::Write(write) => Some((write.bank_id, write.id)),
         _ => None,
     })
-}
-
-/// Prefetches the index entries of the first batch of `steps`.
-#[inline]
-pub(super) fn prefetch_ids(index: &mut HistoryIndex, steps: &[Step]) {
-    for step in steps.iter().take(PREFETCH_BATCH_SIZE) {
-        if let Step::Absent(hash) = step {
-            index.prefetch_id(*hash);
-        }
-    }
 }
 
 #[inline]

@@ -2,7 +2,9 @@
 //! index, the record bytes and the live feeds.
 
 use heronfield_protocol::bank_message::AddressedMessage;
-use heronfield_protocol::{AccountState, ActivityQuery, Compact, Event, Record, Timestamp};
+use heronfield_protocol::{
+    AccountId, AccountState, ActivityQuery, Compact, Event, Record, Timestamp,
+};
 
 use super::plan::BlockPlan;
 use super::{BlockOutput, Executor, RequestContent};
@@ -67,6 +69,18 @@ impl<'a> Recorder<'a> {
         self.tables
     }
 
+    /// See [`Tables::prefetch_accounts`].
+    #[inline]
+    pub fn prefetch_accounts<T>(
+        &mut self,
+        upcoming: &[T],
+        is_start: bool,
+        get_accounts: impl Fn(&T) -> Option<[AccountId; 2]>,
+    ) {
+        self.tables
+            .prefetch_accounts(upcoming, is_start, get_accounts);
+    }
+
     /// Applies and encodes the record of `event`, and returns its index.
     #[inline]
     pub fn record_event(&mut self, event: Event<'_>) -> Result<u64, ApplyError> {
@@ -83,7 +97,7 @@ impl<'a> Recorder<'a> {
         let encoded = &self.records.bytes[offset..];
         self.index
             .get_summaries()
-            .add_record(record_index, &record, encoded.len());
+            .add_record(record_index, record.get_header(), encoded.len());
         self.subscriptions
             .publish_record(&record, encoded, self.tables, &mut self.replies);
         Ok(record_index)

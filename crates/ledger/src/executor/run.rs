@@ -4,17 +4,18 @@ use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use heronfield_protocol::outcome::OutcomeEncoder;
+use heronfield_protocol::prefetch::{PREFETCH_DISTANCE, select_ahead};
 use heronfield_protocol::{
-    AccountId, ActivityQuery, BankId, ClusterId, Command, Compact, Detail, Event, Operation,
-    OperationId, Outcome, Record, ResultCode, StoredWrite, Timestamp, Write, WriteEvent,
+    ActivityQuery, BankId, ClusterId, Command, Compact, Detail, Event, Operation, OperationId,
+    Outcome, Record, ResultCode, StoredWrite, Timestamp, Write, WriteEvent,
 };
 
 use super::decide::{self, Decider, Sender};
-use super::plan::{BlockPlan, RequestPlan, Step, prefetch_ids};
+use super::plan::{BlockPlan, RequestPlan, Step};
 use super::recorder::Recorder;
 use crate::ApplyError;
-use crate::prefetch::PREFETCH_BATCH_SIZE;
 use crate::reply_address::ReplyAddress;
+use crate::tables::get_transfer_accounts;
 use crate::tag_table::KeyHash;
 
 /// Executes the requests of `plan` and adds their replies to `recorder`.
@@ -29,7 +30,6 @@ pub(super) fn run_requests(
         operations: plan.operations.into_iter(),
         steps: &plan.steps,
         found_records: &plan.found_records,
-        account_ids: Vec::new(),
     };
     let mut payload = Vec::new();
     for request in &plan.requests {
@@ -52,8 +52,6 @@ struct Runner<'a, 'state> {
     operations: std::vec::IntoIter<Operation<'a>>,
     steps: &'a [Step],
     found_records: &'a [u8],
-    /// Scratch space for prefetching.
-    account_ids: Vec<AccountId>,
 }
 
 /// The record of an earlier write.
@@ -109,9 +107,7 @@ impl Runner<'_, '_> {
             }
         };
         for operation_index in request.operation_indexes.clone() {
-            if operation_index.is_multiple_of(PREFETCH_BATCH_SIZE) {
-                self.prefetch_batch(operation_index);
-            }
+            self.prefetch_ahead(operation_index);
             let operation = self
                 .operations
                 .next()
@@ -154,25 +150,21 @@ impl Runner<'_, '_> {
         Ok(())
     }
 
-    fn prefetch_batch(&mut self, operation_index: usize) {
-        self.account_ids.clear();
-        for operation in self.operations.as_slice().iter().take(PREFETCH_BATCH_SIZE) {
-            match operation {
-                Operation::Write(Write {
-                    command: Command::Transfer(transfer),
-                    ..
-                }) => {
-                    self.account_ids
-                        .extend([transfer.debit_account, transfer.credit_account]);
-                }
-                Operation::GetAccount(account_id) => self.account_ids.push(*account_id),
-                _ => {}
+    #[inline]
+    fn prefetch_ahead(&mut self, operation_index: usize) {
+        let get_accounts = |operation: &Operation<'_>| match operation {
+            Operation::Write(write) => get_transfer_accounts(&write.command),
+            Operation::GetAccount(account_id) => Some([*account_id; 2]),
+            _ => None,
+        };
+        let is_start = operation_index == 0;
+        self.recorder
+            .prefetch_accounts(self.operations.as_slice(), is_start, get_accounts);
+        for step in select_ahead(&self.steps[operation_index..], PREFETCH_DISTANCE, is_start) {
+            if let Step::Absent(hash) = step {
+                self.recorder.index.prefetch_id(*hash);
             }
         }
-        self.recorder
-            .get_tables()
-            .prefetch_accounts(&self.account_ids);
-        prefetch_ids(self.recorder.index, &self.steps[operation_index..]);
     }
 
     #[inline]

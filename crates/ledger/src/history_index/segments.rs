@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use heronfield_protocol::{BankId, Event, Record, Timestamp};
+use heronfield_protocol::record::RecordHeader;
+use heronfield_protocol::{BankId, Timestamp};
 
 use crate::hash_seed::{HashSeed, SeededMap};
 
@@ -100,7 +101,7 @@ impl SegmentSummaries {
     }
 
     #[inline]
-    pub fn add_record(&mut self, record_index: u64, record: &Record<'_>, byte_count: usize) {
+    pub fn add_record(&mut self, record_index: u64, record: RecordHeader, byte_count: usize) {
         let segment_number = record_index / self.segment_record_count;
         self.update_segment(
             segment_number,
@@ -108,8 +109,8 @@ impl SegmentSummaries {
             byte_count as u64,
             record.timestamp,
             |segment| {
-                if let Event::Write(write) = &record.event {
-                    segment.raise_horizon(write.bank_id, write.get_created_at(record.timestamp));
+                if let Some((bank_id, _, created_at)) = record.write {
+                    segment.raise_horizon(bank_id, created_at);
                 }
             },
         );

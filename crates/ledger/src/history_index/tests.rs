@@ -30,5 +30,5 @@ fn find_retained_records_across_the_32_bit_boundary() {
             );
         }
     }
-    assert!(index.get_memory_bytes() < 11 * 6000);
+    assert!(index.get_memory_bytes() < 20 * 6000);
 }

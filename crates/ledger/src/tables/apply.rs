@@ -5,15 +5,16 @@
 
 mod governance;
 
-use heronfield_protocol::record::decode_records;
 use heronfield_protocol::{
-    AccountId, BankId, Command, Currency, Event, FormatError, OperationId, PublicKey, Record,
-    ResultCode, Timestamp, Transfer, WriteEvent,
+    AccountId, BankId, Command, Compact, Currency, Event, FormatError, OperationId, PublicKey,
+    Record, ResultCode, Timestamp, Transfer, WriteEvent,
 };
 
 use super::Tables;
 use super::rows::{AccountRow, BankRow, IssuanceRow, KeyRow};
-use crate::prefetch::PREFETCH_BATCH_SIZE;
+
+/// How many records are decoded ahead, so that their accounts can be prefetched.
+const DECODE_BATCH_SIZE: usize = 128;
 
 /// Why a record does not fit the tables. A record from the executor or a certified history always does.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -62,32 +63,23 @@ pub enum ApplyError {
 
 impl Tables {
     /// Decodes and applies the records of `bytes`. After an error the tables must be discarded.
-    pub fn apply_records(&mut self, bytes: &[u8]) -> Result<(), ApplyError> {
-        let mut records = decode_records(bytes);
-        let mut batch = Vec::with_capacity(PREFETCH_BATCH_SIZE);
-        let mut account_ids = Vec::with_capacity(2 * PREFETCH_BATCH_SIZE);
-        loop {
-            for record in records.by_ref().take(PREFETCH_BATCH_SIZE) {
-                let record = record?;
-                if let Event::Write(WriteEvent {
-                    command: Command::Transfer(transfer),
-                    ..
-                }) = &record.event
-                {
-                    account_ids.extend([transfer.debit_account, transfer.credit_account]);
-                }
-                batch.push(record);
-            }
-            if batch.is_empty() {
-                return Ok(());
-            }
-            self.prefetch_accounts(&account_ids);
-            batch
-                .iter()
-                .try_for_each(|record| self.apply_record(record))?;
+    pub fn apply_records(&mut self, mut bytes: &[u8]) -> Result<(), ApplyError> {
+        let get_accounts = |record: &Record<'_>| match &record.event {
+            Event::Write(write) => get_transfer_accounts(&write.command),
+            _ => None,
+        };
+        let mut batch = Vec::with_capacity(DECODE_BATCH_SIZE);
+        while !bytes.is_empty() {
             batch.clear();
-            account_ids.clear();
+            while !bytes.is_empty() && batch.len() < DECODE_BATCH_SIZE {
+                batch.push(Record::decode(&mut bytes)?);
+            }
+            for (index, record) in batch.iter().enumerate() {
+                self.prefetch_accounts(&batch[index..], index == 0, get_accounts);
+                self.apply_record(record)?;
+            }
         }
+        Ok(())
     }
 
     /// Applies the next record. After an error the tables must be discarded.
@@ -207,8 +199,8 @@ impl Tables {
         }
         account.balance =
             (account.balance.checked_add(amount)).ok_or(ApplyError::Amount(account_id, amount))?;
-        let bank_index = account.bank_index as usize;
-        self.lookups.banks[bank_index].add_to_position(currency, amount);
+        let position_index = account.position_index as usize;
+        self.lookups.positions[position_index] += i128::from(amount);
         Ok(())
     }
 
@@ -254,7 +246,13 @@ impl Tables {
         if self.find_account(account_id).is_some() {
             return Err(ApplyError::DuplicateAccount(account_id));
         }
-        self.lookups.add_account(self.accounts.push_row(row), &row);
+        let position_index = self
+            .lookups
+            .add_account(self.accounts.get_row_count(), &row);
+        self.accounts.push_row(AccountRow {
+            position_index,
+            ..row
+        });
         self.banks.get_row_mut(row.bank_index).account_count += 1;
         Ok(())
     }
@@ -267,6 +265,15 @@ impl Tables {
         let row_index = self.banks.push_row(row);
         self.lookups.add_bank(row_index, &row);
         Ok(row_index)
+    }
+}
+
+/// Returns the accounts of a transfer, the only command that is frequent enough to prefetch for.
+#[inline]
+pub(crate) fn get_transfer_accounts(command: &Command<'_>) -> Option<[AccountId; 2]> {
+    match command {
+        Command::Transfer(transfer) => Some([transfer.debit_account, transfer.credit_account]),
+        _ => None,
     }
 }
 

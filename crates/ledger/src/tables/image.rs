@@ -197,10 +197,12 @@ impl Tables {
             self.lookups.add_key(row_index, row);
         }
         for (row_index, row) in self.accounts.iterate_rows() {
-            if row.bank_index >= bank_count || Currency::from_bytes(row.currency).is_none() {
+            if row.bank_index >= bank_count
+                || Currency::from_bytes(row.currency).is_none()
+                || self.lookups.add_account(row_index, row) != row.position_index
+            {
                 return Err(ImageError::Row("account", row_index));
             }
-            self.lookups.add_account(row_index, row);
         }
         let account_count = self.accounts.get_row_count();
         for (row_index, row) in self.holds.iterate_rows() {

@@ -46,7 +46,7 @@ impl Tables {
     }
 
     pub(crate) fn iterate_valid_keys(&self, bank_index: u32) -> impl Iterator<Item = &KeyRow> {
-        let row_indexes = self.lookups.banks[bank_index as usize].key_indexes.iter();
+        let row_indexes = self.lookups.bank_key_indexes[bank_index as usize].iter();
         row_indexes
             .map(|&index| self.keys.get_row(index))
             .filter(|key| key.is_valid())
@@ -72,7 +72,7 @@ impl Tables {
             bank_index,
             ..KeyRow::default()
         };
-        let row_indexes = &self.lookups.banks[bank_index as usize].key_indexes;
+        let row_indexes = &self.lookups.bank_key_indexes[bank_index as usize];
         let reusable_index = (row_indexes.iter().copied()).find(|&index| {
             row_indexes.len() >= MAX_BANK_KEYS && !self.keys.get_row(index).is_valid()
         });

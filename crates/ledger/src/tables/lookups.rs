@@ -8,12 +8,17 @@ use heronfield_protocol::{AccountId, BankId, Currency, OperationId, PublicKey, T
 
 use super::rows::{AccountRow, BankRow, HoldRow, KeyRow};
 use crate::hash_seed::{HashSeed, SeededMap};
-use crate::tag_table::{KeyHash, TagTable};
+use crate::tag_table::{KeyHash, SparseTable};
+
+const HINT_BITS: u32 = 10;
 
 #[derive(Clone)]
 pub(crate) struct Lookups {
+    /// A direct-mapped cache of unconfirmed row indexes, which prefetching fills. Deciding and
+    /// applying a transfer then skip the hash table.
+    account_hints: Box<[u32; 1 << HINT_BITS]>,
     account_hasher: FixedState,
-    account_shards: Box<[TagTable]>,
+    account_shards: Box<[SparseTable]>,
     pub bank_indexes: SeededMap<BankId, u32>,
     pub key_indexes: SeededMap<PublicKey, u32>,
     /// The keys that are being retired.
@@ -21,56 +26,39 @@ pub(crate) struct Lookups {
     pub hold_indexes: BTreeMap<(BankId, OperationId), u32>,
     pub hold_expiries: BTreeSet<(Timestamp, u32)>,
     pub free_hold_indexes: BTreeSet<u32>,
-    /// By the index of the bank's row.
-    pub banks: Vec<BankLookups>,
-}
-
-#[derive(Clone, Default)]
-pub(crate) struct BankLookups {
-    /// The indexes of the bank's key rows, ascending.
-    pub key_indexes: Vec<u32>,
-    /// The sum of the bank's balances in each currency that it has accounts in.
-    positions: Vec<(Currency, i128)>,
-}
-
-impl BankLookups {
-    pub fn get_position(&self, currency: Currency) -> i128 {
-        let position = self.positions.iter().find(|(other, _)| *other == currency);
-        position.map_or(0, |&(_, sum)| sum)
-    }
-
-    #[inline]
-    pub fn add_to_position(&mut self, currency: Currency, amount: i64) {
-        match self
-            .positions
-            .iter_mut()
-            .find(|(other, _)| *other == currency)
-        {
-            Some((_, sum)) => *sum += i128::from(amount),
-            None => self.positions.push((currency, amount.into())),
-        }
-    }
+    /// By the index of the bank's row: the indexes of its key rows, ascending.
+    pub bank_key_indexes: Vec<Vec<u32>>,
+    /// Lets a transfer skip the rows of both banks while it is zero.
+    pub suspended_bank_count: u32,
+    /// The index in `positions` of each bank's row index and currency.
+    position_indexes: SeededMap<(u32, Currency), u32>,
+    /// The sums of the balances, in the order of each one's first account.
+    pub positions: Vec<i128>,
 }
 
 impl Lookups {
     /// Creates empty look-ups for `account_count` accounts, which may grow to `max_account_count`.
     pub fn new(seed: HashSeed, account_count: u64, max_account_count: u64) -> Self {
         Self {
+            account_hints: Box::new([u32::MAX; 1 << HINT_BITS]),
             account_hasher: seed.build_fast_hasher(),
-            account_shards: TagTable::build_shards(account_count, max_account_count).collect(),
+            account_shards: SparseTable::build_shards(account_count, max_account_count).collect(),
             bank_indexes: seed.build_map(),
             key_indexes: seed.build_map(),
             key_expiries: BTreeSet::new(),
             hold_indexes: BTreeMap::new(),
             hold_expiries: BTreeSet::new(),
             free_hold_indexes: BTreeSet::new(),
-            banks: Vec::new(),
+            bank_key_indexes: Vec::new(),
+            suspended_bank_count: 0,
+            position_indexes: seed.build_map(),
+            positions: Vec::new(),
         }
     }
 
     /// Returns the hash of `account_id` and the shard that holds its row index.
-    #[inline]
-    pub fn locate_account(&self, account_id: AccountId) -> (KeyHash, &TagTable) {
+    #[inline(always)]
+    pub fn locate_account(&self, account_id: AccountId) -> (KeyHash, &SparseTable) {
         let hash = KeyHash(self.account_hasher.hash_one(account_id));
         (
             hash,
@@ -78,24 +66,49 @@ impl Lookups {
         )
     }
 
-    pub fn add_account(&mut self, row_index: u32, row: &AccountRow) {
+    #[inline(always)]
+    pub fn get_account_hint(&self, account_id: AccountId) -> u32 {
+        self.account_hints[compute_hint_index(account_id)]
+    }
+
+    /// Returns the likely row index of `account_id`, and keeps it as the hint.
+    #[inline(always)]
+    pub fn update_account_hint(&mut self, account_id: AccountId) -> Option<u32> {
+        let (hash, shard) = self.locate_account(account_id);
+        let row_index = shard.find_value(hash, Some)?;
+        self.account_hints[compute_hint_index(account_id)] = row_index;
+        Some(row_index)
+    }
+
+    pub fn get_position(&self, bank_index: u32, currency: Currency) -> i128 {
+        let position_index = self.position_indexes.get(&(bank_index, currency));
+        position_index.map_or(0, |&index| self.positions[index as usize])
+    }
+
+    /// Adds the next account and returns its `position_index`.
+    pub fn add_account(&mut self, row_index: u32, row: &AccountRow) -> u32 {
         let (hash, _) = self.locate_account(AccountId(row.account_id));
         let shard_index = hash.get_shard_index(self.account_shards.len());
         self.account_shards[shard_index].insert_value(hash, row_index, |_| true);
-        self.banks[row.bank_index as usize].add_to_position(row.get_currency(), row.balance);
+        let key = (row.bank_index, row.get_currency());
+        let position_index = *self.position_indexes.entry(key).or_insert_with(|| {
+            self.positions.push(0);
+            self.positions.len() as u32 - 1
+        });
+        self.positions[position_index as usize] += i128::from(row.balance);
+        position_index
     }
 
     pub fn add_bank(&mut self, row_index: u32, row: &BankRow) {
         self.bank_indexes.insert(BankId(row.bank_id), row_index);
-        self.banks.push(BankLookups::default());
+        self.bank_key_indexes.push(Vec::new());
+        self.suspended_bank_count += u32::from(row.is_suspended != 0);
     }
 
     pub fn add_key(&mut self, row_index: u32, row: &KeyRow) {
         self.key_indexes
             .insert(PublicKey(row.public_key), row_index);
-        self.banks[row.bank_index as usize]
-            .key_indexes
-            .push(row_index);
+        self.bank_key_indexes[row.bank_index as usize].push(row_index);
         self.schedule_key_expiry(row);
     }
 
@@ -116,4 +129,10 @@ impl Lookups {
                 .insert((Timestamp(row.expires_at), row_index));
         }
     }
+}
+
+/// Fibonacci hashing. It needs no key: a collision only costs the ordinary look-up.
+#[inline(always)]
+fn compute_hint_index(account_id: AccountId) -> usize {
+    (account_id.0.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> (u64::BITS - HINT_BITS)) as usize
 }

@@ -61,7 +61,7 @@ impl Pages {
         Self(self.0.iter_mut().map(PageSlot::share_page).collect())
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn get_leaf(&self, leaf_index: usize) -> &Leaf {
         let page = match &self.0[leaf_index / PAGE_LEAF_COUNT] {
             PageSlot::Owned(page) => page,
@@ -71,7 +71,7 @@ impl Pages {
         &page.0[leaf_index % PAGE_LEAF_COUNT]
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn get_leaf_mut(&mut self, leaf_index: usize) -> &mut Leaf {
         let slot = &mut self.0[leaf_index / PAGE_LEAF_COUNT];
         if !matches!(slot, PageSlot::Owned(_)) {

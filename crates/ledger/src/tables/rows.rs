@@ -21,11 +21,13 @@ pub(crate) struct AccountRow {
     pub bank_id: u32,
     /// The index of the bank's row, which saves a look-up per transfer.
     pub bank_index: u32,
+    /// Numbers the pairs of bank and currency in the order of their first accounts.
+    pub position_index: u32,
     pub currency: [u8; 3],
     pub is_debit_blocked: u8,
     pub is_credit_blocked: u8,
     pub is_closed: u8,
-    pub reserved: [u8; 18],
+    pub reserved: [u8; 14],
 }
 
 impl AccountRow {

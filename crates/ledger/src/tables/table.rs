@@ -5,6 +5,8 @@ use std::marker::PhantomData;
 use heronfield_protocol::Digest;
 use heronfield_protocol::merkle::{MerkleTree, hash_leaves};
 
+use heronfield_protocol::prefetch::{PREFETCH_DISTANCE, prefetch_line};
+
 use super::pages::{LEAF_BYTES, Pages};
 use super::rows::Row;
 
@@ -99,13 +101,22 @@ impl RawTable {
 
 fn hash_page_leaves(
     pages: &Pages,
-    leaf_indexes: impl ExactSizeIterator<Item = usize>,
+    leaf_indexes: impl ExactSizeIterator<Item = usize> + Clone,
 ) -> Vec<Digest> {
     let mut digests = Vec::with_capacity(leaf_indexes.len());
-    hash_leaves(
-        leaf_indexes.map(|index| &pages.get_leaf(index)[..]),
-        &mut digests,
-    );
+    let mut upcoming_indexes = leaf_indexes.clone().skip(2 * PREFETCH_DISTANCE);
+    let leaves = leaf_indexes.map(|index| {
+        if let Some(upcoming_index) = upcoming_indexes.next() {
+            pages
+                .get_leaf(upcoming_index)
+                .as_chunks::<64>()
+                .0
+                .iter()
+                .for_each(prefetch_line);
+        }
+        &pages.get_leaf(index)[..]
+    });
+    hash_leaves(leaves, &mut digests);
     digests
 }
 
@@ -127,7 +138,7 @@ impl<R> From<RawTable> for Table<R> {
 
 impl<R: Row> Table<R> {
     /// Returns the leaf index of a row and its offset in that leaf.
-    #[inline]
+    #[inline(always)]
     fn locate_row(row_index: u32) -> (usize, usize) {
         let offset = row_index as usize * size_of::<R>();
         (offset / LEAF_BYTES, offset % LEAF_BYTES)
@@ -137,14 +148,14 @@ impl<R: Row> Table<R> {
         (self.raw.byte_count / size_of::<R>()) as u32
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn get_row(&self, row_index: u32) -> &R {
         let (leaf_index, offset) = Self::locate_row(row_index);
         let bytes = &self.raw.pages.get_leaf(leaf_index)[offset..][..size_of::<R>()];
         R::ref_from_bytes(bytes).expect("rows are aligned")
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn get_row_mut(&mut self, row_index: u32) -> &mut R {
         let (leaf_index, offset) = Self::locate_row(row_index);
         if let Some(tracker) = &mut self.raw.tracker {

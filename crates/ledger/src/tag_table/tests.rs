@@ -1,21 +1,21 @@
 use rand::rngs::StdRng;
 use rand::{RngExt as _, SeedableRng as _};
 
-use super::{KeyHash, TagTable};
+use super::{DenseTable, KeyHash};
 
-fn contains_entry(table: &TagTable, hash: KeyHash, expected: u32) -> bool {
+fn contains_entry(table: &DenseTable, hash: KeyHash, expected: u32) -> bool {
     let confirm = |value| (value == expected).then_some(());
     table.find_value(hash, confirm).is_some()
 }
 
 #[test]
 fn keep_every_live_entry_in_bounded_memory() {
-    const WINDOW_SIZE: u32 = 20_000;
+    const WINDOW_SIZE: u32 = 70_000;
     let mut random = StdRng::seed_from_u64(1);
-    let hashes: Vec<_> = (0..10 * WINDOW_SIZE)
+    let hashes: Vec<_> = (0..4 * WINDOW_SIZE)
         .map(|_| KeyHash(random.random()))
         .collect();
-    let mut table = TagTable::build_shards(0, 0).next().unwrap();
+    let mut table = DenseTable::build_shards(0, 600_000_000).next().unwrap();
     for (value, &hash) in (0_u32..).zip(&hashes) {
         let oldest_value = value.saturating_sub(WINDOW_SIZE);
         table.insert_value(hash, value, |other| other >= oldest_value);
@@ -32,7 +32,7 @@ fn keep_every_live_entry_in_bounded_memory() {
 #[test]
 fn find_every_value_under_colliding_tags() {
     let hashes = [0, 1 << 32, u64::MAX].map(KeyHash);
-    let mut table = TagTable::build_shards(0, 0).next().unwrap();
+    let mut table = DenseTable::build_shards(0, 0).next().unwrap();
     for value in 0..300 {
         table.insert_value(hashes[value as usize % 3], value, |_| true);
     }

@@ -10,6 +10,7 @@ use blake3::{BLOCK_LEN, CHUNK_LEN, IncrementCounter};
 use super::FAN_OUT;
 use crate::Digest;
 use crate::compact::FormatError;
+use crate::prefetch::prefetch_line;
 use crate::record::split_records;
 
 const LEAF_KEY: &[u8; 32] = b"heronfield/merkle/leaf\0\0\0\0\0\0\0\0\0\0";
@@ -47,11 +48,16 @@ pub fn hash_level(children: &[Digest]) -> Vec<Digest> {
 /// Recomputes `parents[index]` for each of `parent_indexes`.
 pub(super) fn hash_parents(
     children: &[Digest],
-    parent_indexes: impl Iterator<Item = usize>,
+    parent_indexes: impl Iterator<Item = usize> + Clone,
     parents: &mut [Digest],
 ) {
     let mut batch = Batch::<NODE_BYTES>::new(NODE_KEY);
+    let mut upcoming_indexes = parent_indexes.clone().skip(LANE_COUNT);
     for index in parent_indexes {
+        if let Some(upcoming_index) = upcoming_indexes.next() {
+            let siblings = children[upcoming_index * FAN_OUT..].iter().take(FAN_OUT);
+            siblings.step_by(2).for_each(prefetch_line);
+        }
         let input = concatenate_children(&children[index * FAN_OUT..]);
         batch.push_input(&input, index, parents);
     }
@@ -61,6 +67,11 @@ pub(super) fn hash_parents(
 #[inline]
 fn concatenate_children(children: &[Digest]) -> [u8; NODE_BYTES] {
     let mut bytes = [0; NODE_BYTES];
+    // The usual case has a constant length, so it needs no call of `memcpy`.
+    if let Some(children) = children.first_chunk::<FAN_OUT>() {
+        bytes.copy_from_slice(children.map(|child| child.0).as_flattened());
+        return bytes;
+    }
     for (output, child) in bytes.as_chunks_mut().0.iter_mut().zip(children) {
         *output = child.0;
     }

@@ -61,7 +61,8 @@ impl MerkleTree {
     ///
     /// If an index exceeds the leaf count at that point: the tree grows without gaps.
     pub fn set_leaves(&mut self, leaves: impl IntoIterator<Item = (usize, Digest)>) {
-        let mut changed_indexes = Vec::new();
+        let leaves = leaves.into_iter();
+        let mut changed_indexes = Vec::with_capacity(leaves.size_hint().0);
         for (index, digest) in leaves {
             if index == self.levels[0].len() {
                 self.levels[0].push(digest);

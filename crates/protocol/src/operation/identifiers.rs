@@ -130,16 +130,23 @@ impl<'a> Reference<'a> {
 }
 
 impl<'a> Compact<'a> for Reference<'a> {
-    #[inline]
+    #[inline(always)]
     fn encode(&self, output: &mut Vec<u8>) {
         (self.0.len() as u64).encode(output);
         output.extend_from_slice(self.0.as_bytes());
     }
 
-    #[inline]
+    #[inline(always)]
     fn decode(input: &mut &'a [u8]) -> Result<Self, FormatError> {
         let length = decode_length(input, "reference length", MAX_REFERENCE_BYTES)?;
-        match str::from_utf8(take_bytes(input, length)?) {
+        let bytes = take_bytes(input, length)?;
+        if bytes.is_ascii() {
+            // SAFETY: ASCII is valid UTF-8. For short text, this check is much the faster one.
+            return Ok(Self(Cow::Borrowed(unsafe {
+                str::from_utf8_unchecked(bytes)
+            })));
+        }
+        match str::from_utf8(bytes) {
             Ok(text) => Ok(Self(Cow::Borrowed(text))),
             Err(error) => FormatError::reject("UTF-8 at offset", error.valid_up_to() as u64),
         }

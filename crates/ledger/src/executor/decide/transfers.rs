@@ -55,8 +55,7 @@ impl<'a> Decider<'a> {
             debit.is_debit_blocked | credit.is_credit_blocked == 0,
             ResultCode::AccountBlocked,
         )?;
-        let is_active =
-            |account: &AccountRow| self.tables.get_bank(account.bank_index).is_suspended == 0;
+        let is_active = |account: &AccountRow| !self.tables.is_suspended(account.bank_index);
         require(
             is_active(debit) && is_active(credit),
             ResultCode::BankSuspended,

@@ -24,7 +24,11 @@ impl Tables {
                 bank_id,
                 is_suspended,
             } => {
-                self.get_bank_mut(bank_id)?.is_suspended = is_suspended.into();
+                let bank = self.get_bank_mut(bank_id)?;
+                let was_suspended =
+                    std::mem::replace(&mut bank.is_suspended, is_suspended.into()) != 0;
+                self.lookups.suspended_bank_count += u32::from(is_suspended);
+                self.lookups.suspended_bank_count -= u32::from(was_suspended);
             }
             GovernanceAction::SetQuotas {
                 bank_id,

@@ -193,6 +193,7 @@ fn measure_rebuild(
         )
     })
     .collect();
+    measure_activity_index(&pieces[0].1, parameters.segment_record_count);
     let (start, next_piece) = (Instant::now(), AtomicUsize::new(0));
     let index = HistoryIndex::new(parameters, HashSeed(rand::random()), 0..record_count);
     let verify_and_index = || {
@@ -216,6 +217,18 @@ fn measure_rebuild(
         byte_count / record_count as f64,
         index.get_memory_bytes() as f64 / record_count as f64,
     );
+}
+
+/// Does nothing if the run was too short to seal a segment.
+fn measure_activity_index(first_segment: &[u8], record_count: u64) {
+    let start = Instant::now();
+    if let Ok(index) = build_activity_index(0, record_count, first_segment) {
+        let size = index.len() as f64 / record_count as f64;
+        println!(
+            "activity index: {:.1?} per segment, {size:.1} bytes per record",
+            start.elapsed()
+        );
+    }
 }
 
 fn record_time<T>(times: &mut Vec<Duration>, function: impl FnOnce() -> T) -> T {

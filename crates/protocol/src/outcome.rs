@@ -176,7 +176,7 @@ impl<'a> OutcomeEncoder<'a> {
     }
 
     /// Appends the outcome of the next operation.
-    #[inline]
+    #[inline(always)]
     pub fn push_outcome(&mut self, outcome: &Outcome) {
         let difference = outcome.sequence.wrapping_sub(self.previous_sequence);
         self.previous_sequence = outcome.sequence;

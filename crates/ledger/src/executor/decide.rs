@@ -147,14 +147,14 @@ impl<'a> Decider<'a> {
         self.tables.get_bank(self.sender.bank_index)
     }
 
-    #[inline]
+    #[inline(always)]
     fn find_account(&self, account_id: AccountId) -> Verdict<&'a AccountRow> {
         let (_, account) =
             (self.tables.find_account(account_id)).ok_or(ResultCode::UnknownAccount)?;
         Ok(account)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn find_own_account(&self, account_id: AccountId) -> Verdict<&'a AccountRow> {
         let account = self.find_account(account_id)?;
         require(

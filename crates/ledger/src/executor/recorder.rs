@@ -82,15 +82,18 @@ impl<'a> Recorder<'a> {
     }
 
     /// Applies and encodes the record of `event`, and returns its index.
-    #[inline]
+    #[inline(always)]
     pub fn record_event(&mut self, event: Event<'_>) -> Result<u64, ApplyError> {
-        let record_index = self.tables.get_record_count();
-        let record = Record {
+        self.append_record(&Record {
             sequence: self.tables.get_sequence() + u64::from(matches!(event, Event::Write(_))),
             timestamp: self.timestamp,
             event,
-        };
-        self.tables.apply_record(&record)?;
+        })
+    }
+
+    fn append_record(&mut self, record: &Record<'_>) -> Result<u64, ApplyError> {
+        let record_index = self.tables.get_record_count();
+        self.tables.apply_record(record)?;
         let offset = self.records.bytes.len();
         self.records.offsets.push(offset);
         record.encode(&mut self.records.bytes);
@@ -99,7 +102,7 @@ impl<'a> Recorder<'a> {
             .get_summaries()
             .add_record(record_index, record.get_header(), encoded.len());
         self.subscriptions
-            .publish_record(&record, encoded, self.tables, &mut self.replies);
+            .publish_record(record, encoded, self.tables, &mut self.replies);
         Ok(record_index)
     }
 

@@ -167,7 +167,7 @@ impl Runner<'_, '_> {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn run_operation(
         &mut self,
         sender: Sender<'_>,
@@ -202,7 +202,7 @@ impl Runner<'_, '_> {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn run_write(
         &mut self,
         sender: Sender<'_>,
@@ -276,7 +276,7 @@ impl Runner<'_, '_> {
 
     /// Continues with the hash of `id` if the id is certainly unused. Otherwise breaks with the
     /// outcome: `answer` of the original write, `throttled` or `too_old`.
-    #[inline]
+    #[inline(always)]
     fn resolve_id(
         &mut self,
         sender: Sender<'_>,

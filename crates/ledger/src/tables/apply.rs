@@ -175,7 +175,7 @@ impl Tables {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn apply_transfer(&mut self, transfer: &Transfer<'_>) -> Result<(), ApplyError> {
         let (account_id, amount) = (transfer.debit_account, transfer.amount.0);
         let currency = transfer.currency.ok_or(ApplyError::Currency(account_id))?;
@@ -186,7 +186,7 @@ impl Tables {
         self.add_to_balance(transfer.credit_account, currency, amount)
     }
 
-    #[inline]
+    #[inline(always)]
     fn add_to_balance(
         &mut self,
         account_id: AccountId,
@@ -217,7 +217,7 @@ impl Tables {
         self.issuance.get_row_mut(row_index).balance -= i128::from(amount);
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn locate_account(&self, account_id: AccountId) -> Result<u32, ApplyError> {
         let (row_index, _) = self
             .find_account(account_id)
@@ -232,7 +232,7 @@ impl Tables {
         Ok(row_index)
     }
 
-    #[inline]
+    #[inline(always)]
     fn get_account_mut(&mut self, account_id: AccountId) -> Result<&mut AccountRow, ApplyError> {
         Ok(self.accounts.get_row_mut(self.locate_account(account_id)?))
     }

@@ -33,12 +33,17 @@ impl ChangeTracker {
     fn mark_leaf(&mut self, leaf_index: usize) {
         let word_index = leaf_index / 64;
         if word_index >= self.changed_bits.len() {
-            self.changed_bits.resize(word_index + 1, 0);
+            self.grow_bitmap(word_index + 1);
         }
         if self.changed_bits[word_index] == 0 {
             self.changed_words.push(word_index);
         }
         self.changed_bits[word_index] |= 1 << (leaf_index % 64);
+    }
+
+    #[cold]
+    fn grow_bitmap(&mut self, word_count: usize) {
+        self.changed_bits.resize(word_count, 0);
     }
 
     /// Returns the indexes of the changed leaves, ascending, and clears them.

@@ -39,8 +39,8 @@ pub struct ReplicaConfig {
     /// The number of threads that serve banks. The default follows the number of cores.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub bank_thread_count: Option<NonZeroUsize>,
-    /// The upper limit of the pause between two reads of a bank thread's connections, which makes
-    /// signature batches larger. The default is 1,000; 0 reads at once. See `journal/transport.md`.
+    /// The upper limit of the pause between two reads of a follower's bank connections, which makes
+    /// signature batches larger. The default is 2,000; 0 reads at once. See `journal/transport.md`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub max_input_interval_us: Option<u16>,
     /// Every replica in index order, this one included.

@@ -1,8 +1,8 @@
 //! How long a bank loop lets requests accumulate before it reads again.
 //!
-//! A signature costs a third as much in a batch of 16 as alone, and a wake-up is shared by the
-//! batch too. The interval follows the round trip between replicas, of which a request needs two
-//! and a half, so it stays a small part of the latency. Scarce CPU lengthens that round trip as well.
+//! A signature costs less than half as much in a batch of 16 as alone, and the batch shares one
+//! wake-up. A follower needs a request only when the proposal arrives, half a round trip later, so
+//! waiting a quarter of one adds no latency. The leader reads at once.
 
 use std::time::{Duration, Instant};
 
@@ -12,8 +12,8 @@ use crate::ReplicaConfig;
 use crate::monitoring::SharedStatus;
 
 const ROUND_TRIP_DIVISOR: u32 = 4;
-const DEFAULT_MAX_INTERVAL_US: u16 = 1000;
-const UPDATE_INTERVAL: Duration = Duration::from_millis(100);
+const DEFAULT_MAX_INTERVAL_US: u16 = 2000;
+const UPDATE_INTERVAL: Duration = Duration::from_millis(20);
 
 pub(super) struct InputInterval {
     pub duration: Duration,
@@ -36,23 +36,18 @@ impl InputInterval {
     pub fn update_duration(&mut self, status: &SharedStatus, now: Instant) {
         if now >= self.next_update_at {
             self.next_update_at = now + UPDATE_INTERVAL;
-            // A replica that knows no round trip is not ordering, so latency does not matter.
-            let round_trip =
-                compute_median_round_trip(&status.get_status()).unwrap_or(Duration::MAX);
-            self.duration = self.max_duration.min(round_trip / ROUND_TRIP_DIVISOR);
+            self.duration = compute_interval(&status.get_status()).min(self.max_duration);
         }
     }
 }
 
-fn compute_median_round_trip(status: &ReplicaStatus) -> Option<Duration> {
-    let mut round_trips_us: Vec<_> = status
-        .peers
-        .iter()
-        .filter_map(|peer| peer.round_trip_us)
-        .collect();
-    round_trips_us.sort_unstable();
-    round_trips_us
-        .get(round_trips_us.len() / 2)
-        .copied()
-        .map(Duration::from_micros)
+fn compute_interval(status: &ReplicaStatus) -> Duration {
+    if status.is_leader {
+        return Duration::ZERO;
+    }
+    let round_trips_us = status.peers.iter().filter_map(|peer| peer.round_trip_us);
+    // A replica that knows no round trip is not ordering, so its latency does not matter.
+    round_trips_us.min().map_or(Duration::MAX, |round_trip_us| {
+        Duration::from_micros(round_trip_us) / ROUND_TRIP_DIVISOR
+    })
 }

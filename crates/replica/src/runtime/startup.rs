@@ -158,7 +158,7 @@ fn build_router(
     let dialer = Dialer::start(1)?;
     let bank_thread_count = config
         .bank_thread_count
-        .map_or((get_core_count() / 2).clamp(1, 2), NonZeroUsize::get);
+        .map_or((get_core_count() / 2).clamp(1, 4), NonZeroUsize::get);
     let (wal_sender, wal_queue) = unbounded();
     let (state_senders, state_queues) = StageId::ALL.iter().map(|_| unbounded()).unzip();
     let (outcome_sender, outcome_queue) = bounded(1);

@@ -30,8 +30,6 @@ const LISTENER_TOKEN: Token = Token(usize::MAX - 1);
 const BACKLOG_SIZE: i32 = 4096;
 /// The most connections accepted between two polls.
 const ACCEPT_BATCH_SIZE: usize = 64;
-/// The most concurrent handshakes per thread that claim to come from a replica.
-const MAX_REPLICA_HANDSHAKE_COUNT: usize = 128;
 
 /// Decides which authenticated dialers get a connection. Called on the listener's threads.
 pub trait Authorizer: Send + Sync + 'static {
@@ -62,7 +60,7 @@ pub struct ListenerOptions {
     pub cluster_id: [u8; 32],
     /// The number of handshake threads. One completes about 2,700 handshakes per second.
     pub thread_count: usize,
-    /// The most unauthenticated connections over all threads, apart from those of replicas.
+    /// The most unauthenticated connections over all threads, for clients and again for replicas.
     pub max_handshake_count: usize,
     /// `None` lets all traffic through.
     pub gate: Option<Arc<dyn LinkGate>>,
@@ -369,10 +367,8 @@ impl AcceptWorker {
     }
 
     fn remove_excess_handshakes(&mut self) {
-        for (handshakes, max_count) in [
-            (&mut self.client_handshakes, self.policy.max_handshake_count),
-            (&mut self.replica_handshakes, MAX_REPLICA_HANDSHAKE_COUNT),
-        ] {
+        let max_count = self.policy.max_handshake_count;
+        for handshakes in [&mut self.client_handshakes, &mut self.replica_handshakes] {
             while let Some((_, oldest)) = handshakes.first_key_value() {
                 let reason = if handshakes.len() > max_count {
                     CloseReason::HandshakeAborted("too many unauthenticated connections")
@@ -385,7 +381,7 @@ impl AcceptWorker {
                 handshakes.pop_first();
             }
         }
-        if self.ready_tokens.len() > 2 * self.policy.max_handshake_count {
+        if self.ready_tokens.len() > 2 * max_count {
             self.ready_tokens
                 .retain(|token| self.client_handshakes.contains_key(token));
         }

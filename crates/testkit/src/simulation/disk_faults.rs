@@ -109,7 +109,10 @@ impl Simulation {
         let mut files = self.machines[machine_id]
             .disk
             .list_files(Path::new(directory));
-        files.retain(|&(_, length)| length > 0);
+        // A replica exits with an I/O error if a file disappears while it is being written.
+        files.retain(|(path, length)| {
+            *length > 0 && (damage != Damage::Remove || path.extension() != Some("partial".as_ref()))
+        });
         if !files.is_empty() {
             let (path, length) = self.random.draw_item(&files);
             let bit_index = self.random.draw_number(0..8 * length);

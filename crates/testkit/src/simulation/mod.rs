@@ -157,6 +157,11 @@ impl Simulation {
         self.now
     }
 
+    /// Returns the settings that the cluster was started with.
+    pub fn get_settings(&self) -> &Settings {
+        &self.settings
+    }
+
     /// Returns the promises that have been broken so far.
     pub fn get_violations(&self) -> &Violations {
         &self.invariants.violations

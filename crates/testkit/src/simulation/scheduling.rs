@@ -19,6 +19,8 @@ const MIN_STEP_LATENCY: Duration = Duration::from_micros(5);
 const PREEMPTION_PROBABILITY: f64 = 0.02;
 /// The latency of a descheduled step, relative to a normal one.
 const PREEMPTION_FACTOR: u32 = 10;
+/// Bounds how long a step that began during a fault lasts beyond the end of the faults.
+const MAX_STEP_LATENCY: Duration = Duration::from_millis(500);
 
 impl Simulation {
     /// Starts the replica on `machine`, unless it is running.
@@ -117,7 +119,7 @@ impl Simulation {
             self.route_output(machine, output);
         }
         if !later_outputs.is_empty() {
-            let latency = self.draw_latency(machine, stage, 0) * PREEMPTION_FACTOR;
+            let latency = (self.draw_latency(machine, stage, 0) * PREEMPTION_FACTOR).min(MAX_STEP_LATENCY);
             let event = Event::StageEnd(address, later_outputs);
             self.events.push_event(self.now + latency, event);
         } else if let Some(thread) = self.find_thread(address) {
@@ -209,7 +211,7 @@ impl Simulation {
         if self.random.draw_bool(PREEMPTION_PROBABILITY) {
             limit *= PREEMPTION_FACTOR;
         }
-        MIN_STEP_LATENCY + self.random.draw_duration(limit)
+        MIN_STEP_LATENCY + self.random.draw_duration(limit.min(MAX_STEP_LATENCY))
     }
 
     /// Ends the process on `machine`. That is a violation unless an injected fault explains `error`.

@@ -91,7 +91,7 @@ impl Settings {
                 prewritten_segment_count: 1,
             },
             history_cache_bytes: 4 << 10,
-            scrub_bytes_per_second: 50_000,
+            scrub_bytes_per_second: 5_000_000,
             removal_delay: Duration::from_millis(500),
             has_archive: false,
             max_link_delay: Duration::from_millis(10),
@@ -138,7 +138,7 @@ impl Settings {
         self.consensus.in_flight_bytes = random.draw_item(&[40 << 10, 1 << 20]);
         self.wal.segment_size = random.draw_item(&[16 << 10, 128 << 10]);
         self.history_cache_bytes = random.draw_item(&[0, 4 << 10, 1 << 20]);
-        self.scrub_bytes_per_second = random.draw_item(&[0, 20_000, 200_000]);
+        self.scrub_bytes_per_second = random.draw_item(&[0, 500_000, 10_000_000]);
         self.removal_delay = Duration::from_millis(random.draw_item(&[100, 2_000]));
         self.has_archive = random.draw_bool(0.5);
     }

@@ -1,0 +1,79 @@
+//! Lying replicas, twins and lying banks.
+
+use std::time::Duration;
+
+use clap::ValueEnum;
+use heronfield_protocol::ReplicaIndex;
+use heronfield_testkit::lies::Lie;
+use heronfield_testkit::simulation::{Crash, Settings};
+
+use crate::scenario::{SECOND, Scenario, start_cluster, start_cluster_with};
+
+#[test]
+fn keep_promises_when_two_leaders_in_a_row_tell_any_lie() {
+    for (seed, &lie) in (0..).zip(Lie::value_variants()) {
+        let mut cluster = start_cluster(seed);
+        for distance in [0, 1] {
+            cluster.set_lie(cluster.get_follower(distance), Some(lie));
+        }
+        cluster.check_commits_resume();
+        cluster.restart_replicas([cluster.get_follower(6)], Crash::PowerLoss);
+        cluster.run_for(SECOND);
+        cluster.verify_promises();
+    }
+}
+
+#[test]
+fn replace_a_slow_or_censoring_leader() {
+    for lie in [Lie::SlowLeader, Lie::Censor] {
+        let mut cluster = start_cluster(1);
+        let leader = cluster.get_leader();
+        cluster.set_lie(leader, Some(lie));
+        let is_replaced = cluster.run_until(2 * SECOND, |cluster| cluster.get_leader() != leader);
+        assert!(is_replaced, "{lie:?}");
+        cluster.verify_promises();
+    }
+}
+
+#[test]
+fn answer_banks_when_the_leader_hides_proposals_and_two_replicas_send_no_replies() {
+    let mut cluster = start_cluster(1);
+    for distance in [0, 6] {
+        cluster.set_lie(cluster.get_follower(distance), Some(Lie::HideProposals));
+    }
+    let victims = [1, 2].map(|distance| cluster.get_follower(distance));
+    cluster.run_for(2 * SECOND);
+    let height = cluster.require_status(cluster.get_follower(3)).height;
+    cluster.wait_until(|cluster| {
+        victims
+            .iter()
+            .all(|&machine| cluster.require_status(machine).executed_height >= height)
+    });
+    cluster.verify_promises();
+}
+
+#[test]
+fn keep_promises_when_two_leaders_have_twins() {
+    for seed in 0..4 {
+        let mut settings = Settings::new(7);
+        settings.twins = vec![ReplicaIndex(1), ReplicaIndex(2)];
+        let mut cluster = start_cluster_with(settings, seed);
+        for _ in 0..10 {
+            cluster.reassign_twins();
+            cluster.run_for(Duration::from_millis(200));
+        }
+        cluster.verify_promises();
+    }
+}
+
+#[test]
+fn keep_the_view_despite_a_lying_bank() {
+    let mut settings = Settings::new(7);
+    settings.has_lying_bank = true;
+    let mut cluster = start_cluster_with(settings, 1);
+    let view = cluster.get_view();
+    cluster.run_for(15 * SECOND);
+    cluster.verify_promises();
+    assert_eq!(cluster.get_view(), view);
+    assert!(cluster.count_path("request_forward") > 0);
+}

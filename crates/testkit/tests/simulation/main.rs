@@ -1,0 +1,11 @@
+//! Random seeds and scripted scenarios on the simulator.
+//!
+//! Every scenario runs under load with the per-step invariants, and ends with the history check.
+
+mod byzantine;
+mod liveness;
+mod power_loss;
+mod scenario;
+mod seeds;
+mod state_recovery;
+mod voting_record;

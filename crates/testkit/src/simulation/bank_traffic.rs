@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use heronfield_client::session::{Action, Input};
-use heronfield_protocol::{ReplicaIndex, Request};
+use heronfield_protocol::{BankId, ReplicaIndex, Request};
 
-use super::bank::read_bank_clocks;
+use super::bank::{get_bank_id, read_bank_clocks};
 use super::network::{Frame, Packet};
 use super::{Event, NodeId, Simulation};
 
@@ -31,9 +31,12 @@ impl Simulation {
                 .push_event(self.now, Event::BankCall(bank_index));
         }
         if self.settings.has_lying_bank {
-            self.network.start_node(self.get_lying_bank_node());
             self.events.push_event(self.now, Event::LyingBankCall);
         }
+        if self.settings.has_settlement_bank {
+            self.events.push_event(self.now, Event::SettlementBankCall);
+        }
+        self.network.start_node(self.get_extra_bank_node());
     }
 
     pub(super) fn submit_random_calls(&mut self, bank_index: usize) {
@@ -86,7 +89,12 @@ impl Simulation {
         for action in actions {
             match action {
                 Action::Send(replica, request) => {
-                    self.send_request(self.get_bank_node(bank_index), replica, &request);
+                    self.send_request(
+                        self.get_bank_node(bank_index),
+                        get_bank_id(bank_index),
+                        replica,
+                        &request,
+                    );
                 }
                 Action::Complete(completion) => {
                     self.banks[bank_index].record_completion(completion, self.now);
@@ -105,14 +113,36 @@ impl Simulation {
         let probability = self.random.draw_item(&[0.2, 0.5, 0.8, 1.0]);
         for replica in self.keys.committee.list_replicas() {
             if self.random.draw_bool(probability) {
-                self.send_request(self.get_lying_bank_node(), replica, &request);
+                let bank_id = get_bank_id(self.banks.len());
+                self.send_request(self.get_extra_bank_node(), bank_id, replica, &request);
             }
         }
     }
 
-    fn send_request(&mut self, sender: NodeId, replica: ReplicaIndex, request: &Request) {
+    pub(super) fn send_settlement_request(&mut self) {
+        let next_time = self.now + self.random.draw_duration(2 * self.settings.call_interval);
+        self.events.push_event(next_time, Event::SettlementBankCall);
+        if !self.is_load_enabled {
+            return;
+        }
+        let request = self
+            .settlement_bank
+            .draw_request(&self.keys, self.now, &mut self.random);
+        let bank_id = request.get_header().bank_id;
+        for replica in self.keys.committee.list_replicas() {
+            self.send_request(self.get_extra_bank_node(), bank_id, replica, &request);
+        }
+    }
+
+    fn send_request(
+        &mut self,
+        sender: NodeId,
+        bank_id: BankId,
+        replica: ReplicaIndex,
+        request: &Request,
+    ) {
         for machine in self.list_machines_of(replica) {
-            let frame = Frame::Request(request.as_bytes().to_vec());
+            let frame = Frame::Request(bank_id, request.as_bytes().to_vec());
             self.network
                 .send_frame(sender, machine, frame, Duration::ZERO);
         }

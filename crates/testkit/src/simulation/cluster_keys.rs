@@ -26,7 +26,8 @@ pub struct ClusterKeys {
     pub genesis: Genesis,
     pub committee: Committee,
     pub consensus_keys: Vec<SigningKey>,
-    /// The honest banks' keys, and last the lying bank's.
+    pub operator_keys: Vec<SigningKey>,
+    /// The honest banks' keys, then the lying bank's and the settlement bank's.
     pub bank_keys: Vec<SigningKey>,
 }
 
@@ -34,12 +35,16 @@ impl ClusterKeys {
     /// Draws the keys. Also returns a disk that holds only the opening state.
     pub fn create_cluster(settings: &Settings, random: &mut Random) -> (Self, DiskSnapshot) {
         let consensus_keys = draw_keys(settings.replica_count, random);
-        let bank_keys = draw_keys(settings.bank_count + 1, random);
-        let replicas = consensus_keys.iter().map(|key| GenesisReplica {
-            consensus_key: key.get_public_key(),
-            tls_key: PublicKey(random.draw_bytes()),
-            operator_key: PublicKey(random.draw_bytes()),
-        });
+        let operator_keys = draw_keys(settings.replica_count, random);
+        let bank_keys = draw_keys(settings.bank_count + 2, random);
+        let replicas = consensus_keys
+            .iter()
+            .zip(&operator_keys)
+            .map(|(key, operator_key)| GenesisReplica {
+                consensus_key: key.get_public_key(),
+                tls_key: PublicKey(random.draw_bytes()),
+                operator_key: operator_key.get_public_key(),
+            });
         let banks = bank_keys
             .iter()
             .enumerate()
@@ -63,6 +68,7 @@ impl ClusterKeys {
             committee: genesis.build_committee(),
             genesis,
             consensus_keys,
+            operator_keys,
             bank_keys,
         };
         (keys, disk.take_snapshot())
@@ -78,7 +84,7 @@ impl ClusterKeys {
 
 /// Returns the accounts of all banks. The third account of each bank has a second currency.
 pub fn list_opening_accounts(settings: &Settings) -> impl Iterator<Item = OpeningAccount> {
-    (0..=settings.bank_count).flat_map(move |bank_index| {
+    (0..settings.bank_count + 2).flat_map(move |bank_index| {
         (0..settings.accounts_per_bank).map(move |account_index| OpeningAccount {
             account_id: settings.get_account_id(bank_index, account_index),
             bank_id: get_bank_id(bank_index).0,

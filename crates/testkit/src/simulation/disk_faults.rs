@@ -111,7 +111,8 @@ impl Simulation {
             .list_files(Path::new(directory));
         // A replica exits with an I/O error if a file disappears while it is being written.
         files.retain(|(path, length)| {
-            *length > 0 && (damage != Damage::Remove || path.extension() != Some("partial".as_ref()))
+            *length > 0
+                && (damage != Damage::Remove || path.extension() != Some("partial".as_ref()))
         });
         if !files.is_empty() {
             let (path, length) = self.random.draw_item(&files);

@@ -25,6 +25,7 @@ mod routing;
 mod schedule;
 mod scheduling;
 mod settings;
+mod settlement_bank;
 mod verification;
 
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -47,6 +48,7 @@ use self::network::{Channel, Network};
 use self::process::{Stage, StageOutput};
 use self::random::Random;
 pub use self::settings::Settings;
+use self::settlement_bank::SettlementBank;
 use crate::check::Violations;
 
 /// Decides whether a message from a sender to a receiver is sent.
@@ -70,6 +72,7 @@ enum Event {
     /// The deadline of the bank's session has come.
     BankTick(usize),
     LyingBankCall,
+    SettlementBankCall,
 }
 
 /// A simulated cluster with its banks.
@@ -83,6 +86,7 @@ pub struct Simulation {
     machines: Vec<Machine>,
     banks: Vec<Bank>,
     lying_bank: LyingBank,
+    settlement_bank: SettlementBank,
     is_load_enabled: bool,
     message_filter: Option<MessageFilter>,
     invariants: Invariants,
@@ -106,6 +110,7 @@ impl Simulation {
             network: Network::new(random.draw_seed()),
             banks: banks.collect(),
             lying_bank: LyingBank::new(&settings, &keys),
+            settlement_bank: SettlementBank::new(&settings, &keys),
             is_load_enabled: true,
             message_filter: None,
             invariants: Invariants::new(&keys.committee, &machines),
@@ -215,6 +220,7 @@ impl Simulation {
             Event::BankCall(bank_index) => self.submit_random_calls(bank_index),
             Event::BankTick(bank_index) => self.tick_bank(bank_index),
             Event::LyingBankCall => self.send_lying_request(),
+            Event::SettlementBankCall => self.send_settlement_request(),
         }
     }
 
@@ -223,7 +229,7 @@ impl Simulation {
         let machine_count = self.machines.len();
         self.network.jitter = self.settings.jitter;
         for first in 0..machine_count {
-            for second in first + 1..=self.get_lying_bank_node() {
+            for second in first + 1..=self.get_extra_bank_node() {
                 let max_delay = self.settings.max_link_delay;
                 let delay = max_delay / 4 + self.random.draw_duration(max_delay * 3 / 4);
                 let channels: &[Channel] = match self.machines.get(second) {
@@ -251,7 +257,8 @@ impl Simulation {
         self.machines.len() + bank_index
     }
 
-    fn get_lying_bank_node(&self) -> NodeId {
+    /// Returns the node of the lying bank, the settlement bank and the operators. It is the last.
+    fn get_extra_bank_node(&self) -> NodeId {
         self.get_bank_node(self.banks.len())
     }
 }

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use heronfield_protocol::{BankMessage, PeerMessage};
+use heronfield_protocol::{BankId, BankMessage, PeerMessage};
 
 use super::event_queue::EventQueue;
 use super::random::Random;
@@ -33,7 +33,8 @@ pub enum Channel {
 pub enum Frame {
     Peer(PeerMessage),
     Transfer(Vec<u8>),
-    Request(Vec<u8>),
+    /// A request, with the bank that the connection has authenticated.
+    Request(BankId, Vec<u8>),
     Reply(BankMessage),
 }
 
@@ -42,7 +43,7 @@ impl Frame {
         match self {
             Self::Peer(_) => Channel::Consensus,
             Self::Transfer(_) => Channel::Transfer,
-            Self::Request(_) | Self::Reply(_) => Channel::Bank,
+            Self::Request(..) | Self::Reply(_) => Channel::Bank,
         }
     }
 }

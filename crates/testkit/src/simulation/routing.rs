@@ -38,12 +38,12 @@ impl Simulation {
         if let Some(bank_index) = route.receiver.checked_sub(self.machines.len()) {
             return self.deliver_to_bank(bank_index, route.sender, packet);
         }
-        let Some(bank_index) = route.sender.checked_sub(self.machines.len()) else {
+        if route.sender < self.machines.len() {
             return self.deliver_from_peer(route, packet);
-        };
-        let (machine, bank_id) = (route.receiver, get_bank_id(bank_index));
+        }
+        let machine = route.receiver;
         let liar = self.machines[machine].liar.as_ref();
-        if let Packet::Frame(Frame::Request(frame)) = packet
+        if let Packet::Frame(Frame::Request(bank_id, frame)) = packet
             && liar.is_none_or(|liar| liar.accepts_bank(bank_id))
         {
             self.queue_input(machine, Stage::Admission, |process| {
@@ -189,8 +189,8 @@ impl Simulation {
 
     fn send_to_banks(&mut self, machine: NodeId, messages: Vec<AddressedMessage>) {
         for addressed in messages {
-            match addressed.message {
-                BankMessage::Reply(_) => self.invariants.check_reply(machine),
+            match &addressed.message {
+                BankMessage::Reply(reply) => self.invariants.check_reply(machine, reply),
                 BankMessage::Refusal {
                     reason: RefusalReason::NotReady,
                     ..
@@ -249,7 +249,7 @@ impl Simulation {
                     self.queue_state_input(machine, stage_id, input);
                 }
             }
-            Frame::Request(_) | Frame::Reply(_) => unreachable!("only bank links carry these"),
+            Frame::Request(..) | Frame::Reply(_) => unreachable!("only bank links carry these"),
         }
     }
 

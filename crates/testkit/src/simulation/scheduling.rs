@@ -119,7 +119,8 @@ impl Simulation {
             self.route_output(machine, output);
         }
         if !later_outputs.is_empty() {
-            let latency = (self.draw_latency(machine, stage, 0) * PREEMPTION_FACTOR).min(MAX_STEP_LATENCY);
+            let latency =
+                (self.draw_latency(machine, stage, 0) * PREEMPTION_FACTOR).min(MAX_STEP_LATENCY);
             let event = Event::StageEnd(address, later_outputs);
             self.events.push_event(self.now + latency, event);
         } else if let Some(thread) = self.find_thread(address) {

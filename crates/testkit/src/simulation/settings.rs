@@ -21,6 +21,8 @@ pub struct Settings {
     pub bank_count: usize,
     /// Whether one more bank sends invalid, partial and replayed requests.
     pub has_lying_bank: bool,
+    /// Whether one more bank and the operators send every other kind of operation.
+    pub has_settlement_bank: bool,
     /// The number of accounts of each bank.
     pub accounts_per_bank: u64,
     /// The mean time between two submissions of one bank.
@@ -61,6 +63,7 @@ impl Settings {
             twins: Vec::new(),
             bank_count: 3,
             has_lying_bank: false,
+            has_settlement_bank: true,
             accounts_per_bank: 4,
             call_interval: Duration::from_millis(60),
             max_calls_per_submission: 12,
@@ -114,6 +117,7 @@ impl Settings {
     fn draw_workload(&mut self, random: &mut Random) {
         self.bank_count = random.draw_item(&[2, 3]);
         self.has_lying_bank = random.draw_bool(0.3);
+        self.has_settlement_bank = random.draw_bool(0.5);
         self.accounts_per_bank = random.draw_item(&[3, 4, 20, 300]);
         self.call_interval = Duration::from_millis(random.draw_item(&[50, 150, 150, 1_000]));
         self.max_calls_per_submission = random.draw_item(&[1, 12, 40]);
@@ -140,12 +144,15 @@ impl Settings {
         self.history_cache_bytes = random.draw_item(&[0, 4 << 10, 1 << 20]);
         self.scrub_bytes_per_second = random.draw_item(&[0, 500_000, 10_000_000]);
         self.removal_delay = Duration::from_millis(random.draw_item(&[100, 2_000]));
+        self.parameters.read_budget_us = random.draw_item(&[50_000, 500_000]);
         self.has_archive = random.draw_bool(0.5);
     }
 
     /// Draws the two sizes below which no state transfer can catch up with the load.
     fn draw_transfer_limits(&mut self, random: &mut Random) {
-        let request_rate = self.bank_count as f64 / self.call_interval.as_secs_f64();
+        let extra_count = usize::from(self.has_lying_bank) + usize::from(self.has_settlement_bank);
+        let request_rate =
+            (self.bank_count + extra_count) as f64 / self.call_interval.as_secs_f64();
         let call_rate = request_rate * self.max_calls_per_submission.div_ceil(2) as f64;
         // A transfer fetches a bounded number of segments per round trip.
         let mut segment_sizes = vec![4, 16, 64, 256];

@@ -113,6 +113,7 @@ impl Simulation {
         let honest_calls = self.banks.iter().flat_map(|bank| &bank.calls);
         honest_calls
             .chain(&self.lying_bank.calls)
+            .chain(&self.settlement_bank.calls)
             .for_each(|call| checker.add_call(call));
         // `check_commits_resume` checks liveness, because it knows when the faults ended.
         let report = checker.finish(&LivenessOptions {

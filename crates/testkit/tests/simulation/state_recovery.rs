@@ -124,7 +124,12 @@ fn certify_and_prune_nothing_when_three_replicas_diverge() {
         ),
         before
     );
-    assert!(!cluster.require_status(6).alarms.is_empty());
+    assert!(
+        cluster
+            .require_status(6)
+            .alarms
+            .contains_key("checkpoint_stalled")
+    );
 }
 
 #[test]

@@ -1,0 +1,165 @@
+//! What a replica may execute, answer and discard: agreement, P4 and P6.
+
+use heronfield_protocol::outcome::decode_outcomes;
+use heronfield_protocol::{
+    Checkpoint, Commit, CommittedBlock, Compact, Digest, Height, Operation, ReplicaIndex,
+    ReplicaStatus, Reply, ResultCode, SignedStatement, StateEvent, Statement,
+};
+
+use super::{Invariants, NodeId};
+use crate::check::ViolationKind;
+
+impl Invariants {
+    /// Checks P4 when the readiness of `machine` changes.
+    pub fn check_readiness(&mut self, machine: NodeId, status: &ReplicaStatus) {
+        if !status.is_ready {
+            return;
+        }
+        self.machines[machine].process.has_been_ready = true;
+        let checkpoint = status.stable_checkpoint;
+        if checkpoint.is_none_or(|checkpoint| !self.is_stable(&checkpoint)) {
+            let message = format!("became ready at {checkpoint:?}, which is not stable");
+            self.add_violation(ViolationKind::AnswerBeforeReady, machine, message);
+        }
+    }
+
+    /// Checks P4 for a reply to a bank, and that all machines send the same one for one execution.
+    pub fn check_reply(&mut self, machine: NodeId, reply: &Reply) {
+        let facts = &self.machines[machine];
+        if !facts.process.has_been_ready || !facts.process.is_state_certified {
+            let message = "replied to a bank before its state matched a stable checkpoint";
+            return self.add_violation(ViolationKind::AnswerBeforeReady, machine, message);
+        }
+        let request = self
+            .executed_requests
+            .entry(reply.request_digest)
+            .or_default();
+        let payload = Digest::compute("reply", &reply.payload);
+        // Replicas differ in how much of the archive they keep.
+        let is_archive_missing = request.is_query
+            && decode_outcomes(&reply.payload, 1)
+                .is_ok_and(|outcomes| outcomes[0].result == ResultCode::TooOld);
+        if !facts.has_diverged
+            && !is_archive_missing
+            && request.reply_payloads.insert(payload)
+            && request.reply_payloads.len() > request.execution_count
+        {
+            let message = format!("sent {reply:?}, which differs from other replies: {request:?}");
+            self.add_violation(ViolationKind::Disagreement, machine, message);
+        }
+    }
+
+    /// Checks P6.
+    pub fn check_truncation(&mut self, machine: NodeId, height: Height) {
+        let stable = self.stable_checkpoints.values().next_back();
+        if stable.is_none_or(|stable| stable.block.height < height) {
+            let message = format!("truncates the WAL to height {height}; stable is {stable:?}");
+            self.add_violation(ViolationKind::TruncationBeforeStable, machine, message);
+        }
+    }
+
+    /// Checks that `committed` is committed, and that all machines execute it at its height.
+    pub fn check_execution(&mut self, machine: NodeId, committed: &CommittedBlock) {
+        let block = committed.block.get_ref();
+        if !self.executed_blocks.contains_key(&block.height) {
+            for request in &committed.requests {
+                let facts = self
+                    .executed_requests
+                    .entry(request.get_digest())
+                    .or_default();
+                facts.execution_count += 1;
+                facts.is_query = matches!(
+                    Operation::decode(&mut request.get_payload()),
+                    Ok(Operation::Query(_))
+                );
+            }
+        }
+        let expected_digest = *self
+            .executed_blocks
+            .entry(block.height)
+            .or_insert(block.digest);
+        let parent_digest = self.executed_blocks.get(&Height(block.height.0 - 1));
+        let request_digests = committed
+            .requests
+            .iter()
+            .map(|request| request.get_digest());
+        let problem = if block.height > self.committed_height {
+            "which has no commit quorum"
+        } else if block.digest != expected_digest {
+            "which differs from the block that another machine executed"
+        } else if parent_digest.is_some_and(|&digest| digest != committed.block.parent_digest) {
+            "which does not extend the executed chain"
+        } else if !request_digests.eq(committed.block.request_digests.iter().copied()) {
+            "with requests that it does not name"
+        } else {
+            return;
+        };
+        let message = format!("executes {block:?}, {problem}");
+        self.add_violation(ViolationKind::Disagreement, machine, message);
+    }
+
+    /// Checks that machines compute equal checkpoints, and rely only on stable ones.
+    pub fn check_state_event(&mut self, machine: NodeId, event: &StateEvent) {
+        let facts = &mut self.machines[machine];
+        let certified_checkpoint = match event {
+            StateEvent::CheckpointReady(checkpoint) if !facts.has_diverged => {
+                return self.check_computed_checkpoint(machine, checkpoint);
+            }
+            StateEvent::Loaded {
+                checkpoint,
+                certificate,
+                ..
+            } => {
+                facts.has_diverged = false;
+                certificate.as_ref().map(|_| checkpoint)
+            }
+            StateEvent::Matched(checkpoint) => Some(checkpoint),
+            StateEvent::Unavailable => None,
+            _ => return,
+        };
+        facts.process.is_state_certified = certified_checkpoint.is_some();
+        if let Some(checkpoint) = certified_checkpoint.filter(|&found| !self.is_stable(found)) {
+            let message = format!("treats {checkpoint:?} as stable without q votes");
+            self.add_violation(ViolationKind::AnswerBeforeReady, machine, message);
+        }
+    }
+
+    fn check_computed_checkpoint(&mut self, machine: NodeId, checkpoint: &Checkpoint) {
+        let checkpoints = &mut self.computed_checkpoints;
+        let expected = *checkpoints.entry(checkpoint.number).or_insert(*checkpoint);
+        if *checkpoint != expected {
+            let message = format!("computed {checkpoint:?}; another machine, {expected:?}");
+            self.add_violation(ViolationKind::Disagreement, machine, message);
+        }
+    }
+
+    pub(super) fn count_vote(&mut self, statement: &SignedStatement) {
+        match statement {
+            SignedStatement::Commit(vote) => self.count_commit_vote(vote.statement, vote.signer),
+            SignedStatement::Checkpoint(vote) => {
+                let checkpoint = vote.statement;
+                let digest = Digest::compute_encoded(Checkpoint::DOMAIN, &checkpoint);
+                let voters = self.checkpoint_voters.entry((checkpoint.number, digest));
+                let voters = voters.or_default();
+                if voters.insert(vote.signer) && voters.len() == self.quorum_size {
+                    self.stable_checkpoints
+                        .insert(checkpoint.number, checkpoint);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn count_commit_vote(&mut self, Commit(block): Commit, signer: ReplicaIndex) {
+        let liars = self.machines.iter().filter(|facts| facts.is_byzantine);
+        let voters = self.commit_voters.entry(block.digest).or_default();
+        voters.extend(liars.map(|facts| facts.index).chain([signer]));
+        if voters.len() >= self.quorum_size {
+            self.committed_height = self.committed_height.max(block.height);
+        }
+    }
+
+    fn is_stable(&self, checkpoint: &Checkpoint) -> bool {
+        self.stable_checkpoints.get(&checkpoint.number) == Some(checkpoint)
+    }
+}

@@ -6,7 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use heronfield_protocol::outcome::{Detail, decode_outcomes, encode_outcomes};
 use heronfield_protocol::peer_message::LatestCertificates;
 use heronfield_protocol::request::MAX_REQUEST_OPERATIONS;
-use heronfield_protocol::{Height, PeerMessage, Reply, Request, ResultCode, decode, encode};
+use heronfield_protocol::{
+    Height, PeerMessage, ReplicaIndex, Reply, Request, ResultCode, decode, encode,
+};
 use heronfield_state::TransferMessage;
 use rand::{Rng, RngExt};
 
@@ -68,6 +70,22 @@ fn invalidate_signature(request: &Request) -> Request {
 }
 
 impl Liar {
+    /// Breaks the signature of a commit or checkpoint vote, or withholds the vote from `receiver`.
+    pub(super) fn invalidate_vote(
+        &self,
+        receiver: ReplicaIndex,
+        mut message: PeerMessage,
+    ) -> Option<PeerMessage> {
+        let signature = match &mut message {
+            PeerMessage::Commit(vote) => &mut vote.signature,
+            PeerMessage::Checkpoint(vote) => &mut vote.signature,
+            _ => return Some(message),
+        };
+        signature.0[0] ^= 1;
+        // Colluding liars choose the same receivers, so that only those see a quorum.
+        Some(message).filter(|_| receiver.0.is_multiple_of(2))
+    }
+
     /// Falsifies what a peer uses to catch up by blocks.
     pub(super) fn corrupt_served_data(&mut self, mut message: PeerMessage) -> Option<PeerMessage> {
         match &mut message {

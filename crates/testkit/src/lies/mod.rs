@@ -64,6 +64,8 @@ pub enum Lie {
     InvalidProposal,
     /// Sends old messages again, its own and its peers'.
     Replay,
+    /// Sends its commit and checkpoint votes with invalid signatures, and to only some peers.
+    InvalidSignatures,
     /// Changes random bytes of its messages.
     Corrupt,
 }
@@ -226,6 +228,9 @@ impl Liar {
             (Lie::InvalidProposal, message) => vec![self.fork_message(ForkKind::Invalid, message)],
             (Lie::BadState, message) => Vec::from_iter(self.corrupt_served_data(message)),
             (Lie::UnderstateHandshake, message) => self.understate_handshake(message),
+            (Lie::InvalidSignatures, message) => {
+                Vec::from_iter(self.invalidate_vote(receiver, message))
+            }
             (Lie::Flood, message) => self.add_flood_messages(message),
             (Lie::Replay, message) => self.add_old_message(message),
             (Lie::Corrupt, message) if self.random.random_bool(0.3) => {

@@ -1,8 +1,9 @@
 //! Injects random faults within the assumptions of the promises.
 //!
 //! Any number of replicas may crash, pause or be cut off. At most f may be *faulty* at one time:
-//! Byzantine, diverged, or not yet recovered from a lost, rolled-back or damaged disk. Each seed
-//! enables a random subset of the kinds of fault, so that rare combinations get whole runs.
+//! Byzantine, diverged, with a broken clock, or not yet recovered from a lost, rolled-back or damaged
+//! disk. Each seed enables a random subset of the kinds of fault, so that rare combinations get
+//! whole runs.
 
 use std::time::Duration;
 
@@ -35,6 +36,7 @@ enum Fault {
     DropMessages,
     DelayPackets,
     SkewClock,
+    BreakClock,
     SlowDisk,
     SlowStage,
     FailSync,
@@ -55,6 +57,7 @@ enum Undo {
     HealAllCuts,
     RemoveFilter,
     RestoreJitter,
+    RestoreClock(NodeId),
     RestoreSyncLatency(NodeId, Duration),
     RestoreStageLatency(NodeId, usize),
     RestoreDisk(NodeId),
@@ -177,6 +180,13 @@ impl FaultSchedule {
             Fault::SkewClock => {
                 let offset_us = self.random.draw_number(0..2 * MAX_CLOCK_OFFSET_US);
                 simulation.set_clock_offset(machine, offset_us as i64 - MAX_CLOCK_OFFSET_US as i64);
+            }
+            Fault::BreakClock if simulation.can_become_faulty(machine) => {
+                let offset_us = self
+                    .random
+                    .draw_item(&[9_000_000, 20_000_000, 3_600_000_000]);
+                simulation.set_clock_offset(machine, offset_us * self.random.draw_item(&[-1, 1]));
+                return Some(Undo::RestoreClock(machine));
             }
             Fault::SlowStage => {
                 let latencies = &mut simulation.machines[machine].stage_latencies;
@@ -318,6 +328,7 @@ impl FaultSchedule {
             }
             Undo::Resume(machine) => simulation.resume_replica(machine),
             Undo::HealAllCuts => simulation.heal_cuts(|_, _| true),
+            Undo::RestoreClock(machine) => simulation.set_clock_offset(machine, 0),
             Undo::RemoveFilter => simulation.set_message_filter(None),
             Undo::RestoreJitter => simulation.network.jitter = simulation.settings.jitter,
             Undo::RestoreSyncLatency(machine, latency) => {
@@ -374,6 +385,7 @@ impl Simulation {
     fn is_faulty(&self, machine_id: NodeId) -> bool {
         let machine = &self.machines[machine_id];
         machine.is_byzantine
+            || machine.clock_offset_us.unsigned_abs() > MAX_CLOCK_OFFSET_US
             || machine.should_diverge
             || machine.state_damage_process_number.is_some()
             || self.invariants.is_recovering_from_fault(machine_id)

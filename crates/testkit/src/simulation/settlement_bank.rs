@@ -12,7 +12,7 @@ use heronfield_protocol::operation::{
 };
 use heronfield_protocol::{
     AccountId, Amount, BankId, Command, Currency, Operation, OperationId, Reference, Request,
-    RequestHeader, SigningKey, Timestamp, Transfer,
+    RequestHeader, Route, SigningKey, Timestamp, Transfer,
 };
 
 use super::bank::{SESSION_ID, draw_id, get_bank_id, read_bank_clocks};
@@ -70,6 +70,7 @@ impl SettlementBank {
             bank_id,
             public_key: key.get_public_key(),
             session_id: SESSION_ID,
+            route: Route::BROADCAST,
             nonce: random.draw_seed(),
             expires_at: read_bank_clocks(now).wall.saturating_add(REQUEST_LIFETIME),
             operation_count: operations.len() as u16,

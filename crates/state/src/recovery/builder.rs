@@ -3,7 +3,7 @@
 //! The steps are the same for an intact, an old, a damaged and an empty disk:
 //!
 //! 1. Get the roots of the sealed segments.
-//! 2. Get one of the target's two base images, unless the tables in memory can reach the next one.
+//! 2. Get one of the target's two base images, unless the tables in memory are close enough.
 //! 3. Verify or fetch each segment in a sliding window, and replay it.
 //! 4. Compare the root of the tables, and store the certificate.
 //!
@@ -12,7 +12,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use heronfield_protocol::StateSummary;
+use heronfield_protocol::{ImageRef, StateSummary};
 use heronfield_storage::IoError;
 
 use super::Resources;
@@ -46,8 +46,8 @@ pub struct StateBuilder {
     pub target: Arc<CertifiedState>,
     pub replay: Option<Replay>,
     has_roots: bool,
-    /// Which of the target's images to fetch.
-    image_choice: usize,
+    /// Each time that peers lack an image, the other one is tried.
+    unavailable_image_count: usize,
     /// Verified segments that wait for the replay, by number.
     verified: BTreeMap<u64, Segment>,
     /// The target's open segment, once it is replayed.
@@ -65,7 +65,7 @@ impl StateBuilder {
             target: Arc::clone(&target),
             replay,
             has_roots: false,
-            image_choice: 0,
+            unavailable_image_count: 0,
             verified: BTreeMap::new(),
             open_segment: None,
         };
@@ -98,7 +98,7 @@ impl StateBuilder {
 
     /// Makes the next image download try the other image.
     pub fn switch_image(&mut self, resources: &mut Resources) {
-        self.image_choice ^= 1;
+        self.unavailable_image_count += 1;
         resources.downloads.cancel_image();
     }
 
@@ -111,8 +111,9 @@ impl StateBuilder {
         if !self.has_roots {
             return Ok(self.finish_roots(resources, actions));
         }
-        if self.needs_image(&resources.context) {
-            return Ok(self.obtain_image(resources, actions)?);
+        let images = self.list_useful_images(&resources.context);
+        if !images.is_empty() {
+            return Ok(self.obtain_image(resources, &images, actions)?);
         }
         resources.downloads.cancel_image();
         let record_count = self.target.summary.record_count;
@@ -166,18 +167,28 @@ impl StateBuilder {
             .remove_segments(|number| number >= certified_count);
     }
 
-    fn needs_image(&self, context: &Context) -> bool {
-        let images = &self.target.summary.images;
-        self.replay.as_ref().is_none_or(|replay| {
-            !context.has_any_image(images)
-                && replay.new_image.is_none()
-                && replay.tables.get_record_count() >= images[0].record_count
-        })
+    /// Returns the images of which one is to be loaded before the segments, the best first.
+    fn list_useful_images(&self, context: &Context) -> Vec<ImageRef> {
+        let images = self.target.summary.images;
+        let Some(replay) = &self.replay else {
+            return images.to_vec();
+        };
+        let can_cut_image =
+            replay.new_image.is_some() || replay.tables.get_record_count() < images[0].record_count;
+        if !can_cut_image && !context.has_any_image(&images) {
+            return images.to_vec();
+        }
+        // A load from disk never skips ahead, because it must not depend on peers.
+        let should_skip = replay.is_from_execution
+            && self.unavailable_image_count == 0
+            && replay.is_far_behind(images[0]);
+        Vec::from_iter(should_skip.then_some(images[0]))
     }
 
     fn obtain_image(
         &mut self,
         resources: &mut Resources,
+        images: &[ImageRef],
         actions: &mut Vec<StateAction>,
     ) -> Result<Step, IoError> {
         let (context, downloads) = (&*resources.context, &mut resources.downloads);
@@ -189,17 +200,21 @@ impl StateBuilder {
             return Ok(Step::Blocked);
         }
         let summary = &self.target.summary;
-        for image in summary.images {
+        for &image in images {
             if let Some((layout, file)) = open_image(&context.directory, context.geometry, image)?
                 && let Some(tables) = import_tables(&layout, &*file, context.get_hash_seed())
             {
                 context.publish_image(layout);
-                (self.replay).get_or_insert_with(|| Replay::from_image(context, tables, summary));
+                match &mut self.replay {
+                    None => self.replay = Some(Replay::from_image(context, tables, summary)),
+                    Some(replay) if replay.is_far_behind(image) => replay.tables = tables,
+                    Some(_) => {}
+                }
                 return Ok(Step::Advanced);
             }
             context.images.write().remove(&image);
         }
-        downloads.start_image(summary.images[self.image_choice]);
+        downloads.start_image(images[self.unavailable_image_count % images.len()]);
         Ok(Step::Blocked)
     }
 

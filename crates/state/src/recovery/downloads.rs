@@ -8,16 +8,16 @@ use bytes::Bytes;
 use heronfield_protocol::{Digest, ImageRef, ReplicaIndex};
 use heronfield_storage::IoError;
 
-use super::fetcher::Fetcher;
+use super::fetcher::{Answer, Fetcher};
 use super::image_download::ImageDownload;
 use super::roots_download::RootsDownload;
 use super::segment_download::SegmentDownload;
 use crate::context::Context;
-use crate::history::{Segment, SegmentTarget};
+use crate::history::{Segment, SegmentIndex, SegmentTarget};
 use crate::{StateAction, StateCounter, TransferRequest};
 
-/// Enough to fill the windows of six peers.
-const MAX_OUTSTANDING_REQUESTS: usize = 96;
+/// Enough to fill the windows of six peers while as many answers await verification.
+const MAX_OUTSTANDING_REQUESTS: usize = 192;
 /// Beyond this many bytes of pages in memory, only the oldest segment gets new requests.
 const MAX_BUFFERED_BYTES: usize = 192 << 20;
 
@@ -29,6 +29,7 @@ pub struct Downloads {
     roots: Option<RootsDownload>,
     image: Option<ImageDownload>,
     segments: BTreeMap<u64, SegmentDownload>,
+    unverified: Vec<(Answer, Bytes)>,
     /// Whether a download has started or an answer has arrived since requests were last sent.
     has_changed: bool,
 }
@@ -44,6 +45,7 @@ impl Downloads {
             roots: None,
             image: None,
             segments: BTreeMap::new(),
+            unverified: Vec::new(),
             has_changed: false,
             context,
         }
@@ -132,6 +134,7 @@ impl Downloads {
     pub fn cancel_all(&mut self) {
         self.cancel_image();
         self.cancel_history(u64::MAX);
+        self.unverified.clear();
     }
 
     /// Returns whether any request lacks a valid answer.
@@ -144,20 +147,43 @@ impl Downloads {
         self.fetcher.take_unavailable_request(now)
     }
 
-    /// Verifies a peer's response and adds it to its download.
-    pub fn handle_response(
+    /// Queues a peer's response for [`Self::verify_answers`].
+    pub fn add_response(
         &mut self,
         sender: ReplicaIndex,
         request_id: u64,
         payload: Option<Bytes>,
         now: Duration,
-        actions: &mut Vec<StateAction>,
-    ) -> Result<(), IoError> {
+    ) {
         self.has_changed |= self.is_active();
         let answer = (self.fetcher).accept_response(sender, request_id, payload.is_some(), now);
-        if let Some((answer, payload)) = answer.zip(payload) {
-            let is_valid = self.add_answer(answer.request, &payload)?;
+        self.unverified.extend(answer.zip(payload));
+    }
+
+    /// Verifies the queued answers and adds them to their downloads. Records are hashed in parallel.
+    pub(super) fn verify_answers(
+        &mut self,
+        now: Duration,
+        actions: &mut Vec<StateAction>,
+    ) -> Result<(), IoError> {
+        let geometry = self.context.geometry;
+        let scan_answer = |(answer, payload): (Answer, Bytes)| {
+            let record_count = match answer.request {
+                TransferRequest::Records { record_count, .. } => record_count.into(),
+                _ => 0,
+            };
+            let index = SegmentIndex::scan(geometry, &payload, record_count);
+            (answer, payload, index)
+        };
+        let answers = std::mem::take(&mut self.unverified);
+        for (answer, payload, index) in self.context.map_all(answers, scan_answer) {
+            // The request may have been cancelled, or answered by another peer.
+            if !self.fetcher.is_needed(answer.request) {
+                continue;
+            }
+            let is_valid = self.add_answer(answer.request, &payload, &index)?;
             self.fetcher.report_verdict(answer, is_valid, now);
+            self.has_changed = true;
             if !is_valid {
                 actions.push(StateAction::Count(StateCounter::InvalidAnswer));
             }
@@ -165,7 +191,12 @@ impl Downloads {
         Ok(())
     }
 
-    fn add_answer(&mut self, request: TransferRequest, payload: &Bytes) -> Result<bool, IoError> {
+    fn add_answer(
+        &mut self,
+        request: TransferRequest,
+        payload: &Bytes,
+        index: &SegmentIndex,
+    ) -> Result<bool, IoError> {
         const MESSAGE: &str = "a request is cancelled with its download";
         Ok(match request {
             TransferRequest::Checkpoint => unreachable!("polls bypass the fetcher"),
@@ -175,8 +206,8 @@ impl Downloads {
             TransferRequest::ImageManifest(_) => {
                 (self.image.as_mut().expect(MESSAGE)).add_manifest(&self.context, payload)?
             }
-            TransferRequest::ImageChunk(_, index) => {
-                (self.image.as_mut().expect(MESSAGE)).add_chunk(index as usize, payload)?
+            TransferRequest::ImageChunk(_, chunk) => {
+                (self.image.as_mut().expect(MESSAGE)).add_chunk(chunk as usize, payload)?
             }
             TransferRequest::PageHashes { number, .. } => {
                 (self.segments.get_mut(&number).expect(MESSAGE)).add_page_hashes(payload)
@@ -188,7 +219,7 @@ impl Downloads {
                 let number = self.context.geometry.get_segment_number(first_index);
                 let download = self.segments.get_mut(&number).expect(MESSAGE);
                 let indexes = first_index..first_index + u64::from(record_count);
-                let result = download.add_records(indexes, payload);
+                let result = download.add_records(indexes, payload, index);
                 if let Ok(Some(rest)) = result {
                     self.add_request(rest);
                 }

@@ -116,6 +116,11 @@ impl Fetcher {
         self.queued.retain(|request| !should_cancel(request));
     }
 
+    /// Returns whether `request` lacks a valid answer.
+    pub fn is_needed(&self, request: TransferRequest) -> bool {
+        self.needed.contains_key(&request)
+    }
+
     /// Returns the number of requests without a valid answer.
     pub fn get_request_count(&self) -> usize {
         self.needed.len()

@@ -126,6 +126,7 @@ impl Loader {
         if self.has_just_sent {
             return Ok(None);
         }
+        resources.downloads.verify_answers(now, actions)?;
         let step = match &mut self.builder {
             Some(builder) => builder.advance(resources, actions)?,
             None => Step::Blocked,

@@ -114,6 +114,7 @@ impl Maintenance {
         if let Some(file) = self.scrubber.scrub_next(&self.context, now) {
             self.add_damaged_file(file, actions);
         }
+        resources.downloads.verify_answers(now, actions)?;
         self.repair.advance(resources, &summary, actions)?;
         resources.downloads.send_requests(now, actions);
         (self.disk_monitor).check_space(&self.context, &summary, now, actions)

@@ -10,6 +10,9 @@ use crate::image::NewImage;
 /// A quarter of a segment, so that several threads index even a single one.
 const PIECE_PAGE_COUNT: usize = 1024;
 
+/// Fetching and loading an image takes about as long as applying this many records per account.
+const IMAGE_COST_RECORDS_PER_ACCOUNT: u64 = 4;
+
 /// Why records cannot continue a [`Replay`].
 #[derive(Debug)]
 pub enum ReplayError {
@@ -69,7 +72,9 @@ impl Replay {
         if !(first_index..=summary.record_count).contains(&self.tables.get_record_count()) {
             return false;
         }
-        self.next_index = self.next_index.max(first_index);
+        if self.next_index < first_index {
+            (self.next_index, self.unverified_root) = (first_index, None);
+        }
         if self.next_index <= summary.first_retained_index {
             self.index = create_index(context, summary);
         }
@@ -82,6 +87,12 @@ impl Replay {
             &mut self.new_image,
         );
         true
+    }
+
+    /// Returns whether loading `image` is much less work than applying the records up to it.
+    pub fn is_far_behind(&self, image: ImageRef) -> bool {
+        let distance = (image.record_count).saturating_sub(self.tables.get_record_count());
+        distance > self.tables.get_account_count() * IMAGE_COST_RECORDS_PER_ACCOUNT
     }
 
     /// Consumes `segments`, of which the first holds `next_index` or ends there.

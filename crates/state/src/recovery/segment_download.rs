@@ -87,17 +87,18 @@ impl SegmentDownload {
         Some(build_request(base + start as u64 * page_size..base + end))
     }
 
-    /// Verifies and keeps the answer to a request for the records at `indexes`.
+    /// Verifies and keeps the answer to a request for the records at `indexes`. `index` is the
+    /// scan of at most that many records of `payload`.
     ///
     /// Returns the request for the rest of a partial answer, or an error for an invalid one.
     pub fn add_records(
         &mut self,
         indexes: Range<u64>,
         payload: &Bytes,
+        index: &SegmentIndex,
     ) -> Result<Option<TransferRequest>, InvalidAnswer> {
         let page_size = self.geometry.get_page_size();
         let first_page = (self.geometry.get_record_offset(indexes.start) / page_size) as usize;
-        let index = SegmentIndex::scan(self.geometry, payload, indexes.end - indexes.start);
         let rest = indexes.start + index.get_record_count()..indexes.end;
         if !self.page_hashes[first_page..].starts_with(index.get_page_hashes())
             || index.get_byte_count() != payload.len()

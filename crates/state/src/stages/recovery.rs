@@ -81,8 +81,7 @@ impl RecoveryStage {
         request_id: u64,
         payload: Option<Bytes>,
         now: Duration,
-        actions: &mut Vec<StateAction>,
-    ) -> Result<(), StateError> {
+    ) {
         if let Mode::Loading(loader) = &mut self.mode {
             loader.unblock();
             if let (POLL_REQUEST_ID, Some(payload)) = (request_id, &payload) {
@@ -90,7 +89,7 @@ impl RecoveryStage {
             }
         }
         let downloads = &mut self.resources.downloads;
-        Ok(downloads.handle_response(sender, request_id, payload, now, actions)?)
+        downloads.add_response(sender, request_id, payload, now);
     }
 }
 
@@ -112,7 +111,7 @@ impl StateStage for RecoveryStage {
                         request_id,
                         payload,
                     },
-            } => self.handle_response(sender, request_id, payload, now, actions)?,
+            } => self.handle_response(sender, request_id, payload, now),
             _ => {}
         }
         Ok(())

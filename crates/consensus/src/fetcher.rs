@@ -15,11 +15,14 @@ use crate::peers::Peers;
 const FETCH_TIMEOUT: Duration = Duration::from_millis(100);
 /// The pause before the next attempt after an incomplete answer, or when no peer is live.
 const RETRY_DELAY: Duration = Duration::from_millis(10);
+const MAX_POSTPONEMENT: Duration = Duration::from_millis(100);
 
 /// The state of one fetch.
 #[derive(Debug)]
 pub(crate) struct Fetch {
     due_at: Duration,
+    /// The first attempt cannot be postponed beyond this time.
+    latest_start_at: Duration,
     attempt_count: u64,
     /// The peer whose answer is awaited.
     server: Option<ReplicaIndex>,
@@ -33,6 +36,7 @@ impl Fetch {
     pub(crate) fn new(due_at: Duration, first_server: Option<ReplicaIndex>) -> Self {
         Self {
             due_at,
+            latest_start_at: due_at + MAX_POSTPONEMENT,
             attempt_count: 0,
             server: None,
             asked_peers: Vec::new(),
@@ -42,6 +46,12 @@ impl Fetch {
 
     pub(crate) fn is_due(&self, now: Duration) -> bool {
         now >= self.due_at
+    }
+
+    pub(crate) fn postpone_first_attempt(&mut self, now: Duration) {
+        if self.attempt_count == 0 && self.is_due(now) {
+            self.due_at = self.latest_start_at.min(now + RETRY_DELAY);
+        }
     }
 
     /// Starts the next attempt and returns the peer to ask.

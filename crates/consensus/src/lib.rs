@@ -18,8 +18,10 @@ mod recent_requests;
 mod request_pool;
 mod token_bucket;
 mod validation;
+mod verification;
 mod vote_log;
 
 pub use config::ConsensusConfig;
 pub use engine::{Consensus, ConsensusSetup, Outbox, Participation};
 pub use log_entry::{FullBlock, LogEntry};
+pub use verification::{VerificationJob, VerificationResult};

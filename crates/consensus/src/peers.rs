@@ -31,6 +31,8 @@ pub(crate) struct PeerReport {
 pub(crate) struct Peer {
     pub(crate) report: Option<PeerReport>,
     pub(crate) view_change_budget: TokenBucket,
+    /// The memory of its requests whose signatures are being verified.
+    pub(crate) unverified_bytes: usize,
     is_connected: bool,
     last_heard_at: Duration,
     round_trip: Option<Duration>,
@@ -44,6 +46,7 @@ impl Peer {
         Self {
             report: None,
             view_change_budget: TokenBucket::new(VIEW_CHANGE_COST * 4),
+            unverified_bytes: 0,
             is_connected: false,
             last_heard_at: Duration::ZERO,
             round_trip: None,

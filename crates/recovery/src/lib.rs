@@ -9,7 +9,7 @@ mod handshake;
 mod ordering_stage;
 mod wal_stage;
 
-pub use heronfield_consensus::ConsensusConfig;
+pub use heronfield_consensus::{ConsensusConfig, VerificationJob, VerificationResult};
 pub use ordering_stage::{OrderingAction, OrderingInput, OrderingSetup, OrderingStage};
 pub use wal_stage::{
     Persisted, RecoveredLog, WalCommand, WalStage, WalStageError, create_voting_record,

@@ -8,7 +8,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use heronfield_consensus::{Consensus, ConsensusConfig, ConsensusSetup, Participation};
+use heronfield_consensus::{
+    Consensus, ConsensusConfig, ConsensusSetup, Participation, VerificationJob, VerificationResult,
+};
 use heronfield_protocol::bank_message::AddressedMessage;
 use heronfield_protocol::status::{Phase, RecoveryProgress};
 use heronfield_protocol::{
@@ -57,6 +59,8 @@ pub enum OrderingInput {
     PeerDisconnected(ReplicaIndex),
     /// The WAL stage has synced earlier commands.
     Persisted(Persisted),
+    /// The result of an [`OrderingAction::Verify`].
+    Verified(VerificationResult),
     /// An event from the state stages.
     State(StateEvent),
     /// The operator has asked the replica to stop.
@@ -77,6 +81,8 @@ pub enum OrderingAction {
     Broadcast(PeerMessage),
     /// Send refusals to banks.
     Refuse(Vec<AddressedMessage>),
+    /// Run a job on another thread, and return its result as [`OrderingInput::Verified`].
+    Verify(VerificationJob),
     /// Queue a command for the WAL stage.
     Wal(Box<WalCommand>),
     /// Queue a command for the state stages.
@@ -157,6 +163,7 @@ impl OrderingStage {
                 self.consensus
                     .handle_persisted(persisted.messages, persisted.byte_count, now);
             }
+            OrderingInput::Verified(result) => self.consensus.handle_verification(result, now),
             OrderingInput::State(event) => self.handle_state_event(event, now),
             OrderingInput::Shutdown => {
                 self.stop_deadline
@@ -183,6 +190,12 @@ impl OrderingStage {
             Some(peer) => OrderingAction::Send { peer, message },
             None => OrderingAction::Broadcast(message),
         }));
+        actions.extend(
+            outbox
+                .verification_jobs
+                .drain(..)
+                .map(OrderingAction::Verify),
+        );
         if !outbox.refusals.is_empty() {
             actions.push(OrderingAction::Refuse(std::mem::take(&mut outbox.refusals)));
         }

@@ -64,12 +64,17 @@ impl Consensus {
         for key in decided {
             self.request_bodies(key, now);
         }
+        let is_verifying = self.peers[self.get_leader()].unverified_bytes > 0;
         self.fetcher.bodies.retain(|key, fetch| {
             let Some(node) = self.tree.get_mut(key) else {
                 return false;
             };
             if node.complete_from_pool(&mut self.pool).is_some() {
                 return false;
+            }
+            if is_verifying {
+                // The bodies have probably arrived, and a fetch would only add to the backlog.
+                fetch.postpone_first_attempt(now.monotonic);
             }
             if fetch.is_due(now.monotonic)
                 && let Some(peer) =

@@ -37,7 +37,7 @@ use crate::peers::Peers;
 use crate::recent_requests::RecentRequests;
 use crate::request_pool::RequestPool;
 use crate::vote_log::VoteLog;
-use crate::{ConsensusConfig, FullBlock, LogEntry};
+use crate::{ConsensusConfig, FullBlock, LogEntry, VerificationJob};
 
 /// The checkpoint votes kept per replica: more than the run-ahead bound can leave unstable.
 const CHECKPOINT_VOTE_CAPACITY: usize = 1024;
@@ -68,13 +68,15 @@ pub enum Participation {
     Stopping,
 }
 
-/// Unsigned messages to send. Signed ones leave only through the WAL.
+/// Work for the runtime. Newly signed messages are not here: they leave only through the WAL.
 #[derive(Debug, Default)]
 pub struct Outbox {
     /// Messages for one peer, or for all of them (`None`).
     pub messages: Vec<(Option<ReplicaIndex>, PeerMessage)>,
     /// Refusals for banks.
     pub refusals: Vec<AddressedMessage>,
+    /// Signatures to verify. Each result goes to [`Consensus::handle_verification`].
+    pub verification_jobs: Vec<VerificationJob>,
 }
 
 impl Outbox {

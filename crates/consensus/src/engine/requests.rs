@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use heronfield_protocol::bank_message::AddressedMessage;
 use heronfield_protocol::{
-    Now, PeerMessage, RefusalReason, ReplicaIndex, Request, VerifiedRequest,
+    Digest, Now, PeerMessage, RefusalReason, ReplicaIndex, Request, VerifiedRequest,
 };
 
 use super::{Consensus, Participation};
@@ -12,10 +12,14 @@ use crate::config::POOL_SCAN_INTERVAL;
 use crate::leader_monitor::{LeaderFault, LeaderMonitor};
 use crate::request_pool::Source;
 use crate::validation::is_valid_at;
+use crate::{VerificationJob, VerificationResult};
 
 /// A leader orders a forwarded request again if it committed longer ago than this: the follower may
 /// have missed that block through a state transfer, and would otherwise suspect censorship.
 const REORDER_AGE: Duration = Duration::from_secs(1);
+/// Larger batches gain little per signature, and smaller ones spread over the threads.
+const VERIFICATION_BATCH_SIZE: usize = 128;
+const MAX_UNVERIFIED_BYTES: usize = 8 << 20;
 
 impl Consensus {
     /// Admits requests that banks sent on their own connections.
@@ -69,24 +73,56 @@ impl Consensus {
         if !self.is_participating() || !(is_leader || sender == self.get_leader()) {
             return;
         }
-        let reorder_before = self.tail.get_tip_timestamp().saturating_sub(REORDER_AGE);
         requests.retain(|request| {
             let digest = request.get_digest();
-            let commit_time = self.recent_requests.get_commit_time(&digest);
-            commit_time.is_none_or(|commit_time| commit_time < reorder_before)
-                && !self.pool.promote(sender, &digest, now.monotonic)
+            !self.is_just_committed(&digest) && !self.pool.promote(sender, &digest, now.monotonic)
         });
         let cluster_id = self.committee.get_cluster_id();
-        let (valid, invalid) = VerifiedRequest::verify_batch(requests, cluster_id);
+        for requests in requests.chunks(VERIFICATION_BATCH_SIZE) {
+            let unverified_bytes = &mut self.peers[sender].unverified_bytes;
+            // An honest follower forwards less than this, and a dropped body is fetched.
+            if *unverified_bytes > MAX_UNVERIFIED_BYTES {
+                break;
+            }
+            *unverified_bytes += requests
+                .iter()
+                .map(Request::get_memory_bytes)
+                .sum::<usize>();
+            self.outbox.verification_jobs.push(VerificationJob {
+                sender,
+                requests: requests.to_vec(),
+                cluster_id,
+            });
+        }
+    }
+
+    /// Admits the requests of a peer whose signatures have been verified.
+    pub fn handle_verification(&mut self, result: VerificationResult, now: Now) {
+        let VerificationResult {
+            sender,
+            valid,
+            invalid,
+        } = result;
+        let requests = valid.iter().map(|request| &**request).chain(&invalid);
+        self.peers[sender].unverified_bytes -=
+            requests.map(Request::get_memory_bytes).sum::<usize>();
         if !invalid.is_empty() {
             self.mute_peer(sender, now);
         }
         for request in valid {
-            // An honest follower forwards less than its queue holds, and a dropped body is fetched.
-            let _ = self
-                .pool
-                .insert(Source::Peer(sender), request, now.monotonic);
+            if self.is_participating() && !self.is_just_committed(&request.get_digest()) {
+                // A full queue drops the request, like a full verification backlog.
+                let _ = self
+                    .pool
+                    .insert(Source::Peer(sender), request, now.monotonic);
+            }
         }
+    }
+
+    fn is_just_committed(&self, digest: &Digest) -> bool {
+        let reorder_before = self.tail.get_tip_timestamp().saturating_sub(REORDER_AGE);
+        let commit_time = self.recent_requests.get_commit_time(digest);
+        commit_time.is_some_and(|commit_time| commit_time >= reorder_before)
     }
 
     pub(super) fn scan_pool(&mut self, now: Now) {

@@ -305,6 +305,9 @@ impl Cluster {
                 }
                 self.schedule(Duration::ZERO, index, OrderingInput::Persisted(persisted));
             }
+            OrderingAction::Verify(job) => {
+                self.schedule(Duration::ZERO, index, OrderingInput::Verified(job.run()))
+            }
             OrderingAction::State(command) => self.run_state_command(index, command),
             OrderingAction::Exit => self.cut_power(index),
         }

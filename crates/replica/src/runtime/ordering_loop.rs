@@ -8,7 +8,9 @@ use std::time::{Duration, Instant};
 
 use heronfield_protocol::encoding::encode_into;
 use heronfield_protocol::{PeerMessage, ReplicaIndex, StateEvent, VerifiedRequest, decode};
-use heronfield_recovery::{OrderingAction, OrderingInput, OrderingStage, Persisted};
+use heronfield_recovery::{
+    OrderingAction, OrderingInput, OrderingStage, Persisted, VerificationResult,
+};
 use heronfield_transport::{CloseReason, ConnectionId, Connections, Handler, Peer};
 
 use super::budget::Charge;
@@ -24,6 +26,7 @@ const STATUS_INTERVAL: Duration = Duration::from_millis(20);
 pub(super) enum OrderingCommand {
     Requests(Vec<VerifiedRequest>, Charge),
     Persisted(Persisted),
+    Verified(VerificationResult),
     State(StateEvent),
     Shutdown,
 }
@@ -88,6 +91,7 @@ impl OrderingLoop {
             }
             OrderingAction::Broadcast(message) => self.broadcast_message(connections, &message),
             OrderingAction::Refuse(refusals) => self.router.send_to_banks(refusals),
+            OrderingAction::Verify(job) => self.router.send_to_verifier(job),
             OrderingAction::Wal(command) => self.router.send_to_wal(*command),
             OrderingAction::State(command) => self
                 .router
@@ -121,6 +125,7 @@ impl Handler for OrderingLoop {
                 }
                 self.handle_input(OrderingInput::Persisted(persisted));
             }
+            OrderingCommand::Verified(result) => self.handle_input(OrderingInput::Verified(result)),
             OrderingCommand::State(event) => self.handle_input(OrderingInput::State(event)),
             OrderingCommand::Shutdown => self.handle_input(OrderingInput::Shutdown),
         }

@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use crossbeam_channel::{Receiver, bounded, unbounded};
 use heronfield_protocol::{ClusterId, Genesis, SigningKey};
-use heronfield_recovery::{OrderingSetup, OrderingStage, WalCommand, WalStage};
+use heronfield_recovery::{OrderingSetup, OrderingStage, VerificationJob, WalCommand, WalStage};
 use heronfield_state::{StageId, StateConfig};
 use heronfield_storage::{DataDirectory, FileSystem, OsFileSystem};
 use heronfield_transport::{
@@ -21,7 +21,7 @@ use super::peer_links::PeerLinks;
 use super::router::{ChargedStateInput, Router};
 use super::status_loop::StatusLoop;
 use super::transfer_loop::{TransferCommand, TransferLoop};
-use super::worker::{Worker, WorkerMessage, run_state_stage, run_wal_stage};
+use super::worker::{Worker, WorkerMessage, run_state_stage, run_verifier, run_wal_stage};
 use super::{Environment, Replica};
 use crate::monitoring::{Metrics, MonitoringServer, MonitoringSources, SharedStatus};
 use crate::{ArchivePolicy, ReplicaConfig, ReplicaError};
@@ -114,6 +114,19 @@ pub(super) fn start_replica(
         file_system.clone(),
         inputs.wal_queue,
     )?;
+    for (queue, sender) in inputs
+        .verifier_queues
+        .into_iter()
+        .zip(&router.verifier_queues)
+    {
+        let run = move |router: &Router| {
+            run_verifier(&queue, router);
+            Ok(())
+        };
+        replica
+            .workers
+            .push(Worker::spawn("verifier", &router, sender.clone(), run)?);
+    }
     let build_links = |kind| PeerLinks::new(kind, config, &identity, &router);
     let ordering_loop = OrderingLoop::new(
         stage,
@@ -146,6 +159,7 @@ struct Inputs {
     status_loop: EventLoop<()>,
     bank_loops: Vec<EventLoop<BankCommand>>,
     wal_queue: Receiver<WorkerMessage<WalCommand>>,
+    verifier_queues: Vec<Receiver<WorkerMessage<VerificationJob>>>,
     state_queues: Vec<Receiver<WorkerMessage<ChargedStateInput>>>,
     outcome_queue: Receiver<Result<(), ReplicaError>>,
 }
@@ -161,6 +175,7 @@ fn build_router(
         .map_or((get_core_count() / 2).clamp(1, 4), NonZeroUsize::get);
     let (wal_sender, wal_queue) = unbounded();
     let (state_senders, state_queues) = StageId::ALL.iter().map(|_| unbounded()).unzip();
+    let (verifier_senders, verifier_queues) = (0..bank_thread_count).map(|_| unbounded()).unzip();
     let (outcome_sender, outcome_queue) = bounded(1);
     let inputs = Inputs {
         ordering_loop: EventLoop::new(&dialer)?,
@@ -170,6 +185,7 @@ fn build_router(
             .map(|_| EventLoop::new(&dialer))
             .collect::<Result<_, _>>()?,
         wal_queue,
+        verifier_queues,
         state_queues,
         outcome_queue,
     };
@@ -195,6 +211,7 @@ fn build_router(
             .map(EventLoop::get_handle)
             .collect(),
         wal_queue: wal_sender,
+        verifier_queues: verifier_senders,
         state_queues: state_senders,
         outcome_queue: outcome_sender,
     };

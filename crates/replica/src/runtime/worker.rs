@@ -1,4 +1,5 @@
-//! The threads of the stages that block on the disk: the WAL and each state stage.
+//! The threads of the work that would block an event loop: the WAL, signature verification and each
+//! state stage.
 
 use std::sync::Arc;
 use std::thread::JoinHandle;
@@ -6,7 +7,7 @@ use std::time::Instant;
 
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
 use heronfield_protocol::encode;
-use heronfield_recovery::{WalCommand, WalStage};
+use heronfield_recovery::{VerificationJob, WalCommand, WalStage};
 use heronfield_state::{StageId, StateAction, StateInput, StateStage};
 
 use super::ordering_loop::OrderingCommand;
@@ -99,6 +100,15 @@ pub(super) fn run_wal_stage(
             .set(stage.get_size_bytes() as i64);
     }
     Ok(())
+}
+
+/// Verifies the signatures of requests that peers have sent.
+pub(super) fn run_verifier(queue: &Receiver<WorkerMessage<VerificationJob>>, router: &Router) {
+    for job in queue.iter().map_while(WorkerMessage::into_input) {
+        router
+            .ordering_loop
+            .send(OrderingCommand::Verified(job.run()));
+    }
 }
 
 /// Hands the stage the inputs that are queued, then one timer if its deadline has passed.

@@ -63,6 +63,9 @@ impl Simulation {
                 self.broadcast_message(machine, &message);
             }
             OrderingAction::Refuse(refusals) => self.send_to_banks(machine, refusals),
+            OrderingAction::Verify(job) => {
+                self.queue_ordering_input(machine, OrderingInput::Verified(job.run()))
+            }
             OrderingAction::Wal(command) => self.queue_input(machine, Stage::Wal, |process| {
                 process.wal_commands.push(*command);
             }),

@@ -3,7 +3,11 @@
 use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
 
-use crate::{GlobalOptions, Output, bank, cluster, demo, replica, setup, status};
+use crate::system::run_async;
+use crate::{
+    GlobalOptions, Output, archive, audit, backup, bank, bench, cluster, demo, gateway, governance,
+    replica, setup, status, submit,
+};
 
 /// A Byzantine fault tolerant settlement ledger.
 #[derive(Debug, Parser)]
@@ -33,35 +37,29 @@ pub enum Command {
         after_help = "Example:\n  heronfield cluster init network && heronfield cluster up network"
     )]
     Cluster(cluster::ClusterCommand),
-    /// Initialize, run and stop one replica
-    #[command(
-        subcommand,
-        after_help = "Example:\n  heronfield replica run --config network/replica-0/replica.toml"
-    )]
-    Replica(replica::ReplicaCommand),
+    /// Show the state of every replica
+    #[command(after_help = "Example:\n  heronfield status --cluster network --wait-ready 30")]
+    Status(status::StatusArguments),
     /// Send open-loop load to a test network, measure latency and verify every balance
     #[command(
         after_help = "Example:\n  heronfield bench --cluster network --profile month-end --rate 70000 --duration 60"
     )]
-    Bench(crate::bench::BenchArguments),
-    /// Send a CSV or ISO 20022 file of transfers; safe to run again after any interruption
-    #[command(
-        after_help = "Example:\n  heronfield submit payments.csv --config net/bank-1/bank.toml"
-    )]
-    Submit(crate::submit::SubmitArguments),
-    /// Serve a bank's HTTP API
-    #[command(
-        after_help = "Example:\n  heronfield gateway --config net/bank-1/bank.toml --listen 127.0.0.1:8400"
-    )]
-    Gateway(crate::gateway::GatewayArguments),
-    /// Show the state of every replica
-    #[command(after_help = "Example:\n  heronfield status --cluster network --wait-ready 30")]
-    Status(status::StatusArguments),
+    Bench(bench::BenchArguments),
     /// Send one transfer and wait until it is saved
     #[command(
         after_help = "Example:\n  heronfield transfer --config network/bank-1/bank.toml --from 1 --to 2 --amount 12.50"
     )]
     Transfer(bank::TransferArguments),
+    /// Send transfers that take effect together or not at all
+    #[command(
+        after_help = "Example:\n  heronfield transfer-group legs.csv --config network/bank-1/bank.toml"
+    )]
+    TransferGroup(bank::GroupArguments),
+    /// Send a CSV or ISO 20022 file of transfers; safe to run again after any interruption
+    #[command(
+        after_help = "Example:\n  heronfield submit payments.csv --config network/bank-1/bank.toml"
+    )]
+    Submit(submit::SubmitArguments),
     /// Show the outcome of an earlier transfer
     #[command(
         after_help = "Example:\n  heronfield lookup 01a2b3c4-d5e6-7f80-9a1b-2c3d4e5f6071 --config network/bank-1/bank.toml"
@@ -73,6 +71,37 @@ pub enum Command {
         after_help = "Example:\n  heronfield account get 1 --config network/bank-1/bank.toml"
     )]
     Account(bank::AccountCommand),
+    /// Reserve money, then post or void it
+    #[command(
+        subcommand,
+        after_help = "Example:\n  heronfield hold create --from 1 --to 2 --amount 100 --expires-in 3600 --config bank.toml"
+    )]
+    Hold(bank::HoldCommand),
+    /// Export the movements of an account as CSV or camt.053
+    #[command(
+        after_help = "Example:\n  heronfield statement 1 --from 2027-01-31T00:00:00Z --output january.csv --config bank.toml"
+    )]
+    Statement(bank::StatementArguments),
+    /// Print everything that touches a bank, as one JSON object per line
+    #[command(after_help = "Example:\n  heronfield feed --cursor 0 --follow --config bank.toml")]
+    Feed(bank::FeedArguments),
+    /// Fetch or verify the proof of one record
+    #[command(
+        subcommand,
+        after_help = "Example:\n  heronfield receipt verify receipt.json --genesis genesis.json"
+    )]
+    Receipt(bank::ReceiptCommand),
+    /// Serve a bank's HTTP API
+    #[command(
+        after_help = "Example:\n  heronfield gateway --config network/bank-1/bank.toml --listen 127.0.0.1:8400"
+    )]
+    Gateway(gateway::GatewayArguments),
+    /// Set up a member bank and rotate its keys
+    #[command(
+        subcommand,
+        after_help = "Example:\n  heronfield bank add-key $(heronfield keys show new/bank.key) --config bank.toml"
+    )]
+    Bank(bank::BankCommand),
     /// Generate a member's private keys and public descriptor
     #[command(
         subcommand,
@@ -85,9 +114,35 @@ pub enum Command {
         after_help = "Example:\n  heronfield genesis show genesis.json"
     )]
     Genesis(setup::GenesisCommand),
-    /// Set up a member bank
-    #[command(subcommand, after_help = "Example:\n  heronfield bank init --help")]
-    Bank(setup::BankCommand),
+    /// Initialize, run and stop one replica
+    #[command(
+        subcommand,
+        after_help = "Example:\n  heronfield replica run --config network/replica-0/replica.toml"
+    )]
+    Replica(replica::ReplicaCommand),
+    /// Propose, approve and enact an action of the operators
+    #[command(
+        subcommand,
+        after_help = "Example:\n  heronfield governance propose fund.json fund --account 1 --amount 5000 --currency EUR"
+    )]
+    Governance(governance::GovernanceCommand),
+    /// Back up and restore a replica's state
+    #[command(
+        subcommand,
+        after_help = "Example:\n  heronfield backup create /mnt/backup --config replica.toml"
+    )]
+    Backup(backup::BackupCommand),
+    /// Copy expired history to and from a directory or an S3 store
+    #[command(
+        subcommand,
+        after_help = "Example:\n  heronfield archive export /mnt/archive --config replica.toml --prune-above 1TB"
+    )]
+    Archive(archive::ArchiveCommand),
+    /// Recompute the certified state from a data directory or a backup, and sum each currency
+    #[command(
+        after_help = "Example:\n  heronfield audit /mnt/backup --genesis genesis.json --archive /mnt/archive"
+    )]
+    Audit(audit::AuditArguments),
     /// Print a shell completion script
     #[command(after_help = "Example:\n  source <(heronfield completions bash)")]
     Completions {
@@ -102,19 +157,26 @@ impl Command {
         match self {
             Self::Demo(arguments) => demo::run_demo(&arguments, output),
             Self::Cluster(command) => command.run_command(output),
-            Self::Replica(command) => command.run_command(output),
-            Self::Bench(arguments) => crate::bench::run_bench_command(arguments, output),
-            Self::Submit(arguments) => crate::submit::run_submit(arguments, output),
-            Self::Gateway(arguments) => crate::gateway::run_gateway(arguments, output),
             Self::Status(arguments) => status::run_status(&arguments, output),
+            Self::Bench(arguments) => bench::run_bench_command(arguments, output),
             Self::Transfer(arguments) => bank::run_transfer(&arguments, output),
+            Self::TransferGroup(arguments) => bank::run_transfer_group(&arguments, output),
+            Self::Submit(arguments) => submit::run_submit(arguments, output),
             Self::Lookup(arguments) => bank::run_lookup(&arguments, output),
             Self::Account(command) => command.run_command(output),
+            Self::Hold(command) => command.run_command(output),
+            Self::Statement(arguments) => run_async(bank::run_statement(&arguments, output)),
+            Self::Feed(arguments) => run_async(bank::run_feed(&arguments, output)),
+            Self::Receipt(command) => command.run_command(output),
+            Self::Gateway(arguments) => gateway::run_gateway(arguments, output),
+            Self::Bank(command) => command.run_command(output),
             Self::Keys(command) => command.run_command(output),
             Self::Genesis(command) => command.run_command(output),
-            Self::Bank(setup::BankCommand::Init(arguments)) => {
-                setup::run_bank_init(&arguments, output)
-            }
+            Self::Replica(command) => command.run_command(output),
+            Self::Governance(command) => command.run_command(output),
+            Self::Backup(command) => command.run_command(output),
+            Self::Archive(command) => command.run_command(output),
+            Self::Audit(arguments) => audit::run_audit(&arguments, output),
             Self::Completions { shell } => print_completions(shell, output),
         }
     }

@@ -5,6 +5,9 @@
 //! same options, test-network set-up and process management.
 
 pub mod accounts_file;
+mod archive;
+mod audit;
+mod backup;
 pub mod bank;
 pub mod bench;
 pub mod cluster;
@@ -12,10 +15,14 @@ mod command;
 mod demo;
 mod gateway;
 mod global_options;
+mod governance;
+mod json_file;
 mod output;
 mod parsers;
 pub mod progress;
+mod record_fields;
 mod replica;
+mod replica_files;
 mod setup;
 pub mod status;
 mod submit;

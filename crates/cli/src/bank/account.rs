@@ -1,19 +1,17 @@
 //! `account`: a bank's accounts.
 
-use anyhow::Result;
-use clap::Subcommand;
-use heronfield_protocol::{AccountId, AccountState};
+use anyhow::{Result, bail};
+use clap::{Args, Subcommand};
+use heronfield_protocol::money::format_minor_units;
+use heronfield_protocol::{AccountId, AccountState, Command, Currency, Detail, Operation};
 use serde_json::json;
 
 use super::ConnectionOptions;
+use super::write::WriteOptions;
 use crate::Output;
 
 /// The subcommands of `account`.
 #[derive(Debug, Subcommand)]
-#[allow(
-    missing_docs,
-    reason = "a doc comment on a flattened field has no effect"
-)]
 pub enum AccountCommand {
     /// Show the balance of an account
     #[command(
@@ -23,9 +21,59 @@ pub enum AccountCommand {
         /// The account, which must be the bank's
         #[arg(value_name = "ID")]
         account_id: AccountId,
+        /// The bank's connection.
         #[command(flatten)]
         connection: ConnectionOptions,
     },
+    /// Show the sum of the bank's balances in a currency
+    #[command(after_help = "Example:\n  heronfield account position EUR --config bank.toml")]
+    Position {
+        /// The ISO 4217 code
+        currency: Currency,
+        /// The bank's connection.
+        #[command(flatten)]
+        connection: ConnectionOptions,
+    },
+    /// Open an account, with no balance and no credit limit
+    #[command(
+        after_help = "Example:\n  heronfield account open 5001 --currency EUR --config bank.toml"
+    )]
+    Open {
+        /// The account and the bank's connection.
+        #[command(flatten)]
+        target: AccountWrite,
+        /// The ISO 4217 code
+        #[arg(long, value_name = "CODE")]
+        currency: Currency,
+    },
+    /// Refuse an account's debits and credits, or only one kind; replaces an earlier block
+    #[command(
+        after_help = "Example:\n  heronfield account block 5001 --only debits --config bank.toml"
+    )]
+    Block {
+        /// The account and the bank's connection.
+        #[command(flatten)]
+        target: AccountWrite,
+        /// Block only this kind, and allow the other
+        #[arg(long, value_name = "KIND", value_parser = ["debits", "credits"])]
+        only: Option<String>,
+    },
+    /// Allow an account's debits and credits again
+    #[command(after_help = "Example:\n  heronfield account unblock 5001 --config bank.toml")]
+    Unblock(AccountWrite),
+    /// Close an account that has no balance and no open hold, permanently
+    #[command(after_help = "Example:\n  heronfield account close 5001 --config bank.toml")]
+    Close(AccountWrite),
+}
+
+/// A write that concerns one account.
+#[derive(Debug, Args)]
+pub struct AccountWrite {
+    /// The account
+    #[arg(value_name = "ID")]
+    account_id: AccountId,
+    #[command(flatten)]
+    options: WriteOptions,
 }
 
 impl AccountCommand {
@@ -39,7 +87,50 @@ impl AccountCommand {
                 connection.open_connection()?.require_account(account_id)?,
                 output,
             ),
+            Self::Position {
+                currency,
+                connection,
+            } => print_position(&connection, currency, output),
+            Self::Open {
+                target:
+                    AccountWrite {
+                        account_id,
+                        options,
+                    },
+                currency,
+            } => options.execute_command(
+                Command::OpenAccount {
+                    account_id,
+                    currency,
+                },
+                output,
+            ),
+            Self::Block { target, only } => target.set_blocks(
+                only.as_deref() != Some("credits"),
+                only.as_deref() != Some("debits"),
+                output,
+            ),
+            Self::Unblock(target) => target.set_blocks(false, false, output),
+            Self::Close(target) => target
+                .options
+                .execute_command(Command::CloseAccount(target.account_id), output),
         }
+    }
+}
+
+impl AccountWrite {
+    fn set_blocks(
+        &self,
+        is_debit_blocked: bool,
+        is_credit_blocked: bool,
+        output: &Output,
+    ) -> Result<()> {
+        let command = Command::SetAccountBlocks {
+            account_id: self.account_id,
+            is_debit_blocked,
+            is_credit_blocked,
+        };
+        self.options.execute_command(command, output)
     }
 }
 
@@ -55,4 +146,20 @@ fn print_account(account: AccountState, output: &Output) -> Result<()> {
         "is_credit_blocked": account.is_credit_blocked,
         "is_closed": account.is_closed,
     }))
+}
+
+fn print_position(
+    connection: &ConnectionOptions,
+    currency: Currency,
+    output: &Output,
+) -> Result<()> {
+    let outcome = connection
+        .open_connection()?
+        .execute_read(Operation::GetPosition(currency))?;
+    let Detail::Position(minor_units) = outcome.detail else {
+        bail!("position in {currency}: {}", outcome.result)
+    };
+    output.print_fields(
+        &json!({ "currency": currency, "position": format_minor_units(minor_units, currency) }),
+    )
 }

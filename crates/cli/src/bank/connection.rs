@@ -48,20 +48,27 @@ impl BankConnection {
             .map_err(|error| self.explain_error(error))
     }
 
+    /// Executes a read. It has no effect, so an indeterminate result is an outcome like any other,
+    /// and a timeout is not reported as an unknown outcome.
+    pub fn execute_read(&self, operation: Operation<'_>) -> Result<Outcome> {
+        self.execute_operation(operation)
+            .or_else(|error| match find_result_code(&error) {
+                Some(result) => Ok(Outcome::new(result, 0)),
+                None => bail!("cannot read from the ledger: {error:#}"),
+            })
+    }
+
     /// Reads one of the bank's accounts. Returns the ledger's result if it refuses the read.
     pub fn read_account(&self, account_id: AccountId) -> Result<Result<AccountState, ResultCode>> {
-        match self.execute_operation(Operation::GetAccount(account_id)) {
-            Ok(Outcome {
-                detail: Detail::Account(account),
-                ..
-            }) => Ok(Ok(account)),
-            Ok(outcome) => Ok(Err(outcome.result)),
-            Err(error) => match find_result_code(&error) {
-                Some(result) => Ok(Err(result)),
-                // A failed read has no effect, so it must not be reported as an unknown outcome.
-                None => bail!("cannot read account {account_id}: {error:#}"),
+        Ok(
+            match self.execute_read(Operation::GetAccount(account_id))? {
+                Outcome {
+                    detail: Detail::Account(account),
+                    ..
+                } => Ok(account),
+                outcome => Err(outcome.result),
             },
-        }
+        )
     }
 
     /// Like [`Self::read_account`], but a refused read is an error.

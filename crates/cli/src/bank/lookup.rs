@@ -14,7 +14,7 @@ use crate::parsers::{parse_id, parse_timestamp};
 
 /// Stands in for an unknown `created_at`: a missing id is then `too_old`, not `not_found`, as soon
 /// as any record of the bank has left the state.
-const EARLIEST_CREATED_AT: Timestamp = Timestamp(1);
+pub(super) const EARLIEST_CREATED_AT: Timestamp = Timestamp(1);
 
 /// The arguments of `lookup`.
 #[derive(Debug, Args)]
@@ -59,6 +59,7 @@ pub fn run_lookup(arguments: &LookupArguments, output: &Output) -> Result<()> {
 
 fn add_stored_fields(fields: &mut Value, write: &StoredWrite) {
     fields["sequence"] = write.sequence.into();
+    fields["record_index"] = write.record_index.into();
     fields["executed_at"] = format_time(write.timestamp).to_string().into();
     if let Some(transfer) = &write.transfer {
         fields["debit_account"] = transfer.debit_account.0.into();

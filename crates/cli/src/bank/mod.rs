@@ -2,11 +2,24 @@
 
 mod account;
 mod connection;
+mod feed;
+mod group;
+mod hold;
 mod lookup;
+mod membership;
+mod receipt;
+mod statement;
 mod transfer;
 mod write;
 
 pub use account::AccountCommand;
 pub use connection::{BankConnection, ConnectionOptions};
+pub use feed::{FeedArguments, run_feed};
+pub use group::{GroupArguments, run_transfer_group};
+pub use hold::HoldCommand;
 pub use lookup::{LookupArguments, run_lookup};
+pub use membership::BankCommand;
+pub use receipt::ReceiptCommand;
+pub use statement::{StatementArguments, run_statement};
 pub use transfer::{TransferArguments, run_transfer};
+pub(crate) use write::execute_write;

@@ -5,15 +5,13 @@ use clap::Args;
 use heronfield_client::WriteId;
 use heronfield_protocol::{AccountId, Amount, Command, Currency, Reference, ResultCode, Transfer};
 
-use super::write::{WriteIdOptions, WriteReport, execute_write};
-use super::{BankConnection, ConnectionOptions};
+use super::BankConnection;
+use super::write::{WriteOptions, WriteReport, execute_write};
 use crate::Output;
 
-/// The arguments of `transfer`.
+/// The arguments of `transfer` and `hold create`.
 #[derive(Debug, Args)]
 pub struct TransferArguments {
-    #[command(flatten)]
-    connection: ConnectionOptions,
     /// The account to debit, which must be the bank's
     #[arg(long, value_name = "ID")]
     from: AccountId,
@@ -35,33 +33,39 @@ pub struct TransferArguments {
     )]
     reference: String,
     #[command(flatten)]
-    write_id: WriteIdOptions,
+    options: WriteOptions,
 }
 
 /// Sends one transfer and prints its outcome.
 pub fn run_transfer(arguments: &TransferArguments, output: &Output) -> Result<()> {
-    let write_id = arguments.write_id.resolve_id()?;
-    let reference = Reference::new(&arguments.reference)?;
-    let connection = arguments.connection.open_connection()?;
-    let currency = match arguments.currency {
-        Some(currency) => currency,
-        None => read_currency(&connection, arguments.from, write_id, output)?,
-    };
-    let amount = Amount::parse_decimal(&arguments.amount, currency)?;
-    ensure!(
-        amount.0 > 0,
-        "amount {:?} is not positive",
-        arguments.amount
-    );
-    let transfer = Transfer {
-        debit_account: arguments.from,
-        credit_account: arguments.to,
-        amount,
-        // The ledger checks this, so the amount is never applied with another number of decimals.
-        currency: Some(currency),
-        reference,
-    };
-    execute_write(&connection, write_id, Command::Transfer(transfer), output)
+    arguments.execute_command(Command::Transfer, output)
+}
+
+impl TransferArguments {
+    /// Executes the command that `build_command` makes of the transfer.
+    pub(super) fn execute_command<'a>(
+        &'a self,
+        build_command: impl FnOnce(Transfer<'a>) -> Command<'a>,
+        output: &Output,
+    ) -> Result<()> {
+        let reference = Reference::new(&self.reference)?;
+        let (connection, write_id) = self.options.prepare_write()?;
+        let currency = match self.currency {
+            Some(currency) => currency,
+            None => read_currency(&connection, self.from, write_id, output)?,
+        };
+        let amount = Amount::parse_decimal(&self.amount, currency)?;
+        ensure!(amount.0 > 0, "amount {:?} is not positive", self.amount);
+        let transfer = Transfer {
+            debit_account: self.from,
+            credit_account: self.to,
+            amount,
+            // The ledger checks this, so the amount is never applied with another number of decimals.
+            currency: Some(currency),
+            reference,
+        };
+        execute_write(&connection, write_id, build_command(transfer), output)
+    }
 }
 
 fn read_currency(

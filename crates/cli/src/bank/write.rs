@@ -7,14 +7,16 @@ use heronfield_gateway::time::format_time;
 use heronfield_protocol::{Command, OperationId, ResultCode, Timestamp};
 use serde::Serialize;
 
-use super::BankConnection;
 use super::connection::find_result_code;
+use super::{BankConnection, ConnectionOptions};
 use crate::Output;
 use crate::parsers::parse_timestamp;
 
-/// The identity of a write. The same identity takes effect at most once.
+/// The connection and the identity of a write. The same identity takes effect at most once.
 #[derive(Debug, Args)]
-pub struct WriteIdOptions {
+pub struct WriteOptions {
+    #[command(flatten)]
+    connection: ConnectionOptions,
     /// The id of this write; repeat it to retry safely [default: a new UUIDv7]
     #[arg(long, value_name = "UUID")]
     id: Option<OperationId>,
@@ -23,13 +25,20 @@ pub struct WriteIdOptions {
     created_at: Option<Timestamp>,
 }
 
-impl WriteIdOptions {
-    /// Returns the given identity, or generates one.
-    pub fn resolve_id(&self) -> Result<WriteId> {
-        match self.id {
-            Some(id) => WriteId::from_parts(id, self.created_at).context("missing --created-at"),
-            None => Ok(WriteId::generate()),
-        }
+impl WriteOptions {
+    /// Opens the connection, and returns it with the given identity or a new one.
+    pub fn prepare_write(&self) -> Result<(BankConnection, WriteId)> {
+        let write_id = match self.id {
+            Some(id) => WriteId::from_parts(id, self.created_at).context("missing --created-at")?,
+            None => WriteId::generate(),
+        };
+        Ok((self.connection.open_connection()?, write_id))
+    }
+
+    /// Runs [`execute_write`] for a command that needs no earlier read.
+    pub fn execute_command(&self, command: Command<'_>, output: &Output) -> Result<()> {
+        let (connection, write_id) = self.prepare_write()?;
+        execute_write(&connection, write_id, command, output)
     }
 }
 
@@ -87,7 +96,7 @@ pub fn execute_write(
             let report = WriteReport::from_unresolved(write_id, find_result_code(&error));
             report.print_report(output)?;
             return Err(error.context(format!(
-                "to retry safely, add --id {id} --created-at {}",
+                "a retry must repeat --id {id} --created-at {}",
                 report.created_at
             )));
         }

@@ -16,6 +16,7 @@ use super::{Descriptor, apply_overrides, parse_override};
 use crate::Output;
 use crate::TextFormat;
 use crate::accounts_file::{OpeningAccount, read_accounts};
+use crate::json_file::read_json_file;
 
 /// The subcommands of `genesis`.
 #[derive(Debug, Subcommand)]
@@ -91,7 +92,7 @@ fn create_genesis_file(arguments: &CreateArguments) -> Result<Genesis> {
     let parameters = arguments.parameters.apply_to(Parameters::default())?;
     let (mut replicas, mut banks) = (Vec::new(), Vec::new());
     for path in &arguments.descriptor_files {
-        match Descriptor::read_file(path)? {
+        match read_json_file(path)? {
             Descriptor::Replica(replica) => replicas.push(replica),
             Descriptor::Bank(bank) => banks.push(bank),
         }

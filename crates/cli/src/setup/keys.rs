@@ -1,19 +1,19 @@
 //! `keys`: a member's private keys and its public descriptor.
 
 use std::collections::BTreeMap;
-use std::fs::{self, DirBuilder};
+use std::fs::DirBuilder;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use clap::Subcommand;
-use heronfield_protocol::{
-    BankId, FORMAT_VERSION, GenesisBank, GenesisReplica, PublicKey, SigningKey,
-};
+use heronfield_protocol::{BankId, GenesisBank, GenesisReplica, PublicKey, SigningKey};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use crate::Output;
+use crate::json_file::create_json_file;
+use crate::parsers::parse_bank_id;
 
 pub(super) const CONSENSUS_KEY_NAME: &str = "consensus.key";
 pub(super) const OPERATOR_KEY_NAME: &str = "operator.key";
@@ -40,8 +40,8 @@ pub enum KeysCommand {
         #[arg(value_name = "DIR")]
         directory: PathBuf,
         /// The bank's member id
-        #[arg(long, value_name = "ID", value_parser = clap::value_parser!(u32).range(1..))]
-        bank_id: u32,
+        #[arg(long, value_name = "ID", value_parser = parse_bank_id)]
+        bank_id: BankId,
         /// The bank's ISO 9362 code, by which ISO 20022 messages name it
         #[arg(long, value_parser = parse_bic)]
         bic: Option<String>,
@@ -68,7 +68,7 @@ impl KeysCommand {
                 bank_id,
                 bic,
             } => {
-                let bank = generate_bank_keys(&directory, BankId(bank_id))?;
+                let bank = generate_bank_keys(&directory, bank_id)?;
                 (Descriptor::Bank(GenesisBank { bic, ..bank }), directory)
             }
             Self::Show { key_file } => {
@@ -77,7 +77,7 @@ impl KeysCommand {
             }
         };
         let path = directory.join(DESCRIPTOR_NAME);
-        descriptor.write_file(&path)?;
+        create_json_file(&path, &descriptor)?;
         output.print_result(
             &json!({ "descriptor_file": path, "descriptor": descriptor }),
             format!(
@@ -96,39 +96,6 @@ pub enum Descriptor {
     Replica(GenesisReplica),
     /// A member bank.
     Bank(GenesisBank),
-}
-
-#[derive(Serialize, Deserialize)]
-struct DescriptorFile<T> {
-    format_version: u32,
-    member: T,
-}
-
-impl Descriptor {
-    /// Reads a `descriptor.json`.
-    pub fn read_file(path: &Path) -> Result<Self> {
-        let parse_file = || {
-            let DescriptorFile {
-                format_version,
-                member,
-            } = serde_json::from_slice(&fs::read(path)?)?;
-            ensure!(
-                format_version == FORMAT_VERSION,
-                "format_version is {format_version}, but this program supports {FORMAT_VERSION}"
-            );
-            Ok(serde_json::from_value(member)?)
-        };
-        parse_file().with_context(|| format!("descriptor {}", path.display()))
-    }
-
-    fn write_file(&self, path: &Path) -> Result<()> {
-        let text = serde_json::to_string_pretty(&DescriptorFile {
-            format_version: FORMAT_VERSION,
-            member: self,
-        })?;
-        fs::write(path, text + "\n")
-            .with_context(|| format!("cannot write descriptor {}", path.display()))
-    }
 }
 
 /// Writes a new consensus, TLS and operator key into `directory`. Never replaces a key.

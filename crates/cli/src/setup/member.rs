@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use clap::{Args, Subcommand};
+use clap::Args;
 use heronfield_client::{BankConfig, ReplicaEndpoint};
 use heronfield_protocol::{BankId, Genesis, ReplicaIndex, SigningKey};
 use heronfield_replica::{ReplicaAddress, ReplicaConfig, initialize_data_directory};
@@ -15,6 +15,7 @@ use super::opening_state::write_opening_state;
 use crate::Output;
 use crate::TextFormat;
 use crate::accounts_file::read_accounts;
+use crate::parsers::parse_bank_id;
 
 const GENESIS_NAME: &str = "genesis.json";
 const REPLICA_CONFIG_NAME: &str = "replica.toml";
@@ -56,25 +57,14 @@ pub struct ReplicaInitArguments {
     monitoring: Option<String>,
 }
 
-/// The subcommands of `bank`.
-#[derive(Debug, Subcommand)]
-pub enum BankCommand {
-    /// Write a bank's configuration for an agreed genesis file
-    #[command(
-        after_help = "Example:\n  heronfield bank init my-bank --genesis genesis.json --fingerprint 5f1c... \\\n    \
-        --addresses a.example:7400,b.example:7400,c.example:7400,d.example:7400"
-    )]
-    Init(BankInitArguments),
-}
-
 /// The arguments of `bank init`.
 #[derive(Debug, Args)]
 pub struct BankInitArguments {
     #[command(flatten)]
     join: JoinOptions,
     /// The id of a bank admitted after genesis [default: the founding bank with this key]
-    #[arg(long, value_name = "ID", value_parser = clap::value_parser!(u32).range(1..))]
-    bank_id: Option<u32>,
+    #[arg(long, value_name = "ID", value_parser = parse_bank_id)]
+    bank_id: Option<BankId>,
 }
 
 impl JoinOptions {
@@ -174,7 +164,7 @@ pub fn run_bank_init(arguments: &BankInitArguments, output: &Output) -> Result<(
         .banks
         .iter()
         .find(|bank| bank.public_key == public_key);
-    let bank_id = (arguments.bank_id.map(BankId).or(founding_bank.map(|bank| bank.bank_id))).with_context(|| {
+    let bank_id = (arguments.bank_id.or(founding_bank.map(|bank| bank.bank_id))).with_context(|| {
         format!("the genesis file has no bank with key {public_key}; a bank admitted later needs --bank-id")
     })?;
     genesis.write_file(&directory.join(GENESIS_NAME))?;

@@ -16,8 +16,8 @@ mod overrides;
 pub use genesis::{GenesisCommand, ParameterOptions, assemble_genesis};
 pub use keys::{Descriptor, KeysCommand, generate_bank_keys, generate_replica_keys};
 pub use member::{
-    BankCommand, ReplicaInitArguments, run_bank_init, run_replica_init, write_bank_config,
+    BankInitArguments, ReplicaInitArguments, run_bank_init, run_replica_init, write_bank_config,
     write_replica_configs,
 };
-pub use opening_state::write_opening_state;
+pub use opening_state::{build_opening_tables, write_opening_state};
 pub use overrides::{apply_overrides, parse_override};

@@ -49,7 +49,7 @@ pub fn write_opening_state(
 ) -> Result<OpeningState> {
     let directory = TempDir::with_prefix_in("opening-state-", parent)
         .with_context(|| format!("cannot create a directory in {}", parent.display()))?;
-    let tables = build_tables(genesis, &accounts)?;
+    let tables = build_opening_tables(genesis, &accounts)?;
     let mut writer = OpeningWriter::new(
         Arc::new(OsFileSystem),
         directory.path(),
@@ -83,12 +83,13 @@ pub(super) fn compute_opening_root(
     genesis: &Genesis,
     accounts: &[OpeningAccount],
 ) -> Result<Digest> {
-    Ok(heronfield_state::compute_opening_root(&mut build_tables(
-        genesis, accounts,
-    )?))
+    Ok(heronfield_state::compute_opening_root(
+        &mut build_opening_tables(genesis, accounts)?,
+    ))
 }
 
-fn build_tables(genesis: &Genesis, accounts: &[OpeningAccount]) -> Result<Tables> {
+/// Builds the tables of `genesis` and `accounts`, before any record.
+pub fn build_opening_tables(genesis: &Genesis, accounts: &[OpeningAccount]) -> Result<Tables> {
     let _spinner = start_spinner("Building the tables");
     // The root must not depend on the order of the rows in the file.
     let mut sorted_accounts = accounts.to_vec();

@@ -117,11 +117,7 @@ fn refuse_second_process_on_data_directory() {
 fn refuse_data_directory_of_other_replica_or_cluster() {
     let cluster = TestCluster::init_cluster("");
     let own_data = cluster.directory.get_data_directory(0);
-    cluster
-        .run_command(
-            "cluster init other --banks 1 --accounts 1 --replica-setting wal.segment_size=65536",
-        )
-        .expect_success();
+    cluster.init_other_cluster();
     for (foreign_data, expected_message) in [
         ("replica-1/data", "belongs to replica 1 of cluster"),
         ("other/replica-0/data", "belongs to replica 0 of cluster"),

@@ -1,6 +1,9 @@
 //! Tests of the `heronfield` binary on real processes, sockets and files.
 
+mod activity;
+mod archive;
 mod authorization;
+mod backup;
 mod bench;
 mod command_line;
 mod crashes;
@@ -8,6 +11,7 @@ mod demo;
 mod exactly_once;
 mod gateway;
 mod lifecycle;
+mod membership;
 mod sdk_queries;
 mod setup;
 mod submit;

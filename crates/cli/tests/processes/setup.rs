@@ -165,7 +165,7 @@ fn refuse_mismatched_inputs_and_allow_another_attempt() {
             format!("{create} public/replica-3 public/bank-1"),
             "bank_id 2, which is not a member",
         ),
-        (format!("{create} inflated.csv"), "descriptor inflated.csv"),
+        (format!("{create} inflated.csv"), "cannot read inflated.csv"),
     ] {
         run_command(root, &arguments).expect_failure(expected_message);
     }

@@ -101,6 +101,14 @@ impl TestCluster {
         run_command(self.directory.get_root(), arguments)
     }
 
+    /// Writes an unrelated network, which is never started, into the subdirectory `other`.
+    pub fn init_other_cluster(&self) {
+        self.run_command(
+            "cluster init other --banks 1 --accounts 1 --replica-setting wal.segment_size=65536",
+        )
+        .expect_success();
+    }
+
     pub fn connect_bank(&self, bank_id: u32) -> Client {
         Client::connect(&BankConfig::load(self.directory.get_bank_config_path(bank_id)).unwrap())
             .unwrap()

@@ -89,17 +89,19 @@ impl BackgroundCommand {
         kill_process(Pid::from_child(&self.child), signal).unwrap();
     }
 
-    /// Waits until standard error contains `expected_message`.
+    /// Waits until standard output or standard error contains `expected_message`.
     #[track_caller]
     pub fn wait_for_message(&mut self, expected_message: &str) {
         wait_until(&format!("the command prints {expected_message:?}"), || {
             let has_exited = self.child.try_wait().unwrap().is_some();
-            let stderr = fs::read_to_string(&self.stderr).unwrap();
+            let text = [&self.stdout, &self.stderr]
+                .map(|file| fs::read_to_string(file).unwrap())
+                .concat();
             assert!(
-                !has_exited || stderr.contains(expected_message),
-                "the command exited: {stderr}"
+                !has_exited || text.contains(expected_message),
+                "the command exited: {text}"
             );
-            stderr.contains(expected_message)
+            text.contains(expected_message)
         });
     }
 

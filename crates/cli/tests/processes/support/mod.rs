@@ -43,3 +43,11 @@ pub fn list_entries(directory: &Path) -> Vec<PathBuf> {
 pub fn is_process_alive(process_id: i32) -> bool {
     rustix::process::test_kill_process(rustix::process::Pid::from_raw(process_id).unwrap()).is_ok()
 }
+
+/// Inverts one bit in the middle of the file at `path`.
+pub fn flip_bit(path: &Path) {
+    let mut contents = fs::read(path).unwrap();
+    let index = contents.len() / 2;
+    contents[index] ^= 1;
+    fs::write(path, contents).unwrap();
+}

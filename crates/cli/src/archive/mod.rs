@@ -1,0 +1,257 @@
+//! `archive`: copies expired history segments to and from a store.
+//!
+//! A store is a directory or an S3 prefix with one object per segment and a `cluster-id` object.
+//! It is not trusted: every segment that is read is verified against the replica's certified state.
+
+mod s3;
+mod store;
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
+use clap::{Args, Subcommand};
+use heronfield_state::{StoredState, format_segment_name};
+use serde::Serialize;
+
+use self::store::{DirectoryStore, Store, StoreOptions};
+use crate::Output;
+use crate::parsers::parse_seconds;
+use crate::progress::start_item_progress;
+use crate::replica_files::ReplicaFiles;
+
+const CLUSTER_ID_NAME: &str = "cluster-id";
+
+/// The subcommands of `archive`.
+#[derive(Debug, Subcommand)]
+pub enum ArchiveCommand {
+    /// Copy the replica's archived segments to a store, and verify the copies
+    #[command(
+        after_help = "Example:\n  heronfield archive export https://s3.example.net/ledger/replica-2 \\\n    \
+        --config replica.toml --prune-above 1TB --follow 60"
+    )]
+    Export(ExportArguments),
+    /// Copy the segments that the replica's archive lacks from a store
+    #[command(
+        after_help = "Example:\n  heronfield archive fetch /mnt/archive --config replica.toml --from-segment 1200"
+    )]
+    Fetch(FetchArguments),
+}
+
+/// The arguments of `archive export`.
+#[derive(Debug, Args)]
+pub struct ExportArguments {
+    #[command(flatten)]
+    store: StoreOptions,
+    /// The replica's replica.toml
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// Delete the oldest local segments beyond this size, each after reading its copy back
+    #[arg(long, value_name = "SIZE")]
+    prune_above: Option<ByteSize>,
+    /// Export again at this interval until interrupted, and log errors instead of exiting
+    #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
+    follow: Option<Duration>,
+}
+
+/// The arguments of `archive fetch`.
+#[derive(Debug, Args)]
+pub struct FetchArguments {
+    #[command(flatten)]
+    store: StoreOptions,
+    /// The replica's replica.toml
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// The number of the oldest segment to fetch
+    #[arg(long, value_name = "NUMBER", default_value_t = 0)]
+    from_segment: u64,
+}
+
+#[derive(Default, Serialize)]
+struct Summary {
+    copied_count: u64,
+    pruned_count: u64,
+    /// The segments of which the source has no intact copy. They do not stop the others.
+    failed_segments: Vec<u64>,
+}
+
+impl ArchiveCommand {
+    /// Runs the subcommand and prints its result to `output`.
+    pub fn run_command(self, output: &Output) -> Result<()> {
+        match self {
+            Self::Export(arguments) => run_export(&arguments, output),
+            Self::Fetch(arguments) => {
+                fetch_segments(&arguments)?.print_summary(&arguments.store.location, output)
+            }
+        }
+    }
+}
+
+impl Summary {
+    fn print_summary(&self, source: &str, output: &Output) -> Result<()> {
+        output.print_result(
+            self,
+            format!(
+                "Copied {} segments and pruned {}.",
+                self.copied_count, self.pruned_count
+            ),
+        )?;
+        if let [first_number, ..] = self.failed_segments[..] {
+            let (failed_count, name) = (
+                self.failed_segments.len(),
+                format_segment_name(first_number),
+            );
+            anyhow::bail!(
+                "{failed_count} segments are missing or damaged in {source}, of which the first is {name}"
+            );
+        }
+        Ok(())
+    }
+}
+
+fn run_export(arguments: &ExportArguments, output: &Output) -> Result<()> {
+    let files = ReplicaFiles::read_config(&arguments.config)?;
+    let store = arguments.store.open_for_export(&files.directory)?;
+    let source = files.get_archive_path().display().to_string();
+    loop {
+        let result = export_segments(&files, &*store, arguments.prune_above)
+            .and_then(|summary| summary.print_summary(&source, output));
+        let Some(interval) = arguments.follow else {
+            return result;
+        };
+        if let Err(error) = result {
+            tracing::error!("{error:#}");
+        }
+        std::thread::sleep(interval);
+    }
+}
+
+fn export_segments(
+    files: &ReplicaFiles,
+    store: &dyn Store,
+    size_limit: Option<ByteSize>,
+) -> Result<Summary> {
+    let archive = DirectoryStore(files.get_archive_path());
+    // Listed before the checkpoint is read, so that the checkpoint covers every listed segment.
+    let local_numbers = archive.list_segments()?;
+    let state = files.read_state(&[], Ok)?;
+    claim_store(store, files)?;
+    let stored_numbers = store.list_segments()?;
+    let first_kept_number = find_first_kept_segment(&archive.0, &local_numbers, size_limit)?;
+    let numbers = Vec::from_iter(
+        local_numbers
+            .into_iter()
+            .filter(|number| *number < first_kept_number || !stored_numbers.contains(number)),
+    );
+    let progress = start_item_progress("Exporting segments", numbers.len() as u64);
+    let mut summary = Summary::default();
+    for number in progress.wrap_iter(numbers.into_iter()) {
+        if read_intact_segment(&state, store, number)?.is_none() {
+            if !copy_segment(&state, &archive, store, number)? {
+                summary.failed_segments.push(number);
+                continue;
+            }
+            summary.copied_count += 1;
+        }
+        if number < first_kept_number {
+            let path = archive.0.join(format_segment_name(number));
+            fs::remove_file(&path).with_context(|| format!("cannot remove {}", path.display()))?;
+            summary.pruned_count += 1;
+        }
+    }
+    Ok(summary)
+}
+
+fn fetch_segments(arguments: &FetchArguments) -> Result<Summary> {
+    let files = ReplicaFiles::read_config(&arguments.config)?;
+    let (store, archive) = (
+        arguments.store.open_store()?,
+        DirectoryStore(files.get_archive_path()),
+    );
+    let state = files.read_state(&[], Ok)?;
+    let (local_numbers, stored_numbers) = (archive.list_segments()?, store.list_segments()?);
+    let numbers = (arguments.from_segment..state.get_first_stored_segment())
+        .filter(|number| !local_numbers.contains(number));
+    let progress = start_item_progress("Fetching segments", numbers.clone().count() as u64);
+    let mut summary = Summary::default();
+    for number in progress.wrap_iter(numbers) {
+        if stored_numbers.contains(&number) && copy_segment(&state, &*store, &archive, number)? {
+            summary.copied_count += 1;
+        } else {
+            summary.failed_segments.push(number);
+        }
+    }
+    Ok(summary)
+}
+
+/// Marks `store` as this cluster's. Another cluster's segments have the same names, and an export
+/// would replace them as damaged.
+fn claim_store(store: &dyn Store, files: &ReplicaFiles) -> Result<()> {
+    let cluster_id = files.genesis.compute_cluster_id().to_string();
+    let Some(stored_id) = store.read_object(CLUSTER_ID_NAME)? else {
+        ensure!(
+            store.list_segments()?.is_empty(),
+            "the store has segments but no {CLUSTER_ID_NAME} object"
+        );
+        return store.write_object(CLUSTER_ID_NAME, cluster_id.as_bytes());
+    };
+    ensure!(
+        stored_id == cluster_id.as_bytes(),
+        "the store belongs to another cluster: its {CLUSTER_ID_NAME} is not {cluster_id}"
+    );
+    Ok(())
+}
+
+/// Returns the lowest number from which the segments `numbers` of `archive` fit in `size_limit`.
+fn find_first_kept_segment(
+    archive: &Path,
+    numbers: &BTreeSet<u64>,
+    size_limit: Option<ByteSize>,
+) -> Result<u64> {
+    let Some(ByteSize(max_bytes)) = size_limit else {
+        return Ok(0);
+    };
+    let mut kept_bytes = 0;
+    for &number in numbers.iter().rev() {
+        let path = archive.join(format_segment_name(number));
+        kept_bytes += path
+            .metadata()
+            .with_context(|| format!("cannot read {}", path.display()))?
+            .len();
+        if kept_bytes > max_bytes {
+            return Ok(number + 1);
+        }
+    }
+    Ok(0)
+}
+
+/// Copies segment `number` and reads the copy back. Returns `false` if `source` has no intact one.
+fn copy_segment(
+    state: &StoredState,
+    source: &dyn Store,
+    destination: &dyn Store,
+    number: u64,
+) -> Result<bool> {
+    let Some(contents) = read_intact_segment(state, source, number)? else {
+        return Ok(false);
+    };
+    let name = format_segment_name(number);
+    destination.write_object(&name, &contents)?;
+    ensure!(
+        destination.read_object(&name)? == Some(contents),
+        "the copy of {name} differs when it is read back"
+    );
+    Ok(true)
+}
+
+fn read_intact_segment(
+    state: &StoredState,
+    store: &dyn Store,
+    number: u64,
+) -> Result<Option<Vec<u8>>> {
+    let contents = store.read_object(&format_segment_name(number))?;
+    Ok(contents.filter(|contents| state.verify_segment(number, contents)))
+}

@@ -1,0 +1,100 @@
+//! Where exported segments are kept.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use heronfield_state::parse_segment_name;
+use heronfield_storage::{FileSystem, OsFileSystem, create_directory_durably, replace_file};
+
+use super::s3::S3Store;
+
+/// A flat collection of named objects.
+pub trait Store {
+    /// Returns the names of all objects.
+    fn list_names(&self) -> Result<Vec<String>>;
+
+    /// Returns the object `name`, or `None` if there is none.
+    fn read_object(&self, name: &str) -> Result<Option<Vec<u8>>>;
+
+    /// Replaces the object `name`, atomically and durably.
+    fn write_object(&self, name: &str, contents: &[u8]) -> Result<()>;
+
+    /// Returns the numbers of the objects that are named like segments.
+    fn list_segments(&self) -> Result<BTreeSet<u64>> {
+        Ok(self
+            .list_names()?
+            .iter()
+            .filter_map(|name| parse_segment_name(name))
+            .collect())
+    }
+}
+
+/// The options that name a store.
+#[derive(Debug, Args)]
+pub struct StoreOptions {
+    /// A directory, or https://ENDPOINT/BUCKET/PREFIX with AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY set
+    #[arg(value_name = "STORE")]
+    pub location: String,
+    /// The region of an S3 store
+    #[arg(long, default_value = "us-east-1")]
+    region: String,
+}
+
+impl StoreOptions {
+    pub fn open_store(&self) -> Result<Box<dyn Store>> {
+        Ok(match self.get_directory() {
+            Some(directory) => Box::new(DirectoryStore(directory.into())),
+            None => Box::new(S3Store::open_url(&self.location, &self.region)?),
+        })
+    }
+
+    /// Like [`Self::open_store`], but creates a missing directory, and refuses one inside
+    /// `data_directory`, where pruning could delete the only copy.
+    pub fn open_for_export(&self, data_directory: &Path) -> Result<Box<dyn Store>> {
+        if let Some(directory) = self.get_directory() {
+            create_directory_durably(&OsFileSystem, directory)?;
+            let resolve_path = |path: &Path| {
+                path.canonicalize()
+                    .with_context(|| format!("cannot open {}", path.display()))
+            };
+            ensure!(
+                !resolve_path(directory)?.starts_with(resolve_path(data_directory)?),
+                "the store {} is inside the data directory {}",
+                directory.display(),
+                data_directory.display()
+            );
+        }
+        self.open_store()
+    }
+
+    fn get_directory(&self) -> Option<&Path> {
+        (!self.location.contains("://")).then(|| Path::new(&self.location))
+    }
+}
+
+/// A directory with one file per object.
+pub struct DirectoryStore(pub PathBuf);
+
+impl Store for DirectoryStore {
+    fn list_names(&self) -> Result<Vec<String>> {
+        Ok(OsFileSystem.list_directory(&self.0)?)
+    }
+
+    fn read_object(&self, name: &str) -> Result<Option<Vec<u8>>> {
+        let path = self.0.join(name);
+        match fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            result => result
+                .map(Some)
+                .with_context(|| format!("cannot read {}", path.display())),
+        }
+    }
+
+    fn write_object(&self, name: &str, contents: &[u8]) -> Result<()> {
+        Ok(replace_file(&OsFileSystem, &self.0.join(name), contents)?)
+    }
+}

@@ -1,0 +1,117 @@
+//! `backup`: a verified copy of one certified checkpoint, in `DIR/state`.
+//!
+//! A backup holds no key and no voting record. A restored copy of a voting record would be out of
+//! date, so a restored replica starts without one and takes its fence from its peers.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use clap::{Args, Subcommand};
+use heronfield_gateway::time::format_time;
+use heronfield_protocol::Checkpoint;
+use heronfield_replica::ReplicaConfig;
+use heronfield_storage::{
+    DataDirectory, FileSystem, Identity, OsFileSystem, create_directory_durably,
+};
+use serde_json::json;
+
+use crate::Output;
+use crate::progress::start_item_progress;
+use crate::replica_files::ReplicaFiles;
+
+const LOCK_NAME: &str = "backup.lock";
+
+/// The subcommands of `backup`.
+#[derive(Debug, Subcommand)]
+pub enum BackupCommand {
+    /// Copy the newest certified checkpoint while the replica runs; over an earlier backup, only the changes
+    #[command(
+        after_help = "Example:\n  heronfield backup create /mnt/backup --config replica.toml"
+    )]
+    Create(BackupArguments),
+    /// Verify a backup and copy it into the data directory of a stopped replica
+    #[command(
+        after_help = "Example:\n  heronfield backup restore /mnt/backup --config replica.toml"
+    )]
+    Restore(BackupArguments),
+}
+
+/// The arguments of `backup create` and `backup restore`.
+#[derive(Debug, Args)]
+pub struct BackupArguments {
+    /// The directory of the backup
+    #[arg(value_name = "DIR")]
+    directory: PathBuf,
+    /// The replica's replica.toml
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+}
+
+impl BackupCommand {
+    /// Runs the subcommand and prints its result to `output`.
+    pub fn run_command(self, output: &Output) -> Result<()> {
+        let (Self::Create(arguments) | Self::Restore(arguments)) = &self;
+        let replica = ReplicaFiles::read_config(&arguments.config)?;
+        let backup = ReplicaFiles {
+            genesis: replica.genesis.clone(),
+            directory: arguments.directory.clone(),
+        };
+        let checkpoint = match self {
+            Self::Create(_) => create_backup(&replica, &backup)?,
+            Self::Restore(arguments) => restore_backup(&backup, &replica, &arguments.config)?,
+        };
+        output.print_fields(&json!({
+            "checkpoint": checkpoint.number,
+            "timestamp": format_time(checkpoint.timestamp).to_string(),
+            "state_root": checkpoint.state_root,
+        }))
+    }
+}
+
+fn create_backup(replica: &ReplicaFiles, backup: &ReplicaFiles) -> Result<Checkpoint> {
+    let directory = &backup.directory;
+    create_directory_durably(&OsFileSystem, directory)?;
+    let names = OsFileSystem.list_directory(directory)?;
+    ensure!(
+        names.iter().any(|name| name == LOCK_NAME) || names.iter().all(|name| name == "lost+found"),
+        "{} is neither empty nor an earlier backup",
+        directory.display()
+    );
+    let _lock = (OsFileSystem.lock_file(&directory.join(LOCK_NAME))).with_context(|| {
+        format!(
+            "another process may be writing the backup {}",
+            directory.display()
+        )
+    })?;
+    copy_state(replica, backup)
+}
+
+fn restore_backup(
+    backup: &ReplicaFiles,
+    replica: &ReplicaFiles,
+    config_path: &Path,
+) -> Result<Checkpoint> {
+    // Checked first, so that a wrong path leaves the data directory untouched.
+    backup.read_state(&[], |_| Ok(()))?;
+    let identity = Identity {
+        cluster_id: replica.genesis.compute_cluster_id().0.0,
+        replica_index: ReplicaConfig::read_file(config_path)?.index.0.into(),
+    };
+    // `open`, unlike `create`, neither writes an empty voting record nor removes an existing one.
+    let _lock = DataDirectory::open(&OsFileSystem, &replica.directory, identity)?;
+    copy_state(backup, replica)
+}
+
+fn copy_state(source: &ReplicaFiles, destination: &ReplicaFiles) -> Result<Checkpoint> {
+    let progress = start_item_progress("Copying segments", 0);
+    source.read_state(&[], |state| {
+        state.write_backup(
+            &destination.get_state_path(),
+            |copied_count, segment_count| {
+                progress.set_length(segment_count);
+                progress.set_position(copied_count);
+            },
+        )?;
+        Ok(state.get_checkpoint())
+    })
+}

@@ -1,0 +1,118 @@
+//! `statement`: the movements of one account, with the balances at both ends.
+
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use clap::{Args, ValueEnum};
+use heronfield_client::Statement;
+use heronfield_gateway::http::StatementEntry;
+use heronfield_gateway::statement_export::{StatementExport, StatementFormat};
+use heronfield_protocol::{AccountId, Timestamp};
+use serde_json::{Value, json};
+
+use super::ConnectionOptions;
+use crate::Output;
+use crate::parsers::parse_timestamp;
+use crate::progress::start_spinner;
+
+/// The arguments of `statement`.
+#[derive(Debug, Args)]
+pub struct StatementArguments {
+    /// The account, which must be the bank's
+    #[arg(value_name = "ACCOUNT")]
+    account_id: AccountId,
+    /// The start of the period, which may lie in the archive [default: the oldest retained record]
+    #[arg(long, value_name = "TIME", value_parser = parse_timestamp)]
+    from: Option<Timestamp>,
+    /// The end of the period, exclusive [default: now]
+    #[arg(long, value_name = "TIME", value_parser = parse_timestamp)]
+    to: Option<Timestamp>,
+    /// The format of the entries; with --json and no --output they are part of the JSON result
+    #[arg(long, default_value = "csv")]
+    format: Format,
+    /// Write the entries to this file, which appears only when it is complete [default: standard output]
+    #[arg(long = "output", value_name = "FILE")]
+    output_file: Option<PathBuf>,
+    #[command(flatten)]
+    connection: ConnectionOptions,
+}
+
+#[derive(Clone, Copy, Debug, ValueEnum)]
+enum Format {
+    Csv,
+    Camt053,
+}
+
+/// Streams a statement to a file or to standard output.
+pub async fn run_statement(arguments: &StatementArguments, output: &Output) -> Result<()> {
+    let &StatementArguments {
+        account_id,
+        from,
+        to,
+        ..
+    } = arguments;
+    anyhow::ensure!(
+        from.zip(to).is_none_or(|(from, to)| from <= to),
+        "--from is later than --to"
+    );
+    let client = arguments.connection.open_connection()?.client;
+    let spinner = start_spinner("Reading the statement");
+    let statement = (client.open_statement(account_id, from, to).await)
+        .with_context(|| format!("statement of account {account_id}"))?;
+    let currency = statement.currency;
+    let mut summary = json!({
+        "account_id": account_id,
+        "currency": currency,
+        "opening_balance": statement.opening_balance.format_decimal(currency),
+        "closing_balance": statement.closing_balance.format_decimal(currency),
+    });
+    let format = match arguments.format {
+        Format::Csv => StatementFormat::Csv,
+        Format::Camt053 => StatementFormat::Camt053,
+    };
+    match &arguments.output_file {
+        Some(path) => write_file(StatementExport::new(statement, from, to, format), path)
+            .await
+            .with_context(|| format!("cannot write {}", path.display()))?,
+        None if output.is_json() => summary["entries"] = collect_entries(statement).await?.into(),
+        None => {
+            drop(spinner);
+            return copy_chunks(
+                StatementExport::new(statement, from, to, format),
+                io::stdout(),
+            )
+            .await;
+        }
+    }
+    drop(spinner);
+    output.print_fields(&summary)
+}
+
+async fn write_file(export: StatementExport, path: &Path) -> Result<()> {
+    let mut file = tempfile::NamedTempFile::new_in(path.parent().unwrap_or(path))?;
+    copy_chunks(export, &mut file).await?;
+    file.as_file().sync_all()?;
+    file.persist(path)?;
+    Ok(())
+}
+
+async fn copy_chunks(mut export: StatementExport, mut destination: impl Write) -> Result<()> {
+    while let Some(chunk) = export
+        .read_chunk()
+        .await
+        .context("the statement is incomplete")?
+    {
+        destination.write_all(&chunk)?;
+    }
+    Ok(destination.flush()?)
+}
+
+async fn collect_entries(mut statement: Statement) -> Result<Vec<Value>> {
+    let mut values = Vec::new();
+    while let Some(entries) = statement.read_entries().await? {
+        let entries = entries.into_iter();
+        values.extend(entries.map(|entry| json!(StatementEntry::new(entry, statement.currency))));
+    }
+    Ok(values)
+}

@@ -1,0 +1,169 @@
+//! Governance actions as operators type and read them, with amounts in major units.
+
+use anyhow::Result;
+use clap::{ArgAction, Args, Subcommand};
+use heronfield_protocol::{
+    AccountAmount, AccountId, Amount, BankId, Currency, GovernanceAction, PublicKey,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::parsers::{parse_bank_id, parse_public_key};
+
+/// Both the subcommands of `governance propose` and the `action` of a proposal file.
+#[derive(Clone, Debug, Subcommand, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum Action {
+    /// Admit a member bank
+    #[command(
+        after_help = "Example:\n  heronfield governance propose p.json admit-bank --bank-id 1801 --public-key 3d4f..."
+    )]
+    AdmitBank(BankKey),
+    /// Suspend or reinstate a bank
+    #[command(
+        after_help = "Example:\n  heronfield governance propose p.json set-suspended --bank-id 17 --suspended true"
+    )]
+    SetSuspended {
+        /// The bank
+        #[arg(long, value_name = "ID", value_parser = parse_bank_id)]
+        bank_id: BankId,
+        /// Whether no transfer may touch its accounts
+        #[arg(long = "suspended", value_name = "BOOL", action = ArgAction::Set, required = true)]
+        is_suspended: bool,
+    },
+    /// Set how many accounts and open holds a bank may have
+    #[command(
+        after_help = "Example:\n  heronfield governance propose p.json set-quotas --bank-id 17 --account-quota 50000 --hold-quota 10000"
+    )]
+    SetQuotas {
+        /// The bank
+        #[arg(long, value_name = "ID", value_parser = parse_bank_id)]
+        bank_id: BankId,
+        /// The largest number of its accounts, closed ones included
+        #[arg(long, value_name = "COUNT")]
+        account_quota: u32,
+        /// The largest number of its open holds
+        #[arg(long, value_name = "COUNT")]
+        hold_quota: u32,
+    },
+    /// End one key of a bank at once
+    #[command(
+        after_help = "Example:\n  heronfield governance propose p.json revoke-key --public-key 3d4f..."
+    )]
+    RevokeKey {
+        /// The key to end
+        #[arg(long, value_name = "HEX", value_parser = parse_public_key)]
+        public_key: PublicKey,
+    },
+    /// End all keys of a bank at once, and give it a new one
+    #[command(
+        after_help = "Example:\n  heronfield governance propose p.json replace-keys --bank-id 17 --public-key 3d4f..."
+    )]
+    ReplaceKeys(BankKey),
+    /// Create the issuance account of a currency
+    #[command(
+        after_help = "Example:\n  heronfield governance propose p.json add-currency --currency CHF"
+    )]
+    AddCurrency {
+        /// The ISO 4217 code
+        #[arg(long, value_name = "CODE")]
+        currency: Currency,
+    },
+    /// Set the credit limit of an account
+    #[command(
+        after_help = "Example:\n  heronfield governance propose p.json set-credit-limit --account 1 --amount 5000 --currency EUR"
+    )]
+    SetCreditLimit(DecimalAmount),
+    /// Move money from the issuance account to an account
+    #[command(
+        after_help = "Example:\n  heronfield governance propose p.json fund --account 1 --amount 5000 --currency EUR"
+    )]
+    Fund(DecimalAmount),
+    /// Move money from an account to the issuance account
+    #[command(
+        after_help = "Example:\n  heronfield governance propose p.json defund --account 1 --amount 5000 --currency EUR"
+    )]
+    Defund(DecimalAmount),
+}
+
+/// A bank with its new key.
+#[derive(Clone, Debug, Args, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct BankKey {
+    /// The bank
+    #[arg(long, value_name = "ID", value_parser = parse_bank_id)]
+    bank_id: BankId,
+    /// Its new key, as `keys show` prints it
+    #[arg(long, value_name = "HEX", value_parser = parse_public_key)]
+    public_key: PublicKey,
+}
+
+/// An amount for one account.
+#[derive(Clone, Debug, Args, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct DecimalAmount {
+    /// The account
+    #[arg(long = "account", value_name = "ID")]
+    account_id: AccountId,
+    /// The amount in major units
+    #[arg(long)]
+    amount: String,
+    /// The ISO 4217 code of the account's currency
+    #[arg(long, value_name = "CODE")]
+    currency: Currency,
+}
+
+impl Action {
+    /// Converts to the action that operators sign.
+    pub fn to_governance_action(&self) -> Result<GovernanceAction> {
+        Ok(match *self {
+            Self::AdmitBank(BankKey {
+                bank_id,
+                public_key,
+            }) => GovernanceAction::AdmitBank {
+                bank_id,
+                public_key,
+            },
+            Self::SetSuspended {
+                bank_id,
+                is_suspended,
+            } => GovernanceAction::SetSuspended {
+                bank_id,
+                is_suspended,
+            },
+            Self::SetQuotas {
+                bank_id,
+                account_quota,
+                hold_quota,
+            } => GovernanceAction::SetQuotas {
+                bank_id,
+                account_quota,
+                hold_quota,
+            },
+            Self::RevokeKey { public_key } => GovernanceAction::RevokeKey(public_key),
+            Self::ReplaceKeys(BankKey {
+                bank_id,
+                public_key,
+            }) => GovernanceAction::ReplaceKeys {
+                bank_id,
+                public_key,
+            },
+            Self::AddCurrency { currency } => GovernanceAction::AddCurrency(currency),
+            Self::SetCreditLimit(ref limit) => {
+                GovernanceAction::SetCreditLimit(limit.parse_amount()?)
+            }
+            Self::Fund(ref funding) => GovernanceAction::Fund(funding.parse_amount()?),
+            Self::Defund(ref funding) => GovernanceAction::Defund(funding.parse_amount()?),
+        })
+    }
+}
+
+impl DecimalAmount {
+    fn parse_amount(&self) -> Result<AccountAmount> {
+        let amount = Amount::parse_decimal(&self.amount, self.currency)?;
+        Ok(AccountAmount {
+            account_id: self.account_id,
+            amount,
+            currency: self.currency,
+        })
+    }
+}

@@ -1,0 +1,212 @@
+//! `governance`: one operator proposes, 2f+1 approve offline, and any of them submits.
+//!
+//! An approval signs the values in the readable proposal file, so what an operator reads is what
+//! takes effect.
+
+mod action;
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use clap::Subcommand;
+use heronfield_client::{BankConfig, WriteId};
+use heronfield_gateway::time::format_time;
+use heronfield_protocol::operation::compute_approval_quorum;
+use heronfield_protocol::{
+    Approval, BankId, Genesis, OperationId, Proposal, PublicKey, SigningKey,
+};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+
+use self::action::Action;
+use crate::Output;
+use crate::bank::{ConnectionOptions, execute_write};
+use crate::json_file::{create_json_file, read_json_file};
+use crate::parsers::{parse_seconds, parse_timestamp};
+
+/// The subcommands of `governance`.
+#[derive(Debug, Subcommand)]
+pub enum GovernanceCommand {
+    /// Write a proposal for the operators to approve; needs no key
+    #[command(
+        after_help = "Example:\n  heronfield governance propose fund.json fund --account 1 --amount 5000 --currency EUR"
+    )]
+    Propose {
+        /// The file to create
+        #[arg(value_name = "PROPOSAL")]
+        proposal_file: PathBuf,
+        /// How long the approvals can be submitted
+        #[arg(long, value_name = "SECONDS", default_value = "604800", value_parser = parse_seconds)]
+        valid_for: Duration,
+        /// What the operators are to do.
+        #[command(subcommand)]
+        action: Action,
+    },
+    /// Sign a proposal with the operator key; needs no network
+    #[command(
+        after_help = "Example:\n  heronfield governance approve fund.json --config operator.toml --output approval-2.json"
+    )]
+    Approve {
+        /// The proposal, which you should read first
+        #[arg(value_name = "PROPOSAL")]
+        proposal_file: PathBuf,
+        /// The operator's operator.toml
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+        /// The file to create
+        #[arg(long = "output", value_name = "FILE")]
+        approval_file: PathBuf,
+    },
+    /// Enact a proposal that 2f+1 operators have approved; safe to repeat
+    #[command(
+        after_help = "Example:\n  heronfield governance submit fund.json approval-*.json --config operator.toml"
+    )]
+    Submit {
+        /// The proposal
+        #[arg(value_name = "PROPOSAL")]
+        proposal_file: PathBuf,
+        /// The approvals
+        #[arg(value_name = "APPROVAL", required = true)]
+        approval_files: Vec<PathBuf>,
+        /// An operator's connection.
+        #[command(flatten)]
+        connection: ConnectionOptions,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ProposalFile {
+    id: OperationId,
+    created_at: String,
+    expires_at: String,
+    action: Action,
+}
+
+impl ProposalFile {
+    fn parse_proposal(&self) -> Result<Proposal> {
+        Ok(Proposal {
+            id: self.id,
+            created_at: parse_timestamp(&self.created_at)?,
+            expires_at: parse_timestamp(&self.expires_at)?,
+            action: self.action.to_governance_action()?,
+        })
+    }
+}
+
+impl GovernanceCommand {
+    /// Runs the subcommand and prints its result to `output`.
+    pub fn run_command(self, output: &Output) -> Result<()> {
+        match self {
+            Self::Propose {
+                proposal_file,
+                valid_for,
+                action,
+            } => {
+                let WriteId { id, created_at } = WriteId::generate();
+                let [created_at, expires_at] = [created_at, created_at.saturating_add(valid_for)]
+                    .map(|time| format_time(time).to_string());
+                let file = ProposalFile {
+                    id,
+                    created_at,
+                    expires_at,
+                    action,
+                };
+                file.parse_proposal()?;
+                create_json_file(&proposal_file, &file)?;
+                output.print_fields(&json!(file))
+            }
+            Self::Approve {
+                proposal_file,
+                config,
+                approval_file,
+            } => {
+                let file: ProposalFile = read_json_file(&proposal_file)?;
+                create_json_file(
+                    &approval_file,
+                    &sign_approval(&file.parse_proposal()?, &config)?,
+                )?;
+                output.print_fields(&json!(file))
+            }
+            Self::Submit {
+                proposal_file,
+                approval_files,
+                connection,
+            } => {
+                let proposal = read_json_file::<ProposalFile>(&proposal_file)?.parse_proposal()?;
+                let connection = connection.open_connection()?;
+                ensure!(
+                    connection.client.get_bank_id() == BankId::OPERATORS,
+                    "--config must be an operator.toml"
+                );
+                // The ledger would record a rejection under the id, and so use up the proposal.
+                let approvals =
+                    read_approvals(&proposal, &approval_files, connection.client.get_genesis())?;
+                let write = proposal.build_write(approvals.try_into()?);
+                execute_write(
+                    &connection,
+                    WriteId {
+                        id: write.id,
+                        created_at: write.created_at,
+                    },
+                    write.command,
+                    output,
+                )
+            }
+        }
+    }
+}
+
+fn sign_approval(proposal: &Proposal, config_path: &Path) -> Result<Approval> {
+    let config = BankConfig::load(config_path)?;
+    let (genesis, key) = (
+        Genesis::read_file(&config.genesis_file)?,
+        SigningKey::read_file(&config.key_file)?,
+    );
+    ensure!(
+        is_operator(&genesis, key.get_public_key()),
+        "{} is not an operator's key",
+        config.key_file.display()
+    );
+    Ok(proposal.sign_approval(genesis.compute_cluster_id(), &key))
+}
+
+/// Returns exactly a quorum of valid approvals from different operators.
+fn read_approvals(
+    proposal: &Proposal,
+    paths: &[PathBuf],
+    genesis: &Genesis,
+) -> Result<Vec<Approval>> {
+    let cluster_id = genesis.compute_cluster_id();
+    let mut approvals = Vec::new();
+    for path in paths {
+        let approval: Approval = read_json_file(path)?;
+        ensure!(
+            is_operator(genesis, approval.public_key)
+                && proposal.verify_approval(cluster_id, &approval),
+            "{} is not an operator's approval of this proposal",
+            path.display()
+        );
+        approvals.push(approval);
+    }
+    approvals.sort_by_key(|approval| approval.public_key);
+    approvals.dedup_by_key(|approval| approval.public_key);
+    let (approval_count, quorum_size) = (
+        approvals.len(),
+        compute_approval_quorum(genesis.replicas.len()),
+    );
+    ensure!(
+        approval_count >= quorum_size,
+        "{approval_count} different operators have approved, {quorum_size} are required"
+    );
+    approvals.truncate(quorum_size);
+    Ok(approvals)
+}
+
+fn is_operator(genesis: &Genesis, public_key: PublicKey) -> bool {
+    genesis
+        .replicas
+        .iter()
+        .any(|replica| replica.operator_key == public_key)
+}

@@ -1,0 +1,67 @@
+//! Access to a replica's stored state from outside its process.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use heronfield_protocol::Genesis;
+use heronfield_replica::ReplicaConfig;
+use heronfield_state::{OfflineError, StoredState};
+use heronfield_storage::{FileSystem, OsFileSystem};
+
+/// How often a read is attempted while a running replica replaces the files.
+const ATTEMPT_COUNT: usize = 3;
+
+/// A data directory or a backup, with the genesis file that authenticates it.
+pub struct ReplicaFiles {
+    pub genesis: Genesis,
+    pub directory: PathBuf,
+}
+
+impl ReplicaFiles {
+    /// Locates the data directory of the `replica.toml` at `path`.
+    pub fn read_config(path: &Path) -> Result<Self> {
+        let config = ReplicaConfig::read_file(path)?;
+        Ok(Self {
+            genesis: Genesis::read_file(&config.genesis_file)?,
+            directory: config.data_directory,
+        })
+    }
+
+    pub fn get_state_path(&self) -> PathBuf {
+        self.directory.join("state")
+    }
+
+    pub fn get_archive_path(&self) -> PathBuf {
+        self.directory.join("archive")
+    }
+
+    /// Verifies the stored checkpoint and passes it to `read`, with the archive and `extra_archives`.
+    ///
+    /// A running replica may remove a file of that checkpoint. `read` is then repeated on a newer one.
+    pub fn read_state<T>(
+        &self,
+        extra_archives: &[PathBuf],
+        mut read: impl FnMut(StoredState) -> Result<T, OfflineError>,
+    ) -> Result<T> {
+        let file_system: Arc<dyn FileSystem> = Arc::new(OsFileSystem);
+        let (state_path, archive_path) = (self.get_state_path(), self.get_archive_path());
+        let archives = Vec::from_iter(
+            [&archive_path]
+                .into_iter()
+                .chain(extra_archives)
+                .map(PathBuf::as_path),
+        );
+        let mut attempt = || {
+            StoredState::open(&file_system, &self.genesis, &state_path, &archives)
+                .and_then(&mut read)
+        };
+        let mut result = attempt();
+        for _ in 1..ATTEMPT_COUNT {
+            if matches!(result, Err(OfflineError::BadFile(_))) {
+                result = attempt();
+            }
+        }
+        result.with_context(|| format!("state in {}", self.directory.display()))
+    }
+}

@@ -1,0 +1,155 @@
+//! Statements, the feed and receipts.
+
+use std::fs;
+
+use heronfield::cluster::Signal;
+use serde_json::{Value, json};
+
+use crate::support::{BackgroundCommand, CommandResult, TestCluster};
+
+const TRANSFER: &str = "transfer --config bank-1/bank.toml --from 1 --to 2";
+
+fn list_feed_amounts(result: &CommandResult) -> Value {
+    let events = result
+        .stdout
+        .lines()
+        .map(|line| serde_json::from_str::<Value>(line).unwrap());
+    events
+        .filter_map(|event| event.pointer("/transfer/amount").cloned())
+        .collect()
+}
+
+#[test]
+fn export_statement_of_period() {
+    let cluster = TestCluster::start_cluster("");
+    for options in [
+        "--amount 1",
+        "--amount 2 --reference =SUM(A1)",
+        "--amount 4",
+    ] {
+        cluster
+            .run_command(&format!("{TRANSFER} {options}"))
+            .expect_success();
+    }
+    let statement = "statement 2 --config bank-2/bank.toml";
+    let entries = cluster.run_command(statement).expect_success()["entries"].take();
+    let [from, to] = [1, 2].map(|index| entries[index]["executed_at"].as_str().unwrap());
+    let summary = cluster
+        .run_command(&format!(
+            "{statement} --from {from} --to {to} --output s.csv"
+        ))
+        .expect_success();
+    assert_eq!(
+        json!([&summary["opening_balance"], &summary["closing_balance"]]),
+        json!(["1000000001.00", "1000000003.00"])
+    );
+    let read_file = |name| fs::read_to_string(cluster.directory.get_root().join(name)).unwrap();
+    let text = read_file("s.csv");
+    assert!(
+        text.lines().count() == 2 && text.contains("\"'=SUM(A1)\""),
+        "{text}"
+    );
+    cluster
+        .run_command(&format!("{statement} --format camt053 --output s.xml"))
+        .expect_success();
+    assert_eq!(read_file("s.xml").matches("<Ntry>").count(), 3);
+    cluster
+        .run_command("statement 2 --config bank-3/bank.toml")
+        .expect_failure("unauthorized");
+}
+
+#[test]
+fn resume_feed_and_follow_it_across_restart() {
+    let mut cluster = TestCluster::start_cluster("");
+    let feed = "feed --config bank-2/bank.toml";
+    cluster
+        .run_command(&format!("{TRANSFER} --amount 1"))
+        .expect_success();
+    let first_run = cluster.run_command(feed);
+    assert_eq!(list_feed_amounts(&first_run), json!(["1.00"]));
+    cluster
+        .run_command(&format!("{TRANSFER} --amount 2"))
+        .expect_success();
+
+    let arguments = format!(
+        "{feed} --follow --cursor {}",
+        first_run.expect_success()["cursor"]
+    );
+    let mut follower = BackgroundCommand::start_program(cluster.directory.get_root(), &arguments);
+    follower.wait_for_message("\"2.00\"");
+    cluster.processes.kill_all_replicas();
+    cluster.restart_replicas(0..7);
+    cluster
+        .run_command(&format!("{TRANSFER} --amount 3"))
+        .expect_success();
+    follower.wait_for_message("\"3.00\"");
+    follower.send_signal(Signal::INT);
+    let second_run = follower.wait_for_exit();
+    assert_eq!(list_feed_amounts(&second_run), json!(["2.00", "3.00"]));
+
+    let third_run = cluster.run_command(&format!(
+        "{feed} --cursor {}",
+        second_run.expect_success()["cursor"]
+    ));
+    assert_eq!(list_feed_amounts(&third_run), json!([]));
+    assert_eq!(
+        list_feed_amounts(&cluster.run_command("feed --config bank-3/bank.toml")),
+        json!([])
+    );
+}
+
+#[test]
+fn verify_receipt_offline_and_refuse_modified_one() {
+    let mut cluster = TestCluster::start_cluster("");
+    let transfer = cluster
+        .run_command(&format!("{TRANSFER} --amount 12.50 --reference AAAA"))
+        .expect_success();
+    let rejection = cluster
+        .run_command(&format!("{TRANSFER} --amount 2000000000"))
+        .parse_json();
+    for (write, name) in [(&transfer, "saved.json"), (&rejection, "rejected.json")] {
+        let id = write["id"].as_str().unwrap();
+        cluster
+            .run_command(&format!(
+                "receipt get {id} --output {name} --config bank-1/bank.toml"
+            ))
+            .expect_success();
+    }
+    cluster
+        .run_command("receipt get --record-index 0 --config bank-2/bank.toml")
+        .expect_success();
+    cluster
+        .run_command("receipt get --record-index 0 --config bank-3/bank.toml")
+        .expect_failure("record_index 0");
+    cluster.processes.kill_all_replicas();
+
+    let verify = "receipt verify saved.json --genesis genesis.json";
+    let proof = cluster.run_command(verify).expect_success();
+    assert_eq!(
+        json!([&proof["id"], &proof["result"], &proof["transfer"]["amount"]]),
+        json!([&transfer["id"], "ok", "12.50"])
+    );
+    let proof = cluster
+        .run_command(&verify.replace("saved", "rejected"))
+        .expect_success();
+    assert_eq!(
+        json!([&proof["result"], &proof["transfer"]]),
+        json!(["insufficient_funds", null])
+    );
+
+    cluster.init_other_cluster();
+    cluster
+        .run_command(&verify.replace("genesis.json", "other/genesis.json"))
+        .expect_failure("certificate is not valid");
+    let path = cluster.directory.get_root().join("saved.json");
+    fs::write(
+        &path,
+        fs::read_to_string(&path)
+            .unwrap()
+            .replace("41414141", "41414142"),
+    )
+    .unwrap();
+    cluster
+        .run_command(verify)
+        .expect_failure("is not at record_index 0");
+}

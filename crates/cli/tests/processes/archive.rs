@@ -1,0 +1,192 @@
+//! Export, pruning and fetching of expired history, and the audit that reaches into it.
+
+use std::fs;
+
+use heronfield_state::parse_segment_name;
+use serde_json::json;
+
+use crate::support::{BackgroundCommand, Load, TestCluster, flip_bit, list_entries, wait_until};
+
+const CONFIG: &str = "--config replica-0/replica.toml";
+const FIRST_SEGMENT_NAME: &str = "segment-0000000000.v1";
+const EXPIRING_TRANSFER: &str = "transfer --config bank-1/bank.toml --from 1 --to 2 --amount 7.25 \
+    --id 8a562c67-ca16-48ba-b074-65581be6f011 --created-at 2026-01-31T16:00:00Z";
+
+fn count_archived_segments(cluster: &TestCluster) -> usize {
+    let paths = list_entries(&cluster.directory.get_data_directory(0).join("archive"));
+    paths
+        .iter()
+        .filter_map(|path| parse_segment_name(path.file_name()?.to_str()?))
+        .count()
+}
+
+/// Starts a cluster and loads it until the first transfer and several segments have left the state.
+fn start_expiring_cluster() -> (TestCluster, Load) {
+    let cluster = TestCluster::start_cluster(
+        "--parameter segment_record_count=256 --parameter retention_bytes=50000 --parameter min_retention_us=0",
+    );
+    cluster.run_command(EXPIRING_TRANSFER).expect_success();
+    let load = Load::start_load(&cluster);
+    wait_until("four segments are archived", || {
+        count_archived_segments(&cluster) >= 4
+    });
+    (cluster, load)
+}
+
+/// Exports with pruning, checks that the audit then lacks the segments, and fetches them back.
+fn prune_and_fetch(cluster: &TestCluster, store: &str) {
+    let segment_count = count_archived_segments(cluster);
+    let export = format!("archive export {store} {CONFIG}");
+    cluster.run_command(&export).expect_success();
+    let summary = cluster
+        .run_command(&format!("{export} --prune-above 0"))
+        .expect_success();
+    assert_eq!(
+        summary,
+        json!({ "copied_count": 0, "pruned_count": segment_count, "failed_segments": [] })
+    );
+    let audit = cluster
+        .run_command(&format!("audit {CONFIG}"))
+        .expect_success();
+    assert_eq!(
+        audit["missing_segments"],
+        json!([{ "start": 0, "end": segment_count }])
+    );
+
+    let summary = cluster
+        .run_command(&format!("archive fetch {store} {CONFIG}"))
+        .expect_success();
+    assert_eq!(summary["copied_count"], segment_count);
+    let audit = format!(
+        "audit {CONFIG} --accounts-file accounts.csv --find 8a562c67-ca16-48ba-b074-65581be6f011"
+    );
+    let audit = cluster.run_command(&audit).expect_success();
+    assert_eq!(audit["verified_record_count"], audit["record_count"]);
+    assert_eq!(
+        json!([
+            &audit["matches"][0]["sequence"],
+            &audit["matches"][0]["transfer"]["amount"]
+        ]),
+        json!([1, "7.25"])
+    );
+}
+
+#[test]
+fn export_continuously_and_audit_expired_transfer() {
+    let (mut cluster, load) = start_expiring_cluster();
+    let root = cluster.directory.get_root().to_owned();
+    let resend = cluster.run_command(EXPIRING_TRANSFER);
+    assert_eq!(
+        resend.expect_failure("outcome unknown").parse_json()["result"],
+        "too_old"
+    );
+
+    let exporter = BackgroundCommand::start_program(
+        &root,
+        &format!("archive export store {CONFIG} --follow 0.1"),
+    );
+    let later_segment = root.join(format!(
+        "store/segment-{:010}.v1",
+        count_archived_segments(&cluster) + 4
+    ));
+    wait_until("a later segment is exported", || later_segment.exists());
+    drop((exporter, load));
+    cluster.stop_replica(0);
+    prune_and_fetch(&cluster, "store");
+}
+
+#[test]
+fn keep_segment_until_its_copy_is_verified() {
+    let (mut cluster, _) = start_expiring_cluster();
+    cluster.stop_replica(0);
+    let root = cluster.directory.get_root();
+    let (local_path, stored_path) = (
+        root.join("replica-0/data/archive").join(FIRST_SEGMENT_NAME),
+        root.join("store").join(FIRST_SEGMENT_NAME),
+    );
+    let original = fs::read(&local_path).unwrap();
+    let prune = format!("archive export store {CONFIG} --prune-above 0");
+    cluster
+        .run_command(&prune.replace("store", "replica-0/data/archive"))
+        .expect_failure("inside the data directory");
+    cluster
+        .run_command(&format!("archive export store {CONFIG}"))
+        .expect_success();
+
+    // Both copies are damaged: the segment is reported and stays, and the others are pruned.
+    flip_bit(&local_path);
+    flip_bit(&stored_path);
+    cluster
+        .run_command(&prune)
+        .expect_failure(FIRST_SEGMENT_NAME);
+    assert_eq!(count_archived_segments(&cluster), 1);
+    cluster
+        .run_command(&format!("audit {CONFIG}"))
+        .expect_failure(FIRST_SEGMENT_NAME);
+    fs::remove_file(&local_path).unwrap();
+    cluster
+        .run_command(&format!("archive fetch store {CONFIG}"))
+        .expect_failure(FIRST_SEGMENT_NAME);
+    assert!(!local_path.exists());
+
+    // A peer's archive fills the gap, and the next export repairs the store before it prunes.
+    wait_until("the peer has archived the segment", || {
+        root.join("replica-1/data/archive")
+            .join(FIRST_SEGMENT_NAME)
+            .exists()
+    });
+    assert_eq!(
+        cluster
+            .run_command(&format!("archive fetch replica-1/data/archive {CONFIG}"))
+            .expect_success()["copied_count"],
+        1
+    );
+    assert_eq!(
+        cluster.run_command(&prune).expect_success()["copied_count"],
+        1
+    );
+    assert_eq!(fs::read(&stored_path).unwrap(), original);
+
+    cluster.init_other_cluster();
+    cluster
+        .run_command("archive export store --config other/replica-0/replica.toml")
+        .expect_failure("belongs to another cluster");
+}
+
+#[test]
+#[ignore = "needs HERONFIELD_TEST_BUCKET_URL, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY of a disposable S3 server"]
+fn export_to_s3_server() {
+    let bucket_url = std::env::var("HERONFIELD_TEST_BUCKET_URL").unwrap();
+    let (mut cluster, _) = start_expiring_cluster();
+    cluster.stop_replica(0);
+    prune_and_fetch(
+        &cluster,
+        &format!("{bucket_url}/test/{}", rand::random::<u64>()),
+    );
+}
+
+#[test]
+fn serve_statement_from_fetched_archive() {
+    let (mut cluster, _) = start_expiring_cluster();
+    cluster.wait_for_new_checkpoint();
+    let statement = "statement 1 --from 2020-01-01T00:00:00Z --config bank-1/bank.toml";
+    let expected_statement = cluster.run_command(statement).expect_success();
+    assert_eq!(expected_statement["entries"][0]["amount"], "-7.25");
+
+    let run_on_each_replica = |action: &str| {
+        for index in 0..7 {
+            cluster
+                .run_command(&format!(
+                    "archive {action} store-{index} --config replica-{index}/replica.toml"
+                ))
+                .expect_success();
+        }
+    };
+    run_on_each_replica("export --prune-above 0");
+    cluster.run_command(statement).expect_failure("too_old");
+    run_on_each_replica("fetch");
+    assert_eq!(
+        cluster.run_command(statement).expect_success(),
+        expected_statement
+    );
+}

@@ -1,0 +1,134 @@
+//! Online backup, restore and audit.
+
+use std::fs;
+
+use heronfield_protocol::status::Phase;
+use serde_json::json;
+
+use crate::support::{Load, TestCluster, flip_bit, list_entries};
+
+const CONFIG: &str = "--config replica-2/replica.toml";
+
+#[test]
+fn restore_online_backup_and_vote_again() {
+    let mut cluster = TestCluster::start_cluster("");
+    let load = Load::start_load(&cluster);
+    let mut checkpoints = Vec::new();
+    for _ in 0..2 {
+        load.wait_for_transfers(5000);
+        cluster.wait_for_new_checkpoint();
+        checkpoints.push(
+            cluster
+                .run_command(&format!("backup create saved {CONFIG}"))
+                .expect_success(),
+        );
+    }
+    assert!(
+        checkpoints[0]["checkpoint"].as_u64() < checkpoints[1]["checkpoint"].as_u64(),
+        "{checkpoints:?}"
+    );
+    let audit = cluster
+        .run_command("audit saved --genesis genesis.json --accounts-file accounts.csv")
+        .expect_success();
+    assert_eq!(audit["state_root"], checkpoints[1]["state_root"]);
+    let restore = format!("backup restore saved {CONFIG}");
+    cluster
+        .run_command(&restore)
+        .expect_failure("is in use by another process");
+
+    load.wait_for_transfers(2000);
+    cluster.wait_for_new_checkpoint();
+    cluster.kill_replicas([2]);
+    cluster
+        .run_command(&restore)
+        .expect_failure("already holds a newer state");
+    fs::remove_dir_all(cluster.directory.get_data_directory(2)).unwrap();
+    assert_eq!(
+        cluster.run_command(&restore).expect_success(),
+        checkpoints[1]
+    );
+
+    let view_at_loss = cluster.wait_for_leader().view;
+    cluster.restart_replicas([2]);
+    let restored = cluster.fetch_report().replicas.remove(2);
+    assert!(
+        restored.view > view_at_loss,
+        "it may vote only in a later view: {restored:?}"
+    );
+    // The quorum now needs the restored replica.
+    cluster.kill_replicas([5, 6]);
+    load.wait_for_transfers(1000);
+    load.verify_ledger();
+}
+
+#[test]
+fn refuse_damaged_or_foreign_backup() {
+    let cluster = TestCluster::init_cluster("--history-size 1MB");
+    let root = cluster.directory.get_root();
+    cluster
+        .run_command(&format!("backup create bank-1 {CONFIG}"))
+        .expect_failure("neither empty nor an earlier backup");
+    cluster
+        .run_command(&format!("backup create replica-3/data {CONFIG}"))
+        .expect_failure("neither empty nor an earlier backup");
+    cluster
+        .run_command(&format!("backup create saved {CONFIG}"))
+        .expect_success();
+    cluster.init_other_cluster();
+    cluster
+        .run_command("backup restore saved --config other/replica-0/replica.toml")
+        .expect_failure("another cluster");
+    cluster
+        .run_command("backup create saved --config other/replica-0/replica.toml")
+        .expect_failure("another cluster");
+
+    for path in list_entries(&root.join("saved/state")) {
+        let (original, name) = (
+            fs::read(&path).unwrap(),
+            path.file_name().unwrap().to_str().unwrap(),
+        );
+        flip_bit(&path);
+        cluster
+            .run_command("audit saved --genesis genesis.json")
+            .expect_failure(name);
+        fs::remove_dir_all(cluster.directory.get_data_directory(2)).unwrap_or_default();
+        cluster
+            .run_command(&format!("backup restore saved {CONFIG}"))
+            .expect_failure(name);
+        fs::write(&path, original).unwrap();
+    }
+    let audit = cluster
+        .run_command("audit saved --genesis genesis.json")
+        .expect_success();
+    let expected_currencies = json!([
+        { "currency": "EUR", "account_sum": "200000000000.00", "issuance_balance": "-200000000000.00", "sums_to_zero": true }
+    ]);
+    assert_eq!(audit["currencies"], expected_currencies);
+}
+
+#[test]
+fn stop_safely_after_three_lost_voting_records() {
+    let mut cluster = TestCluster::start_cluster("");
+    cluster
+        .run_command("transfer --config bank-1/bank.toml --from 1 --to 2 --amount 1")
+        .expect_success();
+    cluster.kill_replicas(0..3);
+    (0..3)
+        .for_each(|index| fs::remove_dir_all(cluster.directory.get_data_directory(index)).unwrap());
+    cluster.start_replicas(0..3);
+    let transfer =
+        "transfer --config bank-1/bank.toml --from 1 --to 2 --amount 1 --currency EUR --timeout 8";
+    cluster
+        .run_command(transfer)
+        .expect_failure("outcome unknown");
+    for replica in &cluster.fetch_report().replicas[..3] {
+        assert!(
+            replica.alarms.contains_key("voting_record_lost"),
+            "{replica:?}"
+        );
+        assert_eq!(
+            replica.recovery.map(|progress| progress.phase),
+            Some(Phase::Handshake)
+        );
+    }
+}

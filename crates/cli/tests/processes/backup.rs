@@ -107,28 +107,42 @@ fn refuse_damaged_or_foreign_backup() {
 }
 
 #[test]
-fn stop_safely_after_three_lost_voting_records() {
+fn stop_after_three_lost_voting_records_until_one_is_recovered() {
     let mut cluster = TestCluster::start_cluster("");
-    cluster
-        .run_command("transfer --config bank-1/bank.toml --from 1 --to 2 --amount 1")
-        .expect_success();
+    let load = Load::start_load(&cluster);
+    load.wait_for_transfers(1000);
     cluster.kill_replicas(0..3);
-    (0..3)
-        .for_each(|index| fs::remove_dir_all(cluster.directory.get_data_directory(index)).unwrap());
+    let data_directories = [0, 1, 2].map(|index| cluster.directory.get_data_directory(index));
+    data_directories
+        .iter()
+        .for_each(|path| fs::rename(path, path.with_extension("lost")).unwrap());
     cluster.start_replicas(0..3);
-    let transfer =
-        "transfer --config bank-1/bank.toml --from 1 --to 2 --amount 1 --currency EUR --timeout 8";
+    cluster.wait_for_status("the three report the loss", |report| {
+        report.replicas[..3]
+            .iter()
+            .all(|replica| replica.alarms.contains_key("voting_record_lost"))
+    });
+    // The timeout exceeds the 5 s after which peers grant a view change to a replica that asks.
     cluster
-        .run_command(transfer)
-        .expect_failure("outcome unknown");
+        .run_command("account get 1 --config bank-1/bank.toml --timeout 7")
+        .expect_failure("no matching replies");
     for replica in &cluster.fetch_report().replicas[..3] {
-        assert!(
-            replica.alarms.contains_key("voting_record_lost"),
-            "{replica:?}"
-        );
         assert_eq!(
             replica.recovery.map(|progress| progress.phase),
-            Some(Phase::Handshake)
+            Some(Phase::Handshake),
+            "{replica:?}"
         );
     }
+
+    cluster.stop_replica(0);
+    fs::remove_dir_all(&data_directories[0]).unwrap();
+    fs::rename(
+        data_directories[0].with_extension("lost"),
+        &data_directories[0],
+    )
+    .unwrap();
+    cluster.restart_replicas([0]);
+    load.wait_for_transfers(1000);
+    cluster.wait_for_new_checkpoint();
+    load.verify_ledger();
 }

@@ -7,14 +7,13 @@ mod s3;
 mod store;
 
 use std::collections::BTreeSet;
-use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::{Args, Subcommand};
-use heronfield_state::{StoredState, format_segment_name};
+use heronfield_state::{StoredState, format_index_name, format_segment_name};
 use serde::Serialize;
 
 use self::store::{DirectoryStore, Store, StoreOptions};
@@ -157,8 +156,8 @@ fn export_segments(
             summary.copied_count += 1;
         }
         if number < first_kept_number {
-            let path = archive.0.join(format_segment_name(number));
-            fs::remove_file(&path).with_context(|| format!("cannot remove {}", path.display()))?;
+            archive.remove_object(&format_index_name(number))?;
+            archive.remove_object(&format_segment_name(number))?;
             summary.pruned_count += 1;
         }
     }
@@ -172,7 +171,10 @@ fn fetch_segments(arguments: &FetchArguments) -> Result<Summary> {
         DirectoryStore(files.get_archive_path()),
     );
     let state = files.read_state(&[], Ok)?;
-    let (local_numbers, stored_numbers) = (archive.list_segments()?, store.list_segments()?);
+    // An expired segment stays in the state directory for a moment, and then moves to the archive.
+    let mut local_numbers = DirectoryStore(files.get_state_path()).list_segments()?;
+    local_numbers.extend(archive.list_segments()?);
+    let stored_numbers = store.list_segments()?;
     let numbers = (arguments.from_segment..state.get_first_stored_segment())
         .filter(|number| !local_numbers.contains(number));
     let progress = start_item_progress("Fetching segments", numbers.clone().count() as u64);

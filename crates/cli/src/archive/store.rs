@@ -79,6 +79,16 @@ impl StoreOptions {
 /// A directory with one file per object.
 pub struct DirectoryStore(pub PathBuf);
 
+impl DirectoryStore {
+    /// Removes the object `name` if it exists.
+    pub fn remove_object(&self, name: &str) -> Result<()> {
+        match OsFileSystem.remove_file(&self.0.join(name)) {
+            Err(error) if error.is_not_found() => Ok(()),
+            result => Ok(result?),
+        }
+    }
+}
+
 impl Store for DirectoryStore {
     fn list_names(&self) -> Result<Vec<String>> {
         Ok(OsFileSystem.list_directory(&self.0)?)

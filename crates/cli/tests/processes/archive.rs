@@ -173,7 +173,7 @@ fn serve_statement_from_fetched_archive() {
     let expected_statement = cluster.run_command(statement).expect_success();
     assert_eq!(expected_statement["entries"][0]["amount"], "-7.25");
 
-    let run_on_each_replica = |action: &str| {
+    let run_on_each_replica = |cluster: &TestCluster, action: &str| {
         for index in 0..7 {
             cluster
                 .run_command(&format!(
@@ -182,9 +182,12 @@ fn serve_statement_from_fetched_archive() {
                 .expect_success();
         }
     };
-    run_on_each_replica("export --prune-above 0");
+    run_on_each_replica(&cluster, "export --prune-above 0");
+    // A running replica may still answer from memory.
+    cluster.processes.kill_all_replicas();
+    cluster.restart_replicas(0..7);
     cluster.run_command(statement).expect_failure("too_old");
-    run_on_each_replica("fetch");
+    run_on_each_replica(&cluster, "fetch");
     assert_eq!(
         cluster.run_command(statement).expect_success(),
         expected_statement

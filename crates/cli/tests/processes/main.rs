@@ -12,6 +12,7 @@ mod exactly_once;
 mod gateway;
 mod lifecycle;
 mod membership;
+mod runtime;
 mod sdk_queries;
 mod setup;
 mod submit;

@@ -139,6 +139,7 @@ fn measure_execution(options: &Options, executor: &mut Executor) -> MemoryHistor
                 header,
                 digest: Digest::default(),
                 payload,
+                should_reply: true,
             })
             .collect();
         let output = record_time(&mut block_times, || {

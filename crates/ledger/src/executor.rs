@@ -16,13 +16,13 @@ mod run;
 
 use heronfield_protocol::bank_message::AddressedMessage;
 use heronfield_protocol::{
-    ClusterId, CommittedBlock, Digest, FormatError, Parameters, RequestHeader, Timestamp,
+    BankMessage, ClusterId, CommittedBlock, Digest, FormatError, Parameters, RequestHeader,
+    Timestamp,
 };
 use plan::BlockPlan;
 use recorder::Recorder;
 
 use crate::activity::Subscriptions;
-use crate::reply_address::select_replies;
 use crate::{ApplyError, CoverageError, HistoryIndex, PageJob, Tables};
 
 /// Access to the retained records of earlier blocks.
@@ -71,6 +71,8 @@ pub struct RequestContent<'a> {
     pub digest: Digest,
     /// The encoded operations.
     pub payload: &'a [u8],
+    /// Whether this replica sends the outcomes. It sends the pages of a query in any case.
+    pub should_reply: bool,
 }
 
 /// The result of one block.
@@ -82,7 +84,7 @@ pub struct BlockOutput {
     pub record_count: u64,
     /// The encoded records, to be appended to the history.
     pub records: Vec<u8>,
-    /// The reply to each request without a job, in order, and the pages of live feeds.
+    /// The replies that are owed and need no job, in order, and the pages of live feeds.
     pub replies: Vec<AddressedMessage>,
     /// The queries to be answered off the execution thread.
     pub page_jobs: Vec<PageJob>,
@@ -144,12 +146,20 @@ impl Executor {
                 header: request.get_header(),
                 digest: request.get_digest(),
                 payload: request.get_payload(),
+                should_reply: block
+                    .replier
+                    .is_some_and(|replier| request.get_header().route.has_replier(replier)),
             })
             .collect();
         let mut output = self.execute_requests(block.block.timestamp, &requests, reader)?;
-        select_replies(&mut output.replies, block);
         if block.replier.is_none() {
+            output.replies.clear();
             output.page_jobs.clear();
+        }
+        for addressed in &mut output.replies {
+            if let BankMessage::Reply(reply) = &mut addressed.message {
+                reply.view = block.block.view;
+            }
         }
         Ok(output)
     }

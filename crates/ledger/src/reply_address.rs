@@ -3,9 +3,7 @@
 use bytes::Bytes;
 use heronfield_protocol::bank_message::AddressedMessage;
 use heronfield_protocol::outcome::encode_outcomes;
-use heronfield_protocol::{
-    BankId, BankMessage, CommittedBlock, Digest, Outcome, Reply, SessionId, View,
-};
+use heronfield_protocol::{BankId, BankMessage, Digest, Outcome, Reply, SessionId, View};
 
 use crate::RequestContent;
 
@@ -42,20 +40,4 @@ impl ReplyAddress {
     pub fn build_single_reply(&self, outcome: Outcome) -> AddressedMessage {
         self.build_reply(encode_outcomes(&[outcome]).into())
     }
-}
-
-/// Keeps those of `replies`, which are in the order of the requests of `block`, whose route names this
-/// replica, and adds the view to them.
-pub(crate) fn select_replies(replies: &mut Vec<AddressedMessage>, block: &CommittedBlock) {
-    let mut requests = block.requests.iter();
-    replies.retain_mut(|addressed| {
-        let (BankMessage::Reply(reply), Some(replier)) = (&mut addressed.message, block.replier)
-        else {
-            return false;
-        };
-        reply.view = block.block.view;
-        requests
-            .find(|request| request.get_digest() == reply.request_digest)
-            .is_some_and(|request| request.get_header().route.has_replier(replier))
-    });
 }

@@ -140,6 +140,8 @@ pub struct StoredWrite {
     pub timestamp: Timestamp,
     /// Its terms, if it is a plain transfer.
     pub transfer: Option<Transfer<'static>>,
+    /// The reserved transfer, if it is the creation of a hold. At most one of the two is set.
+    pub held_transfer: Option<Transfer<'static>>,
 }
 
 impl Compact<'_> for StoredWrite {
@@ -148,6 +150,7 @@ impl Compact<'_> for StoredWrite {
         self.sequence.encode(output);
         self.timestamp.encode(output);
         self.transfer.encode(output);
+        self.held_transfer.encode(output);
     }
 
     fn decode(input: &mut &[u8]) -> Result<Self, FormatError> {
@@ -156,6 +159,7 @@ impl Compact<'_> for StoredWrite {
             sequence: Compact::decode(input)?,
             timestamp: Compact::decode(input)?,
             transfer: Option::decode(input)?.map(Transfer::into_owned),
+            held_transfer: Option::decode(input)?.map(Transfer::into_owned),
         })
     }
 }

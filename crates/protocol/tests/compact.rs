@@ -108,6 +108,7 @@ fn refuse_a_malformed_payload_as_a_whole() {
 #[test]
 fn decode_outcomes_of_the_largest_size() {
     let stored_write = StoredWrite {
+        held_transfer: None,
         record_index: u64::MAX,
         sequence: u64::MAX,
         timestamp: Timestamp(u64::MAX),

@@ -174,6 +174,7 @@ fn execute_blocks(
                 header,
                 digest: Default::default(),
                 payload,
+                should_reply: false,
             })
             .collect();
         let output = executor.execute_requests(block.timestamp, &requests, history)?;

@@ -36,7 +36,7 @@ pub(super) fn run_requests(
         payload.clear();
         runner.run_request(request, &mut OutcomeEncoder::new(&mut payload))?;
         // A query that has started has no outcome yet.
-        if !payload.is_empty() {
+        if request.content.should_reply && !payload.is_empty() {
             let reply =
                 ReplyAddress::new(&request.content).build_reply(Bytes::copy_from_slice(&payload));
             runner.recorder.replies.push(reply);
@@ -77,6 +77,21 @@ impl<'a> Original<'a> {
                 write,
             }),
             _ => None,
+        }
+    }
+
+    fn build_stored_write(self) -> StoredWrite {
+        let (transfer, held_transfer) = match self.write.command {
+            Command::Transfer(transfer) => (Some(transfer.into_owned()), None),
+            Command::CreateHold(hold) => (None, Some(hold.transfer.into_owned())),
+            _ => (None, None),
+        };
+        StoredWrite {
+            record_index: self.record_index,
+            sequence: self.sequence,
+            timestamp: self.timestamp,
+            transfer,
+            held_transfer,
         }
     }
 }
@@ -258,15 +273,7 @@ impl Runner<'_, '_> {
         let describe_original = |original: Original<'_>| Outcome {
             result: original.write.result,
             sequence,
-            detail: Detail::StoredWrite(Box::new(StoredWrite {
-                record_index: original.record_index,
-                sequence: original.sequence,
-                timestamp: original.timestamp,
-                transfer: match original.write.command {
-                    Command::Transfer(transfer) => Some(transfer.into_owned()),
-                    _ => None,
-                },
-            })),
+            detail: Detail::StoredWrite(Box::new(original.build_stored_write())),
         };
         (self
             .resolve_id(sender, id, created_at, step, describe_original)

@@ -1,11 +1,10 @@
-//! Statements, feed pages and live feeds.
+//! Statements and feed pages.
 
 use std::cell::Cell;
 use std::ops::Range;
 
 use bytes::Bytes;
 use heronfield_ledger::{PageSource, build_activity_index};
-use heronfield_protocol::activity::MAX_PAGE_BYTES;
 use heronfield_protocol::*;
 use rand::rngs::StdRng;
 use rand::{RngExt as _, SeedableRng as _};
@@ -71,7 +70,7 @@ impl PageSource for TestSource {
 }
 
 /// Queries cost nothing, so they add no record to the history that a [`TestSource`] copied.
-fn build_parameters() -> Parameters {
+pub fn build_parameters() -> Parameters {
     Parameters {
         segment_record_count: SEGMENT_RECORD_COUNT,
         retention_bytes: 60_000,
@@ -121,7 +120,7 @@ fn run_query(
     decode_reply(&reply, 1).remove(0)
 }
 
-fn unwrap_page(outcome: Outcome) -> Page {
+pub fn unwrap_page(outcome: Outcome) -> Page {
     let Detail::Page(page) = outcome.detail else {
         panic!("expected a page: {outcome:?}")
     };
@@ -155,14 +154,14 @@ fn read_pages(
     pages
 }
 
-fn list_entries(pages: &[Page]) -> Vec<(u64, Record<'_>)> {
+pub fn list_entries(pages: &[Page]) -> Vec<(u64, Record<'_>)> {
     pages
         .iter()
         .flat_map(|page| page.entries.iterate_records())
         .collect()
 }
 
-fn list_expected_feed(
+pub fn list_expected_feed(
     records: &[Vec<u8>],
     bank_id: u32,
     indexes: Range<u64>,
@@ -357,96 +356,4 @@ fn throttle_a_flood_of_queries() {
         decode_reply(&output.replies[0], 1)[0].result,
         ResultCode::Throttled
     );
-}
-
-const FEED_SESSION: SessionId = SessionId(77);
-
-fn build_subscription(ledger: &TestLedger, interval_us: u64, duration_us: u64) -> TestRequest {
-    let mut request = ledger.build_request(
-        2,
-        &[Operation::Query(ActivityQuery::Subscribe {
-            interval_us,
-            duration_us,
-        })],
-    );
-    request.header.session_id = FEED_SESSION;
-    request
-}
-
-/// Executes a block and returns the pages that it sends to the subscriber.
-fn collect_live_pages(ledger: &mut TestLedger, requests: &[TestRequest]) -> Vec<Page> {
-    let replies = ledger.try_execute_block(requests).unwrap().replies;
-    (replies
-        .iter()
-        .filter(|reply| reply.session_id == FEED_SESSION))
-    .map(|reply| unwrap_page(decode_reply(reply, 1).remove(0)))
-    .collect()
-}
-
-#[test]
-fn stream_the_feed_without_a_gap_across_renewals() {
-    let (mut ledger, mut workload) = (TestLedger::new(build_parameters()), Workload::new(4));
-    let mut pages = Vec::new();
-    for block_index in 0..100 {
-        let mut requests = workload.generate_block(&ledger);
-        if block_index % 20 == 5 && block_index < 60 {
-            requests.insert(
-                requests.len() / 2,
-                build_subscription(&ledger, 3000, 30_000),
-            );
-        }
-        pages.extend(collect_live_pages(&mut ledger, &requests));
-    }
-    assert!(
-        pages
-            .windows(2)
-            .all(|pair| pair[0].end_index == pair[1].start_index)
-    );
-    let indexes = pages[0].start_index..pages.last().unwrap().end_index;
-    assert!(
-        indexes.end < ledger.history.records.len() as u64,
-        "the subscription ends"
-    );
-    assert!(
-        (15..35).contains(&pages.len()),
-        "page_count={}",
-        pages.len()
-    );
-    assert_eq!(
-        list_entries(&pages),
-        list_expected_feed(&ledger.history.records, 2, indexes)
-    );
-}
-
-#[test]
-fn send_heartbeats_split_large_pages_and_stop_for_a_revoked_key() {
-    let mut ledger = TestLedger::new(build_parameters());
-    let subscription = [build_subscription(&ledger, 0, u64::MAX)];
-    assert_eq!(
-        collect_live_pages(&mut ledger, &subscription),
-        [Page::build_empty(0)]
-    );
-    assert_eq!(collect_live_pages(&mut ledger, &[]), []);
-    ledger.now.0 += 1_000_000;
-    assert_eq!(collect_live_pages(&mut ledger, &[]), [Page::build_empty(0)]);
-
-    let reference = Reference::new("r".repeat(175)).unwrap();
-    let requests = [1, 4, 7].map(|number| {
-        let command = Command::Transfer(Transfer {
-            reference: reference.clone(),
-            ..build_transfer(number, 2, 1)
-        });
-        let writes: Vec<_> = (0..1000)
-            .map(|_| Operation::Write(ledger.build_write(command.clone())))
-            .collect();
-        ledger.build_request(1, &writes)
-    });
-    let pages = collect_live_pages(&mut ledger, &requests);
-    assert_eq!((pages.len(), list_entries(&pages).len()), (2, 3000));
-    assert!(pages[0].entries.encode_to_vec().len() <= MAX_PAGE_BYTES);
-
-    let revocation =
-        approve_proposal(&ledger.build_proposal(GovernanceAction::RevokeKey(get_bank_key(2))));
-    let requests = [ledger.build_request(0, &[Operation::Write(revocation)])];
-    assert_eq!(collect_live_pages(&mut ledger, &requests), []);
 }

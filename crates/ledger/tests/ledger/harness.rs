@@ -226,6 +226,7 @@ impl TestLedger {
                 header,
                 digest: Digest::compute("test", payload),
                 payload,
+                should_reply: true,
             })
             .collect();
         let output = self

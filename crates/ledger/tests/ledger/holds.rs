@@ -78,6 +78,14 @@ fn reserve_funds_until_a_partial_posting() {
     assert!(
         matches!(outcome.detail, Detail::Hold(hold) if hold.expires_at.0 == START_TIME.0 + TIMEOUT_US)
     );
+    let lookup = Operation::GetTransfer {
+        id: hold_id,
+        created_at: START_TIME,
+    };
+    let outcome = ledger.submit_operations(1, &[lookup]).remove(0);
+    assert!(
+        matches!(outcome.detail, Detail::StoredWrite(write) if write.transfer.is_none() && write.held_transfer.is_some())
+    );
     ledger.expect_results([
         (1, build_transfer_command(1, 3, 101), InsufficientFunds),
         (

@@ -7,6 +7,7 @@ mod governance;
 mod harness;
 mod holds;
 mod images;
+mod live_feeds;
 mod model;
 mod properties;
 mod transfers;

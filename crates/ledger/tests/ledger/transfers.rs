@@ -79,6 +79,7 @@ fn answer_reads_at_their_position_in_the_block() {
         record_index: 0,
         sequence: 1,
         timestamp: START_TIME,
+        held_transfer: None,
         transfer: Some(Transfer {
             currency: Some(Currency::EUR),
             ..build_transfer(1, 2, 30)

@@ -1,0 +1,164 @@
+//! Subscriptions, and which replica sends which reply.
+
+use heronfield_protocol::activity::MAX_PAGE_BYTES;
+use heronfield_protocol::*;
+
+use crate::activity::{build_parameters, list_entries, list_expected_feed, unwrap_page};
+use crate::harness::*;
+use crate::workload::Workload;
+
+const FEED_SESSION: SessionId = SessionId(77);
+
+fn build_subscription(ledger: &TestLedger, interval_us: u64, duration_us: u64) -> TestRequest {
+    let mut request = ledger.build_request(
+        2,
+        &[Operation::Query(ActivityQuery::Subscribe {
+            interval_us,
+            duration_us,
+        })],
+    );
+    request.header.session_id = FEED_SESSION;
+    request
+}
+
+/// Executes a block and returns the pages that it sends to the subscriber.
+fn collect_live_pages(ledger: &mut TestLedger, requests: &[TestRequest]) -> Vec<Page> {
+    let replies = ledger.try_execute_block(requests).unwrap().replies;
+    (replies
+        .iter()
+        .filter(|reply| reply.session_id == FEED_SESSION))
+    .map(|reply| unwrap_page(decode_reply(reply, 1).remove(0)))
+    .collect()
+}
+
+#[test]
+fn stream_the_feed_without_a_gap_across_renewals() {
+    let (mut ledger, mut workload) = (TestLedger::new(build_parameters()), Workload::new(4));
+    let mut pages = Vec::new();
+    for block_index in 0..100 {
+        let mut requests = workload.generate_block(&ledger);
+        if block_index % 20 == 5 && block_index < 60 {
+            requests.insert(
+                requests.len() / 2,
+                build_subscription(&ledger, 3000, 30_000),
+            );
+        }
+        pages.extend(collect_live_pages(&mut ledger, &requests));
+    }
+    assert!(
+        pages
+            .windows(2)
+            .all(|pair| pair[0].end_index == pair[1].start_index)
+    );
+    let indexes = pages[0].start_index..pages.last().unwrap().end_index;
+    assert!(
+        indexes.end < ledger.history.records.len() as u64,
+        "the subscription ends"
+    );
+    assert!(
+        (15..35).contains(&pages.len()),
+        "page_count={}",
+        pages.len()
+    );
+    assert_eq!(
+        list_entries(&pages),
+        list_expected_feed(&ledger.history.records, 2, indexes)
+    );
+}
+
+#[test]
+fn send_heartbeats_split_large_pages_and_stop_for_a_revoked_key() {
+    let mut ledger = TestLedger::new(build_parameters());
+    let subscription = [build_subscription(&ledger, 0, u64::MAX)];
+    assert_eq!(
+        collect_live_pages(&mut ledger, &subscription),
+        [Page::build_empty(0)]
+    );
+    assert_eq!(collect_live_pages(&mut ledger, &[]), []);
+    ledger.now.0 += 1_000_000;
+    assert_eq!(collect_live_pages(&mut ledger, &[]), [Page::build_empty(0)]);
+
+    let reference = Reference::new("r".repeat(175)).unwrap();
+    let requests = [1, 4, 7].map(|number| {
+        let command = Command::Transfer(Transfer {
+            reference: reference.clone(),
+            ..build_transfer(number, 2, 1)
+        });
+        let writes: Vec<_> = (0..1000)
+            .map(|_| Operation::Write(ledger.build_write(command.clone())))
+            .collect();
+        ledger.build_request(1, &writes)
+    });
+    let pages = collect_live_pages(&mut ledger, &requests);
+    assert_eq!((pages.len(), list_entries(&pages).len()), (2, 3000));
+    assert!(pages[0].entries.encode_to_vec().len() <= MAX_PAGE_BYTES);
+
+    let revocation =
+        approve_proposal(&ledger.build_proposal(GovernanceAction::RevokeKey(get_bank_key(2))));
+    let requests = [ledger.build_request(0, &[Operation::Write(revocation)])];
+    assert_eq!(collect_live_pages(&mut ledger, &requests), []);
+}
+
+/// Executes `requests` as replica `replier`, and returns the session of each message that it sends.
+fn list_receivers(
+    ledger: &mut TestLedger,
+    replier: Option<u16>,
+    requests: &[TestRequest],
+) -> Vec<u64> {
+    let sign_request = |request: &TestRequest| {
+        Request::sign(
+            request.header,
+            &request.payload,
+            CLUSTER_ID,
+            &OPERATOR_KEYS[0],
+        )
+        .unwrap()
+    };
+    let requests: Vec<_> = requests.iter().map(sign_request).collect();
+    let block = Block::new(BlockHeader {
+        epoch: 0,
+        view: View(5),
+        height: Height(1),
+        parent_digest: Digest::default(),
+        timestamp: ledger.now,
+        request_digests: requests.iter().map(Request::get_digest).collect(),
+    });
+    let block = CommittedBlock {
+        block,
+        requests,
+        replier: replier.map(ReplicaIndex),
+    };
+    let replies = ledger
+        .executor
+        .execute_block(&block, &ledger.history)
+        .unwrap()
+        .replies;
+    assert!(
+        replies.iter().all(
+            |reply| matches!(&reply.message, BankMessage::Reply(reply) if reply.view == View(5))
+        )
+    );
+    replies.iter().map(|reply| reply.session_id.0).collect()
+}
+
+#[test]
+fn send_pages_of_earlier_subscriptions_beside_the_replies_that_a_route_names() {
+    for (replier, expected) in [
+        (Some(0), &[77, 77, 1, 77][..]),
+        (Some(1), &[77, 77, 77]),
+        (None, &[]),
+    ] {
+        let mut ledger = TestLedger::default();
+        let subscription = [build_subscription(&ledger, 0, 1_000_000)];
+        list_receivers(&mut ledger, replier, &subscription);
+        let write = ledger.build_write(build_transfer_command(1, 2, 5));
+        let mut transfer = ledger.build_request(1, &[Operation::Write(write)]);
+        transfer.header.route = Route::build_direct([ReplicaIndex(0)]);
+        let requests = [build_subscription(&ledger, 0, 2_000_000), transfer];
+        assert_eq!(
+            list_receivers(&mut ledger, replier, &requests),
+            expected,
+            "replier={replier:?}"
+        );
+    }
+}

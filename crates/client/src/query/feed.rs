@@ -11,6 +11,7 @@ use heronfield_protocol::activity::{HEARTBEAT_INTERVAL_US, MAX_PAGE_ENTRIES, Pag
 use heronfield_protocol::{ActivityQuery, Compact, Detail, ResultCode};
 
 use super::channel::{QueryEvent, QueryReceiver};
+use super::page_reader::PageReader;
 use super::{QueryError, decode_detail};
 use crate::Client;
 
@@ -41,8 +42,8 @@ const SUBSCRIPTION: ActivityQuery = ActivityQuery::Subscribe {
 pub struct Feed {
     receiver: QueryReceiver,
     cursor: Option<u64>,
-    /// A live page that waits until the records before it have been read.
-    live_page: Option<Page>,
+    /// The reader of missed records, and the live page that follows them.
+    gap: Option<(PageReader, Page)>,
     renewal_at: Instant,
 }
 
@@ -53,7 +54,7 @@ impl Client {
         Feed {
             receiver: QueryReceiver::open(self, true),
             cursor,
-            live_page: None,
+            gap: None,
             renewal_at: Instant::now(),
         }
     }
@@ -63,22 +64,26 @@ impl Feed {
     /// Returns the page that starts where the previous one ended. On a quiet ledger an empty page
     /// arrives every second. After an error, or if the future is dropped, call it again.
     pub async fn read_page(&mut self) -> Result<Page, QueryError> {
-        let live_page = match self.live_page.take() {
-            Some(page) => page,
-            None => self.receive_live_page().await?,
-        };
-        let (cursor, live_index) = (
-            self.cursor.unwrap_or(live_page.start_index),
-            live_page.start_index,
-        );
-        let page = if cursor < live_index {
-            self.live_page = Some(live_page);
-            self.receiver
-                .get_client()
-                .read_existing_page(None, cursor..live_index, MAX_PAGE_ENTRIES)
-                .await?
-        } else {
-            skip_records_before(live_page, cursor)
+        let page = loop {
+            if let Some((reader, live_page)) = &mut self.gap {
+                match reader.read_page(self.receiver.get_client()).await? {
+                    Some(page) => break page,
+                    None => {
+                        let page = std::mem::take(live_page);
+                        self.gap = None;
+                        break page;
+                    }
+                }
+            }
+            let live_page = self.receive_live_page().await?;
+            let cursor = self.cursor.unwrap_or(live_page.start_index);
+            if cursor >= live_page.start_index {
+                break skip_records_before(live_page, cursor);
+            }
+            self.gap = Some((
+                PageReader::new(None, cursor..live_page.start_index, MAX_PAGE_ENTRIES),
+                live_page,
+            ));
         };
         self.cursor = Some(page.end_index);
         self.renew_if_due();

@@ -6,6 +6,7 @@
 
 mod channel;
 mod feed;
+mod page_reader;
 mod receipt;
 mod statement;
 mod table;
@@ -106,21 +107,6 @@ impl Client {
             Detail::Page(page) => Ok(*page),
             _ => Err(QueryError::MalformedReply),
         }
-    }
-
-    /// Like [`Self::read_page`] for records that are known to exist, so the page must advance.
-    async fn read_existing_page(
-        &self,
-        account_id: Option<AccountId>,
-        record_indexes: Range<u64>,
-        max_entry_count: u32,
-    ) -> Result<Page, QueryError> {
-        let page = self
-            .read_page(account_id, record_indexes.clone(), max_entry_count)
-            .await?;
-        let is_valid = page.start_index == record_indexes.start
-            && (page.start_index + 1..=record_indexes.end).contains(&page.end_index);
-        is_valid.then_some(page).ok_or(QueryError::MalformedReply)
     }
 
     /// Sends `query` until f+1 replicas agree on its answer, or `verify` accepts that of one.

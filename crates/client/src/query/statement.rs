@@ -6,6 +6,7 @@ use heronfield_protocol::activity::{HistoryRange, MAX_PAGE_ENTRIES};
 use heronfield_protocol::{AccountId, Amount, BankId, Currency, OperationId, Record, Timestamp};
 
 use super::QueryError;
+use super::page_reader::PageReader;
 use crate::Client;
 
 /// One line of a statement.
@@ -85,7 +86,7 @@ pub struct Statement {
     /// The records that the statement covers, and the block time at which it was made.
     pub range: HistoryRange,
     client: Client,
-    next_index: u64,
+    reader: PageReader,
     running_balance: Amount,
 }
 
@@ -114,7 +115,11 @@ impl Client {
             closing_balance,
             range,
             client: self.clone(),
-            next_index: range.start_index,
+            reader: PageReader::new(
+                Some(account_id),
+                range.start_index..range.end_index,
+                MAX_PAGE_ENTRIES,
+            ),
             running_balance: opening_balance,
         })
     }
@@ -123,15 +128,12 @@ impl Client {
     async fn sum_movements(
         &self,
         account_id: AccountId,
-        mut record_indexes: Range<u64>,
+        record_indexes: Range<u64>,
     ) -> Result<i64, QueryError> {
         let mut sum = 0_i64;
-        while !record_indexes.is_empty() {
-            let page = self
-                .read_existing_page(Some(account_id), record_indexes.clone(), 0)
-                .await?;
+        let mut reader = PageReader::new(Some(account_id), record_indexes, 0);
+        while let Some(page) = reader.read_page(self).await? {
             sum = sum.wrapping_add(page.net_amount.0);
-            record_indexes.start = page.end_index;
         }
         Ok(sum)
     }
@@ -141,12 +143,7 @@ impl Statement {
     /// Returns the next entries, at least one, or `None` once they have added up to the closing
     /// balance. After an error, call it again.
     pub async fn read_entries(&mut self) -> Result<Option<Vec<StatementEntry>>, QueryError> {
-        while self.next_index < self.range.end_index {
-            let record_indexes = self.next_index..self.range.end_index;
-            let page = self
-                .client
-                .read_existing_page(Some(self.account_id), record_indexes, MAX_PAGE_ENTRIES)
-                .await?;
+        while let Some(page) = self.reader.read_page(&self.client).await? {
             let mut entries = Vec::new();
             let mut balance = self.running_balance;
             for (index, record) in page.entries.iterate_records() {
@@ -155,7 +152,7 @@ impl Statement {
                 balance = entry.balance;
                 entries.push(entry);
             }
-            (self.next_index, self.running_balance) = (page.end_index, balance);
+            self.running_balance = balance;
             if !entries.is_empty() {
                 return Ok(Some(entries));
             }

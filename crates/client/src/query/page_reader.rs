@@ -1,0 +1,162 @@
+//! Reads an index range page by page, with several pages per round trip.
+//!
+//! Where a page ends is known only from its reply, so the range is cut into spans that are each
+//! expected to fit in one page. A page that ends early leaves a gap, which the next round reads.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use futures_util::future::join_all;
+use heronfield_protocol::AccountId;
+use heronfield_protocol::activity::{MAX_PAGE_ENTRIES, Page};
+
+use super::QueryError;
+use crate::Client;
+
+/// The most pages that are requested or buffered at a time.
+const MAX_PAGE_COUNT: usize = 8;
+
+/// Returns contiguous pages of records that are known to exist.
+pub(super) struct PageReader {
+    account_id: Option<AccountId>,
+    max_entry_count: u32,
+    /// What has not been returned yet.
+    remaining_indexes: Range<u64>,
+    /// How many indexes one request asks for.
+    span_length: u64,
+    /// Sorted and disjoint.
+    buffered_pages: VecDeque<Page>,
+}
+
+impl PageReader {
+    pub(super) fn new(
+        account_id: Option<AccountId>,
+        record_indexes: Range<u64>,
+        max_entry_count: u32,
+    ) -> Self {
+        Self {
+            account_id,
+            max_entry_count,
+            remaining_indexes: record_indexes,
+            span_length: u64::MAX,
+            buffered_pages: VecDeque::new(),
+        }
+    }
+
+    /// Returns the next page, or `None` at the end. After an error it can be called again.
+    pub(super) async fn read_page(&mut self, client: &Client) -> Result<Option<Page>, QueryError> {
+        while !self.remaining_indexes.is_empty() {
+            if let Some(page) = self.pop_next_page() {
+                return Ok(Some(page));
+            }
+            let spans = self.list_missing_spans();
+            let reads = spans
+                .iter()
+                .map(|span| client.read_page(self.account_id, span.clone(), self.max_entry_count));
+            for (span, page) in spans.iter().zip(join_all(reads).await) {
+                self.insert_page(span, page?)?;
+            }
+        }
+        Ok(None)
+    }
+
+    fn pop_next_page(&mut self) -> Option<Page> {
+        let page = self
+            .buffered_pages
+            .pop_front_if(|page| page.start_index == self.remaining_indexes.start)?;
+        self.remaining_indexes.start = page.end_index;
+        Some(page)
+    }
+
+    /// Returns the lowest spans that no buffered page covers, always including the first.
+    fn list_missing_spans(&self) -> Vec<Range<u64>> {
+        let Range { start, end } = self.remaining_indexes;
+        let gap_starts =
+            std::iter::once(start).chain(self.buffered_pages.iter().map(|page| page.end_index));
+        let gap_ends = self
+            .buffered_pages
+            .iter()
+            .map(|page| page.start_index)
+            .chain([end]);
+        let split_gap = |(gap_start, gap_end): (u64, u64)| {
+            let span_starts = (gap_start..gap_end)
+                .step_by(usize::try_from(self.span_length).unwrap_or(usize::MAX));
+            span_starts.map(move |index| index..index.saturating_add(self.span_length).min(gap_end))
+        };
+        let span_count = MAX_PAGE_COUNT
+            .saturating_sub(self.buffered_pages.len())
+            .max(1);
+        gap_starts
+            .zip(gap_ends)
+            .flat_map(split_gap)
+            .take(span_count)
+            .collect()
+    }
+
+    /// Buffers the answer to `span`, and adapts the span length to it.
+    fn insert_page(&mut self, span: &Range<u64>, page: Page) -> Result<(), QueryError> {
+        if page.start_index != span.start || !(span.start + 1..=span.end).contains(&page.end_index)
+        {
+            return Err(QueryError::MalformedReply);
+        }
+        let covered_length = page.end_index - page.start_index;
+        if page.end_index < span.end {
+            self.span_length = covered_length - covered_length / 5;
+        } else if page.entries.iterate_records().count() < MAX_PAGE_ENTRIES as usize / 2 {
+            self.span_length = self
+                .span_length
+                .max(covered_length.saturating_add(covered_length.div_ceil(2)));
+        }
+        let position = self
+            .buffered_pages
+            .partition_point(|other| other.start_index < page.start_index);
+        self.buffered_pages.insert(position, page);
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Reads `0..100_000` from a source whose page at an index covers `get_limit(index)` indexes at
+    /// most. Checks that the pages are contiguous and returns the number of rounds.
+    fn count_rounds(get_limit: impl Fn(u64) -> u64) -> usize {
+        let mut reader = PageReader::new(None, 0..100_000, 0);
+        let (mut next_index, mut round_count) = (0, 0);
+        while next_index < 100_000 {
+            for span in reader.list_missing_spans() {
+                let end_index = span.end.min(span.start + get_limit(span.start));
+                reader
+                    .insert_page(
+                        &span,
+                        Page {
+                            end_index,
+                            ..Page::build_empty(span.start)
+                        },
+                    )
+                    .unwrap();
+            }
+            assert!(reader.buffered_pages.len() <= MAX_PAGE_COUNT);
+            while let Some(page) = reader.pop_next_page() {
+                assert_eq!(
+                    std::mem::replace(&mut next_index, page.end_index),
+                    page.start_index
+                );
+            }
+            round_count += 1;
+        }
+        round_count
+    }
+
+    #[test]
+    fn read_several_pages_per_round() {
+        assert!(count_rounds(|_| 1000) < 50);
+        assert_eq!(count_rounds(|_| 100_000), 1);
+    }
+
+    #[test]
+    fn return_contiguous_pages_under_uneven_density() {
+        count_rounds(|index| [1, 7000, 30, 400][index as usize / 9000 % 4] + index % 3);
+    }
+}

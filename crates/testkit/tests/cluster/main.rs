@@ -3,6 +3,7 @@
 //! Every test ends by requiring that all replicas vote again, and by checking the client history
 //! and the signed messages against the promises. A failed test keeps its directory and names it.
 
+mod activity;
 mod catch_up;
 mod commands;
 mod damage;

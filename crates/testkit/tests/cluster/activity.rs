@@ -8,7 +8,7 @@ use std::thread;
 use anyhow::Result;
 use heronfield::system::run_async;
 use heronfield_client::{BankConfig, Client, QueryError};
-use heronfield_protocol::{AccountId, Amount};
+use heronfield_protocol::{AccountId, Amount, Timestamp};
 use heronfield_testkit::chaos::{ChaosCluster, Target};
 use serde::Deserialize;
 
@@ -80,7 +80,7 @@ async fn check_statement(
     transfers: &BTreeMap<u64, Terms>,
 ) -> Result<u64> {
     let mut statement = client
-        .open_statement(AccountId(account_id), None, None)
+        .open_statement(AccountId(account_id), Some(Timestamp(0)), None)
         .await?;
     let mut entries = Vec::new();
     while let Some(page) = statement.read_entries().await? {

@@ -106,6 +106,12 @@ impl Tables {
         hash_roots(&self.counters, roots)
     }
 
+    /// Like [`Self::compute_root`], on the calling thread and `thread_count - 1` of the rayon pool.
+    pub fn compute_root_in_parallel(&mut self, thread_count: usize) -> Digest {
+        self.accounts.raw.update_tree_in_parallel(thread_count);
+        self.compute_root()
+    }
+
     /// Returns the number of records applied since the opening, which is the next record's index.
     pub fn get_record_count(&self) -> u64 {
         self.counters.record_count

@@ -13,7 +13,7 @@ mod tree;
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use hashing::{hash_leaf, hash_leaves, hash_level, hash_node, hash_records};
 use serde::{Deserialize, Serialize};
-pub use tree::MerkleTree;
+pub use tree::{MerkleTree, TreePart};
 
 use crate::Digest;
 

@@ -103,3 +103,31 @@ fn update_incrementally_like_a_rebuild() {
         }
     }
 }
+
+#[test]
+fn update_in_parts_like_a_rebuild() {
+    let hash_value = |value: usize| merkle::hash_leaf(&value.to_le_bytes());
+    for leaf_count in [1, 5, 256, 257, 1_000, 4_096, 20_001] {
+        for (stride, part_count) in [(1, 1), (1, 7), (13, 4), (5_000, 4)] {
+            let mut leaves: Vec<_> = (0..leaf_count).map(hash_value).collect();
+            let mut tree = MerkleTree::new(leaves.clone());
+            let indexes: Vec<_> = ((leaf_count - 1) % stride..leaf_count)
+                .step_by(stride)
+                .collect();
+            indexes
+                .iter()
+                .for_each(|&index| leaves[index] = hash_value(!index));
+            tree.set_leaves_in_parts(&indexes, part_count, |parts| {
+                assert!(parts.len() <= part_count);
+                for part in parts.into_iter().rev() {
+                    let digests = part.leaf_indexes.iter().map(|&index| leaves[index]);
+                    part.set_leaves(&Vec::from_iter(digests));
+                }
+            });
+            assert!(
+                tree == MerkleTree::new(leaves),
+                "{leaf_count} leaves, stride {stride}"
+            );
+        }
+    }
+}

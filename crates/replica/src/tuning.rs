@@ -32,6 +32,8 @@ impl WalTuning {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct StateTuning {
+    /// See [`StateConfig::hashing_thread_count`].
+    pub hashing_thread_count: Option<usize>,
     /// See [`StateConfig::image_bytes_per_second`].
     pub image_bytes_per_second: Option<NonZeroU64>,
     /// See [`StateConfig::serve_bytes_per_second`].
@@ -48,6 +50,9 @@ pub struct StateTuning {
 
 impl StateTuning {
     pub(crate) fn apply_to(&self, config: &mut StateConfig) {
+        config.hashing_thread_count = self
+            .hashing_thread_count
+            .unwrap_or(config.hashing_thread_count);
         for (value, field) in [
             (
                 self.image_bytes_per_second.map(Into::into),

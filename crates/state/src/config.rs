@@ -16,8 +16,10 @@ pub struct StateConfig {
     pub archive_directory: Option<PathBuf>,
     /// The secret key of the in-memory hash tables. Draw it at random for each process.
     pub hash_seed: [u8; 32],
-    /// Whether loading uses the rayon thread pool. With `false` a stage starts no thread.
+    /// Whether the stages use the rayon thread pool. With `false` a stage starts no thread.
     pub is_parallel: bool,
+    /// The most threads that rehash the tables for one checkpoint.
+    pub hashing_thread_count: usize,
     /// The limit on writing base images.
     pub image_bytes_per_second: u64,
     /// The limit on serving state transfer. Twice the commit rate applies if that is higher.
@@ -54,6 +56,7 @@ impl StateConfig {
             archive_directory,
             hash_seed,
             is_parallel: true,
+            hashing_thread_count: 4,
             image_bytes_per_second: 100_000_000,
             serve_bytes_per_second: 200_000_000,
             scrub_bytes_per_second: 4_000_000,

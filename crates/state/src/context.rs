@@ -138,6 +138,15 @@ impl Context {
         images.iter().any(|&image| self.get_image(image).is_some())
     }
 
+    /// Returns the number of threads that compute one root of the tables.
+    pub fn get_hashing_thread_count(&self) -> usize {
+        if self.config.is_parallel {
+            self.config.hashing_thread_count
+        } else {
+            1
+        }
+    }
+
     /// Maps `items` in order, on the thread pool if the configuration allows it.
     pub fn map_all<T: Send, R: Send>(
         &self,

@@ -3,12 +3,15 @@
 use std::marker::PhantomData;
 
 use heronfield_protocol::Digest;
-use heronfield_protocol::merkle::{MerkleTree, hash_leaves};
+use heronfield_protocol::merkle::{MerkleTree, TreePart, hash_leaves};
 
 use heronfield_protocol::prefetch::{PREFETCH_DISTANCE, prefetch_line};
 
 use super::pages::{LEAF_BYTES, Pages};
 use super::rows::Row;
+
+/// Fewer changed words of the bitmap than this are not worth waking a thread.
+const MIN_PART_WORD_COUNT: usize = 256;
 
 /// The part of a table that does not depend on the row type. Unused rows of the last leaf are zero.
 #[derive(Default)]
@@ -85,6 +88,31 @@ impl RawTable {
         }
     }
 
+    /// Rehashes the changed leaves on up to `thread_count` threads of the rayon pool.
+    ///
+    /// It leaves small changes, and a table that has grown, to [`Self::update_tree`].
+    pub fn update_tree_in_parallel(&mut self, thread_count: usize) {
+        let (pages, leaf_count) = (&self.pages, self.get_leaf_count());
+        let Some(tracker) = &mut self.tracker else {
+            return;
+        };
+        let part_count = thread_count.min(tracker.changed_words.len() / MIN_PART_WORD_COUNT);
+        if part_count < 2 || tracker.tree.get_level(0).len() != leaf_count {
+            return;
+        }
+        let leaf_indexes = tracker.take_changed_leaves();
+        (tracker.tree).set_leaves_in_parts(&leaf_indexes, part_count, |parts| {
+            rayon::in_place_scope(|scope| {
+                let mut parts = parts.into_iter();
+                let own_part = parts.next();
+                parts.for_each(|part| scope.spawn(|_| update_part(pages, part)));
+                own_part
+                    .into_iter()
+                    .for_each(|part| update_part(pages, part));
+            });
+        });
+    }
+
     /// Brings the tree up to date. The first call hashes every leaf, later ones the changed leaves.
     pub fn update_tree(&mut self) -> &MerkleTree {
         let (pages, leaf_count) = (&self.pages, self.get_leaf_count());
@@ -102,6 +130,11 @@ impl RawTable {
         }
         &tracker.tree
     }
+}
+
+fn update_part(pages: &Pages, part: TreePart<'_>) {
+    let digests = hash_page_leaves(pages, part.leaf_indexes.iter().copied());
+    part.set_leaves(&digests);
 }
 
 fn hash_page_leaves(

@@ -4,6 +4,9 @@ use super::hashing::hash_parents;
 use super::{FAN_OUT, MerklePath, hash_level};
 use crate::Digest;
 
+/// The top levels, which no [`TreePart`] owns. Parts end at one of up to 256 nodes below them.
+const SHARED_LEVEL_COUNT: usize = 4;
+
 /// A tree whose leaves can change and grow. An update rehashes only the changed leaves' ancestors.
 ///
 /// The "leaves" may be the nodes of any one level of a larger tree.
@@ -71,20 +74,100 @@ impl MerkleTree {
             }
             changed_indexes.push(index);
         }
-        let mut height = 0;
+        self.rehash_ancestors(0, changed_indexes);
+    }
+
+    /// Like [`Self::set_leaves`] for existing leaves, in at most `part_count` independent parts.
+    ///
+    /// `update_parts` must call [`TreePart::set_leaves`] on every part, on any threads.
+    pub fn set_leaves_in_parts(
+        &mut self,
+        leaf_indexes: &[usize],
+        part_count: usize,
+        update_parts: impl FnOnce(Vec<TreePart<'_>>),
+    ) {
+        let part_height = self.get_height().saturating_sub(SHARED_LEVEL_COUNT);
+        let subtree_size = FAN_OUT.pow(part_height as u32);
+        let part_length = leaf_indexes.len().div_ceil(part_count);
+        let mut levels: Vec<_> = (self.levels[..=part_height].iter_mut())
+            .map(Vec::as_mut_slice)
+            .collect();
+        let (mut parts, mut remaining_indexes, mut first_index) = (Vec::new(), leaf_indexes, 0);
+        while !remaining_indexes.is_empty() {
+            let last_index = remaining_indexes[part_length.min(remaining_indexes.len()) - 1];
+            let end_index = (last_index + 1).next_multiple_of(subtree_size);
+            let length = remaining_indexes.partition_point(|&index| index < end_index);
+            let part_levels = levels.iter_mut().zip(0..).map(|(level, height)| {
+                let count = level
+                    .len()
+                    .min((end_index - first_index) / FAN_OUT.pow(height));
+                level.split_off_mut(..count).expect("count is in range")
+            });
+            parts.push(TreePart {
+                leaf_indexes: remaining_indexes
+                    .split_off(..length)
+                    .expect("length is in range"),
+                first_index,
+                levels: part_levels.collect(),
+            });
+            first_index = end_index;
+        }
+        update_parts(parts);
+        let mut changed_indexes: Vec<_> = leaf_indexes
+            .iter()
+            .map(|index| index / subtree_size)
+            .collect();
+        changed_indexes.dedup();
+        self.rehash_ancestors(part_height, changed_indexes);
+    }
+
+    /// Recomputes everything above the nodes at `height` with the ascending `changed_indexes`.
+    fn rehash_ancestors(&mut self, mut height: usize, mut changed_indexes: Vec<usize>) {
         while self.levels[height].len() > 1 {
             if height == self.get_height() {
                 self.levels.push(Vec::new());
             }
-            changed_indexes
-                .iter_mut()
-                .for_each(|index| *index /= FAN_OUT);
-            changed_indexes.dedup();
             let (lower_levels, upper_levels) = self.levels.split_at_mut(height + 1);
             let (children, parents) = (&lower_levels[height], &mut upper_levels[0]);
             parents.resize(children.len().div_ceil(FAN_OUT), Digest::default());
-            hash_parents(children, changed_indexes.iter().copied(), parents);
+            rehash_parents(children, &mut changed_indexes, parents);
             height += 1;
         }
     }
+}
+
+/// Adjacent subtrees of a [`MerkleTree`], with their share of the changed leaves.
+pub struct TreePart<'a> {
+    /// The indexes of the changed leaves in the whole tree, ascending.
+    pub leaf_indexes: &'a [usize],
+    first_index: usize,
+    levels: Vec<&'a mut [Digest]>,
+}
+
+impl TreePart<'_> {
+    /// Sets the leaves at [`Self::leaf_indexes`] to `digests`.
+    pub fn set_leaves(mut self, digests: &[Digest]) {
+        let indexes = self.leaf_indexes.iter();
+        let mut changed_indexes: Vec<_> = indexes.map(|index| index - self.first_index).collect();
+        for (&index, &digest) in changed_indexes.iter().zip(digests) {
+            self.levels[0][index] = digest;
+        }
+        for height in 1..self.levels.len() {
+            let (lower_levels, upper_levels) = self.levels.split_at_mut(height);
+            rehash_parents(
+                lower_levels[height - 1],
+                &mut changed_indexes,
+                upper_levels[0],
+            );
+        }
+    }
+}
+
+/// Recomputes the parents of the children at `changed_indexes`, which become those parents' indexes.
+fn rehash_parents(children: &[Digest], changed_indexes: &mut Vec<usize>, parents: &mut [Digest]) {
+    changed_indexes
+        .iter_mut()
+        .for_each(|index| *index /= FAN_OUT);
+    changed_indexes.dedup();
+    hash_parents(children, changed_indexes.iter().copied(), parents);
 }

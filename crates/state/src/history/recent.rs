@@ -1,35 +1,65 @@
 //! The newest records, in memory: all that are not yet written, and a cache of those that are.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use heronfield_protocol::record::split_records;
 
-/// The records of one block.
+/// Consecutive records: those of one block, or of one read.
 #[derive(Debug)]
 pub struct RecordBatch {
     first_index: u64,
     bytes: Bytes,
-    /// The end of each record, computed by the first look-up.
-    record_ends: OnceLock<Vec<u32>>,
+    /// The start of each record and the end of the last, computed by the first look-up.
+    offsets: OnceLock<Vec<u32>>,
 }
 
 impl RecordBatch {
+    pub fn new(first_index: u64, bytes: Bytes) -> Arc<Self> {
+        Arc::new(Self {
+            first_index,
+            bytes,
+            offsets: OnceLock::new(),
+        })
+    }
+
+    /// Returns the index of the first record.
+    pub fn get_first_index(&self) -> u64 {
+        self.first_index
+    }
+
+    /// Returns the index after the last record.
+    pub fn get_end_index(&self) -> u64 {
+        self.first_index + self.get_offsets().len() as u64 - 1
+    }
+
     /// Returns the record at `record_index`, if the batch holds it.
-    pub fn get_record(&self, record_index: u64) -> Option<Bytes> {
-        let ends = self.record_ends.get_or_init(|| {
-            let records = split_records(&self.bytes).flatten();
-            let accumulate = |end: &mut u32, record: &[u8]| {
-                *end += record.len() as u32;
-                Some(*end)
-            };
-            records.scan(0, accumulate).collect()
-        });
-        let offset = record_index.checked_sub(self.first_index)? as usize;
-        let end = *ends.get(offset)?;
-        let start = offset.checked_sub(1).map_or(0, |previous| ends[previous]);
-        Some(self.bytes.slice(start as usize..end as usize))
+    pub fn get_record(&self, record_index: u64) -> Option<&[u8]> {
+        self.get_records(record_index..record_index + 1)
+    }
+
+    /// Returns the records at `indexes`, if the batch holds them all.
+    pub fn get_records(&self, indexes: Range<u64>) -> Option<&[u8]> {
+        let get_offset = |index: u64| {
+            let offset = self
+                .get_offsets()
+                .get(index.checked_sub(self.first_index)? as usize);
+            offset.map(|&offset| offset as usize)
+        };
+        self.bytes
+            .get(get_offset(indexes.start)?..get_offset(indexes.end)?)
+    }
+
+    fn get_offsets(&self) -> &[u32] {
+        self.offsets.get_or_init(|| {
+            let mut offsets = vec![0];
+            for record in split_records(&self.bytes).flatten() {
+                offsets.push(offsets[offsets.len() - 1] + record.len() as u32);
+            }
+            offsets
+        })
     }
 }
 
@@ -44,11 +74,7 @@ impl RecentRecords {
     /// Appends the records that start at `first_index`.
     pub fn push_batch(&mut self, first_index: u64, bytes: Bytes) {
         self.byte_count += bytes.len() as u64;
-        self.batches.push_back(Arc::new(RecordBatch {
-            first_index,
-            bytes,
-            record_ends: OnceLock::new(),
-        }));
+        self.batches.push_back(RecordBatch::new(first_index, bytes));
     }
 
     /// Returns the last batch that starts at or before `record_index`.

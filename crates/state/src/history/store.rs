@@ -9,7 +9,7 @@ use heronfield_ledger::HistoryReader;
 use heronfield_protocol::Digest;
 use parking_lot::{Mutex, RwLock};
 
-use super::recent::RecentRecords;
+use super::recent::{RecentRecords, RecordBatch};
 use super::segment_index::skip_records;
 use super::{Geometry, SegmentIndex};
 use crate::directory::{Directory, StateFile};
@@ -139,27 +139,38 @@ impl HistoryStore {
         *self.recent.lock() = RecentRecords::default();
     }
 
-    /// Returns the record at `record_index`, from memory or verified from disk.
-    pub fn get_record(&self, record_index: u64) -> Result<Bytes, ReadError> {
-        let batch = self.recent.lock().find_batch(record_index);
-        match batch.and_then(|batch| batch.get_record(record_index)) {
-            Some(record) => Ok(record),
-            None => self.read_records(record_index..record_index + 1),
+    /// Returns a batch that holds the first record of `indexes`: its block if that is in memory, or
+    /// else the written pages of its segment that overlap `indexes`.
+    pub fn get_batch(&self, indexes: Range<u64>) -> Result<Arc<RecordBatch>, ReadError> {
+        let recent = self.recent.lock().find_batch(indexes.start);
+        if let Some(batch) = recent.filter(|batch| indexes.start < batch.get_end_index()) {
+            return Ok(batch);
         }
+        let (geometry, page_size) = (self.geometry, self.geometry.get_page_size());
+        let number = geometry.get_segment_number(indexes.start);
+        let offset = geometry.get_record_offset(indexes.start);
+        let index = self.get_covering_segment(number, offset + 1)?;
+        let written_end = indexes.start - offset + index.get_record_count();
+        let start = indexes.start - offset % page_size;
+        let end = written_end.min(indexes.end.next_multiple_of(page_size));
+        let bytes = read_verified_records(&self.directory, geometry, &index, start..end)?;
+        Ok(RecordBatch::new(start, bytes))
     }
 
     /// Like [`Self::read_records`], but also for records that are executed and not yet written.
-    pub fn read_executed_records(&self, indexes: Range<u64>) -> Result<Bytes, ReadError> {
-        match self.read_records(indexes.clone()) {
-            Err(ReadError::Missing(_)) => {
-                let mut bytes = Vec::new();
-                for record_index in indexes {
-                    bytes.extend_from_slice(&self.get_record(record_index)?);
-                }
-                Ok(bytes.into())
-            }
-            result => result,
+    pub fn read_executed_records(&self, mut indexes: Range<u64>) -> Result<Bytes, ReadError> {
+        let mut bytes = Vec::new();
+        while !indexes.is_empty() {
+            let batch = self.get_batch(indexes.clone())?;
+            let end = indexes.end.min(batch.get_end_index());
+            bytes.extend_from_slice(
+                batch
+                    .get_records(indexes.start..end)
+                    .expect("the batch has its start"),
+            );
+            indexes.start = end;
         }
+        Ok(bytes.into())
     }
 
     /// Reads and verifies the records at `indexes`, which must lie in one segment.
@@ -174,7 +185,7 @@ impl HistoryReader for HistoryStore {
     type Error = ReadError;
 
     fn read_record(&self, record_index: u64, output: &mut Vec<u8>) -> Result<(), ReadError> {
-        output.extend_from_slice(&self.get_record(record_index)?);
+        output.extend_from_slice(&self.read_executed_records(record_index..record_index + 1)?);
         Ok(())
     }
 }

@@ -33,6 +33,8 @@ pub struct Indexer {
     backlog: Vec<u64>,
     /// The certified segments at that time.
     listed_count: u64,
+    /// When the certified `history_bytes` were last sampled, and their value.
+    growth_sample: (Duration, u64),
     work: Option<Work>,
 }
 
@@ -48,7 +50,7 @@ impl Indexer {
         if self.get_deadline(context).is_none_or(|time| now < time) {
             return Ok(());
         }
-        if self.work.is_none() {
+        if self.work.is_none() && !self.is_outpaced(context, now) {
             self.work = self.choose_segment(context)?;
         }
         let Some(mut work) = self.work.take() else {
@@ -70,6 +72,18 @@ impl Indexer {
             return Ok(());
         }
         write_index_file(&context.directory, work.number, &index, &work.records)
+    }
+
+    /// Returns whether the history has grown at more than twice the indexing rate since the last
+    /// call. Indexing then waits, because it could not keep up and execution needs the machine.
+    fn is_outpaced(&mut self, context: &Context, now: Duration) -> bool {
+        let history_bytes = context
+            .get_certified()
+            .map_or(0, |state| state.summary.history_bytes);
+        let (time, bytes) = std::mem::replace(&mut self.growth_sample, (now, history_bytes));
+        let elapsed = IDLE_INTERVAL.max(now - time).as_secs_f64();
+        (history_bytes - bytes) as f64
+            > 2.0 * elapsed * context.config.index_bytes_per_second as f64
     }
 
     fn choose_segment(&mut self, context: &Context) -> Result<Option<Work>, StateError> {

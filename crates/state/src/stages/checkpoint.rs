@@ -46,7 +46,8 @@ impl CheckpointStage {
         let Some(checkpoint) = &mut batch.checkpoint else {
             return Ok(());
         };
-        checkpoint.summary.tables_root = tables.compute_root();
+        checkpoint.summary.tables_root =
+            tables.compute_root_in_parallel(self.context.get_hashing_thread_count());
         checkpoint.summary.first_retained_index = tables.get_first_retained_index();
         let interval = compute_image_interval(&self.context.parameters, tables.get_account_count());
         if tables.get_record_count() - self.images[0].record_count >= interval {

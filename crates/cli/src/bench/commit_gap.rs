@@ -8,7 +8,7 @@
 struct Bin {
     /// Transfers scheduled minus transfers that stopped waiting.
     waiting_change: i64,
-    has_save: bool,
+    saved_count: u64,
 }
 
 /// Collects the waiting intervals of transfers.
@@ -18,8 +18,9 @@ pub(super) struct CommitGap {
 }
 
 impl CommitGap {
-    /// Records a transfer that waited from `scheduled_us` to `end_us`, and whether it was saved.
-    pub(super) fn record_wait(&mut self, scheduled_us: u64, end_us: u64, is_saved: bool) {
+    /// Records a submission that waited from `scheduled_us` to `end_us`, and how many of its
+    /// transfers were saved.
+    pub(super) fn record_wait(&mut self, scheduled_us: u64, end_us: u64, saved_count: u64) {
         let first_index = (scheduled_us / 1000) as usize;
         let last_index = first_index.max((end_us / 1000) as usize);
         if self.bins.len() <= last_index {
@@ -27,7 +28,16 @@ impl CommitGap {
         }
         self.bins[first_index].waiting_change += 1;
         self.bins[last_index].waiting_change -= 1;
-        self.bins[last_index].has_save |= is_saved;
+        self.bins[last_index].saved_count += saved_count;
+    }
+
+    /// Returns how many transfers were saved before `end_us`.
+    pub(super) fn count_saved_before(&self, end_us: u64) -> u64 {
+        self.bins
+            .iter()
+            .take(end_us.div_ceil(1000) as usize)
+            .map(|bin| bin.saved_count)
+            .sum()
     }
 
     /// Returns the longest gap in milliseconds.
@@ -35,7 +45,7 @@ impl CommitGap {
         let (mut waiting_count, mut gap_ms, mut maximum_ms) = (0, 0, 0);
         for bin in &self.bins {
             waiting_count += bin.waiting_change;
-            if bin.has_save || waiting_count == 0 {
+            if bin.saved_count > 0 || waiting_count == 0 {
                 gap_ms = 0;
             }
             gap_ms += u64::from(waiting_count > 0);
@@ -52,7 +62,7 @@ mod tests {
     fn compute_gap_ms(waits_ms: &[(u64, u64, bool)]) -> u64 {
         let mut gap = CommitGap::default();
         for &(scheduled_ms, end_ms, is_saved) in waits_ms {
-            gap.record_wait(scheduled_ms * 1000, end_ms * 1000, is_saved);
+            gap.record_wait(scheduled_ms * 1000, end_ms * 1000, is_saved.into());
         }
         gap.compute_maximum_ms()
     }

@@ -189,7 +189,7 @@ impl Generator<'_> {
                 Err(TryRecvError::Empty) => thread::sleep(RECORDER_POLL_INTERVAL),
                 Err(TryRecvError::Disconnected) => return Ok(()),
             }
-            let second = recorder.statistics.last_saved_us / 1_000_000;
+            let second = recorder.statistics.last_scheduled_us / 1_000_000;
             if std::mem::replace(&mut shown_second, second) != second {
                 progress.set_message(format!(
                     "Running: {} transfers saved",

@@ -27,6 +27,7 @@ mod verification;
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use clap::Args;
@@ -37,6 +38,7 @@ pub use load::RunControl;
 pub use options::{BankRange, LoadOptions};
 pub use profile::Profile;
 pub use report::BenchReport;
+use rustix::time::{ClockId, clock_gettime};
 
 use self::accounts::AccountTable;
 use self::banks::{Banks, RunClock};
@@ -103,11 +105,13 @@ pub fn run_bench(
     accounts.read_opening_balances(&banks, &mut recorder)?;
 
     let opening_request_count = banks.count_requests();
+    let opening_cpu_time = read_cpu_time();
     let clock = RunClock::start_now();
     let control = RunControl::new(clock);
     on_start(control.clone());
     load::run_load(&workload, &banks, clock, end_us, &control, &mut recorder)?;
     let request_count = banks.count_requests() - opening_request_count;
+    let cpu_time = read_cpu_time() - opening_cpu_time;
 
     let excluded_accounts = workload.finish_workload()?;
     let verification = accounts.verify_balances(&banks, clock, &excluded_accounts, &mut recorder);
@@ -125,6 +129,7 @@ pub fn run_bench(
         &statistics,
         duration_us,
         request_count,
+        cpu_time,
         verification,
     ))
 }
@@ -180,6 +185,12 @@ fn connect_banks(
         limits,
         reference,
     )
+}
+
+fn read_cpu_time() -> Duration {
+    clock_gettime(ClockId::ProcessCPUTime)
+        .try_into()
+        .unwrap_or_default()
 }
 
 fn describe_load(options: &LoadOptions) -> String {

@@ -1,6 +1,7 @@
 //! The result of a run.
 
 use std::fmt;
+use std::time::Duration;
 
 use anyhow::Result;
 use serde::Serialize;
@@ -12,7 +13,7 @@ use super::statistics::Statistics;
 pub struct BenchReport {
     /// Transfers scheduled per second, without retries and reads.
     pub offered_per_s: f64,
-    /// Transfers saved per second, rejections included, until the last one was saved.
+    /// Transfers saved per second while the load was on, rejections included.
     pub saved_per_s: f64,
     /// The median latency of all calls, from the scheduled time to the f+1-th matching reply.
     pub p50_ms: Option<f64>,
@@ -38,6 +39,9 @@ pub struct BenchReport {
     pub not_sent_count: u64,
     /// The 99th percentile of the generator's own delay, which the latencies include.
     pub generator_lag_p99_ms: Option<f64>,
+    /// The CPU time of this process, SDK included, from the first call to the last answer, divided
+    /// by the duration of the load.
+    pub generator_cpu_cores: f64,
     /// How many balances were compared.
     pub verified_account_count: u64,
     /// Why `verified` is false.
@@ -51,19 +55,16 @@ impl BenchReport {
         statistics: &Statistics,
         duration_us: u64,
         request_count: u64,
+        cpu_time: Duration,
         verification: Result<u64>,
     ) -> Self {
-        let compute_rate = |count: u64, duration_us: u64| {
-            (count as f64 * 1e7 / duration_us.max(1) as f64).round() / 10.0
-        };
+        let compute_rate =
+            |count: u64| (count as f64 * 1e7 / duration_us.max(1) as f64).round() / 10.0;
         let [p50_ms, p99_ms, p999_ms, max_ms] =
             [0.5, 0.99, 0.999, 1.0].map(|quantile| statistics.latencies.get_quantile_ms(quantile));
         Self {
-            offered_per_s: compute_rate(statistics.offered_count, duration_us),
-            saved_per_s: compute_rate(
-                statistics.saved_count,
-                duration_us.max(statistics.last_saved_us),
-            ),
+            offered_per_s: compute_rate(statistics.offered_count),
+            saved_per_s: compute_rate(statistics.commit_gap.count_saved_before(duration_us)),
             p50_ms,
             p99_ms,
             p999_ms,
@@ -81,6 +82,8 @@ impl BenchReport {
             saved_count: statistics.saved_count,
             not_sent_count: statistics.not_sent_count,
             generator_lag_p99_ms: statistics.generator_lags.get_quantile_ms(0.99),
+            generator_cpu_cores: (cpu_time.as_secs_f64() * 1e8 / duration_us.max(1) as f64).round()
+                / 100.0,
             verified_account_count: *verification.as_ref().unwrap_or(&0),
             verification_error: verification.err().map(|error| format!("{error:#}")),
         }
@@ -100,8 +103,8 @@ impl fmt::Display for BenchReport {
         .map(|latency| latency.map_or("infinite".to_owned(), |latency| format!("{latency:.1} ms")));
         writeln!(
             formatter,
-            "offered      {:.0} transfers/s (generator lag p99 {generator_lag})",
-            self.offered_per_s
+            "offered      {:.0} transfers/s (generator: {:.1} cores, lag p99 {generator_lag})",
+            self.offered_per_s, self.generator_cpu_cores
         )?;
         writeln!(
             formatter,

@@ -15,7 +15,7 @@ pub(super) struct Statistics {
     /// Calls that never left the process because a queue was full.
     pub not_sent_count: u64,
     pub last_scheduled_us: u64,
-    pub last_saved_us: u64,
+
     pub latencies: Latencies,
     /// The time from the scheduled to the actual submission, which the generator itself adds.
     pub generator_lags: Latencies,
@@ -31,7 +31,7 @@ impl Statistics {
             saved_count: 0,
             not_sent_count: 0,
             last_scheduled_us: 0,
-            last_saved_us: 0,
+
             latencies: Latencies::with_precision(3),
             generator_lags: Latencies::with_precision(2),
             commit_gap: CommitGap::default(),
@@ -62,11 +62,11 @@ impl Statistics {
             .record_latency(Some(completed.invoke_us.saturating_sub(scheduled_us)), 1);
         if offered_count > 0 {
             self.commit_gap
-                .record_wait(scheduled_us, complete_us, saved_count > 0);
+                .record_wait(scheduled_us, complete_us, saved_count);
         }
         if saved_count > 0 {
             self.saved_count += saved_count;
-            self.last_saved_us = self.last_saved_us.max(complete_us);
+
             self.timeline.get_interval_at(complete_us).saved_count += saved_count;
         }
 

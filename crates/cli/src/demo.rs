@@ -20,7 +20,7 @@ use crate::parsers::parse_seconds;
 use crate::status::{ClusterMonitor, StatusReport};
 use crate::system::TerminationFlag;
 
-/// 140 bank connections fit under the lowest common limit on open files, 256.
+/// Their 140 connections fit under a limit of 1,024 open files.
 const BANK_COUNT: u32 = 20;
 const ACCOUNT_COUNT: u64 = 10_000;
 const READY_TIMEOUT: Duration = Duration::from_secs(60);

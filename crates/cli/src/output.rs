@@ -45,22 +45,13 @@ impl Output {
 
     /// Prints the JSON object `fields` as the result; without `--json`, one field per line.
     pub fn print_fields(&self, fields: &Value) -> Result<()> {
-        let present_fields = fields
-            .as_object()
-            .into_iter()
-            .flatten()
-            .filter(|(_, value)| !value.is_null());
-        let name_width = present_fields
-            .clone()
-            .map(|(name, _)| name.len())
-            .max()
-            .unwrap_or(0);
-        let lines = Vec::from_iter(present_fields.map(|(name, value)| match value.as_str() {
-            // Text from another bank must not control the terminal.
-            Some(text) if !text.contains(char::is_control) => format!("{name:name_width$}  {text}"),
-            Some(text) => format!("{name:name_width$}  {text:?}"),
-            None => format!("{name:name_width$}  {value}"),
-        }));
+        let mut rows = Vec::new();
+        flatten_fields("", fields, &mut rows);
+        let name_width = rows.iter().map(|(name, _)| name.len()).max().unwrap_or(0);
+        let lines = Vec::from_iter(
+            rows.iter()
+                .map(|(name, text)| format!("{name:name_width$}  {text}")),
+        );
         self.print_result(fields, lines.join("\n"))
     }
 
@@ -77,7 +68,7 @@ impl Output {
     /// Prints `error` with its causes to standard error. With `--json` and no result, also prints
     /// `{"error": …}` to standard output.
     pub(crate) fn print_error(&self, error: &anyhow::Error) {
-        let message = format!("{error:#}");
+        let message = format_error(error);
         let _ = writeln!(io::stderr(), "error: {message}");
         if self.is_json && !self.has_result.load(Ordering::Relaxed) {
             let _ = print_line(serde_json::json!({ "error": message }));
@@ -101,10 +92,65 @@ pub fn format_table<const N: usize>(
     table.trim_fmt()
 }
 
+/// Joins `error` and its causes, without a cause that the text before it already quotes.
+fn format_error(error: &anyhow::Error) -> String {
+    let causes = error.chain().skip(1).map(ToString::to_string);
+    causes.fold(error.to_string(), |text, cause| {
+        if text.ends_with(&cause) {
+            text
+        } else {
+            format!("{text}: {cause}")
+        }
+    })
+}
+
+/// Appends the name and the text of each value in `value` that is not null. Nested names have dots.
+fn flatten_fields(name: &str, value: &Value, rows: &mut Vec<(String, String)>) {
+    match value {
+        Value::Null => {}
+        Value::Object(fields) => {
+            for (key, field) in fields {
+                flatten_fields(format!("{name}.{key}").trim_start_matches('.'), field, rows);
+            }
+        }
+        // Text from another bank must not control the terminal.
+        Value::String(text) if text.contains(char::is_control) => {
+            rows.push((name.into(), format!("{text:?}")))
+        }
+        Value::String(text) => rows.push((name.into(), text.clone())),
+        _ => rows.push((name.into(), value.to_string())),
+    }
+}
+
 /// Writes one line to standard output. A reader that exits early, such as `head`, is no error.
 fn print_line(line: impl Display) -> Result<()> {
     match writeln!(io::stdout(), "{line}") {
         Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
         result => result.context("cannot write to standard output"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn name_each_cause_once() {
+        let error = anyhow::anyhow!("disk full")
+            .context("write failed: disk full")
+            .context("cannot save");
+        assert_eq!(format_error(&error), "cannot save: write failed: disk full");
+    }
+
+    #[test]
+    fn escape_control_characters_in_nested_fields() {
+        let mut rows = Vec::new();
+        let fields =
+            serde_json::json!({ "absent": null, "transfer": { "reference": "a\u{9b}31m" } });
+        flatten_fields("", &fields, &mut rows);
+        assert_eq!(
+            rows,
+            [("transfer.reference".into(), r#""a\u{9b}31m""#.into())]
+        );
     }
 }

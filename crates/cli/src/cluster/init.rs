@@ -24,6 +24,9 @@ use crate::setup::{
 const DEFAULT_BANK_COUNT: u32 = 1800;
 const MAX_BANK_COUNT: u32 = 100_000;
 const MAX_ACCOUNT_COUNT: u64 = 200_000_000;
+/// Four segments of records of about 100 bytes.
+const RETENTION_BYTES_PER_SEGMENT_RECORD: u64 = 400;
+const MIN_SEGMENT_RECORD_COUNT: u64 = 256;
 /// Relative to a member's directory, so that the network can be moved or copied to other machines.
 const GENESIS_PATH: &str = "../genesis.json";
 
@@ -74,6 +77,10 @@ impl InitOptions {
             Some(ByteSize(retention_bytes)) => Parameters {
                 retention_bytes,
                 min_retention_us: 0,
+                segment_record_count: choose_segment_size(
+                    retention_bytes,
+                    defaults.segment_record_count,
+                ),
                 ..defaults
             },
             None => defaults,
@@ -194,6 +201,14 @@ fn write_cluster(directory: &ClusterDirectory, options: &InitOptions) -> Result<
         })?;
     // Written last: an interrupted run does not leave a directory that looks complete.
     Ok(genesis.write_file(&directory.get_genesis_path())?)
+}
+
+/// Returns the records per segment, a power of 4, with which `retention_bytes` spans several
+/// segments: history expires only in whole segments.
+fn choose_segment_size(retention_bytes: u64, max_record_count: u64) -> u64 {
+    let record_count = (retention_bytes / RETENTION_BYTES_PER_SEGMENT_RECORD)
+        .clamp(MIN_SEGMENT_RECORD_COUNT, max_record_count);
+    1 << (record_count.ilog2() & !1)
 }
 
 fn remove_entries(directory: &Path) -> std::io::Result<()> {

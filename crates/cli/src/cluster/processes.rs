@@ -156,12 +156,13 @@ impl ReplicaProcesses {
         self.wait_for_exit(index, timeout)
     }
 
-    /// Sends SIGTERM to every running replica, and SIGKILL to those that still run after `timeout`.
+    /// Sends SIGTERM to every running or paused replica, and SIGKILL to those that still run after `timeout`.
     pub fn stop_all_replicas(&mut self, timeout: Duration) {
         let deadline = Instant::now() + timeout;
         // Each step fails only for a replica that has exited or that the last step kills.
         for index in 0..self.children.len() {
             let _ = self.send_signal(index, Signal::TERM);
+            let _ = self.send_signal(index, Signal::CONT);
         }
         for index in 0..self.children.len() {
             let _ = self.wait_for_exit(index, deadline.saturating_duration_since(Instant::now()));

@@ -45,7 +45,7 @@ pub fn run_status(arguments: &StatusArguments, output: &Output) -> Result<()> {
     };
     let report = monitor.poll_until(
         arguments.wait_ready.unwrap_or_default(),
-        StatusReport::is_all_ready,
+        StatusReport::is_settled,
     )?;
     output.print_result(&report, &report)?;
     if let Some(timeout) = arguments.wait_ready {

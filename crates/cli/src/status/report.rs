@@ -41,7 +41,7 @@ pub struct ReplicaReport {
     pub state: ReplicaState,
     /// Its view.
     pub view: Option<u64>,
-    /// Whether it leads that view.
+    /// Whether it is ready and leads that view.
     pub is_leader: bool,
     /// Its highest committed block.
     pub height: Option<u64>,
@@ -80,12 +80,18 @@ impl StatusReport {
         self.replicas.iter().all(ReplicaReport::is_ready)
     }
 
+    /// Returns whether every replica is ready and in one view, which therefore has a leader.
+    pub fn is_settled(&self) -> bool {
+        self.is_all_ready()
+            && self
+                .replicas
+                .array_windows()
+                .all(|[first, second]| first.view == second.view)
+    }
+
     /// Returns the ready replica that leads the highest view.
     pub fn find_leader(&self) -> Option<&ReplicaReport> {
-        let leaders = self
-            .replicas
-            .iter()
-            .filter(|replica| replica.is_ready() && replica.is_leader);
+        let leaders = self.replicas.iter().filter(|replica| replica.is_leader);
         leaders.max_by_key(|replica| replica.view)
     }
 
@@ -128,7 +134,7 @@ impl ReplicaReport {
                 ReplicaState::NotReady
             },
             view: Some(status.view.0),
-            is_leader: status.is_leader,
+            is_leader: status.is_ready && status.is_leader,
             height: Some(status.height.0),
             stable_checkpoint: status.stable_checkpoint.map(|checkpoint| checkpoint.number),
             state_root: status

@@ -212,3 +212,19 @@ fn prefill_shared_history_and_list_resulting_balances() {
         );
     }
 }
+
+#[test]
+fn keep_prefilled_history_near_small_retention() {
+    let directory = TempDir::new().unwrap();
+    let options = "--banks 2 --accounts 10 --replica-setting wal.segment_size=65536 --history-size 10MB --retention 1MB";
+    run_command(directory.path(), &format!("cluster init . {options}")).expect_success();
+    let state_files = list_entries(&directory.path().join("replica-0/data/state"));
+    let state_bytes: u64 = state_files
+        .iter()
+        .map(|path| path.metadata().unwrap().len())
+        .sum();
+    assert!(
+        (1_000_000..2_000_000).contains(&state_bytes),
+        "state_bytes={state_bytes}"
+    );
+}

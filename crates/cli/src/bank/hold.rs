@@ -164,7 +164,7 @@ fn read_hold_currency(connection: &BankConnection, hold_id: OperationId) -> Resu
         created_at: Timestamp(u64::MAX),
     })?;
     if let Detail::StoredWrite(write) = creation.detail
-        && let Some(currency) = write.transfer.and_then(|transfer| transfer.currency)
+        && let Some(currency) = write.held_transfer.and_then(|transfer| transfer.currency)
     {
         return Ok(currency);
     }

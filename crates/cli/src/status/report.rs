@@ -278,3 +278,67 @@ fn verify_evidence(proof: &Equivocation, committee: &Committee) -> Option<Eviden
         proof: hex::encode(encode(proof)),
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use heronfield_protocol::{BlockRef, ClusterId, Height, Prepare, Signed, SigningKey, View};
+
+    use super::*;
+
+    #[test]
+    fn show_only_evidence_that_verifies() {
+        let keys = [0, 1, 2, 3].map(|seed| SigningKey::from_seed([seed; 32]));
+        let committee = Committee::new(
+            ClusterId::default(),
+            keys.iter().map(SigningKey::get_public_key).collect(),
+        );
+        let sign_vote = |key_index: usize, height, digest_byte| {
+            let block = BlockRef {
+                view: View(1),
+                height: Height(height),
+                digest: Digest([digest_byte; 32]),
+            };
+            Signed::sign(
+                Prepare(block),
+                ReplicaIndex(2),
+                &keys[key_index],
+                &committee,
+            )
+            .into()
+        };
+        let first_vote = sign_vote(2, 5, 0);
+        let second_votes = [
+            first_vote,
+            sign_vote(2, 6, 1),
+            sign_vote(3, 5, 1),
+            sign_vote(2, 5, 1),
+        ];
+        let status = ReplicaStatus {
+            equivocations: second_votes
+                .map(|vote| Equivocation(first_vote, vote))
+                .into(),
+            ..ReplicaStatus::default()
+        };
+        let replicas = vec![ReplicaReport::from_status(0, "", status, &committee)];
+        assert_eq!(replicas[0].evidence.len(), 1);
+        let text = StatusReport { replicas }.to_string();
+        assert!(
+            text.ends_with("replica 2 signed two heronfield/prepare messages for (1, 5)"),
+            "{text}"
+        );
+    }
+
+    #[test]
+    fn describe_phase_with_percentage_and_time_left() {
+        let progress = RecoveryProgress {
+            phase: Phase::Transferring,
+            completed: 1,
+            total: 4,
+            remaining_ms: Some(2500),
+        };
+        assert_eq!(
+            describe_progress(progress),
+            "fetching state from peers, 25%, about 3 s left"
+        );
+    }
+}

@@ -64,6 +64,11 @@ fn report_unknown_outcome_without_quorum_and_apply_retry_once() {
         1
     );
     assert_eq!(cluster.read_balance(1), "999999995.00");
+    let lookup = "lookup 8a562c67-ca16-48ba-b074-65581be6f011 --config bank-1/bank.toml";
+    assert_eq!(cluster.run_command(lookup).expect_success()["sequence"], 1);
+    cluster
+        .run_command(&lookup.replace("f011", "f012"))
+        .expect_failure("not_found");
 }
 
 #[test]

@@ -14,7 +14,7 @@ absolute values, and no latency here is a benchmark result.
 | Decision | Alternative, not built | Why |
 |---|---|---|
 | mio and rustls directly, with a handler on the loop's thread | tokio, a task per connection | The end of an iteration is the natural batch for signatures and writes, and a `timerfd` gives sub-millisecond timers. |
-| Ordering runs on the consensus loop | Its own thread behind a queue | Two thread switches fewer per phase, and no peer queue to bound: TCP holds a flood. The cost is that its TLS work and its signature checks share one thread. |
+| Ordering runs on the consensus loop | Its own thread behind a queue | Two thread switches fewer per phase, and no peer queue to bound: TCP holds a flood. Its TLS work and its checks of votes share one thread; the requests that a leader sends inline took over half of it, and moved to verifier threads. |
 | Handshakes on other threads, replicas first | Handshakes on the loops | 1,800 handshakes are 0.8 s of one core. |
 | All connections of a bank on one loop | Round robin | Reply routing and per-bank limits need no shared table. |
 | The receiver injects delay, below TLS | The sender | A killed sender cannot delay its own close. |

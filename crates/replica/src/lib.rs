@@ -4,7 +4,7 @@
 //! banks ◄──► bank loops ── requests ──► ordering loop ◄──► peers (consensus)
 //!               ▲                        ▲ │      ▲ │
 //!               │                        │ ▼      │ ▼
-//!               │                     WAL thread  │ │
+//!               │                  WAL, verifiers │ │
 //!               └──── replies ───────────── state threads ◄──► transfer loop ◄──► peers
 //! ```
 //!
@@ -16,7 +16,7 @@
 //! | Peers to ordering | None needed: ordering runs on the loop that reads their sockets |
 //! | Banks to ordering | A byte budget per bank loop; beyond it requests are refused as busy |
 //! | Peers to state | A byte budget per peer; beyond it that peer is not read |
-//! | Ordering to WAL and state, and state to state | The sending stage's own window |
+//! | Ordering to WAL, verifiers and state, and state to state | The sending stage's own window |
 //! | State to loops | The sending thread waits |
 //! | Loops to sockets | A byte limit per connection; beyond it the connection is closed |
 

@@ -14,6 +14,7 @@ mod router;
 mod startup;
 mod status_loop;
 mod transfer_loop;
+mod verifier;
 mod worker;
 
 use std::net::SocketAddr;

@@ -17,6 +17,7 @@ use super::budget::Charge;
 use super::filtered_io::FilteredIo;
 use super::peer_links::{PeerLinks, get_peer_index};
 use super::router::Router;
+use super::verifier::submit_job;
 use crate::Endpoint;
 use crate::monitoring::Histogram;
 
@@ -91,7 +92,7 @@ impl OrderingLoop {
             }
             OrderingAction::Broadcast(message) => self.broadcast_message(connections, &message),
             OrderingAction::Refuse(refusals) => self.router.send_to_banks(refusals),
-            OrderingAction::Verify(job) => self.router.send_to_verifier(job),
+            OrderingAction::Verify(job) => submit_job(&self.router.verifier_queues, job),
             OrderingAction::Wal(command) => self.router.send_to_wal(*command),
             OrderingAction::State(command) => self
                 .router

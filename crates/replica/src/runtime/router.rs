@@ -6,7 +6,7 @@ use std::time::Instant;
 use crossbeam_channel::Sender;
 use heronfield_protocol::bank_message::AddressedMessage;
 use heronfield_protocol::{BankId, ClusterId, Now, PublicKey, ReplicaIndex};
-use heronfield_recovery::{VerificationJob, WalCommand};
+use heronfield_recovery::WalCommand;
 use heronfield_state::{BankKeys, StageId, StateInput};
 use heronfield_transport::LoopHandle;
 use parking_lot::RwLock;
@@ -16,6 +16,7 @@ use super::budget::Charge;
 use super::key_directory::KeyDirectory;
 use super::ordering_loop::OrderingCommand;
 use super::transfer_loop::TransferCommand;
+use super::verifier::VerifierQueue;
 use super::worker::WorkerMessage;
 use crate::monitoring::{Metrics, SharedStatus};
 use crate::{ReplicaError, TrafficFilter};
@@ -41,7 +42,7 @@ pub(super) struct Router {
     pub status_loop: LoopHandle<()>,
     pub bank_loops: Vec<LoopHandle<BankCommand>>,
     pub wal_queue: Sender<WorkerMessage<WalCommand>>,
-    pub verifier_queues: Vec<Sender<WorkerMessage<VerificationJob>>>,
+    pub verifier_queues: Vec<VerifierQueue>,
     /// Indexed by `StageId`.
     pub state_queues: Vec<Sender<WorkerMessage<ChargedStateInput>>>,
     /// Receives `Ok` when the handover is complete, or a fatal error.
@@ -92,12 +93,6 @@ impl Router {
                     .send(BankCommand::CheckKeys(bank_id));
             }
         }
-    }
-
-    /// Chooses the first of the shortest queues, so that a light load keeps one thread's cache warm.
-    pub fn send_to_verifier(&self, job: VerificationJob) {
-        let queue = self.verifier_queues.iter().min_by_key(|queue| queue.len());
-        let _ = queue.map(|queue| queue.send(WorkerMessage::Input(job)));
     }
 
     pub fn send_to_wal(&self, command: WalCommand) {

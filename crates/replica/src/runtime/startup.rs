@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use crossbeam_channel::{Receiver, bounded, unbounded};
 use heronfield_protocol::{ClusterId, Genesis, SigningKey};
-use heronfield_recovery::{OrderingSetup, OrderingStage, VerificationJob, WalCommand, WalStage};
+use heronfield_recovery::{OrderingSetup, OrderingStage, WalCommand, WalStage};
 use heronfield_state::{StageId, StateConfig};
 use heronfield_storage::{DataDirectory, FileSystem, OsFileSystem};
 use heronfield_transport::{
@@ -21,7 +21,8 @@ use super::peer_links::PeerLinks;
 use super::router::{ChargedStateInput, Router};
 use super::status_loop::StatusLoop;
 use super::transfer_loop::{TransferCommand, TransferLoop};
-use super::worker::{Worker, WorkerMessage, run_state_stage, run_verifier, run_wal_stage};
+use super::verifier::{CountedJob, VerifierQueue, run_verifier};
+use super::worker::{Worker, WorkerMessage, run_state_stage, run_wal_stage};
 use super::{Environment, Replica};
 use crate::monitoring::{Metrics, MonitoringServer, MonitoringSources, SharedStatus};
 use crate::{ArchivePolicy, ReplicaConfig, ReplicaError};
@@ -114,19 +115,7 @@ pub(super) fn start_replica(
         file_system.clone(),
         inputs.wal_queue,
     )?;
-    for (queue, sender) in inputs
-        .verifier_queues
-        .into_iter()
-        .zip(&router.verifier_queues)
-    {
-        let run = move |router: &Router| {
-            run_verifier(&queue, router);
-            Ok(())
-        };
-        replica
-            .workers
-            .push(Worker::spawn("verifier", &router, sender.clone(), run)?);
-    }
+    replica.start_verifiers(inputs.verifier_queues)?;
     let build_links = |kind| PeerLinks::new(kind, config, &identity, &router);
     let ordering_loop = OrderingLoop::new(
         stage,
@@ -159,7 +148,7 @@ struct Inputs {
     status_loop: EventLoop<()>,
     bank_loops: Vec<EventLoop<BankCommand>>,
     wal_queue: Receiver<WorkerMessage<WalCommand>>,
-    verifier_queues: Vec<Receiver<WorkerMessage<VerificationJob>>>,
+    verifier_queues: Vec<Receiver<WorkerMessage<CountedJob>>>,
     state_queues: Vec<Receiver<WorkerMessage<ChargedStateInput>>>,
     outcome_queue: Receiver<Result<(), ReplicaError>>,
 }
@@ -175,7 +164,8 @@ fn build_router(
         .map_or((get_core_count() / 2).clamp(1, 4), NonZeroUsize::get);
     let (wal_sender, wal_queue) = unbounded();
     let (state_senders, state_queues) = StageId::ALL.iter().map(|_| unbounded()).unzip();
-    let (verifier_senders, verifier_queues) = (0..bank_thread_count).map(|_| unbounded()).unzip();
+    let (verifier_senders, verifier_queues) =
+        (0..bank_thread_count).map(|_| VerifierQueue::new()).unzip();
     let (outcome_sender, outcome_queue) = bounded(1);
     let inputs = Inputs {
         ordering_loop: EventLoop::new(&dialer)?,
@@ -272,6 +262,25 @@ impl Replica {
             recovered_log,
             router.read_clocks(),
         ))
+    }
+
+    fn start_verifiers(
+        &mut self,
+        queues: Vec<Receiver<WorkerMessage<CountedJob>>>,
+    ) -> Result<(), ReplicaError> {
+        for (receiver, queue) in queues.into_iter().zip(&self.router.verifier_queues) {
+            let run = move |router: &Router| {
+                run_verifier(&receiver, router);
+                Ok(())
+            };
+            self.workers.push(Worker::spawn(
+                "verifier",
+                &self.router,
+                queue.sender.clone(),
+                run,
+            )?);
+        }
+        Ok(())
     }
 
     fn start_state_stages(

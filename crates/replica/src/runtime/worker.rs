@@ -1,5 +1,4 @@
-//! The threads of the work that would block an event loop: the WAL, signature verification and each
-//! state stage.
+//! The threads of the stages that block on the disk: the WAL and each state stage.
 
 use std::sync::Arc;
 use std::thread::JoinHandle;
@@ -7,7 +6,7 @@ use std::time::Instant;
 
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
 use heronfield_protocol::encode;
-use heronfield_recovery::{VerificationJob, WalCommand, WalStage};
+use heronfield_recovery::{WalCommand, WalStage};
 use heronfield_state::{StageId, StateAction, StateInput, StateStage};
 
 use super::ordering_loop::OrderingCommand;
@@ -26,7 +25,7 @@ pub(super) enum WorkerMessage<T> {
 }
 
 impl<T> WorkerMessage<T> {
-    fn into_input(self) -> Option<T> {
+    pub fn into_input(self) -> Option<T> {
         match self {
             Self::Input(input) => Some(input),
             Self::Stop => None,
@@ -100,15 +99,6 @@ pub(super) fn run_wal_stage(
             .set(stage.get_size_bytes() as i64);
     }
     Ok(())
-}
-
-/// Verifies the signatures of requests that peers have sent.
-pub(super) fn run_verifier(queue: &Receiver<WorkerMessage<VerificationJob>>, router: &Router) {
-    for job in queue.iter().map_while(WorkerMessage::into_input) {
-        router
-            .ordering_loop
-            .send(OrderingCommand::Verified(job.run()));
-    }
 }
 
 /// Hands the stage the inputs that are queued, then one timer if its deadline has passed.

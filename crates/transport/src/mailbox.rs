@@ -144,6 +144,11 @@ pub struct ThreadGuard {
 }
 
 impl ThreadGuard {
+    /// Tells the thread to stop, without waiting for it.
+    pub fn request_stop(&mut self) {
+        self.closer = None;
+    }
+
     /// Returns whether the thread has ended.
     pub fn is_finished(&self) -> bool {
         self.thread.as_ref().is_none_or(JoinHandle::is_finished)
@@ -152,7 +157,7 @@ impl ThreadGuard {
 
 impl Drop for ThreadGuard {
     fn drop(&mut self) {
-        drop(self.closer.take());
+        self.request_stop();
         let current_id = std::thread::current().id();
         if let Some(thread) = self
             .thread

@@ -58,8 +58,8 @@ impl Default for Environment {
 // Fields drop in order: the network closes first, so that peers notice at once, and the data
 // directory stays locked until the last thread that writes to it has ended.
 pub struct Replica {
-    event_loops: Vec<ThreadGuard>,
     listener: Listener,
+    event_loops: Vec<ThreadGuard>,
     monitoring_server: Option<MonitoringServer>,
     workers: Vec<Worker>,
     data_directory: DataDirectory,
@@ -108,5 +108,14 @@ impl Replica {
     pub fn hand_over(&self) -> Result<(), ReplicaError> {
         self.router.ordering_loop.send(OrderingCommand::Shutdown);
         self.check_for_failure(HANDOVER_TIMEOUT)
+    }
+}
+
+impl Drop for Replica {
+    fn drop(&mut self) {
+        // All loops close their connections in parallel, so banks turn to the next leader at once.
+        self.event_loops
+            .iter_mut()
+            .for_each(ThreadGuard::request_stop);
     }
 }

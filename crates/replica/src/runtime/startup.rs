@@ -124,7 +124,7 @@ pub(super) fn start_replica(
     );
     replica
         .event_loops
-        .insert(0, inputs.ordering_loop.spawn("ordering", ordering_loop)?);
+        .push(inputs.ordering_loop.spawn("ordering", ordering_loop)?);
     let transfer_loop =
         TransferLoop::new(build_links(ConnectionKind::StateTransfer), router.clone());
     replica

@@ -4,12 +4,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
+use heronfield_protocol::authenticator::SessionKey;
 use heronfield_protocol::outcome::MAX_OUTCOME_BYTES;
 use heronfield_protocol::request::{BANK_WINDOW_BYTES, MAX_REQUEST_OPERATIONS};
-use heronfield_protocol::{Genesis, SessionId, SigningKey};
+use heronfield_protocol::{Genesis, ReplicaIndex, SessionId, SigningKey};
 use heronfield_transport::{
     ConnectionKind, ConnectionLimits, DialOptions, Dialer, EventLoop, Hello, Identity, LoopHandle,
-    ThreadGuard,
+    Secret, ThreadGuard,
 };
 use parking_lot::Mutex;
 
@@ -132,17 +133,25 @@ impl ClientPool {
         };
         let hello = Hello::new(self.0.cluster.cluster_id.0.0, kind);
         let replicas = config.replicas.iter().zip(&self.0.genesis.replicas);
-        Ok(Vec::from_iter(replicas.map(|(endpoint, replica)| {
-            DialOptions {
-                address: endpoint.address.clone(),
-                identity: identity.clone(),
-                remote_key: replica.tls_key.0,
-                hello: hello.with_injected_delay(Duration::from_micros(endpoint.delay_us)),
-                limits: CONNECTION_LIMITS,
-                tag: 0,
-                gate: None,
-            }
-        })))
+        Ok(Vec::from_iter((0..).map(ReplicaIndex).zip(replicas).map(
+            |(index, (endpoint, replica))| {
+                let session_key =
+                    SessionKey::derive(key, self.0.cluster.cluster_id, session_id, index);
+                let hello = Hello {
+                    secret: Some(Secret(session_key.0)),
+                    ..hello
+                };
+                DialOptions {
+                    address: endpoint.address.clone(),
+                    identity: identity.clone(),
+                    remote_key: replica.tls_key.0,
+                    hello: hello.with_injected_delay(Duration::from_micros(endpoint.delay_us)),
+                    limits: CONNECTION_LIMITS,
+                    tag: 0,
+                    gate: None,
+                }
+            },
+        )))
     }
 
     /// Returns the genesis file of the cluster.

@@ -20,11 +20,14 @@ enum Bodies {
 
 /// A block with the requests collected so far.
 ///
-/// A request enters only with a verified signature, or when the block is known to be committed.
+/// A request enters only with a valid signature or MAC, or when the block is known to be certified.
 #[derive(Debug)]
 pub(crate) struct Node {
     pub(crate) block: Block,
     bodies: Bodies,
+    /// A quorum has voted for the block or a descendant, so honest replicas have authenticated its
+    /// requests, though perhaps by MACs that mean nothing here.
+    pub(crate) is_certified: bool,
     /// The block is in the WAL or on its way there.
     pub(crate) is_logged: bool,
     /// Set once the block and its uncommitted ancestors are validated and logged: the memory of all
@@ -169,6 +172,7 @@ impl BlockTree {
         let node = Node {
             block,
             bodies,
+            is_certified: false,
             is_logged,
             accepted_offset: None,
         };

@@ -41,7 +41,7 @@ impl Default for ConsensusConfig {
     fn default() -> Self {
         Self {
             window_block_count: 64,
-            min_block_interval_us: 400,
+            min_block_interval_us: 800,
             run_ahead_bytes: 64 << 20,
             tail_bytes: 96 << 20,
             pool_bytes: 48 << 20,

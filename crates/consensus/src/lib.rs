@@ -16,6 +16,7 @@ mod log_entry;
 mod peers;
 mod recent_requests;
 mod request_pool;
+mod session_keys;
 mod token_bucket;
 mod validation;
 mod verification;

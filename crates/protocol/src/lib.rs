@@ -6,6 +6,7 @@
 //! can read and write their own files.
 
 pub mod activity;
+pub mod authenticator;
 pub mod bank_message;
 pub mod block;
 pub mod certificate;
@@ -54,7 +55,7 @@ pub use peer_message::PeerMessage;
 pub use pipeline::{CommittedBlock, StateCommand, StateEvent};
 pub use receipt::{Receipt, ReceiptError};
 pub use record::{Event, Movement, Posting, Record, ReleaseReason, WriteEvent};
-pub use request::{Request, RequestHeader, VerifiedRequest};
+pub use request::{AuthenticatedRequest, Request, RequestHeader, VerifiedRequest};
 pub use route::Route;
 pub use state_summary::{ImageRef, StateSummary};
 pub use statement::{

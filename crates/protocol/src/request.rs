@@ -1,4 +1,4 @@
-//! A bank's signed request: `header ‖ payload ‖ signature`.
+//! A bank's signed request: `header ‖ payload ‖ signature ‖ authenticators`.
 //!
 //! The digest covers the header and the payload but not the signature, so a second valid
 //! signature does not make a second request. Ordering never reads the payload.
@@ -7,10 +7,13 @@ use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use subtle::ConstantTimeEq as _;
 
+use crate::authenticator::{AUTHENTICATOR_BYTES, SessionCredential, SessionKey};
 use crate::keys::{self, Message, SignatureClaim};
 use crate::{
-    BankId, ClusterId, Digest, PublicKey, Route, SessionId, Signature, SigningKey, Timestamp,
+    BankId, ClusterId, Digest, PublicKey, ReplicaIndex, Route, SessionId, Signature, SigningKey,
+    Timestamp,
 };
 
 /// The largest number of operations in one request.
@@ -22,7 +25,7 @@ pub const REQUEST_OVERHEAD_BYTES: usize = HEADER_BYTES + SIGNATURE_BYTES;
 /// The most bytes of unanswered requests that a replica holds for one bank.
 pub const BANK_WINDOW_BYTES: usize = 8 << 20;
 
-const HEADER_BYTES: usize = 66;
+const HEADER_BYTES: usize = 67;
 const SIGNATURE_BYTES: usize = 64;
 const DOMAIN: &str = "heronfield/request";
 
@@ -45,6 +48,13 @@ pub struct RequestHeader {
     pub operation_count: u16,
 }
 
+impl RequestHeader {
+    /// Returns the size of the signature and the MACs.
+    fn get_trailer_bytes(&self) -> usize {
+        SIGNATURE_BYTES + self.route.get_authenticator_count() * AUTHENTICATOR_BYTES
+    }
+}
+
 /// Why bytes are not a request.
 #[derive(Debug, thiserror::Error)]
 pub enum RequestError {
@@ -54,6 +64,9 @@ pub enum RequestError {
     /// The operation count is out of range.
     #[error("operation_count {0} is outside 1..={MAX_REQUEST_OPERATIONS}")]
     OperationCount(u16),
+    /// The MACs do not fit in the request.
+    #[error("the request is too short for authenticator_count {0}")]
+    AuthenticatorCount(usize),
 }
 
 /// A well-formed request whose signature may be invalid. Cloning is cheap.
@@ -67,18 +80,37 @@ struct Content {
 }
 
 impl Request {
-    /// Builds and signs a request.
+    /// Builds and signs a request whose route has no MACs.
     pub fn sign(
         header: RequestHeader,
         payload: &[u8],
         cluster_id: ClusterId,
         key: &SigningKey,
     ) -> Result<Self, RequestError> {
-        let mut bytes = Vec::with_capacity(REQUEST_OVERHEAD_BYTES + payload.len());
+        Self::sign_and_authenticate(header, payload, cluster_id, key, &[])
+    }
+
+    /// Builds and signs a request, with as many MACs as its route declares. `session_keys` is in
+    /// replica order; a MAC without a key is zero.
+    pub fn sign_and_authenticate(
+        header: RequestHeader,
+        payload: &[u8],
+        cluster_id: ClusterId,
+        key: &SigningKey,
+        session_keys: &[SessionKey],
+    ) -> Result<Self, RequestError> {
+        let mut bytes =
+            Vec::with_capacity(HEADER_BYTES + payload.len() + header.get_trailer_bytes());
         crate::encoding::encode_into(&header, &mut bytes);
         bytes.extend_from_slice(payload);
         let digest = Digest::compute(DOMAIN, &bytes);
         bytes.extend_from_slice(&key.sign(&Message::new(DOMAIN, cluster_id, digest)).0);
+        for index in 0..header.route.get_authenticator_count() {
+            let authenticator = session_keys
+                .get(index)
+                .map(|key| key.compute_authenticator(&digest));
+            bytes.extend_from_slice(&authenticator.unwrap_or_default());
+        }
         Ok(Self(Arc::new(Content {
             header: Self::parse_header(&bytes)?,
             digest,
@@ -89,9 +121,10 @@ impl Request {
     /// Checks the size limits of `bytes` and computes the digest.
     pub fn parse(bytes: impl Into<Box<[u8]>>) -> Result<Self, RequestError> {
         let bytes = bytes.into();
+        let header = Self::parse_header(&bytes)?;
         Ok(Self(Arc::new(Content {
-            header: Self::parse_header(&bytes)?,
-            digest: Digest::compute(DOMAIN, &bytes[..bytes.len() - SIGNATURE_BYTES]),
+            header,
+            digest: Digest::compute(DOMAIN, &bytes[..bytes.len() - header.get_trailer_bytes()]),
             bytes,
         })))
     }
@@ -104,6 +137,11 @@ impl Request {
             crate::decode(&bytes[..HEADER_BYTES]).expect("every bit pattern is a header");
         if !(1..=MAX_REQUEST_OPERATIONS).contains(&header.operation_count.into()) {
             return Err(RequestError::OperationCount(header.operation_count));
+        }
+        if bytes.len() < HEADER_BYTES + header.get_trailer_bytes() {
+            return Err(RequestError::AuthenticatorCount(
+                header.route.get_authenticator_count(),
+            ));
         }
         Ok(header)
     }
@@ -120,7 +158,7 @@ impl Request {
 
     /// Returns the encoded operations.
     pub fn get_payload(&self) -> &[u8] {
-        &self.0.bytes[HEADER_BYTES..self.0.bytes.len() - SIGNATURE_BYTES]
+        &self.0.bytes[HEADER_BYTES..self.0.bytes.len() - self.0.header.get_trailer_bytes()]
     }
 
     /// Returns the whole request, as a bank sends it.
@@ -138,8 +176,15 @@ impl Request {
         self.0.bytes.len() + 2 * size_of::<Content>()
     }
 
+    fn split_trailer(&self) -> (&[u8; SIGNATURE_BYTES], &[[u8; AUTHENTICATOR_BYTES]]) {
+        let trailer = &self.0.bytes[self.0.bytes.len() - self.0.header.get_trailer_bytes()..];
+        let (signature, authenticators) =
+            trailer.split_first_chunk().expect("the size was checked");
+        (signature, authenticators.as_chunks().0)
+    }
+
     fn get_claim(&self, cluster_id: ClusterId) -> SignatureClaim {
-        let signature = self.0.bytes.last_chunk().expect("the size was checked");
+        let (signature, _) = self.split_trailer();
         SignatureClaim {
             public_key: self.0.header.public_key,
             message: Message::new(DOMAIN, cluster_id, self.0.digest),
@@ -185,6 +230,33 @@ impl std::ops::Deref for VerifiedRequest {
 
     fn deref(&self) -> &Request {
         &self.0
+    }
+}
+
+/// A request whose MAC convinces this replica that the key in its header made it. Its signature may
+/// be invalid, so it convinces no other replica.
+#[derive(Clone, Debug)]
+pub struct AuthenticatedRequest(Request);
+
+impl AuthenticatedRequest {
+    /// Checks the MAC for `own_index` with a `credential` that the replica received itself.
+    pub fn check(
+        request: &Request,
+        credential: &SessionCredential,
+        own_index: ReplicaIndex,
+    ) -> Option<Self> {
+        let authenticator = request.split_trailer().1.get(usize::from(own_index))?;
+        let expected = credential
+            .session_key
+            .compute_authenticator(&request.get_digest());
+        let is_valid = credential.public_key == request.get_header().public_key
+            && bool::from(authenticator.ct_eq(&expected));
+        is_valid.then(|| Self(request.clone()))
+    }
+
+    /// Discards the proof of authentication.
+    pub fn into_request(self) -> Request {
+        self.0
     }
 }
 

@@ -1,5 +1,6 @@
 //! One validity rule for single and batch verification, and what a request's signature covers.
 
+use heronfield_protocol::authenticator::{AUTHENTICATOR_BYTES, SessionCredential, SessionKey};
 use heronfield_protocol::keys::{Message, SignatureClaim, verify_all, verify_each};
 use heronfield_protocol::*;
 
@@ -110,11 +111,72 @@ fn bind_request_signature_to_every_byte_and_to_cluster() {
     for index in 0..byte_count {
         let mut bytes = request.as_bytes().to_vec();
         bytes[index] ^= 1;
-        let changed = Request::parse(bytes).unwrap();
+        let Ok(changed) = Request::parse(bytes) else {
+            continue;
+        };
         assert_eq!(
             changed.get_digest() == request.get_digest(),
             index >= byte_count - 64
         );
         assert!(!is_valid(changed, cluster_id), "index={index}");
+    }
+}
+
+#[test]
+fn accept_mac_only_for_own_index_key_and_content() {
+    let (key, cluster_id, session_id) = (
+        SigningKey::from_seed([1; 32]),
+        ClusterId::default(),
+        SessionId(2),
+    );
+    let session_keys = [0, 1, 2, 3]
+        .map(|index| SessionKey::derive(&key, cluster_id, session_id, ReplicaIndex(index)));
+    let header = RequestHeader {
+        bank_id: BankId(1),
+        public_key: key.get_public_key(),
+        session_id,
+        route: Route::build_direct([ReplicaIndex(0), ReplicaIndex(1)], 4),
+        nonce: 3,
+        expires_at: Timestamp(4),
+        operation_count: 1,
+    };
+    let request =
+        Request::sign_and_authenticate(header, b"payload", cluster_id, &key, &session_keys)
+            .unwrap();
+    assert_eq!(
+        Request::parse(request.as_bytes()).unwrap().get_payload(),
+        b"payload"
+    );
+    assert_eq!(
+        VerifiedRequest::verify_batch(vec![request.clone()], cluster_id).1,
+        []
+    );
+    let credential = SessionCredential {
+        bank_id: BankId(1),
+        session_id,
+        public_key: header.public_key,
+        session_key: session_keys[2],
+    };
+    let is_accepted = |request: &Request, credential, index| {
+        AuthenticatedRequest::check(request, &credential, ReplicaIndex(index)).is_some()
+    };
+    assert!(is_accepted(&request, credential, 2));
+    assert!(!is_accepted(&request, credential, 1) && !is_accepted(&request, credential, 4));
+    assert!(!is_accepted(
+        &request,
+        SessionCredential {
+            public_key: PublicKey([0; 32]),
+            ..credential
+        },
+        2
+    ));
+    let signed_byte_count = request.as_bytes().len() - 64 - 4 * AUTHENTICATOR_BYTES;
+    for index in 0..signed_byte_count {
+        let mut bytes = request.as_bytes().to_vec();
+        bytes[index] ^= 0x80;
+        assert!(
+            !Request::parse(bytes).is_ok_and(|changed| is_accepted(&changed, credential, 2)),
+            "index={index}"
+        );
     }
 }

@@ -11,6 +11,7 @@ use std::time::Duration;
 use heronfield_consensus::{
     Consensus, ConsensusConfig, ConsensusSetup, Participation, VerificationJob, VerificationResult,
 };
+use heronfield_protocol::authenticator::SessionCredential;
 use heronfield_protocol::bank_message::AddressedMessage;
 use heronfield_protocol::status::{Phase, RecoveryProgress};
 use heronfield_protocol::{
@@ -46,6 +47,8 @@ pub struct OrderingSetup<'a> {
 pub enum OrderingInput {
     /// Requests that arrived on their banks' own connections.
     Requests(Vec<VerifiedRequest>),
+    /// A bank has opened an authenticated connection and shared a MAC key on it.
+    BankSession(SessionCredential),
     /// A message from another replica.
     Peer {
         /// The authenticated sender.
@@ -164,6 +167,9 @@ impl OrderingStage {
                     .handle_persisted(persisted.messages, persisted.byte_count, now);
             }
             OrderingInput::Verified(result) => self.consensus.handle_verification(result, now),
+            OrderingInput::BankSession(credential) => {
+                self.consensus.handle_bank_session(credential)
+            }
             OrderingInput::State(event) => self.handle_state_event(event, now),
             OrderingInput::Shutdown => {
                 self.stop_deadline

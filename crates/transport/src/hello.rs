@@ -42,6 +42,16 @@ impl ConnectionKind {
     }
 }
 
+/// Bytes that are never printed.
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Secret(pub [u8; 32]);
+
+impl std::fmt::Debug for Secret {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("Secret")
+    }
+}
+
 /// The dialer's description of a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Hello {
@@ -52,6 +62,8 @@ pub struct Hello {
     /// The one-way delay that both ends add to everything they receive, the close included.
     /// Zero outside test networks.
     pub injected_delay_us: u32,
+    /// A secret that the dialer shares with the listener for the application's use.
+    pub secret: Option<Secret>,
 }
 
 /// Why a listener refused a dialer whose key it knows.
@@ -85,6 +97,7 @@ impl Hello {
             cluster_id,
             kind,
             injected_delay_us: 0,
+            secret: None,
         }
     }
 

@@ -28,7 +28,7 @@ pub use error::{CloseReason, TransportError};
 pub use event_loop::{ConnectionId, Connections, EventLoop, Handler, LoopAddress, LoopHandle};
 pub use file_limit::raise_file_limit;
 pub use handshake::{Admission, Authorizer, DialOptions, Dialer, Listener, ListenerOptions};
-pub use hello::{ConnectionKind, FORMAT_VERSION, Hello, MAX_INJECTED_DELAY, Refusal};
+pub use hello::{ConnectionKind, FORMAT_VERSION, Hello, MAX_INJECTED_DELAY, Refusal, Secret};
 pub use link::{ConnectionLimits, LinkGate, Peer};
 pub use mailbox::ThreadGuard;
 pub use query::{QueryError, query_each};

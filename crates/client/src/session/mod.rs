@@ -23,6 +23,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use heronfield_protocol::authenticator::{SessionCredential, SessionKey};
 use heronfield_protocol::outcome::decode_outcomes;
 use heronfield_protocol::{
     BankId, BankMessage, ClusterId, Compact, Genesis, Now, Outcome, PublicKey, RefusalReason,
@@ -150,6 +151,8 @@ pub struct Session<Token> {
     session_id: SessionId,
     key: SigningKey,
     public_key: PublicKey,
+    /// By replica index.
+    session_keys: Vec<SessionKey>,
     timeout: Duration,
     /// The nonce of the next request.
     request_count: u64,
@@ -171,7 +174,11 @@ impl<Token> Session<Token> {
         key: SigningKey,
         limits: Limits,
     ) -> Self {
+        let replicas = (0..).map(ReplicaIndex).take(cluster.replica_count);
         Self {
+            session_keys: replicas
+                .map(|replica| SessionKey::derive(&key, cluster.cluster_id, session_id, replica))
+                .collect(),
             cluster,
             bank_id,
             session_id,
@@ -282,6 +289,16 @@ impl<Token> Session<Token> {
                 result: Err(error),
             })
             .collect()
+    }
+
+    /// Returns what a connection of this session proves to `replica`.
+    pub fn get_credential(&self, replica: ReplicaIndex) -> SessionCredential {
+        SessionCredential {
+            bank_id: self.bank_id,
+            session_id: self.session_id,
+            public_key: self.public_key,
+            session_key: self.session_keys[usize::from(replica)],
+        }
     }
 
     /// Returns how many requests have been signed, including those signed again.
@@ -482,8 +499,14 @@ impl<Token> Session<Token> {
             operation_count: operation_count as u16,
         };
         self.request_count += 1;
-        Request::sign(header, payload, self.cluster.cluster_id, &self.key)
-            .expect("the payload is within the request limits")
+        Request::sign_and_authenticate(
+            header,
+            payload,
+            self.cluster.cluster_id,
+            &self.key,
+            &self.session_keys,
+        )
+        .expect("the payload is within the request limits")
     }
 }
 

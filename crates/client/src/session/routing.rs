@@ -82,7 +82,7 @@ impl Router {
         latency: Duration,
     ) {
         self.broadcast_latency = latency;
-        self.direct_route = Some(Route::build_direct(repliers));
+        self.direct_route = Some(Route::build_direct(repliers, self.replicas.len()));
     }
 
     /// Returns to broadcasts until one is answered.

@@ -371,7 +371,7 @@ fn send_small_request_to_leader_and_name_fastest_repliers() {
     let (mut harness, request) = start_direct_request();
     assert_eq!(
         request.get_header().route,
-        Route::build_direct([2, 4, 5].map(ReplicaIndex))
+        Route::build_direct([2, 4, 5].map(ReplicaIndex), 7)
     );
     harness
         .session

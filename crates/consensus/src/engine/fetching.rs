@@ -158,8 +158,9 @@ impl Consensus {
         let Some(fetch) = self.fetcher.bodies.get_mut(&key) else {
             return;
         };
-        // The certificate of a committed block stands in for the signatures of its requests.
-        if !self.tree.is_decided(&key) {
+        // The certificate of a block stands in for the signatures of its requests.
+        if !self.tree.is_decided(&key) && self.tree.get(&key).is_none_or(|node| !node.is_certified)
+        {
             if !fetch.was_sent_to(sender) {
                 return;
             }

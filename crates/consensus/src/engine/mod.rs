@@ -36,6 +36,7 @@ use crate::leader_monitor::LeaderMonitor;
 use crate::peers::Peers;
 use crate::recent_requests::RecentRequests;
 use crate::request_pool::RequestPool;
+use crate::session_keys::SessionKeys;
 use crate::vote_log::VoteLog;
 use crate::{ConsensusConfig, FullBlock, LogEntry, VerificationJob};
 
@@ -133,6 +134,7 @@ pub struct Consensus {
     round_trip: Duration,
     pool: RequestPool,
     recent_requests: RecentRequests,
+    session_keys: SessionKeys,
     tree: BlockTree,
     tail: CommittedTail,
     fetcher: Fetcher,
@@ -204,6 +206,7 @@ impl Consensus {
             round_trip: Duration::ZERO,
             pool: RequestPool::new(config.pool_bytes),
             recent_requests: RecentRequests::default(),
+            session_keys: SessionKeys::default(),
             tree: BlockTree::default(),
             tail: CommittedTail::new(committee.get_genesis_block(), genesis.timestamp),
             fetcher: Fetcher::default(),

@@ -16,7 +16,7 @@ use crate::validation::{get_min_timestamp, is_valid_at};
 
 /// Blocks that are not full are spaced by this fraction of the round trip: the wait is then a small
 /// part of the latency, and the signature cost per block stays small on slow networks.
-const BLOCKS_PER_ROUND_TRIP: u32 = 20;
+const BLOCKS_PER_ROUND_TRIP: u32 = 12;
 const MAX_BLOCK_INTERVAL: Duration = Duration::from_millis(10);
 /// With this many proposals waiting for their sync, a further one would only wait too.
 const MAX_UNSYNCED_PROPOSAL_COUNT: usize = 2;

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use heronfield_protocol::authenticator::SessionCredential;
 use heronfield_protocol::bank_message::AddressedMessage;
 use heronfield_protocol::{
     Digest, Now, PeerMessage, RefusalReason, ReplicaIndex, Request, VerifiedRequest,
@@ -30,6 +31,11 @@ impl Consensus {
                 self.outbox.refusals.push(refusal);
             }
         }
+    }
+
+    /// Stores the MAC key that a bank has shared on its own connection.
+    pub fn handle_bank_session(&mut self, credential: SessionCredential) {
+        self.session_keys.insert(credential);
     }
 
     fn admit_request(
@@ -75,7 +81,19 @@ impl Consensus {
         }
         requests.retain(|request| {
             let digest = request.get_digest();
-            !self.is_just_committed(&digest) && !self.pool.promote(sender, &digest, now.monotonic)
+            if self.is_just_committed(&digest) || self.pool.promote(sender, &digest, now.monotonic)
+            {
+                return false;
+            }
+            // A leader proposes only what it can prove to every follower.
+            let authenticated =
+                (!is_leader).then(|| self.session_keys.authenticate(request, self.index));
+            let Some(authenticated) = authenticated.flatten() else {
+                return true;
+            };
+            self.pool
+                .insert_authenticated(sender, authenticated, now.monotonic);
+            false
         });
         let cluster_id = self.committee.get_cluster_id();
         for requests in requests.chunks(VERIFICATION_BATCH_SIZE) {

@@ -191,12 +191,13 @@ impl Consensus {
             if key.0 <= tip_height {
                 return Acceptance::Invalid(InvalidBlock::Parent);
             }
-            let Some(node) = self.tree.get(&key) else {
+            is_certified |= self.is_certified(&key);
+            let Some(node) = self.tree.get_mut(&key) else {
                 self.fetcher
                     .request_headers(HeaderPurpose::Voting, key, tip_height.get_next());
                 return Acceptance::Pending;
             };
-            is_certified |= self.is_certified(&key);
+            node.is_certified |= is_certified;
             path.push((key, is_certified));
             key = get_parent_key(&node.block);
         };

@@ -15,7 +15,7 @@ use hashbrown::HashMap;
 use heronfield_protocol::block::{MAX_BLOCK_BYTES, MAX_BLOCK_OPERATIONS};
 use heronfield_protocol::request::BANK_WINDOW_BYTES;
 use heronfield_protocol::{
-    BankId, Digest, ReplicaIndex, Request, Timestamp, VerifiedRequest, View,
+    AuthenticatedRequest, BankId, Digest, ReplicaIndex, Request, Timestamp, VerifiedRequest, View,
 };
 
 /// Even in a full pool, each bank may hold one request or this many bytes.
@@ -40,6 +40,8 @@ struct Entry {
     /// The latest view in which a block named the request.
     proposed_in: Option<View>,
     is_from_bank: bool,
+    /// False if only its MAC was checked. It then completes blocks, but is never proposed.
+    has_valid_signature: bool,
 }
 
 #[derive(Debug)]
@@ -140,21 +142,42 @@ impl RequestPool {
         request: VerifiedRequest,
         now: Duration,
     ) -> Result<(), Request> {
-        self.enqueue(source, request.into_request(), now)
+        self.enqueue(source, request.into_request(), true, now)
+    }
+
+    /// Adds a body that the leader `peer` has sent ahead of its proposal, unless there is no room.
+    pub(crate) fn insert_authenticated(
+        &mut self,
+        peer: ReplicaIndex,
+        request: AuthenticatedRequest,
+        now: Duration,
+    ) {
+        let _ = self.enqueue(Source::Peer(peer), request.into_request(), false, now);
     }
 
     /// Adds a request that the pool already holds to the queue of `peer` too. Returns `false` if the
-    /// pool does not hold it.
+    /// pool does not hold it with a valid signature.
     pub(crate) fn promote(&mut self, peer: ReplicaIndex, digest: &Digest, now: Duration) -> bool {
-        let Some(request) = self.entries.get(digest).map(|entry| entry.request.clone()) else {
+        let Some(request) = self
+            .entries
+            .get(digest)
+            .filter(|entry| entry.has_valid_signature)
+            .map(|entry| entry.request.clone())
+        else {
             return false;
         };
         // A full peer queue leaves the request where it is.
-        let _ = self.enqueue(Source::Peer(peer), request, now);
+        let _ = self.enqueue(Source::Peer(peer), request, true, now);
         true
     }
 
-    fn enqueue(&mut self, source: Source, request: Request, now: Duration) -> Result<(), Request> {
+    fn enqueue(
+        &mut self,
+        source: Source,
+        request: Request,
+        has_valid_signature: bool,
+        now: Duration,
+    ) -> Result<(), Request> {
         let (digest, byte_count) = (request.get_digest(), request.as_bytes().len());
         let is_from_bank = matches!(source, Source::Bank(_));
         let entry = self.entries.entry(digest);
@@ -189,12 +212,16 @@ impl RequestPool {
             self.memory_bytes += request.get_memory_bytes();
             self.waiting_operation_count += request.get_operation_count();
             Entry {
-                request,
+                request: request.clone(),
                 proposed_in: None,
                 is_from_bank,
+                has_valid_signature,
             }
         });
         entry.is_from_bank |= is_from_bank;
+        if has_valid_signature && !entry.has_valid_signature {
+            (entry.request, entry.has_valid_signature) = (request, true);
+        }
         Ok(())
     }
 
@@ -297,7 +324,8 @@ impl RequestPool {
                 && batch.byte_count < turn_end
             {
                 match self.entries.get_mut(&item.digest) {
-                    Some(entry) if entry.proposed_in == Some(view) => {}
+                    Some(entry)
+                        if entry.proposed_in == Some(view) || !entry.has_valid_signature => {}
                     Some(entry) if !is_valid(&entry.request) => {
                         self.memory_bytes -= entry.request.get_memory_bytes();
                         self.entries.remove(&item.digest);

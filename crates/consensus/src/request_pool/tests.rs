@@ -1,3 +1,4 @@
+use heronfield_protocol::authenticator::{SessionCredential, SessionKey};
 use heronfield_protocol::{ClusterId, RequestHeader, Route, SessionId, SigningKey};
 
 use super::*;
@@ -92,4 +93,37 @@ fn forward_bank_request_that_leader_sent_first() {
     assert_eq!(pool.take_overdue(VIEW, later, 1 << 20), []);
     pool.drop_stale(Timestamp(100), later);
     assert_eq!(pool.get_memory_bytes(), 0);
+}
+
+#[test]
+fn propose_authenticated_request_only_after_signature_is_verified() {
+    let (key, session_key) = (SigningKey::from_seed([1; 32]), SessionKey([2; 32]));
+    let header = RequestHeader {
+        route: Route::build_direct([], 1),
+        ..*build_request(1, 0, 1).get_header()
+    };
+    let sign = |key| {
+        Request::sign_and_authenticate(header, &[], ClusterId::default(), key, &[session_key])
+            .unwrap()
+    };
+    let other_key = SigningKey::from_seed([3; 32]);
+    let (valid, badly_signed) = (sign(&key), sign(&other_key));
+    let credential = SessionCredential {
+        bank_id: header.bank_id,
+        session_id: header.session_id,
+        public_key: header.public_key,
+        session_key,
+    };
+    let authenticated =
+        AuthenticatedRequest::check(&badly_signed, &credential, ReplicaIndex(0)).unwrap();
+    let mut pool = RequestPool::new(1 << 20);
+    pool.insert_authenticated(ReplicaIndex(2), authenticated, Duration::ZERO);
+    assert_eq!(pool.claim(&valid.get_digest(), View(0)), Some(badly_signed));
+    assert!(!pool.promote(ReplicaIndex(3), &valid.get_digest(), Duration::ZERO));
+    assert_eq!(pool.take_batch(VIEW, |_| true).requests, []);
+    insert_from_bank(
+        &mut pool,
+        &VerifiedRequest::verify_batch(vec![valid.clone()], ClusterId::default()).0[0],
+    );
+    assert_eq!(pool.take_batch(VIEW, |_| true).requests, [valid]);
 }

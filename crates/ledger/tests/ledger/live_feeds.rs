@@ -153,7 +153,7 @@ fn send_pages_of_earlier_subscriptions_beside_the_replies_that_a_route_names() {
         list_receivers(&mut ledger, replier, &subscription);
         let write = ledger.build_write(build_transfer_command(1, 2, 5));
         let mut transfer = ledger.build_request(1, &[Operation::Write(write)]);
-        transfer.header.route = Route::build_direct([ReplicaIndex(0)]);
+        transfer.header.route = Route::build_direct([ReplicaIndex(0)], 0);
         let requests = [build_subscription(&ledger, 0, 2_000_000), transfer];
         assert_eq!(
             list_receivers(&mut ledger, replier, &requests),

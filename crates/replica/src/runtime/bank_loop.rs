@@ -8,6 +8,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use heronfield_protocol::authenticator::{SessionCredential, SessionKey};
 use heronfield_protocol::bank_message::AddressedMessage;
 use heronfield_protocol::encoding::encode_into;
 use heronfield_protocol::{BankId, BankMessage, PublicKey, RefusalReason, SessionId};
@@ -214,6 +215,16 @@ impl Handler for BankLoop {
             connections.disconnect(sessions.remove(index).1);
         }
         sessions.push((session_id, id));
+        if let Some(secret) = peer.hello.secret {
+            self.router
+                .ordering_loop
+                .send(OrderingCommand::BankSession(SessionCredential {
+                    bank_id,
+                    session_id,
+                    public_key: PublicKey(peer.public_key),
+                    session_key: SessionKey(secret.0),
+                }));
+        }
         // The key may have been revoked since the handshake.
         self.check_keys(connections, bank_id);
     }

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use heronfield_protocol::authenticator::SessionCredential;
 use heronfield_protocol::encoding::encode_into;
 use heronfield_protocol::{PeerMessage, ReplicaIndex, StateEvent, VerifiedRequest, decode};
 use heronfield_recovery::{
@@ -26,6 +27,7 @@ const STATUS_INTERVAL: Duration = Duration::from_millis(20);
 
 pub(super) enum OrderingCommand {
     Requests(Vec<VerifiedRequest>, Charge),
+    BankSession(SessionCredential),
     Persisted(Persisted),
     Verified(VerificationResult),
     State(StateEvent),
@@ -127,6 +129,9 @@ impl Handler for OrderingLoop {
                 self.handle_input(OrderingInput::Persisted(persisted));
             }
             OrderingCommand::Verified(result) => self.handle_input(OrderingInput::Verified(result)),
+            OrderingCommand::BankSession(credential) => {
+                self.handle_input(OrderingInput::BankSession(credential))
+            }
             OrderingCommand::State(event) => self.handle_input(OrderingInput::State(event)),
             OrderingCommand::Shutdown => self.handle_input(OrderingInput::Shutdown),
         }

@@ -66,7 +66,14 @@ impl Simulation {
         let replica = self.machines[machine].index;
         let input = match packet {
             _ if bank_index == self.banks.len() => return,
-            Packet::Opened => Input::Connected(replica),
+            Packet::Opened => {
+                let credential = self.banks[bank_index].session.get_credential(replica);
+                self.queue_ordering_input(
+                    machine,
+                    heronfield_recovery::OrderingInput::BankSession(credential),
+                );
+                Input::Connected(replica)
+            }
             Packet::Closed => Input::Disconnected(replica),
             Packet::Frame(Frame::Reply(message)) => Input::Message(replica, message),
             Packet::Frame(_) => unreachable!("banks receive only replies"),

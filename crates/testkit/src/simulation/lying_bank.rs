@@ -77,7 +77,11 @@ impl LyingBank {
             bank_id: self.bank_id,
             public_key: self.key.get_public_key(),
             session_id: SESSION_ID,
-            route: random.draw_item(&[Route::BROADCAST, Route::BROADCAST, Route::build_direct([])]),
+            route: random.draw_item(&[
+                Route::BROADCAST,
+                Route::BROADCAST,
+                Route::build_direct([], 7),
+            ]),
             nonce: random.draw_seed(),
             expires_at: clock.saturating_add(self.max_request_lifetime / 2),
             operation_count: 1,

@@ -1,0 +1,34 @@
+//! The MAC keys that banks' sessions have given this replica.
+
+use hashbrown::HashMap;
+use heronfield_protocol::authenticator::SessionCredential;
+use heronfield_protocol::{AuthenticatedRequest, BankId, ReplicaIndex, Request};
+
+/// A further session displaces the bank's oldest, whose signatures are then verified again.
+const MAX_SESSION_COUNT: usize = 16;
+
+/// Keys outlive their connections, because a session derives the same key when it reconnects.
+#[derive(Debug, Default)]
+pub(crate) struct SessionKeys(HashMap<BankId, Vec<SessionCredential>>);
+
+impl SessionKeys {
+    pub(crate) fn insert(&mut self, credential: SessionCredential) {
+        let credentials = self.0.entry(credential.bank_id).or_default();
+        credentials.retain(|known| known.session_id != credential.session_id);
+        credentials.truncate(MAX_SESSION_COUNT - 1);
+        credentials.insert(0, credential);
+    }
+
+    /// Checks the MAC of `request` for `own_index`.
+    pub(crate) fn authenticate(
+        &self,
+        request: &Request,
+        own_index: ReplicaIndex,
+    ) -> Option<AuthenticatedRequest> {
+        let header = request.get_header();
+        let mut credentials = self.0.get(&header.bank_id)?.iter();
+        let credential =
+            credentials.find(|credential| credential.session_id == header.session_id)?;
+        AuthenticatedRequest::check(request, credential, own_index)
+    }
+}

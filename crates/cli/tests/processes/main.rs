@@ -4,6 +4,7 @@ mod activity;
 mod archive;
 mod authorization;
 mod backup;
+mod bank_guide;
 mod bench;
 mod command_line;
 mod crashes;

@@ -166,12 +166,18 @@ fn measure_execution(options: &Options, executor: &mut Executor) -> MemoryHistor
 
 fn measure_replay(history: &MemoryHistory, tables: &mut Tables) {
     let (mut apply_times, mut root_times) = (Vec::new(), Vec::new());
-    for (_, bytes) in &history.0 {
+    let mut parallel_times = Vec::new();
+    for (block_index, (_, bytes)) in history.0.iter().enumerate() {
         record_time(&mut apply_times, || tables.apply_records(bytes).unwrap());
-        record_time(&mut root_times, || tables.compute_root());
+        if block_index % 2 == 0 {
+            record_time(&mut root_times, || tables.compute_root());
+        } else {
+            record_time(&mut parallel_times, || tables.compute_root_in_parallel(4));
+        }
     }
     print_block_times("apply", apply_times);
     print_block_times("root", root_times);
+    print_block_times("root on 4 threads", parallel_times);
 }
 
 fn measure_rebuild(

@@ -60,7 +60,8 @@ pub enum StateEvent {
         /// The height of the block.
         height: Height,
     },
-    /// The state at this checkpoint is computed and synced. Sent for every checkpoint, in order.
+    /// The state at this checkpoint is computed and synced. Sent in order; numbers are skipped only
+    /// while later checkpoints are already waiting.
     CheckpointReady(Checkpoint),
     /// The local state at this checkpoint equals its stable certificate.
     Matched(Checkpoint),

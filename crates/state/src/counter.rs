@@ -7,6 +7,8 @@ use crate::StateAction;
 /// An event worth counting, for metrics and for a simulator's coverage.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum StateCounter {
+    /// The root of a checkpoint was not computed, because later ones were already waiting.
+    CheckpointSkipped,
     /// A base image was written from the replica's own tables.
     ImageWritten,
     /// A segment left the state directory.
@@ -30,6 +32,7 @@ pub enum StateCounter {
 impl StateCounter {
     /// Every counter.
     pub const ALL: &[Self] = &[
+        Self::CheckpointSkipped,
         Self::ImageWritten,
         Self::SegmentExpired,
         Self::SegmentFetched,
@@ -44,6 +47,7 @@ impl StateCounter {
     /// Returns a snake-case name.
     pub fn get_name(self) -> &'static str {
         match self {
+            Self::CheckpointSkipped => "checkpoint_skipped",
             Self::ImageWritten => "image_written",
             Self::SegmentExpired => "segment_expired",
             Self::SegmentFetched => "segment_fetched",

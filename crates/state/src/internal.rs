@@ -68,7 +68,7 @@ pub struct LoadedState {
 /// The records of consecutive blocks.
 pub struct Batch {
     pub records: Vec<Bytes>,
-    /// Absent only in the last batch before a suspension.
+    /// Absent in the last batch before a suspension, and once the checkpoint is skipped.
     pub checkpoint: Option<PendingCheckpoint>,
 }
 

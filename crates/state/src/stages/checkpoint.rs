@@ -2,7 +2,12 @@
 //!
 //! The stage has its own tables and applies exactly the records up to a checkpoint, so the root
 //! always describes one consistent state while execution runs ahead.
+//!
+//! With a backlog, after a restart or in overload, it skips the roots of some checkpoints. Every
+//! replica still computes each [`MANDATORY_STRIDE`]th one and the last ones before ordering stalls,
+//! so certificates keep forming.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,7 +17,7 @@ use heronfield_protocol::{ImageRef, Now, Parameters};
 use crate::context::Context;
 use crate::image::NewImage;
 use crate::internal::{Batch, Message};
-use crate::{StageId, StateAction, StateError, StateInput, StateStage};
+use crate::{StageId, StateAction, StateCounter, StateError, StateInput, StateStage};
 
 /// At most this many records separate two images of small tables. They bound the replay at start.
 const MAX_BASE_IMAGE_INTERVAL: u64 = 16 << 20;
@@ -21,12 +26,18 @@ const ASSUMED_RECORD_BYTES: u64 = 128;
 /// At least this many records per account separate two images, which bounds their share of writes.
 const MIN_RECORDS_PER_ACCOUNT: u64 = 4;
 
+/// With this many checkpoints queued, roots may be skipped.
+const MAX_BACKLOG_COUNT: usize = 8;
+/// A checkpoint whose number is a multiple of this is never skipped.
+const MANDATORY_STRIDE: u64 = 8;
+
 /// See the module documentation.
 pub struct CheckpointStage {
     context: Arc<Context>,
     /// `None` while recovery owns the state.
     tables: Option<Tables>,
     images: [ImageRef; 2],
+    queue: VecDeque<Message>,
 }
 
 impl CheckpointStage {
@@ -35,10 +46,32 @@ impl CheckpointStage {
             context,
             tables: None,
             images: Default::default(),
+            queue: VecDeque::new(),
         }
     }
 
-    fn apply_batch(&mut self, batch: &mut Batch) -> Result<(), StateError> {
+    fn process_next_message(&mut self, actions: &mut Vec<StateAction>) -> Result<(), StateError> {
+        let Some(mut message) = self.queue.pop_front() else {
+            return Ok(());
+        };
+        match &mut message {
+            Message::Resume(state) => {
+                self.tables = state.checkpoint_tables.take();
+                self.images = state.certified.summary.images;
+            }
+            Message::Batch(batch) => self.apply_batch(batch, actions)?,
+            Message::Suspend(suspension) => suspension.tables = self.tables.take(),
+            _ => unreachable!("the message is not for the checkpoint stage"),
+        }
+        actions.push(message.address_to(StageId::History));
+        Ok(())
+    }
+
+    fn apply_batch(
+        &mut self,
+        batch: &mut Batch,
+        actions: &mut Vec<StateAction>,
+    ) -> Result<(), StateError> {
         let tables = self.tables.as_mut().expect("batches follow a resume");
         for records in &batch.records {
             tables.apply_records(records)?;
@@ -46,11 +79,18 @@ impl CheckpointStage {
         let Some(checkpoint) = &mut batch.checkpoint else {
             return Ok(());
         };
-        checkpoint.summary.tables_root =
-            tables.compute_root_in_parallel(self.context.get_hashing_thread_count());
-        checkpoint.summary.first_retained_index = tables.get_first_retained_index();
         let interval = compute_image_interval(&self.context.parameters, tables.get_account_count());
-        if tables.get_record_count() - self.images[0].record_count >= interval {
+        let is_image_due = tables.get_record_count() - self.images[0].record_count >= interval;
+        let has_backlog = self.queue.len() >= MAX_BACKLOG_COUNT;
+        if has_backlog && !is_image_due && !checkpoint.number.is_multiple_of(MANDATORY_STRIDE) {
+            batch.checkpoint = None;
+            actions.push(StateAction::Count(StateCounter::CheckpointSkipped));
+            return Ok(());
+        }
+        let thread_count = self.context.get_hashing_thread_count();
+        checkpoint.summary.tables_root = tables.compute_root_in_parallel(thread_count);
+        checkpoint.summary.first_retained_index = tables.get_first_retained_index();
+        if is_image_due {
             let image = NewImage::take(tables, self.context.geometry);
             self.images = [image.image, self.images[0]];
             checkpoint.image = Some(image);
@@ -74,24 +114,15 @@ impl StateStage for CheckpointStage {
         _now: Now,
         actions: &mut Vec<StateAction>,
     ) -> Result<(), StateError> {
-        let StateInput::Internal(message) = input else {
-            return Ok(());
-        };
-        let mut message = *message.0;
-        match &mut message {
-            Message::Resume(state) => {
-                self.tables = state.checkpoint_tables.take();
-                self.images = state.certified.summary.images;
-            }
-            Message::Batch(batch) => self.apply_batch(batch)?,
-            Message::Suspend(suspension) => suspension.tables = self.tables.take(),
-            _ => unreachable!("the message is not for the checkpoint stage"),
+        match input {
+            StateInput::Internal(message) => self.queue.push_back(*message.0),
+            StateInput::Timer => self.process_next_message(actions)?,
+            _ => {}
         }
-        actions.push(message.address_to(StageId::History));
         Ok(())
     }
 
     fn get_deadline(&self) -> Option<Duration> {
-        None
+        (!self.queue.is_empty()).then_some(Duration::ZERO)
     }
 }

@@ -2,8 +2,8 @@
 
 use std::path::Path;
 
-use heronfield_protocol::Parameters;
-use heronfield_state::{StateCounter, StateError, share_state_directory};
+use heronfield_protocol::{Parameters, StateCommand};
+use heronfield_state::{StateCounter, StateError, route_command, share_state_directory};
 
 use crate::cluster::Cluster;
 use crate::replica::{Behavior, read_synced_file};
@@ -73,6 +73,28 @@ fn restart_and_transfer_with_every_segment_size() {
             cluster.wait_until_caught_up(index);
         }
     }
+}
+
+#[test]
+fn skip_roots_only_while_behind_and_reach_the_same_state() {
+    let mut cluster = Cluster::start(4);
+    cluster.wait_until_caught_up(1);
+    cluster.replicas[1].is_connected = false;
+    cluster.run_blocks(300);
+    let replica = &mut cluster.replicas[1];
+    let (generation, height) = replica.feed.unwrap();
+    for block in cluster.chain.blocks[height as usize - 1..].iter().cloned() {
+        replica.queue_input(route_command(StateCommand::Execute { generation, block }));
+    }
+    replica.feed = Some((generation, cluster.chain.blocks.len() as u64 + 1));
+    replica.is_connected = true;
+    cluster.wait_until_caught_up(1);
+    assert!(cluster.replicas[1].get_count(StateCounter::CheckpointSkipped) > 80);
+    assert_eq!(
+        cluster.replicas[0].get_count(StateCounter::CheckpointSkipped),
+        0
+    );
+    assert_eq!(cluster.replicas[1].received_bytes, 0);
 }
 
 #[test]

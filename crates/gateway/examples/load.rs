@@ -5,23 +5,26 @@
 //!
 //! ```text
 //! load RATE SECONDS DEBIT_ACCOUNT CREDIT_ACCOUNT sdk BANK_TOML
-//! load RATE SECONDS DEBIT_ACCOUNT CREDIT_ACCOUNT http HOST:PORT TOKEN_FILE
+//! load RATE SECONDS DEBIT_ACCOUNT CREDIT_ACCOUNT http1|http2 HOST:PORT TOKEN_FILE
 //! ```
 
 use std::error::Error;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use axum::http::{Request, StatusCode, header};
+use axum::http::{Request, Response, StatusCode, header};
 use heronfield_client::{BankConfig, Client, WriteId};
 use heronfield_protocol::{AccountId, Amount, Command, Currency, Reference, ResultCode, Transfer};
 use http_body_util::BodyExt;
-use hyper::client::conn::http1::{self, SendRequest};
-use hyper_util::rt::TokioIo;
+use hyper::client::conn::{http1, http2};
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use tokio::net::TcpStream;
+use tokio::sync::Semaphore;
 
 type Result<T> = std::result::Result<T, Box<dyn Error + Send + Sync>>;
 
 const WARM_UP: Duration = Duration::from_secs(2);
+const HTTP1_CONNECTION_COUNT: usize = 2048;
 const REFERENCE: &str = "INVOICE-2027-0000000000000000000001";
 
 enum Target {
@@ -32,33 +35,72 @@ enum Target {
 struct HttpTarget {
     address: String,
     authorization: String,
-    idle_connections: Mutex<Vec<SendRequest<String>>>,
+    connections: Connections,
+}
+
+enum Connections {
+    /// The idle connections, and one permit for each.
+    Http1(Mutex<Vec<http1::SendRequest<String>>>, Semaphore),
+    Http2(http2::SendRequest<String>),
+}
+
+impl Connections {
+    async fn open_connections(protocol: &str, address: &str) -> Result<Self> {
+        let connect_socket = async || -> Result<_> {
+            let stream = TcpStream::connect(address).await?;
+            stream.set_nodelay(true)?;
+            Ok(TokioIo::new(stream))
+        };
+        if protocol == "http2" {
+            let (sender, connection) =
+                http2::handshake(TokioExecutor::new(), connect_socket().await?).await?;
+            tokio::spawn(connection);
+            return Ok(Self::Http2(sender));
+        }
+        let mut senders = Vec::new();
+        for _ in 0..HTTP1_CONNECTION_COUNT {
+            let (sender, connection) = http1::handshake(connect_socket().await?).await?;
+            tokio::spawn(connection);
+            senders.push(sender);
+        }
+        Ok(Self::Http1(
+            Mutex::new(senders),
+            Semaphore::new(HTTP1_CONNECTION_COUNT),
+        ))
+    }
 }
 
 impl HttpTarget {
-    async fn acquire_connection(&self) -> Result<SendRequest<String>> {
-        if let Some(sender) = self.idle_connections.lock().unwrap().pop() {
-            return Ok(sender);
-        }
-        let stream = tokio::net::TcpStream::connect(&self.address).await?;
-        stream.set_nodelay(true)?;
-        let (sender, connection) = http1::handshake(TokioIo::new(stream)).await?;
-        tokio::spawn(connection);
-        Ok(sender)
-    }
-
     async fn post_transfer(&self, body: String) -> Result<bool> {
-        let request = Request::post("/v1/transfers")
+        let request = Request::post(format!("http://{}/v1/transfers", self.address))
             .header(header::HOST, &self.address)
             .header(header::AUTHORIZATION, &self.authorization)
-            .header(header::CONTENT_TYPE, "application/json");
-        let mut sender = self.acquire_connection().await?;
-        sender.ready().await?;
-        let (response, body) = sender.send_request(request.body(body)?).await?.into_parts();
-        body.collect().await?;
-        self.idle_connections.lock().unwrap().push(sender);
-        Ok(response.status == StatusCode::OK)
+            .header(header::CONTENT_TYPE, "application/json")
+            .body(body)?;
+        match &self.connections {
+            Connections::Http2(sender) => {
+                read_response(sender.clone().send_request(request).await?).await
+            }
+            Connections::Http1(idle_senders, permits) => {
+                let _permit = permits.acquire().await?;
+                let mut sender = idle_senders
+                    .lock()
+                    .unwrap()
+                    .pop()
+                    .ok_or("a connection failed")?;
+                sender.ready().await?;
+                let result = read_response(sender.send_request(request).await?).await;
+                idle_senders.lock().unwrap().push(sender);
+                result
+            }
+        }
     }
+}
+
+async fn read_response(response: Response<hyper::body::Incoming>) -> Result<bool> {
+    let is_applied = response.status() == StatusCode::OK;
+    response.into_body().collect().await?;
+    Ok(is_applied)
 }
 
 /// Transfers 0.01 EUR and returns whether it was applied.
@@ -98,15 +140,15 @@ async fn send_transfer(
     }
 }
 
-fn parse_target(arguments: &[&str]) -> Result<Target> {
+async fn connect_target(arguments: &[&str]) -> Result<Target> {
     Ok(match arguments {
         ["sdk", config] => Target::Sdk(Client::connect(&BankConfig::load(config)?)?),
-        ["http", address, token_file] => Target::Http(HttpTarget {
+        [protocol @ ("http1" | "http2"), address, token_file] => Target::Http(HttpTarget {
             address: (*address).to_owned(),
             authorization: format!("Bearer {}", std::fs::read_to_string(token_file)?.trim()),
-            idle_connections: Mutex::default(),
+            connections: Connections::open_connections(protocol, address).await?,
         }),
-        _ => return Err("expected `sdk BANK_TOML` or `http HOST:PORT TOKEN_FILE`".into()),
+        _ => return Err("expected `sdk BANK_TOML` or `http1|http2 HOST:PORT TOKEN_FILE`".into()),
     })
 }
 
@@ -119,11 +161,11 @@ fn main() -> Result<()> {
     let (debit_account, credit_account) = (debit_account.parse()?, credit_account.parse()?);
     let interval = Duration::from_secs(1) / rate.parse()?;
     let duration = WARM_UP + Duration::from_secs(seconds.parse()?);
-    let target = Arc::new(parse_target(target)?);
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(4)
         .enable_all()
         .build()?;
+    let target = Arc::new(runtime.block_on(connect_target(target))?);
     runtime.block_on(send_transfer(&target, debit_account, credit_account))?;
 
     let (sender, receiver) = std::sync::mpsc::channel();

@@ -22,6 +22,8 @@ const FIRST_REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 /// When the ledger pauses, callers open many connections at once. One that overflows the backlog
 /// waits a second for its retransmission.
 const LISTEN_BACKLOG: u32 = 4096;
+/// Lets one HTTP/2 connection carry 20,000 requests per second at a latency of 200 ms.
+const MAX_CONCURRENT_STREAMS: u32 = 4096;
 const MAX_HEADER_BYTES: usize = 64 << 10;
 /// How long the requests in progress may continue after a shutdown.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(15);
@@ -120,6 +122,7 @@ impl Server {
             .timer(TokioTimer::new())
             .header_read_timeout(HEADER_TIMEOUT)
             .max_buf_size(MAX_HEADER_BYTES);
+        (server.http_builder().http2()).max_concurrent_streams(MAX_CONCURRENT_STREAMS);
         let (stop_sender, is_stopping) = watch::channel(false);
         tokio::spawn(async move {
             shutdown.await;

@@ -180,6 +180,13 @@ fn refuse_malformed_documents() {
 }
 
 #[test]
+fn refuse_other_encodings() {
+    let (bytes, ..) = encoding_rs::WINDOWS_1252.encode(PACS_008);
+    let message = read_document(&bytes[..]).unwrap_err().to_string();
+    assert!(message.contains("not UTF-8"), "{message}");
+}
+
+#[test]
 fn refuse_every_truncation() {
     let bytes = PACS_008.trim_end().as_bytes();
     assert!((0..bytes.len()).all(|length| read_document(&bytes[..length]).is_err()));

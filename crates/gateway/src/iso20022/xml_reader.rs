@@ -185,6 +185,9 @@ impl<R: BufRead> XmlReader<R> {
                 Ok(Event::Eof) => Err("the document ends before its root element is closed".into()),
                 Ok(Event::DocType(_)) => Err("a document type declaration is not allowed".into()),
                 Ok(event) => append_text(&event, &mut element.text).map(|()| None),
+                Err(quick_xml::Error::Encoding(_)) => {
+                    Err("the text is not UTF-8, which ISO 20022 requires".into())
+                }
                 Err(error) => Err(error.to_string()),
             };
             if let Some(token) = result.map_err(|reason| self.create_error(reason))? {

@@ -41,16 +41,33 @@ struct Options {
 
 /// The records of each block, with the index of its first record.
 #[derive(Default)]
-struct MemoryHistory(Vec<(u64, Vec<u8>)>);
+struct MemoryHistory {
+    blocks: Vec<(u64, Vec<u8>)>,
+    /// The records of the last block, which a resend reads.
+    last_records: Vec<Vec<u8>>,
+}
+
+impl MemoryHistory {
+    fn push_block(&mut self, first_index: u64, bytes: &[u8]) {
+        self.last_records = split_records(bytes)
+            .map(|record| record.unwrap().to_vec())
+            .collect();
+        self.blocks.push((first_index, bytes.to_vec()));
+    }
+}
 
 impl HistoryReader for MemoryHistory {
     type Error = Infallible;
 
     fn read_record(&self, record_index: u64, output: &mut Vec<u8>) -> Result<(), Infallible> {
-        let (first_index, bytes) =
-            &self.0[self.0.partition_point(|block| block.0 <= record_index) - 1];
-        let record = split_records(bytes).nth((record_index - first_index) as usize);
-        output.extend(record.unwrap().unwrap());
+        let block_count = self.blocks.partition_point(|block| block.0 <= record_index);
+        let (first_index, bytes) = &self.blocks[block_count - 1];
+        let offset = (record_index - first_index) as usize;
+        if block_count == self.blocks.len() {
+            output.extend(&self.last_records[offset]);
+        } else {
+            output.extend(split_records(bytes).nth(offset).unwrap().unwrap());
+        }
         Ok(())
     }
 }
@@ -127,7 +144,7 @@ fn measure_execution(options: &Options, executor: &mut Executor) -> MemoryHistor
         SmallRng::from_rng(&mut rand::rng()),
         MemoryHistory::default(),
     );
-    let mut block_times = Vec::new();
+    let (mut block_times, mut resend_times) = (Vec::new(), Vec::new());
     for block_index in 0..options.transfer_count / BLOCK_SIZE {
         let now = Timestamp(1_800_000_000_000_000 + block_index * 2000);
         let requests: Vec<_> = (0..BLOCK_SIZE / options.request_size)
@@ -156,18 +173,23 @@ fn measure_execution(options: &Options, executor: &mut Executor) -> MemoryHistor
                     .all(|outcome| outcome.result == ResultCode::Ok)
             );
         }
-        history
-            .0
-            .push((output.first_record_index, output.records.clone()));
+        history.push_block(output.first_record_index, &output.records);
+        if block_index % 64 == 0 {
+            let output = record_time(&mut resend_times, || {
+                executor.execute_requests(now, &contents, &history).unwrap()
+            });
+            assert_eq!(output.record_count, 0);
+        }
     }
     print_block_times("execute", block_times);
+    print_block_times("execute again", resend_times);
     history
 }
 
 fn measure_replay(history: &MemoryHistory, tables: &mut Tables) {
     let (mut apply_times, mut root_times) = (Vec::new(), Vec::new());
     let mut parallel_times = Vec::new();
-    for (block_index, (_, bytes)) in history.0.iter().enumerate() {
+    for (block_index, (_, bytes)) in history.blocks.iter().enumerate() {
         record_time(&mut apply_times, || tables.apply_records(bytes).unwrap());
         if block_index % 2 == 0 {
             record_time(&mut root_times, || tables.compute_root());
@@ -187,7 +209,7 @@ fn measure_rebuild(
     record_count: u64,
 ) {
     let pieces: Vec<(u64, Vec<u8>)> = (history
-        .0
+        .blocks
         .chunks((parameters.segment_record_count / BLOCK_SIZE) as usize))
     .map(|blocks| {
         (
@@ -260,6 +282,7 @@ fn main() {
     let parameters = Parameters {
         retention_bytes: options.retention_bytes,
         min_retention_us: 0,
+        recent_read_cost_us: 0,
         ..Parameters::default()
     };
     let mut times = Vec::new();

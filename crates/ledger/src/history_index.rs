@@ -1,7 +1,7 @@
 //! What execution needs to know about the retained history, derived from its records.
 //!
 //! The id index maps `(bank, id)` to the low 32 bits of a record index. It answers with
-//! *candidates*: it never misses a retained write, and about one probe in 100,000 names a record
+//! *candidates*: it never misses a retained write, and about one probe in 50,000 names a record
 //! with another id, so the caller confirms against the record. Expiry only moves
 //! `first_retained_index`; probes filter by it, and dead entries go at their shard's next rebuild.
 
@@ -15,10 +15,9 @@ use heronfield_protocol::{BankId, FormatError, OperationId, Parameters};
 use parking_lot::Mutex;
 pub use segments::CoverageError;
 pub(crate) use segments::SegmentSummaries;
-use siphasher::sip::SipHasher13;
 
-use crate::HashSeed;
 use crate::counting_sort::sort_by_small_key;
+use crate::hash_seed::{HashSeed, IdHasher};
 use crate::tag_table::{DenseTable, KeyHash};
 
 /// The most records that 32-bit entries can tell from expired ones. Retention never exceeds it.
@@ -29,7 +28,7 @@ const TYPICAL_RECORD_BYTES: u64 = 80;
 /// The id index and the segment summaries of the retained history.
 pub struct HistoryIndex {
     pub(crate) seed: HashSeed,
-    hasher: SipHasher13,
+    hasher: IdHasher,
     first_retained_index: u64,
     /// The locks serve [`Self::add_records`]. The executor has exclusive access and takes none.
     shards: Box<[Mutex<DenseTable>]>,
@@ -48,7 +47,7 @@ impl HistoryIndex {
         );
         Self {
             seed,
-            hasher: seed.build_strong_hasher(),
+            hasher: seed.build_id_hasher(),
             first_retained_index: retained_indexes.start,
             shards: shards.map(Mutex::new).collect(),
             summaries: SegmentSummaries::new(parameters.segment_record_count, seed).into(),
@@ -120,10 +119,7 @@ impl HistoryIndex {
 
     #[inline]
     pub(crate) fn hash_id(&self, bank_id: BankId, id: OperationId) -> KeyHash {
-        let mut key = [0; 20];
-        key[..16].copy_from_slice(&id.0);
-        key[16..].copy_from_slice(&bank_id.0.to_le_bytes());
-        KeyHash(self.hasher.hash(&key))
+        self.hasher.hash_id(bank_id, id)
     }
 
     #[inline]

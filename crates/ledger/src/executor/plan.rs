@@ -4,9 +4,8 @@ use std::ops::Range;
 
 use heronfield_protocol::operation::decode_operations;
 use heronfield_protocol::prefetch::PREFETCH_DISTANCE;
-use heronfield_protocol::{
-    BankId, Compact, Event, Operation, OperationId, Record, ResultCode, Timestamp,
-};
+use heronfield_protocol::record::RecordHeader;
+use heronfield_protocol::{BankId, Operation, OperationId, ResultCode, Timestamp};
 
 use super::budget::ReadBudgets;
 use super::{ExecutionError, Executor, HistoryReader, RequestContent};
@@ -148,12 +147,13 @@ impl<'a> BlockPlan<'a> {
             operation_index,
             record_index,
         } in candidates
+            .iter()
+            .filter(|candidate| !self.budgets.is_recent(candidate.record_index))
         {
             let request_index = (self.requests)
                 .partition_point(|request| request.operation_indexes.end <= operation_index);
             let request = &self.requests[request_index];
             if let Ok(bank_index) = request.admission
-                && !budgets.is_recent(record_index)
                 && budgets.admit_operation(
                     request.content.header,
                     budgets.get_debt(tables, bank_index),
@@ -222,15 +222,12 @@ fn read_id<R: HistoryReader>(
         record_index,
         error,
     })?;
-    let record =
-        Record::decode_exact(&buffer[offset..]).map_err(|error| ExecutionError::Format {
+    let header =
+        RecordHeader::decode_prefix(&buffer[offset..]).map_err(|error| ExecutionError::Format {
             record_index,
             error,
         })?;
-    Ok(match record.event {
-        Event::Write(write) => Some((write.bank_id, write.id)),
-        _ => None,
-    })
+    Ok(header.write.map(|(bank_id, id, _)| (bank_id, id)))
 }
 
 #[inline]

@@ -32,3 +32,27 @@ fn find_retained_records_across_the_32_bit_boundary() {
     }
     assert!(index.get_memory_bytes() < 20 * 6000);
 }
+
+#[test]
+fn spread_structured_ids_like_random_ones() {
+    let hasher = HashSeed([2; 16]).build_id_hasher();
+    for shift in [0, 40, 64, 110] {
+        let mut counts = [[0_u32; 256]; 2];
+        for number in 0..1_u32 << 16 {
+            let hash = hasher.hash_id(
+                BankId(number % 4),
+                OperationId::from_u128(u128::from(number / 4) << shift),
+            );
+            counts[0][hash.get_shard_index(256)] += 1;
+            counts[1][(hash.0 >> 56) as usize] += 1;
+        }
+        // The mean is 256 and the standard deviation 16.
+        assert!(
+            counts
+                .as_flattened()
+                .iter()
+                .all(|count| (176..336).contains(count)),
+            "shift={shift}"
+        );
+    }
+}

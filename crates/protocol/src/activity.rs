@@ -10,7 +10,7 @@
 //! of the pages from `start_index` to `end_index`. Use wrapping arithmetic, which is exact.
 
 use crate::compact::{
-    Compact, FormatError, decode_length, implement_compact_enum, implement_compact_struct,
+    Compact, FormatError, Output, decode_length, implement_compact_enum, implement_compact_struct,
     take_bytes,
 };
 use crate::record::MAX_RECORD_BYTES;
@@ -163,9 +163,9 @@ fn decode_entry<'a>(input: &mut &'a [u8]) -> Result<(u64, Record<'a>), FormatErr
 }
 
 impl Compact<'_> for PageEntries {
-    fn encode(&self, output: &mut Vec<u8>) {
+    fn encode(&self, output: &mut impl Output) {
         (self.0.len() as u64).encode(output);
-        output.extend_from_slice(&self.0);
+        output.write_bytes(&self.0);
     }
 
     fn decode(input: &mut &[u8]) -> Result<Self, FormatError> {

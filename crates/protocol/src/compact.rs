@@ -17,8 +17,11 @@
 
 mod integers;
 mod list;
+mod output;
 
 pub use list::{BoundedList, ListLengthError};
+pub use output::Output;
+pub(crate) use output::SliceOutput;
 
 use crate::{BankId, Digest, PublicKey, Signature, Timestamp};
 
@@ -53,7 +56,7 @@ impl FormatError {
 /// A value with a compact encoding, which may borrow from input that lives for `'a`.
 pub trait Compact<'a>: Sized {
     /// Appends the encoding to `output`.
-    fn encode(&self, output: &mut Vec<u8>);
+    fn encode(&self, output: &mut impl Output);
 
     /// Decodes one value from the front of `input` and advances `input` past it.
     fn decode(input: &mut &'a [u8]) -> Result<Self, FormatError>;
@@ -102,8 +105,8 @@ pub(crate) fn decode_length(
 
 impl Compact<'_> for u8 {
     #[inline(always)]
-    fn encode(&self, output: &mut Vec<u8>) {
-        output.push(*self);
+    fn encode(&self, output: &mut impl Output) {
+        output.write_bytes(&[*self]);
     }
 
     #[inline(always)]
@@ -115,8 +118,8 @@ impl Compact<'_> for u8 {
 
 impl Compact<'_> for bool {
     #[inline(always)]
-    fn encode(&self, output: &mut Vec<u8>) {
-        output.push((*self).into());
+    fn encode(&self, output: &mut impl Output) {
+        output.write_bytes(&[(*self).into()]);
     }
 
     #[inline(always)]
@@ -130,8 +133,8 @@ impl Compact<'_> for bool {
 
 impl<const LENGTH: usize> Compact<'_> for [u8; LENGTH] {
     #[inline(always)]
-    fn encode(&self, output: &mut Vec<u8>) {
-        output.extend_from_slice(self);
+    fn encode(&self, output: &mut impl Output) {
+        output.write_bytes(self);
     }
 
     #[inline(always)]
@@ -144,7 +147,7 @@ impl<const LENGTH: usize> Compact<'_> for [u8; LENGTH] {
 
 impl<'a, T: Compact<'a>> Compact<'a> for Option<T> {
     #[inline(always)]
-    fn encode(&self, output: &mut Vec<u8>) {
+    fn encode(&self, output: &mut impl Output) {
         self.is_some().encode(output);
         if let Some(value) = self {
             value.encode(output);
@@ -158,7 +161,7 @@ impl<'a, T: Compact<'a>> Compact<'a> for Option<T> {
 }
 
 impl<'a, T: Compact<'a>> Compact<'a> for Box<T> {
-    fn encode(&self, output: &mut Vec<u8>) {
+    fn encode(&self, output: &mut impl Output) {
         T::encode(self, output);
     }
 
@@ -172,7 +175,7 @@ macro_rules! implement_compact_newtypes {
     ($($name:ty),*) => {$(
         impl $crate::compact::Compact<'_> for $name {
             #[inline(always)]
-            fn encode(&self, output: &mut Vec<u8>) {
+            fn encode(&self, output: &mut impl $crate::compact::Output) {
                 $crate::compact::Compact::encode(&self.0, output);
             }
 
@@ -189,7 +192,7 @@ macro_rules! implement_compact_struct {
     (<$input:lifetime> $name:ty { $($field:ident),* $(,)? }) => {
         impl<$input> $crate::compact::Compact<$input> for $name {
             #[inline(always)]
-            fn encode(&self, output: &mut Vec<u8>) {
+            fn encode(&self, output: &mut impl $crate::compact::Output) {
                 $($crate::compact::Compact::encode(&self.$field, output);)*
             }
 
@@ -208,10 +211,10 @@ macro_rules! implement_compact_enum {
     }) => {
         impl<$input> $crate::compact::Compact<$input> for $name {
             #[inline(always)]
-            fn encode(&self, output: &mut Vec<u8>) {
+            fn encode(&self, output: &mut impl $crate::compact::Output) {
                 match self {$(
                     Self::$variant $(($value))? $({ $($field),* })? => {
-                        output.push($tag);
+                        output.write_bytes(&[$tag]);
                         $($crate::compact::Compact::encode($value, output);)?
                         $($($crate::compact::Compact::encode($field, output);)*)?
                     }

@@ -7,7 +7,7 @@ use std::sync::OnceLock;
 use borsh::BorshSerialize;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::compact::{Compact, FormatError, implement_compact_newtypes};
+use crate::compact::{Compact, FormatError, Output, implement_compact_newtypes};
 
 /// Why text is not a currency or an amount.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -121,7 +121,7 @@ impl<'de> Deserialize<'de> for Currency {
 
 impl Compact<'_> for Currency {
     #[inline(always)]
-    fn encode(&self, output: &mut Vec<u8>) {
+    fn encode(&self, output: &mut impl Output) {
         self.0.encode(output);
     }
 

@@ -9,7 +9,7 @@ mod result_code;
 pub use result_code::{ResultCode, UnknownResultError};
 
 use crate::compact::{
-    Compact, FormatError, implement_compact_enum, implement_compact_struct, require_end,
+    Compact, FormatError, Output, implement_compact_enum, implement_compact_struct, require_end,
 };
 use crate::{
     AccountId, Amount, BankId, Currency, Digest, HistoryRange, OperationId, Page, Receipt,
@@ -145,7 +145,7 @@ pub struct StoredWrite {
 }
 
 impl Compact<'_> for StoredWrite {
-    fn encode(&self, output: &mut Vec<u8>) {
+    fn encode(&self, output: &mut impl Output) {
         self.record_index.encode(output);
         self.sequence.encode(output);
         self.timestamp.encode(output);

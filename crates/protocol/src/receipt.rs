@@ -6,7 +6,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::compact::{Compact, FormatError, decode_length, take_bytes};
+use crate::compact::{Compact, FormatError, Output, decode_length, take_bytes};
 use crate::merkle::{MerklePath, compute_height, hash_leaf};
 use crate::{CertificateError, Committee, Parameters, Record, StableCertificate, StateSummary};
 
@@ -78,10 +78,10 @@ impl Receipt {
 
 /// `byte count ‖ borsh encoding`.
 impl Compact<'_> for Receipt {
-    fn encode(&self, output: &mut Vec<u8>) {
+    fn encode(&self, output: &mut impl Output) {
         let bytes = crate::encode(self);
         (bytes.len() as u64).encode(output);
-        output.extend(bytes);
+        output.write_bytes(&bytes);
     }
 
     fn decode(input: &mut &[u8]) -> Result<Self, FormatError> {

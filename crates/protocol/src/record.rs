@@ -13,8 +13,8 @@ mod meaning;
 pub use meaning::Movement;
 
 use crate::compact::{
-    Compact, FormatError, decode_length, implement_compact_enum, implement_compact_struct,
-    take_bytes,
+    Compact, FormatError, Output, SliceOutput, decode_length, implement_compact_enum,
+    implement_compact_struct, take_bytes,
 };
 use crate::{BankId, Command, HoldState, OperationId, PublicKey, ResultCode, Timestamp, Transfer};
 
@@ -147,21 +147,10 @@ impl WriteEvent<'_> {
 
 impl<'a> Compact<'a> for Record<'a> {
     #[inline(always)]
-    fn encode(&self, output: &mut Vec<u8>) {
-        // Reserve the one-byte length that most records need.
-        let start = output.len();
-        output.push(0);
-        self.sequence.encode(output);
-        self.timestamp.encode(output);
-        self.event.encode(output);
-        let end = output.len();
-        ((end - start - 1) as u64).encode(output);
-        output[start] = output[end];
-        let extra_length = output.len() - end - 1;
-        if extra_length > 0 {
-            output[start + 1..].rotate_right(extra_length);
-        }
-        output.pop();
+    fn encode(&self, output: &mut impl Output) {
+        let mut buffer = [0; MAX_RECORD_BYTES];
+        let length = self.write_encoding(&mut buffer);
+        output.write_bytes(&buffer[..length]);
     }
 
     #[inline(always)]
@@ -222,6 +211,26 @@ impl RecordHeader {
 }
 
 impl Record<'_> {
+    /// Encodes the record at the start of `buffer` and returns its size. The rest is overwritten.
+    #[inline]
+    pub fn write_encoding(&self, buffer: &mut [u8; MAX_RECORD_BYTES]) -> usize {
+        // Leave room for the one-byte length that most records need.
+        let mut body = SliceOutput(&mut buffer[1..]);
+        self.sequence.encode(&mut body);
+        self.timestamp.encode(&mut body);
+        self.event.encode(&mut body);
+        let body_length = MAX_RECORD_BYTES - 1 - body.0.len();
+        let mut prefix = [0; 9];
+        (body_length as u64).encode(&mut SliceOutput(&mut prefix));
+        buffer[0] = prefix[0];
+        if prefix[0] & 1 == 1 {
+            return body_length + 1;
+        }
+        buffer.copy_within(1..=body_length, 2);
+        buffer[1] = prefix[1];
+        body_length + 2
+    }
+
     /// Returns the header of the record.
     #[inline]
     pub fn get_header(&self) -> RecordHeader {

@@ -2,6 +2,7 @@
 //! index, the record bytes and the live feeds.
 
 use heronfield_protocol::bank_message::AddressedMessage;
+use heronfield_protocol::record::MAX_RECORD_BYTES;
 use heronfield_protocol::{
     AccountId, AccountState, ActivityQuery, Compact, Event, Record, Timestamp,
 };
@@ -14,6 +15,8 @@ use crate::{ApplyError, HistoryIndex, Tables};
 
 /// The record size for which the output is allocated.
 const EXPECTED_RECORD_BYTES: usize = 96;
+/// How much of the output is zeroed at a time.
+const GROWTH_BYTES: usize = 2048;
 
 pub(super) struct Recorder<'a> {
     tables: &'a mut Tables,
@@ -28,11 +31,29 @@ pub(super) struct Recorder<'a> {
 /// The records of the current block.
 pub(super) struct BlockRecords {
     pub first_record_index: u64,
+    /// Initialized beyond `byte_count`, so that a record is encoded in place.
     bytes: Vec<u8>,
+    byte_count: usize,
     offsets: Vec<usize>,
 }
 
 impl BlockRecords {
+    /// Appends `record` and returns its encoding.
+    #[inline]
+    fn push_record(&mut self, record: &Record<'_>) -> &[u8] {
+        let offset = self.byte_count;
+        if self.bytes.len() < offset + MAX_RECORD_BYTES {
+            self.bytes
+                .resize(offset + MAX_RECORD_BYTES + GROWTH_BYTES, 0);
+        }
+        let buffer = self.bytes[offset..]
+            .first_chunk_mut()
+            .expect("the buffer was extended above");
+        self.byte_count += record.write_encoding(buffer);
+        self.offsets.push(offset);
+        &self.bytes[offset..self.byte_count]
+    }
+
     pub fn get_record(&self, record_index: u64) -> Record<'_> {
         let offset = self.offsets[(record_index - self.first_record_index) as usize];
         Record::decode(&mut &self.bytes[offset..]).expect("this block encoded the record")
@@ -50,7 +71,10 @@ impl<'a> Recorder<'a> {
         let operation_count = plan.operations.len();
         let records = BlockRecords {
             first_record_index: tables.get_record_count(),
-            bytes: Vec::with_capacity(operation_count * EXPECTED_RECORD_BYTES),
+            bytes: Vec::with_capacity(
+                operation_count * EXPECTED_RECORD_BYTES + MAX_RECORD_BYTES + GROWTH_BYTES,
+            ),
+            byte_count: 0,
             offsets: Vec::with_capacity(operation_count),
         };
         Self {
@@ -94,10 +118,7 @@ impl<'a> Recorder<'a> {
     fn append_record(&mut self, record: &Record<'_>) -> Result<u64, ApplyError> {
         let record_index = self.tables.get_record_count();
         self.tables.apply_record(record)?;
-        let offset = self.records.bytes.len();
-        self.records.offsets.push(offset);
-        record.encode(&mut self.records.bytes);
-        let encoded = &self.records.bytes[offset..];
+        let encoded = self.records.push_record(record);
         self.index
             .get_summaries()
             .add_record(record_index, record.get_header(), encoded.len());
@@ -163,6 +184,7 @@ impl<'a> Recorder<'a> {
     pub fn finish_block(mut self) -> BlockOutput {
         self.subscriptions
             .send_due_pages(self.tables, self.timestamp, &mut self.replies);
+        self.records.bytes.truncate(self.records.byte_count);
         BlockOutput {
             first_record_index: self.records.first_record_index,
             record_count: self.records.offsets.len() as u64,

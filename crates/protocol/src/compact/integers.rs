@@ -1,22 +1,20 @@
 //! Variable-length integers. The first byte gives the length, so decoding does not branch on it.
 
-use super::{Compact, FormatError};
+use super::{Compact, FormatError, Output};
 
 /// Values from here on take the nine-byte form.
 const MIN_LONG_VALUE: u64 = 1 << 56;
 
 impl Compact<'_> for u64 {
     #[inline(always)]
-    fn encode(&self, output: &mut Vec<u8>) {
+    fn encode(&self, output: &mut impl Output) {
         if *self >= MIN_LONG_VALUE {
             return encode_long(*self, output);
         }
         // Equal to `ilog2 / 7` up to 55, and cheaper.
         let extra_length = (self | 1).ilog2().wrapping_mul(37) >> 8;
-        // A fixed-size store and a truncation avoid a branch on the length.
-        let end = output.len().wrapping_add(extra_length as usize + 1);
-        output.extend_from_slice(&(self << 1 | 1).wrapping_shl(extra_length).to_le_bytes());
-        output.truncate(end);
+        let word = (self << 1 | 1).wrapping_shl(extra_length);
+        output.write_word(word.to_le_bytes(), extra_length as usize + 1);
     }
 
     #[inline(always)]
@@ -30,10 +28,10 @@ impl Compact<'_> for u64 {
     }
 }
 
-#[cold]
-fn encode_long(value: u64, output: &mut Vec<u8>) {
-    output.push(0);
-    output.extend_from_slice(&value.to_le_bytes());
+#[inline(always)]
+fn encode_long(value: u64, output: &mut impl Output) {
+    output.write_bytes(&[0]);
+    output.write_bytes(&value.to_le_bytes());
 }
 
 /// Returns the value and the length of the integer of at most eight bytes that starts `word`.
@@ -60,7 +58,7 @@ fn decode_rare_form(input: &[u8]) -> Option<(u64, usize)> {
 
 impl Compact<'_> for i64 {
     #[inline(always)]
-    fn encode(&self, output: &mut Vec<u8>) {
+    fn encode(&self, output: &mut impl Output) {
         (self << 1 ^ self >> 63).cast_unsigned().encode(output);
     }
 
@@ -72,7 +70,7 @@ impl Compact<'_> for i64 {
 }
 
 impl Compact<'_> for i128 {
-    fn encode(&self, output: &mut Vec<u8>) {
+    fn encode(&self, output: &mut impl Output) {
         self.to_le_bytes().encode(output);
     }
 
@@ -83,7 +81,7 @@ impl Compact<'_> for i128 {
 
 impl Compact<'_> for u32 {
     #[inline(always)]
-    fn encode(&self, output: &mut Vec<u8>) {
+    fn encode(&self, output: &mut impl Output) {
         u64::from(*self).encode(output);
     }
 

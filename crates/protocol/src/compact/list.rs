@@ -1,6 +1,6 @@
 //! A list whose length is checked on construction, so that whatever a client builds also decodes.
 
-use super::{Compact, FormatError, decode_length};
+use super::{Compact, FormatError, Output, decode_length};
 
 /// A list of 1 to `MAX_LENGTH` elements.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -37,7 +37,7 @@ impl<T, const MAX_LENGTH: usize> std::ops::Deref for BoundedList<T, MAX_LENGTH> 
 }
 
 impl<'a, T: Compact<'a>, const MAX_LENGTH: usize> Compact<'a> for BoundedList<T, MAX_LENGTH> {
-    fn encode(&self, output: &mut Vec<u8>) {
+    fn encode(&self, output: &mut impl Output) {
         (self.len() as u64).encode(output);
         self.iter().for_each(|element| element.encode(output));
     }

@@ -10,7 +10,9 @@ use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use crate::Timestamp;
-use crate::compact::{Compact, FormatError, decode_length, implement_compact_newtypes, take_bytes};
+use crate::compact::{
+    Compact, FormatError, Output, decode_length, implement_compact_newtypes, take_bytes,
+};
 
 /// The largest size of a [`Reference`], in UTF-8 bytes.
 pub const MAX_REFERENCE_BYTES: usize = 175;
@@ -131,9 +133,9 @@ impl<'a> Reference<'a> {
 
 impl<'a> Compact<'a> for Reference<'a> {
     #[inline(always)]
-    fn encode(&self, output: &mut Vec<u8>) {
+    fn encode(&self, output: &mut impl Output) {
         (self.0.len() as u64).encode(output);
-        output.extend_from_slice(self.0.as_bytes());
+        output.write_bytes(self.0.as_bytes());
     }
 
     #[inline(always)]

@@ -21,7 +21,7 @@ const CENSORSHIP_BLOCK_COUNT: u64 = 256;
 /// A forward is slow if it takes this much longer than two round trips.
 const SLOW_MARGIN: Duration = Duration::from_millis(100);
 /// A leader is slow if most forwards in a period of this length are.
-const SLOW_PERIOD: Duration = Duration::from_millis(1200);
+const SLOW_PERIOD: Duration = Duration::from_secs(1);
 const MIN_SLOW_COUNT: u32 = 3;
 /// A request this close to its expiry may be dropped by an honest leader.
 const EXPIRY_MARGIN: Duration = Duration::from_secs(1);
@@ -57,7 +57,6 @@ pub(crate) struct LeaderMonitor {
     block_count: u64,
     /// When the last block committed that could have held any further request.
     last_spare_room_at: Duration,
-    last_overload_at: Option<Duration>,
     /// When checkpoints last lagged so far that the leader could order no request.
     last_throttled_at: Duration,
     slow_period: Option<SlowPeriod>,
@@ -88,8 +87,6 @@ impl LeaderMonitor {
         self.block_count += 1;
         if has_spare_room {
             self.last_spare_room_at = now;
-        } else {
-            self.last_overload_at = Some(now);
         }
     }
 
@@ -111,8 +108,9 @@ impl LeaderMonitor {
                 || forward.expires_at < block_time.saturating_add(EXPIRY_MARGIN)
         }) {
             self.forwarded_bytes -= forward.byte_count;
+            // Full blocks excuse a delay only if all were full: a slow leader creates some itself.
             let is_slow = now > forward.sent_at + 2 * round_trip + SLOW_MARGIN
-                && self.last_overload_at < Some(forward.sent_at);
+                && self.last_spare_room_at + SLOW_PERIOD / 2 > forward.sent_at;
             self.record_turnaround(is_slow, now);
         }
         if self.is_censoring(round_trip, now) {

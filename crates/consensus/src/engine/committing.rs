@@ -161,6 +161,7 @@ impl Consensus {
         self.view
             .monitor
             .record_commit(!is_throttled && has_spare_room(&full), now.monotonic);
+        self.view.committed_bytes += full.get_memory_bytes();
         self.tail.push(full, is_logged);
         Some(())
     }

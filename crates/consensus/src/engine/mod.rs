@@ -113,6 +113,8 @@ struct ViewState {
     /// When this replica, as leader, last proposed, and how many proposals await their sync.
     last_proposal_at: Option<Duration>,
     unsynced_proposal_count: usize,
+    /// The memory of the blocks committed during the view.
+    committed_bytes: usize,
     monitor: LeaderMonitor,
     inline_policy: InlinePolicy,
 }
@@ -139,7 +141,7 @@ pub struct Consensus {
     tail: CommittedTail,
     fetcher: Fetcher,
     view: ViewState,
-    /// The views in a row that ended without a commit.
+    /// The views in a row that ended before they were established.
     failed_view_count: usize,
 
     prepares: VoteLog<Prepare>,

@@ -20,6 +20,7 @@ const BLOCKS_PER_ROUND_TRIP: u32 = 12;
 const MAX_BLOCK_INTERVAL: Duration = Duration::from_millis(10);
 /// With this many proposals waiting for their sync, a further one would only wait too.
 const MAX_UNSYNCED_PROPOSAL_COUNT: usize = 2;
+const INITIAL_WINDOW_BYTES: usize = 2 << 20;
 
 impl Consensus {
     pub(super) fn propose_blocks(&mut self, now: Now) {
@@ -46,7 +47,14 @@ impl Consensus {
         let run_ahead = self.compute_run_ahead(&parent);
         let is_window_open = parent.block.height.count_since(self.tail.get_tip().height)
             < self.config.window_block_count;
-        let can_order = is_window_open && run_ahead < self.config.run_ahead_bytes;
+        // The bytes in flight double with each round of commits, so that a new leader does not bury its
+        // followers under a backlog and lose the view before anything commits.
+        let byte_window =
+            (INITIAL_WINDOW_BYTES + self.view.committed_bytes).min(self.config.in_flight_bytes / 2);
+        let uncommitted_bytes = parent.offset.saturating_sub(self.tail.get_end_offset()) as usize;
+        let can_order = is_window_open
+            && uncommitted_bytes <= byte_window
+            && run_ahead < self.config.run_ahead_bytes;
         // The first block is exempt from both bounds, or a window of uncommitted blocks from the
         // previous view would never commit.
         if last_proposal.is_some() {

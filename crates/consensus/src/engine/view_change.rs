@@ -21,6 +21,14 @@ const BACKED_OFF_TIMEOUT: Duration = Duration::from_millis(1400);
 /// A replica that has lost its record can end a view only after the view has committed this long.
 const MIN_VIEW_DURATION: Duration = Duration::from_secs(5);
 
+impl ViewState {
+    /// Returns whether the view has kept committing. One small first block is not enough: under a
+    /// backlog every view can commit that, and the timeout would never back off.
+    fn is_established(&self) -> bool {
+        self.last_commit_at > self.first_commit_at.map(|at| at + MAX_PROGRESS_TIMEOUT)
+    }
+}
+
 impl Consensus {
     /// Returns the highest view in which any replica can be, as far as this one knows.
     pub fn compute_fence(&self) -> View {
@@ -115,9 +123,9 @@ impl Consensus {
         if view <= self.get_view() {
             return;
         }
-        self.failed_view_count = match self.view.first_commit_at {
-            Some(_) => 0,
-            None => self.failed_view_count + 1,
+        self.failed_view_count = match self.view.is_established() {
+            true => 0,
+            false => self.failed_view_count + 1,
         };
         self.signer.enter_view(proof);
         tracing::info!(%view, leader = %self.get_leader(), "entered a view");
@@ -221,8 +229,7 @@ impl Consensus {
     }
 
     fn get_progress_timeout(&self) -> Duration {
-        if self.view.first_commit_at.is_none()
-            && self.failed_view_count > self.committee.get_fault_limit()
+        if !self.view.is_established() && self.failed_view_count > self.committee.get_fault_limit()
         {
             BACKED_OFF_TIMEOUT.max(8 * self.round_trip)
         } else {

@@ -30,11 +30,14 @@ pub(super) struct InFlightBatch<Token> {
     pub leader: Option<ReplicaIndex>,
     /// Whether the request or its replies may have been lost to a refusal or a closed connection.
     is_disturbed: bool,
+    /// Whether a direct request waits for the outcome of an earlier batch's fall-back.
+    is_postponed: bool,
+    pub first_signed_at: Duration,
     signed_at: Duration,
     /// The digests of earlier requests with the same operations, and when each was signed.
     earlier_attempts: Vec<(Digest, Duration)>,
     /// When the batch was last signed, or a batch ahead of it was last answered.
-    pub progress_at: Duration,
+    progress_at: Duration,
     pub deadline: Duration,
     pub submissions: Submissions<Token>,
     pub quorum: ReplyQuorum,
@@ -55,6 +58,8 @@ impl<Token> InFlightBatch<Token> {
             request,
             leader,
             is_disturbed: false,
+            is_postponed: false,
+            first_signed_at: now,
             signed_at: now,
             earlier_attempts: Vec::new(),
             progress_at: now,
@@ -91,6 +96,7 @@ impl<Token> InFlightBatch<Token> {
     pub(super) fn get_retry_time(&self, timeouts: RetryTimeouts) -> Duration {
         let timeout = match self.leader {
             Some(_) if self.is_disturbed => Duration::ZERO,
+            Some(_) if self.is_postponed => timeouts.broadcast.max(timeouts.direct),
             Some(_) => timeouts.direct,
             None if self.is_disturbed || !self.quorum.is_empty() => timeouts.broadcast,
             None => QUEUED_TIMEOUT_FACTOR * timeouts.broadcast,
@@ -101,6 +107,18 @@ impl<Token> InFlightBatch<Token> {
     /// Returns when the request was sent, if it is direct and has failed by silence alone.
     pub(super) fn get_direct_timeout_start(&self) -> Option<Duration> {
         (self.leader.is_some() && !self.is_disturbed).then_some(self.signed_at)
+    }
+
+    pub(super) fn postpone_fallback(&mut self) {
+        self.is_postponed = true;
+    }
+
+    /// Records that a batch ahead of this one was answered. If only its fall-back was, the direct route
+    /// has failed for this batch too.
+    pub(super) fn record_earlier_completion(&mut self, has_fallback_won: bool, now: Duration) {
+        self.progress_at = now;
+        self.is_disturbed |=
+            std::mem::take(&mut self.is_postponed) && has_fallback_won && self.leader.is_some();
     }
 
     pub(super) fn record_connection_change(&mut self, replica: ReplicaIndex) {

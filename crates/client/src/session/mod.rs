@@ -338,6 +338,7 @@ impl<Token> Session<Token> {
         }
         let batch = self.in_flight.remove(index);
         let latency = now - signed_at;
+        let has_fallback_won = signed_at > batch.first_signed_at;
         if batch.leader.is_none() && reply.request_digest == batch.request.get_digest() {
             self.router
                 .record_broadcast(batch.quorum.list_senders(&reply.payload), latency);
@@ -345,7 +346,7 @@ impl<Token> Session<Token> {
         // A bank's requests are ordered first in, first out, so later ones are queued and not lost.
         self.in_flight[index..]
             .iter_mut()
-            .for_each(|later| later.progress_at = now);
+            .for_each(|later| later.record_earlier_completion(has_fallback_won, now));
         let queueing_delay = self.pacer.record_latency(latency, now);
         self.window
             .record_completion(batch.request.as_bytes().len(), queueing_delay);
@@ -392,7 +393,12 @@ impl<Token> Session<Token> {
             if batch.get_retry_time(retry_timeout) <= now.monotonic {
                 if let Some(sent_at) = batch.get_direct_timeout_start() {
                     self.router.record_timeout(sent_at, now.monotonic);
+                    // The later requests may only be queued. The reply to this one will tell.
+                    self.in_flight[index + 1..]
+                        .iter_mut()
+                        .for_each(InFlightBatch::postpone_fallback);
                 }
+                let batch = &self.in_flight[index];
                 let previous = batch.request.clone();
                 let request = self.send_request(
                     previous.get_payload(),
@@ -448,7 +454,12 @@ impl<Token> Session<Token> {
                 now,
                 actions,
             );
-            self.pacer.record_send(now.monotonic);
+            let oldest_age = self
+                .in_flight
+                .first()
+                .map(|oldest| now.monotonic - oldest.first_signed_at);
+            self.pacer
+                .record_send(oldest_age.unwrap_or_default(), now.monotonic);
             self.window.record_send(request.as_bytes().len());
             self.in_flight.push(InFlightBatch::new(
                 request,

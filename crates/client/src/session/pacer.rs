@@ -10,7 +10,9 @@ use std::time::Duration;
 
 const BASE_LATENCY_FRACTION: f64 = 0.125;
 const QUEUEING_DELAY_GAIN: f64 = 0.5;
-const MAX_INTERVAL: Duration = Duration::from_millis(200);
+const MAX_INTERVAL: Duration = Duration::from_millis(500);
+/// The base latency until the first reply.
+const ASSUMED_BASE_LATENCY: Duration = Duration::from_millis(50);
 /// The weight of a higher sample in the smoothed latency. A lower sample replaces it.
 const RISE_WEIGHT: f64 = 0.25;
 /// The base latency is the lowest sample of the current and the previous window.
@@ -20,6 +22,7 @@ const BASE_WINDOW: Duration = Duration::from_secs(60);
 #[derive(Debug, Default)]
 pub(super) struct Pacer {
     smoothed_latency: Duration,
+    base_latency: Option<Duration>,
     /// The lowest samples of the previous and the current window.
     window_minima: [Option<Duration>; 2],
     window_end: Duration,
@@ -44,6 +47,7 @@ impl Pacer {
         let [previous, current] = &mut self.window_minima;
         let current = *current.insert(current.unwrap_or(latency).min(latency));
         let base_latency = previous.unwrap_or(current).min(current);
+        self.base_latency = Some(base_latency);
         let queueing_delay = self.smoothed_latency.saturating_sub(base_latency);
         self.interval = (base_latency.mul_f64(BASE_LATENCY_FRACTION)
             + queueing_delay.mul_f64(QUEUEING_DELAY_GAIN))
@@ -51,8 +55,16 @@ impl Pacer {
         latency - base_latency
     }
 
-    pub(super) fn record_send(&mut self, now: Duration) {
+    /// Records a request that follows one unanswered for `oldest_age`. That age shows a queue before
+    /// any reply can, so a stalled cluster gets ever fewer and larger requests.
+    pub(super) fn record_send(&mut self, oldest_age: Duration, now: Duration) {
         self.last_sent_at = now;
+        let queueing_delay =
+            oldest_age.saturating_sub(self.base_latency.unwrap_or(ASSUMED_BASE_LATENCY));
+        self.interval = self
+            .interval
+            .max(queueing_delay.mul_f64(QUEUEING_DELAY_GAIN))
+            .min(MAX_INTERVAL);
     }
 
     /// Returns the earliest time at which a batch that is not full may be sent.

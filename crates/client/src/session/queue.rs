@@ -29,7 +29,7 @@ impl<Token> Batch<Token> {
 }
 
 /// A batch accepts submissions for this long, so that none loses more of its timeout.
-const MAX_OPEN_TIME: Duration = Duration::from_millis(250);
+const MAX_OPEN_TIME: Duration = Duration::from_millis(600);
 
 /// Beyond this size a request's fixed cost no longer matters, and smaller ones share a block more fairly.
 const MAX_OPEN_BYTES: usize = 48 << 10;

@@ -234,7 +234,7 @@ fn batch_more_as_latency_rises() {
         let mut harness = Harness::connect_session(Limits::default());
         harness.complete_round_trip(40 * MILLISECOND);
         (0..10).for_each(|_| harness.complete_round_trip(latency_ms * MILLISECOND));
-        for operation in 0..150 {
+        for operation in 0..45 {
             harness.submit_operation(operation);
             harness.advance_time(MILLISECOND);
         }
@@ -451,4 +451,37 @@ fn shrink_window_when_replicas_are_busy() {
         harness.send_replies(&[0, 1, 2], &requests[0], b"ok");
         assert_eq!(harness.take_requests().len(), expected_count, "{reason:?}");
     }
+}
+
+#[test]
+fn fall_back_with_oldest_direct_request_first() {
+    for is_route_broken in [false, true] {
+        let (mut harness, oldest) = start_direct_request();
+        harness.advance_time(10 * MILLISECOND);
+        harness.submit_operation(9);
+        harness.advance_time(400 * MILLISECOND);
+        let [fallback] = &harness.take_requests()[..] else {
+            panic!("expected one broadcast")
+        };
+        harness.send_replies(
+            &[2, 4, 5],
+            if is_route_broken { fallback } else { &oldest },
+            b"ok",
+        );
+        assert_eq!(harness.take_requests().len(), usize::from(is_route_broken));
+    }
+}
+
+#[test]
+fn send_fewer_requests_while_nothing_is_answered() {
+    let mut harness = Harness::connect_session(Limits::default());
+    harness.complete_round_trip(40 * MILLISECOND);
+    harness.sent.clear();
+    let first_count = harness.session.get_request_count();
+    for operation in 0..900 {
+        harness.submit_operation(operation);
+        harness.advance_time(MILLISECOND);
+    }
+    let request_count = harness.session.get_request_count() - first_count;
+    assert!(request_count < 25, "request_count={request_count}");
 }

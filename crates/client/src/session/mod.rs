@@ -458,8 +458,11 @@ impl<Token> Session<Token> {
                 .in_flight
                 .first()
                 .map(|oldest| now.monotonic - oldest.first_signed_at);
-            self.pacer
-                .record_send(oldest_age.unwrap_or_default(), now.monotonic);
+            self.pacer.record_send(
+                batch.operation_count,
+                oldest_age.unwrap_or_default(),
+                now.monotonic,
+            );
             self.window.record_send(request.as_bytes().len());
             self.in_flight.push(InFlightBatch::new(
                 request,

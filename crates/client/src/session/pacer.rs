@@ -1,10 +1,9 @@
 //! The interval between a session's requests, which decides how many operations share one.
 //!
-//! A request costs the cluster one signature, n verifications and 2n TLS messages whatever its
+//! A request costs the cluster a signature and several TLS messages whatever its
 //! size, and a bank sees the load of the cluster only in the latency of its own requests. So the
 //! interval is a fraction of the base latency plus a multiple of the queueing delay. An idle bank
 //! sends at once; when queues grow, every bank sends fewer and larger requests, which drains them.
-//! `journal/sdk-batching.md` has the measurements behind the constants.
 
 use std::time::Duration;
 
@@ -26,7 +25,9 @@ pub(super) struct Pacer {
     /// The lowest samples of the previous and the current window.
     window_minima: [Option<Duration>; 2],
     window_end: Duration,
-    interval: Duration,
+    /// The part of the interval that answers queueing.
+    congestion_interval: Duration,
+    last_operation_count: usize,
     last_sent_at: Duration,
 }
 
@@ -49,27 +50,32 @@ impl Pacer {
         let base_latency = previous.unwrap_or(current).min(current);
         self.base_latency = Some(base_latency);
         let queueing_delay = self.smoothed_latency.saturating_sub(base_latency);
-        self.interval = (base_latency.mul_f64(BASE_LATENCY_FRACTION)
-            + queueing_delay.mul_f64(QUEUEING_DELAY_GAIN))
-        .min(MAX_INTERVAL);
+        self.congestion_interval = queueing_delay.mul_f64(QUEUEING_DELAY_GAIN);
         latency - base_latency
     }
 
     /// Records a request that follows one unanswered for `oldest_age`. That age shows a queue before
     /// any reply can, so a stalled cluster gets ever fewer and larger requests.
-    pub(super) fn record_send(&mut self, oldest_age: Duration, now: Duration) {
-        self.last_sent_at = now;
+    pub(super) fn record_send(
+        &mut self,
+        operation_count: usize,
+        oldest_age: Duration,
+        now: Duration,
+    ) {
+        (self.last_sent_at, self.last_operation_count) = (now, operation_count);
         let queueing_delay =
             oldest_age.saturating_sub(self.base_latency.unwrap_or(ASSUMED_BASE_LATENCY));
-        self.interval = self
-            .interval
-            .max(queueing_delay.mul_f64(QUEUEING_DELAY_GAIN))
-            .min(MAX_INTERVAL);
+        self.congestion_interval = self
+            .congestion_interval
+            .max(queueing_delay.mul_f64(QUEUEING_DELAY_GAIN));
     }
 
     /// Returns the earliest time at which a batch that is not full may be sent.
     pub(super) fn get_next_send_time(&self) -> Duration {
-        self.last_sent_at + self.interval
+        // A wait delays every operation of a batch but saves only one request, so a busy bank waits less.
+        let fraction = BASE_LATENCY_FRACTION / (self.last_operation_count.max(1) as f64).sqrt();
+        let base_interval = self.base_latency.unwrap_or_default().mul_f64(fraction);
+        self.last_sent_at + (base_interval + self.congestion_interval).min(MAX_INTERVAL)
     }
 
     pub(super) fn get_smoothed_latency(&self) -> Duration {

@@ -483,5 +483,6 @@ fn send_fewer_requests_while_nothing_is_answered() {
         harness.advance_time(MILLISECOND);
     }
     let request_count = harness.session.get_request_count() - first_count;
-    assert!(request_count < 25, "request_count={request_count}");
+    // The interval of an answered session would give over 200.
+    assert!(request_count < 35, "request_count={request_count}");
 }

@@ -13,6 +13,7 @@ use crate::{Environment, Replica, ReplicaConfig, ReplicaError};
 
 /// How often the main thread looks at signals and at the replica's phase.
 const SUPERVISION_INTERVAL: Duration = Duration::from_millis(20);
+const BACKGROUND_NICENESS: i32 = 5;
 
 /// Runs a replica until SIGTERM or SIGINT, which hand over the leadership first, or until a fatal
 /// error. A second signal ends the process at once.
@@ -23,6 +24,7 @@ pub fn run_replica(config: &ReplicaConfig, environment: Environment) -> Result<(
             .and_then(|_| signal_hook::flag::register(signal, is_stop_requested.clone()))
             .map_err(ReplicaError::System)?;
     }
+    configure_background_pool();
     let replica = Replica::start(config, environment)?;
     let _pid_file = PidFile::create(&config.pid_file)?;
     let mut reported_phase = None;
@@ -36,6 +38,23 @@ pub fn run_replica(config: &ReplicaConfig, environment: Environment) -> Result<(
     tracing::info!("stopping on a signal");
     notify_systemd(&[NotifyState::Stopping]);
     replica.hand_over()
+}
+
+/// Limits the threads that verify and hash state in parallel to a share of the cores, at a lower
+/// priority. They still outrun a disk, and leave the other cores to ordering.
+fn configure_background_pool() {
+    let result = rayon::ThreadPoolBuilder::new()
+        .num_threads((crate::runtime::get_core_count() * 3 / 8).clamp(2, 16))
+        .thread_name(|_| "parallel".into())
+        .start_handler(|_| {
+            // Linux applies a priority to the calling thread alone. Failure only costs latency.
+            #[cfg(target_os = "linux")]
+            let _ = rustix::process::nice(BACKGROUND_NICENESS);
+        })
+        .build_global();
+    if let Err(error) = result {
+        tracing::warn!(%error, "cannot configure the pool of background threads");
+    }
 }
 
 fn report_phase(status: &ReplicaStatus) {

@@ -27,6 +27,7 @@ use heronfield_storage::{DataDirectory, FileSystem, OsFileSystem};
 use heronfield_transport::{Listener, ThreadGuard};
 use ordering_loop::OrderingCommand;
 use router::Router;
+pub(crate) use startup::get_core_count;
 pub use startup::initialize_data_directory;
 use worker::Worker;
 

@@ -208,7 +208,7 @@ fn build_router(
     Ok((Arc::new(router), inputs))
 }
 
-fn get_core_count() -> usize {
+pub(crate) fn get_core_count() -> usize {
     std::thread::available_parallelism().map_or(1, NonZeroUsize::get)
 }
 

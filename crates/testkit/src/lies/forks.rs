@@ -83,8 +83,12 @@ impl Forks {
             (Some(parent), _) => set_parent(&mut header, parent.get_ref()),
             (None, ForkKind::Sibling) => header.request_digests.reverse(),
             (None, ForkKind::Reverted) => {
-                let depth = random.random_range(1..8);
-                if let Some(ancestor) = self.honest_blocks.iter().nth_back(depth) {
+                let height = block
+                    .height
+                    .0
+                    .saturating_sub([2, 2, 3, 6][random.random_range(0..4)]);
+                let mut old_blocks = self.honest_blocks.iter().rev();
+                if let Some(ancestor) = old_blocks.find(|block| block.height.0 == height) {
                     set_parent(&mut header, ancestor.get_ref());
                 }
             }

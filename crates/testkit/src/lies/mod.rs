@@ -37,6 +37,8 @@ pub enum Lie {
     /// Proposes different chains to different peers, echoes every peer's vote as its own, and
     /// names the genesis certificate in its timeouts.
     Equivocate,
+    /// Proposes a few blocks of another chain to f peers, returns to the real one, and repeats.
+    AlternateChains,
     /// Sends banks wrong outcomes. All liars send the same ones.
     WrongReply,
     /// Corrupts, replays, delays or withholds state, blocks and requests that peers fetch, and
@@ -222,6 +224,12 @@ impl Liar {
                 vote.statement.state_root = Digest([0xBA; 32]);
                 let vote = self.signer.sign_statement(vote.statement);
                 vec![PeerMessage::Checkpoint(vote)]
+            }
+            (Lie::AlternateChains, PeerMessage::Proposal(proposal))
+                if self.signer.is_among_next_peers(receiver, fault_limit)
+                    && proposal.block.height.0 % 8 < 3 =>
+            {
+                vec![self.fork_message(ForkKind::Sibling, PeerMessage::Proposal(proposal))]
             }
             (Lie::Equivocate, message) => self.equivocate_message(receiver, message),
             (Lie::RevertChain, message) => vec![self.fork_message(ForkKind::Reverted, message)],

@@ -72,10 +72,11 @@ fn draw_byzantine_replicas(
     let common_lie = random.draw_item(Lie::value_variants());
     let mut liars = Vec::new();
     for replica in replicas {
-        match random.draw_index(6) {
+        match random.draw_index(8) {
             0 => settings.twins.push(replica),
             1 => liars.push((replica, Lie::Equivocate)),
-            2 => liars.push((replica, random.draw_item(Lie::value_variants()))),
+            2 => liars.push((replica, Lie::BadState)),
+            3 => liars.push((replica, random.draw_item(Lie::value_variants()))),
             _ => liars.push((replica, common_lie)),
         }
     }

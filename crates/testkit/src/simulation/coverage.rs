@@ -6,6 +6,8 @@ use heronfield_protocol::{Evidence, PeerMessage};
 use heronfield_state::StateCounter;
 use serde::Serialize;
 
+use super::invariants::Release;
+
 /// The paths that a long enough run must reach, besides every [`StateCounter`].
 const REQUIRED_PATHS: &[&str] = &[
     "block_body_fetch",
@@ -61,6 +63,17 @@ impl Coverage {
 
     pub(super) fn count_path(&mut self, path: &'static str) {
         *self.0.entry(path).or_default() += 1;
+    }
+
+    /// Counts the paths that lead to the release of the signature in `message`.
+    pub(super) fn count_release(&mut self, release: Release, message: &PeerMessage) {
+        match release {
+            Release::Repeated => return self.count_path("vote_repeated_after_restart"),
+            Release::AboveErased => self.count_path("record_recovered"),
+            Release::FirstInView => self.count_path("first_vote_in_view"),
+            Release::First => {}
+        }
+        self.count_message(message);
     }
 
     /// Counts the path that an honest replica takes when it sends `message`.

@@ -70,22 +70,21 @@ impl Simulation {
     pub fn wipe_disk(&mut self, machine: NodeId) {
         self.crash_replica(machine, Crash::Kill);
         self.machines[machine].disk.wipe_contents();
-        self.invariants
-            .record_erasure(machine, Duration::ZERO, true);
+        self.invariants.record_erasure(machine);
     }
 
     /// Copies the disk of `machine` for [`Self::restore_disk`].
     pub fn save_disk(&mut self, machine: NodeId) {
         let machine = &mut self.machines[machine];
-        machine.saved_disk = Some((machine.disk.take_snapshot(), self.now));
+        machine.saved_disk = Some(machine.disk.take_snapshot());
     }
 
     /// Stops the replica on `machine` and restores the last copy of its disk, if there is one.
     pub fn restore_disk(&mut self, machine: NodeId) {
-        if let Some((snapshot, saved_at)) = self.machines[machine].saved_disk.clone() {
+        if let Some(snapshot) = self.machines[machine].saved_disk.clone() {
             self.crash_replica(machine, Crash::Kill);
             self.machines[machine].disk.restore_snapshot(&snapshot);
-            self.invariants.record_erasure(machine, saved_at, false);
+            self.invariants.record_erasure(machine);
         }
     }
 
@@ -94,9 +93,7 @@ impl Simulation {
         let directory = match area {
             DiskArea::Wal => {
                 self.crash_replica(machine_id, Crash::PowerLoss);
-                // Damage to the newest append looks like a torn write.
-                self.invariants
-                    .record_erasure(machine_id, Duration::ZERO, false);
+                self.invariants.record_erasure(machine_id);
                 WAL_PATH
             }
             DiskArea::State => {

@@ -139,7 +139,7 @@ impl Simulation {
             return;
         }
         for request in &mut block.requests {
-            if let Some(altered_request) = self.alter_amounts(request) {
+            if let Some(altered_request) = self.alter_amounts(request, 1 << machine) {
                 tracing::info!(height = %block.block.height, "altering a request");
                 *request = altered_request;
                 self.machines[machine].should_diverge = false;
@@ -148,8 +148,11 @@ impl Simulation {
         }
     }
 
-    /// Returns `request` with other amounts, or `None` if it holds no transfer.
-    fn alter_amounts(&self, request: &Request) -> Option<Request> {
+    /// Returns `request` with `bit` flipped in its amounts, or `None` if it holds no transfer.
+    ///
+    /// Each machine has its own bit. Two that diverge one after the other, with one wrong reply to a
+    /// call that is still pending, would be more than f faults for that call.
+    fn alter_amounts(&self, request: &Request, bit: i64) -> Option<Request> {
         let mut operations = Vec::new();
         decode_operations(
             request.get_payload(),
@@ -163,7 +166,7 @@ impl Simulation {
                 ..
             }) = operation
             {
-                transfer.amount.0 ^= 1;
+                transfer.amount.0 ^= bit;
             }
         }
         let payload = encode_operations(&operations);

@@ -43,8 +43,7 @@ pub struct Machine {
     /// The number of the process that was current when the state files were last damaged, until a
     /// later process becomes ready.
     pub state_damage_process_number: Option<u64>,
-    /// A copy of the disk, and when it was taken.
-    pub saved_disk: Option<(DiskSnapshot, Duration)>,
+    pub saved_disk: Option<DiskSnapshot>,
 }
 
 impl Machine {

@@ -89,6 +89,8 @@ pub struct Simulation {
     settlement_bank: SettlementBank,
     is_load_enabled: bool,
     message_filter: Option<MessageFilter>,
+    /// The machine that released the latest signature.
+    last_signer: NodeId,
     invariants: Invariants,
     coverage: Coverage,
     trace: DefaultHasher,
@@ -113,6 +115,7 @@ impl Simulation {
             settlement_bank: SettlementBank::new(&settings, &keys),
             is_load_enabled: true,
             message_filter: None,
+            last_signer: 0,
             invariants: Invariants::new(&keys.committee, &machines),
             coverage: Coverage::default(),
             trace: DefaultHasher::new(),

@@ -10,6 +10,7 @@ use heronfield_recovery::{
     OrderingAction, OrderingInput, OrderingSetup, OrderingStage, Persisted, WalCommand, WalStage,
 };
 use heronfield_replica::{AdmissionOutput, AdmissionStage};
+use heronfield_safety::VotingRecord;
 use heronfield_state::{StageId, StateAction, StateConfig, StateInput, StateStage, build_stages};
 use heronfield_storage::DataDirectory;
 
@@ -79,7 +80,8 @@ pub struct Process {
 }
 
 impl Process {
-    /// Opens the data directory of `machine` as `heronfield replica run` does.
+    /// Opens the data directory of `machine` as `heronfield replica run` does. Also returns the
+    /// voting record that it held.
     pub fn open_data_directory(
         machine: &Machine,
         settings: &Settings,
@@ -87,7 +89,7 @@ impl Process {
         now: Duration,
         random: &mut Random,
         coverage: &mut Coverage,
-    ) -> Result<Self> {
+    ) -> Result<(Self, VotingRecord)> {
         let (index, file_system) = (machine.index, machine.disk.mount());
         let identity = keys.get_identity(index);
         let directory = DataDirectory::open(&*file_system, Path::new(DATA_PATH), identity)?;
@@ -112,7 +114,8 @@ impl Process {
             nonce: random.draw_seed(),
         };
         let state_config = build_state_config(index, &directory, settings, random);
-        Ok(Self {
+        let record = log.get_record().clone();
+        let process = Self {
             _data_directory: directory,
             started_at: now,
             admission: AdmissionStage::new(keys.committee.get_cluster_id()),
@@ -126,7 +129,8 @@ impl Process {
             threads: [ThreadState::WaitingUntil(Duration::MAX); STAGE_COUNT],
             is_stopping: false,
             connections: BTreeMap::new(),
-        })
+        };
+        Ok((process, record))
     }
 
     pub fn get_start_time(&self) -> Duration {

@@ -13,7 +13,6 @@ use heronfield_state::{
 };
 
 use super::bank::{SESSION_ID, get_bank_id};
-use super::invariants::Release;
 use super::network::{Channel, Frame, Packet, Route};
 use super::process::{Stage, StageOutput};
 use super::{Crash, NodeId, Simulation};
@@ -127,6 +126,12 @@ impl Simulation {
         }
     }
 
+    fn observe_block(&mut self, message: &PeerMessage) {
+        if let PeerMessage::Proposal(proposal) = message {
+            self.invariants.record_block(&proposal.block);
+        }
+    }
+
     fn release_signatures(&mut self, machine: NodeId, persisted: Persisted) {
         for message in persisted.get_messages() {
             let Some(statement) = message.get_statement() else {
@@ -134,11 +139,10 @@ impl Simulation {
             };
             tracing::debug!(?statement, "signed");
             encode(&statement).hash(&mut self.trace);
-            match self.invariants.check_release(machine, statement, self.now) {
-                Release::First => self.coverage.count_message(message),
-                Release::Repeated => self.coverage.count_path("vote_repeated_after_restart"),
-                Release::AboveErased => self.coverage.count_path("record_recovered"),
-            }
+            self.last_signer = machine;
+            self.observe_block(message);
+            let release = self.invariants.check_release(machine, statement, self.now);
+            self.coverage.count_release(release, message);
             self.broadcast_message(machine, message);
         }
         self.queue_ordering_input(machine, OrderingInput::Persisted(persisted));
@@ -164,6 +168,7 @@ impl Simulation {
             None => vec![(Duration::ZERO, message)],
         };
         for (delay, message) in messages {
+            self.observe_block(&message);
             let filter = self.message_filter.as_mut();
             if filter.is_none_or(|filter| filter(machine, receiver, &message)) {
                 tracing::trace!(receiver, ?message);
@@ -262,10 +267,12 @@ impl Simulation {
         sender: ReplicaIndex,
         mut message: PeerMessage,
     ) -> Option<PeerMessage> {
+        let is_sender_honest = !self.machines[usize::from(sender)].is_byzantine;
         let machine = &mut self.machines[machine_id];
         if machine.is_byzantine {
             crate::lies::hide_own_signatures(&mut message, machine.index);
         } else if let PeerMessage::HandshakeResponse(response) = &message
+            && is_sender_honest
             && self
                 .invariants
                 .record_witnesses(machine_id, &response.witnessed)

@@ -126,9 +126,10 @@ impl FaultSchedule {
             "checkpoint_vote",
             "timeout_on_suspects",
             "timeout_on_handover",
+            "first_vote_in_view",
             "state_synchronization",
         ]);
-        let count = simulation.coverage.get_count(path) + self.random.draw_number(0..4);
+        let count = simulation.coverage.get_count(path) + self.random.draw_item(&[0, 0, 1, 3]);
         simulation.run_until(Duration::from_millis(300), |simulation| {
             simulation.coverage.get_count(path) > count
         });
@@ -136,9 +137,10 @@ impl FaultSchedule {
 
     fn inject_fault(&mut self, simulation: &mut Simulation) {
         let fault = self.random.draw_item(&self.faults);
-        let machine = match self.random.draw_bool(0.3) {
-            true => simulation.get_leader(),
-            false => self.random.draw_index(simulation.machines.len()),
+        let machine = match self.random.draw_index(4) {
+            0 => simulation.get_leader(),
+            1 => simulation.last_signer,
+            _ => self.random.draw_index(simulation.machines.len()),
         };
         let duration = self.draw_fault_duration();
         tracing::info!(time = ?simulation.now, ?fault, machine, ?duration, "injecting");
@@ -358,7 +360,7 @@ impl FaultSchedule {
     }
 
     fn draw_fault_duration(&mut self) -> Duration {
-        let limit = MAX_FAULT_DURATION / self.random.draw_item(&[1, 3, 20]);
+        let limit = MAX_FAULT_DURATION / self.random.draw_item(&[1, 3, 20, 200]);
         self.random.draw_duration(limit)
     }
 

@@ -40,10 +40,12 @@ impl Simulation {
         );
         self.machines[machine].process_number += 1;
         match result {
-            Ok(process) => self.machines[machine].process = Some(process),
+            Ok((process, record)) => {
+                self.machines[machine].process = Some(process);
+                self.invariants.record_start(machine, record);
+            }
             Err(error) => return self.handle_fatal_error(machine, &error),
         }
-        self.invariants.record_start(machine);
         self.network.start_node(machine);
         self.schedule_stage(machine, Stage::Ordering);
         for stage_id in StageId::ALL {

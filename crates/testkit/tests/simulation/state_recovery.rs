@@ -20,7 +20,11 @@ fn get_checkpoint_number(cluster: &Simulation, machine: usize) -> u64 {
 
 #[test]
 fn finish_a_transfer_despite_two_lying_peers_and_repeated_kills() {
-    let mut cluster = start_cluster(1);
+    // About a hundred segments, so that the liars are asked for many of them.
+    let mut settings = Settings::new(7);
+    settings.parameters.segment_record_count = 16;
+    settings.parameters.retention_bytes = 192 << 10;
+    let mut cluster = start_cluster_with(settings, 1);
     let machine = cluster.get_follower(6);
     cluster.crash_replica(machine, Crash::Kill);
     for distance in [3, 4] {

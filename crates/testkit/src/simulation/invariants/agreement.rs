@@ -2,8 +2,8 @@
 
 use heronfield_protocol::outcome::decode_outcomes;
 use heronfield_protocol::{
-    Checkpoint, Commit, CommittedBlock, Compact, Digest, Height, Operation, ReplicaIndex,
-    ReplicaStatus, Reply, ResultCode, SignedStatement, StateEvent, Statement,
+    Checkpoint, CommittedBlock, Compact, Digest, Height, Operation, ReplicaStatus, Reply,
+    ResultCode, StateEvent,
 };
 
 use super::{Invariants, NodeId};
@@ -85,7 +85,12 @@ impl Invariants {
             .requests
             .iter()
             .map(|request| request.get_digest());
-        let problem = if block.height > self.committed_height {
+        let committed_height = self
+            .committed_blocks
+            .values()
+            .map(|block| block.height)
+            .max();
+        let problem = if committed_height < Some(block.height) {
             "which has no commit quorum"
         } else if block.digest != expected_digest {
             "which differs from the block that another machine executed"
@@ -132,32 +137,6 @@ impl Invariants {
         if *checkpoint != expected {
             let message = format!("computed {checkpoint:?}; another machine, {expected:?}");
             self.add_violation(ViolationKind::Disagreement, machine, message);
-        }
-    }
-
-    pub(super) fn count_vote(&mut self, statement: &SignedStatement) {
-        match statement {
-            SignedStatement::Commit(vote) => self.count_commit_vote(vote.statement, vote.signer),
-            SignedStatement::Checkpoint(vote) => {
-                let checkpoint = vote.statement;
-                let digest = Digest::compute_encoded(Checkpoint::DOMAIN, &checkpoint);
-                let voters = self.checkpoint_voters.entry((checkpoint.number, digest));
-                let voters = voters.or_default();
-                if voters.insert(vote.signer) && voters.len() == self.quorum_size {
-                    self.stable_checkpoints
-                        .insert(checkpoint.number, checkpoint);
-                }
-            }
-            _ => {}
-        }
-    }
-
-    fn count_commit_vote(&mut self, Commit(block): Commit, signer: ReplicaIndex) {
-        let liars = self.machines.iter().filter(|facts| facts.is_byzantine);
-        let voters = self.commit_voters.entry(block.digest).or_default();
-        voters.extend(liars.map(|facts| facts.index).chain([signer]));
-        if voters.len() >= self.quorum_size {
-            self.committed_height = self.committed_height.max(block.height);
         }
     }
 

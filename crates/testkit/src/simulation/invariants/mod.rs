@@ -1,4 +1,4 @@
-//! The checks that run at every step: P3, P4, P6, P7 and agreement.
+//! The checks that run at every step: P3, P4, P6, P7, the voting rules and agreement.
 //!
 //! They see the outputs of every stage, and trust nothing that a replica reports about others: a
 //! block is committed, and a checkpoint stable, only if enough votes were really released.
@@ -11,32 +11,26 @@ use std::fmt::Display;
 use std::time::Duration;
 
 use heronfield_protocol::{
-    Checkpoint, Committee, Digest, Height, ReplicaIndex, SignedStatement, Slot, View,
+    Block, BlockRef, Checkpoint, Committee, Digest, Height, ReplicaIndex, SignedStatement, Slot,
+    Statement, View,
 };
+use heronfield_safety::VotingRecord;
 
 use super::NodeId;
 use super::machine::Machine;
 use crate::check::{ViolationKind, Violations};
 
-/// The kind of a statement and its position.
-type StatementKey = (&'static str, (u64, u64));
+/// See [`Statement::get_position`].
+type Position = (u64, u64);
 
 /// What [`Invariants::check_release`] knows about a statement.
 pub enum Release {
     First,
+    /// No honest replica has voted or timed out in its view before.
+    FirstInView,
     Repeated,
     /// It is the first commit vote above everything that a disk fault erased.
     AboveErased,
-}
-
-/// Signatures that a disk fault has erased from a voting record.
-struct Erasure {
-    /// Statements released from this time on were erased.
-    since: Duration,
-    /// The highest position of the statements released before the fault.
-    highest_position: (u64, u64),
-    /// Whether the disk itself shows the loss. Otherwise only a peer can.
-    is_evident: bool,
 }
 
 /// What one process has shown.
@@ -45,20 +39,35 @@ struct ProcessFacts {
     has_been_ready: bool,
     /// Whether the state has matched a stable checkpoint since it was last unavailable.
     is_state_certified: bool,
-    /// Whether a peer showed an erased signature before the process became ready.
-    was_shown_erased_signature: bool,
+    initial_record: Option<VotingRecord>,
+    /// The highest position at which an earlier process voted.
+    earlier_position: Option<Position>,
+    /// Set if a peer showed a forgotten signature before the process became ready.
+    fence: Option<View>,
+}
+
+/// The latest votes since the last disk fault.
+#[derive(Default)]
+struct LastVotes {
+    prepare: Option<BlockRef>,
+    commit_slot: Option<Slot>,
+    timeout_view: Option<View>,
 }
 
 /// What one machine has signed, across restarts.
+#[derive(Default)]
 struct MachineFacts {
     index: ReplicaIndex,
     is_byzantine: bool,
-    statements: BTreeMap<StatementKey, (SignedStatement, Duration)>,
-    highest_position: (u64, u64),
-    last_commit_slot: Slot,
+    statements: BTreeMap<(&'static str, Position), SignedStatement>,
+    /// The highest position of any vote. A timeout is above every slot of its view.
+    highest_position: Option<Position>,
+    last_votes: LastVotes,
     last_commit_time: Duration,
-    last_timeout_view: Option<View>,
-    erasure: Option<Erasure>,
+    /// `highest_position` at the last disk fault, until the machine has voted to commit above it.
+    erased_position: Option<Position>,
+    /// The highest view in which the machine had voted when its WAL last reported a loss.
+    fence: Option<View>,
     /// Whether the machine has executed an altered block since it last loaded its state.
     has_diverged: bool,
     process: ProcessFacts,
@@ -72,18 +81,47 @@ struct RequestFacts {
     reply_payloads: BTreeSet<Digest>,
 }
 
+/// The voters for each block or checkpoint.
+struct VoteCounts {
+    quorum_size: usize,
+    voters: BTreeMap<Digest, BTreeSet<ReplicaIndex>>,
+}
+
+impl VoteCounts {
+    fn new(committee: &Committee) -> Self {
+        Self {
+            quorum_size: committee.get_quorum_size(),
+            voters: BTreeMap::new(),
+        }
+    }
+
+    /// Adds `voters` and returns whether `digest` has a quorum.
+    fn add_votes(&mut self, digest: Digest, voters: impl Iterator<Item = ReplicaIndex>) -> bool {
+        self.voters.entry(digest).or_default().extend(voters);
+        self.has_quorum(digest)
+    }
+
+    fn has_quorum(&self, digest: Digest) -> bool {
+        let voters = self.voters.get(&digest);
+        voters.is_some_and(|voters| voters.len() >= self.quorum_size)
+    }
+}
+
 pub struct Invariants {
     pub violations: Violations,
-    quorum_size: usize,
     machines: Vec<MachineFacts>,
     highest_view: View,
-    commit_voters: BTreeMap<Digest, BTreeSet<ReplicaIndex>>,
-    /// The highest block that has q commit votes, if Byzantine replicas vote for everything.
-    committed_height: Height,
+    genesis_block: BlockRef,
+    proposed_blocks: BTreeMap<Digest, Block>,
+    /// Byzantine replicas are taken to vote for every block.
+    prepare_votes: VoteCounts,
+    commit_votes: VoteCounts,
+    checkpoint_votes: VoteCounts,
+    /// The highest block of each view that has q commit votes.
+    committed_blocks: BTreeMap<View, BlockRef>,
     executed_blocks: BTreeMap<Height, Digest>,
     executed_requests: BTreeMap<Digest, RequestFacts>,
     computed_checkpoints: BTreeMap<u64, Checkpoint>,
-    checkpoint_voters: BTreeMap<(u64, Digest), BTreeSet<ReplicaIndex>>,
     stable_checkpoints: BTreeMap<u64, Checkpoint>,
 }
 
@@ -92,26 +130,21 @@ impl Invariants {
         let create_facts = |machine: &Machine| MachineFacts {
             index: machine.index,
             is_byzantine: machine.is_byzantine,
-            statements: BTreeMap::new(),
-            highest_position: (0, 0),
-            last_commit_slot: Slot::default(),
-            last_commit_time: Duration::ZERO,
-            last_timeout_view: None,
-            erasure: None,
-            has_diverged: false,
-            process: ProcessFacts::default(),
+            ..MachineFacts::default()
         };
         Self {
             violations: Violations::default(),
-            quorum_size: committee.get_quorum_size(),
             machines: machines.iter().map(create_facts).collect(),
             highest_view: View(0),
-            commit_voters: BTreeMap::new(),
-            committed_height: Height(0),
+            genesis_block: committee.get_genesis_block(),
+            proposed_blocks: BTreeMap::new(),
+            prepare_votes: VoteCounts::new(committee),
+            commit_votes: VoteCounts::new(committee),
+            checkpoint_votes: VoteCounts::new(committee),
+            committed_blocks: BTreeMap::new(),
             executed_blocks: BTreeMap::new(),
             executed_requests: BTreeMap::new(),
             computed_checkpoints: BTreeMap::new(),
-            checkpoint_voters: BTreeMap::new(),
             stable_checkpoints: BTreeMap::new(),
         }
     }
@@ -132,11 +165,7 @@ impl Invariants {
 
     /// Returns whether `machine` has forgotten signatures, or diverged, and not yet recovered.
     pub fn is_recovering_from_fault(&self, machine: NodeId) -> bool {
-        self.machines[machine].erasure.is_some() || self.machines[machine].has_diverged
-    }
-
-    pub fn record_start(&mut self, machine: NodeId) {
-        self.machines[machine].process = ProcessFacts::default();
+        self.machines[machine].erased_position.is_some() || self.machines[machine].has_diverged
     }
 
     pub fn record_lie(&mut self, machine: NodeId) {
@@ -145,5 +174,56 @@ impl Invariants {
 
     pub fn record_divergence(&mut self, machine: NodeId) {
         self.machines[machine].has_diverged = true;
+    }
+
+    /// Notes a block that a leader, honest or not, has proposed.
+    pub fn record_block(&mut self, block: &Block) {
+        let entry = self.proposed_blocks.entry(block.get_digest());
+        entry.or_insert_with(|| block.clone());
+    }
+
+    /// Iterates from `block` down to the genesis block, or to a block that was never sent.
+    fn list_ancestors(&self, block: BlockRef) -> impl Iterator<Item = BlockRef> {
+        std::iter::successors(Some(block), |child| {
+            let parent_digest = self.proposed_blocks.get(&child.digest)?.parent_digest;
+            let genesis_block =
+                Some(self.genesis_block).filter(|block| block.digest == parent_digest);
+            genesis_block.or_else(|| Some(self.proposed_blocks.get(&parent_digest)?.get_ref()))
+        })
+    }
+
+    fn is_descendant(&self, block: BlockRef, ancestor: &BlockRef) -> bool {
+        let mut ancestors = self.list_ancestors(block);
+        ancestors
+            .find(|block| block.height <= ancestor.height)
+            .is_none_or(|block| block == *ancestor)
+    }
+
+    fn count_vote(&mut self, statement: &SignedStatement) {
+        let signer = std::iter::once(statement.get_signer());
+        let liars = self.machines.iter().filter(|facts| facts.is_byzantine);
+        let block_voters = liars.map(|facts| facts.index).chain(signer.clone());
+        match statement {
+            SignedStatement::Prepare(vote) => {
+                self.prepare_votes
+                    .add_votes(vote.statement.0.digest, block_voters);
+            }
+            SignedStatement::Commit(vote) => {
+                let block = vote.statement.0;
+                if self.commit_votes.add_votes(block.digest, block_voters) {
+                    let highest = self.committed_blocks.entry(block.view).or_insert(block);
+                    *highest = std::cmp::max_by_key(*highest, block, |block| block.height);
+                }
+            }
+            SignedStatement::Checkpoint(vote) => {
+                let checkpoint = vote.statement;
+                let digest = Digest::compute_encoded(Checkpoint::DOMAIN, &checkpoint);
+                if self.checkpoint_votes.add_votes(digest, signer) {
+                    self.stable_checkpoints
+                        .insert(checkpoint.number, checkpoint);
+                }
+            }
+            SignedStatement::Suspect(_) | SignedStatement::Timeout(_) => {}
+        }
     }
 }

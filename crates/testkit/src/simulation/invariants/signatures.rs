@@ -1,40 +1,68 @@
-//! What one replica may sign and send: P3 and P7.
+//! What one replica may sign and send: P3, P7 and the voting rules.
 
 use std::time::Duration;
 
 use heronfield_protocol::peer_message::WitnessedVotes;
-use heronfield_protocol::{SignedStatement, View};
+use heronfield_protocol::{BlockRef, Commit, SignedStatement, Slot, Statement, Timeout, View};
+use heronfield_safety::VotingRecord;
 
-use super::{Erasure, Invariants, NodeId, Release};
+use super::{Invariants, MachineFacts, NodeId, ProcessFacts, Release};
 use crate::check::ViolationKind;
 
-impl Invariants {
-    /// Notes that `machine` may have forgotten what it released from the time `since` on.
-    pub fn record_erasure(&mut self, machine: NodeId, since: Duration, is_evident: bool) {
-        let facts = &mut self.machines[machine];
-        let earlier = facts.erasure.take();
-        facts.erasure = Some(Erasure {
-            since: earlier.map_or(since, |earlier| earlier.since.min(since)),
-            highest_position: facts.highest_position,
-            is_evident,
-        });
-        (facts.last_commit_slot, facts.last_timeout_view) = Default::default();
+impl MachineFacts {
+    /// Returns the highest view in which the machine must not vote, because it knows that it has
+    /// forgotten signatures.
+    fn get_fence(&self) -> Option<View> {
+        self.fence.max(self.process.fence)
     }
 
-    /// Notes a handshake response to `machine`. Returns whether it is the first to show a signature
-    /// that only a peer can show to be erased.
-    pub fn record_witnesses(&mut self, machine: NodeId, witnessed: &WitnessedVotes) -> bool {
+    /// Returns whether the machine has forgotten signatures and has no way to know. That is a fault
+    /// of this replica, which counts among the f, and not a violation.
+    fn is_unaware_of_erasure(&self) -> bool {
+        self.erased_position.is_some() && self.get_fence().is_none()
+    }
+
+    fn get_highest_view(&self) -> Option<View> {
+        self.highest_position.map(|(view, _)| View(view))
+    }
+}
+
+impl Invariants {
+    /// Notes that the replica on `machine` has started with `record`.
+    pub fn record_start(&mut self, machine: NodeId, record: VotingRecord) {
         let facts = &mut self.machines[machine];
-        let Some(erasure) = facts.erasure.as_ref().filter(|erasure| !erasure.is_evident) else {
-            return false;
+        if record.is_lost() {
+            facts.fence = facts.get_highest_view();
+        }
+        facts.process = ProcessFacts {
+            initial_record: Some(record),
+            earlier_position: facts.highest_position,
+            ..ProcessFacts::default()
         };
-        let is_erased = |statement: SignedStatement| {
-            let released = facts.statements.get(&statement.get_kind_and_position());
-            released.is_some_and(|&(known, time)| known == statement && time >= erasure.since)
-        };
-        !facts.process.has_been_ready
-            && witnessed.list_votes().any(is_erased)
-            && !std::mem::replace(&mut facts.process.was_shown_erased_signature, true)
+    }
+
+    /// Notes that a disk fault may have erased signatures of `machine`.
+    pub fn record_erasure(&mut self, machine: NodeId) {
+        let facts = &mut self.machines[machine];
+        facts.erased_position = Some(facts.highest_position.unwrap_or_default());
+        facts.fence = None;
+        facts.last_votes = Default::default();
+    }
+
+    /// Notes an honest handshake response to `machine`. Returns whether it is the first to show the
+    /// process a signature that its record lacks.
+    pub fn record_witnesses(&mut self, machine: NodeId, witnessed: &WitnessedVotes) -> bool {
+        let process = &mut self.machines[machine].process;
+        let reveals_loss = !process.has_been_ready
+            && process.fence.is_none()
+            && process
+                .initial_record
+                .as_ref()
+                .is_some_and(|record| witnessed.list_votes().any(|vote| record.contradicts(&vote)));
+        if reveals_loss {
+            process.fence = process.earlier_position.map(|(view, _)| View(view));
+        }
+        reveals_loss
     }
 
     /// Checks P3 for a statement that the WAL stage of `machine` releases, and counts it as a vote.
@@ -46,74 +74,138 @@ impl Invariants {
     ) -> Release {
         self.count_vote(&statement);
         let facts = &mut self.machines[machine];
-        let key = statement.get_kind_and_position();
-        let earlier = facts.statements.get(&key).copied();
-        if earlier.is_some_and(|(earlier, _)| earlier == statement) {
+        let earlier = facts
+            .statements
+            .insert(statement.get_kind_and_position(), statement);
+        if earlier == Some(statement) {
             return Release::Repeated;
         }
-        facts.statements.insert(key, (statement, now));
         if facts.is_byzantine {
             return Release::First;
         }
-        // A rollback that no answering peer can show is a fault of this replica, not a violation.
-        let is_excused = |release_time| {
-            facts.erasure.as_ref().is_some_and(|erasure| {
-                release_time >= erasure.since
-                    && !erasure.is_evident
-                    && !facts.process.was_shown_erased_signature
-            })
-        };
-        if let Some((earlier, _)) = earlier.filter(|&(_, time)| !is_excused(time)) {
+        if let Some(earlier) = earlier.filter(|_| !facts.is_unaware_of_erasure()) {
             let message = format!("signed {earlier:?} and later {statement:?}");
             self.add_violation(ViolationKind::ConflictingSignatures, machine, message);
         }
-        self.check_voting_rules(machine, &statement, now)
+        if matches!(
+            statement,
+            SignedStatement::Suspect(_) | SignedStatement::Checkpoint(_)
+        ) {
+            return Release::First;
+        }
+        if let Some(problem) = self.find_rule_violation(machine, &statement) {
+            let message = format!("signed {statement:?}, {problem}");
+            self.add_violation(ViolationKind::ConflictingSignatures, machine, message);
+        }
+        self.record_vote(machine, &statement, now)
     }
 
     /// Checks P7 for a signed message that ordering sends: the WAL must have released it before.
     pub fn check_resend(&mut self, machine: NodeId, statement: &SignedStatement) {
         let statements = &self.machines[machine].statements;
-        let released = statements.get(&statement.get_kind_and_position());
-        if released.is_none_or(|(released, _)| released != statement) {
+        if statements.get(&statement.get_kind_and_position()) != Some(statement) {
             let message = format!("sent {statement:?}, which the WAL stage has not released");
             self.add_violation(ViolationKind::SignatureBeforeSync, machine, message);
         }
     }
 
-    /// Checks the two rules on which a view change relies: no vote follows a timeout in its view, and
-    /// a timeout names a certificate at least as high as the last commit vote.
-    fn check_voting_rules(
+    /// Checks the rules from which agreement follows. A broken rule rarely leads to a fork within
+    /// one run, so waiting for the fork would miss it.
+    fn find_rule_violation(
+        &self,
+        machine: NodeId,
+        statement: &SignedStatement,
+    ) -> Option<&'static str> {
+        let facts = &self.machines[machine];
+        let (_, (view, _)) = statement.get_kind_and_position();
+        if facts.get_fence() >= Some(View(view)) {
+            return Some("in a view in which it knows that it may have forgotten signatures");
+        }
+        if facts.last_votes.timeout_view >= Some(View(view)) {
+            return Some("after its timeout in that view");
+        }
+        match statement {
+            SignedStatement::Prepare(vote) => self.check_prepare(facts, vote.statement.0),
+            SignedStatement::Timeout(vote) => self.check_timeout(facts, vote.statement),
+            _ => None,
+        }
+    }
+
+    fn check_prepare(&self, facts: &MachineFacts, block: BlockRef) -> Option<&'static str> {
+        // A leader that crashed before sending a recorded proposal repeats only its vote for it.
+        self.proposed_blocks.get(&block.digest)?;
+        let mut earlier_commits = self.committed_blocks.range(..block.view);
+        let committed = earlier_commits.next_back().map(|(_, committed)| committed);
+        if committed.is_some_and(|committed| !self.is_descendant(block, committed)) {
+            return Some("which does not extend a block committed in an earlier view");
+        }
+        let last_vote = facts
+            .last_votes
+            .prepare
+            .filter(|last| last.view == block.view)?;
+        let mut ancestors = self.list_ancestors(block).take_while(|ancestor| {
+            ancestor.view == block.view && ancestor.height >= last_vote.height
+        });
+        let is_anchored = ancestors.any(|ancestor| {
+            ancestor == last_vote || self.prepare_votes.has_quorum(ancestor.digest)
+        });
+        (!is_anchored).then_some("which follows neither its last vote nor a higher certificate")
+    }
+
+    /// A timeout must name the replica's last commit vote. After a known loss of the record, it must
+    /// still name every committed block that the replica has voted for.
+    fn check_timeout(&self, facts: &MachineFacts, timeout: Timeout) -> Option<&'static str> {
+        let range = (Commit::DOMAIN, (0, 0))..=(Commit::DOMAIN, (u64::MAX, u64::MAX));
+        let mut commit_votes = facts.statements.range(range).rev();
+        let committed_slot = commit_votes.find_map(|(_, statement)| match statement {
+            SignedStatement::Commit(vote)
+                if self.commit_votes.has_quorum(vote.statement.0.digest) =>
+            {
+                Some(vote.statement.0.get_slot())
+            }
+            _ => None,
+        });
+        let committed_slot: Option<Slot> =
+            committed_slot.filter(|_| !facts.is_unaware_of_erasure());
+        (Some(timeout.high_slot) < committed_slot.max(facts.last_votes.commit_slot))
+            .then_some("which names a lower certificate than it has voted to commit")
+    }
+
+    fn record_vote(
         &mut self,
         machine: NodeId,
         statement: &SignedStatement,
         now: Duration,
     ) -> Release {
         let facts = &mut self.machines[machine];
-        let (_, position @ (view, _)) = statement.get_kind_and_position();
-        let mut is_allowed = facts.last_timeout_view < Some(View(view));
+        let (_, mut position) = statement.get_kind_and_position();
+        let view = View(position.0);
         let mut release = Release::First;
         match statement {
-            SignedStatement::Suspect(_) | SignedStatement::Checkpoint(_) => return release,
-            SignedStatement::Prepare(_) => {}
+            SignedStatement::Prepare(vote) => facts.last_votes.prepare = Some(vote.statement.0),
             SignedStatement::Commit(vote) => {
-                (facts.last_commit_slot, facts.last_commit_time) =
-                    (vote.statement.0.get_slot(), now);
-                let is_above = |erasure: &mut Erasure| position > erasure.highest_position;
-                if facts.erasure.take_if(is_above).is_some() {
+                facts.last_votes.commit_slot = Some(vote.statement.0.get_slot());
+                facts.last_commit_time = now;
+                if facts
+                    .erased_position
+                    .take_if(|erased| position > *erased)
+                    .is_some()
+                {
                     release = Release::AboveErased;
                 }
             }
-            SignedStatement::Timeout(vote) => {
-                is_allowed &= vote.statement.high_slot >= facts.last_commit_slot;
-                facts.last_timeout_view = Some(View(view));
-                facts.highest_position = facts.highest_position.max((view, u64::MAX));
+            _ => {
+                facts.last_votes.timeout_view = Some(view);
+                position = (view.0, u64::MAX);
             }
         }
-        facts.highest_position = facts.highest_position.max(position);
-        self.highest_view = self.highest_view.max(View(view));
-        if !is_allowed {
-            let message = format!("{statement:?} contradicts an earlier timeout or commit vote");
-            self.add_violation(ViolationKind::ConflictingSignatures, machine, message);
+        facts.highest_position = facts.highest_position.max(Some(position));
+        if view > self.highest_view {
+            self.highest_view = view;
+            release = match release {
+                Release::First => Release::FirstInView,
+                other => other,
+            };
         }
         release
     }

@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use heronfield_protocol::authenticator::AUTHENTICATOR_BYTES;
 use heronfield_protocol::outcome::{Detail, decode_outcomes, encode_outcomes};
 use heronfield_protocol::peer_message::LatestCertificates;
 use heronfield_protocol::request::MAX_REQUEST_OPERATIONS;
 use heronfield_protocol::{
-    Height, PeerMessage, ReplicaIndex, Reply, Request, ResultCode, decode, encode,
+    Height, PeerMessage, ReplicaIndex, Reply, Request, ResultCode, Signature, decode, encode,
 };
 use heronfield_state::TransferMessage;
 use rand::{Rng, RngExt};
@@ -61,11 +62,15 @@ pub fn falsify_reply(reply: Reply) -> Reply {
     }
 }
 
-/// Returns `request` with an invalid signature and the same digest.
-fn invalidate_signature(request: &Request) -> Request {
+/// Returns `request` with the same digest, an invalid signature and sometimes invalid MACs.
+fn invalidate_signature(request: &Request, random: &mut impl Rng) -> Request {
     let mut bytes = request.as_bytes().to_vec();
-    let signature_offset = bytes.len() - 64;
-    bytes[signature_offset] ^= 1;
+    let authenticator_count = request.get_header().route.get_authenticator_count();
+    let authenticators_offset = bytes.len() - authenticator_count * AUTHENTICATOR_BYTES;
+    bytes[authenticators_offset - size_of::<Signature>()] ^= 1;
+    if random.random_bool(0.3) {
+        bytes[authenticators_offset..].fill(0);
+    }
     Request::parse(bytes).expect("the header and the size are unchanged")
 }
 
@@ -92,7 +97,9 @@ impl Liar {
             PeerMessage::Bodies { requests, .. } | PeerMessage::Requests(requests)
                 if self.random.random() =>
             {
-                *requests = requests.iter().map(invalidate_signature).collect();
+                for request in requests {
+                    *request = invalidate_signature(request, &mut self.random);
+                }
             }
             PeerMessage::Blocks { .. } | PeerMessage::Bodies { .. } => {
                 let corrupted = corrupt_encoding(&message, &mut self.random);

@@ -294,6 +294,7 @@ impl Liar {
         mut message: PeerMessage,
     ) -> Vec<PeerMessage> {
         let half_peer_count = self.signer.committee.get_replica_count() / 2;
+        let mut messages = std::mem::take(&mut self.echoed_votes[usize::from(receiver)]);
         if let PeerMessage::Timeout(timeout) = &mut message {
             timeout.high_certificate = Certificate::for_genesis(&self.signer.committee);
             timeout.timeout = self.signer.sign_statement(Timeout {
@@ -301,9 +302,12 @@ impl Liar {
                 high_slot: timeout.high_certificate.get_slot(),
             });
         } else if self.signer.is_among_next_peers(receiver, half_peer_count) {
+            // Now and then a peer gets both versions, which proves the equivocation.
+            if self.random.random_bool(0.03) {
+                messages.push(message.clone());
+            }
             message = self.fork_message(ForkKind::Sibling, message);
         }
-        let mut messages = std::mem::take(&mut self.echoed_votes[usize::from(receiver)]);
         messages.push(message);
         messages
     }

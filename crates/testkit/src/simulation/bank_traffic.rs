@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use heronfield_client::session::{Action, Input};
 use heronfield_protocol::{BankId, ReplicaIndex, Request};
+use heronfield_recovery::OrderingInput;
 
 use super::bank::{get_bank_id, read_bank_clocks};
 use super::network::{Frame, Packet};
@@ -64,16 +65,16 @@ impl Simulation {
 
     pub(super) fn deliver_to_bank(&mut self, bank_index: usize, machine: NodeId, packet: Packet) {
         let replica = self.machines[machine].index;
+        if matches!(packet, Packet::Opened) {
+            let credential = match self.banks.get(bank_index) {
+                Some(bank) => bank.session.get_credential(replica),
+                None => self.lying_bank.get_credential(replica),
+            };
+            self.queue_ordering_input(machine, OrderingInput::BankSession(credential));
+        }
         let input = match packet {
             _ if bank_index == self.banks.len() => return,
-            Packet::Opened => {
-                let credential = self.banks[bank_index].session.get_credential(replica);
-                self.queue_ordering_input(
-                    machine,
-                    heronfield_recovery::OrderingInput::BankSession(credential),
-                );
-                Input::Connected(replica)
-            }
+            Packet::Opened => Input::Connected(replica),
             Packet::Closed => Input::Disconnected(replica),
             Packet::Frame(Frame::Reply(message)) => Input::Message(replica, message),
             Packet::Frame(_) => unreachable!("banks receive only replies"),
@@ -82,6 +83,7 @@ impl Simulation {
     }
 
     pub(super) fn run_session(&mut self, bank_index: usize, input: Input) {
+        tracing::trace!(time = ?self.now, bank_index, ?input);
         let mut actions = Vec::new();
         let bank = &mut self.banks[bank_index];
         bank.session
@@ -94,6 +96,7 @@ impl Simulation {
                 .push_event(bank.tick_time, Event::BankTick(bank_index));
         }
         for action in actions {
+            tracing::trace!(time = ?self.now, bank_index, ?action);
             match action {
                 Action::Send(replica, request) => {
                     self.send_request(

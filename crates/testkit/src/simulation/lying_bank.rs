@@ -2,8 +2,11 @@
 
 use std::time::Duration;
 
+use heronfield_protocol::authenticator::{SessionCredential, SessionKey};
 use heronfield_protocol::operation::encode_operations;
-use heronfield_protocol::{BankId, ClusterId, Request, RequestHeader, Route, SigningKey};
+use heronfield_protocol::{
+    BankId, ClusterId, ReplicaIndex, Request, RequestHeader, Route, SigningKey,
+};
 
 use super::bank::{SESSION_ID, build_operation, draw_id, get_bank_id, read_bank_clocks};
 use super::cluster_keys::ClusterKeys;
@@ -17,6 +20,7 @@ pub struct LyingBank {
     key: SigningKey,
     /// A key that is not a member's.
     foreign_key: SigningKey,
+    replica_count: usize,
     first_account_id: u64,
     max_request_lifetime: Duration,
     requests: Vec<Request>,
@@ -32,10 +36,20 @@ impl LyingBank {
             cluster_id: keys.committee.get_cluster_id(),
             key: keys.bank_keys[bank_index].clone(),
             foreign_key: SigningKey::from_seed([0xF0; 32]),
+            replica_count: settings.replica_count,
             first_account_id: settings.get_account_id(bank_index, 0),
             max_request_lifetime: settings.parameters.get_max_request_lifetime(),
             requests: Vec::new(),
             calls: Vec::new(),
+        }
+    }
+
+    pub fn get_credential(&self, replica: ReplicaIndex) -> SessionCredential {
+        SessionCredential {
+            bank_id: self.bank_id,
+            session_id: SESSION_ID,
+            public_key: self.key.get_public_key(),
+            session_key: SessionKey::derive(&self.key, self.cluster_id, SESSION_ID, replica),
         }
     }
 
@@ -79,8 +93,7 @@ impl LyingBank {
             session_id: SESSION_ID,
             route: random.draw_item(&[
                 Route::BROADCAST,
-                Route::BROADCAST,
-                Route::build_direct([], 7),
+                Route::build_direct([], self.replica_count),
             ]),
             nonce: random.draw_seed(),
             expires_at: clock.saturating_add(self.max_request_lifetime / 2),
@@ -99,6 +112,14 @@ impl LyingBank {
             7 => header.expires_at = clock.saturating_add(self.max_request_lifetime + margin),
             _ => {}
         }
-        Request::sign(header, &payload, self.cluster_id, key).expect("the request is well formed")
+        // Only some replicas get a valid MAC.
+        let replicas = (0..).map(ReplicaIndex).take(self.replica_count);
+        let session_keys = replicas.map(|replica| match random.draw_bool(0.7) {
+            true => self.get_credential(replica).session_key,
+            false => SessionKey([0; 32]),
+        });
+        let session_keys = Vec::from_iter(session_keys);
+        Request::sign_and_authenticate(header, &payload, self.cluster_id, key, &session_keys)
+            .expect("the request is well formed")
     }
 }

@@ -7,7 +7,8 @@ use std::time::Duration;
 use anyhow::Result;
 use heronfield_protocol::{BankId, Now, RefusalReason, ReplicaIndex};
 use heronfield_recovery::{
-    OrderingAction, OrderingInput, OrderingSetup, OrderingStage, Persisted, WalCommand, WalStage,
+    OrderingAction, OrderingInput, OrderingSetup, OrderingStage, Persisted, VerificationJob,
+    VerificationResult, WalCommand, WalStage,
 };
 use heronfield_replica::{AdmissionOutput, AdmissionStage};
 use heronfield_safety::VotingRecord;
@@ -22,7 +23,7 @@ use super::network::{Channel, NodeId};
 use super::random::Random;
 use super::settings::Settings;
 
-pub const STAGE_COUNT: usize = 3 + StageId::ALL.len();
+pub const STAGE_COUNT: usize = 4 + StageId::ALL.len();
 
 /// A part of a replica that has its own thread.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,6 +31,7 @@ pub enum Stage {
     Admission,
     Ordering,
     Wal,
+    Verifier,
     State(StageId),
 }
 
@@ -40,7 +42,8 @@ impl Stage {
             Self::Admission => 0,
             Self::Ordering => 1,
             Self::Wal => 2,
-            Self::State(stage_id) => 3 + stage_id as usize,
+            Self::Verifier => 3,
+            Self::State(stage_id) => 4 + stage_id as usize,
         }
     }
 }
@@ -50,6 +53,7 @@ pub enum StageOutput {
     Admission(AdmissionOutput),
     Ordering(OrderingAction),
     Wal(Persisted),
+    Verifier(VerificationResult),
     State(StateAction),
 }
 
@@ -71,6 +75,7 @@ pub struct Process {
     pub request_frames: Vec<(BankId, Vec<u8>)>,
     pub ordering_inputs: Vec<OrderingInput>,
     pub wal_commands: Vec<WalCommand>,
+    pub verification_jobs: Vec<VerificationJob>,
     pub state_inputs: [VecDeque<StateInput>; StageId::ALL.len()],
     pub threads: [ThreadState; STAGE_COUNT],
     /// Whether the replica has been asked to exit.
@@ -125,6 +130,7 @@ impl Process {
             request_frames: Vec::new(),
             ordering_inputs: Vec::new(),
             wal_commands: Vec::new(),
+            verification_jobs: Vec::new(),
             state_inputs: Default::default(),
             threads: [ThreadState::WaitingUntil(Duration::MAX); STAGE_COUNT],
             is_stopping: false,
@@ -146,6 +152,7 @@ impl Process {
                 Some(self.ordering.get_deadline()),
             ),
             Stage::Wal => (!self.wal_commands.is_empty(), None),
+            Stage::Verifier => (!self.verification_jobs.is_empty(), None),
             Stage::State(stage_id) => (
                 !self.state_inputs[stage_id as usize].is_empty(),
                 self.state_stages[stage_id as usize].get_deadline(),
@@ -173,6 +180,11 @@ impl Process {
             Stage::Wal => {
                 let commands = std::mem::take(&mut self.wal_commands);
                 vec![StageOutput::Wal(self.wal.handle(commands)?)]
+            }
+            // The runtime has several verifier threads, so results can overtake each other.
+            Stage::Verifier => {
+                let jobs = self.verification_jobs.drain(..).rev();
+                jobs.map(|job| StageOutput::Verifier(job.run())).collect()
             }
             Stage::State(stage_id) => self.run_state_step(stage_id, now)?,
         })

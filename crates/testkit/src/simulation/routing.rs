@@ -29,6 +29,9 @@ impl Simulation {
             }
             StageOutput::Ordering(action) => self.route_ordering_action(machine, action),
             StageOutput::Wal(persisted) => self.release_signatures(machine, persisted),
+            StageOutput::Verifier(result) => {
+                self.queue_ordering_input(machine, OrderingInput::Verified(result));
+            }
             StageOutput::State(action) => self.route_state_action(machine, action),
         }
     }
@@ -62,9 +65,9 @@ impl Simulation {
                 self.broadcast_message(machine, &message);
             }
             OrderingAction::Refuse(refusals) => self.send_to_banks(machine, refusals),
-            OrderingAction::Verify(job) => {
-                self.queue_ordering_input(machine, OrderingInput::Verified(job.run()))
-            }
+            OrderingAction::Verify(job) => self.queue_input(machine, Stage::Verifier, |process| {
+                process.verification_jobs.push(job);
+            }),
             OrderingAction::Wal(command) => self.queue_input(machine, Stage::Wal, |process| {
                 process.wal_commands.push(*command);
             }),

@@ -128,6 +128,7 @@ impl FaultSchedule {
             "timeout_on_handover",
             "first_vote_in_view",
             "state_synchronization",
+            "segment_fetched",
         ]);
         let count = simulation.coverage.get_count(path) + self.random.draw_item(&[0, 0, 1, 3]);
         simulation.run_until(Duration::from_millis(300), |simulation| {
@@ -137,9 +138,10 @@ impl FaultSchedule {
 
     fn inject_fault(&mut self, simulation: &mut Simulation) {
         let fault = self.random.draw_item(&self.faults);
-        let machine = match self.random.draw_index(4) {
+        let machine = match self.random.draw_index(5) {
             0 => simulation.get_leader(),
             1 => simulation.last_signer,
+            2 => self.draw_recovering_machine(simulation),
             _ => self.random.draw_index(simulation.machines.len()),
         };
         let duration = self.draw_fault_duration();
@@ -362,6 +364,16 @@ impl FaultSchedule {
     fn draw_fault_duration(&mut self) -> Duration {
         let limit = MAX_FAULT_DURATION / self.random.draw_item(&[1, 3, 20, 200]);
         self.random.draw_duration(limit)
+    }
+
+    /// Draws a machine that is running but not ready, or else any machine.
+    fn draw_recovering_machine(&mut self, simulation: &Simulation) -> NodeId {
+        let machine_count = simulation.machines.len();
+        let first = self.random.draw_index(machine_count);
+        let mut machines = (first..machine_count).chain(0..first);
+        let is_recovering =
+            |&machine: &NodeId| simulation.is_running(machine) && !simulation.is_ready(machine);
+        machines.find(is_recovering).unwrap_or(first)
     }
 
     /// Draws a subset of the machines, each with one of `probabilities`.

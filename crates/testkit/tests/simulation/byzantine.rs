@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use clap::ValueEnum;
-use heronfield_protocol::ReplicaIndex;
+use heronfield_protocol::{PeerMessage, ReplicaIndex};
 use heronfield_testkit::lies::Lie;
 use heronfield_testkit::simulation::{Crash, Settings};
 
@@ -76,4 +76,22 @@ fn keep_the_view_despite_a_lying_bank() {
     cluster.verify_promises();
     assert_eq!(cluster.get_view(), view);
     assert!(cluster.count_path("request_forward") > 0);
+}
+
+#[test]
+fn refuse_a_new_leader_that_drops_a_block_which_one_replica_has_committed() {
+    for seed in 0..4 {
+        let mut cluster = start_cluster(seed);
+        let (liar, witness) = (cluster.get_follower(1), cluster.get_follower(3));
+        cluster.set_lie(liar, Some(Lie::RevertChain));
+        cluster.run_for(SECOND / 2);
+        cluster.drop_messages(move |sender, receiver, message| match message {
+            PeerMessage::Commit(_) => receiver != witness,
+            _ => sender == witness,
+        });
+        cluster.wait_until(|cluster| cluster.get_leader() == liar);
+        cluster.run_for(SECOND / 4);
+        cluster.set_message_filter(None);
+        cluster.verify_promises();
+    }
 }

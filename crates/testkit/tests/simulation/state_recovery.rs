@@ -27,10 +27,10 @@ fn finish_a_transfer_despite_two_lying_peers_and_repeated_kills() {
     let mut cluster = start_cluster_with(settings, 1);
     let machine = cluster.get_follower(6);
     cluster.crash_replica(machine, Crash::Kill);
+    cluster.wait_for_path(StateCounter::SegmentExpired.get_name(), 30);
     for distance in [3, 4] {
         cluster.set_lie(cluster.get_follower(distance), Some(Lie::BadState));
     }
-    cluster.wait_for_path(StateCounter::SegmentExpired.get_name(), 30);
     for _ in 0..3 {
         cluster.restart_replicas([machine], Crash::Kill);
         cluster.wait_for_path(StateCounter::SegmentFetched.get_name(), 1);

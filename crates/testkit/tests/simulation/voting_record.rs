@@ -125,6 +125,26 @@ fn detect_a_rollback_from_votes_that_peers_stored_before_they_all_restarted() {
 }
 
 #[test]
+fn fence_a_view_that_only_the_wiped_replica_had_entered() {
+    let mut cluster = start_cluster(1);
+    let (leader, machine) = (cluster.get_leader(), cluster.get_follower(1));
+    let is_view_change = |message: &PeerMessage| {
+        matches!(message, PeerMessage::Timeout(_) | PeerMessage::NewView(_))
+    };
+    cluster.drop_messages(move |sender, receiver, message| {
+        sender == machine || (receiver != machine && is_view_change(message))
+    });
+    cluster.stop_replica(leader);
+    cluster.wait_until(|cluster| cluster.get_leader() == machine);
+    cluster.wipe_disk(machine);
+    cluster.drop_messages(move |_, _, message| is_view_change(message));
+    cluster.start_replica(machine);
+    cluster.run_for(SECOND);
+    cluster.end_faults();
+    cluster.verify_promises();
+}
+
+#[test]
 fn rejoin_after_damage_to_the_wal_of_two_replicas() {
     for (seed, damage) in (0..).zip([Damage::FlipBit, Damage::Truncate, Damage::Remove]) {
         let mut cluster = start_cluster(seed);

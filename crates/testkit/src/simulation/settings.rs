@@ -142,7 +142,7 @@ impl Settings {
         self.consensus.in_flight_bytes = random.draw_item(&[40 << 10, 1 << 20]);
         self.wal.segment_size = random.draw_item(&[16 << 10, 128 << 10]);
         self.history_cache_bytes = random.draw_item(&[0, 4 << 10, 1 << 20]);
-        self.scrub_bytes_per_second = random.draw_item(&[0, 500_000, 10_000_000]);
+        self.scrub_bytes_per_second = random.draw_item(&[0, 10_000_000, 50_000_000]);
         self.removal_delay = Duration::from_millis(random.draw_item(&[100, 2_000]));
         self.parameters.read_budget_us = random.draw_item(&[50_000, 500_000]);
         self.has_archive = random.draw_bool(0.5);

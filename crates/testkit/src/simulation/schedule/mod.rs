@@ -5,15 +5,15 @@
 //! disk. Each seed enables a random subset of the kinds of fault, so that rare combinations get
 //! whole runs.
 
+mod injection;
+
 use std::time::Duration;
 
 use clap::ValueEnum;
-use heronfield_protocol::PeerMessage;
 
 use super::event_queue::EventQueue;
 use super::random::Random;
-use super::{Crash, Damage, DiskArea, NodeId, Simulation};
-use crate::lies::Lie;
+use super::{Crash, NodeId, Simulation};
 
 /// The longest time until a fault is undone or a replica is restarted.
 const MAX_FAULT_DURATION: Duration = Duration::from_secs(5);
@@ -30,6 +30,7 @@ enum Fault {
     Stop,
     Pause,
     Isolate,
+    InterruptTransfer,
     CutDirections,
     Partition,
     ResetConnection,
@@ -155,164 +156,6 @@ impl FaultSchedule {
         }
     }
 
-    fn inject_process_fault(
-        &mut self,
-        simulation: &mut Simulation,
-        fault: Fault,
-        machine: NodeId,
-        duration: Duration,
-    ) -> Option<Undo> {
-        let crash = self.random.draw_item(&[Crash::Kill, Crash::PowerLoss]);
-        match fault {
-            Fault::Crash => simulation.crash_replica(machine, crash),
-            Fault::CrashMany => {
-                for machine in self.draw_machines(simulation, &[0.5, 1.0]) {
-                    simulation.crash_replica(machine, crash);
-                }
-            }
-            Fault::CrashAtDiskOperation => {
-                let limit = self.random.draw_item(&[4, 30, 200]);
-                for machine in self.draw_machines(simulation, &[0.3, 0.3, 1.0]) {
-                    simulation.schedule_crash(machine, self.random.draw_number(0..limit), crash);
-                }
-            }
-            Fault::Stop => simulation.stop_replica(machine),
-            Fault::Pause => {
-                simulation.pause_replica(machine, duration);
-                return Some(Undo::Resume(machine));
-            }
-            Fault::SkewClock => {
-                let offset_us = self.random.draw_number(0..2 * MAX_CLOCK_OFFSET_US);
-                simulation.set_clock_offset(machine, offset_us as i64 - MAX_CLOCK_OFFSET_US as i64);
-            }
-            Fault::BreakClock if simulation.can_become_faulty(machine) => {
-                let offset_us = self
-                    .random
-                    .draw_item(&[9_000_000, 20_000_000, 3_600_000_000]);
-                simulation.set_clock_offset(machine, offset_us * self.random.draw_item(&[-1, 1]));
-                return Some(Undo::RestoreClock(machine));
-            }
-            Fault::SlowStage => {
-                let latencies = &mut simulation.machines[machine].stage_latencies;
-                let stage_index = self.random.draw_index(latencies.len());
-                latencies[stage_index] = self.random.draw_duration(Duration::from_millis(150));
-                return Some(Undo::RestoreStageLatency(machine, stage_index));
-            }
-            Fault::DivergeState if simulation.can_become_faulty(machine) => {
-                simulation.diverge_state(machine);
-            }
-            Fault::ChangeLie => {
-                simulation.reassign_twins();
-                if simulation.machines[machine].is_byzantine {
-                    simulation.set_lie(machine, Some(self.random.draw_item(Lie::value_variants())));
-                }
-            }
-            _ => {}
-        }
-        None
-    }
-
-    fn inject_network_fault(
-        &mut self,
-        simulation: &mut Simulation,
-        fault: Fault,
-        machine: NodeId,
-    ) -> Option<Undo> {
-        let node_count = simulation.get_extra_bank_node() + 1;
-        match fault {
-            Fault::Isolate => {
-                simulation.isolate_machine(machine);
-                Some(Undo::Resume(machine))
-            }
-            Fault::CutDirections => {
-                let is_outbound = self.random.draw_bool(0.5);
-                for other in (0..node_count).filter(|_| self.random.draw_bool(0.6)) {
-                    match is_outbound {
-                        true => simulation.cut_direction(machine, other),
-                        false => simulation.cut_direction(other, machine),
-                    }
-                }
-                Some(Undo::Resume(machine))
-            }
-            Fault::Partition => {
-                let side = self.draw_machines(simulation, &[0.5]);
-                simulation.partition_machines(&side);
-                Some(Undo::HealAllCuts)
-            }
-            Fault::ResetConnection => {
-                for other in (0..node_count).filter(|_| self.random.draw_bool(0.5)) {
-                    simulation.network.reset_connections(machine, other);
-                }
-                None
-            }
-            Fault::DropMessages => {
-                self.drop_messages(simulation);
-                Some(Undo::RemoveFilter)
-            }
-            Fault::DelayPackets => {
-                simulation.network.jitter = self.random.draw_duration(Duration::from_millis(800));
-                Some(Undo::RestoreJitter)
-            }
-            _ => None,
-        }
-    }
-
-    /// Drops one kind of message, or a share of all, on the way to some machines.
-    fn drop_messages(&mut self, simulation: &mut Simulation) {
-        let receivers = self.draw_machines(simulation, &[0.4, 0.7, 1.0]);
-        let kind = self.random.draw_index(7);
-        let mut random = Random::new(self.random.draw_seed());
-        simulation.set_message_filter(Some(Box::new(move |_, receiver, message| {
-            let is_dropped = match (kind, message) {
-                (0, PeerMessage::Proposal(_))
-                | (1, PeerMessage::Prepare(_))
-                | (2, PeerMessage::Commit(_) | PeerMessage::Heartbeat(_))
-                | (3, PeerMessage::Timeout(_) | PeerMessage::NewView(_))
-                | (4, PeerMessage::Checkpoint(_))
-                | (5, PeerMessage::Blocks { .. } | PeerMessage::Bodies { .. }) => true,
-                _ => kind == 6 && random.draw_bool(0.3),
-            };
-            !is_dropped || !receivers.contains(&receiver)
-        })));
-    }
-
-    fn inject_disk_fault(
-        &mut self,
-        simulation: &mut Simulation,
-        fault: Fault,
-        machine: NodeId,
-    ) -> Option<Undo> {
-        let damage = [
-            Damage::FlipBit,
-            Damage::FlipBit,
-            Damage::Truncate,
-            Damage::Remove,
-        ];
-        let damage = self.random.draw_item(&damage);
-        match fault {
-            Fault::SlowDisk => {
-                let latency = self.random.draw_duration(Duration::from_millis(100));
-                simulation.set_sync_latency(machine, latency);
-                let normal_latency = self
-                    .random
-                    .draw_duration(simulation.settings.max_sync_latency);
-                return Some(Undo::RestoreSyncLatency(machine, normal_latency));
-            }
-            Fault::FailSync => simulation.fail_next_sync(machine),
-            Fault::FillDisk => simulation.fill_disk(machine, self.random.draw_number(0..20_000)),
-            Fault::RollBackDisk => {
-                simulation.save_disk(machine);
-                return Some(Undo::RestoreDisk(machine));
-            }
-            _ if !simulation.can_become_faulty(machine) => {}
-            Fault::WipeDisk => simulation.wipe_disk(machine),
-            Fault::DamageWal => simulation.damage_file(machine, DiskArea::Wal, damage),
-            Fault::DamageState => simulation.damage_file(machine, DiskArea::State, damage),
-            _ => {}
-        }
-        None
-    }
-
     fn undo_next_fault(&mut self, simulation: &mut Simulation) {
         let Some(undo) = self.undo_queue.pop_event() else {
             return;
@@ -374,15 +217,6 @@ impl FaultSchedule {
         let is_recovering =
             |&machine: &NodeId| simulation.is_running(machine) && !simulation.is_ready(machine);
         machines.find(is_recovering).unwrap_or(first)
-    }
-
-    /// Draws a subset of the machines, each with one of `probabilities`.
-    fn draw_machines(&mut self, simulation: &Simulation, probabilities: &[f64]) -> Vec<NodeId> {
-        let probability = self.random.draw_item(probabilities);
-        let machines = 0..simulation.machines.len();
-        machines
-            .filter(|_| self.random.draw_bool(probability))
-            .collect()
     }
 }
 

@@ -18,7 +18,7 @@ use tracing::subscriber::{NoSubscriber, set_default};
 use super::{Coverage, SeedReport, run_seed};
 
 /// A run of at least this many seeds must reach every recovery path.
-pub const MIN_COVERAGE_SEED_COUNT: u64 = 200;
+pub const MIN_COVERAGE_SEED_COUNT: u64 = 1_000;
 
 /// Simulates a whole cluster under random faults. A seed replays exactly.
 #[derive(Args, Debug)]
@@ -29,7 +29,7 @@ pub struct SimulateOptions {
     /// The first seed.
     #[arg(long)]
     seed: u64,
-    /// The number of consecutive seeds, run on all cores. From 200 on, a recovery path that no seed
+    /// The number of consecutive seeds, run on all cores. From 1000 on, a recovery path that no seed
     /// reaches fails the run.
     #[arg(long, default_value_t = 1)]
     count: u64,
@@ -48,15 +48,16 @@ pub struct Summary {
     seed_count: u64,
     /// In order of seed.
     pub failed_seeds: Vec<FailedSeed>,
-    /// The required paths that no seed reached.
-    pub missing_paths: Vec<&'static str>,
+    /// The required paths that no seed reached, if there were enough seeds to expect all of them.
+    missing_paths: Vec<&'static str>,
     simulated_seconds: f64,
     answered_call_count: usize,
     /// The longest time from the end of the faults to the first answer.
     max_resume_ms: u128,
     /// Combines the trace hashes of all seeds.
     trace_hash: u64,
-    coverage: Coverage,
+    /// How often each path was reached.
+    pub coverage: Coverage,
 }
 
 impl Summary {

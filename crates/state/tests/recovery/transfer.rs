@@ -147,6 +147,28 @@ fn transfer_segments_of_the_default_size() {
 }
 
 #[test]
+fn complete_a_request_whose_records_exceed_one_answer() {
+    let mut cluster = Cluster::start_with(4, Parameters::default(), 0);
+    cluster.chain.operations_per_block = 2_000;
+    cluster.chain.reference_lengths = 170..176;
+    cluster.run_blocks(15);
+    cluster.has_load = false;
+    cluster.wait_until_caught_up(0);
+    cluster.replicas[0].behavior = Behavior::Truncating;
+    restart_with_empty_disk(&mut cluster, 1);
+    cluster.wait_until_caught_up(1);
+    let read_segment = |index: usize| {
+        let replica = &cluster.replicas[index];
+        read_synced_file(
+            &replica.disk,
+            &replica.list_files(STATE_PATH, "segment-0")[0].0,
+        )
+    };
+    assert!(read_segment(1).len() > 4 << 20);
+    assert!(read_segment(2).starts_with(&read_segment(1)));
+}
+
+#[test]
 fn keep_fetched_segments_across_a_crash() {
     let mut cluster = Cluster::start_with(4, build_parameters(), 100_000);
     cluster.has_load = false;

@@ -1,5 +1,6 @@
 //! A genesis file with tiny sizes, and a chain of blocks with fresh and repeated transfers.
 
+use std::ops::Range;
 use std::path::Path;
 
 use heronfield_ledger::{HashSeed, OpeningAccount, Tables};
@@ -91,6 +92,7 @@ pub struct Chain {
     /// The block at height h is at index h - 1.
     pub blocks: Vec<CommittedBlock>,
     pub operations_per_block: usize,
+    pub reference_lengths: Range<usize>,
     committee: Committee,
     bank_key: SigningKey,
     random: Xoshiro256PlusPlus,
@@ -102,6 +104,7 @@ impl Chain {
         Self {
             blocks: Vec::new(),
             operations_per_block: 7,
+            reference_lengths: 0..20,
             committee: genesis.build_committee(),
             bank_key: build_key(4, 0),
             random: Xoshiro256PlusPlus::seed_from_u64(7),
@@ -190,7 +193,10 @@ impl Chain {
             credit_account: AccountId(random.random_range(1..=ACCOUNT_COUNT)),
             amount: Amount(random.random_range(1..200)),
             currency: None,
-            reference: Reference::new("r".repeat(random.random_range(0..20))).unwrap(),
+            reference: Reference::new(
+                "r".repeat(random.random_range(self.reference_lengths.clone())),
+            )
+            .unwrap(),
         };
         Operation::build_write(
             OperationId(random.random()),

@@ -4,15 +4,15 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
-use heronfield_protocol::FORMAT_VERSION;
+use anyhow::{Context, Result};
+use heronfield_protocol::SupportedVersion;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct VersionedFile<T> {
-    format_version: u32,
+    format_version: SupportedVersion,
     content: T,
 }
 
@@ -20,13 +20,10 @@ struct VersionedFile<T> {
 pub fn read_json_file<T: DeserializeOwned>(path: &Path) -> Result<T> {
     let parse_file = || {
         let bytes = fs::read(path)?;
-        let VersionedFile::<IgnoredAny> { format_version, .. } = serde_json::from_slice(&bytes)?;
-        ensure!(
-            format_version == FORMAT_VERSION,
-            "format_version is {format_version}, but this program supports {FORMAT_VERSION}"
-        );
+        // Checks the version first, because another version's content may not parse.
+        serde_json::from_slice::<VersionedFile<IgnoredAny>>(&bytes)?;
         // Parsed from the bytes and not from a `Value`, so that a repeated field is an error.
-        Ok(serde_json::from_slice::<VersionedFile<T>>(&bytes)?.content)
+        anyhow::Ok(serde_json::from_slice::<VersionedFile<T>>(&bytes)?.content)
     };
     parse_file().with_context(|| format!("cannot read {}", path.display()))
 }
@@ -34,7 +31,7 @@ pub fn read_json_file<T: DeserializeOwned>(path: &Path) -> Result<T> {
 /// Creates the file at `path`, which must not exist.
 pub fn create_json_file(path: &Path, content: &impl Serialize) -> Result<()> {
     let text = serde_json::to_string_pretty(&VersionedFile {
-        format_version: FORMAT_VERSION,
+        format_version: SupportedVersion,
         content,
     })?;
     (File::create_new(path).and_then(|mut file| writeln!(file, "{text}")))

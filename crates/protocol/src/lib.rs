@@ -14,6 +14,7 @@ pub mod committee;
 pub mod compact;
 pub mod digest;
 pub mod encoding;
+pub mod format_version;
 pub mod genesis;
 pub mod identifiers;
 pub mod keys;
@@ -42,6 +43,7 @@ pub use committee::Committee;
 pub use compact::{Compact, FormatError};
 pub use digest::Digest;
 pub use encoding::{DecodeError, decode, encode};
+pub use format_version::{FORMAT_VERSION, SupportedVersion};
 pub use genesis::{Genesis, GenesisBank, GenesisReplica, Parameters};
 pub use identifiers::{BankId, ClusterId, Height, ReplicaIndex, SessionId, View};
 pub use keys::{PublicKey, Signature, SigningKey};
@@ -64,6 +66,3 @@ pub use statement::{
 pub use status::ReplicaStatus;
 pub use time::{Now, Timestamp};
 pub use view_change::{Evidence, TimeoutCertificate, TimeoutMessage};
-
-/// The version of the wire and file formats.
-pub const FORMAT_VERSION: u32 = 1;

@@ -8,7 +8,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::compact::{Compact, FormatError, Output, decode_length, take_bytes};
 use crate::merkle::{MerklePath, compute_height, hash_leaf};
-use crate::{CertificateError, Committee, Parameters, Record, StableCertificate, StateSummary};
+use crate::{
+    CertificateError, Committee, Parameters, Record, StableCertificate, StateSummary,
+    SupportedVersion,
+};
 
 /// Above the size of a receipt with the largest record and committee.
 const MAX_RECEIPT_BYTES: usize = 32 << 10;
@@ -34,6 +37,9 @@ pub enum ReceiptError {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Receipt {
+    /// Present in JSON only: on the wire, the connection has a version.
+    #[borsh(skip)]
+    pub format_version: SupportedVersion,
     /// The position of the record in the history.
     pub record_index: u64,
     /// The encoded record.

@@ -51,8 +51,10 @@ impl ClaimedState {
         })
     }
 
-    /// Reads the checkpoint file. Returns `None` if it is missing or damaged.
+    /// Reads the checkpoint file. Returns `None` if it is missing or damaged, and an error if it
+    /// or a file beside it has another format version.
     pub fn read_file(directory: &Directory) -> Result<Option<Self>, StateError> {
+        directory.check_format_versions()?;
         let path = directory.get_path(StateFile::Checkpoint);
         match read_checksummed_file(&*directory.file_system, &path, FORMAT_VERSION)? {
             ChecksummedFile::Intact(state) => Ok(Some(state)),

@@ -21,6 +21,8 @@ use heronfield_storage::{
     AlignedBuffer, File, FileSystem, IoError, OpenMode, SECTOR_SIZE, create_directory_durably,
 };
 
+use crate::StateError;
+
 /// Shorter reads go through the page cache.
 const MIN_BULK_READ_BYTES: usize = 64 << 10;
 const TEMPORARY_EXTENSION: &str = "tmp";
@@ -76,6 +78,12 @@ impl StateFile {
     }
 }
 
+/// Returns the version in the name of a segment or image. Derived files are rebuilt, not refused.
+fn parse_format_version(name: &str) -> Option<u32> {
+    let suffix = (name.strip_prefix("segment-")).or_else(|| name.strip_prefix("image-"))?;
+    suffix.split_once(".v")?.1.parse().ok()
+}
+
 /// A directory of [`StateFile`]s: a replica's state or its archive.
 #[derive(Clone, Debug)]
 pub struct Directory {
@@ -101,6 +109,23 @@ impl Directory {
             let path = self.path.join(name);
             if path.extension().is_some_and(|e| e == TEMPORARY_EXTENSION) {
                 self.file_system.remove_file(&path)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Refuses a segment or image whose name has another format version. A missing directory passes.
+    pub fn check_format_versions(&self) -> Result<(), StateError> {
+        let names = match self.file_system.list_directory(&self.path) {
+            Err(error) if error.is_not_found() => return Ok(()),
+            result => result?,
+        };
+        for name in names {
+            if let Some(version) = parse_format_version(&name)
+                && version != FORMAT_VERSION
+            {
+                let path = self.path.join(name);
+                return Err(StateError::FormatVersion { path, version });
             }
         }
         Ok(())

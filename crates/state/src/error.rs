@@ -15,7 +15,7 @@ pub enum StateError {
     /// The state directory was written by another version of the software.
     #[error("{path} has format version {version}, but this program supports {FORMAT_VERSION}")]
     FormatVersion {
-        /// The checkpoint file.
+        /// The checkpoint file, a segment or an image.
         path: PathBuf,
         /// Its version.
         version: u32,

@@ -79,13 +79,14 @@ impl StoredState {
                 .ok_or_else(|| {
                     OfflineError::BadFile(directory.get_path(StateFile::SegmentRoots))
                 })?;
+        let archives = Vec::from_iter(archive_paths.iter().map(|path| open_directory(path)));
+        archives
+            .iter()
+            .try_for_each(Directory::check_format_versions)?;
         Ok(Self {
             geometry,
             directory,
-            archives: archive_paths
-                .iter()
-                .map(|path| open_directory(path))
-                .collect(),
+            archives,
             certified,
             sealed_roots,
         })

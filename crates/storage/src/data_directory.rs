@@ -56,7 +56,7 @@ pub enum DataDirectoryError {
         actual: Identity,
     },
     #[error(
-        "data directory {} has format version {version}; this build supports version {FORMAT_VERSION}",
+        "data directory {} has format version {version}, but this program supports {FORMAT_VERSION}",
         path.display()
     )]
     UnsupportedVersion { path: PathBuf, version: u32 },

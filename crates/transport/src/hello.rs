@@ -153,6 +153,16 @@ mod tests {
         assert_eq!(Hello::decode(&[9, 0, 0xff], &[1; 32]), Err(expected));
     }
 
+    /// Every version must read these bytes, so that any two can refuse each other.
+    #[test]
+    fn decode_version_refusal_from_fixed_bytes() {
+        let answer: Result<(), Refusal> = borsh::from_slice(&[0, 0, 1, 0, 9, 0]).unwrap();
+        assert_eq!(
+            answer.unwrap_err().to_string(),
+            "unsupported format_version=1; the listener supports format_version=9"
+        );
+    }
+
     #[test]
     fn decode_refuses_truncated_hello_and_excessive_delay() {
         let hello = Hello::new([1; 32], ConnectionKind::Status);

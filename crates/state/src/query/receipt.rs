@@ -61,6 +61,7 @@ pub fn build_receipt(
     }
     let record = split_records(&page).flatten().nth(offset_in_page);
     Ok(record.map(|record| Receipt {
+        format_version: Default::default(),
         record_index,
         record: record.to_vec(),
         path,

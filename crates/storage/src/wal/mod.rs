@@ -64,7 +64,7 @@ impl Default for WalConfig {
 #[allow(missing_docs)]
 pub enum WalError {
     #[error(
-        "WAL {} has format version {version}; this build supports version {FORMAT_VERSION}",
+        "WAL {} has format version {version}, but this program supports {FORMAT_VERSION}",
         directory.display()
     )]
     UnsupportedVersion { directory: PathBuf, version: u32 },

@@ -10,6 +10,7 @@ mod command_line;
 mod crashes;
 mod demo;
 mod exactly_once;
+mod formats;
 mod gateway;
 mod lifecycle;
 mod membership;

@@ -89,6 +89,14 @@ impl BackgroundCommand {
         kill_process(Pid::from_child(&self.child), signal).unwrap();
     }
 
+    /// Asserts that the command has not exited.
+    #[track_caller]
+    pub fn expect_running(&mut self) {
+        let status = self.child.try_wait().unwrap();
+        let stderr = fs::read_to_string(&self.stderr).unwrap();
+        assert_eq!(status, None, "the command exited: {stderr}");
+    }
+
     /// Waits until standard output or standard error contains `expected_message`.
     #[track_caller]
     pub fn wait_for_message(&mut self, expected_message: &str) {

@@ -9,15 +9,17 @@ use std::time::Duration;
 
 use heronfield_protocol::{Digest, Request, Timestamp};
 
+use crate::request_pool::{RequestState, compute_weight};
+
 /// A request is forwarded after waiting this long plus a round trip.
 const FORWARD_DELAY: Duration = Duration::from_millis(60);
-/// The most forwarded bytes that await a proposal.
-const MAX_FORWARDED_BYTES: usize = 256 << 10;
+/// No request is forwarded while this weight of forwards awaits its commit.
+const MAX_FORWARDED_WEIGHT: usize = 256 << 10;
 /// A forwarded request must be proposed within this time plus two round trips.
 const CENSORSHIP_TIMEOUT: Duration = Duration::from_millis(800);
-/// Under overload it must be proposed within this many blocks, which is more than the pipeline and
-/// the forwards of all other followers can fill.
-const CENSORSHIP_BLOCK_COUNT: u64 = 256;
+/// It must commit within this time plus three round trips, however full the blocks are: a leader can
+/// fill blocks itself, and can name a request in a block that never commits.
+const COMMIT_TIMEOUT: Duration = Duration::from_millis(1600);
 /// A forward is slow if it takes this much longer than two round trips.
 const SLOW_MARGIN: Duration = Duration::from_millis(100);
 /// A leader is slow if most forwards in a period of this length are.
@@ -36,10 +38,9 @@ pub(crate) enum LeaderFault {
 #[derive(Debug)]
 struct Forward {
     digest: Digest,
-    byte_count: usize,
+    weight: usize,
     expires_at: Timestamp,
     sent_at: Duration,
-    sent_at_block_count: u64,
 }
 
 #[derive(Debug)]
@@ -53,8 +54,9 @@ struct SlowPeriod {
 #[derive(Debug, Default)]
 pub(crate) struct LeaderMonitor {
     forwards: VecDeque<Forward>,
-    forwarded_bytes: usize,
-    block_count: u64,
+    /// The number of leading forwards that a block names.
+    proposed_count: usize,
+    forwarded_weight: usize,
     /// When the last block committed that could have held any further request.
     last_spare_room_at: Duration,
     /// When checkpoints last lagged so far that the leader could order no request.
@@ -68,23 +70,21 @@ impl LeaderMonitor {
     }
 
     pub(crate) fn get_forward_capacity(&self) -> usize {
-        MAX_FORWARDED_BYTES.saturating_sub(self.forwarded_bytes)
+        MAX_FORWARDED_WEIGHT.saturating_sub(self.forwarded_weight)
     }
 
     pub(crate) fn record_forward(&mut self, request: &Request, now: Duration) {
-        let byte_count = request.as_bytes().len();
-        self.forwarded_bytes += byte_count;
+        let weight = compute_weight(request);
+        self.forwarded_weight += weight;
         self.forwards.push_back(Forward {
             digest: request.get_digest(),
-            byte_count,
+            weight,
             expires_at: request.get_header().expires_at,
             sent_at: now,
-            sent_at_block_count: self.block_count,
         });
     }
 
     pub(crate) fn record_commit(&mut self, has_spare_room: bool, now: Duration) {
-        self.block_count += 1;
         if has_spare_room {
             self.last_spare_room_at = now;
         }
@@ -95,23 +95,35 @@ impl LeaderMonitor {
         self.last_throttled_at = now;
     }
 
-    /// Retires the forwards that are no longer waiting, and returns the leader's fault, if any.
+    /// Retires the forwards that have committed, and returns the leader's fault, if any.
     pub(crate) fn find_fault(
         &mut self,
-        is_waiting: impl Fn(&Digest) -> bool,
+        get_state: impl Fn(&Digest) -> RequestState,
         block_time: Timestamp,
         round_trip: Duration,
         now: Duration,
     ) -> Option<LeaderFault> {
-        while let Some(forward) = self.forwards.pop_front_if(|forward| {
-            !is_waiting(&forward.digest)
-                || forward.expires_at < block_time.saturating_add(EXPIRY_MARGIN)
-        }) {
-            self.forwarded_bytes -= forward.byte_count;
+        let min_expires_at = block_time.saturating_add(EXPIRY_MARGIN);
+        let get_state = |forward: &Forward| match forward.expires_at < min_expires_at {
+            true => RequestState::Removed,
+            false => get_state(&forward.digest),
+        };
+        while let Some(forward) = self.forwards.get(self.proposed_count)
+            && get_state(forward) != RequestState::Waiting
+        {
+            self.proposed_count += 1;
             // Full blocks excuse a delay only if all were full: a slow leader creates some itself.
             let is_slow = now > forward.sent_at + 2 * round_trip + SLOW_MARGIN
                 && self.last_spare_room_at + SLOW_PERIOD / 2 > forward.sent_at;
             self.record_turnaround(is_slow, now);
+        }
+        while self.proposed_count > 0
+            && let Some(forward) = self
+                .forwards
+                .pop_front_if(|forward| get_state(forward) == RequestState::Removed)
+        {
+            self.proposed_count -= 1;
+            self.forwarded_weight -= forward.weight;
         }
         if self.is_censoring(round_trip, now) {
             return Some(LeaderFault::Censoring);
@@ -142,12 +154,12 @@ impl LeaderMonitor {
     }
 
     fn is_censoring(&self, round_trip: Duration, now: Duration) -> bool {
-        self.forwards.front().is_some_and(|forward| {
-            let waiting_since = forward.sent_at.max(self.last_throttled_at);
-            let deadline = waiting_since + CENSORSHIP_TIMEOUT + 2 * round_trip;
-            self.last_spare_room_at > deadline
-                || (now > deadline
-                    && self.block_count > forward.sent_at_block_count + CENSORSHIP_BLOCK_COUNT)
-        })
+        let get_start_time = |index: usize| {
+            let forward = self.forwards.get(index)?;
+            Some(forward.sent_at.max(self.last_throttled_at))
+        };
+        let is_omitted = get_start_time(self.proposed_count)
+            .is_some_and(|at| self.last_spare_room_at > at + CENSORSHIP_TIMEOUT + 2 * round_trip);
+        is_omitted || get_start_time(0).is_some_and(|at| now > at + COMMIT_TIMEOUT + 3 * round_trip)
     }
 }

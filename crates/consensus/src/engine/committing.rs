@@ -75,6 +75,11 @@ impl Consensus {
             > self.config.window_block_count
     }
 
+    /// Returns whether the leader is near the run-ahead bound, and so may order no request.
+    pub(super) fn is_throttled(&self) -> bool {
+        self.compute_run_ahead(&self.get_tip_position()) > self.config.run_ahead_bytes / 2
+    }
+
     /// Commits on q matching votes without verifying a signature: the connections prove who sent
     /// them, and so that f+1 honest replicas hold the prepare certificate. Signatures matter only to
     /// a third party, so [`Self::certify_commit`] verifies them for heartbeats.
@@ -152,9 +157,7 @@ impl Consensus {
         }
         self.recent_requests.insert_block(&full);
         self.committed_operation_count += full.count_operations() as u64;
-        // A leader near the run-ahead bound has a reason to leave blocks empty.
-        let is_throttled =
-            self.compute_run_ahead(&self.get_tip_position()) > self.config.run_ahead_bytes / 2;
+        let is_throttled = self.is_throttled();
         if is_throttled {
             self.view.monitor.record_throttling(now.monotonic);
         }

@@ -8,7 +8,6 @@ use heronfield_protocol::{Now, PeerMessage, ReplicaIndex};
 
 use super::Consensus;
 use crate::config::{HEARTBEAT_INTERVAL, RESEND_INTERVAL};
-use crate::leader_monitor::LeaderMonitor;
 use crate::peers::PeerReport;
 
 impl Consensus {
@@ -21,8 +20,8 @@ impl Consensus {
             self.outbox.send(peer, message.clone());
         }
         if peer == self.get_leader() {
-            // Forwarded requests may have been lost with the old connection.
-            self.view.monitor = LeaderMonitor::default();
+            // Forwarded requests may have been lost with the old connection. Their timeouts keep
+            // running, because a faulty leader can reconnect at will.
             self.pool.reschedule_all();
         }
     }

@@ -1,4 +1,4 @@
-//! Admits requests to the pool, and forwards those that the leader has not proposed in time.
+//! Admits requests to the pool, and forwards those that have not committed in time.
 
 use std::time::Duration;
 
@@ -155,9 +155,13 @@ impl Consensus {
         if !self.is_participating() || self.is_leader() || self.is_behind() {
             return;
         }
+        // At the bound itself no block commits.
+        if self.is_throttled() {
+            self.view.monitor.record_throttling(now.monotonic);
+        }
         let view = self.get_view();
         let fault = self.view.monitor.find_fault(
-            |digest| self.pool.is_waiting(digest, view),
+            |digest| self.pool.get_state(digest, view),
             self.tail.get_tip_timestamp(),
             self.round_trip,
             now.monotonic,
@@ -179,10 +183,10 @@ impl Consensus {
         if now.monotonic < first_commit_at + delay {
             return;
         }
-        let byte_limit = self.view.monitor.get_forward_capacity();
+        let weight_limit = self.view.monitor.get_forward_capacity();
         let mut requests =
             self.pool
-                .take_overdue(self.get_view(), now.monotonic - delay, byte_limit);
+                .take_overdue(self.get_view(), now.monotonic - delay, weight_limit);
         let block_time = self.tail.get_tip_timestamp();
         requests.retain(|request| {
             let is_valid = is_valid_at(request, block_time, self.max_request_lifetime);

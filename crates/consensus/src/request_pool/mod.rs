@@ -24,8 +24,30 @@ const GUARANTEED_BANK_BYTES: usize = 16 << 10;
 const PEER_QUEUE_BYTES: usize = 16 << 20;
 /// A request known only from a peer is dropped after this long.
 const PEER_REQUEST_LIFETIME: Duration = Duration::from_secs(5);
-/// A queue's turn ends with the request that reaches this many bytes.
-const TURN_BYTES: usize = 16 << 10;
+/// A queue's turn ends with the request that reaches this weight.
+const TURN_WEIGHT: usize = 16 << 10;
+/// About the size of a transfer.
+const OPERATION_WEIGHT: usize = 64;
+/// A request that a block names is overdue this much later than one that no block names.
+const PROPOSED_GRACE_PERIOD: Duration = Duration::from_millis(200);
+
+/// Returns the share of a block that `request` takes, in bytes. Blocks are limited in operations too,
+/// and a request of a few bytes can declare thousands of them.
+pub(crate) fn compute_weight(request: &Request) -> usize {
+    let operation_weight = request.get_operation_count() * OPERATION_WEIGHT;
+    request.as_bytes().len().max(operation_weight)
+}
+
+/// How far a request has got in one view.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum RequestState {
+    /// No block of the view names it.
+    Waiting,
+    /// A block of the view names it. A faulty leader may never let that block commit.
+    Proposed,
+    /// It has committed or expired.
+    Removed,
+}
 
 /// Where a request came from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -77,6 +99,7 @@ pub(crate) struct Batch {
     pub(crate) forwarded_count: usize,
     operation_count: usize,
     byte_count: usize,
+    weight: usize,
 }
 
 impl Batch {
@@ -88,6 +111,7 @@ impl Batch {
     fn push(&mut self, request: Request) {
         self.operation_count += request.get_operation_count();
         self.byte_count += request.as_bytes().len();
+        self.weight += compute_weight(&request);
         self.requests.push(request);
     }
 }
@@ -232,10 +256,12 @@ impl RequestPool {
         Some(entry.request.clone())
     }
 
-    /// Returns whether the pool holds the request and no block of `view` names it.
-    pub(crate) fn is_waiting(&self, digest: &Digest, view: View) -> bool {
-        let entry = self.entries.get(digest);
-        entry.is_some_and(|entry| entry.proposed_in != Some(view))
+    pub(crate) fn get_state(&self, digest: &Digest, view: View) -> RequestState {
+        match self.entries.get(digest) {
+            Some(entry) if entry.proposed_in == Some(view) => RequestState::Proposed,
+            Some(_) => RequestState::Waiting,
+            None => RequestState::Removed,
+        }
     }
 
     pub(crate) fn remove(&mut self, digest: &Digest) {
@@ -319,9 +345,9 @@ impl RequestPool {
                 .queues
                 .get_mut(&source)
                 .expect("queues are never removed");
-            let turn_end = batch.byte_count + TURN_BYTES;
+            let turn_end = batch.weight + TURN_WEIGHT;
             while let Some(item) = queue.items.get(queue.handled_count)
-                && batch.byte_count < turn_end
+                && batch.weight < turn_end
             {
                 match self.entries.get_mut(&item.digest) {
                     Some(entry)
@@ -349,13 +375,14 @@ impl RequestPool {
         }
     }
 
-    /// Returns banks' requests that arrived before `arrived_before` and that no block of `view`
-    /// names, one turn per bank, until `byte_limit` is reached. Each is returned once per view.
+    /// Returns banks' requests that arrived before `arrived_before`, or a grace period earlier if a
+    /// block of `view` names them: one turn per bank, until `weight_limit` is reached. Each is
+    /// returned once per view.
     pub(crate) fn take_overdue(
         &mut self,
         view: View,
         arrived_before: Duration,
-        byte_limit: usize,
+        weight_limit: usize,
     ) -> Vec<Request> {
         let mut batch = Batch::default();
         let cursor = Source::Bank(self.overdue_cursor);
@@ -365,13 +392,19 @@ impl RequestPool {
             (Bound::Included(first_bank), Bound::Included(cursor)),
         ] {
             for (_, queue) in self.queues.range_mut(range) {
-                let turn_end = byte_limit.min(batch.byte_count + TURN_BYTES);
+                let turn_end = weight_limit.min(batch.weight + TURN_WEIGHT);
                 while let Some(item) = queue.items.get(queue.handled_count)
                     && item.arrived_at < arrived_before
-                    && batch.byte_count < turn_end
+                    && batch.weight < turn_end
                 {
                     let entry = self.entries.get(&item.digest);
-                    if let Some(entry) = entry.filter(|entry| entry.proposed_in != Some(view)) {
+                    // The item may have outlived its entry, and a peer may have sent a new copy.
+                    if let Some(entry) = entry.filter(|entry| entry.is_from_bank) {
+                        if entry.proposed_in == Some(view)
+                            && item.arrived_at + PROPOSED_GRACE_PERIOD >= arrived_before
+                        {
+                            break;
+                        }
                         self.overdue_cursor = entry.request.get_header().bank_id;
                         batch.push(entry.request.clone());
                     }

@@ -7,6 +7,16 @@ const VIEW: View = View(1);
 const PEER: Source = Source::Peer(ReplicaIndex(2));
 
 fn build_request(bank_id: u32, nonce: u64, operation_count: u16) -> VerifiedRequest {
+    let payload_bytes = 64 * usize::from(operation_count);
+    build_sized_request(bank_id, nonce, operation_count, payload_bytes)
+}
+
+fn build_sized_request(
+    bank_id: u32,
+    nonce: u64,
+    operation_count: u16,
+    payload_bytes: usize,
+) -> VerifiedRequest {
     let key = SigningKey::from_seed([1; 32]);
     let header = RequestHeader {
         bank_id: BankId(bank_id),
@@ -17,7 +27,7 @@ fn build_request(bank_id: u32, nonce: u64, operation_count: u16) -> VerifiedRequ
         expires_at: Timestamp(100),
         operation_count,
     };
-    let payload = vec![0; 64 * usize::from(operation_count)];
+    let payload = vec![0; payload_bytes];
     let request = Request::sign(header, &payload, ClusterId::default(), &key).unwrap();
     VerifiedRequest::verify_batch(vec![request], ClusterId::default())
         .0
@@ -48,6 +58,16 @@ fn serve_forwards_first_and_banks_in_turn() {
     pool.insert(PEER, build_request(3, 0, 1), Duration::ZERO)
         .unwrap();
     assert_eq!(take_bank_ids(&mut pool, VIEW), [3, 1, 2, 1, 1, 1]);
+}
+
+#[test]
+fn end_turn_of_bank_whose_short_requests_declare_many_operations() {
+    let mut pool = RequestPool::new(1 << 20);
+    for nonce in 0..20 {
+        insert_from_bank(&mut pool, &build_sized_request(1, nonce, 4096, 0));
+    }
+    insert_from_bank(&mut pool, &build_request(2, 0, 1));
+    assert_eq!(take_bank_ids(&mut pool, VIEW), [1, 2]);
 }
 
 #[test]

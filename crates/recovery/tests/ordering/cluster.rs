@@ -184,6 +184,16 @@ impl Cluster {
 
     /// Sends a new request of `bank_id` to `receivers`.
     pub fn submit(&mut self, bank_id: u32, receivers: &[usize]) -> Digest {
+        self.submit_operations(bank_id, 1, receivers)
+    }
+
+    /// Like [`Self::submit`], but declares `operation_count` operations for the same 100 bytes.
+    pub fn submit_operations(
+        &mut self,
+        bank_id: u32,
+        operation_count: u16,
+        receivers: &[usize],
+    ) -> Digest {
         let (key, cluster_id) = (build_key(99), self.genesis.compute_cluster_id());
         let header = RequestHeader {
             bank_id: BankId(bank_id),
@@ -192,7 +202,7 @@ impl Cluster {
             route: Route::BROADCAST,
             nonce: self.event_count,
             expires_at: self.get_now().wall.saturating_add(Duration::from_secs(60)),
-            operation_count: 1,
+            operation_count,
         };
         let request = Request::sign(header, &[0; 100], cluster_id, &key).unwrap();
         let (verified, _) = VerifiedRequest::verify_batch(vec![request.clone()], cluster_id);
@@ -258,7 +268,8 @@ impl Cluster {
         }
     }
 
-    fn schedule(&mut self, delay: Duration, receiver: usize, input: OrderingInput) {
+    /// Delivers `input` to `receiver` after `delay`, without the link filter.
+    pub fn schedule(&mut self, delay: Duration, receiver: usize, input: OrderingInput) {
         self.event_count += 1;
         self.events
             .insert((self.time + delay, self.event_count), (receiver, input));

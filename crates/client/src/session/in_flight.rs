@@ -32,6 +32,8 @@ pub(super) struct InFlightBatch<Token> {
     is_disturbed: bool,
     /// Whether a direct request waits for the outcome of an earlier batch's fall-back.
     is_postponed: bool,
+    /// The size of the first request, which the window has counted. A later one lacks the MACs.
+    pub window_bytes: usize,
     pub first_signed_at: Duration,
     signed_at: Duration,
     /// The digests of earlier requests with the same operations, and when each was signed.
@@ -55,6 +57,7 @@ impl<Token> InFlightBatch<Token> {
         now: Duration,
     ) -> Self {
         Self {
+            window_bytes: request.as_bytes().len(),
             request,
             leader,
             is_disturbed: false,

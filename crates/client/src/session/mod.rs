@@ -349,15 +349,14 @@ impl<Token> Session<Token> {
             .for_each(|later| later.record_earlier_completion(has_fallback_won, now));
         let queueing_delay = self.pacer.record_latency(latency, now);
         self.window
-            .record_completion(batch.request.as_bytes().len(), queueing_delay);
+            .record_completion(batch.window_bytes, queueing_delay);
         push_completion(batch.submissions, Ok(reply.payload), actions);
     }
 
     fn expire_batches(&mut self, now: Duration, actions: &mut Vec<Action<Token>>) {
         let timeout = self.timeout;
         for batch in self.in_flight.extract_if(.., |batch| batch.deadline <= now) {
-            self.window
-                .record_completion(batch.request.as_bytes().len(), timeout);
+            self.window.record_completion(batch.window_bytes, timeout);
             let cause = OutcomeUnknown::Timeout {
                 timeout,
                 connected_count: self.router.list_connected().count(),

@@ -486,3 +486,17 @@ fn send_fewer_requests_while_nothing_is_answered() {
     // The interval of an answered session would give over 200.
     assert!(request_count < 35, "request_count={request_count}");
 }
+
+#[test]
+fn release_whole_window_after_direct_request_falls_back() {
+    let (mut harness, _) = start_direct_request();
+    harness.apply_input(Input::Disconnected(ReplicaIndex(1)));
+    let fallback = harness.take_requests().remove(0);
+    harness.send_replies(&[2, 4, 5], &fallback, b"ok");
+    assert!(
+        harness
+            .session
+            .window
+            .has_room_for(2 * window::MAX_WINDOW_BYTES)
+    );
+}

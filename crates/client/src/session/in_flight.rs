@@ -147,6 +147,16 @@ impl<Token> InFlightBatch<Token> {
         }
     }
 
+    /// Returns whether the refusals so far cannot all come from faulty followers.
+    pub(super) fn is_refusal_credible(&self, fault_limit: usize) -> bool {
+        self.refusing_replicas.len()
+            > if self.leader.is_some() {
+                0
+            } else {
+                fault_limit
+            }
+    }
+
     /// Returns when the refusing replicas get the request again; `Duration::MAX` if there is none.
     pub(super) fn get_resend_time(&self) -> Duration {
         self.resend_at

@@ -240,7 +240,9 @@ impl<Token> Session<Token> {
                 {
                     batch.record_refusal(replica, reason, now.monotonic);
                     if reason == RefusalReason::Busy {
-                        self.window.record_busy_refusal();
+                        if batch.is_refusal_credible(self.cluster.replica_count / 3) {
+                            self.window.record_busy_refusal();
+                        }
                     } else if batch.leader == Some(replica) {
                         self.router.forget_route();
                     }

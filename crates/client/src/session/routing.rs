@@ -16,6 +16,8 @@ const PROBE_REQUEST_COUNT: u32 = 64;
 const PROBE_INTERVAL: Duration = Duration::from_secs(3);
 /// A direct request is broadcast after this long plus twice the latency of a broadcast.
 const DIRECT_TIMEOUT: Duration = Duration::from_millis(100);
+/// Followers cannot see a direct request, so this bounds how long a leader can drop it unnoticed.
+const MAX_DIRECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// Two timeouts within this time suspend direct requests for half of it.
 const FAILURE_WINDOW: Duration = Duration::from_secs(6);
 
@@ -104,7 +106,7 @@ impl Router {
     }
 
     pub(super) fn get_direct_timeout(&self) -> Duration {
-        DIRECT_TIMEOUT + 2 * self.broadcast_latency
+        (DIRECT_TIMEOUT + 2 * self.broadcast_latency).min(MAX_DIRECT_TIMEOUT)
     }
 
     /// Returns the leader and the route for a direct request, or `None` for a broadcast.

@@ -430,7 +430,11 @@ fn suspend_direct_requests_after_two_timeouts() {
 
 #[test]
 fn shrink_window_when_replicas_are_busy() {
-    for (reason, expected_count) in [(RefusalReason::Busy, 0), (RefusalReason::NotReady, 2)] {
+    for (reason, refusal_count, expected_count) in [
+        (RefusalReason::Busy, 3, 0),
+        (RefusalReason::Busy, 2, 2),
+        (RefusalReason::NotReady, 3, 2),
+    ] {
         let mut harness = Harness::connect_session(Limits::default());
         for token in 0..20 {
             harness
@@ -441,13 +445,15 @@ fn shrink_window_when_replicas_are_busy() {
         harness.advance_time(Duration::ZERO);
         let requests = harness.take_requests();
         let request_digest = requests[4].get_digest();
-        harness.apply_input(Input::Message(
-            ReplicaIndex(1),
-            BankMessage::Refusal {
-                request_digest,
-                reason,
-            },
-        ));
+        for index in 0..refusal_count {
+            harness.apply_input(Input::Message(
+                ReplicaIndex(index),
+                BankMessage::Refusal {
+                    request_digest,
+                    reason,
+                },
+            ));
+        }
         harness.send_replies(&[0, 1, 2], &requests[0], b"ok");
         assert_eq!(harness.take_requests().len(), expected_count, "{reason:?}");
     }

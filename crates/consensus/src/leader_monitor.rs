@@ -20,6 +20,8 @@ const CENSORSHIP_TIMEOUT: Duration = Duration::from_millis(800);
 /// It must commit within this time plus three round trips, however full the blocks are: a leader can
 /// fill blocks itself, and can name a request in a block that never commits.
 const COMMIT_TIMEOUT: Duration = Duration::from_millis(1600);
+/// The block time since the stable checkpoint from which a throttled leader is not to blame.
+const OVERDUE_CHECKPOINT_AGE: Duration = Duration::from_secs(1);
 /// A forward is slow if it takes this much longer than two round trips.
 const SLOW_MARGIN: Duration = Duration::from_millis(100);
 /// A leader is slow if most forwards in a period of this length are.
@@ -41,6 +43,8 @@ struct Forward {
     weight: usize,
     expires_at: Timestamp,
     sent_at: Duration,
+    /// [`LeaderMonitor::committed_bytes`] at that time.
+    committed_bytes: usize,
 }
 
 #[derive(Debug)]
@@ -61,6 +65,9 @@ pub(crate) struct LeaderMonitor {
     last_spare_room_at: Duration,
     /// When checkpoints last lagged so far that the leader could order no request.
     last_throttled_at: Duration,
+    /// When that was last so with a checkpoint overdue.
+    last_stalled_at: Duration,
+    committed_bytes: usize,
     slow_period: Option<SlowPeriod>,
 }
 
@@ -81,25 +88,33 @@ impl LeaderMonitor {
             weight,
             expires_at: request.get_header().expires_at,
             sent_at: now,
+            committed_bytes: self.committed_bytes,
         });
     }
 
-    pub(crate) fn record_commit(&mut self, has_spare_room: bool, now: Duration) {
+    pub(crate) fn record_commit(&mut self, has_spare_room: bool, byte_count: usize, now: Duration) {
+        self.committed_bytes += byte_count;
         if has_spare_room {
             self.last_spare_room_at = now;
         }
     }
 
-    /// Restarts the censorship timeout of every forward.
-    pub(crate) fn record_throttling(&mut self, now: Duration) {
+    /// Restarts the censorship timeout of every forward. A leader can throttle itself with large
+    /// blocks, so the commit timeout restarts only if the stable checkpoint is also old.
+    pub(crate) fn record_throttling(&mut self, checkpoint_age: Duration, now: Duration) {
         self.last_throttled_at = now;
+        if checkpoint_age >= OVERDUE_CHECKPOINT_AGE {
+            self.last_stalled_at = now;
+        }
     }
 
     /// Retires the forwards that have committed, and returns the leader's fault, if any.
+    /// An honest leader commits at most `pipeline_bytes` ahead of a forward.
     pub(crate) fn find_fault(
         &mut self,
         get_state: impl Fn(&Digest) -> RequestState,
         block_time: Timestamp,
+        pipeline_bytes: usize,
         round_trip: Duration,
         now: Duration,
     ) -> Option<LeaderFault> {
@@ -125,7 +140,9 @@ impl LeaderMonitor {
             self.proposed_count -= 1;
             self.forwarded_weight -= forward.weight;
         }
-        if self.is_censoring(round_trip, now) {
+        if self.is_forward_omitted(round_trip)
+            || self.is_commit_overdue(pipeline_bytes, round_trip, now)
+        {
             return Some(LeaderFault::Censoring);
         }
         let period = self
@@ -153,13 +170,29 @@ impl LeaderMonitor {
         }
     }
 
-    fn is_censoring(&self, round_trip: Duration, now: Duration) -> bool {
-        let get_start_time = |index: usize| {
-            let forward = self.forwards.get(index)?;
-            Some(forward.sent_at.max(self.last_throttled_at))
-        };
-        let is_omitted = get_start_time(self.proposed_count)
-            .is_some_and(|at| self.last_spare_room_at > at + CENSORSHIP_TIMEOUT + 2 * round_trip);
-        is_omitted || get_start_time(0).is_some_and(|at| now > at + COMMIT_TIMEOUT + 3 * round_trip)
+    fn is_forward_omitted(&self, round_trip: Duration) -> bool {
+        self.forwards
+            .get(self.proposed_count)
+            .is_some_and(|forward| {
+                let waiting_since = forward.sent_at.max(self.last_throttled_at);
+                self.last_spare_room_at > waiting_since + CENSORSHIP_TIMEOUT + 2 * round_trip
+            })
+    }
+
+    fn is_commit_overdue(
+        &self,
+        pipeline_bytes: usize,
+        round_trip: Duration,
+        now: Duration,
+    ) -> bool {
+        self.forwards.front().is_some_and(|forward| {
+            // A leader that has ordered that much was not stalled.
+            let waiting_since = if self.committed_bytes - forward.committed_bytes > pipeline_bytes {
+                forward.sent_at
+            } else {
+                forward.sent_at.max(self.last_stalled_at)
+            };
+            now > waiting_since + COMMIT_TIMEOUT + 3 * round_trip
+        })
     }
 }

@@ -10,12 +10,15 @@ use crate::FullBlock;
 const GENERATION_REQUEST_COUNT: usize = 900_000;
 const GENERATION_DURATION: Duration = Duration::from_secs(5);
 
-/// Two generations of digest prefixes. Forgetting a request, or a collision, is harmless: execution
-/// is idempotent, and a bank without replies signs a new request.
+/// Long enough that a bank cannot find a collision, with which a leader would ignore a forwarded
+/// request and be suspected for it.
+type Prefix = [u8; 16];
+
+/// Two generations of digest prefixes. Forgetting a request is harmless: execution is idempotent.
 #[derive(Debug, Default)]
 pub(crate) struct RecentRequests {
-    current: HashMap<u64, Timestamp>,
-    previous: HashMap<u64, Timestamp>,
+    current: HashMap<Prefix, Timestamp>,
+    previous: HashMap<Prefix, Timestamp>,
     generation_start: Timestamp,
 }
 
@@ -42,6 +45,32 @@ impl RecentRequests {
     }
 }
 
-fn get_prefix(digest: &Digest) -> u64 {
-    u64::from_le_bytes(digest.0.as_chunks().0[0])
+fn get_prefix(digest: &Digest) -> Prefix {
+    digest.0.as_chunks().0[0]
+}
+
+#[cfg(test)]
+mod tests {
+    use heronfield_protocol::{Block, BlockHeader, Height, View};
+
+    use super::*;
+
+    #[test]
+    fn distinguish_digests_with_equal_first_64_bits() {
+        let (committed, mut other) = (Digest([1; 32]), Digest([1; 32]));
+        other.0[8] = 2;
+        let block = Block::new(BlockHeader {
+            epoch: 0,
+            view: View(1),
+            height: Height(1),
+            parent_digest: Digest::default(),
+            timestamp: Timestamp(7),
+            request_digests: vec![committed],
+        });
+        let mut recent = RecentRequests::default();
+        let requests = [].into();
+        recent.insert_block(&FullBlock { block, requests });
+        assert_eq!(recent.get_commit_time(&committed), Some(Timestamp(7)));
+        assert_eq!(recent.get_commit_time(&other), None);
+    }
 }

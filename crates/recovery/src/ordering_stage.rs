@@ -280,14 +280,7 @@ impl OrderingStage {
 
     /// Restarts the handshake if `message` holds a signature that the voting record has forgotten.
     fn detect_loss(&mut self, sender: ReplicaIndex, message: &PeerMessage, now: Now) {
-        let mut statements = message.list_statements();
-        statements.retain(|statement| statement.get_signer() == self.index);
-        // An honest message holds fewer, and each may cost a verification.
-        statements.truncate(8);
-        if statements
-            .iter()
-            .any(|statement| self.consensus.detect_loss(statement))
-        {
+        if self.consensus.detect_loss(sender, message, now) {
             tracing::warn!(peer = %sender, "a peer holds a signature that the voting record lacks");
             // The fence must cover this process's own signatures, so earlier answers do not count.
             let nonce = self.handshake.get_nonce().wrapping_add(1);

@@ -130,13 +130,17 @@ impl Signer {
         self.has_unsaved_changes = true;
     }
 
+    /// Returns whether `statement` names this replica and the record does not cover it. It is then
+    /// either forgotten or forged.
+    pub fn is_unrecorded(&self, statement: &SignedStatement) -> bool {
+        statement.get_signer() == self.identity.index && self.record.contradicts(statement)
+    }
+
     /// Checks a statement that a peer holds. If this key signed it and the record does not cover
     /// it, marks the record as lost, requires a new handshake and returns `true`.
     pub fn detect_loss(&mut self, statement: &SignedStatement) -> bool {
         let claim = || statement.get_claim(&self.identity.committee);
-        let is_loss = statement.get_signer() == self.identity.index
-            && self.record.contradicts(statement)
-            && claim().is_some_and(|claim| claim.verify());
+        let is_loss = self.is_unrecorded(statement) && claim().is_some_and(|claim| claim.verify());
         if is_loss {
             self.record.coverage = Coverage::Lost;
             self.start_fence = None;

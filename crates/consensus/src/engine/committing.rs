@@ -75,9 +75,21 @@ impl Consensus {
             > self.config.window_block_count
     }
 
-    /// Returns whether the leader is near the run-ahead bound, and so may order no request.
-    pub(super) fn is_throttled(&self) -> bool {
-        self.compute_run_ahead(&self.get_tip_position()) > self.config.run_ahead_bytes / 2
+    /// Returns whether the leader is near the run-ahead bound, and if so tells the monitor.
+    pub(super) fn detect_throttling(&mut self, now: Now) -> bool {
+        let tip = self.get_tip_position();
+        let is_throttled = self.compute_run_ahead(&tip) > self.config.run_ahead_bytes / 2;
+        if is_throttled {
+            let checkpoint_age = self
+                .get_stable_checkpoint()
+                .map_or(Duration::MAX, |stable| {
+                    tip.timestamp.duration_since(stable.timestamp)
+                });
+            self.view
+                .monitor
+                .record_throttling(checkpoint_age, now.monotonic);
+        }
+        is_throttled
     }
 
     /// Commits on q matching votes without verifying a signature: the connections prove who sent
@@ -157,14 +169,12 @@ impl Consensus {
         }
         self.recent_requests.insert_block(&full);
         self.committed_operation_count += full.count_operations() as u64;
-        let is_throttled = self.is_throttled();
-        if is_throttled {
-            self.view.monitor.record_throttling(now.monotonic);
-        }
+        let could_order_more = !self.detect_throttling(now) && has_spare_room(&full);
+        let byte_count = full.get_memory_bytes();
         self.view
             .monitor
-            .record_commit(!is_throttled && has_spare_room(&full), now.monotonic);
-        self.view.committed_bytes += full.get_memory_bytes();
+            .record_commit(could_order_more, byte_count, now.monotonic);
+        self.view.committed_bytes += byte_count;
         self.tail.push(full, is_logged);
         Some(())
     }

@@ -3,13 +3,12 @@
 use std::time::Duration;
 
 use heronfield_protocol::block::MAX_BLOCK_BYTES;
-use heronfield_protocol::{
-    Block, Digest, Now, PeerMessage, ReplicaIndex, Request, VerifiedRequest,
-};
+use heronfield_protocol::{Block, Digest, Now, PeerMessage, ReplicaIndex, Request};
 
 use super::Consensus;
 use crate::block_tree::{BlockKey, get_key, get_parent_key};
 use crate::fetcher::{Fetch, HeaderPurpose};
+use crate::verification::verify_until_invalid;
 
 /// A voting replica waits this long plus half a round trip for the bank's own copy of a body.
 const BODY_GRACE_PERIOD: Duration = Duration::from_millis(8);
@@ -159,17 +158,14 @@ impl Consensus {
             return;
         };
         // The certificate of a block stands in for the signatures of its requests.
-        if !self.tree.is_decided(&key) && self.tree.get(&key).is_none_or(|node| !node.is_certified)
+        if !self.tree.is_decided(&key)
+            && let Some(node) = self.tree.get(&key).filter(|node| !node.is_certified)
         {
             if !fetch.was_sent_to(sender) {
                 return;
             }
-            let (valid, _) =
-                VerifiedRequest::verify_batch(requests, self.committee.get_cluster_id());
-            requests = valid
-                .into_iter()
-                .map(VerifiedRequest::into_request)
-                .collect();
+            requests.truncate(node.block.request_digests.len());
+            requests = verify_until_invalid(&requests, self.committee.get_cluster_id());
         }
         fetch.record_answer(sender, now.monotonic);
         let Some(node) = self.tree.get_mut(&key) else {

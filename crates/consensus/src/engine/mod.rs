@@ -22,8 +22,8 @@ use heronfield_protocol::bank_message::AddressedMessage;
 use heronfield_protocol::statement::Equivocation;
 use heronfield_protocol::{
     BlockRef, Certificate, Checkpoint, Commit, Committee, Digest, Evidence, Genesis, Height, Now,
-    PeerMessage, Prepare, ReplicaIndex, ReplicaStatus, Signed, SignedStatement, SigningKey, Slot,
-    StableCertificate, Suspect, Timeout, TimeoutCertificate, View,
+    PeerMessage, Prepare, ReplicaIndex, ReplicaStatus, Signed, SigningKey, Slot, StableCertificate,
+    Suspect, Timeout, TimeoutCertificate, View,
 };
 use heronfield_safety::{Signer, Verified, VotingRecord};
 
@@ -258,11 +258,18 @@ impl Consensus {
         self.signer.complete_handshake(fence);
     }
 
-    /// See [`Signer::detect_loss`].
-    pub fn detect_loss(&mut self, statement: &SignedStatement) -> bool {
-        let is_loss = self.signer.detect_loss(statement);
+    /// Applies [`Signer::detect_loss`] to `message`, and mutes `sender` if it shows a forgery.
+    pub fn detect_loss(&mut self, sender: ReplicaIndex, message: &PeerMessage, now: Now) -> bool {
+        let mut statements = message.list_statements().into_iter();
+        let Some(statement) = statements.find(|statement| self.signer.is_unrecorded(statement))
+        else {
+            return false;
+        };
+        let is_loss = self.signer.detect_loss(&statement);
         if is_loss {
             self.last_sent.clear();
+        } else {
+            self.mute_peer(sender, now);
         }
         is_loss
     }

@@ -13,13 +13,12 @@ use crate::config::POOL_SCAN_INTERVAL;
 use crate::leader_monitor::{LeaderFault, LeaderMonitor};
 use crate::request_pool::Source;
 use crate::validation::is_valid_at;
+use crate::verification::VERIFICATION_BATCH_SIZE;
 use crate::{VerificationJob, VerificationResult};
 
 /// A leader orders a forwarded request again if it committed longer ago than this: the follower may
 /// have missed that block through a state transfer, and would otherwise suspect censorship.
 const REORDER_AGE: Duration = Duration::from_secs(1);
-/// Larger batches gain little per signature, and smaller ones spread over the threads.
-const VERIFICATION_BATCH_SIZE: usize = 128;
 const MAX_UNVERIFIED_BYTES: usize = 8 << 20;
 
 impl Consensus {
@@ -155,14 +154,13 @@ impl Consensus {
         if !self.is_participating() || self.is_leader() || self.is_behind() {
             return;
         }
-        // At the bound itself no block commits.
-        if self.is_throttled() {
-            self.view.monitor.record_throttling(now.monotonic);
-        }
+        // At the run-ahead bound itself no block commits.
+        self.detect_throttling(now);
         let view = self.get_view();
         let fault = self.view.monitor.find_fault(
             |digest| self.pool.get_state(digest, view),
             self.tail.get_tip_timestamp(),
+            self.config.in_flight_bytes,
             self.round_trip,
             now.monotonic,
         );

@@ -71,8 +71,15 @@ fn replace_leader_that_names_request_in_block_that_never_commits() {
 #[test]
 fn replace_leader_that_commits_few_but_full_blocks() {
     assert_censored_request_commits(|cluster, _, _| {
-        cluster.submit_operations(2, 4096, &ALL);
-        cluster.submit_operations(2, 4096, &ALL);
+        cluster.submit_sized(2, 4096, 100, &ALL);
+        cluster.submit_sized(2, 4096, 100, &ALL);
+    });
+}
+
+#[test]
+fn replace_leader_that_keeps_itself_near_run_ahead_bound() {
+    assert_censored_request_commits(|cluster, _, _| {
+        cluster.submit_sized(2, 1, 450 << 10, &ALL);
     });
 }
 
@@ -92,7 +99,7 @@ fn keep_leader_when_withheld_requests_declare_many_operations() {
     let view = cluster.get_view();
     for follower in list_all_except(cluster.get_leader()) {
         for _ in 0..300 {
-            cluster.submit_operations(2, 4096, &[follower]);
+            cluster.submit_sized(2, 4096, 100, &[follower]);
         }
     }
     let latencies = cluster.run_load(2 * SECOND, &ALL);

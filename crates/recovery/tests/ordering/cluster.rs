@@ -184,14 +184,15 @@ impl Cluster {
 
     /// Sends a new request of `bank_id` to `receivers`.
     pub fn submit(&mut self, bank_id: u32, receivers: &[usize]) -> Digest {
-        self.submit_operations(bank_id, 1, receivers)
+        self.submit_sized(bank_id, 1, 100, receivers)
     }
 
-    /// Like [`Self::submit`], but declares `operation_count` operations for the same 100 bytes.
-    pub fn submit_operations(
+    /// Like [`Self::submit`], with a payload of `payload_bytes` that declares `operation_count`.
+    pub fn submit_sized(
         &mut self,
         bank_id: u32,
         operation_count: u16,
+        payload_bytes: usize,
         receivers: &[usize],
     ) -> Digest {
         let (key, cluster_id) = (build_key(99), self.genesis.compute_cluster_id());
@@ -204,7 +205,7 @@ impl Cluster {
             expires_at: self.get_now().wall.saturating_add(Duration::from_secs(60)),
             operation_count,
         };
-        let request = Request::sign(header, &[0; 100], cluster_id, &key).unwrap();
+        let request = Request::sign(header, &vec![0; payload_bytes], cluster_id, &key).unwrap();
         let (verified, _) = VerifiedRequest::verify_batch(vec![request.clone()], cluster_id);
         for &receiver in receivers {
             self.schedule(

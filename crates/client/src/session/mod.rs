@@ -11,6 +11,7 @@
 //! direct; a direct one that fails in any way is signed again and broadcast. Signing again is safe because writes are deduplicated by id and reads have no effect.
 
 mod in_flight;
+mod interface;
 mod pacer;
 mod queue;
 mod reply_quorum;
@@ -24,21 +25,21 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use heronfield_protocol::authenticator::{SessionCredential, SessionKey};
-use heronfield_protocol::outcome::decode_outcomes;
 use heronfield_protocol::{
-    BankId, BankMessage, ClusterId, Compact, Genesis, Now, Outcome, PublicKey, RefusalReason,
-    ReplicaIndex, Reply, Request, RequestHeader, Route, SessionId, SigningKey,
+    BankId, BankMessage, Compact, Now, PublicKey, RefusalReason, ReplicaIndex, Reply, Request,
+    RequestHeader, Route, SessionId, SigningKey,
 };
 use parking_lot::Mutex;
 
 use self::in_flight::{InFlightBatch, RetryTimeouts};
+pub use self::interface::{Action, ClusterParameters, Completion, Input, Limits};
 use self::pacer::Pacer;
 use self::queue::Batch;
 pub(crate) use self::queue::BatchQueue;
 use self::routing::Router;
 pub(crate) use self::window::MAX_WINDOW_BYTES;
 use self::window::Window;
-use crate::{CallResult, ClientError, NotSent, OutcomeUnknown};
+use crate::{ClientError, NotSent, OutcomeUnknown};
 
 const MAX_IN_FLIGHT_BATCHES: usize = 128;
 /// The time without progress after which a batch is signed again, while latency is low.
@@ -46,103 +47,6 @@ const MIN_RETRY_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_RETRY_TIMEOUT: Duration = Duration::from_secs(8);
 /// The time from signing a request to its `expires_at`, unless the genesis file allows less.
 pub const REQUEST_LIFETIME: Duration = Duration::from_secs(30);
-
-/// The limits that a caller may choose.
-#[derive(Clone, Copy, Debug)]
-pub struct Limits {
-    /// The time from a submission until it completes with an error.
-    pub timeout: Duration,
-    /// Submissions are refused while this many bytes of operations wait to be sent.
-    pub max_queued_bytes: usize,
-}
-
-impl Default for Limits {
-    fn default() -> Self {
-        Self {
-            timeout: Duration::from_secs(10),
-            max_queued_bytes: 32 << 20,
-        }
-    }
-}
-
-/// What a session needs to know about the cluster.
-#[derive(Clone, Copy, Debug)]
-pub struct ClusterParameters {
-    /// The digest of the genesis file.
-    pub cluster_id: ClusterId,
-    /// n = 3f+1.
-    pub replica_count: usize,
-    /// How far `expires_at` may be ahead of a block.
-    pub max_request_lifetime: Duration,
-}
-
-impl From<&Genesis> for ClusterParameters {
-    fn from(genesis: &Genesis) -> Self {
-        Self {
-            cluster_id: genesis.compute_cluster_id(),
-            replica_count: genesis.replicas.len(),
-            max_request_lifetime: genesis.parameters.get_max_request_lifetime(),
-        }
-    }
-}
-
-/// An event for [`Session::handle`].
-#[derive(Clone, Debug)]
-pub enum Input {
-    /// The connection to a replica opened. It gets every broadcast request in flight.
-    Connected(ReplicaIndex),
-    /// The connection to a replica closed.
-    Disconnected(ReplicaIndex),
-    /// A replica sent a message.
-    Message(ReplicaIndex, BankMessage),
-    /// The time of [`Session::get_next_deadline`] has come.
-    Tick,
-}
-
-/// What the driver of a [`Session`] must do.
-#[derive(Debug)]
-pub enum Action<Token> {
-    /// Send a request to a connected replica. It may be dropped if that replica's queue is full.
-    Send(ReplicaIndex, Request),
-    /// Report the end of a batch to its callers.
-    Complete(Completion<Token>),
-}
-
-/// The end of one batch.
-#[derive(Debug)]
-pub struct Completion<Token> {
-    /// The token and the operation count of each submission, in the order of the operations.
-    pub submissions: Vec<(Token, usize)>,
-    /// The payload that f+1 replicas sent.
-    pub result: Result<Bytes, ClientError>,
-}
-
-impl<Token> Completion<Token> {
-    /// Calls `deliver` for each submission, with one result per operation.
-    pub fn deliver_results(self, mut deliver: impl FnMut(Token, &[CallResult])) {
-        let operation_count = self.submissions.iter().map(|(_, count)| count).sum();
-        let outcomes = self.result.and_then(|payload| {
-            decode_outcomes(&payload, operation_count)
-                .or(Err(OutcomeUnknown::MalformedReply.into()))
-        });
-        let results: Vec<_> = match outcomes {
-            Ok(outcomes) => outcomes.into_iter().map(require_determinate).collect(),
-            Err(error) => vec![Err(error); operation_count],
-        };
-        let mut remaining = &results[..];
-        for (token, count) in self.submissions {
-            deliver(token, &remaining[..count]);
-            remaining = &remaining[count..];
-        }
-    }
-}
-
-fn require_determinate(outcome: Outcome) -> CallResult {
-    if outcome.result.is_indeterminate() {
-        return Err(OutcomeUnknown::Indeterminate(outcome.result).into());
-    }
-    Ok(outcome)
-}
 
 /// One client of one bank. `Token` identifies a submission to its caller.
 pub struct Session<Token> {

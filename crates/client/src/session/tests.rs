@@ -1,5 +1,7 @@
 use heronfield_protocol::request::{MAX_REQUEST_BYTES, MAX_REQUEST_OPERATIONS};
-use heronfield_protocol::{RefusalReason, ResultCode, Timestamp, VerifiedRequest, View};
+use heronfield_protocol::{
+    ClusterId, Outcome, RefusalReason, ResultCode, Timestamp, VerifiedRequest, View,
+};
 
 use super::*;
 

@@ -1,0 +1,108 @@
+//! The settings, inputs and outputs of a [`Session`].
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use heronfield_protocol::outcome::decode_outcomes;
+use heronfield_protocol::{BankMessage, ClusterId, Genesis, Outcome, ReplicaIndex, Request};
+
+#[cfg(doc)]
+use super::Session;
+use crate::{CallResult, ClientError, OutcomeUnknown};
+
+/// The limits that a caller may choose.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// The time from a submission until it completes with an error.
+    pub timeout: Duration,
+    /// Submissions are refused while this many bytes of operations wait to be sent.
+    pub max_queued_bytes: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            timeout: Duration::from_secs(10),
+            max_queued_bytes: 32 << 20,
+        }
+    }
+}
+
+/// What a session needs to know about the cluster.
+#[derive(Clone, Copy, Debug)]
+pub struct ClusterParameters {
+    /// The digest of the genesis file.
+    pub cluster_id: ClusterId,
+    /// n = 3f+1.
+    pub replica_count: usize,
+    /// How far `expires_at` may be ahead of a block.
+    pub max_request_lifetime: Duration,
+}
+
+impl From<&Genesis> for ClusterParameters {
+    fn from(genesis: &Genesis) -> Self {
+        Self {
+            cluster_id: genesis.compute_cluster_id(),
+            replica_count: genesis.replicas.len(),
+            max_request_lifetime: genesis.parameters.get_max_request_lifetime(),
+        }
+    }
+}
+
+/// An event for [`Session::handle`].
+#[derive(Clone, Debug)]
+pub enum Input {
+    /// The connection to a replica opened. It gets every broadcast request in flight.
+    Connected(ReplicaIndex),
+    /// The connection to a replica closed.
+    Disconnected(ReplicaIndex),
+    /// A replica sent a message.
+    Message(ReplicaIndex, BankMessage),
+    /// The time of [`Session::get_next_deadline`] has come.
+    Tick,
+}
+
+/// What the driver of a [`Session`] must do.
+#[derive(Debug)]
+pub enum Action<Token> {
+    /// Send a request to a connected replica. It may be dropped if that replica's queue is full.
+    Send(ReplicaIndex, Request),
+    /// Report the end of a batch to its callers.
+    Complete(Completion<Token>),
+}
+
+/// The end of one batch.
+#[derive(Debug)]
+pub struct Completion<Token> {
+    /// The token and the operation count of each submission, in the order of the operations.
+    pub submissions: Vec<(Token, usize)>,
+    /// The payload that f+1 replicas sent.
+    pub result: Result<Bytes, ClientError>,
+}
+
+impl<Token> Completion<Token> {
+    /// Calls `deliver` for each submission, with one result per operation.
+    pub fn deliver_results(self, mut deliver: impl FnMut(Token, &[CallResult])) {
+        let operation_count = self.submissions.iter().map(|(_, count)| count).sum();
+        let outcomes = self.result.and_then(|payload| {
+            decode_outcomes(&payload, operation_count)
+                .or(Err(OutcomeUnknown::MalformedReply.into()))
+        });
+        let results: Vec<_> = match outcomes {
+            Ok(outcomes) => outcomes.into_iter().map(require_determinate).collect(),
+            Err(error) => vec![Err(error); operation_count],
+        };
+        let mut remaining = &results[..];
+        for (token, count) in self.submissions {
+            deliver(token, &remaining[..count]);
+            remaining = &remaining[count..];
+        }
+    }
+}
+
+fn require_determinate(outcome: Outcome) -> CallResult {
+    if outcome.result.is_indeterminate() {
+        return Err(OutcomeUnknown::Indeterminate(outcome.result).into());
+    }
+    Ok(outcome)
+}

@@ -1,0 +1,83 @@
+# Files, ISO 20022 and the HTTP gateway
+
+## Never paying twice without keeping state
+
+A progress file beside the input would make `submit` resumable, but it is lost with the machine and
+wrong after an edit. Instead the id and `created_at` of every write are functions of the input, and
+the ledger's duplicate check does the rest. That decided several smaller things:
+
+- A time without an offset is UTC, never local time. Two machines must derive the same `created_at`.
+- An id in scientific notation or with an invisible character is refused, and so is invalid UTF-8.
+  Each would hash to a new id in a file that looks unchanged.
+- Two rows with one id are refused even if they are identical: only one would be paid.
+- A pacs.028 that finds nothing is `PDNG`, not `RJCT`. The gateway does not know which requests
+  another gateway still has in flight.
+
+The price is that a second run reads every duplicate from the history, within the bank's read budget:
+22 to 28 s for a million rows, during which the bank's other writes can be throttled too.
+
+## One request at a time
+
+Concurrent requests may be reordered, and a rejection is final, so a row that spends what an earlier
+row received could fail for good. `execute_in_order` therefore keeps one request of up to 4,096
+operations in flight. A million rows cost 245 commit latencies; pipelining was not built. The first
+version retried throttled rows apart from their successors, which could break the order in exactly the
+resumed run. It now resends from the first throttled row.
+
+## Which account an ISO 20022 payment settles on
+
+`DbtrAcct` and `CdtrAcct` hold customers' account numbers. Reading their digits as ledger accounts
+would sooner or later pay a stranger, and a bank cannot check who owns another's account. So banks
+resolve through the genesis file to settlement accounts, and a ledger account needs an explicit scheme
+name. Banks admitted later can be paid only that way; a directory in the ledger would fix that.
+
+Input is streamed with quick-xml and matched by local name. The typed crates each lack a needed
+message or hold amounts as floats, and a tree would cost many times the file's size. Of 14 public
+samples, 13 parse and one names the currency `USDDSO`. One of the 13 has a total of twice its only
+transaction; it is listed by `--dry-run` with a warning and refused by a real run.
+
+## CSV
+
+`csv::Reader` does not count empty lines and accepts an unclosed quote, which turns the rest of a file
+into one reference. The reader drives `csv_core` instead. Of 113 generated variants of three fixtures
+(separators, encodings, title rows, number and date formats), none was misread. The refusals name
+their cell. One refused form is ordinary, scientific notation, and stays refused because a spreadsheet
+drops digits when it writes it.
+
+## Measurements
+
+Release build, seven replicas on loopback, 4 banks and 4,000 accounts, on a 32-core Xeon that other
+builds and clusters kept at a load average of 45 to 150. No run had a quiet machine.
+
+| Case | Time |
+|---|---|
+| `submit`, one row | 0.12 to 0.18 s |
+| `submit --dry-run`, a million rows (114 MB) | 2.2 to 2.4 s, 375 MB of memory |
+| `submit`, a million rows | 4.5, 10.1 and 12.7 s |
+| `submit`, pacs.008 with 100,000 transactions (66 MB) | 3.0 to 3.2 s, 2 s of it parsing |
+| One HTTP batch of 10,000 | 80 to 95 ms |
+| First page of a statement with both balances; a later page | 47 to 271 ms; 13 to 14 ms |
+| CSV statement of 742,000 entries; camt.053 of 31,000 | 5.6 s; 0.54 s |
+
+The parsing profiles are flat: `csv_core` has 20% and nothing else more than 9%; in XML no function
+has more than 15%.
+
+For the added latency, two copies of `examples/load.rs` run at once at 20,000 single transfers/s for
+6 s, one bank through the SDK and one through the gateway over 2,048 HTTP/1.1 connections. Both see
+the same stalls of the cluster. The added latency follows the idle CPU:
+
+| Idle CPU | Runs | Added at p50 | Added at p99 |
+|---|---|---|---|
+| 29 to 35% | 2 | 0.1 to 0.2 ms | 0.7 and 1.9 ms |
+| 12 to 26% | 4 | 0.3 to 2.0 ms | 2.8 to 4.9 ms |
+| 0 to 3% | 8 | 2.7 to 12 ms | 5.6 to 41 ms |
+
+No transfer failed in these runs. The gateway used 44 to 70 µs of CPU per transfer, so about one core.
+At 50,000/s on the saturated machine it fell behind. One HTTP/2 connection was worse than the pool
+(18 to 113 ms added at p99 when saturated), probably because one task handles all of its frames.
+
+The first runs collapsed to seconds of latency. The listen backlog of 128 was the first suspect and is
+now 4,096, but the collapse came back, so that gain is unproven. Fewer worker threads did not help,
+and neither did replacing the generator's unbounded connections with a pool. The cause was the set-up:
+the kernel's autogroup scheduler gave the replicas, the gateway and the generators one share of the
+oversubscribed machine between them. With a session each (`setsid`), the collapse was gone.

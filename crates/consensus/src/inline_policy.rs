@@ -8,9 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hashbrown::HashMap;
-use heronfield_protocol::{BankId, ReplicaIndex, Request};
-
-use crate::token_bucket::TokenBucket;
+use heronfield_protocol::{BankId, ReplicaIndex, Request, TokenBucket};
 
 const INLINE_DURATION: Duration = Duration::from_secs(2);
 /// Fetches are frequent beyond 16 a second.

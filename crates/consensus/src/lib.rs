@@ -17,7 +17,6 @@ mod peers;
 mod recent_requests;
 mod request_pool;
 mod session_keys;
-mod token_bucket;
 mod validation;
 mod verification;
 mod vote_log;

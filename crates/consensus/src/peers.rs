@@ -3,9 +3,7 @@
 use std::time::Duration;
 
 use heronfield_protocol::status::PeerStatus;
-use heronfield_protocol::{Committee, Height, ReplicaIndex};
-
-use crate::token_bucket::TokenBucket;
+use heronfield_protocol::{Committee, Height, ReplicaIndex, TokenBucket};
 
 /// A peer that sends nothing for this long is treated as down.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(600);

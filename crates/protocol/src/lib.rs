@@ -33,6 +33,7 @@ pub mod state_summary;
 pub mod statement;
 pub mod status;
 pub mod time;
+pub mod token_bucket;
 pub mod view_change;
 
 pub use activity::{ActivityQuery, HistoryRange, Page};
@@ -65,4 +66,5 @@ pub use statement::{
 };
 pub use status::ReplicaStatus;
 pub use time::{Now, Timestamp};
+pub use token_bucket::TokenBucket;
 pub use view_change::{Evidence, TimeoutCertificate, TimeoutMessage};

@@ -2,29 +2,35 @@
 
 use std::time::Duration;
 
+use heronfield_protocol::TokenBucket;
+
 /// Unused time is carried over up to this much, so that a late timer does not lower the rate.
 const MAX_BURST: Duration = Duration::from_millis(10);
 
 /// Spaces out units of work so that they average a given rate.
-#[derive(Debug, Default)]
-pub struct Pacer {
-    next_start: Duration,
+#[derive(Debug)]
+pub struct Pacer(TokenBucket);
+
+impl Default for Pacer {
+    fn default() -> Self {
+        Self(TokenBucket::new_empty(MAX_BURST))
+    }
 }
 
 impl Pacer {
     /// Returns the time at which the next unit may start.
     pub fn get_next_start(&self) -> Duration {
-        self.next_start
+        self.0.get_next_start()
     }
 
     /// Returns whether a unit may start at `now`.
     pub fn is_due(&self, now: Duration) -> bool {
-        self.next_start <= now
+        self.get_next_start() <= now
     }
 
     /// Accounts for a unit of `byte_count` bytes that started at `now`.
     pub fn charge(&mut self, byte_count: usize, bytes_per_second: u64, now: Duration) {
         let cost = Duration::from_secs_f64(byte_count as f64 / bytes_per_second.max(1) as f64);
-        self.next_start = self.next_start.max(now.saturating_sub(MAX_BURST)) + cost;
+        self.0.charge(cost, now);
     }
 }

@@ -4,28 +4,38 @@
 
 use std::time::{Duration, Instant};
 
+use heronfield_protocol::TokenBucket;
+
 /// The inverse of the sustained rate: 10,000 requests per second.
 const REQUEST_INTERVAL: Duration = Duration::from_micros(100);
 /// How far a bank may run ahead of the sustained rate: 1,000 requests.
 const BURST_DURATION: Duration = Duration::from_millis(100);
 
-/// The generic cell rate algorithm, with a pause in place of a refusal.
-#[derive(Default)]
+/// A token bucket with a pause in place of a refusal.
 pub(super) struct RequestLimiter {
-    /// When the recorded requests would have ended at the sustained rate.
-    scheduled_until: Option<Instant>,
+    bucket: TokenBucket,
+    origin: Instant,
+}
+
+impl Default for RequestLimiter {
+    fn default() -> Self {
+        Self {
+            bucket: TokenBucket::new(BURST_DURATION),
+            origin: Instant::now(),
+        }
+    }
 }
 
 impl RequestLimiter {
     pub fn record_request(&mut self, now: Instant) {
-        self.scheduled_until =
-            Some(self.scheduled_until.unwrap_or(now).max(now) + REQUEST_INTERVAL);
+        self.bucket
+            .charge(REQUEST_INTERVAL, now.saturating_duration_since(self.origin));
     }
 
     /// Returns how long the bank's connections must not be read.
     pub fn get_required_pause(&self, now: Instant) -> Option<Duration> {
-        self.scheduled_until?
-            .checked_duration_since(now + BURST_DURATION)
+        self.bucket
+            .get_excess(now.saturating_duration_since(self.origin))
     }
 }
 

@@ -78,12 +78,7 @@ fn get_bank_key(bank_id: u64) -> PublicKey {
 
 fn build_tables(options: &Options, parameters: &Parameters) -> Tables {
     let banks: Vec<_> = (1..=BANK_COUNT)
-        .map(|id| GenesisBank {
-            bank_id: BankId(id as u32),
-            public_key: get_bank_key(id),
-            bic: None,
-            settlement_accounts: Default::default(),
-        })
+        .map(|id| GenesisBank::new(BankId(id as u32), get_bank_key(id)))
         .collect();
     let accounts = (0..options.account_count).map(|index| OpeningAccount {
         account_id: AccountId(index + 1),

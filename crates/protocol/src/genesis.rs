@@ -47,6 +47,18 @@ pub struct GenesisBank {
     pub settlement_accounts: BTreeMap<Currency, AccountId>,
 }
 
+impl GenesisBank {
+    /// Returns a bank without a BIC or settlement accounts.
+    pub fn new(bank_id: BankId, public_key: PublicKey) -> Self {
+        Self {
+            bank_id,
+            public_key,
+            bic: None,
+            settlement_accounts: BTreeMap::new(),
+        }
+    }
+}
+
 /// Settings that affect replicated state, and so must be equal on all replicas.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
@@ -160,6 +172,24 @@ pub enum GenesisError {
 }
 
 impl Genesis {
+    /// Returns a genesis of the current format version. Its `state_root` is zero until the caller
+    /// has built the opening state.
+    pub fn new(
+        timestamp: Timestamp,
+        parameters: Parameters,
+        replicas: Vec<GenesisReplica>,
+        banks: Vec<GenesisBank>,
+    ) -> Self {
+        Self {
+            format_version: FORMAT_VERSION,
+            timestamp,
+            state_root: Digest::default(),
+            parameters,
+            replicas,
+            banks,
+        }
+    }
+
     /// Reads and validates a genesis file.
     pub fn read_file(path: &Path) -> Result<Self, GenesisError> {
         #[derive(Deserialize)]

@@ -6,9 +6,7 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::{Args, Subcommand};
 use heronfield_gateway::time::format_time;
-use heronfield_protocol::{
-    Digest, FORMAT_VERSION, Genesis, GenesisBank, GenesisReplica, Parameters, Timestamp,
-};
+use heronfield_protocol::{Genesis, GenesisBank, GenesisReplica, Parameters, Timestamp};
 use serde_json::json;
 
 use super::opening_state::compute_opening_root;
@@ -154,14 +152,7 @@ pub fn assemble_genesis(
         );
         bank.settlement_accounts.extend(declared);
     }
-    let genesis = Genesis {
-        format_version: FORMAT_VERSION,
-        timestamp: Timestamp::read_clock(),
-        state_root: Digest::default(),
-        parameters,
-        replicas,
-        banks,
-    };
+    let genesis = Genesis::new(Timestamp::read_clock(), parameters, replicas, banks);
     genesis.validate()?;
     Ok(genesis)
 }

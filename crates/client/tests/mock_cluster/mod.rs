@@ -9,9 +9,8 @@ use heronfield_protocol::operation::decode_operations;
 use heronfield_protocol::outcome::encode_outcomes;
 use heronfield_protocol::request::{BANK_WINDOW_BYTES, MAX_REQUEST_BYTES};
 use heronfield_protocol::{
-    AccountId, ActivityQuery, BankId, BankMessage, Detail, Digest, FORMAT_VERSION, Genesis,
-    GenesisReplica, Operation, Outcome, Parameters, Reply, Request, ResultCode, SigningKey,
-    Timestamp, encode,
+    AccountId, ActivityQuery, BankId, BankMessage, Detail, Genesis, GenesisReplica, Operation,
+    Outcome, Parameters, Reply, Request, ResultCode, SigningKey, Timestamp, encode,
 };
 use heronfield_transport::{
     Admission, Authorizer, CloseReason, ConnectionId, ConnectionLimits, Connections, Dialer,
@@ -168,14 +167,12 @@ impl MockCluster {
             tls_key: tls_key.get_public_key(),
             operator_key: SigningKey::generate().get_public_key(),
         };
-        let genesis = Genesis {
-            format_version: FORMAT_VERSION,
-            timestamp: Timestamp(0),
-            state_root: Digest::default(),
-            parameters: Parameters::default(),
-            replicas: tls_keys.iter().map(describe_replica).collect(),
-            banks: Vec::new(),
-        };
+        let genesis = Genesis::new(
+            Timestamp(0),
+            Parameters::default(),
+            tls_keys.iter().map(describe_replica).collect(),
+            Vec::new(),
+        );
         let replicas = Vec::from_iter(
             behaviors
                 .iter()

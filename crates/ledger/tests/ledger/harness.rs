@@ -49,12 +49,7 @@ pub fn build_tables(
 ) -> Result<Tables, OpeningError> {
     let operator_keys = OPERATOR_KEYS.each_ref().map(SigningKey::get_public_key);
     let banks: Vec<_> = (1..=BANK_COUNT)
-        .map(|bank_id| GenesisBank {
-            bank_id: BankId(bank_id),
-            public_key: get_bank_key(bank_id),
-            bic: None,
-            settlement_accounts: Default::default(),
-        })
+        .map(|bank_id| GenesisBank::new(BankId(bank_id), get_bank_key(bank_id)))
         .collect();
     Tables::build_opening(
         parameters,

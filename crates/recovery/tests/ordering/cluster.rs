@@ -52,17 +52,15 @@ impl Cluster {
             tls_key: build_key(index + 10).get_public_key(),
             operator_key: build_key(index + 20).get_public_key(),
         });
-        let genesis = Genesis {
-            format_version: FORMAT_VERSION,
-            timestamp: Timestamp(0),
-            state_root: Digest::default(),
-            parameters: Parameters {
+        let genesis = Genesis::new(
+            Timestamp(0),
+            Parameters {
                 checkpoint_block_count: 8,
                 ..Parameters::default()
             },
-            replicas: replicas.collect(),
-            banks: Vec::new(),
-        };
+            replicas.collect(),
+            Vec::new(),
+        );
         let mut cluster = Self {
             disks: (0..REPLICA_COUNT as u64).map(SimulatedDisk::new).collect(),
             link_filter: Box::new(|_, _, _| Some(Duration::ZERO)),

@@ -38,12 +38,8 @@ fn build_genesis() -> Genesis {
         tls_key: build_tls_key(index).get_public_key(),
         operator_key: SigningKey::generate().get_public_key(),
     });
-    let banks = (1..=2).map(|bank_id| GenesisBank {
-        bank_id: BankId(bank_id),
-        public_key: build_bank_key(bank_id).get_public_key(),
-        bic: None,
-        settlement_accounts: Default::default(),
-    });
+    let banks = (1..=2)
+        .map(|bank_id| GenesisBank::new(BankId(bank_id), build_bank_key(bank_id).get_public_key()));
     Genesis {
         format_version: FORMAT_VERSION,
         timestamp: Timestamp::read_clock(),

@@ -34,12 +34,10 @@ pub fn build_parameters() -> Parameters {
 }
 
 fn build_banks() -> Vec<GenesisBank> {
-    vec![GenesisBank {
-        bank_id: BankId(1),
-        public_key: build_key(4, 0).get_public_key(),
-        bic: None,
-        settlement_accounts: Default::default(),
-    }]
+    vec![GenesisBank::new(
+        BankId(1),
+        build_key(4, 0).get_public_key(),
+    )]
 }
 
 pub fn build_opening_tables(parameters: &Parameters) -> Tables {

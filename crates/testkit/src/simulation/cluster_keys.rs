@@ -4,8 +4,8 @@ use std::path::Path;
 
 use heronfield_ledger::{HashSeed, Tables};
 use heronfield_protocol::{
-    AccountId, Amount, BankId, Committee, Currency, FORMAT_VERSION, Genesis, GenesisBank,
-    GenesisReplica, PublicKey, ReplicaIndex, SigningKey, Timestamp,
+    AccountId, Amount, BankId, Committee, Currency, Genesis, GenesisBank, GenesisReplica,
+    PublicKey, ReplicaIndex, SigningKey, Timestamp,
 };
 use heronfield_simulated_disk::{DiskSnapshot, SimulatedDisk};
 use heronfield_state::OpeningWriter;
@@ -48,20 +48,13 @@ impl ClusterKeys {
         let banks = bank_keys
             .iter()
             .enumerate()
-            .map(|(index, key)| GenesisBank {
-                bank_id: get_bank_id(index),
-                public_key: key.get_public_key(),
-                bic: None,
-                settlement_accounts: Default::default(),
-            });
-        let mut genesis = Genesis {
-            format_version: FORMAT_VERSION,
-            timestamp: GENESIS_TIME,
-            state_root: Default::default(),
-            parameters: settings.parameters,
-            replicas: replicas.collect(),
-            banks: banks.collect(),
-        };
+            .map(|(index, key)| GenesisBank::new(get_bank_id(index), key.get_public_key()));
+        let mut genesis = Genesis::new(
+            GENESIS_TIME,
+            settings.parameters,
+            replicas.collect(),
+            banks.collect(),
+        );
         let disk = SimulatedDisk::new(0);
         write_opening_state(&disk, &mut genesis, settings).expect("the settings are valid");
         let keys = Self {

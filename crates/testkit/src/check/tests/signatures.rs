@@ -2,8 +2,8 @@ use std::collections::BTreeSet;
 use std::fs;
 
 use heronfield_protocol::{
-    BlockRef, Commit, Digest, FORMAT_VERSION, Genesis, GenesisReplica, Height, Parameters,
-    PeerMessage, Prepare, ReplicaIndex, Signed, SigningKey, Statement, Timestamp, View,
+    BlockRef, Commit, Digest, Genesis, GenesisReplica, Height, Parameters, PeerMessage, Prepare,
+    ReplicaIndex, Signed, SigningKey, Statement, Timestamp, View,
 };
 
 use super::*;
@@ -20,14 +20,12 @@ fn create_genesis() -> Genesis {
         tls_key: create_key(10 + index).get_public_key(),
         operator_key: create_key(20 + index).get_public_key(),
     };
-    Genesis {
-        format_version: FORMAT_VERSION,
-        timestamp: Timestamp(1),
-        state_root: Digest([0; 32]),
-        parameters: Parameters::default(),
-        replicas: (0..4).map(create_replica).collect(),
-        banks: Vec::new(),
-    }
+    Genesis::new(
+        Timestamp(1),
+        Parameters::default(),
+        (0..4).map(create_replica).collect(),
+        Vec::new(),
+    )
 }
 
 fn create_block(height: u64, digest_byte: u8) -> BlockRef {

@@ -3,9 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Block, BlockRef, Certificate, Checkpoint, Commit, Digest, Evidence, Height, Prepare, Request,
-    Signed, SignedStatement, StableCertificate, Suspect, Timeout, TimeoutCertificate,
-    TimeoutMessage, View,
+    Block, Certificate, Checkpoint, Commit, Digest, Evidence, Height, Prepare, Request, Signed,
+    SignedStatement, StableCertificate, Suspect, Timeout, TimeoutCertificate, TimeoutMessage, View,
 };
 
 /// The largest encoded [`PeerMessage`].
@@ -107,13 +106,6 @@ pub struct LatestCertificates {
 }
 
 impl LatestCertificates {
-    /// Returns the highest block that the certificates prove committed.
-    pub fn get_committed_block(&self) -> Option<BlockRef> {
-        let commit = self.commit.iter().map(|commit| commit.statement.0);
-        let stable = self.stable.iter().map(|stable| stable.statement.block);
-        commit.chain(stable).max_by_key(|block| block.height)
-    }
-
     fn list_votes(&self) -> impl Iterator<Item = SignedStatement> {
         let commits = self.commit.iter().flat_map(Certificate::list_votes);
         let checkpoints = self.stable.iter().flat_map(Certificate::list_votes);

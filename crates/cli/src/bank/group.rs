@@ -8,7 +8,7 @@ use heronfield_gateway::table::{Cell, Column, TableReader};
 use heronfield_protocol::operation::MAX_GROUP_LEGS;
 use heronfield_protocol::{AccountId, Command, Group, GroupLeg, Reference};
 
-use super::write::WriteOptions;
+use super::write::{ReferenceOption, WriteOptions};
 use crate::Output;
 
 const COLUMNS: [Column; 5] = [
@@ -26,27 +26,24 @@ pub struct GroupArguments {
     /// bank names the hold that it made with `hold create --id HOLD_ID --group FILE`
     #[arg(value_name = "FILE")]
     group_file: PathBuf,
-    /// Text for the receivers, at most 175 bytes
-    #[arg(
-        long,
-        value_name = "TEXT",
-        default_value = "",
-        hide_default_value = true
-    )]
-    reference: String,
+    #[command(flatten)]
+    reference: ReferenceOption,
     #[command(flatten)]
     options: WriteOptions,
 }
 
 /// Sends one group and prints its outcome.
 pub fn run_transfer_group(arguments: &GroupArguments, output: &Output) -> Result<()> {
-    let group = read_group(&arguments.group_file, &arguments.reference)?;
+    let group = read_group(
+        &arguments.group_file,
+        arguments.reference.parse_reference()?,
+    )?;
     arguments
         .options
         .execute_command(Command::TransferGroup(group), output)
 }
 
-pub(super) fn read_group<'a>(path: &Path, reference: &'a str) -> Result<Group<'a>> {
+pub(super) fn read_group<'a>(path: &Path, reference: Reference<'a>) -> Result<Group<'a>> {
     let read_legs = || {
         let (mut reader, mut legs) = (TableReader::open(path, COLUMNS)?, Vec::new());
         while let Some(cells) = reader.read_row()? {
@@ -59,10 +56,7 @@ pub(super) fn read_group<'a>(path: &Path, reference: &'a str) -> Result<Group<'a
         Ok(legs.try_into()?)
     };
     let legs = read_legs().with_context(|| format!("group file {}", path.display()))?;
-    Ok(Group {
-        legs,
-        reference: Reference::new(reference)?,
-    })
+    Ok(Group { legs, reference })
 }
 
 fn parse_leg(

@@ -13,7 +13,7 @@ use heronfield_protocol::{
 use serde_json::json;
 
 use super::group::read_group;
-use super::write::{WriteOptions, execute_write};
+use super::write::{ReferenceOption, WriteOptions, execute_write};
 use super::{BankConnection, ConnectionOptions, TransferArguments};
 use crate::Output;
 use crate::parsers::parse_seconds;
@@ -57,14 +57,9 @@ pub enum HoldCommand {
         /// The amount in major units [default: the whole hold]
         #[arg(long)]
         amount: Option<String>,
-        /// Text for the receiver, at most 175 bytes
-        #[arg(
-            long,
-            value_name = "TEXT",
-            default_value = "",
-            hide_default_value = true
-        )]
-        reference: String,
+        /// The text for the receiver.
+        #[command(flatten)]
+        reference: ReferenceOption,
         /// The identity of this write.
         #[command(flatten)]
         options: WriteOptions,
@@ -92,7 +87,7 @@ impl HoldCommand {
                 group_file,
             } => {
                 let group_digest = group_file
-                    .map(|path| read_group(&path, ""))
+                    .map(|path| read_group(&path, Reference::default()))
                     .transpose()?
                     .map(|group| group.compute_digest());
                 let timeout_us = convert_to_microseconds(expires_in);
@@ -126,7 +121,7 @@ impl HoldCommand {
                 };
                 let command = Command::PostHold {
                     hold_id,
-                    reference: Reference::new(reference)?,
+                    reference: reference.parse_reference()?,
                     amount: amount.map(parse_amount).transpose()?,
                 };
                 execute_write(&connection, write_id, command, output)

@@ -3,10 +3,10 @@
 use anyhow::{Result, ensure};
 use clap::Args;
 use heronfield_client::WriteId;
-use heronfield_protocol::{AccountId, Amount, Command, Currency, Reference, ResultCode, Transfer};
+use heronfield_protocol::{AccountId, Amount, Command, Currency, ResultCode, Transfer};
 
 use super::BankConnection;
-use super::write::{WriteOptions, WriteReport, execute_write};
+use super::write::{ReferenceOption, WriteOptions, WriteReport, execute_write};
 use crate::Output;
 
 /// The arguments of `transfer` and `hold create`.
@@ -24,14 +24,8 @@ pub struct TransferArguments {
     /// The ISO 4217 code of the amount [default: that of the debit account]
     #[arg(long, value_name = "CODE")]
     currency: Option<Currency>,
-    /// Text for the receiver, at most 175 bytes
-    #[arg(
-        long,
-        value_name = "TEXT",
-        default_value = "",
-        hide_default_value = true
-    )]
-    reference: String,
+    #[command(flatten)]
+    reference: ReferenceOption,
     #[command(flatten)]
     options: WriteOptions,
 }
@@ -48,7 +42,7 @@ impl TransferArguments {
         build_command: impl FnOnce(Transfer<'a>) -> Command<'a>,
         output: &Output,
     ) -> Result<()> {
-        let reference = Reference::new(&self.reference)?;
+        let reference = self.reference.parse_reference()?;
         let (connection, write_id) = self.options.prepare_write()?;
         let currency = match self.currency {
             Some(currency) => currency,

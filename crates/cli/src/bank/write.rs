@@ -4,7 +4,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use heronfield_client::WriteId;
 use heronfield_gateway::time::format_time;
-use heronfield_protocol::{Command, OperationId, ResultCode, Timestamp};
+use heronfield_protocol::{Command, OperationId, Reference, ResultCode, Timestamp};
 use serde::Serialize;
 
 use super::connection::find_result_code;
@@ -39,6 +39,23 @@ impl WriteOptions {
     pub fn execute_command(&self, command: Command<'_>, output: &Output) -> Result<()> {
         let (connection, write_id) = self.prepare_write()?;
         execute_write(&connection, write_id, command, output)
+    }
+}
+
+/// The `--reference` of a write that moves money.
+#[derive(Debug, Args)]
+pub struct ReferenceOption {
+    /// Text for the receiver, at most 175 bytes
+    #[arg(long, value_name = "TEXT")]
+    reference: Option<String>,
+}
+
+impl ReferenceOption {
+    /// Returns the reference, which is empty by default.
+    pub fn parse_reference(&self) -> Result<Reference<'_>> {
+        Ok(Reference::new(
+            self.reference.as_deref().unwrap_or_default(),
+        )?)
     }
 }
 

@@ -3,6 +3,7 @@
 mod can_stop;
 mod monitor;
 mod report;
+mod table;
 
 use std::path::PathBuf;
 use std::time::Duration;

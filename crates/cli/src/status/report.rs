@@ -1,14 +1,12 @@
-//! The result of a status query, as JSON and as a table.
+//! The result of a status query, with its evidence verified.
 
 use std::collections::BTreeMap;
-use std::fmt::{self, Display};
+use std::fmt::Display;
 
 use heronfield_protocol::statement::Equivocation;
-use heronfield_protocol::status::{PeerStatus, Phase, RecoveryProgress};
+use heronfield_protocol::status::{PeerStatus, RecoveryProgress};
 use heronfield_protocol::{Committee, Digest, ReplicaIndex, ReplicaStatus, encode};
 use serde::Serialize;
-
-use crate::format_table;
 
 /// The status of every replica, in index order.
 #[derive(Clone, Debug, Serialize)]
@@ -161,106 +159,6 @@ impl ReplicaReport {
     pub fn is_ready(&self) -> bool {
         self.state == ReplicaState::Ready
     }
-
-    /// Describes why the replica is not ready. Empty if it is.
-    fn describe_condition(&self) -> String {
-        match (&self.error, self.recovery) {
-            (Some(error), _) => format!("{}: {error}", self.address),
-            (None, Some(progress)) if !self.is_ready() => describe_progress(progress),
-            (None, _) => String::new(),
-        }
-    }
-
-    fn format_row(&self) -> [String; 8] {
-        let format_number =
-            |number: Option<u64>| number.map_or("-".into(), |number| number.to_string());
-        let state = match self.state {
-            ReplicaState::Ready => "ready",
-            ReplicaState::NotReady => "not_ready",
-            ReplicaState::Unreachable => "unreachable",
-        };
-        [
-            self.index.to_string(),
-            state.into(),
-            if self.is_leader { "leader" } else { "" }.into(),
-            format_number(self.view),
-            format_number(self.height),
-            format_number(self.stable_checkpoint),
-            self.state_root
-                .map_or("-".into(), |root| format!("{root:.12}")),
-            self.describe_condition(),
-        ]
-    }
-}
-
-impl Display for StatusReport {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let header = [
-            "REPLICA",
-            "STATE",
-            "ROLE",
-            "VIEW",
-            "HEIGHT",
-            "CHECKPOINT",
-            "STATE ROOT",
-            "DETAIL",
-        ];
-        formatter.write_str(&format_table(
-            header,
-            self.replicas.iter().map(ReplicaReport::format_row),
-        ))?;
-        for ReplicaReport {
-            index,
-            alarms,
-            evidence,
-            ..
-        } in &self.replicas
-        {
-            // A faulty replica chooses this text, so control characters must not reach the terminal.
-            for (kind, message) in alarms {
-                write!(
-                    formatter,
-                    "\nALARM on replica {index}: {kind:?}: {message:?}"
-                )?;
-            }
-            for EvidenceReport {
-                signer,
-                kind,
-                position,
-                ..
-            } in evidence
-            {
-                write!(
-                    formatter,
-                    "\nEVIDENCE on replica {index}: replica {signer} signed two {kind} messages for {position:?}"
-                )?;
-            }
-        }
-        Ok(())
-    }
-}
-
-fn describe_progress(progress: RecoveryProgress) -> String {
-    let mut text = String::from(match progress.phase {
-        Phase::Verifying => "verifying the state on disk",
-        Phase::Transferring => "fetching state from peers",
-        Phase::Handshake => "waiting for the start-up handshake",
-        Phase::CatchingUp => "catching up",
-        Phase::Fenced => "voting record lost, waiting for a new view",
-        Phase::Ready => "ready",
-        Phase::Stopping => "stopping",
-    });
-    if let Some(percent) = progress
-        .completed
-        .saturating_mul(100)
-        .checked_div(progress.total)
-    {
-        text += &format!(", {percent}%");
-    }
-    if let Some(remaining_ms) = progress.remaining_ms {
-        text += &format!(", about {} s left", remaining_ms.div_ceil(1000));
-    }
-    text
 }
 
 /// Returns `None` for a false accusation, which a faulty replica may report.
@@ -325,20 +223,6 @@ mod tests {
         assert!(
             text.ends_with("replica 2 signed two heronfield/prepare messages for (1, 5)"),
             "{text}"
-        );
-    }
-
-    #[test]
-    fn describe_phase_with_percentage_and_time_left() {
-        let progress = RecoveryProgress {
-            phase: Phase::Transferring,
-            completed: 1,
-            total: 4,
-            remaining_ms: Some(2500),
-        };
-        assert_eq!(
-            describe_progress(progress),
-            "fetching state from peers, 25%, about 3 s left"
         );
     }
 }

@@ -1,31 +1,26 @@
-//! Outbound handshakes: name resolution, TCP connect, TLS and the hello.
+//! Threads that resolve addresses and schedule outbound connection attempts.
+
+mod attempt;
 
 use std::collections::HashMap;
-use std::io::{self, ErrorKind};
+use std::io::{self};
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
-use mio::net::TcpStream;
 use mio::{Events, Interest, Poll, Token};
 use slab::Slab;
-use socket2::{Domain, Socket, Type};
 
+use self::attempt::{Attempt, start_connect};
 use super::destination::Destination;
-use super::exchange::Exchange;
-use super::{
-    CLIENT_SERVER_NAME, EXPIRY_INTERVAL, Established, HANDSHAKE_TIMEOUT, REPLICA_SERVER_NAME,
-};
+use super::{EXPIRY_INTERVAL, Established};
 use crate::link::Link;
 use crate::mailbox::Mailbox;
 use crate::{
     CloseReason, ConnectionId, ConnectionLimits, Hello, Identity, LinkGate, LoopAddress, Peer,
-    RawPublicKey, Refusal, ThreadGuard, TransportError,
+    RawPublicKey, ThreadGuard, TransportError,
 };
-
-/// The time limit for the TCP connect. A new attempt avoids the kernel's exponential back-off.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Describes an outbound connection.
 #[derive(Clone)]
@@ -114,93 +109,6 @@ impl Dialer {
         let index = self.0.request_count.fetch_add(1, Ordering::Relaxed) % self.0.threads.len();
         self.0.threads[index].0.send([Message::Dial(request)]);
     }
-}
-
-struct Attempt {
-    request: DialRequest,
-    socket_address: SocketAddr,
-    stream: TcpStream,
-    /// `None` until TCP is connected, so a refused connect costs no key generation.
-    exchange: Option<Exchange>,
-    started_at: Instant,
-}
-
-impl Attempt {
-    /// Returns whether the listener has accepted the hello.
-    fn advance(&mut self) -> Result<bool, CloseReason> {
-        let options = &self.request.options;
-        if !options.build_link().is_open() {
-            return Ok(false);
-        }
-        let exchange = match &mut self.exchange {
-            Some(exchange) => exchange,
-            None if is_connected(&self.stream)? => self.exchange.insert(start_exchange(options)?),
-            None => return Ok(false),
-        };
-        match exchange.receive_frame(&mut self.stream) {
-            Ok(Some(answer)) => {
-                borsh::from_slice::<Result<(), Refusal>>(&answer)??;
-                Ok(true)
-            }
-            Ok(None) => Ok(false),
-            Err(CloseReason::ClosedByRemote) if exchange.is_closed_cleanly() => {
-                Err(CloseReason::UnknownLocalKey)
-            }
-            Err(reason) => Err(reason),
-        }
-    }
-
-    fn get_timeout(&self) -> Duration {
-        if self.exchange.is_some() {
-            HANDSHAKE_TIMEOUT
-        } else {
-            CONNECT_TIMEOUT
-        }
-    }
-}
-
-fn is_connected(stream: &TcpStream) -> io::Result<bool> {
-    if let Some(error) = stream.take_error()? {
-        return Err(error);
-    }
-    match stream.peer_addr() {
-        Err(error) if error.kind() == ErrorKind::NotConnected => Ok(false),
-        result => result.map(|_| true),
-    }
-}
-
-fn start_exchange(options: &DialOptions) -> Result<Exchange, CloseReason> {
-    let is_replica = options.hello.kind.is_between_replicas();
-    let server_name = if is_replica {
-        REPLICA_SERVER_NAME
-    } else {
-        CLIENT_SERVER_NAME
-    };
-    let server_name = server_name
-        .try_into()
-        .expect("the constant is a valid DNS name");
-    let config = options.identity.build_client_config(options.remote_key)?;
-    let mut exchange = Exchange::new(rustls::ClientConnection::new(
-        Arc::new(config),
-        server_name,
-    )?);
-    exchange.queue_frame(&options.hello.encode())?;
-    Ok(exchange)
-}
-
-fn start_connect(socket_address: SocketAddr) -> io::Result<TcpStream> {
-    let socket = Socket::new(Domain::for_address(socket_address), Type::STREAM, None)?;
-    socket.set_nonblocking(true)?;
-    socket.set_tcp_nodelay(true)?;
-    // Lets a restarting listener on this host bind its port even if it became this socket's
-    // ephemeral port meanwhile.
-    socket.set_reuse_address(true)?;
-    match socket.connect(&socket_address.into()) {
-        Err(error)
-            if error.raw_os_error() == Some(rustix::io::Errno::INPROGRESS.raw_os_error()) => {}
-        result => result?,
-    }
-    Ok(TcpStream::from_std(socket.into()))
 }
 
 struct DialWorker {

@@ -1,0 +1,104 @@
+//! One outbound handshake: the TCP connect, TLS and the hello.
+
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use mio::net::TcpStream;
+use socket2::{Domain, Socket, Type};
+
+use super::{DialOptions, DialRequest};
+use crate::handshake::exchange::Exchange;
+use crate::handshake::{CLIENT_SERVER_NAME, HANDSHAKE_TIMEOUT, REPLICA_SERVER_NAME};
+use crate::{CloseReason, Refusal};
+
+/// The time limit for the TCP connect. A new attempt avoids the kernel's exponential back-off.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub(super) struct Attempt {
+    pub(super) request: DialRequest,
+    pub(super) socket_address: SocketAddr,
+    pub(super) stream: TcpStream,
+    /// `None` until TCP is connected, so a refused connect costs no key generation.
+    pub(super) exchange: Option<Exchange>,
+    pub(super) started_at: Instant,
+}
+
+impl Attempt {
+    /// Returns whether the listener has accepted the hello.
+    pub(super) fn advance(&mut self) -> Result<bool, CloseReason> {
+        let options = &self.request.options;
+        if !options.build_link().is_open() {
+            return Ok(false);
+        }
+        let exchange = match &mut self.exchange {
+            Some(exchange) => exchange,
+            None if is_connected(&self.stream)? => self.exchange.insert(start_exchange(options)?),
+            None => return Ok(false),
+        };
+        match exchange.receive_frame(&mut self.stream) {
+            Ok(Some(answer)) => {
+                borsh::from_slice::<Result<(), Refusal>>(&answer)??;
+                Ok(true)
+            }
+            Ok(None) => Ok(false),
+            Err(CloseReason::ClosedByRemote) if exchange.is_closed_cleanly() => {
+                Err(CloseReason::UnknownLocalKey)
+            }
+            Err(reason) => Err(reason),
+        }
+    }
+
+    pub(super) fn get_timeout(&self) -> Duration {
+        if self.exchange.is_some() {
+            HANDSHAKE_TIMEOUT
+        } else {
+            CONNECT_TIMEOUT
+        }
+    }
+}
+
+fn is_connected(stream: &TcpStream) -> io::Result<bool> {
+    if let Some(error) = stream.take_error()? {
+        return Err(error);
+    }
+    match stream.peer_addr() {
+        Err(error) if error.kind() == ErrorKind::NotConnected => Ok(false),
+        result => result.map(|_| true),
+    }
+}
+
+fn start_exchange(options: &DialOptions) -> Result<Exchange, CloseReason> {
+    let is_replica = options.hello.kind.is_between_replicas();
+    let server_name = if is_replica {
+        REPLICA_SERVER_NAME
+    } else {
+        CLIENT_SERVER_NAME
+    };
+    let server_name = server_name
+        .try_into()
+        .expect("the constant is a valid DNS name");
+    let config = options.identity.build_client_config(options.remote_key)?;
+    let mut exchange = Exchange::new(rustls::ClientConnection::new(
+        Arc::new(config),
+        server_name,
+    )?);
+    exchange.queue_frame(&options.hello.encode())?;
+    Ok(exchange)
+}
+
+pub(super) fn start_connect(socket_address: SocketAddr) -> io::Result<TcpStream> {
+    let socket = Socket::new(Domain::for_address(socket_address), Type::STREAM, None)?;
+    socket.set_nonblocking(true)?;
+    socket.set_tcp_nodelay(true)?;
+    // Lets a restarting listener on this host bind its port even if it became this socket's
+    // ephemeral port meanwhile.
+    socket.set_reuse_address(true)?;
+    match socket.connect(&socket_address.into()) {
+        Err(error)
+            if error.raw_os_error() == Some(rustix::io::Errno::INPROGRESS.raw_os_error()) => {}
+        result => result?,
+    }
+    Ok(TcpStream::from_std(socket.into()))
+}

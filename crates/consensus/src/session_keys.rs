@@ -29,6 +29,6 @@ impl SessionKeys {
         let mut credentials = self.0.get(&header.bank_id)?.iter();
         let credential =
             credentials.find(|credential| credential.session_id == header.session_id)?;
-        AuthenticatedRequest::check(request, credential, own_index)
+        AuthenticatedRequest::verify_authenticator(request, credential, own_index)
     }
 }

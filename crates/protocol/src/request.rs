@@ -240,7 +240,7 @@ pub struct AuthenticatedRequest(Request);
 
 impl AuthenticatedRequest {
     /// Checks the MAC for `own_index` with a `credential` that the replica received itself.
-    pub fn check(
+    pub fn verify_authenticator(
         request: &Request,
         credential: &SessionCredential,
         own_index: ReplicaIndex,

@@ -158,7 +158,8 @@ fn accept_mac_only_for_own_index_key_and_content() {
         session_key: session_keys[2],
     };
     let is_accepted = |request: &Request, credential, index| {
-        AuthenticatedRequest::check(request, &credential, ReplicaIndex(index)).is_some()
+        AuthenticatedRequest::verify_authenticator(request, &credential, ReplicaIndex(index))
+            .is_some()
     };
     assert!(is_accepted(&request, credential, 2));
     assert!(!is_accepted(&request, credential, 1) && !is_accepted(&request, credential, 4));

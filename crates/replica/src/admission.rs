@@ -113,7 +113,7 @@ mod tests {
     }
 
     #[test]
-    fn flush_keeps_valid_requests_in_order_and_refuses_the_rest_to_their_connection() {
+    fn keep_valid_requests_in_order_and_refuse_the_rest_to_their_connection() {
         let valid_requests: Vec<_> = (0..4)
             .map(|nonce| build_request(1, nonce, CLUSTER_ID))
             .collect();

@@ -45,7 +45,7 @@ pub enum CloseReason {
     /// The local handler called [`crate::Connections::disconnect`].
     #[error("closed by the local end")]
     ClosedLocally,
-    /// The listener closed the connection without answering the hello, as it does for a stranger.
+    /// The listener closed the connection without answering the hello, as it does for an unknown key.
     #[error("closed without an answer to the hello: the remote end does not know this key")]
     UnknownLocalKey,
     /// The dialer's key is not known to the listener.

@@ -88,7 +88,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn decode_returns_same_frames_for_every_chunk_size() {
+    fn decode_same_frames_for_every_chunk_size() {
         let payloads = [vec![1], vec![], vec![2; 40], vec![], vec![], vec![3; 4]];
         let stream: Vec<u8> = payloads
             .iter()
@@ -110,7 +110,7 @@ mod tests {
     }
 
     #[test]
-    fn decode_rejects_oversized_header_before_the_payload() {
+    fn reject_oversized_header_before_the_payload() {
         for chunk_size in 1..=HEADER_SIZE {
             let mut decoder = FrameDecoder::new(40);
             let header = 41u32.to_le_bytes();

@@ -145,7 +145,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn decode_refuses_other_version_before_reading_the_rest() {
+    fn refuse_other_version_before_reading_the_rest() {
         let expected = Refusal::UnsupportedVersion {
             offered: 9,
             supported: FORMAT_VERSION,
@@ -164,7 +164,7 @@ mod tests {
     }
 
     #[test]
-    fn decode_refuses_truncated_hello_and_excessive_delay() {
+    fn refuse_truncated_hello_and_excessive_delay() {
         let hello = Hello::new([1; 32], ConnectionKind::Status);
         let frame = hello.encode();
         assert_eq!(Hello::decode(&frame, &[1; 32]), Ok(hello));

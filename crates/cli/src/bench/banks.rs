@@ -17,7 +17,7 @@ use crate::system::raise_file_limit;
 /// Open files beyond the connections: pollers, timers and output files.
 const SPARE_FILE_COUNT: usize = 256;
 /// Replicas that are still not connected after this time without a new connection count as down.
-const CONNECT_GRACE: Duration = Duration::from_secs(2);
+const CONNECT_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(20);
 /// [`Banks::execute_until_answered`] fails after this time without any answer.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(60);
@@ -105,7 +105,7 @@ impl Banks {
                 .iter()
                 .find(|client| client.get_connected_count() <= replica_count / 3)
             {
-                None if progress_at.elapsed() >= CONNECT_GRACE => break,
+                None if progress_at.elapsed() >= CONNECT_IDLE_TIMEOUT => break,
                 Some(client) if progress_at.elapsed() >= CONNECT_TIMEOUT => {
                     let errors = client
                         .list_connection_errors()

@@ -1,4 +1,4 @@
-//! A forged or foreign transfer moves nothing, and a stranger's connection gets nothing.
+//! A forged or foreign transfer moves nothing, and a connection with an unknown key gets nothing.
 
 use std::fs;
 use std::io::{ErrorKind, Read, Write};
@@ -191,20 +191,20 @@ fn refuse_forged_requests() {
 }
 
 #[test]
-fn answer_nothing_to_stranger() {
+fn answer_nothing_to_unknown_key() {
     let mut cluster = TestCluster::start_cluster("");
     let client = RawClient::new(&cluster);
-    let (own_key, other_key, stranger_key) = (
+    let (own_key, other_key, unknown_key) = (
         read_bank_key(&cluster, 1),
         read_bank_key(&cluster, 2),
         SigningKey::generate(),
     );
     let valid_request = client.sign_request(&own_key, &own_key);
     for (tls_key, kind) in [
-        (&stranger_key, build_bank_kind(1)),
-        (&stranger_key, ConnectionKind::Status),
-        (&stranger_key, ConnectionKind::Consensus),
-        (&stranger_key, ConnectionKind::StateTransfer),
+        (&unknown_key, build_bank_kind(1)),
+        (&unknown_key, ConnectionKind::Status),
+        (&unknown_key, ConnectionKind::Consensus),
+        (&unknown_key, ConnectionKind::StateTransfer),
         (&other_key, build_bank_kind(1)),
         (&other_key, ConnectionKind::Consensus),
         (&other_key, ConnectionKind::StateTransfer),
@@ -230,7 +230,7 @@ fn answer_nothing_to_stranger() {
 
     let key_path = cluster.directory.get_bank_directory(3).join("bank.key");
     fs::remove_file(&key_path).unwrap();
-    stranger_key.write_file(&key_path).unwrap();
+    unknown_key.write_file(&key_path).unwrap();
     cluster
         .run_command("account get 3 --config bank-3/bank.toml --timeout 1")
         .expect_failure("7 replicas are unreachable");

@@ -133,7 +133,7 @@ fn deliver_each_entry_once_to_live_and_resumed_feeds_across_a_full_restart() {
 fn give_receipts_to_the_parties_only() {
     let mut cluster = TestCluster::start_cluster("");
     cluster.kill_replicas([5, 6]);
-    let [payer, payee, stranger] = [1, 2, 3].map(|bank_id| cluster.connect_bank(bank_id));
+    let [payer, payee, third_bank] = [1, 2, 3].map(|bank_id| cluster.connect_bank(bank_id));
     let id = send_transfers(&payer, 2, 1)[0];
     let lookup =
         block_on(payer.execute(WriteId::from_parts(id, None).unwrap().build_lookup())).unwrap();
@@ -153,7 +153,7 @@ fn give_receipts_to_the_parties_only() {
             "record={record:?}"
         );
     }
-    let result = block_on(stranger.get_receipt(stored.record_index));
+    let result = block_on(third_bank.get_receipt(stored.record_index));
     assert!(
         matches!(result, Err(QueryError::Refused(_))),
         "result={result:?}"

@@ -129,7 +129,7 @@ fn refuse_mismatched_inputs_and_allow_another_attempt() {
         ACCOUNTS.replace("100.00", "100.01"),
     )
     .unwrap();
-    run_command(root, "keys replica stranger").expect_success();
+    run_command(root, "keys replica non-member").expect_success();
     let init = format!("replica init replica-0 {options} --accounts-file public/accounts.csv");
     let create = "genesis create --accounts-file inflated.csv public/replica-0 public/replica-1 public/replica-2";
     for (arguments, expected_message) in [
@@ -142,7 +142,7 @@ fn refuse_mismatched_inputs_and_allow_another_attempt() {
             "assembled from other accounts",
         ),
         (
-            init.replace("replica-0", "stranger"),
+            init.replace("replica-0", "non-member"),
             "has no replica with consensus key",
         ),
         (

@@ -135,7 +135,8 @@ fn propose_authenticated_request_only_after_signature_is_verified() {
         session_key,
     };
     let authenticated =
-        AuthenticatedRequest::check(&badly_signed, &credential, ReplicaIndex(0)).unwrap();
+        AuthenticatedRequest::verify_authenticator(&badly_signed, &credential, ReplicaIndex(0))
+            .unwrap();
     let mut pool = RequestPool::new(1 << 20);
     pool.insert_authenticated(ReplicaIndex(2), authenticated, Duration::ZERO);
     assert_eq!(pool.claim(&valid.get_digest(), View(0)), Some(badly_signed));

@@ -71,12 +71,12 @@ impl<const N: usize> Header<N> {
     fn match_columns(record: &RecordReader<&[u8]>, separator: u8, columns: &[Column; N]) -> Self {
         let mut header = Self {
             separator,
-            row_number: record.row_number(),
-            field_count: record.field_count(),
+            row_number: record.get_row_number(),
+            field_count: record.get_field_count(),
             field_indexes: [None; N],
             duplicate_column_name: None,
         };
-        for field_index in 0..record.field_count() {
+        for field_index in 0..record.get_field_count() {
             let field = record.get_field(field_index);
             for (column, column_field_index) in columns.iter().zip(&mut header.field_indexes) {
                 if normalize_name(field).eq(normalize_name(column.name.as_bytes()))

@@ -109,7 +109,7 @@ impl<R: Read, const N: usize> TableReader<R, N> {
 
         let text = BufReader::with_capacity(READ_BUFFER_BYTES, Cursor::new(prefix).chain(decoder));
         let mut records = RecordReader::new(text, header.separator);
-        while records.row_number() < header.row_number && records.read_record()? {}
+        while records.get_row_number() < header.row_number && records.read_record()? {}
         Ok(Self {
             records,
             columns,
@@ -130,12 +130,12 @@ impl<R: Read, const N: usize> TableReader<R, N> {
                 break;
             }
         }
-        let row_number = self.records.row_number();
+        let row_number = self.records.get_row_number();
         // An unquoted separator inside a value shifts every later value into the wrong column.
-        if self.records.field_count() > self.header.field_count {
+        if self.records.get_field_count() > self.header.field_count {
             return Err(TableError::TooManyFields {
                 row_number,
-                field_count: self.records.field_count(),
+                field_count: self.records.get_field_count(),
                 header_field_count: self.header.field_count,
                 separator: char::from(self.header.separator),
             });

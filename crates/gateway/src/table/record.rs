@@ -95,11 +95,11 @@ impl<R: BufRead> RecordReader<R> {
     }
 
     /// The 1-based number of the current record, empty lines included.
-    pub(super) fn row_number(&self) -> u64 {
+    pub(super) fn get_row_number(&self) -> u64 {
         self.row_number
     }
 
-    pub(super) fn field_count(&self) -> usize {
+    pub(super) fn get_field_count(&self) -> usize {
         self.field_count
     }
 

@@ -55,7 +55,7 @@ fn build_group(legs: &[GroupLeg]) -> Group<'static> {
     }
 }
 
-fn give_consent(ledger: &mut TestLedger, bank_id: u32, leg: GroupLeg, group: &Group<'_>) {
+fn create_consent_hold(ledger: &mut TestLedger, bank_id: u32, leg: GroupLeg, group: &Group<'_>) {
     let command = build_hold(
         leg.build_transfer(Reference::default()),
         TIMEOUT_US,
@@ -200,7 +200,7 @@ fn exchange_currencies_only_on_the_agreed_terms() {
     let [euros, dollars] = [build_leg(1, 2, 500, None), build_leg(11, 10, 550, hold_id)];
     let build_command = |legs: &[GroupLeg]| Command::TransferGroup(build_group(legs));
     ledger.expect_results([(1, build_command(&[euros, dollars]), ConsentMissing)]);
-    give_consent(&mut ledger, 2, dollars, &build_group(&[euros, dollars]));
+    create_consent_hold(&mut ledger, 2, dollars, &build_group(&[euros, dollars]));
     ledger.expect_results([
         (1, build_command(&[dollars]), ConsentMissing),
         (
@@ -228,6 +228,6 @@ fn refuse_one_hold_for_two_legs() {
     let mut ledger = TestLedger::default();
     let leg = build_leg(2, 1, 10, Some(OperationId::from_u128(1)));
     let group = build_group(&[leg, leg]);
-    give_consent(&mut ledger, 2, leg, &group);
+    create_consent_hold(&mut ledger, 2, leg, &group);
     ledger.expect_results([(1, Command::TransferGroup(group), ConsentMissing)]);
 }

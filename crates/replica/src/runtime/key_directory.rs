@@ -68,7 +68,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn key_stays_known_until_its_last_bank_drops_it() {
+    fn keep_key_until_its_last_bank_drops_it() {
         let (shared_key, new_key) = (PublicKey([1; 32]), PublicKey([2; 32]));
         let build_update = |bank_id, keys: &[PublicKey]| BankKeys {
             bank_id: BankId(bank_id),

@@ -44,7 +44,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn pause_covers_only_the_excess_over_the_burst() {
+    fn pause_only_for_the_excess_over_the_burst() {
         let (mut limiter, start) = (RequestLimiter::default(), Instant::now());
         for request_index in 0..5000 {
             let now = start + request_index * REQUEST_INTERVAL;

@@ -18,7 +18,7 @@ fn build_refusal(request: &Request, reason: RefusalReason) -> BankMessage {
 }
 
 #[test]
-fn each_key_opens_only_its_own_kinds_of_connection() {
+fn admit_each_key_only_to_its_own_connection_kinds() {
     let single = SingleReplica::start();
     for kind in [
         ConnectionKind::Consensus,
@@ -48,7 +48,7 @@ fn each_key_opens_only_its_own_kinds_of_connection() {
 }
 
 #[test]
-fn recovering_replica_answers_status_to_banks_and_replicas() {
+fn answer_status_to_banks_and_replicas_while_recovering() {
     let single = SingleReplica::start();
     for key in [build_bank_key(1), build_tls_key(0), build_tls_key(INDEX)] {
         let connection = single.connect(&key, ConnectionKind::Status).unwrap();
@@ -62,7 +62,7 @@ fn recovering_replica_answers_status_to_banks_and_replicas() {
 }
 
 #[test]
-fn answers_reach_the_session_that_sent_the_request() {
+fn route_answers_to_the_requesting_session() {
     let single = SingleReplica::start();
     let sessions = [(1, 10), (1, 11), (2, 10)];
     let connections =
@@ -77,7 +77,7 @@ fn answers_reach_the_session_that_sent_the_request() {
 }
 
 #[test]
-fn forged_and_foreign_requests_are_refused_and_malformed_one_disconnects() {
+fn refuse_forged_and_foreign_requests_and_disconnect_on_malformed_one() {
     let single = SingleReplica::start();
     let connection = single.connect_bank(1, 10);
     for bank_id in [1, 2] {
@@ -95,7 +95,7 @@ fn forged_and_foreign_requests_are_refused_and_malformed_one_disconnects() {
 }
 
 #[test]
-fn new_connection_replaces_same_session_or_oldest_of_sixteen() {
+fn replace_connection_of_same_session_or_oldest_of_sixteen() {
     let single = SingleReplica::start();
     let connections: Vec<_> = (0..16)
         .map(|session_id| single.connect_bank(1, session_id))
@@ -114,7 +114,7 @@ fn new_connection_replaces_same_session_or_oldest_of_sixteen() {
 }
 
 #[test]
-fn malformed_peer_frame_or_newer_connection_closes_the_link() {
+fn close_link_on_malformed_peer_frame_or_newer_connection() {
     let single = SingleReplica::start();
     for kind in [ConnectionKind::Consensus, ConnectionKind::StateTransfer] {
         let old_connection = single.connect(&build_tls_key(0), kind).unwrap();
@@ -130,7 +130,7 @@ fn malformed_peer_frame_or_newer_connection_closes_the_link() {
 }
 
 #[test]
-fn floods_of_a_bank_and_a_peer_leave_the_others_served() {
+fn serve_others_while_a_bank_and_a_peer_flood() {
     let single = SingleReplica::start();
     let flooding_bank = single.connect_bank(1, 10);
     let flooding_peer = single

@@ -20,7 +20,7 @@ fn fetch_path(single: &SingleReplica, method: &str, path: &str) -> String {
 }
 
 #[test]
-fn recovering_replica_is_live_but_not_ready_and_reports_its_traffic() {
+fn report_liveness_and_traffic_but_no_readiness_while_recovering() {
     let single = SingleReplica::start();
     let connection = single.connect_bank(1, 10);
     connection.submit_request(&single.sign_request(1, 10, &build_bank_key(1)));
@@ -60,7 +60,7 @@ fn recovering_replica_is_live_but_not_ready_and_reports_its_traffic() {
 }
 
 #[test]
-fn start_names_the_cause_of_a_refusal() {
+fn name_the_cause_of_a_refused_start() {
     let single = SingleReplica::start();
     let config = single.config.clone();
     for (config, expected_text) in [
@@ -107,7 +107,7 @@ fn start_names_the_cause_of_a_refusal() {
 }
 
 #[test]
-fn stopped_replica_releases_its_directory_and_port() {
+fn release_directory_and_port_on_stop() {
     let single = SingleReplica::start();
     let _connection = single.connect_bank(1, 10);
     let listen_address = single.replica.get_listen_address().to_string();

@@ -125,7 +125,7 @@ impl<H: Handler> Driver<H> {
                 .into_iter()
                 .chain(handler_deadline)
                 .fold(self.next_check_at, Instant::min);
-            self.timer.arm(deadline, Instant::now())?
+            self.timer.set_deadline(deadline, Instant::now())?
         } else {
             Some(Duration::ZERO)
         };
@@ -326,7 +326,7 @@ impl<H: Handler> Driver<H> {
                 // Input that the local end has not read yet is not silence.
                 connection.liveness.record_input(now);
             }
-            let verdict = connection.liveness.check(now);
+            let verdict = connection.liveness.check_timeouts(now);
             if verdict != Verdict::Healthy || connection.link.gate.is_some() {
                 pending_verdicts.push((entry.id, verdict));
             }

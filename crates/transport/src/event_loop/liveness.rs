@@ -72,7 +72,7 @@ impl Liveness {
         self.awaiting_since = None;
     }
 
-    pub fn check(&self, now: Instant) -> Verdict {
+    pub fn check_timeouts(&self, now: Instant) -> Verdict {
         let has_elapsed =
             |since: Option<Instant>, duration| since.is_some_and(|since| now >= since + duration);
         let (silent_since, is_heartbeat_due) = match self.role {
@@ -104,7 +104,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn idle_client_connection_exchanges_only_probes() {
+    fn exchange_only_probes_on_idle_client_connection() {
         let start = Instant::now();
         let mut client = Liveness::new(Role::Client, Duration::ZERO, 0.0, start);
         let mut server = Liveness::new(Role::Server, Duration::ZERO, 0.0, start);
@@ -112,7 +112,7 @@ mod tests {
         for check_index in 1..=650 {
             let now = start + check_index * CHECK_INTERVAL;
             let mut check_sender =
-                |sender: &mut Liveness, receiver: &mut Liveness| match sender.check(now) {
+                |sender: &mut Liveness, receiver: &mut Liveness| match sender.check_timeouts(now) {
                     Verdict::Healthy => {}
                     Verdict::HeartbeatDue => {
                         sender.record_send(now);
@@ -128,14 +128,17 @@ mod tests {
     }
 
     #[test]
-    fn client_detects_silence_from_its_first_unanswered_send() {
+    fn detect_silence_from_first_unanswered_send() {
         let start = Instant::now();
         let mut client = Liveness::new(Role::Client, Duration::ZERO, 0.0, start);
         client.record_send(start);
         client.record_send(start + SILENCE_TIMEOUT / 2);
-        assert_eq!(client.check(start + SILENCE_TIMEOUT / 2), Verdict::Healthy);
         assert_eq!(
-            client.check(start + SILENCE_TIMEOUT),
+            client.check_timeouts(start + SILENCE_TIMEOUT / 2),
+            Verdict::Healthy
+        );
+        assert_eq!(
+            client.check_timeouts(start + SILENCE_TIMEOUT),
             Verdict::Silent(SILENCE_TIMEOUT)
         );
     }

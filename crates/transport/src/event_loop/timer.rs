@@ -44,7 +44,11 @@ impl Timer {
     }
 
     /// Returns the poll timeout with which the wait ends no later than `deadline`.
-    pub fn arm(&mut self, deadline: Instant, now: Instant) -> io::Result<Option<Duration>> {
+    pub fn set_deadline(
+        &mut self,
+        deadline: Instant,
+        now: Instant,
+    ) -> io::Result<Option<Duration>> {
         use rustix::time::{Itimerspec, TimerfdTimerFlags, Timespec, timerfd_settime};
 
         if deadline <= now {
@@ -78,7 +82,11 @@ impl Timer {
     }
 
     /// Returns the poll timeout with which the wait ends no later than `deadline`.
-    pub fn arm(&mut self, deadline: Instant, now: Instant) -> io::Result<Option<Duration>> {
+    pub fn set_deadline(
+        &mut self,
+        deadline: Instant,
+        now: Instant,
+    ) -> io::Result<Option<Duration>> {
         Ok(Some(deadline.saturating_duration_since(now)))
     }
 }

@@ -25,7 +25,7 @@ fn get_dial_failure(server: &Server, options: DialOptions) -> CloseReason {
 }
 
 #[test]
-fn both_ends_learn_key_and_hello_through_host_name() {
+fn exchange_keys_and_hello_through_host_name() {
     let (server, client) = (Server::start(), Node::start());
     let address = format!("localhost:{}", server.listener.get_local_address().port());
     let options = DialOptions {
@@ -42,7 +42,7 @@ fn both_ends_learn_key_and_hello_through_host_name() {
 }
 
 #[test]
-fn stranger_gets_no_answer_even_to_a_wrong_hello() {
+fn answer_no_hello_of_unknown_key() {
     let server = Server::start();
     let options = DialOptions {
         identity: build_identity(99),
@@ -56,7 +56,7 @@ fn stranger_gets_no_answer_even_to_a_wrong_hello() {
 }
 
 #[test]
-fn dialer_rejects_listener_with_other_key() {
+fn reject_listener_with_other_key() {
     let server = Server::start();
     let options = DialOptions {
         remote_key: build_identity(99).get_public_key(),
@@ -70,7 +70,7 @@ fn dialer_rejects_listener_with_other_key() {
 }
 
 #[test]
-fn known_key_is_told_why_it_is_refused() {
+fn send_refusal_reason_to_known_key() {
     let server = Server::start();
     let forbidden_kind = ConnectionKind::StateTransfer;
     for (hello, expected) in [
@@ -95,7 +95,7 @@ fn known_key_is_told_why_it_is_refused() {
 }
 
 #[test]
-fn plaintext_client_receives_no_bytes() {
+fn send_no_bytes_to_plaintext_client() {
     let server = Server::start();
     let mut stream = TcpStream::connect(server.listener.get_local_address()).unwrap();
     stream.set_read_timeout(Some(TIMEOUT)).unwrap();
@@ -104,7 +104,7 @@ fn plaintext_client_receives_no_bytes() {
 }
 
 #[test]
-fn half_open_connections_are_closed_and_exclude_no_one() {
+fn close_half_open_connections_and_admit_others() {
     let server = Server::start();
     let address = server.listener.get_local_address();
     let streams: Vec<_> = (0..3 * MAX_HANDSHAKE_COUNT)
@@ -118,7 +118,7 @@ fn half_open_connections_are_closed_and_exclude_no_one() {
 }
 
 #[test]
-fn more_dials_than_handshake_slots_all_connect() {
+fn connect_more_dialers_than_handshake_slots() {
     let (server, client) = (Server::start(), Node::start());
     let connection_count = 3 * MAX_HANDSHAKE_COUNT;
     for _ in 0..connection_count {
@@ -131,7 +131,7 @@ fn more_dials_than_handshake_slots_all_connect() {
 }
 
 #[test]
-fn unreachable_file_limit_is_reported_with_both_values() {
+fn report_unreachable_file_limit_with_both_values() {
     let limit = raise_file_limit(64).unwrap();
     let error = raise_file_limit(1 << 40).unwrap_err();
     assert!(matches!(error, TransportError::FileLimit { limit: actual, .. } if actual == limit));

@@ -5,7 +5,7 @@ use heronfield_transport::{CloseReason, ConnectionKind};
 use crate::support::{BANK, LIMITS, Node, Server};
 
 #[test]
-fn frames_of_every_size_arrive_in_order_in_both_directions() {
+fn deliver_frames_of_every_size_in_order_in_both_directions() {
     for injected_delay in [Duration::ZERO, Duration::from_millis(3)] {
         let server = Server::start();
         let mut options = server.build_dial_options(BANK);
@@ -43,7 +43,7 @@ fn frames_of_every_size_arrive_in_order_in_both_directions() {
 }
 
 #[test]
-fn oversized_frame_closes_connection_and_dialer_reconnects_with_same_id() {
+fn close_on_oversized_frame_and_reconnect_with_same_id() {
     let server = Server::start();
     let (client, client_id, server_id) = server.connect_client(server.build_dial_options(BANK));
     client.send_frame(client_id, &vec![0; LIMITS.max_frame_size + 1]);
@@ -65,7 +65,7 @@ fn oversized_frame_closes_connection_and_dialer_reconnects_with_same_id() {
 }
 
 #[test]
-fn peer_that_stops_reading_is_disconnected_while_others_are_served() {
+fn disconnect_peer_that_stops_reading_and_serve_others() {
     let server = Server::start();
     let (stalled_client, stalled_id, stalled_server_id) =
         server.connect_client(server.build_dial_options(BANK));
@@ -82,7 +82,7 @@ fn peer_that_stops_reading_is_disconnected_while_others_are_served() {
 }
 
 #[test]
-fn paused_and_idle_connections_outlive_the_silence_timeout() {
+fn keep_paused_and_idle_connections_past_silence_timeout() {
     let server = Server::start();
     let (replica, ..) = server.connect_client(server.build_dial_options(ConnectionKind::Consensus));
     let (client, client_id, server_id) = server.connect_client(server.build_dial_options(BANK));
@@ -101,7 +101,7 @@ fn paused_and_idle_connections_outlive_the_silence_timeout() {
 }
 
 #[test]
-fn silent_link_is_closed_and_redialled_once_it_carries_traffic() {
+fn close_and_redial_silent_link_once_it_carries_traffic() {
     for kind in [ConnectionKind::Consensus, BANK] {
         let server = Server::start();
         let (client, client_id, _) = server.connect_client(server.build_dial_options(kind));
@@ -122,7 +122,7 @@ fn silent_link_is_closed_and_redialled_once_it_carries_traffic() {
 }
 
 #[test]
-fn injected_delay_applies_to_both_directions_and_to_the_close() {
+fn delay_both_directions_and_the_close() {
     let injected_delay = Duration::from_millis(40);
     let min_delay = injected_delay - Duration::from_micros(100);
     let server = Server::start();
@@ -158,7 +158,7 @@ fn injected_delay_applies_to_both_directions_and_to_the_close() {
 }
 
 #[test]
-fn input_interval_spaces_reads_and_loses_nothing() {
+fn space_reads_by_input_interval_without_loss() {
     let (input_interval, frame_count) = (Duration::from_millis(50), 5);
     let (server, client) = (
         Server::start(),

@@ -21,7 +21,7 @@ const BACKLOG_SIZE: i32 = 4096;
 
 /// Decides which authenticated dialers get a connection. Called on the listener's threads.
 pub trait Authorizer: Send + Sync + 'static {
-    /// Returns whether `public_key` belongs to anyone. A stranger is disconnected without an answer.
+    /// Returns whether `public_key` belongs to anyone. An unknown key is disconnected without an answer.
     fn is_known_key(&self, public_key: &RawPublicKey) -> bool;
 
     /// Accepts or refuses a peer whose key is known and whose hello names this cluster.

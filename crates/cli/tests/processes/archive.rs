@@ -183,7 +183,13 @@ fn serve_statement_from_fetched_archive() {
         }
     };
     run_on_each_replica(&cluster, "export --prune-above 0");
-    // A running replica may still answer from memory.
+    // A running replica may still answer from memory, but never with a part of the statement.
+    let result = cluster.run_command(statement);
+    if result.exit_code == Some(0) {
+        assert_eq!(result.parse_json(), expected_statement);
+    } else {
+        result.expect_failure("too_old");
+    }
     cluster.processes.kill_all_replicas();
     cluster.restart_replicas(0..7);
     cluster.run_command(statement).expect_failure("too_old");

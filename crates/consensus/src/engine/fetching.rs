@@ -6,6 +6,7 @@ use heronfield_protocol::block::MAX_BLOCK_BYTES;
 use heronfield_protocol::{Block, Digest, Now, PeerMessage, ReplicaIndex, Request};
 
 use super::Consensus;
+use super::serving::{MAX_HEADER_RESPONSE_BYTES, count_header_bytes};
 use crate::block_tree::{BlockKey, get_key, get_parent_key};
 use crate::fetcher::{Fetch, HeaderPurpose};
 use crate::verification::verify_until_invalid;
@@ -126,21 +127,26 @@ impl Consensus {
         blocks: Vec<Block>,
         now: Now,
     ) {
-        let Some(header) = self.fetcher.find_header_fetch(digest) else {
+        // An unsolicited header would end the fetch, and the real answer would then be dropped.
+        let header = self.fetcher.find_header_fetch(digest);
+        let Some(header) = header.filter(|header| header.fetch.was_sent_to(sender)) else {
             return;
         };
         let mut expected_key = header.key;
         header.fetch.record_answer(sender, now.monotonic);
-        if blocks.len() <= 1 && expected_key.0 > header.min_height {
-            // A peer that sends one block at a time would make the catch-up arbitrarily slow.
-            self.peers[sender].avoid(now.monotonic);
-        }
+        let min_height = header.min_height.max(self.tail.get_tip().height.get_next());
+        let mut byte_count = 0;
         for block in blocks {
             if get_key(&block.get_ref()) != expected_key {
                 break;
             }
             expected_key = get_parent_key(&block);
+            byte_count += count_header_bytes(&block);
             self.tree.insert_header(block);
+        }
+        // A peer that sends a few blocks at a time would make the catch-up arbitrarily slow.
+        if expected_key.0 >= min_height && byte_count < MAX_HEADER_RESPONSE_BYTES {
+            self.peers[sender].avoid(now.monotonic);
         }
     }
 

@@ -7,7 +7,12 @@ use heronfield_protocol::{Block, Digest, Height, Now, PeerMessage, ReplicaIndex,
 use super::Consensus;
 
 /// A response stops growing at this size.
-const MAX_HEADER_RESPONSE_BYTES: usize = 1 << 20;
+pub(super) const MAX_HEADER_RESPONSE_BYTES: usize = 1 << 20;
+
+/// Returns the size that `block` adds to a response.
+pub(super) fn count_header_bytes(block: &Block) -> usize {
+    128 + block.request_digests.len() * size_of::<Digest>()
+}
 
 impl Consensus {
     pub(super) fn serve_blocks(
@@ -28,7 +33,7 @@ impl Consensus {
                 .find_header(next_digest)
                 .filter(|block| block.height >= min_height)
         {
-            byte_count += 128 + block.request_digests.len() * size_of::<Digest>();
+            byte_count += count_header_bytes(block);
             next_digest = block.parent_digest;
             blocks.push(block.clone());
         }

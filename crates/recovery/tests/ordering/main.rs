@@ -3,6 +3,7 @@
 
 mod censorship;
 mod cluster;
+mod header_fetch;
 mod invalid_signatures;
 
 use std::time::Duration;

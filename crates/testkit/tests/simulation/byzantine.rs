@@ -95,3 +95,28 @@ fn refuse_a_new_leader_that_drops_a_block_which_one_replica_has_committed() {
         cluster.verify_promises();
     }
 }
+
+/// Two followers vote for three blocks of another chain, and then get a block of the first chain,
+/// whose highest certificate is below those votes.
+#[test]
+fn change_branch_only_to_a_certificate_as_high_as_the_last_vote() {
+    let mut settings = Settings::new(7);
+    settings.consensus.window_block_count = 16;
+    let mut cluster = start_cluster_with(settings, 1);
+    let leader = cluster.get_leader();
+    let victims = [1, 2].map(|distance| cluster.get_follower(distance));
+    cluster.set_lie(leader, Some(Lie::AlternateChains));
+    let fork_height = (cluster.require_status(leader).voted_height.0 + 1).next_multiple_of(8);
+    cluster.drop_messages(move |_, receiver, message| {
+        !victims.contains(&receiver)
+            && matches!(message, PeerMessage::Proposal(proposal) if proposal.block.height.0 >= fork_height)
+    });
+    cluster.wait_until(|cluster| cluster.require_status(leader).voted_height.0 > fork_height + 3);
+    cluster.run_for(SECOND / 10);
+    assert_eq!(
+        cluster.require_status(victims[0]).voted_height.0,
+        fork_height + 2
+    );
+    cluster.set_message_filter(None);
+    cluster.verify_promises();
+}

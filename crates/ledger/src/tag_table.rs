@@ -10,7 +10,7 @@
 use heronfield_protocol::prefetch::prefetch_line;
 use wide::u32x4;
 
-/// For many entries and mostly misses: about 10 bytes per entry, and one line of tags per bucket.
+/// For many entries and mostly misses: about 9.7 bytes per entry, and one line of tags per bucket.
 pub(crate) type DenseTable = TagTable<16, 900>;
 /// For hits: about 16 bytes per entry, and nearly every probe reads a single cache line.
 pub(crate) type SparseTable = TagTable<8, 560>;
@@ -21,10 +21,10 @@ const TARGET_SHARD_SIZE: u64 = 1 << 17;
 const MAX_SHARD_COUNT: u64 = 1 << 14;
 /// How full a shard is after a rebuild, in thousandths of its capacity. The value differs by shard,
 /// so that shards do not all grow at once.
-const INITIAL_FILLS: std::ops::Range<u16> = 848..912;
-/// A rebuild also leaves room for the entries to double, up to this many in the whole map (150 MB).
-/// That makes rebuilds several times rarer in a small map, and adds under 3% at 600 million entries.
-const MAX_SPARE_COUNT: u64 = 1 << 24;
+const INITIAL_FILLS: std::ops::Range<u16> = 896..944;
+/// A rebuild also leaves room for the entries to double, up to this many in the whole map (75 MB).
+/// That makes rebuilds several times rarer in a small map, and adds under 2% at 600 million entries.
+const MAX_SPARE_COUNT: u64 = 1 << 23;
 
 #[derive(Clone, Copy)]
 #[repr(C, align(64))]

@@ -8,7 +8,7 @@ use heronfield_protocol::{
     Checkpoint, Committee, Digest, FORMAT_VERSION, StableCertificate, StateSummary,
 };
 use heronfield_storage::{
-    ChecksummedFile, File, IoError, read_checksummed_file, replace_checksummed_file,
+    AlignedBuffer, ChecksummedFile, File, IoError, read_checksummed_file, replace_checksummed_file,
 };
 
 use crate::StateError;
@@ -82,7 +82,8 @@ pub fn read_segment_roots(
     count: u64,
     sealed_root: Digest,
 ) -> Result<Option<Vec<Digest>>, IoError> {
-    let bytes = directory.read_file(StateFile::SegmentRoots, count * size_of::<Digest>() as u64)?;
+    let (mut bytes, length) = (AlignedBuffer::default(), count * size_of::<Digest>() as u64);
+    directory.read_file(StateFile::SegmentRoots, length, &mut bytes)?;
     let roots: Vec<_> = bytes.as_chunks().0.iter().copied().map(Digest).collect();
     Ok((roots.len() as u64 == count && compute_root(&roots) == sealed_root).then_some(roots))
 }

@@ -30,7 +30,7 @@ pub struct StateConfig {
     /// index builds it.
     pub index_bytes_per_second: u64,
     /// The size of the newest records that stay in memory after they are written. It should hold
-    /// the genesis file's `recent_record_count` records, which banks may read at a high rate.
+    /// most of the genesis file's `recent_record_count` records, which banks may read at a high rate.
     pub history_cache_bytes: u64,
     /// The shortest time between two writes of the certificate file.
     pub certificate_interval: Duration,
@@ -61,7 +61,7 @@ impl StateConfig {
             serve_bytes_per_second: 200_000_000,
             scrub_bytes_per_second: 4_000_000,
             index_bytes_per_second: 10_000_000,
-            history_cache_bytes: 192 << 20,
+            history_cache_bytes: 128 << 20,
             certificate_interval: Duration::from_millis(250),
             removal_delay: Duration::from_secs(2),
             request_timeout: Duration::from_millis(500),

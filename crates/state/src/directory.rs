@@ -158,18 +158,23 @@ impl Directory {
         self.file_system.open_file(&path, OpenMode::Create)
     }
 
-    /// Reads the first `max_length` bytes of `file`. A missing or unreadable file reads as empty.
-    pub fn read_file(&self, file: StateFile, max_length: u64) -> Result<AlignedBuffer, IoError> {
-        let Some(handle) = self.open_file(file)? else {
-            return Ok(AlignedBuffer::default());
-        };
-        let length = handle.get_length()?.min(max_length) as usize;
-        let mut buffer = AlignedBuffer::new(length);
-        if let Err(error) = read_aligned(&*handle, 0, &mut buffer) {
-            tracing::warn!(%error, "treating an unreadable file as damaged");
-            buffer.set_length(0);
+    /// Reads the first `max_length` bytes of `file` into `buffer`. A missing or unreadable file
+    /// reads as empty.
+    pub fn read_file(
+        &self,
+        file: StateFile,
+        max_length: u64,
+        buffer: &mut AlignedBuffer,
+    ) -> Result<(), IoError> {
+        buffer.set_length(0);
+        if let Some(handle) = self.open_file(file)? {
+            buffer.set_length(handle.get_length()?.min(max_length) as usize);
+            if let Err(error) = read_aligned(&*handle, 0, buffer) {
+                tracing::warn!(%error, "treating an unreadable file as damaged");
+                buffer.set_length(0);
+            }
         }
-        Ok(buffer)
+        Ok(())
     }
 
     /// Reads `range` of `file`.

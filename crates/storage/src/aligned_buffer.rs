@@ -30,6 +30,10 @@ impl AlignedBuffer {
     /// Changes the length and keeps the allocation. Added bytes are zero or left from earlier use.
     pub fn set_length(&mut self, length: usize) {
         let sector_count = length.div_ceil(SECTOR_SIZE);
+        if self.sectors.is_empty() {
+            // Reuse for a slightly longer content then needs no second allocation.
+            self.sectors.reserve_exact(sector_count + sector_count / 16);
+        }
         if sector_count > self.sectors.len() {
             self.sectors.resize_with(sector_count, Sector::new_zeroed);
         }

@@ -30,8 +30,18 @@ impl Segment {
         geometry: Geometry,
         target: SegmentTarget,
     ) -> Result<Self, IoError> {
+        Self::read_file_into(directory, geometry, target, AlignedBuffer::default())
+    }
+
+    /// Like [`Self::read_file`], reusing the memory of `bytes`.
+    pub fn read_file_into(
+        directory: &Directory,
+        geometry: Geometry,
+        target: SegmentTarget,
+        mut bytes: AlignedBuffer,
+    ) -> Result<Self, IoError> {
         let max_length = target.record_count * MAX_RECORD_BYTES as u64;
-        let mut bytes = directory.read_file(StateFile::Segment(target.number), max_length)?;
+        directory.read_file(StateFile::Segment(target.number), max_length, &mut bytes)?;
         let index = SegmentIndex::scan(geometry, &bytes, target.record_count);
         bytes.set_length(index.get_byte_count());
         Ok(Self { bytes, index })

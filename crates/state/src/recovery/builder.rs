@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use heronfield_protocol::{ImageRef, StateSummary};
-use heronfield_storage::IoError;
+use heronfield_storage::{AlignedBuffer, IoError};
 
 use super::Resources;
 use super::replay::{Replay, ReplayError, get_first_stored_index};
@@ -27,9 +27,9 @@ use crate::image::{ImageWriter, import_tables, open_image};
 use crate::{StateAction, StateCounter, StateError};
 
 /// The segments that are read, or replayed, in one step.
-const BATCH_SEGMENT_COUNT: usize = 12;
+const BATCH_SEGMENT_COUNT: usize = 8;
 /// The segments after the replayed ones that may be in memory.
-const WINDOW_SEGMENT_COUNT: u64 = 16;
+const WINDOW_SEGMENT_COUNT: u64 = 10;
 
 /// The result of [`StateBuilder::advance`].
 pub enum Step {
@@ -52,6 +52,8 @@ pub struct StateBuilder {
     verified: BTreeMap<u64, Segment>,
     /// The target's open segment, once it is replayed.
     open_segment: Option<Segment>,
+    /// The memory of replayed segments. Freeing it at once would leave it with the allocator.
+    spare_buffers: Vec<AlignedBuffer>,
 }
 
 impl StateBuilder {
@@ -68,6 +70,7 @@ impl StateBuilder {
             unavailable_image_count: 0,
             verified: BTreeMap::new(),
             open_segment: None,
+            spare_buffers: Vec::new(),
         };
         builder.set_target(resources, target)?;
         Ok(builder)
@@ -233,17 +236,26 @@ impl StateBuilder {
         if batch.is_empty() && tasks.is_empty() {
             return Ok(Step::Blocked);
         }
+        let buffers = std::iter::repeat_with(|| self.spare_buffers.pop().unwrap_or_default());
+        let tasks = tasks.into_iter().zip(buffers).collect();
         let replay = self.replay.as_mut().expect("the image is loaded");
         let synced_count = resources.synced_segment_count;
         let (replay_result, task_results) = context.run_both(
             || replay.add_segments(&context, &self.target.summary, &batch),
-            || context.map_all(tasks, |task| task.run(&context, synced_count)),
+            || {
+                context.map_all(tasks, |(task, buffer)| {
+                    task.run(&context, synced_count, buffer)
+                })
+            },
         );
         for result in task_results {
             match result? {
                 Verdict::Verified(number, segment) => _ = self.verified.insert(number, segment),
-                Verdict::Incomplete(target, segment) => {
-                    resources.downloads.start_segment(target, segment)
+                Verdict::Incomplete(target, mut segment) => {
+                    if segment.bytes.is_empty() {
+                        self.spare_buffers.push(std::mem::take(&mut segment.bytes));
+                    }
+                    resources.downloads.start_segment(target, segment);
                 }
             }
         }
@@ -256,6 +268,7 @@ impl StateBuilder {
             Err(ReplayError::Apply(error)) if !replay.is_from_execution => return Err(error.into()),
             Err(_) => self.discard_executed_state(&context, actions),
         }
+        (self.spare_buffers).extend(batch.into_iter().map(|segment| segment.bytes));
         Ok(Step::Advanced)
     }
 
@@ -266,16 +279,17 @@ impl StateBuilder {
         actions: &mut Vec<StateAction>,
     ) -> Vec<SegmentTask> {
         let (context, downloads) = (&resources.context, &mut resources.downloads);
-        let mut tasks: Vec<_> = (first_number..first_number + WINDOW_SEGMENT_COUNT)
+        let targets: Vec<_> = (first_number..first_number + WINDOW_SEGMENT_COUNT)
             .filter(|number| !self.verified.contains_key(number) && !downloads.has_segment(*number))
             .map_while(|number| context.find_segment_target(&self.target.summary, number))
             .take(BATCH_SEGMENT_COUNT)
-            .map(SegmentTask::Read)
             .collect();
+        let mut tasks = Vec::new();
         for download in downloads.take_segments() {
             actions.push(StateAction::Count(StateCounter::SegmentFetched));
             tasks.push(SegmentTask::Finish(Box::new(download)));
         }
+        tasks.extend(targets.into_iter().map(SegmentTask::Read));
         tasks
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use heronfield_protocol::{StateEvent, StateSummary};
-use heronfield_storage::IoError;
+use heronfield_storage::{AlignedBuffer, IoError};
 
 use super::Resources;
 use crate::context::Context;
@@ -118,7 +118,7 @@ fn finish_download(resources: &mut Resources) -> Result<bool, IoError> {
     let Some(download) = resources.downloads.take_segments().pop() else {
         return resources.downloads.finish_image();
     };
-    download.finish(&resources.context.directory)?;
+    download.finish(&resources.context.directory, AlignedBuffer::default())?;
     resources.context.directory.sync()?;
     Ok(true)
 }

@@ -129,9 +129,13 @@ impl SegmentDownload {
         self.missing_count == 0
     }
 
-    /// Joins the pages. A sealed segment replaces its file; the open one is left to its writer.
-    pub fn finish(self, directory: &Directory) -> Result<Segment, IoError> {
-        let mut bytes = AlignedBuffer::new(self.byte_count);
+    /// Joins the pages in `bytes`. A sealed segment replaces its file; the open one is left to its writer.
+    pub fn finish(
+        self,
+        directory: &Directory,
+        mut bytes: AlignedBuffer,
+    ) -> Result<Segment, IoError> {
+        bytes.set_length(self.byte_count);
         let mut page_ends = Vec::with_capacity(self.pages.len());
         let mut offset = 0;
         for page in self.pages.into_iter().flatten() {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use heronfield_storage::IoError;
+use heronfield_storage::{AlignedBuffer, IoError};
 
 use super::segment_download::SegmentDownload;
 use crate::context::Context;
@@ -26,13 +26,18 @@ pub enum Verdict {
 }
 
 impl SegmentTask {
-    /// Runs the task. The files below `synced_count` are known to be durable.
-    pub fn run(self, context: &Context, synced_count: u64) -> Result<Verdict, IoError> {
+    /// Runs the task in `buffer`. The files below `synced_count` are known to be durable.
+    pub fn run(
+        self,
+        context: &Context,
+        synced_count: u64,
+        buffer: AlignedBuffer,
+    ) -> Result<Verdict, IoError> {
         let directory = &context.directory;
         let (number, segment) = match self {
-            Self::Finish(download) => (download.target.number, download.finish(directory)?),
+            Self::Finish(download) => (download.target.number, download.finish(directory, buffer)?),
             Self::Read(target) => {
-                let segment = Segment::read_file(directory, context.geometry, target)?;
+                let segment = Segment::read_file_into(directory, context.geometry, target, buffer)?;
                 if !segment.matches(target) {
                     return Ok(Verdict::Incomplete(target, segment));
                 }

@@ -2,10 +2,8 @@
 
 use hashbrown::HashMap;
 use heronfield_protocol::authenticator::SessionCredential;
+use heronfield_protocol::request::MAX_BANK_SESSION_COUNT;
 use heronfield_protocol::{AuthenticatedRequest, BankId, ReplicaIndex, Request};
-
-/// A further session displaces the bank's oldest, whose signatures are then verified again.
-const MAX_SESSION_COUNT: usize = 16;
 
 /// Keys outlive their connections, because a session derives the same key when it reconnects.
 #[derive(Debug, Default)]
@@ -15,7 +13,7 @@ impl SessionKeys {
     pub(crate) fn insert(&mut self, credential: SessionCredential) {
         let credentials = self.0.entry(credential.bank_id).or_default();
         credentials.retain(|known| known.session_id != credential.session_id);
-        credentials.truncate(MAX_SESSION_COUNT - 1);
+        credentials.truncate(MAX_BANK_SESSION_COUNT - 1);
         credentials.insert(0, credential);
     }
 

@@ -1,4 +1,6 @@
 //! Tools that check the ledger's promises from outside. Never linked into `heronfield`.
+//!
+//! The labels P1 to P8 are those of `docs/promises.md`.
 
 pub mod chaos;
 pub mod check;

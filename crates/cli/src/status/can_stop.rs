@@ -50,7 +50,7 @@ pub fn run_can_stop(arguments: &CanStopArguments, output: &Output) -> Result<()>
     let answer = if can_stop { "yes" } else { "no" };
     output.print_result(
         &verdict,
-        format!("{answer}: {healthy_count} other replicas are ready and connected, {required_count} are required"),
+        format!("{answer}: {healthy_count} other replicas are ready and reach a quorum without this one, {required_count} are required"),
     )?;
     ensure!(
         can_stop,

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use heronfield_protocol::authenticator::{SessionCredential, SessionKey};
 use heronfield_protocol::bank_message::AddressedMessage;
 use heronfield_protocol::encoding::encode_into;
+use heronfield_protocol::request::MAX_BANK_SESSION_COUNT;
 use heronfield_protocol::{BankId, BankMessage, PublicKey, RefusalReason, SessionId};
 use heronfield_transport::{CloseReason, ConnectionId, Connections, Handler, Peer};
 
@@ -24,8 +25,6 @@ use super::router::Router;
 use crate::monitoring::{Histogram, LatencySampler};
 use crate::{AdmissionOutput, AdmissionStage, Endpoint, ReplicaConfig};
 
-/// A further connection of a bank closes its oldest one.
-const MAX_SESSION_COUNT: usize = 16;
 /// The most memory in requests that one loop may have queued for ordering.
 const ORDERING_BUDGET_SIZE: usize = 32 << 20;
 const BUSY_PAUSE: Duration = Duration::from_millis(20);
@@ -211,7 +210,9 @@ impl Handler for BankLoop {
             self.pauses.pause_connection(connections, id, duration);
         }
         let replaced_index = sessions.iter().position(|(other, _)| *other == session_id);
-        if let Some(index) = replaced_index.or((sessions.len() >= MAX_SESSION_COUNT).then_some(0)) {
+        if let Some(index) =
+            replaced_index.or((sessions.len() >= MAX_BANK_SESSION_COUNT).then_some(0))
+        {
             connections.disconnect(sessions.remove(index).1);
         }
         sessions.push((session_id, id));

@@ -81,8 +81,7 @@ enum Message {
 }
 
 impl Dialer {
-    /// Starts `thread_count` threads (at least one). One thread completes about 2,000 handshakes
-    /// per second.
+    /// Starts `thread_count` threads (at least one).
     pub fn start(thread_count: usize) -> Result<Self, TransportError> {
         let start_thread = |index| {
             let poll = Poll::new()?;

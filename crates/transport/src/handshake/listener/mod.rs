@@ -46,7 +46,7 @@ pub struct ListenerOptions {
     pub identity: Identity,
     /// The cluster that every hello must name.
     pub cluster_id: [u8; 32],
-    /// The number of handshake threads. One completes about 2,700 handshakes per second.
+    /// The number of handshake threads.
     pub thread_count: usize,
     /// The most unauthenticated connections over all threads, for clients and again for replicas.
     pub max_handshake_count: usize,

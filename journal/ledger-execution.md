@@ -72,7 +72,7 @@ root 1,670 ns. The slowest block took 83 ms, probably while the pages shared by 
 Tried and dropped: `#[repr(u64)]` on the enums (40 fewer instructions), and a hand-written decoder for
 transfer records (170 fewer in replay, but a second copy of the format).
 
-**Wrong guess.** The roofline's 170 ns loop is bound by cache misses, and so this code was expected to
+**Wrong guess.** A minimal transfer loop, written first to estimate the hardware limit, takes 170 ns and is bound by cache misses, and so this code was expected to
 be. It is bound by instructions: that loop has no codec, rules, replies, index growth or copy-on-write.
 A profile of a real replica agreed: 84% of its memory was in huge pages, and the kernel had under 4% of
 the thread. The profile is now flat. The next real gain is to move work off the thread: phase one is a fifth of

@@ -7,7 +7,7 @@ and replied. On an otherwise idle 32-vCPU EPYC (Zen 3, no AVX-512) it saturated 
 30,000 requests/s: about 900 µs of CPU per request. `month-end` at 70,000/s with 20 ms round trips held
 only because the SDK batched more, at p50 86 ms and p99 113 ms against a floor of 52.
 
-I blamed the fourteen TLS messages, as the roofline suggested. That was half right. On this processor a
+I blamed the fourteen TLS messages, as the estimate of the hardware limits suggested. That was half right. On this processor a
 signature costs about 50 µs even in a batch, not the 7 µs measured with AVX-512 IFMA, so the seven
 verifications were as expensive as the messages.
 

@@ -61,7 +61,9 @@ Fetching ran at about 6.5 million records/s from three peers, and then applying 
 image took 5 s. Fetching those segments first, to overlap the two, was not tried.
 
 In the quiet run the other replicas' p99 rose from 76 to 219 ms, which misses the target. All replicas
-shared one machine and one disk, and the loader then used every core at normal priority.
+shared one machine and one disk, and the loader then used every core at normal priority. It also read
+and wrote whole segments in single calls, up to 260 MB in the device's queue ahead of a WAL sync. Calls are
+now 1 MiB, and a catch-up is limited to 350 MB/s. The figures above predate both changes.
 
 ## Bugs that the tests or a rereading found
 

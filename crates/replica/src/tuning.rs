@@ -38,6 +38,8 @@ pub struct StateTuning {
     pub image_bytes_per_second: Option<NonZeroU64>,
     /// See [`StateConfig::serve_bytes_per_second`].
     pub serve_bytes_per_second: Option<NonZeroU64>,
+    /// See [`StateConfig::catch_up_bytes_per_second`].
+    pub catch_up_bytes_per_second: Option<NonZeroU64>,
     /// See [`StateConfig::scrub_bytes_per_second`].
     pub scrub_bytes_per_second: Option<u64>,
     /// See [`StateConfig::index_bytes_per_second`].
@@ -61,6 +63,10 @@ impl StateTuning {
             (
                 self.serve_bytes_per_second.map(Into::into),
                 &mut config.serve_bytes_per_second,
+            ),
+            (
+                self.catch_up_bytes_per_second.map(Into::into),
+                &mut config.catch_up_bytes_per_second,
             ),
             (
                 self.scrub_bytes_per_second,

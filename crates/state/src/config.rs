@@ -24,6 +24,8 @@ pub struct StateConfig {
     pub image_bytes_per_second: u64,
     /// The limit on serving state transfer. Twice the commit rate applies if that is higher.
     pub serve_bytes_per_second: u64,
+    /// The limit on fetching the records that a loaded state has missed. A refill is not limited.
+    pub catch_up_bytes_per_second: u64,
     /// The limit on re-reading files to find damage. Zero disables scrubbing.
     pub scrub_bytes_per_second: u64,
     /// The limit on reading segments to index them for statements. With zero, a query that needs an
@@ -59,6 +61,7 @@ impl StateConfig {
             hashing_thread_count: 4,
             image_bytes_per_second: 100_000_000,
             serve_bytes_per_second: 200_000_000,
+            catch_up_bytes_per_second: 350_000_000,
             scrub_bytes_per_second: 4_000_000,
             index_bytes_per_second: 10_000_000,
             history_cache_bytes: 128 << 20,

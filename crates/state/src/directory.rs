@@ -25,6 +25,8 @@ use crate::StateError;
 
 /// Shorter reads go through the page cache.
 const MIN_BULK_READ_BYTES: usize = 64 << 10;
+/// One call for a whole segment would fill the device's queue ahead of every WAL sync.
+const MAX_IO_BYTES: usize = 1 << 20;
 const TEMPORARY_EXTENSION: &str = "tmp";
 
 /// A file of the state directory.
@@ -193,7 +195,12 @@ impl Directory {
         let file_system = &self.file_system;
         let handle = file_system.open_file(&temporary_path, OpenMode::Create)?;
         let (sectors, rest) = contents.split_at(contents.len() - contents.len() % SECTOR_SIZE);
-        handle.write_bulk_at(0, sectors)?;
+        for (piece, offset) in sectors
+            .chunks(MAX_IO_BYTES)
+            .zip((0..).step_by(MAX_IO_BYTES))
+        {
+            handle.write_bulk_at(offset, piece)?;
+        }
         handle.write_at(sectors.len() as u64, rest)?;
         handle.sync()?;
         file_system.rename_file(&temporary_path, &path)?;
@@ -262,6 +269,11 @@ pub fn read_file_range(file: &dyn File, range: Range<usize>) -> Result<Vec<u8>, 
 fn read_aligned(file: &dyn File, offset: u64, buffer: &mut AlignedBuffer) -> Result<(), IoError> {
     let sectors_length = buffer.len() - buffer.len() % SECTOR_SIZE;
     let (sectors, rest) = buffer.split_at_mut(sectors_length);
-    file.read_bulk_at(offset, sectors)?;
+    for (piece, offset) in sectors
+        .chunks_mut(MAX_IO_BYTES)
+        .zip((offset..).step_by(MAX_IO_BYTES))
+    {
+        file.read_bulk_at(offset, piece)?;
+    }
     file.read_at(offset + sectors_length as u64, rest)
 }

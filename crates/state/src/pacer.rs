@@ -28,9 +28,9 @@ impl Pacer {
         self.get_next_start() <= now
     }
 
-    /// Accounts for a unit of `byte_count` bytes that started at `now`.
-    pub fn charge(&mut self, byte_count: usize, bytes_per_second: u64, now: Duration) {
-        let cost = Duration::from_secs_f64(byte_count as f64 / bytes_per_second.max(1) as f64);
+    /// Accounts for work of `size` that started at `now`. `rate` is the size allowed per second.
+    pub fn charge(&mut self, size: usize, rate: u64, now: Duration) {
+        let cost = Duration::from_secs_f64(size as f64 / rate.max(1) as f64);
         self.0.charge(cost, now);
     }
 }

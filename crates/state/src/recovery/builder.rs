@@ -91,6 +91,10 @@ impl StateBuilder {
         (self.verified)
             .retain(|&number, segment| number >= first_number && segment.index.is_sealed());
         self.open_segment = None;
+        let record_size = (summary.history_bytes / summary.record_count.max(1)).max(1);
+        downloads.records_per_second = (self.replay.as_ref())
+            .filter(|replay| replay.is_from_execution)
+            .map(|_| context.config.catch_up_bytes_per_second / record_size);
         downloads.cancel_history(first_number);
         if (downloads.get_image()).is_some_and(|image| !summary.images.contains(&image)) {
             downloads.cancel_image();

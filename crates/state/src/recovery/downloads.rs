@@ -14,12 +14,16 @@ use super::roots_download::RootsDownload;
 use super::segment_download::SegmentDownload;
 use crate::context::Context;
 use crate::history::{Segment, SegmentIndex, SegmentTarget};
+use crate::pacer::Pacer;
 use crate::{StateAction, StateCounter, TransferRequest};
 
 /// Enough to fill the windows of six peers while as many answers await verification.
 const MAX_OUTSTANDING_REQUESTS: usize = 192;
 /// Beyond this many bytes of pages in memory, only the oldest segment gets new requests.
 const MAX_BUFFERED_BYTES: usize = 192 << 20;
+
+/// With a rate limit, requests run this far ahead of it, which covers a step and a round trip.
+const PACING_LEAD: Duration = Duration::from_millis(60);
 
 /// The downloads in progress.
 #[derive(Debug)]
@@ -30,6 +34,11 @@ pub struct Downloads {
     image: Option<ImageDownload>,
     segments: BTreeMap<u64, SegmentDownload>,
     unverified: Vec<(Answer, Bytes)>,
+    /// The limit on requesting records, if there is one.
+    pub(super) records_per_second: Option<u64>,
+    pacer: Pacer,
+    /// When the limit allows the requests that it has held back.
+    paced_until: Option<Duration>,
     /// Whether a download has started or an answer has arrived since requests were last sent.
     has_changed: bool,
 }
@@ -46,6 +55,9 @@ impl Downloads {
             image: None,
             segments: BTreeMap::new(),
             unverified: Vec::new(),
+            records_per_second: None,
+            pacer: Pacer::default(),
+            paced_until: None,
             has_changed: false,
             context,
         }
@@ -135,6 +147,7 @@ impl Downloads {
         self.cancel_image();
         self.cancel_history(u64::MAX);
         self.unverified.clear();
+        self.records_per_second = None;
     }
 
     /// Returns whether any request lacks a valid answer.
@@ -234,10 +247,18 @@ impl Downloads {
             return false;
         }
         while self.fetcher.get_request_count() < MAX_OUTSTANDING_REQUESTS
+            && self.pacer.is_due(now + PACING_LEAD)
             && let Some(request) = self.take_request()
         {
+            if let (TransferRequest::Records { record_count, .. }, Some(rate)) =
+                (request, self.records_per_second)
+            {
+                self.pacer.charge(record_count as usize, rate, now);
+            }
             self.fetcher.add_request(request);
         }
+        let next_start = self.pacer.get_next_start().saturating_sub(PACING_LEAD);
+        self.paced_until = (next_start > now).then_some(next_start);
         self.fetcher.send_requests(now, actions);
         self.has_changed = false;
         true
@@ -245,7 +266,9 @@ impl Downloads {
 
     /// Returns when [`Self::send_requests`] is due.
     pub fn get_deadline(&self) -> Option<Duration> {
-        (self.has_changed.then_some(Duration::ZERO)).or(self.fetcher.get_deadline())
+        let immediately = self.has_changed.then_some(Duration::ZERO);
+        let deadlines = [immediately, self.paced_until, self.fetcher.get_deadline()];
+        deadlines.into_iter().flatten().min()
     }
 
     fn take_request(&mut self) -> Option<TransferRequest> {

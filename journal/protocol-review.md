@@ -66,3 +66,8 @@ it, but the log then cannot prove that to a third party.
 the segment, finds its records in the cache of recent history, and returns the whole, correct statement.
 The restart makes the last step stricter, since the answer must come from the fetched files. It did drop
 the only check of running replicas, so the test now also requires the whole statement or `too_old` there.
+
+The restart did expose a defect, in the last step, which failed in 11 of 28 runs. A segment that has expired
+waits two seconds in the state directory. A restart in that time does not load it, and queries looked for
+it only in the archive, so they answered `too_old` until it had moved. Nothing was lost. With queries that
+also look in the state directory, 24 of 24 runs passed.

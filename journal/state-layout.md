@@ -78,3 +78,11 @@ reused one was reallocated at twice the size by the first slightly longer segmen
 After 10 million more transfers at 400,000/s the peak was 2.31 GB against a limit of 2.27 GB. The record
 cache then went from 192 to 128 MiB and the index's spare room from 150 to 75 MB; that was not measured
 again. Index and page hashes together are about 10.2 B per record, so at 60 GB the limit is close.
+
+## Two copies of the tables
+
+The root comes from the checkpoint stage's copy, so a corrupt balance in execution's copy matched every
+certificate for as long as it changed no decision, while reads of it were wrong. Hashing both copies would
+double the largest cost. Each copy now folds a row into a 64-bit checksum just before writing it, and each
+checkpoint compares those checksums together with a rotating 128 kB sample of each table. A mismatch is
+handled as a divergence. Its cost was not measured.

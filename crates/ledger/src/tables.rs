@@ -112,6 +112,25 @@ impl Tables {
         self.compute_root()
     }
 
+    /// Returns a checksum that is equal for two forks which have applied the same records, unless
+    /// the memory of one is corrupt.
+    ///
+    /// It covers every row that was written, and a sample of the others. Consecutive values of
+    /// `sample_number` cycle through all rows.
+    pub fn compute_checksum(&self, sample_number: u64) -> u64 {
+        let tables = [
+            &self.accounts.raw,
+            &self.banks.raw,
+            &self.keys.raw,
+            &self.issuance.raw,
+            &self.holds.raw,
+        ];
+        let checksums = tables.map(|table| table.compute_checksum(sample_number).to_le_bytes());
+        checksums
+            .iter()
+            .fold(0, |checksum, bytes| table::fold_checksum(checksum, bytes))
+    }
+
     /// Returns the number of records applied since the opening, which is the next record's index.
     pub fn get_record_count(&self) -> u64 {
         self.counters.record_count

@@ -33,7 +33,7 @@ pub enum Message {
     Suspend(Suspension),
     /// History ─► execution: the checkpoint with `number` is synced.
     Synced { generation: u64, number: u64 },
-    /// History ─► execution: the state at `height` differs from its certificate.
+    /// History ─► execution: the state is wrong, and is to be rebuilt at `height` or later.
     Diverged { generation: u64, height: Height },
     /// History ─► recovery: a base image to write.
     WriteImage(NewImage),
@@ -78,6 +78,10 @@ pub struct PendingCheckpoint {
     pub block: BlockRef,
     pub timestamp: Timestamp,
     pub summary: StateSummary,
+    /// The checksum of execution's tables.
+    pub tables_checksum: u64,
+    /// Set if the checkpoint stage's tables have another checksum.
+    pub is_corrupt: bool,
     /// Present if a base image is cut at this checkpoint.
     pub image: Option<NewImage>,
 }

@@ -13,6 +13,9 @@ use super::rows::Row;
 /// Fewer changed words of the bitmap than this are not worth waking a thread.
 const MIN_PART_WORD_COUNT: usize = 256;
 
+/// The leaves in one sample of a checksum, 128 kB.
+const SAMPLE_LEAF_COUNT: usize = 512;
+
 /// The part of a table that does not depend on the row type. Unused rows of the last leaf are zero.
 #[derive(Default)]
 pub(crate) struct RawTable {
@@ -21,6 +24,8 @@ pub(crate) struct RawTable {
     pub byte_count: usize,
     /// Absent until the first root is computed, so the executor's copy pays nothing for it.
     tracker: Option<ChangeTracker>,
+    /// Covers the contents that each row had just before each write.
+    write_checksum: u64,
 }
 
 struct ChangeTracker {
@@ -85,7 +90,20 @@ impl RawTable {
             pages: self.pages.share_pages(),
             byte_count: self.byte_count,
             tracker: None,
+            write_checksum: self.write_checksum,
         }
+    }
+
+    /// Returns a checksum of every row written so far and of sample `sample_number` of the leaves.
+    pub fn compute_checksum(&self, sample_number: u64) -> u64 {
+        let leaf_count = self.get_leaf_count();
+        let sample_count = leaf_count.div_ceil(SAMPLE_LEAF_COUNT).max(1);
+        let start = (sample_number % sample_count as u64) as usize * SAMPLE_LEAF_COUNT;
+        let leaves = (start..leaf_count.min(start + SAMPLE_LEAF_COUNT))
+            .map(|index| self.pages.get_leaf(index));
+        leaves.fold(self.write_checksum, |checksum, leaf| {
+            fold_checksum(checksum, leaf)
+        })
     }
 
     /// Rehashes the changed leaves on up to `thread_count` threads of the rayon pool.
@@ -130,6 +148,14 @@ impl RawTable {
         }
         &tracker.tree
     }
+}
+
+/// Mixes `bytes`, a multiple of 8, into `checksum`. It detects memory faults, not chosen inputs.
+#[inline(always)]
+pub(super) fn fold_checksum(checksum: u64, bytes: &[u8]) -> u64 {
+    let words = bytes.as_chunks().0.iter().copied().map(u64::from_le_bytes);
+    let sum = words.fold(checksum, u64::wrapping_add);
+    sum.wrapping_mul(0x9E37_79B9_7F4A_7C15).rotate_left(29)
 }
 
 fn update_part(pages: &Pages, part: TreePart<'_>) {
@@ -200,6 +226,7 @@ impl<R: Row> Table<R> {
             tracker.mark_leaf(leaf_index);
         }
         let bytes = &mut self.raw.pages.get_leaf_mut(leaf_index)[offset..][..size_of::<R>()];
+        self.raw.write_checksum = fold_checksum(self.raw.write_checksum, bytes);
         R::mut_from_bytes(bytes).unwrap_or_else(|_| unreachable!("rows are aligned"))
     }
 
@@ -215,5 +242,29 @@ impl<R: Row> Table<R> {
     /// Returns each row with its index.
     pub fn iterate_rows(&self) -> impl Iterator<Item = (u32, &R)> {
         (0..self.get_row_count()).map(|row_index| (row_index, self.get_row(row_index)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::tables::rows::AccountRow;
+
+    #[test]
+    fn detect_a_flipped_bit_at_the_next_write_or_sample() {
+        let mut intact =
+            Table::<AccountRow>::from(RawTable::with_size(3 * SAMPLE_LEAF_COUNT * LEAF_BYTES));
+        let mut corrupt = Table::<AccountRow>::from(intact.raw.fork_table());
+        corrupt.raw.pages.get_leaf_mut(0)[9] ^= 4;
+        let list_matches = |intact: &Table<_>, corrupt: &Table<_>| {
+            [0, 1, 2, 3].map(|number| {
+                intact.raw.compute_checksum(number) == corrupt.raw.compute_checksum(number)
+            })
+        };
+        assert_eq!(list_matches(&intact, &corrupt), [false, true, true, false]);
+        for table in [&mut intact, &mut corrupt] {
+            table.get_row_mut(0).balance += 1;
+        }
+        assert_eq!(list_matches(&intact, &corrupt), [false; 4]);
     }
 }

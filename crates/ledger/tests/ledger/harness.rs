@@ -235,6 +235,10 @@ impl TestLedger {
         }
         self.follower.apply_records(&output.records).unwrap();
         assert_eq!(
+            self.follower.compute_checksum(0),
+            self.executor.get_tables().compute_checksum(0)
+        );
+        assert_eq!(
             self.follower.get_record_count(),
             output.first_record_index + output.record_count
         );

@@ -79,6 +79,12 @@ impl CheckpointStage {
         let Some(checkpoint) = &mut batch.checkpoint else {
             return Ok(());
         };
+        // The root says nothing about execution's tables, which answer reads.
+        checkpoint.is_corrupt =
+            tables.compute_checksum(checkpoint.number) != checkpoint.tables_checksum;
+        if checkpoint.is_corrupt {
+            return Ok(());
+        }
         let interval = compute_image_interval(&self.context.parameters, tables.get_account_count());
         let is_image_due = tables.get_record_count() - self.images[0].record_count >= interval;
         let has_backlog = self.queue.len() >= MAX_BACKLOG_COUNT;

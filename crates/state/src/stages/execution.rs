@@ -222,6 +222,8 @@ impl Execution {
                 block: committed.block.get_ref(),
                 timestamp,
                 summary: StateSummary::default(),
+                tables_checksum: self.executor.get_tables().compute_checksum(finished.number),
+                is_corrupt: false,
                 image: None,
             }),
         };

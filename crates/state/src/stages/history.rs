@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use heronfield_protocol::{
-    Checkpoint, Now, StableCertificate, StateCommand, StateEvent, StateSummary,
+    Checkpoint, Height, Now, StableCertificate, StateCommand, StateEvent, StateSummary,
 };
 
 use crate::certified::CertifiedState;
@@ -72,6 +72,18 @@ impl HistoryStage {
     ) -> Result<(), StateError> {
         let loaded = self.loaded.as_mut().expect("batches follow a resume");
         if loaded.has_diverged {
+            return Ok(());
+        }
+        if let Some(pending) = batch
+            .checkpoint
+            .as_ref()
+            .filter(|pending| pending.is_corrupt)
+        {
+            let text = format!(
+                "at checkpoint {} the two copies of the tables differed",
+                pending.number
+            );
+            loaded.stop_diverged(text, Height(0), actions);
             return Ok(());
         }
         for records in &batch.records {
@@ -151,7 +163,11 @@ impl HistoryStage {
             };
             loaded.unmatched = loaded.unmatched.split_off(&number);
             if checkpoint != certificate.statement {
-                return loaded.stop_diverged(checkpoint, certificate.statement, actions);
+                let text = format!(
+                    "at checkpoint {number} the local state_root was {}, but the certified one is {}",
+                    checkpoint.state_root, certificate.statement.state_root
+                );
+                return loaded.stop_diverged(text, certificate.statement.block.height, actions);
             }
             let certified = Arc::new(CertifiedState {
                 checkpoint,
@@ -169,19 +185,10 @@ impl HistoryStage {
 }
 
 impl Loaded {
-    fn stop_diverged(
-        &mut self,
-        local: Checkpoint,
-        certified: Checkpoint,
-        actions: &mut Vec<StateAction>,
-    ) {
+    fn stop_diverged(&mut self, text: String, height: Height, actions: &mut Vec<StateAction>) {
         self.has_diverged = true;
         self.unsynced.clear();
-        let text = format!(
-            "at checkpoint {} the local state_root was {}, but the certified one is {}",
-            local.number, local.state_root, certified.state_root
-        );
-        let (generation, height) = (self.generation, certified.block.height);
+        let generation = self.generation;
         actions.push(Message::Diverged { generation, height }.address_to(StageId::Execution));
         report_divergence(text, actions);
     }

@@ -52,16 +52,28 @@ impl HistorySource {
         if let Some((_, table)) = tables.iter().find(|entry| entry.0 == number) {
             return Some(Arc::clone(table));
         }
-        let (archive, target) = (
-            self.context.archive.as_ref()?,
-            self.find_sealed_target(number)?,
-        );
-        let table = read_page_table(archive, self.context.geometry, number, target.root)
-            .or_else(|| self.build_index_file(archive, target))
-            .map(Arc::new)?;
+        let target = self.find_sealed_target(number)?;
+        let table = Arc::new(self.read_expired_segment(number, |directory| {
+            read_page_table(directory, self.context.geometry, number, target.root)
+                .or_else(|| self.build_index_file(directory, target))
+        })?);
         tables.truncate(CACHED_TABLE_COUNT - 1);
         tables.push_front((number, Arc::clone(&table)));
         Some(table)
+    }
+
+    /// Calls `read` with the directory of expired segment `number`. After a restart, that is the state
+    /// directory until the segment has moved, which it may do during the read.
+    fn read_expired_segment<T>(
+        &self,
+        number: u64,
+        read: impl Fn(&Directory) -> Option<T>,
+    ) -> Option<T> {
+        let (directory, archive) = (&self.context.directory, self.context.archive.as_ref()?);
+        match directory.open_file(StateFile::Segment(number)) {
+            Ok(Some(_)) => read(directory).or_else(|| read(archive)),
+            _ => read(archive),
+        }
     }
 
     fn find_sealed_target(&self, number: u64) -> Option<SegmentTarget> {
@@ -98,16 +110,15 @@ impl HistorySource {
     fn read_archived_records(&self, indexes: Range<u64>) -> Option<Bytes> {
         let geometry = self.context.geometry;
         let number = geometry.get_segment_number(indexes.start);
-        let (archive, table) = (
-            self.context.archive.as_ref()?,
-            self.get_archived_table(number)?,
-        );
-        let result = read_verified_records(archive, geometry, &table, indexes);
-        if result.is_err() {
+        let table = self.get_archived_table(number)?;
+        let records = self.read_expired_segment(number, |directory| {
+            read_verified_records(directory, geometry, &table, indexes.clone()).ok()
+        });
+        if records.is_none() {
             // The offsets in the page table may be what is damaged.
             self.discard_activity_index(number);
         }
-        result.ok()
+        records
     }
 }
 

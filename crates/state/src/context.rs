@@ -34,7 +34,7 @@ pub struct Context {
     pub images: RwLock<BTreeMap<ImageRef, Arc<ImageLayout>>>,
     /// The newest certified state whose sealed roots are in `history`.
     pub certified: RwLock<Option<Arc<CertifiedState>>>,
-    /// The last result of [`Self::get_sealed_tree`].
+    /// The last certified result of [`Self::get_sealed_tree`].
     sealed_tree: RwLock<Arc<MerkleTree>>,
 }
 
@@ -72,18 +72,21 @@ impl Context {
         self.geometry.get_segment_number(record_count)
     }
 
-    /// Returns the tree above the first `sealed_count` segments, if they are all certified.
+    /// Returns the tree above the first `sealed_count` segments, if their roots are known.
+    ///
+    /// They need not be certified here: a peer can hold a certificate that this replica has signed
+    /// but never seen, and then depends on its signers for the state.
     pub fn get_sealed_tree(&self, sealed_count: u64) -> Option<Arc<MerkleTree>> {
         let cached = Arc::clone(&self.sealed_tree.read());
         if cached.get_level(0).len() as u64 == sealed_count {
             return Some(cached);
         }
-        if sealed_count > self.get_certified_segment_count() {
-            return None;
-        }
+        let is_certified = sealed_count <= self.get_certified_segment_count();
         let roots = self.history.get_sealed_roots(0..sealed_count as usize)?;
         let tree = Arc::new(MerkleTree::new(roots));
-        *self.sealed_tree.write() = Arc::clone(&tree);
+        if is_certified {
+            *self.sealed_tree.write() = Arc::clone(&tree);
+        }
         Some(tree)
     }
 

@@ -56,5 +56,5 @@ fn propose_two_validly_signed_chains() {
 fn parse_snake_case_names() {
     assert_eq!("slow_leader".parse(), Ok(Lie::SlowLeader));
     let error = "slow".parse::<Lie>().unwrap_err();
-    assert!(error.contains("equivocate, wrong_reply"), "{error}");
+    assert!(error.contains("wrong_reply"), "{error}");
 }

@@ -170,3 +170,35 @@ fn repair_any_damaged_state_file_while_running_or_at_start() {
     cluster.verify_promises();
     assert!(count_state_path(&cluster, StateCounter::Repaired) > 0);
 }
+
+/// A liar that withholds its checkpoint votes holds certificates that nobody else has. It shows one
+/// to a recovering replica and falls silent, so the cluster needs that replica in order to commit.
+#[test]
+fn finish_a_transfer_to_a_checkpoint_whose_certificate_only_a_liar_held() {
+    for delay_ms in (0..160).step_by(8) {
+        let mut settings = Settings::new(4);
+        settings.parameters.segment_record_count = 16;
+        let mut cluster = start_cluster_with(settings, 1);
+        let [other, liar, machine] = [1, 2, 3].map(|distance| cluster.get_follower(distance));
+        cluster.crash_replica(machine, Crash::Kill);
+        cluster.run_for(SECOND);
+        cluster.set_lie(liar, Some(Lie::WithholdCheckpoints));
+        cluster.drop_messages(move |sender, _, message| {
+            sender == liar
+                && matches!(
+                    message,
+                    PeerMessage::Heartbeat(_) | PeerMessage::HandshakeResponse(_)
+                )
+        });
+        cluster.run_for(SECOND / 2);
+        cluster.start_replica(machine);
+        cluster.wait_for_path("state_synchronization", 1);
+        for honest in [cluster.get_leader(), other] {
+            cluster.cut_direction(honest, machine);
+        }
+        cluster.run_for(Duration::from_millis(delay_ms));
+        cluster.set_lie(liar, Some(Lie::Silent));
+        cluster.end_faults();
+        cluster.verify_promises();
+    }
+}

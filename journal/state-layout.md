@@ -76,8 +76,9 @@ reused one was reallocated at twice the size by the first slightly longer segmen
 380 MB of slack and are kept for their speed.
 
 After 10 million more transfers at 400,000/s the peak was 2.31 GB against a limit of 2.27 GB. The record
-cache then went from 192 to 128 MiB and the index's spare room from 150 to 75 MB; that was not measured
-again. Index and page hashes together are about 10.2 B per record, so at 60 GB the limit is close.
+cache then went from 192 to 128 MiB and the index's spare room from 150 to 75 MB. A four-replica run with
+200 banks then peaked at 1.87 GB with 66 million records (limit 2.12 GB) after 85 s at 500,000/s.
+Index and page hashes together are about 10.2 B per record, so at 60 GB the limit is close.
 
 ## Two copies of the tables
 

@@ -63,7 +63,9 @@ image took 5 s. Fetching those segments first, to overlap the two, was not tried
 In the quiet run the other replicas' p99 rose from 76 to 219 ms, which misses the target. All replicas
 shared one machine and one disk, and the loader then used every core at normal priority. It also read
 and wrote whole segments in single calls, up to 260 MB in the device's queue ahead of a WAL sync. Calls are
-now 1 MiB, and a catch-up is limited to 350 MB/s. The figures above predate both changes.
+now 1 MiB, and a catch-up is limited to 350 MB/s. The figures above predate both changes. After
+them, four replicas on the loaded machine took 11.9 s from start to ready for 43 million records; the effect
+on p99 was not isolated.
 
 ## Bugs that the tests or a rereading found
 
@@ -71,6 +73,8 @@ now 1 MiB, and a catch-up is limited to 350 MB/s. The figures above predate both
   no alarm when the difference showed in a sealed root.
 - A process killed while sealing a segment left it padded with zeros. A later transfer reused the file, and
   the archive would have held it with the padding.
+- After a restart, an expired segment was for 2 s neither loaded nor archived, so a statement got a false
+  `too_old`. Queries now look in the state directory too.
 - A diverged execution could write an image under the name of a correct one, leaving two entries for one file.
 
 ## Left as it is

@@ -1,5 +1,7 @@
 //! Receipts and pages from recent, stored and archived records.
 
+use std::time::Duration;
+
 use heronfield_protocol::outcome::decode_outcomes;
 use heronfield_protocol::*;
 
@@ -75,6 +77,21 @@ fn prove_archived_stored_and_just_executed_records() {
         assert!(receipt_count > 80, "{receipt_count}");
         assert_eq!(get_receipt(&mut cluster, u64::MAX), None);
     }
+}
+
+#[test]
+fn read_an_expired_segment_that_has_not_moved_to_the_archive() {
+    let mut cluster = Cluster::start(4);
+    cluster.replicas[1].config.removal_delay = Duration::from_secs(3600);
+    for _ in 0..2 {
+        cluster.replicas[1].kill_process();
+        cluster.start_replica(1);
+        cluster.run_blocks(200);
+    }
+    assert_eq!(cluster.replicas[1].list_files(ARCHIVE_PATH, ""), []);
+    let outcomes = read_statement(&mut cluster, u64::MAX);
+    assert_eq!(outcomes[1].result, ResultCode::Ok);
+    assert_eq!(outcomes[1], outcomes[0]);
 }
 
 #[test]

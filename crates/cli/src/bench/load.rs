@@ -18,6 +18,7 @@ use super::banks::{Banks, RunClock};
 use super::call::{Answer, Arrival, CompletedArrival};
 use super::profile::{Population, ProfileStream};
 use super::recorder::Recorder;
+use super::resender::Resender;
 use super::trace::TraceReader;
 use crate::progress::start_spinner;
 
@@ -179,15 +180,19 @@ impl Generator<'_> {
         recorder: &mut Recorder,
     ) -> Result<()> {
         let progress = start_spinner("Running");
-        let mut shown_second = 0;
+        let (mut shown_second, mut resender) = (0, Resender::new());
         loop {
             match receiver.try_recv() {
                 Ok(completed) => drop(
                     self.held_count
                         .fetch_sub(recorder.record_timed_arrival(&completed)?, Relaxed),
                 ),
-                Err(TryRecvError::Empty) => thread::sleep(RECORDER_POLL_INTERVAL),
-                Err(TryRecvError::Disconnected) => return Ok(()),
+                Err(TryRecvError::Empty) => {
+                    let resolved_count = resender.poll_resends(self.banks, self.clock, recorder)?;
+                    self.held_count.fetch_sub(resolved_count, Relaxed);
+                    thread::sleep(RECORDER_POLL_INTERVAL);
+                }
+                Err(TryRecvError::Disconnected) => return resender.finish_resends(recorder),
             }
             let second = recorder.statistics.last_scheduled_us / 1_000_000;
             if std::mem::replace(&mut shown_second, second) != second {

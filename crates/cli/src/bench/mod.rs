@@ -19,6 +19,7 @@ mod plot;
 mod profile;
 mod recorder;
 mod report;
+mod resender;
 mod statistics;
 mod timeline;
 mod trace;

@@ -1,5 +1,6 @@
 //! Collects completed calls on one thread, so that the SDK's threads only enqueue them.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
@@ -18,7 +19,7 @@ pub(super) struct Recorder {
     pub model: BalanceModel,
     pub history: Option<HistoryWriter>,
     /// Transfers and retries whose outcome is unknown.
-    pub unresolved: Vec<Arrival>,
+    pub unresolved: VecDeque<Arrival>,
 }
 
 impl Recorder {
@@ -32,7 +33,7 @@ impl Recorder {
             statistics,
             model,
             history,
-            unresolved: Vec::new(),
+            unresolved: VecDeque::new(),
         }
     }
 
@@ -50,7 +51,7 @@ impl Recorder {
         }
         let released_count = completed.answers.len() - calls.len();
         if !calls.is_empty() {
-            self.unresolved.push(Arrival {
+            self.unresolved.push_back(Arrival {
                 calls,
                 ..completed.arrival
             });
@@ -69,6 +70,23 @@ impl Recorder {
             self.write_history(completed, call, answer)?;
         }
         Ok(())
+    }
+
+    /// Records a resend during the timed part. Returns how many of its calls it resolved.
+    pub(super) fn record_early_resend(&mut self, completed: &CompletedArrival) -> Result<usize> {
+        self.record_resend(completed)?;
+        let unanswered = completed
+            .iterate_calls()
+            .filter(|(_, answer)| !matches!(answer, Answer::Result { .. }));
+        let calls: SmallVec<_> = unanswered.map(|(call, _)| *call).collect();
+        let resolved_count = completed.answers.len() - calls.len();
+        if !calls.is_empty() {
+            self.unresolved.push_back(Arrival {
+                calls,
+                ..completed.arrival
+            });
+        }
+        Ok(resolved_count)
     }
 
     pub(super) fn write_history(

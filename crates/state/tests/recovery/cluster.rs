@@ -3,7 +3,7 @@
 //! Ordering is modelled: each connected replica gets the blocks of one chain, or `Synchronize` if it
 //! is further behind than `log_length`. A checkpoint is stable as soon as replica 0 offers it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -35,6 +35,8 @@ pub struct Cluster {
     network: BTreeMap<(Duration, u64), (ReplicaIndex, ReplicaIndex, Vec<u8>)>,
     message_count: u64,
     replayed_payload: Option<Bytes>,
+    /// The ids of the requests that asked for records.
+    record_request_ids: BTreeSet<u64>,
     state_roots: BTreeMap<u64, Digest>,
     replies: BTreeMap<Digest, Bytes>,
 }
@@ -67,6 +69,7 @@ impl Cluster {
             network: BTreeMap::new(),
             message_count: 0,
             replayed_payload: None,
+            record_request_ids: BTreeSet::new(),
             state_roots: BTreeMap::new(),
             replies: BTreeMap::new(),
         }
@@ -243,7 +246,17 @@ impl Cluster {
 
     fn send_message(&mut self, index: usize, receiver: ReplicaIndex, mut message: TransferMessage) {
         let mut delay = NETWORK_DELAY;
-        if let TransferMessage::Response { payload, .. } = &mut message
+        if let TransferMessage::Request {
+            request_id,
+            request: TransferRequest::Records { .. },
+        } = message
+        {
+            self.record_request_ids.insert(request_id);
+        }
+        if let TransferMessage::Response {
+            request_id,
+            payload,
+        } = &mut message
             && let Some(bytes) = payload.clone().filter(|bytes| !bytes.is_empty())
         {
             match self.replicas[index].behavior {
@@ -255,7 +268,8 @@ impl Cluster {
                 Behavior::Replaying => {
                     *payload = Some(self.replayed_payload.get_or_insert(bytes).clone())
                 }
-                Behavior::Corrupting => {
+                Behavior::CorruptingRecords if !self.record_request_ids.contains(request_id) => {}
+                Behavior::Corrupting | Behavior::CorruptingRecords => {
                     let mut bytes = bytes.to_vec();
                     let offset = self.message_count as usize * 37 % bytes.len();
                     bytes[offset] ^= 1 << (self.message_count % 8);

@@ -18,6 +18,8 @@ pub enum Behavior {
     Silent,
     /// Flips one bit of every payload.
     Corrupting,
+    /// Alters only records, so it is still trusted when it is first asked for them.
+    CorruptingRecords,
     /// Drops the second half of every payload.
     Truncating,
     /// Repeats its first payload whatever the request.

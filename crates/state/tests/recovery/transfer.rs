@@ -99,6 +99,33 @@ fn refill_an_empty_disk_despite_two_faulty_peers() {
 }
 
 #[test]
+fn store_no_record_that_a_peer_has_altered() {
+    let mut cluster = Cluster::start(7);
+    cluster.run_blocks(150);
+    cluster.has_load = false;
+    for replica in &mut cluster.replicas[..2] {
+        replica.behavior = Behavior::CorruptingRecords;
+    }
+    restart_with_empty_disk(&mut cluster, 6);
+    cluster.run_until(|cluster| cluster.replicas[6].feed.is_some());
+    let (receiver, honest) = (&cluster.replicas[6], &cluster.replicas[2]);
+    let mut segments = receiver.list_files(STATE_PATH, "segment-0");
+    // The open segment may have different lengths.
+    segments.pop();
+    assert!(!segments.is_empty());
+    for (path, _) in segments {
+        assert!(
+            read_synced_file(&receiver.disk, &path) == read_synced_file(&honest.disk, &path),
+            "altered records were stored in {path:?}"
+        );
+    }
+    assert!(
+        receiver.get_count(StateCounter::InvalidAnswer) > 0,
+        "altered records were not reported"
+    );
+}
+
+#[test]
 fn refill_from_slow_peers_while_their_retention_moves() {
     let parameters = Parameters {
         retention_bytes: 150_000,

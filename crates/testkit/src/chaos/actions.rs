@@ -242,12 +242,12 @@ fn is_fatal(settings: &FaultSettings) -> bool {
 
 /// Returns whether `lie` uses the consensus key. P3 still binds a replica that tells another lie.
 fn is_signed_lie(lie: Lie) -> bool {
-    matches!(
-        lie,
-        Lie::Equivocate
-            | Lie::WrongCheckpoint
-            | Lie::Flood
-            | Lie::RevertChain
-            | Lie::InvalidProposal
-    )
+    use Lie::*;
+    match lie {
+        Equivocate | AlternateChains | WrongCheckpoint | Flood | RevertChain | InvalidProposal => {
+            true
+        }
+        WrongReply | BadState | Censor | SlowLeader | Silent | WithholdCheckpoints
+        | UnderstateHandshake | HideProposals | Replay | InvalidSignatures | Corrupt => false,
+    }
 }

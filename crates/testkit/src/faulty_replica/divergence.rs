@@ -48,12 +48,12 @@ pub(super) fn corrupt_balances() -> io::Result<usize> {
     Ok(changed_count)
 }
 
-/// Recognizes `account_id, balance, credit_limit, held = 0, bank_id = 1, bank_index, currency, 0…`.
+/// Recognizes `account_id, balance, credit_limit, held = 0, bank_id = 1, two indexes, currency, 0…`.
 fn is_account_row(row: &[u8; ROW_SIZE]) -> bool {
     row[32..36] == 1_u32.to_le_bytes()
         && row[24..32] == [0; 8]
-        && row[40..43].iter().all(u8::is_ascii_uppercase)
-        && row[43..] == [0; 21]
+        && row[44..47].iter().all(u8::is_ascii_uppercase)
+        && row[47..] == [0; 17]
 }
 
 /// Returns the writable mappings that no file backs.

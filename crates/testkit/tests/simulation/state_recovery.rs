@@ -20,24 +20,30 @@ fn get_checkpoint_number(cluster: &Simulation, machine: usize) -> u64 {
 
 #[test]
 fn finish_a_transfer_despite_two_lying_peers_and_repeated_kills() {
-    // About a hundred segments, so that the liars are asked for many of them.
+    // About a hundred segments, so that the transfer outlasts the kills.
     let mut settings = Settings::new(7);
     settings.parameters.segment_record_count = 16;
     settings.parameters.retention_bytes = 192 << 10;
     let mut cluster = start_cluster_with(settings, 1);
     let machine = cluster.get_follower(6);
+    let liars = [3, 4].map(|distance| cluster.get_follower(distance));
     cluster.crash_replica(machine, Crash::Kill);
     cluster.wait_for_path(StateCounter::SegmentExpired.get_name(), 30);
-    for distance in [3, 4] {
-        cluster.set_lie(cluster.get_follower(distance), Some(Lie::BadState));
+    for liar in liars {
+        cluster.set_lie(liar, Some(Lie::BadState));
     }
     for _ in 0..3 {
         cluster.restart_replicas([machine], Crash::Kill);
         cluster.wait_for_path(StateCounter::SegmentFetched.get_name(), 1);
         assert!(!cluster.is_ready(machine));
     }
+    // The fetcher prefers fast peers, so make sure that it has to ask the liars.
+    for honest in cluster.list_machines().filter(|peer| !liars.contains(peer)) {
+        cluster.cut_direction(honest, machine);
+    }
+    cluster.wait_for_path(StateCounter::InvalidAnswer.get_name(), 2);
+    cluster.end_faults();
     cluster.verify_promises();
-    assert!(count_state_path(&cluster, StateCounter::InvalidAnswer) > 0);
 }
 
 #[test]

@@ -1,0 +1,95 @@
+# The simulator
+
+## Problem
+
+The worst failures need several rare events in one order: a power loss between two syncs, while a peer
+lies, during a view change. Real processes run one schedule per several seconds and cannot replay it.
+The stages perform no I/O, so a whole cluster can run on one thread under a seed instead.
+
+## Options
+
+| Question | Options | Choice |
+|---|---|---|
+| Signatures | Real; a fake scheme patched in for simulator builds | Real. They are about two thirds of the CPU time (`perf`, 16 seeds), so a fake could gain at most 3 times, and the simulator would no longer run the shipped code. A seed costs about 0.25 core-seconds, and 100,000 take 7 core-hours |
+| Liars | A second, Byzantine implementation; rewriting an honest replica's messages | Rewriting, plus twins. It follows protocol changes for free and also runs on real processes. A liar must hide its own forged signatures from its stages, or they conclude that their record is lost and stop voting |
+| Faults per seed | All kinds; a random subset | A subset, and half of the faults wait for a trigger such as the first vote in a view. Not compared with the alternative |
+| What to check | Outcomes (forks, wrong answers); also the rules behind them | Both; see below |
+
+## Bugs found
+
+| Bug | Rate | Fix |
+|---|---|---|
+| All replicas restart with a stored state older than the stable checkpoint. Each evicts the blocks in between while its state loads, and all wait for ever for a transfer that nobody can serve | 5 of 600 seeds | A signer of the stable checkpoint keeps those blocks |
+| A liar withholds its checkpoint vote and so holds a certificate that no honest replica has. A recovering replica makes it its target. The signers refuse segment roots that they have not seen certified, and if the cluster needs that replica it stalls for ever | 2 of 100,000 | Peers serve every sealed root; the receiver verifies them anyway |
+| The SDK's window counted a direct request with its MACs and released its broadcast without them. After any fall-back the window was never empty, so a batch larger than the window was never sent | 4 of 100,000 | Release what was counted |
+| When lagging checkpoints stopped throttling the leader, the first empty block made followers suspect it of censorship | seen once, while reading the log of another failure | Throttling restarts the censorship timeout |
+| A replica was ready for one step although its next block was gone | seen in the logs of transfers that never converged | Readiness requires the block |
+
+The first three have regression tests that fail without the fix. None of the five gave a wrong answer.
+
+## Failures that were the simulator's own
+
+Each of these was traced to its cause before the simulator was changed.
+
+- **Sizes with which no transfer can converge.** With 4-record segments at 400 to 1,200 calls/s, a
+  transfer, which fetched 12 segments per round trip, was slower than the load. With a 1 KiB tail, the
+  blocks after a finished transfer were already gone. Both sizes are now drawn from the load. The second
+  is a real constraint: `tail_bytes` must cover the last round of a transfer at the actual load.
+- **Requiring votes under a Byzantine leader.** Such a leader can form quorums without one honest
+  replica, which stays ready and executes but has nothing to vote on. No promise is broken.
+- **A fault that outlived the faults.** One slow, twice preempted step lasted 5 s. Steps are now capped.
+- **Two replicas that diverged identically, one after the other.** Their equal wrong replies to one
+  pending call made a quorum at n = 4. For that call, both were faulty. A faulty replica's replies stay
+  wrong after its repair, so "at most f at a time" must be read per call.
+- **A query answered just after its replica noticed a divergence.** It was already running on another
+  thread, and the replica counts among the f.
+- **Deleting a temporary file in mid-write.** The replica exits and names the file, which is correct.
+
+## How sensitive it is
+
+56,000 seeds with hardly a failure proved little, so twenty rules were broken, one at a time, in a scratch
+copy. At first only forks, conflicting signatures and two timeout rules were checked, and 10 of the 20 were
+missed by 1,000 seeds. (One of those mutants, voting after a timeout, was itself ineffective and was rewritten.)
+A broken rule seldom leads to a fork within ten seconds. The simulator now checks the rules themselves at
+every vote, from the votes that were really released, and three scenarios script what random schedules miss.
+
+| Broken rule | Failing seeds of 1,000, before | After | Caught by a scenario |
+|---|---|---|---|
+| No directory sync after a rename | 911 | 945 | Yes |
+| A commit vote does not record its certificate | 797 | 779 | Yes |
+| Vote after a timeout | | 376 | Yes |
+| Blocks are not logged with the vote | 207 | 162 | Yes |
+| No fence after a lost record | 4 | 113 | Yes |
+| Peers' proof of a rollback is ignored | 0 | 45 | Yes |
+| A new view's high certificate is not adopted | 0 | 38 | No |
+| The WAL is truncated before the state is durable | 34 | 36 | Yes |
+| History is not synced before a checkpoint vote | 38 | 33 | Yes |
+| Recorded votes are not repeated after a restart | 57 | 32 | Yes |
+| f matching replies are accepted | 19 | 23 | Yes |
+| The WAL is not synced when it is opened | 11 | 11 | No |
+| Fetched pages are not verified | 0 | 2 | No |
+| A signer evicts its checkpoint's blocks | 3 | 1 | Yes |
+| A view's first block may extend anything | 0 | 1 | Yes |
+| A branch change to a lower certificate | 0 | 0 | Yes |
+| The fence ignores evidence against the view | 0 | 0 | Yes |
+| A lost record needs only 2f answers | 0 | 0 | **No** |
+| A restarted leader proposes in its old view | 0 | 0 | **No** |
+| No directory sync after a new segment | 0 | 0 | **No** |
+
+The simulator catches none of the last three. The second matters only after an undetected rollback, and the
+third is probably masked by the directory sync of the checkpoint file. The first needs a lost record and f
+understating peers at once, which is more than f faults.
+
+## Runs
+
+On eight virtual machines of 8 cores; 100,000 seeds take under 8 minutes. They cover about 670,000 simulated
+seconds and 129 million answered calls.
+
+| Commit | Seeds | Failed | Slowest resumption of commits |
+|---|---|---|---|
+| `693f094` | 0 to 99,999 | 6: the window leak and the refused roots | stalled |
+| `c92bca2` | 0 to 99,999 | 0 | 3.9 s |
+
+The second run still had the bug with the refused roots. Any change to the product or the simulator gives
+every seed a new schedule, so a bug that 2 of 100,000 seeds reach can hide from the next 100,000. A failed
+seed must be diagnosed on its own commit, and kept as a scenario, not as a seed.

@@ -124,9 +124,13 @@ impl<Token> InFlightBatch<Token> {
             std::mem::take(&mut self.is_postponed) && has_fallback_won && self.leader.is_some();
     }
 
-    pub(super) fn record_connection_change(&mut self, replica: ReplicaIndex) {
+    pub(super) fn record_connection_change(
+        &mut self,
+        replica: ReplicaIndex,
+        has_reply_quorum: bool,
+    ) {
         self.is_disturbed |=
-            self.leader == Some(replica) || self.request.get_header().route.has_replier(replica);
+            self.leader.is_none_or(|leader| leader == replica) || !has_reply_quorum;
     }
 
     pub(super) fn record_refusal(

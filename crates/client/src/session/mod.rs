@@ -215,7 +215,10 @@ impl<Token> Session<Token> {
     fn record_connection_change(&mut self, replica: ReplicaIndex, is_connected: bool) {
         self.router.set_connected(replica, is_connected);
         for batch in &mut self.in_flight {
-            batch.record_connection_change(replica);
+            let has_reply_quorum = self
+                .router
+                .has_reply_quorum(batch.request.get_header().route);
+            batch.record_connection_change(replica, has_reply_quorum);
         }
     }
 
@@ -246,8 +249,11 @@ impl<Token> Session<Token> {
         let latency = now - signed_at;
         let has_fallback_won = signed_at > batch.first_signed_at;
         if batch.leader.is_none() && reply.request_digest == batch.request.get_digest() {
-            self.router
-                .record_broadcast(batch.quorum.list_senders(&reply.payload), latency);
+            self.router.record_broadcast(
+                batch.quorum.list_senders(&reply.payload),
+                self.session_id.0.wrapping_add(self.request_count),
+                latency,
+            );
         }
         // A bank's requests are ordered first in, first out, so later ones are queued and not lost.
         self.in_flight[index..]

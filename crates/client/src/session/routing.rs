@@ -77,14 +77,35 @@ impl Router {
         *known_view = view.max(*known_view);
     }
 
-    /// Records that `repliers` were the first f+1 to answer a broadcast.
+    /// Records that `repliers` were the first f+1 to answer a broadcast. One more replica joins them,
+    /// chosen by `rotation`, so that a pause of any one does not delay the bank.
     pub(super) fn record_broadcast(
         &mut self,
         repliers: impl Iterator<Item = ReplicaIndex>,
+        rotation: u64,
         latency: Duration,
     ) {
+        let mut repliers = Vec::from_iter(repliers);
+        let leader = self.find_leader();
+        let others = self
+            .list_connected()
+            .filter(|replica| *replica != leader && !repliers.contains(replica));
+        let others = Vec::from_iter(others);
+        repliers.extend(
+            rotation
+                .checked_rem(others.len() as u64)
+                .map(|index| others[index as usize]),
+        );
         self.broadcast_latency = latency;
         self.direct_route = Some(Route::build_direct(repliers, self.replicas.len()));
+    }
+
+    /// Returns whether f+1 of the repliers of `route` are connected.
+    pub(super) fn has_reply_quorum(&self, route: Route) -> bool {
+        self.list_connected()
+            .filter(|&replica| route.has_replier(replica))
+            .count()
+            > self.replicas.len() / 3
     }
 
     /// Returns to broadcasts until one is answered.

@@ -373,7 +373,7 @@ fn send_small_request_to_leader_and_name_fastest_repliers() {
     let (mut harness, request) = start_direct_request();
     assert_eq!(
         request.get_header().route,
-        Route::build_direct([2, 4, 5].map(ReplicaIndex), 7)
+        Route::build_direct([2, 4, 5, 6].map(ReplicaIndex), 7)
     );
     harness
         .session
@@ -392,7 +392,7 @@ fn broadcast_at_once_when_direct_route_fails() {
         };
         [
             (Input::Disconnected(ReplicaIndex(1)), true),
-            (Input::Disconnected(ReplicaIndex(4)), true),
+            (Input::Disconnected(ReplicaIndex(4)), false),
             (Input::Message(ReplicaIndex(1), refusal.clone()), true),
             (Input::Disconnected(ReplicaIndex(6)), false),
             (Input::Message(ReplicaIndex(6), refusal), false),
@@ -507,4 +507,17 @@ fn release_whole_window_after_direct_request_falls_back() {
             .window
             .has_room_for(2 * window::MAX_WINDOW_BYTES)
     );
+}
+
+#[test]
+fn broadcast_when_second_replier_disconnects() {
+    let (mut harness, _) = start_direct_request();
+    for (index, expected_count) in [(2, 0), (3, 0), (4, 1)] {
+        harness.apply_input(Input::Disconnected(ReplicaIndex(index)));
+        assert_eq!(
+            harness.take_requests().len(),
+            expected_count,
+            "index={index}"
+        );
+    }
 }

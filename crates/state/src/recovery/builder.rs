@@ -46,6 +46,8 @@ pub struct StateBuilder {
     pub target: Arc<CertifiedState>,
     pub replay: Option<Replay>,
     has_roots: bool,
+    /// Whether a replay from a verified image has already given a wrong root.
+    has_failed_replay: bool,
     /// Each time that peers lack an image, the other one is tried.
     unavailable_image_count: usize,
     /// Verified segments that wait for the replay, by number.
@@ -67,6 +69,7 @@ impl StateBuilder {
             target: Arc::clone(&target),
             replay,
             has_roots: false,
+            has_failed_replay: false,
             unavailable_image_count: 0,
             verified: BTreeMap::new(),
             open_segment: None,
@@ -316,7 +319,8 @@ impl StateBuilder {
         let replay = self.replay.as_mut().expect("the image is loaded");
         let tables_root = replay.tables.compute_root();
         if tables_root != summary.tables_root {
-            if !replay.is_from_execution {
+            // Faulty memory can also strike a replay. Only a repeated mismatch shows a wrong program.
+            if !replay.is_from_execution && std::mem::replace(&mut self.has_failed_replay, true) {
                 return Err(StateError::TablesRoot {
                     record_count: summary.record_count,
                     actual: tables_root,

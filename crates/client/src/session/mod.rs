@@ -90,7 +90,7 @@ impl<Token> Session<Token> {
             key,
             timeout: limits.timeout,
             request_count: 0,
-            router: Router::new(cluster.replica_count),
+            router: Router::new(cluster.replica_count, session_id),
             queue: Arc::new(Mutex::new(BatchQueue::new(limits.max_queued_bytes))),
             pacer: Pacer::default(),
             in_flight: Vec::new(),

@@ -7,13 +7,14 @@
 
 use std::time::Duration;
 
-use heronfield_protocol::{ReplicaIndex, Route, View};
+use heronfield_protocol::{ReplicaIndex, Route, SessionId, View};
 
 /// Larger requests are broadcast, which keeps bulk traffic off the leader's uplink.
 const MAX_DIRECT_PAYLOAD_BYTES: usize = 4 << 10;
-/// A broadcast follows this many direct requests, or this much time.
+/// A broadcast follows this many direct requests, or between this much time and twice that. Sessions
+/// differ, because after a view change they would otherwise all broadcast at the same moments.
 const PROBE_REQUEST_COUNT: u32 = 64;
-const PROBE_INTERVAL: Duration = Duration::from_secs(3);
+const MIN_PROBE_INTERVAL: Duration = Duration::from_secs(2);
 /// A direct request is broadcast after this long plus twice the latency of a broadcast.
 const DIRECT_TIMEOUT: Duration = Duration::from_millis(100);
 /// Followers cannot see a direct request, so this bounds how long a leader can drop it unnoticed.
@@ -35,18 +36,21 @@ pub(super) struct Router {
     direct_route: Option<Route>,
     broadcast_latency: Duration,
     direct_request_count: u32,
+    probe_interval: Duration,
     next_probe_at: Duration,
     last_timeout_at: Option<Duration>,
     suspended_until: Duration,
 }
 
 impl Router {
-    pub(super) fn new(replica_count: usize) -> Self {
+    pub(super) fn new(replica_count: usize, session_id: SessionId) -> Self {
         Self {
             replicas: vec![ReplicaState::default(); replica_count],
             direct_route: None,
             broadcast_latency: Duration::ZERO,
             direct_request_count: 0,
+            probe_interval: MIN_PROBE_INTERVAL
+                + MIN_PROBE_INTERVAL * (session_id.0 % 1024) as u32 / 1024,
             next_probe_at: Duration::ZERO,
             last_timeout_at: None,
             suspended_until: Duration::ZERO,
@@ -146,7 +150,7 @@ impl Router {
         if route.is_some() {
             self.direct_request_count += 1;
         } else {
-            (self.direct_request_count, self.next_probe_at) = (0, now + PROBE_INTERVAL);
+            (self.direct_request_count, self.next_probe_at) = (0, now + self.probe_interval);
         }
         Some((leader, route?))
     }

@@ -89,6 +89,8 @@ seconds and 129 million answered calls.
 |---|---|---|---|
 | `693f094` | 0 to 99,999 | 6: the window leak and the refused roots | stalled |
 | `c92bca2` | 0 to 99,999 | 0 | 3.9 s |
+| `5300429`, with all five fixes | 0 to 99,999 | 0 | 3.9 s |
+| `aaff5a3` | 100,000 to 131,999 | 0 | 2.9 s |
 
 The second run still had the bug with the refused roots. Any change to the product or the simulator gives
 every seed a new schedule, so a bug that 2 of 100,000 seeds reach can hide from the next 100,000. A failed

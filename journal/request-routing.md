@@ -21,7 +21,7 @@ verifications were as expensive as the messages.
 | Direct to the leader, three repliers; followers verify on the ordering thread; commit votes verified lazily | 217 / 429 | The followers' ordering thread, at about 13,000 requests/s |
 | Verification moved to its own threads | 78 / 242 (a run with a noisy host) | The ordering thread's cost per block; 1.3 cores of verification per follower |
 | The same, blocks 2.5 ms apart instead of 1 ms | 68 / 81 | Verification on the critical path, and 21 of 32 vCPUs busy |
-| MACs instead of signatures on followers | see `docs/performance.md` | |
+| MACs instead of signatures on followers; a busy bank waits less; blocks 1.7 ms apart | 59 / 69, and 59 / 194 in another run | The leader's admission threads, at three quarters of four cores |
 
 The second step is the instructive failure: it cut the messages from fourteen to four and made latency
 two and a half times worse, because it moved verification from four threads to the one that cannot be
@@ -49,8 +49,11 @@ made the request. No promise rests on that signature.
 The number of MACs is in the signed header. In my first sketch it was a trailing byte, which would have
 let a bank give one digest two sizes and so make an honest leader's block look oversized.
 
-Three repliers rather than four: a crashed replier closes its connection, which triggers the fall-back at
-once, so a spare would buy little for a quarter more messages. I did not measure four.
+I first named three repliers, reasoning that a crashed one closes its connection and so triggers the
+fall-back at once. That ignored pauses: with exactly f+1, a stall of any one replier delays three sevenths
+of all requests, and short runs showed a p99 of 116 to 194 ms with a commit gap under 60 ms. The SDK now
+names a fourth. The periodic broadcasts of all banks also fell on the same moments, three seconds apart,
+and are now spread out. Neither change was measured by itself on a quiet machine.
 
 ## Overload
 
@@ -62,4 +65,5 @@ On separate machines joined by a user-space tunnel that carries about 50,000 pac
 all 1,800 banks on one machine, 70,000/s collapsed to 43,000/s with a p50 of 1.9 s: direct requests timed
 out and were broadcast, which tripled the packets. Falling back with the oldest request only, and
 lengthening the interval with the age of unanswered requests, gave 46,000/s and 0.9 s. That is not a cure:
-1,800 banks that each broadcast twice a second still exceed such a link.
+1,800 banks that each broadcast twice a second still exceed such a link. Both runs also had a bug of mine that the simulator found later: each fall-back
+leaked the size of the MACs from the SDK's window.

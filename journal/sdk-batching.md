@@ -83,3 +83,9 @@ the density of earlier pages and keeps eight in flight. One run each, on the sam
 
 The heartbeat pages of an idle ledger are byte-identical, so counting each payload once would silence
 a live feed. A replica that repeats a payload after its quorum therefore starts a new count.
+
+## Later change
+
+The fixed part of the interval is now divided by the square root of the last batch's size: a wait delays
+every operation of a batch but saves only one request. It was measured only together with the MACs of
+`request-routing.md`.

@@ -45,6 +45,42 @@ Each of these was traced to its cause before the simulator was changed.
   thread, and the replica counts among the f.
 - **Deleting a temporary file in mid-write.** The replica exits and names the file, which is correct.
 
+## Independent review of the changed checks
+
+A reviewer who wrote none of these changes read their diffs and the product code. Nothing was run and no
+failed seed was replayed. No change was found to hide a wrong answer or a loss of data, but **2 to 5 are
+less strict than they need to be**. The stricter forms below are not implemented.
+
+| # | Change | Was the test wrong? | As strict? | Product defect hidden? |
+|---|---|---|---|---|
+| 1 | Tail and segment sizes follow the load (`94ce61a`, `88937d8`) | Yes | Yes, for sizes that can converge | A real limit, now documented |
+| 2 | No vote under a lying leader (`94ce61a`) | Yes | **No** | None found; a stuck follower would pass |
+| 3 | Steps last at most 500 ms (`eddac9e`) | Yes, if the slow replica was needed for a quorum | **No** | None found; long stalls of one thread are gone |
+| 4 | A query in flight at a divergence (`97d500b`) | Yes | **No** | No |
+| 5 | Coverage from 1,000 seeds (`693f094`) | Not shown | For the promises; not for coverage | No; it checks the simulator |
+
+1. No check changed. The excluded sizes seal over 25 segments per second, and the default seals 0.27 at
+   70,000/s. By the simulator's own formula the default tail holds at least 1.7 s of that load, against a
+   last round of under 500 ms, and `state-transfer.md` shows convergence there. With too small a tail a
+   replica repeats its transfer without end, and no validation or alarm names the setting.
+2. A liar can exclude a replica from voting, but readiness is no substitute: `update_readiness` keeps a
+   ready replica ready however far it lags. The check can pass at once, under any kind of lie, although a
+   follower neither votes nor executes. Stricter: require its executed height to pass the height that was
+   committed when the check began.
+3. A step that outlasts the faults is itself a fault. One stalled replica must not stop commits, though,
+   unless a liar has used up f, and the seed was not recorded. The cap also applies during the faults, and
+   is below the 600 ms and 500 ms + 4 RTT after which a leader is suspected. So seeds no longer hold a
+   sync for seconds while the other threads run; a pause stops all of them. Stricter: remove the cap, and
+   let `end_faults` wait for running steps, as it does for pauses.
+4. The product is right: `discard_state` sends `SetLoaded(false)`, which clears the query stage's jobs, and
+   a reply before that comes from one of the f. But the check exempts every query reply of a process that
+   was ever ready, for the whole repair, so it would miss the removal of that clearing. Stricter: end the
+   exemption when the query stage has handled `SetLoaded(false)`.
+5. Seeds 0 to 199 still pass every promise check, and every path is still required. But a path may become
+   five times rarer unnoticed, runs of 200 to 999 seeds no longer check coverage, and the test in effect
+   adds seeds until it passes. The missed path was not recorded. Stricter: a scenario for each rare path,
+   and 200 seeds for the others.
+
 ## How sensitive it is
 
 56,000 seeds with hardly a failure proved little, so twenty rules were broken, one at a time, in a scratch

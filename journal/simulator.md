@@ -70,8 +70,9 @@ less strict than they need to be**. The stricter forms below are not implemented
 3. A step that outlasts the faults is itself a fault. One stalled replica must not stop commits, though,
    unless a liar has used up f, and the seed was not recorded. The cap also applies during the faults, and
    is below the 600 ms and 500 ms + 4 RTT after which a leader is suspected. So seeds no longer hold a
-   sync for seconds while the other threads run; a pause stops all of them. Stricter: remove the cap, and
-   let `end_faults` wait for running steps, as it does for pauses.
+   sync for seconds while the other threads run; a pause stops all of them. On real processes,
+   `release_no_signature_before_sync_returns` does block a leader's sync and requires further checkpoints.
+   Stricter: remove the cap, and let `end_faults` wait for running steps, as it does for pauses.
 4. The product is right: `discard_state` sends `SetLoaded(false)`, which clears the query stage's jobs, and
    a reply before that comes from one of the f. But the check exempts every query reply of a process that
    was ever ready, for the whole repair, so it would miss the removal of that clearing. Stricter: end the

@@ -123,6 +123,23 @@ fn copy_wal(cluster: &ChaosCluster, index: usize) -> Result<tempfile::TempDir> {
     Ok(copy)
 }
 
+/// Returns the slot of the last prepare vote in the WAL of a replica that is down.
+fn read_last_durable_prepare(cluster: &ChaosCluster, index: usize) -> Result<Option<(u64, u64)>> {
+    let committee =
+        Genesis::read_file(&cluster.get_directory().get_genesis_path())?.build_committee();
+    let wal = copy_wal(cluster, index)?;
+    let (_, log) = WalStage::open(
+        Arc::new(OsFileSystem),
+        wal.path(),
+        WalConfig::default(),
+        &committee,
+    )?;
+    Ok(log
+        .get_record()
+        .get_last_prepare()
+        .map(|vote| vote.get_position()))
+}
+
 /// Restarts replica `index`, and returns the oldest append that its WAL held in between.
 fn read_oldest_append(cluster: &mut ChaosCluster, index: usize) -> Result<WalAppend> {
     cluster.inject_steps(&["kill"], &[index])?;
@@ -141,10 +158,9 @@ fn refuse_requests_and_cast_no_vote_until_state_matches_certificate() {
         assert_eq!(ask_replica(cluster, index)?, None);
         cluster.inject_steps(&["kill"], &[index])?;
         cluster.wait_for_checkpoints(20)?;
-        let (required_number, last_vote) = (
-            cluster.get_checkpoint_number(),
-            find_last_prepare(cluster, index)?,
-        );
+        let required_number = cluster.get_checkpoint_number();
+        // The replica may repeat this vote, even if it was killed before it first sent it.
+        let durable = read_last_durable_prepare(cluster, index)?;
         // Its voting record is intact and it follows the chain, but it cannot store what it missed.
         cluster.inject_steps(&["hold_sync sync:state/segment", "start"], &[index])?;
         let height = cluster.get_height();
@@ -155,7 +171,11 @@ fn refuse_requests_and_cast_no_vote_until_state_matches_certificate() {
             assert_eq!(ask_replica(cluster, index)?, NOT_READY);
             cluster.wait_for_checkpoints(1)?;
         }
-        assert_eq!(find_last_prepare(cluster, index)?, last_vote);
+        let received = find_last_prepare(cluster, index)?.statement.get_position();
+        assert!(
+            Some(received) <= durable,
+            "voted for {received:?} while not ready"
+        );
 
         cluster.inject_steps(&["repair_disk"], &[index])?;
         let status = cluster.wait_for_status(index, "readiness", |status| status.is_ready)?;
@@ -200,6 +220,12 @@ fn keep_wal_while_only_four_replicas_sign_checkpoints() {
         cluster.inject_steps(&["repair_disk"], &FOLLOWERS[..1])?;
         let height = cluster.get_height();
         cluster.inject_steps(&["wait_ready"], &[0])?;
+        // The stalled checkpoints become stable at once, so they do not count towards the twelve.
+        cluster.wait_for_status(0, "a new stable checkpoint", |status| {
+            status
+                .stable_checkpoint
+                .is_some_and(|stable| stable.block.height.0 > height)
+        })?;
         cluster.wait_for_checkpoints(12)?;
         assert!(
             read_oldest_append(cluster, 0)?.height > height,
@@ -212,24 +238,12 @@ fn keep_wal_while_only_four_replicas_sign_checkpoints() {
 #[test]
 fn release_no_signature_before_sync_returns() {
     check_scenario("", |cluster, _| {
-        let committee =
-            Genesis::read_file(&cluster.get_directory().get_genesis_path())?.build_committee();
         for target in [Target::Follower, Target::Leader].repeat(4) {
             let index = cluster.resolve_target(target)?[0];
             hold_syncs(cluster, &[index], "sync:wal")?;
             cluster.wait_for_checkpoints(2)?;
             cluster.inject_steps(&["power_loss drop", "repair_disk"], &[index])?;
-            let wal = copy_wal(cluster, index)?;
-            let (_, log) = WalStage::open(
-                Arc::new(OsFileSystem),
-                wal.path(),
-                WalConfig::default(),
-                &committee,
-            )?;
-            let durable = log
-                .get_record()
-                .get_last_prepare()
-                .map(|vote| vote.get_position());
+            let durable = read_last_durable_prepare(cluster, index)?;
             let received = find_last_prepare(cluster, index)?.statement.get_position();
             assert!(
                 Some(received) <= durable,

@@ -59,6 +59,9 @@ No run showed a wrong answer, a lost transfer or a conflicting signature of an h
   runs. The list is now an exhaustive match.
 - With a small retention, a transfer that timed out early was `too_old` by the final resend. The load
   generator now also resends while it runs.
+- Two probes each failed once in four full runs. One took the repetition of a vote that was synced but
+  never sent for a new vote; it now compares with the WAL. In the other, a backlog of checkpoints
+  satisfied the wait before any truncation. Both then passed twelve times.
 - Five first drafts of tests never reached their path: the log tail or the retention had the wrong
   size, or one diverged replica repaired itself before the third had diverged. Four got the right
   sizes and assert that the path was taken. The last is covered only in the simulator.
@@ -70,9 +73,15 @@ log tails and three at a time on a node, gave the findings above.
 
 **An hour at 70,000 transfers/s.** Twelve runs of 300 s, one per node: `chaos --banks 20 --accounts
 200000 --rate 70000 --duration 300 --retention 1GB --rtt-ms 20 --seed N`. It has 20 banks because a
-node could not carry more through the faults.
+node was already saturated with 50.
 
-HOUR_RESULT
+On the commit "Replay a second time before blaming the program for a wrong root": 251 million transfers,
+74 million signed messages, 1,216 restarts and 610 view changes. The longest stall outside an outage
+was 2.7 s. **Eleven runs had no violation and one failed.** In that one the node fell behind, 4.5
+million calls went unanswered, and 121,634 transfers were `too_old` before a resend learned their
+outcome. The duplicate window allows that answer, but the load generator fails a run for it. The
+resends seem to have been throttled by the read budget for old ids; that was not confirmed. The other
+runs had 3,000 to 69,000 unanswered calls each, and one had 726,000.
 
 **Faulty leaders.** `--banks 50 --accounts 200000 --rate 70000 --rtt-ms 20`, the schedules in
 `benchmarks/faults`, the wrapped replica, three runs each:
@@ -104,6 +113,8 @@ Signed messages are not recorded with the shipped binary, so this run did not ch
 
 - The history checker does not model holds, groups or governance.
 - P5 is checked for the cluster as a whole. The collapse to 2,000/s above would pass it.
+- The test with a distant site caught `answer-read-locally` at first, but no longer does since the SDK
+  changed its routing and batching. The simulator catches it in 192 of 199 seeds.
 - A replica that is cut off keeps reporting `ready`, however far it falls behind, until it starts a
   state transfer. It gives no wrong answer.
 - The 36 tests on real processes take about 70 s on 32 cores and 7 minutes on two.

@@ -199,6 +199,7 @@ impl Directory {
             .chunks(MAX_IO_BYTES)
             .zip((0..).step_by(MAX_IO_BYTES))
         {
+            let _guard = lock_bulk_io(piece.len());
             handle.write_bulk_at(offset, piece)?;
         }
         handle.write_at(sectors.len() as u64, rest)?;
@@ -265,6 +266,13 @@ pub fn read_file_range(file: &dyn File, range: Range<usize>) -> Result<Vec<u8>, 
     Ok(buffer[range.start - start..range.end - start].to_vec())
 }
 
+/// Admits one full-size transfer of this process at a time. One keeps a disk nearly busy, and a WAL
+/// sync on the same disk waits behind all that are queued. Smaller transfers do not wait.
+fn lock_bulk_io(byte_count: usize) -> Option<parking_lot::MutexGuard<'static, ()>> {
+    static BULK_IO: parking_lot::Mutex<()> = parking_lot::Mutex::new(());
+    (byte_count == MAX_IO_BYTES).then(|| BULK_IO.lock())
+}
+
 /// Fills `buffer` from the sector-aligned `offset`, bypassing the page cache for whole sectors.
 fn read_aligned(file: &dyn File, offset: u64, buffer: &mut AlignedBuffer) -> Result<(), IoError> {
     let sectors_length = buffer.len() - buffer.len() % SECTOR_SIZE;
@@ -273,6 +281,7 @@ fn read_aligned(file: &dyn File, offset: u64, buffer: &mut AlignedBuffer) -> Res
         .chunks_mut(MAX_IO_BYTES)
         .zip((offset..).step_by(MAX_IO_BYTES))
     {
+        let _guard = lock_bulk_io(piece.len());
         file.read_bulk_at(offset, piece)?;
     }
     file.read_at(offset + sectors_length as u64, rest)

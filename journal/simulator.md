@@ -37,7 +37,8 @@ Each of these was traced to its cause before the simulator was changed.
   is a real constraint: `tail_bytes` must cover the last round of a transfer at the actual load.
 - **Requiring votes under a Byzantine leader.** Such a leader can form quorums without one honest
   replica, which stays ready and executes but has nothing to vote on. No promise is broken.
-- **A fault that outlived the faults.** One slow, twice preempted step lasted 5 s. Steps are now capped.
+- **A fault that outlived the faults.** One slow, twice preempted step lasted 5 s. The end of the faults now
+  waits for running steps.
 - **Two replicas that diverged identically, one after the other.** Their equal wrong replies to one
   pending call made a quorum at n = 4. For that call, both were faulty. A faulty replica's replies stay
   wrong after its repair, so "at most f at a time" must be read per call.
@@ -48,8 +49,9 @@ Each of these was traced to its cause before the simulator was changed.
 ## Independent review of the changed checks
 
 A reviewer who wrote none of these changes read their diffs and the product code. Nothing was run and no
-failed seed was replayed. No change was found to hide a wrong answer or a loss of data, but **2 to 5 are
-less strict than they need to be**. The stricter forms below are not implemented.
+failed seed was replayed. No change was found to hide a wrong answer or a loss of data, but **2 to 5 were
+less strict than they needed to be**. The table and the list describe the checks as reviewed;
+[the stricter checks](#the-stricter-checks) have replaced them.
 
 | # | Change | Was the test wrong? | As strict? | Product defect hidden? |
 |---|---|---|---|---|
@@ -81,6 +83,20 @@ less strict than they need to be**. The stricter forms below are not implemented
    five times rarer unnoticed, runs of 200 to 999 seeds no longer check coverage, and the test in effect
    adds seeds until it passes. The missed path was not recorded. Stricter: a scenario for each rare path,
    and 200 seeds for the others.
+
+### The stricter checks
+
+| # | Now |
+|---|---|
+| 2 | Under any leader, each honest replica's executed height must pass the height that had q commit votes when the check began |
+| 3 | The 500 ms cap is removed. `end_faults` waits for the running steps before it starts the stopped replicas |
+| 4 | The exemption lasts from `Unavailable` until the query stage starts the step that handles execution's next message, which is `SetLoaded(false)` |
+| 5 | The test always runs seeds 0 to 999, which must reach every path |
+
+Seeds 1 to 3,000 passed at the first attempt; commits resumed within 3.1 s. The rarest paths were
+`invalid_answer` (62 times) and `retargeted` (66), so 200 seeds would reach each about 4 times, too few for a
+stable test. Part of 5 remains: rare paths got no new scenarios, so a path can become much rarer before the test
+fails, and `simulate` checks coverage only from 1,000 seeds on. The runs below predate these checks.
 
 ## How sensitive it is
 

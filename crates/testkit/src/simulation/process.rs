@@ -78,6 +78,8 @@ pub struct Process {
     pub verification_jobs: Vec<VerificationJob>,
     pub state_inputs: [VecDeque<StateInput>; StageId::ALL.len()],
     pub threads: [ThreadState; STAGE_COUNT],
+    /// The latest end time of the steps that have started.
+    pub busy_until: Duration,
     /// Whether the replica has been asked to exit.
     pub is_stopping: bool,
     /// The machine at the other end of each open connection to a peer.
@@ -133,6 +135,7 @@ impl Process {
             verification_jobs: Vec::new(),
             state_inputs: Default::default(),
             threads: [ThreadState::WaitingUntil(Duration::MAX); STAGE_COUNT],
+            busy_until: now,
             is_stopping: false,
             connections: BTreeMap::new(),
         };

@@ -116,6 +116,9 @@ impl Simulation {
     }
 
     fn queue_state_input(&mut self, machine: NodeId, stage_id: StageId, input: StateInput) {
+        if stage_id == StageId::Query {
+            self.invariants.record_query_input(machine);
+        }
         self.queue_input(machine, Stage::State(stage_id), |process| {
             process.state_inputs[stage_id as usize].push_back(input);
         });

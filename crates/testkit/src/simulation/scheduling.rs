@@ -19,8 +19,6 @@ const MIN_STEP_LATENCY: Duration = Duration::from_micros(5);
 const PREEMPTION_PROBABILITY: f64 = 0.02;
 /// The latency of a descheduled step, relative to a normal one.
 const PREEMPTION_FACTOR: u32 = 10;
-/// Bounds how long a step that began during a fault lasts beyond the end of the faults.
-const MAX_STEP_LATENCY: Duration = Duration::from_millis(500);
 
 impl Simulation {
     /// Starts the replica on `machine`, unless it is running.
@@ -87,6 +85,9 @@ impl Simulation {
             return self.schedule_stage(machine, stage);
         }
         *thread = ThreadState::Busy;
+        if stage == Stage::State(StageId::Query) {
+            self.invariants.record_query_step(machine);
+        }
         let _span = self.enter_span(machine);
         let sync_count = self.machines[machine].disk.get_statistics().sync_count;
         match self.run_step(machine, stage) {
@@ -95,8 +96,7 @@ impl Simulation {
                 let sync_count = statistics.sync_count - sync_count;
                 self.check_step(machine, &outputs, sync_count);
                 let latency = self.draw_latency(machine, stage, sync_count);
-                let event = Event::StageEnd(address, outputs);
-                self.events.push_event(now + latency, event);
+                self.schedule_step_end(address, outputs, latency);
             }
             Err(error) => self.handle_fatal_error(machine, &error),
         }
@@ -121,10 +121,8 @@ impl Simulation {
             self.route_output(machine, output);
         }
         if !later_outputs.is_empty() {
-            let latency =
-                (self.draw_latency(machine, stage, 0) * PREEMPTION_FACTOR).min(MAX_STEP_LATENCY);
-            let event = Event::StageEnd(address, later_outputs);
-            self.events.push_event(self.now + latency, event);
+            let latency = self.draw_latency(machine, stage, 0) * PREEMPTION_FACTOR;
+            self.schedule_step_end(address, later_outputs, latency);
         } else if let Some(thread) = self.find_thread(address) {
             *thread = ThreadState::WaitingUntil(Duration::MAX);
             self.schedule_stage(machine, stage);
@@ -134,6 +132,20 @@ impl Simulation {
     /// Prefixes log lines with the simulated time and `machine`.
     pub(super) fn enter_span(&self, machine: NodeId) -> tracing::span::EnteredSpan {
         tracing::error_span!("simulation", time = ?self.now, machine).entered()
+    }
+
+    fn schedule_step_end(
+        &mut self,
+        address: StageAddress,
+        outputs: Vec<StageOutput>,
+        latency: Duration,
+    ) {
+        let end_time = self.now + latency;
+        if let Some(process) = &mut self.machines[address.machine].process {
+            process.busy_until = process.busy_until.max(end_time);
+        }
+        self.events
+            .push_event(end_time, Event::StageEnd(address, outputs));
     }
 
     fn find_thread(&mut self, address: StageAddress) -> Option<&mut ThreadState> {
@@ -214,7 +226,7 @@ impl Simulation {
         if self.random.draw_bool(PREEMPTION_PROBABILITY) {
             limit *= PREEMPTION_FACTOR;
         }
-        MIN_STEP_LATENCY + self.random.draw_duration(limit.min(MAX_STEP_LATENCY))
+        MIN_STEP_LATENCY + self.random.draw_duration(limit)
     }
 
     /// Ends the process on `machine`. That is a violation unless an injected fault explains `error`.

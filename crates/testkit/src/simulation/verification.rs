@@ -23,23 +23,25 @@ const RECOVERY_TIMEOUT: Duration = Duration::from_secs(40);
 const PROBE_PROBABILITY: f64 = 0.01;
 
 impl Simulation {
-    /// Ends every fault except the lies, and starts every replica.
+    /// Ends every fault except the lies, and starts every replica. First waits for the pauses and the
+    /// running steps to end, because a step that began during a fault can last for seconds.
     pub fn end_faults(&mut self) {
         tracing::info!(time = ?self.now, "ending the faults");
-        let paused_until = self
-            .machines
-            .iter()
-            .map(|machine| machine.paused_until)
-            .max();
-        self.run_for(paused_until.unwrap_or_default().saturating_sub(self.now));
+        let mut end_time = self.now;
+        for machine in &mut self.machines {
+            machine.sync_latency = machine.sync_latency.min(self.settings.max_sync_latency);
+            end_time = end_time.max(machine.paused_until);
+            if let Some(process) = &machine.process {
+                end_time = end_time.max(process.busy_until);
+            }
+        }
+        self.run_for(end_time - self.now);
         self.set_message_filter(None);
         self.network.jitter = self.settings.jitter;
         self.heal_cuts(|_, _| true);
         for machine_id in 0..self.machines.len() {
             self.repair_disk(machine_id);
-            let machine = &mut self.machines[machine_id];
-            machine.sync_latency = machine.sync_latency.min(self.settings.max_sync_latency);
-            machine.should_diverge = false;
+            self.machines[machine_id].should_diverge = false;
             self.start_replica(machine_id);
         }
     }
@@ -77,23 +79,29 @@ impl Simulation {
         stall
     }
 
-    /// Checks that every honest running replica becomes ready and signs a new commit vote. Under a
-    /// Byzantine leader, which can make a quorum without it, being ready is enough.
+    /// Checks that every honest running replica becomes ready, executes a block above the height that
+    /// is committed now, and signs a new commit vote. The vote is not required under a Byzantine
+    /// leader, which can make a quorum without the replica.
     pub fn check_replicas_recover(&mut self) {
+        let committed_height = self.invariants.get_committed_height();
         let start_time = self.now;
         let has_recovered = self.run_until(RECOVERY_TIMEOUT, |cluster| {
             let is_leader_byzantine = cluster.machines[cluster.get_leader()].is_byzantine;
-            (0..cluster.machines.len()).all(|machine| {
+            let mut honest_machines = (0..cluster.machines.len()).filter(|&machine| {
+                !cluster.machines[machine].is_byzantine && cluster.is_running(machine)
+            });
+            honest_machines.clone().all(|machine| {
                 let has_voted = cluster.invariants.get_last_commit_time(machine) > start_time;
-                cluster.machines[machine].is_byzantine
-                    || !cluster.is_running(machine)
-                    || (cluster.is_ready(machine) && (has_voted || is_leader_byzantine))
+                cluster.is_ready(machine) && (has_voted || is_leader_byzantine)
+            }) && honest_machines.all(|machine| {
+                let status = cluster.get_status(machine);
+                status.is_some_and(|status| status.executed_height > committed_height)
             })
         });
         self.require_progress(
             has_recovered,
             ViolationKind::NotRecovered,
-            "a replica does not vote",
+            &format!("a replica does not vote or does not execute above height {committed_height}"),
         );
     }
 

@@ -1,23 +1,19 @@
 //! The fixed set of random seeds.
 
-use heronfield_testkit::simulation::command::{MIN_COVERAGE_SEED_COUNT, Summary};
-use heronfield_testkit::simulation::{Coverage, run_seed};
+use heronfield_testkit::simulation::command::Summary;
+use heronfield_testkit::simulation::run_seed;
 
-const BATCH_SEED_COUNT: u64 = 200;
+const SEED_COUNT: u64 = 1_000;
 
-/// Runs the first batch of seeds, and further ones only while a rare path has not been reached.
 #[test]
 fn keep_promises_and_reach_every_recovery_path() {
-    let mut coverage = Coverage::default();
-    for first_seed in (0..MIN_COVERAGE_SEED_COUNT).step_by(BATCH_SEED_COUNT as usize) {
-        let summary = Summary::run_seeds(first_seed, BATCH_SEED_COUNT, || {});
-        assert!(summary.failed_seeds.is_empty(), "{summary}");
-        coverage.add_counts(&summary.coverage);
-        if coverage.list_missing_paths().is_empty() {
-            return;
-        }
-    }
-    panic!("no seed reached {:?}", coverage.list_missing_paths());
+    let summary = Summary::run_seeds(0, SEED_COUNT, || {});
+    assert!(summary.failed_seeds.is_empty(), "{summary}");
+    let missing_paths = summary.coverage.list_missing_paths();
+    assert!(
+        missing_paths.is_empty(),
+        "no seed reached {missing_paths:?}"
+    );
 }
 
 #[test]

@@ -6,7 +6,7 @@ use heronfield_protocol::{
     ResultCode, StateEvent,
 };
 
-use super::{Invariants, NodeId};
+use super::{Invariants, NodeId, QueryCancellation};
 use crate::check::ViolationKind;
 
 impl Invariants {
@@ -31,7 +31,8 @@ impl Invariants {
             .entry(reply.request_digest)
             .or_default();
         // A query is answered on another thread, which learns of a divergence a moment later.
-        let is_state_trusted = facts.process.is_state_certified || request.is_query;
+        let is_exempt = request.is_query && facts.process.pending_cancellation.is_some();
+        let is_state_trusted = facts.process.is_state_certified || is_exempt;
         if !facts.process.has_been_ready || !is_state_trusted {
             let message = "replied to a bank before its state matched a stable checkpoint";
             return self.add_violation(ViolationKind::AnswerBeforeReady, machine, message);
@@ -49,6 +50,20 @@ impl Invariants {
             let message = format!("sent {reply:?}, which differs from other replies: {request:?}");
             self.add_violation(ViolationKind::Disagreement, machine, message);
         }
+    }
+
+    /// Notes that an input was queued for the query stage of `machine`.
+    pub fn record_query_input(&mut self, machine: NodeId) {
+        if let Some(cancellation) = &mut self.machines[machine].process.pending_cancellation {
+            *cancellation = QueryCancellation::Queued;
+        }
+    }
+
+    /// Notes that the query stage of `machine` starts a step, which handles all queued input before
+    /// it answers a query.
+    pub fn record_query_step(&mut self, machine: NodeId) {
+        let cancellation = &mut self.machines[machine].process.pending_cancellation;
+        cancellation.take_if(|cancellation| *cancellation == QueryCancellation::Queued);
     }
 
     /// Checks P6.
@@ -85,12 +100,7 @@ impl Invariants {
             .requests
             .iter()
             .map(|request| request.get_digest());
-        let committed_height = self
-            .committed_blocks
-            .values()
-            .map(|block| block.height)
-            .max();
-        let problem = if committed_height < Some(block.height) {
+        let problem = if self.get_committed_height() < block.height {
             "which has no commit quorum"
         } else if block.digest != expected_digest {
             "which differs from the block that another machine executed"
@@ -121,7 +131,12 @@ impl Invariants {
                 certificate.as_ref().map(|_| checkpoint)
             }
             StateEvent::Matched(checkpoint) => Some(checkpoint),
-            StateEvent::Unavailable => None,
+            StateEvent::Unavailable => {
+                if facts.process.is_state_certified {
+                    facts.process.pending_cancellation = Some(QueryCancellation::Unsent);
+                }
+                None
+            }
             _ => return,
         };
         facts.process.is_state_certified = certified_checkpoint.is_some();

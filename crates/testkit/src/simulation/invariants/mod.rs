@@ -33,12 +33,22 @@ pub enum Release {
     AboveErased,
 }
 
+/// The progress of the `SetLoaded(false)` that execution sends to the query stage when it discards
+/// its state. Until that stage has handled it, it may answer queries from the discarded state.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum QueryCancellation {
+    /// Execution has reported `Unavailable`. The message is its next one to the query stage.
+    Unsent,
+    Queued,
+}
+
 /// What one process has shown.
 #[derive(Default)]
 struct ProcessFacts {
     has_been_ready: bool,
     /// Whether the state has matched a stable checkpoint since it was last unavailable.
     is_state_certified: bool,
+    pending_cancellation: Option<QueryCancellation>,
     initial_record: Option<VotingRecord>,
     /// The highest position at which an earlier process voted.
     earlier_position: Option<Position>,
@@ -157,6 +167,12 @@ impl Invariants {
 
     pub fn get_highest_view(&self) -> View {
         self.highest_view
+    }
+
+    /// Returns the height of the highest block that has q commit votes.
+    pub fn get_committed_height(&self) -> Height {
+        let heights = self.committed_blocks.values().map(|block| block.height);
+        heights.max().unwrap_or(self.genesis_block.height)
     }
 
     pub fn get_last_commit_time(&self, machine: NodeId) -> Duration {

@@ -98,6 +98,10 @@ Seeds 1 to 3,000 passed at the first attempt; commits resumed within 3.1 s. The 
 stable test. Part of 5 remains: rare paths got no new scenarios, so a path can become much rarer before the test
 fails, and `simulate` checks coverage only from 1,000 seeds on. The runs below predate these checks.
 
+**Check 4 has not been shown to catch its defect.** With `queues.clear()` and `waiting.clear()` removed from the
+query stage, seeds 1 to 3,000 still passed. Probably no seed has a runnable query job left at a divergence, which
+occurs only 443 times. That needs a scenario. Checks 2 and 3 were not tested against a broken product.
+
 ## How sensitive it is
 
 56,000 seeds with hardly a failure proved little, so twenty rules were broken, one at a time, in a scratch

@@ -118,3 +118,9 @@ Signed messages are not recorded with the shipped binary, so this run did not ch
 - A replica that is cut off keeps reporting `ready`, however far it falls behind, until it starts a
   state transfer. It gives no wrong answer.
 - The 36 tests on real processes take about 70 s on 32 cores and 7 minutes on two.
+
+## Check of two changed probes
+
+The two probes of "Remove two races from the probes" were read by an author who did not change them. The
+first now compares received votes with the WAL's last durable vote, which is the exact bound; the second
+only waits for a further checkpoint. Both are as strict as before.

@@ -81,3 +81,12 @@ on p99 was not isolated.
 
 - A damaged page that *execution* reads causes a full reload, although only one segment needs repair.
 - The scrubber skips the open segment and `segment-roots`. Both are verified at the next start.
+
+## One bulk transfer in flight
+
+A plot of 240 s with three restarts had a p99 of about 60 ms except during the three seconds in which each
+restarted replica verified its state, when even the median was 105 ms. I had blamed CPU and lowered the
+priority of the verifying threads, which did not remove it. The cause was the shared disk: a dozen 1 MiB
+reads were queued, and each of the three WAL syncs of a transfer waited behind them. With one such
+transfer in flight per process, an 8 s run around a cold restart of 3 GB has a p99 of 72 ms, and verifying
+takes 3.5 s.

@@ -31,18 +31,42 @@ balances were verified after every load below.
   its handshake. The script now lets it become ready first. In that run, `bulk` at 800,000/s with one
   replica down left 5% unanswered; 600,000/s held with a p99 of 139 ms.
 
-## 60 GB: not measured
+## 60 GB, and the other sizes again, at aaff5a3
 
-At 5349872, `cluster init --history-size 60GB` took 699 s and 56 GiB of disk, and the run's time limit
-ended 80 s later, before all seven replicas had verified their state from the one disk. Available
-memory had then fallen by 64 GB, about 9 GB per replica, against a limit of 8.2 GB. There is no figure
-for latency or for a restart at this size. A rerun needs about 20 minutes:
+The same machine type, with the default `min_block_interval_us`. Each case ran once. The host was
+shared: the vCPUs waited for 7 to 9% of their CPU time.
 
 ```sh
-benchmarks/recover load:20 restart:45 -- --rtt-ms 20 --history-size 60GB
+heronfield cluster init DIR --rtt-ms 20 --history-size 60GB   # 910 s
+CLUSTER=DIR benchmarks/recover load:20 restart:60
+BULK_RATE=800000 BULK_SECONDS=53 benchmarks/recover load:20 catch-up:20 refill:20 -- --rtt-ms 20 --history-size 3GB
+benchmarks/recover load:15 -- --rtt-ms 20 --accounts 20000000
 ```
 
-## Peak resident memory per replica
+| State | Step | Ready after | p50 / p99 / p99.9 ms | Peak memory, GB | Estimated limit, GB |
+|---|---|---|---|---|---|
+| 60 GB | `load:20` | | 69 / 87 / 105 | **9.03 to 9.06** | 8.2 |
+| 60 GB | `restart:60` | 43.1 s | 81 / 128 / 142 | **9.11 to 9.28** | 8.3 |
+| 3 GB | `load:20` | | 65 / 83 / 97 | 1.31 to 1.35 | 1.8 |
+| 3 GB | `catch-up:20`: 36.2 million missed, one peer lying | 13.3 s | 75 / 124 / 150 | 2.08 to **2.29** | 2.2 |
+| 5.4 GB | then `refill:20`, the peer still lying | 14.1 s | 81 / 131 / 259 | 2.00 to **2.29** | 2.2 |
+| 20 million accounts | `load:15` | | 68 / 87 / 124 | 4.17 | 4.9 |
+
+Every step in the table verified its balances, with no unanswered call and no commit gap above 59 ms.
+
+- **At 60 GB, p99 is 1.05 times that at 3 GB,** against a bound of 1.1.
+- **The cold restart meets its 45 s** by 1.9 s; verifying took 41.1 s. The files are evicted from the
+  guest's page cache only, and the other replicas share them through hard links. All seven replicas
+  starting together from the one disk took 165 s.
+- **Memory at 60 GB exceeds its limit** by 10 to 12%.
+- **The refill misses its 500 MB/s:** 383 MB/s from start to ready, with one peer serving wrong state.
+  No refill ran without that fault, or at 60 GB.
+- **Catch-up misses its latency bound:** p99 is 1.50 times that without a fault, against 1.2. It was ready
+  within 20 s, but had missed fewer than the intended 42 million: six replicas did not sustain `bulk` at
+  800,000/s (p50 3.2 s, 6.0 million unanswered).
+- The p99 of seconds at 20 million accounts did not recur.
+
+## Peak resident memory per replica, at 5349872 and 7c352f7
 
 The limit is 1 GiB + 3 × tables + 10 B per retained record. Record counts are estimated from sizes.
 

@@ -25,3 +25,13 @@ The highest of these rates with a p99 under 500 ms: `month-end` 200,000/s, `unif
 1,000,000/s. The steps are coarse and the runs short.
 
 Small requests saturated all cores, and overload collapsed. `request-routing.md` continues from here.
+
+## Against the baseline
+
+Alternating runs on the same kind of machine, three each, at 70,000/s with 20 ms round trips. The later
+commit is "Add the performance page".
+
+| Profile | Baseline p50 / p99 ms | Later p50 / p99 ms |
+|---|---|---|
+| `month-end`, 12 s | 89 to 97 / 126 to 159 | 58 to 59 / 67 to 70 |
+| `uniform`, 6 s | 195 to 208 / 320 to 358 | 71 to 74 / 101 to 106 |

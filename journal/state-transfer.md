@@ -90,3 +90,5 @@ priority of the verifying threads, which did not remove it. The cause was the sh
 reads were queued, and each of the three WAL syncs of a transfer waited behind them. With one such
 transfer in flight per process, an 8 s run around a cold restart of 3 GB has a p99 of 72 ms, and verifying
 takes 3.5 s.
+
+By itself, that change took the p99 of the whole 240 s from 107 ms (one run) to 64 and 66 ms (two runs).

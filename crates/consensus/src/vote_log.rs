@@ -85,8 +85,15 @@ impl<S: Statement> VoteLog<S> {
     }
 }
 
+/// Returns the index of the vote at the position of `statement`, or else the index at which to insert it.
 fn find_position<S: Statement>(votes: &VecDeque<Signed<S>>, statement: &S) -> Result<usize, usize> {
-    votes.binary_search_by_key(&statement.get_position(), |vote| {
-        vote.statement.get_position()
-    })
+    let position = statement.get_position();
+    // Most statements are the newest or nearly, and a search would miss the cache at every step.
+    match votes.back().map(|vote| vote.statement.get_position()) {
+        Some(newest) if newest == position => Ok(votes.len() - 1),
+        Some(newest) if newest > position => {
+            votes.binary_search_by_key(&position, |vote| vote.statement.get_position())
+        }
+        _ => Err(votes.len()),
+    }
 }

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::{ClusterId, Digest};
 
 /// Below this size, separate verification is faster than a batch.
-const MIN_BATCH_SIZE: usize = 5;
+const MIN_BATCH_SIZE: usize = 7;
 
 /// An Ed25519 public key.
 #[derive(

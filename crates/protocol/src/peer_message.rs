@@ -70,13 +70,12 @@ pub enum PeerMessage {
     ViewChangeRequest(View),
 }
 
-/// A block with the leader's prepare vote for it.
+/// A block of the sender's view. It carries no new signature, so it leaves before the leader's WAL
+/// sync, and the leader's prepare vote follows like any other.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Proposal {
     /// The proposed block.
     pub block: Block,
-    /// The leader's prepare vote.
-    pub vote: Signed<Prepare>,
     /// The certificate that opened the view, attached until a block of the view is certified.
     pub view_proof: Option<TimeoutCertificate>,
 }
@@ -116,7 +115,7 @@ impl LatestCertificates {
 /// The latest statements that one replica has seen from another.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct WitnessedVotes {
-    /// The latest proposal or prepare vote.
+    /// The latest prepare vote.
     pub prepare: Option<Signed<Prepare>>,
     /// The latest commit vote.
     pub commit: Option<Signed<Commit>>,
@@ -156,7 +155,6 @@ impl PeerMessage {
     /// Returns the statement that the message exists to deliver, if any.
     pub fn get_statement(&self) -> Option<SignedStatement> {
         match self {
-            Self::Proposal(proposal) => Some(proposal.vote.into()),
             Self::Prepare(vote) => Some((*vote).into()),
             Self::Commit(vote) => Some((*vote).into()),
             Self::Suspect(suspect) => Some((*suspect).into()),

@@ -2,11 +2,9 @@
 
 use std::sync::Arc;
 
-use heronfield_protocol::peer_message::Proposal;
 use heronfield_protocol::{
-    Block, Certificate, Checkpoint, Commit, Committee, Evidence, PeerMessage, Prepare,
-    ReplicaIndex, Signed, SigningKey, Statement, Suspect, Timeout, TimeoutCertificate,
-    TimeoutMessage,
+    Certificate, Checkpoint, Commit, Committee, Evidence, PeerMessage, Prepare, ReplicaIndex,
+    Signed, SigningKey, Statement, Suspect, Timeout, TimeoutCertificate, TimeoutMessage,
 };
 
 use crate::VotingRecord;
@@ -31,7 +29,6 @@ pub(crate) struct Identity {
 /// A recorded statement with the rest of its message, but no signature.
 #[derive(Debug)]
 pub(crate) enum Withheld {
-    Proposal(Block, Option<TimeoutCertificate>),
     Prepare(Prepare),
     Commit(Commit),
     Suspect(Suspect),
@@ -91,11 +88,6 @@ impl Identity {
 
     fn build_message(&self, withheld: Withheld) -> PeerMessage {
         match withheld {
-            Withheld::Proposal(block, view_proof) => PeerMessage::Proposal(Box::new(Proposal {
-                vote: self.sign(Prepare(block.get_ref())),
-                block,
-                view_proof,
-            })),
             Withheld::Prepare(prepare) => PeerMessage::Prepare(self.sign(prepare)),
             Withheld::Commit(commit) => PeerMessage::Commit(self.sign(commit)),
             Withheld::Suspect(suspect) => PeerMessage::Suspect(self.sign(suspect)),

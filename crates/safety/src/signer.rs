@@ -165,20 +165,10 @@ impl Signer {
         self.check_proposer().is_ok()
     }
 
-    /// Proposes `block`, which is also the leader's prepare vote. The message carries the proof of
-    /// the view if `should_attach_proof`.
-    pub fn propose(
-        &mut self,
-        block: &Block,
-        anchor: Anchor<'_>,
-        should_attach_proof: bool,
-    ) -> Result<(), RuleViolation> {
+    /// Records the leader's prepare vote for `block`, which it may then propose.
+    pub fn propose(&mut self, block: &Block, anchor: Anchor<'_>) -> Result<(), RuleViolation> {
         self.check_proposer()?;
-        self.record_prepare(std::slice::from_ref(block), anchor)?;
-        let view_proof = self.record.view_proof.as_ref();
-        let view_proof = view_proof.filter(|_| should_attach_proof).cloned();
-        self.withhold(Withheld::Proposal(block.clone(), view_proof));
-        Ok(())
+        self.vote_prepare(std::slice::from_ref(block), anchor)
     }
 
     /// Votes for the last block of `chain`, which runs from the child of `anchor` upward.

@@ -16,8 +16,8 @@ impl Consensus {
         self.peers[peer].set_connected(true, now.monotonic);
         self.send_view_proof(peer);
         self.outbox.send(peer, self.build_heartbeat(now));
-        for message in self.last_sent.values() {
-            self.outbox.send(peer, message.clone());
+        for message in self.list_repeated_messages() {
+            self.outbox.send(peer, message);
         }
         if peer == self.get_leader() {
             // Forwarded requests may have been lost with the old connection. Their timeouts keep
@@ -109,10 +109,16 @@ impl Consensus {
         let is_stalled = now.monotonic >= last_commit_at + RESEND_INTERVAL;
         if is_stalled && now.monotonic >= self.next_resend_at {
             self.next_resend_at = now.monotonic + RESEND_INTERVAL;
-            for message in self.last_sent.values() {
-                self.outbox.broadcast(message.clone());
+            for message in self.list_repeated_messages() {
+                self.outbox.broadcast(message);
             }
         }
+    }
+
+    /// Returns the last proposal and the last signed message of each kind.
+    fn list_repeated_messages(&self) -> Vec<PeerMessage> {
+        let messages = self.view.last_proposal.iter();
+        messages.chain(self.last_sent.values()).cloned().collect()
     }
 
     pub(super) fn get_latest_certificates(&self) -> LatestCertificates {

@@ -41,15 +41,13 @@ impl Consensus {
             let Some(statement) = message.get_statement() else {
                 continue;
             };
-            match &message {
-                PeerMessage::Proposal(proposal) => {
-                    if proposal.block.view == self.get_view() {
-                        self.view.unsynced_proposal_count -= 1;
-                    }
-                    self.handle_prepare(proposal.vote, now);
-                }
-                _ => self.handle_message(self.index, message.clone(), now),
+            if let PeerMessage::Prepare(vote) = &message
+                && vote.statement.0.view == self.get_view()
+            {
+                let count = &mut self.view.unsynced_proposal_count;
+                *count = count.saturating_sub(1);
             }
+            self.handle_message(self.index, message.clone(), now);
             if !self.get_record().is_fenced() {
                 self.last_sent
                     .insert(statement.get_kind_and_position().0, message);

@@ -110,8 +110,10 @@ struct ViewState {
     /// The valid timeouts, and the highest certificate that came with them.
     timeouts: BTreeMap<ReplicaIndex, Signed<Timeout>>,
     timeout_high_certificate: Option<Verified<Certificate<Prepare>>>,
-    /// When this replica, as leader, last proposed, and how many proposals await their sync.
+    /// The last proposal of this replica, as leader, and when it was made.
+    last_proposal: Option<PeerMessage>,
     last_proposal_at: Option<Duration>,
+    /// How many of the leader's own prepare votes await their sync.
     unsynced_proposal_count: usize,
     /// The memory of the blocks committed during the view.
     committed_bytes: usize,
@@ -293,7 +295,7 @@ impl Consensus {
         }
         match message {
             PeerMessage::Proposal(proposal) => self.handle_proposal(sender, *proposal, now),
-            PeerMessage::Prepare(vote) => drop(self.handle_prepare(vote, now)),
+            PeerMessage::Prepare(vote) => self.handle_prepare(vote, now),
             PeerMessage::Commit(vote) => self.handle_commit(vote, now),
             PeerMessage::Suspect(suspect) => drop(self.suspects.insert(suspect)),
             PeerMessage::Timeout(timeout) => self.handle_timeout(*timeout, now),

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use heronfield_protocol::committee::EPOCH;
+use heronfield_protocol::peer_message::Proposal;
 use heronfield_protocol::{Block, BlockHeader, Now, PeerMessage, Request};
 use heronfield_safety::Anchor;
 
@@ -90,16 +91,14 @@ impl Consensus {
             Some(_) => Anchor::LastVote,
             None => Anchor::ViewStart(self.view.leader_proof.as_ref()),
         };
-        if let Err(violation) = self
-            .signer
-            .propose(&block, anchor, self.view.prepared.is_none())
-        {
+        if let Err(violation) = self.signer.propose(&block, anchor) {
             tracing::error!(%view, %violation, "the signer refused this leader's own proposal");
             return None;
         }
         self.view.last_proposal_at = Some(now.monotonic);
         self.view.unsynced_proposal_count += 1;
         self.send_inline_bodies(&batch, now);
+        self.send_proposal(block.clone());
         let key = get_key(&block.get_ref());
         let requests = batch.requests.into();
         self.tree
@@ -147,7 +146,16 @@ impl Consensus {
         Some(position)
     }
 
-    /// Sends the bodies that followers cannot have. They verify them while the proposal is synced.
+    /// Broadcasts `block` at once, so that the followers' syncs overlap the leader's own.
+    fn send_proposal(&mut self, block: Block) {
+        let view_proof = self.get_record().get_view_proof();
+        let view_proof = view_proof.filter(|_| self.view.prepared.is_none()).cloned();
+        let proposal = PeerMessage::Proposal(Box::new(Proposal { block, view_proof }));
+        self.outbox.broadcast(proposal.clone());
+        self.view.last_proposal = Some(proposal);
+    }
+
+    /// Sends the bodies that followers cannot have, ahead of the proposal.
     fn send_inline_bodies(&mut self, batch: &Batch, now: Now) {
         let (forwarded, from_banks) = batch.requests.split_at(batch.forwarded_count);
         let is_direct = |request: &&Request| request.get_header().route.is_direct();

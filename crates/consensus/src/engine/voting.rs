@@ -33,12 +33,8 @@ pub(super) enum Acceptance {
 
 impl Consensus {
     pub(super) fn handle_proposal(&mut self, sender: ReplicaIndex, proposal: Proposal, now: Now) {
-        let Proposal {
-            block,
-            vote,
-            view_proof,
-        } = proposal;
-        if vote.statement.0 != block.get_ref() || sender != self.committee.get_leader(block.view) {
+        let Proposal { block, view_proof } = proposal;
+        if sender != self.committee.get_leader(block.view) {
             return self.mute_peer(sender, now);
         }
         let needs_proof = block.view > self.get_view()
@@ -52,7 +48,7 @@ impl Consensus {
             self.enter_view(&proof, now);
             self.view.leader_proof = Some(proof);
         }
-        if !self.handle_prepare(vote, now) || block.view != self.get_view() {
+        if block.view != self.get_view() {
             return;
         }
         let max_height = self.get_certified_height().0 + 2 * self.config.window_block_count + 1;
@@ -69,21 +65,17 @@ impl Consensus {
         }
     }
 
-    /// Records a prepare vote. Returns `false` if it conflicts with an earlier one.
-    pub(super) fn handle_prepare(&mut self, vote: Signed<Prepare>, now: Now) -> bool {
+    pub(super) fn handle_prepare(&mut self, vote: Signed<Prepare>, now: Now) {
         let block = vote.statement.0;
         if let Err(earlier) = self.record_vote(|consensus| &mut consensus.prepares, vote, now) {
             if block.view == self.get_view() && self.view.evidence.is_none() {
                 let evidence = Evidence::Equivocation(Box::new([earlier, vote]));
                 self.view.evidence = Verified::new(evidence, &self.committee).ok();
             }
-            return false;
-        }
-        if self.has_quorum(&self.prepares, vote.statement) {
+        } else if self.has_quorum(&self.prepares, vote.statement) {
             self.prepare_quorums
                 .insert(block.get_slot(), vote.statement);
         }
-        true
     }
 
     pub(super) fn certify_prepares(&mut self, now: Now) {

@@ -52,11 +52,6 @@ fn replace_leader_that_names_request_in_block_that_never_commits() {
                 request_digests: vec![digest],
             });
             let message = PeerMessage::Proposal(Box::new(Proposal {
-                vote: Signed {
-                    statement: Prepare(block.get_ref()),
-                    signer: sender,
-                    signature: Signature([0; 64]),
-                },
                 block,
                 view_proof: None,
             }));

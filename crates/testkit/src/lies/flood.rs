@@ -43,7 +43,6 @@ impl Liar {
             1 => PeerMessage::Commit(signer.sign_statement(Commit(block_ref))),
             2 => PeerMessage::Suspect(signer.sign_statement(Suspect(view))),
             3 => PeerMessage::Proposal(Box::new(Proposal {
-                vote: signer.sign_statement(Prepare(block_ref)),
                 block,
                 view_proof: None,
             })),

@@ -54,7 +54,11 @@ impl Forks {
         match &mut message {
             PeerMessage::Proposal(proposal) => {
                 proposal.block = self.replace_block(kind, &proposal.block, random);
-                proposal.vote = signer.sign_statement(Prepare(proposal.block.get_ref()));
+            }
+            PeerMessage::Prepare(vote) => {
+                if let Some(block) = self.find_replacement(vote.statement.0.digest) {
+                    *vote = signer.sign_statement(Prepare(block.get_ref()));
+                }
             }
             PeerMessage::Commit(vote) => {
                 if let Some(block) = self.find_replacement(vote.statement.0.digest) {

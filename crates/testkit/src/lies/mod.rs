@@ -15,7 +15,7 @@ use std::time::Duration;
 use clap::ValueEnum;
 use heronfield_protocol::peer_message::{LatestCertificates, WitnessedVotes};
 use heronfield_protocol::{
-    BankId, BankMessage, Certificate, Commit, Committee, Digest, PeerMessage, Prepare,
+    BankId, BankMessage, Certificate, Commit, Committee, Digest, Height, PeerMessage, Prepare,
     ReplicaIndex, Signed, SigningKey, Statement, Timeout,
 };
 use heronfield_state::TransferMessage;
@@ -105,6 +105,15 @@ pub fn hide_own_signatures(message: &mut PeerMessage, index: ReplicaIndex) {
     commit.take_if(|commit| commit.list_votes().any(|vote| vote.signer == index));
 }
 
+/// Returns the height of the block that `message` proposes or prepares.
+fn find_proposed_height(message: &PeerMessage) -> Option<Height> {
+    match message {
+        PeerMessage::Proposal(proposal) => Some(proposal.block.height),
+        PeerMessage::Prepare(vote) => Some(vote.statement.0.height),
+        _ => None,
+    }
+}
+
 /// A message to send after an extra delay.
 pub type Delayed<M> = (Duration, M);
 
@@ -187,7 +196,7 @@ impl Liar {
             }
             (Lie::Equivocate, PeerMessage::Prepare(vote)) => self.echo_vote(sender, vote.statement),
             (Lie::Equivocate, PeerMessage::Proposal(proposal)) => {
-                self.echo_vote(sender, proposal.vote.statement);
+                self.echo_vote(sender, Prepare(proposal.block.get_ref()));
             }
             (Lie::RevertChain | Lie::InvalidProposal, PeerMessage::Proposal(proposal)) => {
                 self.forks.record_block(&proposal.block);
@@ -225,11 +234,11 @@ impl Liar {
                 let vote = self.signer.sign_statement(vote.statement);
                 vec![PeerMessage::Checkpoint(vote)]
             }
-            (Lie::AlternateChains, PeerMessage::Proposal(proposal))
+            (Lie::AlternateChains, message)
                 if self.signer.is_among_next_peers(receiver, fault_limit)
-                    && proposal.block.height.0 % 8 < 3 =>
+                    && find_proposed_height(&message).is_some_and(|height| height.0 % 8 < 3) =>
             {
-                vec![self.fork_message(ForkKind::Sibling, PeerMessage::Proposal(proposal))]
+                vec![self.fork_message(ForkKind::Sibling, message)]
             }
             (Lie::Equivocate, message) => self.equivocate_message(receiver, message),
             (Lie::RevertChain, message) => vec![self.fork_message(ForkKind::Reverted, message)],

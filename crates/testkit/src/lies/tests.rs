@@ -25,7 +25,6 @@ fn propose_child(liar: &mut Liar, parent: BlockRef, receiver: u16) -> (BlockRef,
     });
     let block_ref = block.get_ref();
     let message = PeerMessage::Proposal(Box::new(Proposal {
-        vote: liar.signer.sign_statement(Prepare(block_ref)),
         block,
         view_proof: None,
     }));
@@ -38,6 +37,18 @@ fn propose_child(liar: &mut Liar, parent: BlockRef, receiver: u16) -> (BlockRef,
     }
 }
 
+/// Passes the honest prepare vote for `block` through `liar`, and returns what `receiver` gets.
+fn vote_for_block(liar: &mut Liar, block: BlockRef, receiver: u16) -> Signed<Prepare> {
+    let message = PeerMessage::Prepare(liar.signer.sign_statement(Prepare(block)));
+    match liar
+        .rewrite_peer_message(ReplicaIndex(receiver), message)
+        .pop()
+    {
+        Some((_, PeerMessage::Prepare(vote))) => vote,
+        other => panic!("expected a prepare vote, got {other:?}"),
+    }
+}
+
 #[test]
 fn propose_two_validly_signed_chains() {
     let mut liar = create_liar(Lie::Equivocate);
@@ -45,8 +56,11 @@ fn propose_two_validly_signed_chains() {
     let genesis_block = committee.get_genesis_block();
     let (honest_block, forked) = propose_child(&mut liar, genesis_block, 1);
     let (_, unchanged) = propose_child(&mut liar, genesis_block, 3);
-    assert!(forked.vote.conflicts_with(&unchanged.vote));
-    assert!(forked.vote.verify(&committee) && unchanged.vote.verify(&committee));
+    let votes = [1, 3].map(|receiver| vote_for_block(&mut liar, honest_block, receiver));
+    assert_eq!(votes[0].statement.0, forked.block.get_ref());
+    assert_eq!(votes[1].statement.0, unchanged.block.get_ref());
+    assert!(votes[0].conflicts_with(&votes[1]));
+    assert!(votes.iter().all(|vote| vote.verify(&committee)));
     let (_, forked_child) = propose_child(&mut liar, honest_block, 2);
     assert!(forked_child.block.is_child_of(&forked.block.get_ref()));
     assert!(forked_child.block.timestamp > forked.block.timestamp);

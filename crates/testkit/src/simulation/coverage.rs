@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use heronfield_protocol::{Evidence, PeerMessage};
+use heronfield_protocol::{Committee, Evidence, PeerMessage};
 use heronfield_state::StateCounter;
 use serde::Serialize;
 
@@ -66,20 +66,32 @@ impl Coverage {
     }
 
     /// Counts the paths that lead to the release of the signature in `message`.
-    pub(super) fn count_release(&mut self, release: Release, message: &PeerMessage) {
+    pub(super) fn count_release(
+        &mut self,
+        release: Release,
+        message: &PeerMessage,
+        committee: &Committee,
+    ) {
         match release {
             Release::Repeated => return self.count_path("vote_repeated_after_restart"),
             Release::AboveErased => self.count_path("record_recovered"),
             Release::FirstInView => self.count_path("first_vote_in_view"),
             Release::First => {}
         }
-        self.count_message(message);
+        match message {
+            PeerMessage::Prepare(vote)
+                if vote.signer == committee.get_leader(vote.statement.0.view) =>
+            {
+                self.count_path("proposal");
+            }
+            _ => self.count_message(message),
+        }
     }
 
     /// Counts the path that an honest replica takes when it sends `message`.
     pub(super) fn count_message(&mut self, message: &PeerMessage) {
         self.count_path(match message {
-            PeerMessage::Proposal(_) => "proposal",
+            PeerMessage::Proposal(_) => "unsigned_proposal",
             PeerMessage::Prepare(_) => "prepare_vote",
             PeerMessage::Commit(_) => "commit_vote",
             PeerMessage::Checkpoint(_) => "checkpoint_vote",

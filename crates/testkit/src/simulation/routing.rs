@@ -126,6 +126,7 @@ impl Simulation {
 
     /// Observes a message that ordering sends without waiting for the WAL.
     fn observe_unreleased_message(&mut self, machine: NodeId, message: &PeerMessage) {
+        self.observe_block(message);
         match message.get_statement() {
             Some(statement) => self.invariants.check_resend(machine, &statement),
             None => self.coverage.count_message(message),
@@ -146,9 +147,9 @@ impl Simulation {
             tracing::debug!(?statement, "signed");
             encode(&statement).hash(&mut self.trace);
             self.last_signer = machine;
-            self.observe_block(message);
             let release = self.invariants.check_release(machine, statement, self.now);
-            self.coverage.count_release(release, message);
+            self.coverage
+                .count_release(release, message, &self.keys.committee);
             self.broadcast_message(machine, message);
         }
         self.queue_ordering_input(machine, OrderingInput::Persisted(persisted));

@@ -23,6 +23,16 @@ fn sign_no_rival_proposal_after_power_loss_just_after_a_vote() {
 
 #[test]
 fn give_up_the_view_when_the_leader_restarts_after_one_peer_has_its_proposal() {
+    restart_leader_at_path("proposal", Crash::Kill);
+}
+
+#[test]
+fn give_up_the_view_when_the_leader_loses_power_before_it_has_synced_its_proposal() {
+    restart_leader_at_path("unsigned_proposal", Crash::PowerLoss);
+}
+
+/// Restarts a leader that only one peer hears, and checks that it proposes no more in that view.
+fn restart_leader_at_path(path: &'static str, crash: Crash) {
     let mut cluster = start_cluster(1);
     let (leader, peer, view) = (
         cluster.get_leader(),
@@ -30,8 +40,8 @@ fn give_up_the_view_when_the_leader_restarts_after_one_peer_has_its_proposal() {
         cluster.get_view(),
     );
     cluster.drop_messages(move |sender, receiver, _| sender == leader && receiver != peer);
-    cluster.wait_for_path("proposal", 1);
-    cluster.restart_replicas([leader], Crash::Kill);
+    cluster.wait_for_path(path, 1);
+    cluster.restart_replicas([leader], crash);
     let messages = cluster.record_messages();
     cluster.verify_promises();
     assert!(!messages.borrow().iter().any(|(_, _, message)| {

@@ -121,6 +121,7 @@ impl FaultSchedule {
             return;
         }
         let path = self.random.draw_item(&[
+            "unsigned_proposal",
             "proposal",
             "prepare_vote",
             "commit_vote",

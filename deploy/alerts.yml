@@ -12,6 +12,11 @@ groups:
         for: 10m
         labels: { severity: page }
         annotations: { summary: "{{ $labels.instance }} is still recovering; see heronfield_phase" }
+      - alert: HeronfieldNoQuorum
+        expr: heronfield_phase{phase="no_quorum"} == 1
+        for: 30s
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} is cut off, or more than f replicas are down" }
       - alert: HeronfieldNoCommits
         # An idle leader commits empty blocks, so the height always rises.
         expr: changes(heronfield_committed_height[1m]) == 0 and heronfield_ready == 1

@@ -9,10 +9,8 @@ use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use heronfield_gateway::time::format_time;
 use heronfield_protocol::Checkpoint;
-use heronfield_replica::ReplicaConfig;
-use heronfield_storage::{
-    DataDirectory, FileSystem, Identity, OsFileSystem, create_directory_durably,
-};
+use heronfield_replica::{ReplicaConfig, open_data_directory};
+use heronfield_storage::{FileSystem, OsFileSystem, create_directory_durably};
 use serde_json::json;
 
 use crate::Output;
@@ -93,12 +91,7 @@ fn restore_backup(
 ) -> Result<Checkpoint> {
     // Checked first, so that a wrong path leaves the data directory untouched.
     backup.read_state(&[], |_| Ok(()))?;
-    let identity = Identity {
-        cluster_id: replica.genesis.compute_cluster_id().0.0,
-        replica_index: ReplicaConfig::read_file(config_path)?.index.0.into(),
-    };
-    // `open`, unlike `create`, neither writes an empty voting record nor removes an existing one.
-    let _lock = DataDirectory::open(&OsFileSystem, &replica.directory, identity)?;
+    let _lock = open_data_directory(&ReplicaConfig::read_file(config_path)?, &replica.genesis)?;
     copy_state(backup, replica)
 }
 

@@ -6,7 +6,7 @@ use clap::{CommandFactory, Parser, Subcommand};
 use crate::system::run_async;
 use crate::{
     GlobalOptions, Output, archive, audit, backup, bank, bench, cluster, demo, gateway, governance,
-    replica, setup, status, submit,
+    replica, setup, status, submit, view_reset,
 };
 
 /// A Byzantine fault tolerant settlement ledger.
@@ -132,6 +132,12 @@ pub enum Command {
         after_help = "Example:\n  heronfield backup create /mnt/backup --config replica.toml"
     )]
     Backup(backup::BackupCommand),
+    /// Resume commits after more than f voting records are lost; needs 2f+1 operators
+    #[command(
+        subcommand,
+        after_help = "Example:\n  heronfield view-reset report --config replica.toml --output report-2.bin"
+    )]
+    ViewReset(view_reset::ViewResetCommand),
     /// Copy expired history to and from a directory or an S3 store
     #[command(
         subcommand,
@@ -175,6 +181,7 @@ impl Command {
             Self::Replica(command) => command.run_command(output),
             Self::Governance(command) => command.run_command(output),
             Self::Backup(command) => command.run_command(output),
+            Self::ViewReset(command) => command.run_command(output),
             Self::Archive(command) => command.run_command(output),
             Self::Audit(arguments) => audit::run_audit(&arguments, output),
             Self::Completions { shell } => print_completions(shell, output),

@@ -28,6 +28,7 @@ pub mod status;
 mod submit;
 pub mod system;
 mod text_format;
+mod view_reset;
 
 pub use command::{Command, CommandLine};
 pub use global_options::GlobalOptions;

@@ -17,7 +17,7 @@ mod peers;
 mod recent_requests;
 mod request_pool;
 mod session_keys;
-mod validation;
+pub mod validation;
 mod verification;
 mod vote_log;
 

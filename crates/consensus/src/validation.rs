@@ -12,7 +12,8 @@ use crate::config::MAX_CLOCK_SKEW;
 
 /// Why a block gets no vote.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub(crate) enum InvalidBlock {
+#[allow(missing_docs)]
+pub enum InvalidBlock {
     #[error("the epoch, view, height or parent digest does not follow the parent")]
     Parent,
     #[error("timestamp {0} is not after the parent's")]
@@ -29,7 +30,7 @@ pub(crate) enum InvalidBlock {
 }
 
 /// Checks everything that does not depend on the local clock, except signatures.
-pub(crate) fn validate_block(
+pub fn validate_block(
     full: &FullBlock,
     parent: &BlockRef,
     parent_timestamp: Timestamp,
@@ -58,7 +59,7 @@ pub(crate) fn validate_block(
 
 /// Checks that an uncertified block does not move block time far ahead of `clock`. After a parent
 /// that is already ahead, the minimum step is allowed.
-pub(crate) fn check_not_ahead(
+pub fn check_not_ahead(
     timestamp: Timestamp,
     parent_timestamp: Timestamp,
     clock: Timestamp,
@@ -81,7 +82,8 @@ pub(crate) fn check_not_behind(timestamp: Timestamp, clock: Timestamp) -> Result
     }
 }
 
-pub(crate) fn get_min_timestamp(parent_timestamp: Timestamp) -> Timestamp {
+/// Returns the lowest timestamp of a block whose parent has `parent_timestamp`.
+pub fn get_min_timestamp(parent_timestamp: Timestamp) -> Timestamp {
     parent_timestamp.saturating_add(Duration::from_micros(1))
 }
 

@@ -66,6 +66,19 @@ impl From<ReplicaIndex> for usize {
 }
 
 impl View {
+    /// A view reset continues at a multiple of this, which view changes alone never reach.
+    const RESET_STRIDE: u64 = 1_000_000_000;
+
+    /// Returns the view in which the replicas approve view reset `reset_number`.
+    pub fn for_reset(reset_number: u32) -> Self {
+        Self(u64::from(reset_number) * Self::RESET_STRIDE)
+    }
+
+    /// Returns the number of the last view reset at or before this view, or 0 if there was none.
+    pub fn get_reset_number(self) -> u64 {
+        self.0 / Self::RESET_STRIDE
+    }
+
     /// Returns the leader of this view among `replica_count` replicas.
     pub fn get_leader(self, replica_count: usize) -> ReplicaIndex {
         ReplicaIndex((self.0 % replica_count as u64) as u16)

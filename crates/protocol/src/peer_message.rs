@@ -3,8 +3,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Block, Certificate, Checkpoint, Commit, Digest, Evidence, Height, Prepare, Request, Signed,
-    SignedStatement, StableCertificate, Suspect, Timeout, TimeoutCertificate, TimeoutMessage, View,
+    Block, BlockRef, Certificate, Checkpoint, Commit, Digest, Evidence, Height, Prepare, Request,
+    Signed, SignedStatement, StableCertificate, Suspect, Timeout, TimeoutCertificate,
+    TimeoutMessage, View,
 };
 
 /// The largest encoded [`PeerMessage`].
@@ -105,6 +106,12 @@ pub struct LatestCertificates {
 }
 
 impl LatestCertificates {
+    /// Drops each certificate whose block does not satisfy `should_keep`.
+    pub fn retain_blocks(&mut self, should_keep: impl Fn(&BlockRef) -> bool) {
+        (self.commit).take_if(|commit| !should_keep(&commit.statement.0));
+        (self.stable).take_if(|stable| !should_keep(&stable.statement.block));
+    }
+
     fn list_votes(&self) -> impl Iterator<Item = SignedStatement> {
         let commits = self.commit.iter().flat_map(Certificate::list_votes);
         let checkpoints = self.stable.iter().flat_map(Certificate::list_votes);

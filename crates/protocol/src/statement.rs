@@ -92,7 +92,8 @@ impl Statement for Checkpoint {
     const DOMAIN: &'static str = "heronfield/checkpoint";
 
     fn get_position(&self) -> (u64, u64) {
-        (self.number, 0)
+        // A view reset that drops committed blocks reuses their checkpoint numbers.
+        (self.block.view.get_reset_number(), self.number)
     }
 }
 

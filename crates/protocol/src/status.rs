@@ -29,6 +29,8 @@ pub enum Phase {
     Ready,
     /// Handing over before a planned stop.
     Stopping,
+    /// It would be ready, but reaches fewer than 2f peers, so nothing can commit through it.
+    NoQuorum,
 }
 
 impl Phase {
@@ -42,6 +44,7 @@ impl Phase {
             Self::Fenced => "fenced",
             Self::Ready => "ready",
             Self::Stopping => "stopping",
+            Self::NoQuorum => "no_quorum",
         }
     }
 }

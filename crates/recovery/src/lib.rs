@@ -7,6 +7,7 @@
 mod execution_feed;
 mod handshake;
 mod ordering_stage;
+pub mod view_reset;
 mod wal_stage;
 
 pub use heronfield_consensus::{ConsensusConfig, VerificationJob, VerificationResult};

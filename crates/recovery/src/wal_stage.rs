@@ -141,14 +141,19 @@ impl WalStage {
         if let Some(height) = command.truncation_height {
             self.wal.truncate(height.0);
         }
-        let messages = command.record.persist(Append {
-            stage: self,
-            entry: &command.entry,
-        })?;
+        let messages = command.record.persist(self.build_append(&command.entry))?;
         Ok(Persisted {
             messages,
             byte_count: command.byte_count,
         })
+    }
+
+    /// Returns the append that stores `entry` with a voting record.
+    pub(crate) fn build_append<'a>(
+        &'a mut self,
+        entry: &'a LogEntry,
+    ) -> impl DurableLog<Error = WalError> {
+        Append { stage: self, entry }
     }
 
     /// Returns the size of the appends that have not been truncated.

@@ -27,6 +27,10 @@ pub enum ReplicaError {
     Wal(WalStageError),
     #[error("cannot create the voting record: {0}")]
     WalCreation(WalError),
+    #[error(
+        "this replica has approved view reset {0}; run `heronfield view-reset apply` before starting it"
+    )]
+    UnappliedReset(u64),
     #[error("state stage {stage_name} failed: {cause}")]
     State {
         stage_name: &'static str,

@@ -21,6 +21,7 @@
 //! | Loops to sockets | A byte limit per connection; beyond it the connection is closed |
 
 mod admission;
+mod archive_query;
 mod config;
 mod error;
 mod monitoring;
@@ -31,10 +32,11 @@ mod traffic;
 mod tuning;
 
 pub use admission::{AdmissionOutput, AdmissionStage};
+pub use archive_query::{ArchiveQueryError, MAX_SEGMENT_BYTES, PeerArchive};
 pub use config::{ArchivePolicy, ConfigError, ReplicaAddress, ReplicaConfig, ReplicaKeys};
 pub use error::ReplicaError;
 pub use process::run_replica;
-pub use runtime::{Environment, Replica, initialize_data_directory};
+pub use runtime::{Environment, Replica, initialize_data_directory, open_data_directory};
 pub use status_query::{StatusQueryError, query_statuses};
 pub use traffic::{Endpoint, TrafficFilter};
 pub use tuning::{StateTuning, WalTuning};

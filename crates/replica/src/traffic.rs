@@ -16,6 +16,8 @@ pub enum Endpoint {
     Bank(BankId, SessionId),
     /// Is sent encoded [`heronfield_protocol::ReplicaStatus`] values.
     Status,
+    /// Is sent chunks of sealed segments. Only [`TrafficFilter::is_link_blocked`] applies to it.
+    Archive(ReplicaIndex),
 }
 
 /// Observes or rewrites whole frames. It is called on the network threads and must not block.

@@ -17,7 +17,8 @@ pub struct WalTuning {
 }
 
 impl WalTuning {
-    pub(crate) fn build_config(&self) -> WalConfig {
+    /// Returns the parameters of a new WAL.
+    pub fn build_config(&self) -> WalConfig {
         let defaults = WalConfig::default();
         WalConfig {
             segment_size: self.segment_size.map_or(defaults.segment_size, Into::into),

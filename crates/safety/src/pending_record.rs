@@ -82,7 +82,7 @@ impl Identity {
         }
     }
 
-    fn sign<S: Statement>(&self, statement: S) -> Signed<S> {
+    pub(crate) fn sign<S: Statement>(&self, statement: S) -> Signed<S> {
         Signed::sign(statement, self.index, &self.key, &self.committee)
     }
 

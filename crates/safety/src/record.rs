@@ -32,6 +32,8 @@ pub struct VotingRecord {
     /// The reason for `last_timeout`, while that is in the current view.
     pub(crate) timeout_evidence: Option<Evidence>,
     pub(crate) last_checkpoint: Option<Checkpoint>,
+    /// Identifies the report for a view reset that was made since the replica last ran.
+    pub(crate) report_nonce: Option<u64>,
 }
 
 impl VotingRecord {
@@ -47,6 +49,7 @@ impl VotingRecord {
             last_timeout: None,
             timeout_evidence: None,
             last_checkpoint: None,
+            report_nonce: None,
         }
     }
 
@@ -67,6 +70,11 @@ impl VotingRecord {
     /// Returns the certificate that opened the current view; `None` in view 0.
     pub fn get_view_proof(&self) -> Option<&TimeoutCertificate> {
         self.view_proof.as_ref()
+    }
+
+    /// Returns the highest prepare certificate that the replica has recorded.
+    pub fn get_high_certificate(&self) -> &Certificate<Prepare> {
+        &self.high_certificate
     }
 
     /// Returns the latest proposal or prepare vote.

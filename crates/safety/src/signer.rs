@@ -73,8 +73,9 @@ impl Signer {
         index: ReplicaIndex,
         committee: Committee,
         key: SigningKey,
-        record: VotingRecord,
+        mut record: VotingRecord,
     ) -> Self {
+        record.report_nonce = None;
         Self {
             identity: Arc::new(Identity::new(index, committee, key)),
             record,

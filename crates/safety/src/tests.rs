@@ -193,7 +193,7 @@ fn refuse_conflicting_statements_after_restart() {
     );
     assert_eq!(
         signer.sign_checkpoint(build_checkpoint(1, &chain[0], 9)),
-        Err(RuleViolation::NotAboveLast((1, 0)))
+        expected
     );
 }
 

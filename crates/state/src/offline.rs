@@ -9,7 +9,7 @@ mod backup;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use heronfield_protocol::{Checkpoint, Digest, Genesis, StateSummary};
+use heronfield_protocol::{Checkpoint, Digest, Genesis, StableCertificate, StateSummary};
 use heronfield_storage::{FileSystem, IoError};
 
 pub use audit::AuditReport;
@@ -95,6 +95,11 @@ impl StoredState {
     /// Returns the certified checkpoint.
     pub fn get_checkpoint(&self) -> Checkpoint {
         self.certified.checkpoint
+    }
+
+    /// Returns its certificate, or `None` for the opening state.
+    pub fn get_certificate(&self) -> Option<&StableCertificate> {
+        self.certified.certificate.as_ref()
     }
 
     /// Returns the preimage of its state root.

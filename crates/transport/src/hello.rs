@@ -33,10 +33,12 @@ pub enum ConnectionKind {
     },
     /// Status queries.
     Status,
+    /// Reads of sealed history segments by another replica's operator.
+    Archive,
 }
 
 impl ConnectionKind {
-    /// Returns whether both ends are replicas.
+    /// Returns whether both ends are running replicas.
     pub fn is_between_replicas(self) -> bool {
         matches!(self, Self::Consensus | Self::StateTransfer)
     }

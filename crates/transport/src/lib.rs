@@ -31,5 +31,5 @@ pub use handshake::{Admission, Authorizer, DialOptions, Dialer, Listener, Listen
 pub use hello::{ConnectionKind, FORMAT_VERSION, Hello, MAX_INJECTED_DELAY, Refusal, Secret};
 pub use link::{ConnectionLimits, LinkGate, Peer};
 pub use mailbox::ThreadGuard;
-pub use query::{QueryError, query_each};
+pub use query::{QueryConnection, QueryError, query_each};
 pub use tls::{Identity, RawPublicKey};

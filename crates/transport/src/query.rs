@@ -1,11 +1,12 @@
-//! One blocking question and answer with each of several listeners.
+//! Blocking questions and answers, for commands that have no event loop of their own.
 
+use std::collections::BTreeMap;
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use crate::{
-    CloseReason, ConnectionId, Connections, DialOptions, Dialer, EventLoop, Handler, Peer,
-    TransportError,
+    CloseReason, ConnectionId, Connections, DialOptions, Dialer, EventLoop, Handler, LoopHandle,
+    Peer, ThreadGuard, TransportError,
 };
 
 /// Why a listener gave no answer.
@@ -28,61 +29,108 @@ pub fn query_each(
     question: &[u8],
     timeout: Duration,
 ) -> Result<Vec<Answer>, TransportError> {
-    let deadline = Instant::now() + timeout;
-    let mut answers: Vec<_> = targets
-        .iter()
-        .map(|_| Err(QueryError::Timeout(timeout)))
-        .collect();
-    let (answer_sender, answer_receiver) = mpsc::channel();
-    let event_loop = EventLoop::new(&Dialer::start(1)?)?;
-    event_loop.get_handle().send_batch(
-        targets
-            .into_iter()
-            .zip(0..)
-            .map(|(options, tag)| DialOptions { tag, ..options }),
-    );
-    let _thread = event_loop.spawn(
-        "query",
-        QueryHandler {
-            question: question.to_vec(),
-            answer_sender,
-        },
-    )?;
-    for _ in 0..answers.len() {
-        match answer_receiver.recv_timeout(deadline.saturating_duration_since(Instant::now())) {
-            Ok((index, answer)) => answers[index] = answer,
-            Err(_) => break,
+    let (deadline, target_count) = (Instant::now() + timeout, targets.len());
+    let query_loop = QueryLoop::start_loop(targets)?;
+    query_loop.handle.send(question.to_vec());
+    let mut answers = BTreeMap::new();
+    while answers.len() < target_count
+        && let Ok((index, answer)) =
+            (query_loop.answers).recv_timeout(deadline.saturating_duration_since(Instant::now()))
+    {
+        answers.entry(index).or_insert(answer);
+    }
+    let take_answer = |index| {
+        answers
+            .remove(&index)
+            .unwrap_or(Err(QueryError::Timeout(timeout)))
+    };
+    Ok((0..target_count as u64).map(take_answer).collect())
+}
+
+/// One connection for a series of questions. It is never reopened, so an error is final.
+pub struct QueryConnection(QueryLoop);
+
+impl QueryConnection {
+    /// Starts to connect. A failure is the answer to the first question.
+    pub fn start_dial(target: DialOptions) -> Result<Self, TransportError> {
+        QueryLoop::start_loop(vec![target]).map(Self)
+    }
+
+    /// Sends `question` and returns the next frame. It blocks for at most `timeout`.
+    pub fn send_question(&self, question: Vec<u8>, timeout: Duration) -> Answer {
+        self.0.handle.send(question);
+        match self.0.answers.recv_timeout(timeout) {
+            Ok((_, answer)) => answer,
+            Err(_) => Err(QueryError::Timeout(timeout)),
         }
     }
-    Ok(answers)
+}
+
+/// An event loop that sends each question to all targets, and returns their answers by index.
+struct QueryLoop {
+    handle: LoopHandle<Vec<u8>>,
+    answers: mpsc::Receiver<(u64, Answer)>,
+    _thread: ThreadGuard,
+}
+
+impl QueryLoop {
+    fn start_loop(targets: Vec<DialOptions>) -> Result<Self, TransportError> {
+        let (answer_sender, answers) = mpsc::channel();
+        let event_loop = EventLoop::new(&Dialer::start(1)?)?;
+        let handler = QueryHandler {
+            targets,
+            is_answer_due: BTreeMap::new(),
+            question: Vec::new(),
+            answer_sender,
+        };
+        Ok(Self {
+            handle: event_loop.get_handle(),
+            answers,
+            _thread: event_loop.spawn("query", handler)?,
+        })
+    }
 }
 
 struct QueryHandler {
+    /// Dialled at the first question.
+    targets: Vec<DialOptions>,
+    /// Has an entry for each open connection.
+    is_answer_due: BTreeMap<ConnectionId, bool>,
     question: Vec<u8>,
-    answer_sender: mpsc::Sender<(usize, Answer)>,
+    answer_sender: mpsc::Sender<(u64, Answer)>,
 }
 
 impl QueryHandler {
-    fn finish_query(&self, connections: &mut Connections, id: ConnectionId, answer: Answer) {
-        connections.remove(id);
-        // The receiver outlives the loop's thread.
-        let _ = self.answer_sender.send((id.get_tag() as usize, answer));
+    fn report_answer(&self, id: ConnectionId, answer: Answer) {
+        // The send fails only while the loop is being stopped.
+        let _ = self.answer_sender.send((id.get_tag(), answer));
     }
 }
 
 impl Handler for QueryHandler {
-    type Command = DialOptions;
+    type Command = Vec<u8>;
 
-    fn handle_command(&mut self, connections: &mut Connections, options: DialOptions) {
-        connections.dial(options);
+    fn handle_command(&mut self, connections: &mut Connections, question: Vec<u8>) {
+        for (options, tag) in self.targets.drain(..).zip(0..) {
+            connections.dial(DialOptions { tag, ..options });
+        }
+        for (&id, is_answer_due) in &mut self.is_answer_due {
+            *is_answer_due = true;
+            connections.send(id, &question);
+        }
+        self.question = question;
     }
 
     fn handle_connected(&mut self, connections: &mut Connections, id: ConnectionId, _: &Peer) {
+        self.is_answer_due.insert(id, true);
         connections.send(id, &self.question);
     }
 
-    fn handle_frame(&mut self, connections: &mut Connections, id: ConnectionId, frame: &[u8]) {
-        self.finish_query(connections, id, Ok(frame.to_vec()));
+    fn handle_frame(&mut self, _: &mut Connections, id: ConnectionId, frame: &[u8]) {
+        // Unsolicited frames are dropped, so a faulty listener cannot fill the channel.
+        if self.is_answer_due.get_mut(&id).is_some_and(std::mem::take) {
+            self.report_answer(id, Ok(frame.to_vec()));
+        }
     }
 
     fn handle_disconnected(
@@ -91,7 +139,9 @@ impl Handler for QueryHandler {
         id: ConnectionId,
         reason: &CloseReason,
     ) {
-        self.finish_query(connections, id, Err(QueryError::Closed(reason.clone())));
+        connections.remove(id);
+        self.is_answer_due.remove(&id);
+        self.report_answer(id, Err(QueryError::Closed(reason.clone())));
     }
 
     fn handle_dial_failed(

@@ -1,8 +1,9 @@
-//! `archive`: copies expired history segments to and from a store.
+//! `archive`: copies expired history segments to a store, and back from a store or the peers.
 //!
 //! A store is a directory or an S3 prefix with one object per segment and a `cluster-id` object.
-//! It is not trusted: every segment that is read is verified against the replica's certified state.
+//! No source is trusted: every segment that is read is verified against the replica's certified state.
 
+mod peers;
 mod s3;
 mod store;
 
@@ -13,9 +14,11 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::{Args, Subcommand};
+use heronfield_replica::ReplicaConfig;
 use heronfield_state::{StoredState, format_index_name, format_segment_name};
 use serde::Serialize;
 
+use self::peers::PeerSources;
 use self::store::{DirectoryStore, Store, StoreOptions};
 use crate::Output;
 use crate::parsers::parse_seconds;
@@ -33,9 +36,10 @@ pub enum ArchiveCommand {
         --config replica.toml --prune-above 1TB --follow 60"
     )]
     Export(ExportArguments),
-    /// Copy the segments that the replica's archive lacks from a store
+    /// Copy the segments that the replica's archive lacks from a store or from the other replicas
     #[command(
-        after_help = "Example:\n  heronfield archive fetch /mnt/archive --config replica.toml --from-segment 1200"
+        after_help = "Example:\n  heronfield archive fetch /mnt/archive --config replica.toml --from-segment 1200\n  \
+        heronfield archive fetch --peers --config replica.toml"
     )]
     Fetch(FetchArguments),
 }
@@ -58,9 +62,13 @@ pub struct ExportArguments {
 
 /// The arguments of `archive fetch`.
 #[derive(Debug, Args)]
+#[command(mut_arg("location", |argument| argument.required(false).required_unless_present("peers")))]
 pub struct FetchArguments {
     #[command(flatten)]
-    store: StoreOptions,
+    store: Option<StoreOptions>,
+    /// Fetch from the running replicas instead of a store
+    #[arg(long, conflicts_with = "location")]
+    peers: bool,
     /// The replica's replica.toml
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
@@ -82,9 +90,7 @@ impl ArchiveCommand {
     pub fn run_command(self, output: &Output) -> Result<()> {
         match self {
             Self::Export(arguments) => run_export(&arguments, output),
-            Self::Fetch(arguments) => {
-                fetch_segments(&arguments)?.print_summary(&arguments.store.location, output)
-            }
+            Self::Fetch(arguments) => run_fetch(&arguments, output),
         }
     }
 }
@@ -149,10 +155,11 @@ fn export_segments(
     let mut summary = Summary::default();
     for number in progress.wrap_iter(numbers.into_iter()) {
         if read_intact_segment(&state, store, number)?.is_none() {
-            if !copy_segment(&state, &archive, store, number)? {
+            let Some(contents) = read_intact_segment(&state, &archive, number)? else {
                 summary.failed_segments.push(number);
                 continue;
-            }
+            };
+            write_segment(store, number, contents)?;
             summary.copied_count += 1;
         }
         if number < first_kept_number {
@@ -164,26 +171,52 @@ fn export_segments(
     Ok(summary)
 }
 
-fn fetch_segments(arguments: &FetchArguments) -> Result<Summary> {
+fn run_fetch(arguments: &FetchArguments, output: &Output) -> Result<()> {
     let files = ReplicaFiles::read_config(&arguments.config)?;
-    let (store, archive) = (
-        arguments.store.open_store()?,
-        DirectoryStore(files.get_archive_path()),
-    );
+    let Some(options) = &arguments.store else {
+        let config = ReplicaConfig::read_file(&arguments.config)?;
+        let mut peers = PeerSources::connect_peers(&config, &files.genesis)?;
+        let summary = fetch_segments(&files, arguments.from_segment, |state, number| {
+            Ok(peers.read_intact_segment(state, number))
+        })?;
+        return summary.print_summary("every reachable peer's archive", output);
+    };
+    let store = options.open_store()?;
+    let stored_numbers = store.list_segments()?;
+    let summary =
+        fetch_segments(
+            &files,
+            arguments.from_segment,
+            |state, number| match stored_numbers.contains(&number) {
+                true => read_intact_segment(state, &*store, number),
+                false => Ok(None),
+            },
+        )?;
+    summary.print_summary(&options.location, output)
+}
+
+/// Fills the gaps in the archive from `first_number` on. `read_source` returns verified segments.
+fn fetch_segments(
+    files: &ReplicaFiles,
+    first_number: u64,
+    mut read_source: impl FnMut(&StoredState, u64) -> Result<Option<Vec<u8>>>,
+) -> Result<Summary> {
+    let archive = DirectoryStore(files.get_archive_path());
     let state = files.read_state(&[], Ok)?;
     // An expired segment stays in the state directory for a moment, and then moves to the archive.
     let mut local_numbers = DirectoryStore(files.get_state_path()).list_segments()?;
     local_numbers.extend(archive.list_segments()?);
-    let stored_numbers = store.list_segments()?;
-    let numbers = (arguments.from_segment..state.get_first_stored_segment())
+    let numbers = (first_number..state.get_first_stored_segment())
         .filter(|number| !local_numbers.contains(number));
     let progress = start_item_progress("Fetching segments", numbers.clone().count() as u64);
     let mut summary = Summary::default();
     for number in progress.wrap_iter(numbers) {
-        if stored_numbers.contains(&number) && copy_segment(&state, &*store, &archive, number)? {
-            summary.copied_count += 1;
-        } else {
-            summary.failed_segments.push(number);
+        match read_source(&state, number)? {
+            Some(contents) => {
+                write_segment(&archive, number, contents)?;
+                summary.copied_count += 1;
+            }
+            None => summary.failed_segments.push(number),
         }
     }
     Ok(summary)
@@ -230,23 +263,15 @@ fn find_first_kept_segment(
     Ok(0)
 }
 
-/// Copies segment `number` and reads the copy back. Returns `false` if `source` has no intact one.
-fn copy_segment(
-    state: &StoredState,
-    source: &dyn Store,
-    destination: &dyn Store,
-    number: u64,
-) -> Result<bool> {
-    let Some(contents) = read_intact_segment(state, source, number)? else {
-        return Ok(false);
-    };
+/// Writes segment `number` and reads the copy back.
+fn write_segment(destination: &dyn Store, number: u64, contents: Vec<u8>) -> Result<()> {
     let name = format_segment_name(number);
     destination.write_object(&name, &contents)?;
     ensure!(
         destination.read_object(&name)? == Some(contents),
         "the copy of {name} differs when it is read back"
     );
-    Ok(true)
+    Ok(())
 }
 
 fn read_intact_segment(

@@ -5,6 +5,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use heronfield_replica::MAX_SEGMENT_BYTES;
 use rusty_s3::actions::ListObjectsV2;
 use rusty_s3::{Bucket, Credentials, S3Action, UrlStyle};
 use ureq::http::{Response, StatusCode};
@@ -17,8 +18,6 @@ use super::store::Store;
 /// Both the validity of a signature and the time limit of its request.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(600);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
-/// The size of a segment of 2^18 records of the largest size.
-const MAX_OBJECT_BYTES: u64 = 2 << 30;
 const MAX_QUOTED_CHARACTERS: usize = 300;
 
 pub struct S3Store {
@@ -148,7 +147,7 @@ fn read_body(mut response: Response<Body>) -> Result<Vec<u8>> {
     let body = response
         .body_mut()
         .with_config()
-        .limit(MAX_OBJECT_BYTES)
+        .limit(MAX_SEGMENT_BYTES)
         .read_to_vec()?;
     if !response.status().is_success() {
         let excerpt = String::from_iter(

@@ -21,7 +21,7 @@ pub struct StatusReport {
 pub enum ReplicaState {
     /// It votes and answers banks.
     Ready,
-    /// It runs, but is recovering or stopping.
+    /// It runs, but is recovering, stopping or without a quorum of peers.
     NotReady,
     /// It did not answer.
     #[default]

@@ -95,6 +95,7 @@ fn describe_progress(progress: RecoveryProgress) -> String {
         Phase::Fenced => "voting record lost, waiting for a new view",
         Phase::Ready => "ready",
         Phase::Stopping => "stopping",
+        Phase::NoQuorum => "no quorum: too few peers are connected",
     });
     if let Some(percent) = progress
         .completed

@@ -154,6 +154,44 @@ fn keep_segment_until_its_copy_is_verified() {
 }
 
 #[test]
+fn fetch_from_peers_despite_damaged_and_stopped_ones() {
+    let (mut cluster, _) = start_expiring_cluster();
+    cluster.wait_for_new_checkpoint();
+    let paths = Vec::from_iter((0..7).map(|index| {
+        let directory = cluster.directory.get_data_directory(index);
+        directory.join("archive").join(FIRST_SEGMENT_NAME)
+    }));
+    wait_until("every replica has archived the segment", || {
+        paths.iter().all(|path| path.exists())
+    });
+    let original = fs::read(&paths[0]).unwrap();
+    cluster
+        .run_command(&format!("archive export store {CONFIG} --prune-above 0"))
+        .expect_success();
+    cluster.kill_replicas([1]);
+    fs::remove_file(&paths[2]).unwrap();
+    paths[3..].iter().for_each(|path| flip_bit(path));
+    let fetch = format!("archive fetch --peers {CONFIG}");
+    let result = cluster.run_command(&fetch);
+    let summary = result.expect_failure(FIRST_SEGMENT_NAME).parse_json();
+    assert_eq!(summary["failed_segments"], json!([0]));
+    assert!(summary["copied_count"].as_u64() >= Some(3) && !paths[0].exists());
+
+    flip_bit(&paths[6]);
+    assert_eq!(
+        cluster.run_command(&fetch).expect_success()["copied_count"],
+        1
+    );
+    assert_eq!(fs::read(&paths[0]).unwrap(), original);
+    cluster
+        .run_command(&format!("audit {CONFIG} --accounts-file accounts.csv"))
+        .expect_success();
+    cluster
+        .run_command(&format!("archive fetch {CONFIG}"))
+        .expect_failure("<STORE>");
+}
+
+#[test]
 #[ignore = "needs HERONFIELD_TEST_BUCKET_URL, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY of a disposable S3 server"]
 fn export_to_s3_server() {
     let bucket_url = std::env::var("HERONFIELD_TEST_BUCKET_URL").unwrap();

@@ -19,4 +19,5 @@ mod sdk_queries;
 mod setup;
 mod submit;
 mod support;
+mod view_reset;
 mod wal;

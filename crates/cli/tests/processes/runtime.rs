@@ -1,4 +1,4 @@
-//! What a running replica tells systemd, and how it follows changes of a bank's keys.
+//! What a running replica tells systemd and its operator, and how it follows changes of a bank's keys.
 
 use std::os::unix::net::UnixDatagram;
 use std::process::Command as ProcessCommand;
@@ -35,6 +35,30 @@ fn notify_systemd_of_readiness_and_stop() {
     replica.send_signal(Signal::TERM);
     receive_until("STOPPING=1");
     assert_eq!(replica.wait_for_exit().exit_code, Some(0));
+}
+
+#[test]
+fn report_no_readiness_while_cut_off_from_quorum() {
+    let mut cluster = TestCluster::start_cluster("");
+    // A paused peer keeps its connections open and sends nothing, as behind a partition.
+    (4..7).for_each(|index| cluster.processes.send_signal(index, Signal::STOP).unwrap());
+    wait_until("replica 0 is not ready", || {
+        let response = cluster.fetch_monitoring_path(0, "/readyz");
+        response.contains(" 503 ") && response.ends_with("no_quorum\n")
+    });
+    let metrics = cluster.fetch_monitoring_path(0, "/metrics");
+    assert!(metrics.contains("\nheronfield_ready 0"), "{metrics}");
+    cluster
+        .run_command("replica can-stop --config replica-1/replica.toml")
+        .expect_failure("replica 0: no quorum");
+
+    cluster.processes.send_signal(4, Signal::CONT).unwrap();
+    wait_until("replica 0 is ready", || {
+        cluster
+            .fetch_monitoring_path(0, "/readyz")
+            .contains(" 200 ")
+    });
+    assert_eq!(cluster.read_balance(1), "1000000000.00");
 }
 
 #[test]

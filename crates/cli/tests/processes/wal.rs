@@ -1,7 +1,5 @@
 //! The WAL stays bounded, and is discarded only behind a checkpoint with five signatures.
 
-use std::io::{self, Write};
-use std::net::TcpStream;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
@@ -28,13 +26,7 @@ fn measure_wal_files(cluster: &TestCluster, index: usize) -> u64 {
 
 /// Returns the size of the appends that replica `index` has not truncated, from its metrics.
 fn fetch_retained_size(cluster: &TestCluster, index: usize) -> u64 {
-    let config =
-        ReplicaConfig::read_file(&cluster.directory.get_replica_config_path(index)).unwrap();
-    let mut stream = TcpStream::connect(config.monitoring_address.unwrap()).unwrap();
-    stream
-        .write_all(b"GET /metrics HTTP/1.0\r\nHost: localhost\r\n\r\n")
-        .unwrap();
-    let response = io::read_to_string(stream).unwrap();
+    let response = cluster.fetch_monitoring_path(index, "/metrics");
     let value = response
         .lines()
         .find_map(|line| line.strip_prefix("heronfield_wal_size_bytes "));

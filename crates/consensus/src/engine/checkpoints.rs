@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use heronfield_protocol::{Checkpoint, Height, Now, Signed, StableCertificate};
+use heronfield_protocol::{Checkpoint, Height, Now, Signed, StableCertificate, Statement};
 use heronfield_safety::{RuleViolation, Verified};
 
 use super::Consensus;
@@ -76,7 +76,7 @@ impl Consensus {
 
     pub(super) fn is_new_checkpoint(&self, checkpoint: &Checkpoint) -> bool {
         self.get_stable_checkpoint()
-            .is_none_or(|stable| checkpoint.number > stable.number)
+            .is_none_or(|stable| checkpoint.get_position() > stable.get_position())
     }
 
     pub(super) fn get_stable_checkpoint(&self) -> Option<Checkpoint> {

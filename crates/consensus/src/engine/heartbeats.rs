@@ -79,9 +79,14 @@ impl Consensus {
     pub(super) fn handle_certificates(
         &mut self,
         sender: ReplicaIndex,
-        certificates: LatestCertificates,
+        mut certificates: LatestCertificates,
         now: Now,
     ) {
+        if sender != self.index {
+            // A certificate from before a view reset may be for a block that the reset has dropped.
+            let reset_number = self.get_view().get_reset_number();
+            certificates.retain_blocks(|block| block.view.get_reset_number() >= reset_number);
+        }
         if let Some(commit) = certificates.commit.filter(|commit| {
             self.is_new_commit(&commit.statement)
                 && !self.commit_quorums.contains_key(&commit.statement.0.height)

@@ -5,6 +5,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use heronfield_protocol::*;
+use heronfield_recovery::view_reset::{Plan, PlanError, Report, StoppedReplica};
 use heronfield_recovery::*;
 use heronfield_simulated_disk::SimulatedDisk;
 use heronfield_storage::WalConfig;
@@ -92,15 +93,47 @@ impl Cluster {
         cluster
     }
 
+    fn open_wal(&self, index: usize) -> (WalStage, RecoveredLog) {
+        let (disk, committee) = (self.disks[index].mount(), self.genesis.build_committee());
+        WalStage::open(disk, Path::new("/wal"), WAL_CONFIG, &committee).unwrap()
+    }
+
+    pub fn open_stopped(&self, index: usize) -> StoppedReplica {
+        let (key, wal) = (build_key(index), self.open_wal(index));
+        StoppedReplica::new(&self.genesis, ReplicaIndex(index as u16), key, wal)
+    }
+
+    /// Returns the report of a stopped replica, after a round trip through its file format.
+    pub fn create_report(&mut self, index: usize) -> Report {
+        self.event_count += 1;
+        let stored = self.stable[index].clone();
+        let stored =
+            stored.filter(|stored| stored.statement.block.height <= self.executed_heights[index]);
+        let report =
+            (self.open_stopped(index)).create_report(stored, self.event_count, self.get_now().wall);
+        let contents = report
+            .unwrap()
+            .sign_report(&self.genesis, &build_key(index + 10));
+        Report::verify_report(&contents, &self.genesis).unwrap()
+    }
+
+    pub fn derive_plan(&self, reports: &[Report], number: Option<u32>) -> Result<Plan, PlanError> {
+        Plan::derive_plan(&self.genesis, reports, number, self.get_now().wall)
+    }
+
+    /// Erases the WAL and the state of a stopped replica.
+    pub fn lose_disk(&mut self, index: usize) {
+        self.disks[index].wipe_contents();
+        self.stable[index] = None;
+    }
+
+    /// Allows other blocks above `height` than those that were executed.
+    pub fn forget_blocks_above(&mut self, height: Height) {
+        self.chain.retain(|other, _| *other <= height);
+    }
+
     pub fn start_replica(&mut self, index: usize) {
-        let committee = self.genesis.build_committee();
-        let (wal, log) = WalStage::open(
-            self.disks[index].mount(),
-            Path::new("/wal"),
-            WAL_CONFIG,
-            &committee,
-        )
-        .unwrap();
+        let (wal, log) = self.open_wal(index);
         let setup = OrderingSetup {
             genesis: &self.genesis,
             index: ReplicaIndex(index as u16),

@@ -5,6 +5,7 @@ mod censorship;
 mod cluster;
 mod header_fetch;
 mod invalid_signatures;
+mod view_reset;
 
 use std::time::Duration;
 

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use heronfield_protocol::status::Phase;
 use heronfield_protocol::{ReplicaIndex, ReplicaStatus};
 use parking_lot::Mutex;
 
@@ -18,7 +19,15 @@ impl SharedStatus {
         Self(Mutex::new((Arc::new(status), Instant::now())))
     }
 
-    pub fn publish_status(&self, status: ReplicaStatus) {
+    /// Publishes `status`, as not ready if the replica is cut off from a quorum. Ordering itself
+    /// stays ready, so that it votes as soon as the peers are back.
+    pub fn publish_status(&self, mut status: ReplicaStatus) {
+        let connected_count = status.peers.iter().filter(|peer| peer.is_connected).count();
+        // There are 3f peers.
+        if status.progress.phase == Phase::Ready && 3 * connected_count < 2 * status.peers.len() {
+            status.is_ready = false;
+            status.progress.phase = Phase::NoQuorum;
+        }
         *self.0.lock() = (Arc::new(status), Instant::now());
     }
 

@@ -12,6 +12,7 @@ use heronfield_transport::{
 
 use super::router::Router;
 use crate::Endpoint;
+use crate::archive_query::CHUNK_SIZE;
 
 /// Returns the replica's memory limits for one connection of `kind`.
 pub(super) fn get_limits(kind: ConnectionKind) -> ConnectionLimits {
@@ -20,6 +21,7 @@ pub(super) fn get_limits(kind: ConnectionKind) -> ConnectionLimits {
         ConnectionKind::StateTransfer => (MAX_TRANSFER_MESSAGE_BYTES, 32 << 20),
         ConnectionKind::Bank { .. } => (MAX_REQUEST_BYTES, 16 << 20),
         ConnectionKind::Status => (16, 256 << 10),
+        ConnectionKind::Archive => (16, 3 * CHUNK_SIZE),
     };
     ConnectionLimits {
         max_frame_size,
@@ -39,6 +41,7 @@ impl Router {
                 session_id,
             } => Some(Endpoint::Bank(BankId(bank_id), SessionId(session_id))),
             ConnectionKind::Status => Some(Endpoint::Status),
+            ConnectionKind::Archive => find_replica().map(Endpoint::Archive),
         }
     }
 
@@ -71,6 +74,7 @@ impl Authorizer for Router {
                 )
             }
             Some(Endpoint::Status) => (self.status_loop.get_address(), 0),
+            Some(Endpoint::Archive(index)) => (self.archive_loop.get_address(), index.0.into()),
             _ => return Err(Refusal::Forbidden(peer.hello.kind)),
         };
         Ok(Admission {

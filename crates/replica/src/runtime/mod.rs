@@ -1,5 +1,6 @@
 //! A running replica: starts the threads, watches them and stops them.
 
+mod archive_loop;
 mod authorizer;
 mod bank_loop;
 mod budget;
@@ -28,7 +29,7 @@ use heronfield_transport::{Listener, ThreadGuard};
 use ordering_loop::OrderingCommand;
 use router::Router;
 pub(crate) use startup::get_core_count;
-pub use startup::initialize_data_directory;
+pub use startup::{initialize_data_directory, open_data_directory};
 use worker::Worker;
 
 use crate::monitoring::MonitoringServer;

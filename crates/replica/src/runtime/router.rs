@@ -40,6 +40,7 @@ pub(super) struct Router {
     pub ordering_loop: LoopHandle<OrderingCommand>,
     pub transfer_loop: LoopHandle<TransferCommand>,
     pub status_loop: LoopHandle<()>,
+    pub archive_loop: LoopHandle<()>,
     pub bank_loops: Vec<LoopHandle<BankCommand>>,
     pub wal_queue: Sender<WorkerMessage<WalCommand>>,
     pub verifier_queues: Vec<VerifierQueue>,

@@ -14,6 +14,7 @@ use heronfield_transport::{
 };
 use parking_lot::RwLock;
 
+use super::archive_loop::ArchiveLoop;
 use super::bank_loop::{BankCommand, BankLoop};
 use super::key_directory::KeyDirectory;
 use super::ordering_loop::{OrderingCommand, OrderingLoop};
@@ -49,6 +50,19 @@ pub fn initialize_data_directory(
     )
     .map_err(ReplicaError::WalCreation)?;
     Ok(directory)
+}
+
+/// Locks the data directory of a stopped replica. An existing voting record stays as it is.
+pub fn open_data_directory(
+    config: &ReplicaConfig,
+    genesis: &Genesis,
+) -> Result<DataDirectory, ReplicaError> {
+    let identity = build_directory_identity(config, genesis.compute_cluster_id());
+    Ok(DataDirectory::open(
+        &OsFileSystem,
+        &config.data_directory,
+        identity,
+    )?)
 }
 
 fn build_directory_identity(
@@ -100,6 +114,8 @@ pub(super) fn start_replica(
             inputs
                 .status_loop
                 .spawn("status", StatusLoop::new(router.clone()))?,
+            (inputs.archive_loop)
+                .spawn("archive", ArchiveLoop::new(file_system.clone(), &directory))?,
         ],
         listener,
         monitoring_server,
@@ -146,6 +162,7 @@ struct Inputs {
     ordering_loop: EventLoop<OrderingCommand>,
     transfer_loop: EventLoop<TransferCommand>,
     status_loop: EventLoop<()>,
+    archive_loop: EventLoop<()>,
     bank_loops: Vec<EventLoop<BankCommand>>,
     wal_queue: Receiver<WorkerMessage<WalCommand>>,
     verifier_queues: Vec<Receiver<WorkerMessage<CountedJob>>>,
@@ -171,6 +188,7 @@ fn build_router(
         ordering_loop: EventLoop::new(&dialer)?,
         transfer_loop: EventLoop::new(&dialer)?,
         status_loop: EventLoop::new(&dialer)?,
+        archive_loop: EventLoop::new(&dialer)?,
         bank_loops: (0..bank_thread_count)
             .map(|_| EventLoop::new(&dialer))
             .collect::<Result<_, _>>()?,
@@ -195,6 +213,7 @@ fn build_router(
         ordering_loop: inputs.ordering_loop.get_handle(),
         transfer_loop: inputs.transfer_loop.get_handle(),
         status_loop: inputs.status_loop.get_handle(),
+        archive_loop: inputs.archive_loop.get_handle(),
         bank_loops: inputs
             .bank_loops
             .iter()
@@ -247,6 +266,9 @@ impl Replica {
             &genesis.build_committee(),
         )
         .map_err(ReplicaError::Wal)?;
+        if let Some(block) = recovered_log.get_record().get_unapplied_reset() {
+            return Err(ReplicaError::UnappliedReset(block.view.get_reset_number()));
+        }
         let run = move |router: &Router| run_wal_stage(wal_stage, &queue, router);
         self.workers
             .push(Worker::spawn("wal", router, router.wal_queue.clone(), run)?);

@@ -36,6 +36,7 @@ fn admit_each_key_only_to_its_own_connection_kinds() {
         (build_bank_key(2), BANK_1),
         (build_bank_key(1), ConnectionKind::Consensus),
         (build_bank_key(1), ConnectionKind::StateTransfer),
+        (build_bank_key(1), ConnectionKind::Archive),
         (build_tls_key(0), BANK_1),
         (build_tls_key(INDEX), ConnectionKind::Consensus),
     ] {

@@ -59,7 +59,7 @@ impl TrafficFilter for FaultyTraffic {
             Endpoint::Bank(bank_id, _) => self
                 .use_liar(|liar| liar.accepts_bank(bank_id))
                 .unwrap_or(true),
-            Endpoint::StateTransfer(_) | Endpoint::Status => true,
+            Endpoint::StateTransfer(_) | Endpoint::Status | Endpoint::Archive(_) => true,
         }
     }
 
@@ -86,7 +86,7 @@ impl TrafficFilter for FaultyTraffic {
                 let message = liar.rewrite_bank_message(decode(&frame).expect(OWN_FRAME));
                 output.extend(message.map(|message| (Duration::ZERO, encode(&message).into())));
             }
-            Endpoint::Status => output.push((Duration::ZERO, frame.clone())),
+            Endpoint::Status | Endpoint::Archive(_) => output.push((Duration::ZERO, frame.clone())),
         });
         if rewritten.is_none() {
             output.push((Duration::ZERO, frame));

@@ -1,5 +1,7 @@
 //! A small test network in a temporary directory.
 
+use std::io::{self, Write};
+use std::net::TcpStream;
 use std::num::NonZeroUsize;
 use std::sync::{Condvar, Mutex};
 use std::{fs, thread};
@@ -7,6 +9,7 @@ use std::{fs, thread};
 use heronfield::cluster::{ClusterDirectory, PortReservation, ReplicaProcesses};
 use heronfield::status::{ClusterMonitor, ReplicaReport, StatusReport};
 use heronfield_client::{BankConfig, Client};
+use heronfield_replica::ReplicaConfig;
 use tempfile::TempDir;
 
 use super::{CommandResult, PROGRAM, TIMEOUT, run_command};
@@ -160,6 +163,14 @@ impl TestCluster {
             "{}",
             self.processes.describe_exit(index, status)
         );
+    }
+
+    /// Returns the whole HTTP response of the monitoring server of replica `index` for `path`.
+    pub fn fetch_monitoring_path(&self, index: usize, path: &str) -> String {
+        let config = ReplicaConfig::read_file(&self.directory.get_replica_config_path(index));
+        let mut stream = TcpStream::connect(config.unwrap().monitoring_address.unwrap()).unwrap();
+        write!(stream, "GET {path} HTTP/1.0\r\nHost: localhost\r\n\r\n").unwrap();
+        io::read_to_string(stream).unwrap()
     }
 
     pub fn fetch_report(&self) -> StatusReport {

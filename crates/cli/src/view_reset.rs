@@ -1,0 +1,223 @@
+//! `view-reset`: the three offline steps that resume commits after more than f lost voting records.
+
+use std::fs::{self, OpenOptions};
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use clap::{Args, Subcommand};
+use heronfield_gateway::time::format_time;
+use heronfield_protocol::{Genesis, SigningKey, StableCertificate, Timestamp};
+use heronfield_recovery::WalStage;
+use heronfield_recovery::view_reset::{Plan, Report, StoppedReplica};
+use heronfield_replica::{ReplicaConfig, open_data_directory};
+use heronfield_state::OfflineError;
+use heronfield_storage::{DataDirectory, OsFileSystem};
+use serde_json::{Value, json};
+
+use crate::Output;
+use crate::json_file::{create_json_file, read_json_file};
+use crate::replica_files::ReplicaFiles;
+
+/// The subcommands of `view-reset`, in the order of the procedure.
+#[derive(Debug, Subcommand)]
+pub enum ViewResetCommand {
+    /// Write what survives on this stopped replica, for the other operators; it holds banks' requests
+    #[command(
+        after_help = "Example:\n  heronfield view-reset report --config replica.toml --output report-2.bin"
+    )]
+    Report {
+        /// The replica's replica.toml
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+        /// The file to create
+        #[arg(long = "output", value_name = "FILE")]
+        report_file: PathBuf,
+    },
+    /// Show what a reset from these reports keeps; changes nothing
+    #[command(
+        after_help = "Example:\n  heronfield view-reset plan report-*.bin --config replica.toml"
+    )]
+    Plan(PlanArguments),
+    /// Sign the plan of these reports; the replica cannot start again until a reset is applied
+    #[command(
+        after_help = "Example:\n  heronfield view-reset approve report-*.bin --config replica.toml --output approval-2.json"
+    )]
+    Approve {
+        /// The inputs of the plan.
+        #[command(flatten)]
+        arguments: PlanArguments,
+        /// Approve even though the plan may drop saved transfers
+        #[arg(long)]
+        accept_loss: bool,
+        /// The file to create
+        #[arg(long = "output", value_name = "FILE")]
+        approval_file: PathBuf,
+    },
+    /// Enter the view that 2f+1 approvals open; then start the replica
+    #[command(
+        after_help = "Example:\n  heronfield view-reset apply approval-*.json --config replica.toml"
+    )]
+    Apply {
+        /// The approvals
+        #[arg(value_name = "APPROVAL", required = true)]
+        approval_files: Vec<PathBuf>,
+        /// The replica's replica.toml
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+    },
+}
+
+/// The arguments of `view-reset plan`, which `view-reset approve` shares.
+#[derive(Debug, Args)]
+pub struct PlanArguments {
+    /// The report of every replica that has one; all operators must use the same
+    #[arg(value_name = "REPORT", required = true)]
+    report_files: Vec<PathBuf>,
+    /// The replica's replica.toml
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// The number of this reset, if an earlier one was abandoned or is forgotten [default: the next]
+    #[arg(long, value_name = "NUMBER")]
+    reset_number: Option<u32>,
+}
+
+impl ViewResetCommand {
+    /// Runs the subcommand and prints its result to `output`.
+    pub fn run_command(self, output: &Output) -> Result<()> {
+        output.print_fields(&match self {
+            Self::Report {
+                config,
+                report_file,
+            } => write_report(&config, &report_file)?,
+            Self::Plan(arguments) => describe_plan(&arguments.derive_plan()?),
+            Self::Approve {
+                arguments,
+                accept_loss,
+                approval_file,
+            } => approve_plan(&arguments, accept_loss, &approval_file)?,
+            Self::Apply {
+                approval_files,
+                config,
+            } => {
+                let approvals = approval_files.iter().map(|path| read_json_file(path));
+                let approvals = approvals.collect::<Result<_>>()?;
+                let locked = LockedReplica::open_replica(&config)?;
+                json!({ "view": locked.replica.apply_approvals(approvals)? })
+            }
+        })
+    }
+}
+
+/// A stopped replica whose data directory stays locked.
+struct LockedReplica {
+    replica: StoppedReplica,
+    tls_key: SigningKey,
+    _directory: DataDirectory,
+}
+
+impl LockedReplica {
+    fn open_replica(config_path: &Path) -> Result<Self> {
+        let config = ReplicaConfig::read_file(config_path)?;
+        let genesis = Genesis::read_file(&config.genesis_file)?;
+        let keys = config.load_keys(&genesis)?;
+        let directory = open_data_directory(&config, &genesis)?;
+        let wal = WalStage::open(
+            Arc::new(OsFileSystem),
+            &directory.get_wal_path(),
+            config.wal.build_config(),
+            &genesis.build_committee(),
+        )?;
+        Ok(Self {
+            replica: StoppedReplica::new(&genesis, config.index, keys.consensus_key, wal),
+            tls_key: keys.tls_key,
+            _directory: directory,
+        })
+    }
+}
+
+fn write_report(config_path: &Path, report_path: &Path) -> Result<Value> {
+    // Checked first, because a new report makes the earlier one unusable.
+    ensure!(!report_path.exists(), "{} exists", report_path.display());
+    let files = ReplicaFiles::read_config(config_path)?;
+    let locked = LockedReplica::open_replica(config_path)?;
+    let stored = read_stored_certificate(&files)?;
+    let report = (locked.replica).create_report(stored, rand::random(), Timestamp::read_clock())?;
+    let contents = report.sign_report(&files.genesis, &locked.tls_key);
+    let mut options = OpenOptions::new();
+    (options
+        .write(true)
+        .create_new(true)
+        .mode(0o600)
+        .open(report_path))
+    .and_then(|mut file| file.write_all(&contents))
+    .with_context(|| format!("cannot create {}", report_path.display()))?;
+    Ok(json!({
+        "index": report.index,
+        "is_record_intact": report.is_record_intact,
+        "checkpoint": report.stored.map(|stored| stored.statement.number),
+        "block_count": report.blocks.len(),
+    }))
+}
+
+/// Returns `None` if the checkpoint file is missing or damaged, or is the opening state's.
+fn read_stored_certificate(files: &ReplicaFiles) -> Result<Option<StableCertificate>> {
+    match files.read_state(&[], |state| Ok(state.get_certificate().cloned())) {
+        Err(error) if matches!(error.downcast_ref(), Some(OfflineError::BadFile(_))) => Ok(None),
+        result => result,
+    }
+}
+
+impl PlanArguments {
+    fn derive_plan(&self) -> Result<Plan> {
+        let genesis = ReplicaFiles::read_config(&self.config)?.genesis;
+        let read_report = |path| anyhow::Ok(Report::verify_report(&fs::read(path)?, &genesis)?);
+        let reports = self.report_files.iter().map(|path| {
+            read_report(path).with_context(|| format!("cannot use report {}", path.display()))
+        });
+        let (reports, clock) = (
+            reports.collect::<Result<Vec<_>>>()?,
+            Timestamp::read_clock(),
+        );
+        Ok(Plan::derive_plan(
+            &genesis,
+            &reports,
+            self.reset_number,
+            clock,
+        )?)
+    }
+}
+
+fn approve_plan(arguments: &PlanArguments, accepts_loss: bool, path: &Path) -> Result<Value> {
+    let plan = arguments.derive_plan()?;
+    ensure!(
+        plan.is_lossless || accepts_loss,
+        "the plan {} transfers that were saved after {}: {} reports have an intact voting record; \
+         add more reports, or pass --accept-loss",
+        if plan.dropped_height.is_some() {
+            "drops the"
+        } else {
+            "may drop"
+        },
+        format_time(plan.last_timestamp),
+        plan.intact_record_count
+    );
+    let locked = LockedReplica::open_replica(&arguments.config)?;
+    create_json_file(path, &locked.replica.approve_plan(&plan)?)?;
+    Ok(describe_plan(&plan))
+}
+
+fn describe_plan(plan: &Plan) -> Value {
+    json!({
+        "fingerprint": plan.reset_block.digest,
+        "reset_number": plan.reset_block.view.get_reset_number(),
+        "checkpoint": plan.checkpoint.number,
+        "last_height": plan.last_block.height,
+        "last_timestamp": format_time(plan.last_timestamp).to_string(),
+        "intact_record_count": plan.intact_record_count,
+        "dropped_height": plan.dropped_height,
+        "is_lossless": plan.is_lossless,
+    })
+}

@@ -1,0 +1,159 @@
+//! The operators' procedure after more than f lost voting records.
+
+use std::fs;
+
+use heronfield_protocol::status::Phase;
+use serde_json::{Value, json};
+
+use crate::support::{CommandResult, Load, TestCluster, flip_bit};
+
+const TRANSFER: &str = "transfer --config bank-1/bank.toml --from 1 --to 2";
+
+fn list_names(template: &str, indexes: impl IntoIterator<Item = usize>) -> String {
+    let names = indexes.into_iter();
+    Vec::from_iter(names.map(|index| template.replace('N', &index.to_string()))).join(" ")
+}
+
+#[track_caller]
+fn run_step(cluster: &TestCluster, index: usize, step: &str) -> CommandResult {
+    let config = format!("--config replica-{index}/replica.toml");
+    cluster.run_command(&format!("view-reset {step} {config}"))
+}
+
+fn remove_data(cluster: &TestCluster, indexes: impl IntoIterator<Item = usize>) {
+    for index in indexes {
+        fs::remove_dir_all(cluster.directory.get_data_directory(index)).unwrap();
+    }
+}
+
+fn write_reports(cluster: &TestCluster) -> String {
+    for index in 0..7 {
+        run_step(cluster, index, &format!("report --output report-{index}")).expect_success();
+    }
+    list_names("report-N", 0..7)
+}
+
+#[track_caller]
+fn approve_reset(cluster: &TestCluster, index: usize, arguments: &str) -> Value {
+    let step = format!("approve {arguments} --output approval-{index}");
+    run_step(cluster, index, &step).expect_success()
+}
+
+/// Saves a transfer and writes its receipt to `name`.
+fn write_receipt(cluster: &TestCluster, name: &str) {
+    let transfer = cluster.run_command(&format!("{TRANSFER} --amount 10"));
+    let id = transfer.expect_success()["id"].as_str().unwrap().to_owned();
+    let arguments = format!("receipt get {id} --output {name} --config bank-1/bank.toml");
+    cluster.run_command(&arguments).expect_success();
+}
+
+#[test]
+fn keep_every_saved_transfer_after_four_lost_disks() {
+    let mut cluster = TestCluster::start_cluster("");
+    // The banks' clients stay connected and keep resending throughout.
+    let load = Load::start_load(&cluster);
+    load.wait_for_transfers(5000);
+    cluster.kill_replicas(0..4);
+    remove_data(&cluster, 0..4);
+    cluster.start_replicas(0..4);
+    cluster.wait_for_status("the four wait in the handshake", |report| {
+        let mut replicas = report.replicas[..4].iter();
+        replicas.all(|replica| {
+            replica.recovery.map(|progress| progress.phase) == Some(Phase::Handshake)
+        })
+    });
+    run_step(&cluster, 6, "report --output early").expect_failure("in use by another process");
+    cluster.processes.kill_all_replicas();
+
+    let reports = write_reports(&cluster);
+    let plan = run_step(&cluster, 6, &format!("plan {reports}")).expect_success();
+    assert_eq!(
+        json!([plan["is_lossless"], plan["intact_record_count"]]),
+        json!([true, 3])
+    );
+    for index in 0..4 {
+        assert_eq!(approve_reset(&cluster, index, &reports), plan);
+    }
+    let apply = format!("apply {}", list_names("approval-N", [0, 1, 2, 3, 3]));
+    run_step(&cluster, 0, &apply)
+        .expect_failure("4 different replicas have approved, 5 are required");
+    cluster
+        .run_command("replica run --config replica-0/replica.toml")
+        .expect_failure("run `heronfield view-reset apply`");
+    assert_eq!(approve_reset(&cluster, 4, &reports), plan);
+    let apply = format!("apply {}", list_names("approval-N", 0..5));
+    run_step(&cluster, 5, &apply).expect_failure("has not approved");
+    for index in 0..5 {
+        run_step(&cluster, index, &apply).expect_success();
+    }
+
+    // The quorum needs all four replicas that lost their disks.
+    cluster.restart_replicas(0..5);
+    load.wait_for_transfers(2000);
+    cluster.restart_replicas(5..7);
+    cluster.kill_replicas(0..2);
+    load.wait_for_transfers(2000);
+    cluster.restart_replicas(0..2);
+    cluster.wait_for_new_checkpoint();
+    load.verify_ledger();
+    cluster
+        .run_command("audit --config replica-0/replica.toml --accounts-file accounts.csv")
+        .expect_success();
+}
+
+#[test]
+fn resume_from_one_backup_after_every_disk_is_lost() {
+    let mut cluster = TestCluster::start_cluster("");
+    write_receipt(&cluster, "before.json");
+    // The second wait lets the checkpoint of the first reach the disk.
+    cluster.wait_for_new_checkpoint();
+    cluster.wait_for_new_checkpoint();
+    let config = "--config replica-2/replica.toml";
+    cluster
+        .run_command(&format!("backup create saved {config}"))
+        .expect_success();
+    cluster
+        .run_command(&format!("{TRANSFER} --amount 500"))
+        .expect_success();
+    cluster.wait_for_new_checkpoint();
+    cluster.processes.kill_all_replicas();
+    remove_data(&cluster, 0..7);
+
+    let reports = write_reports(&cluster);
+    run_step(&cluster, 0, &format!("plan {reports}")).expect_failure("restore a backup");
+    cluster
+        .run_command(&format!("backup restore saved {config}"))
+        .expect_success();
+    let report_path = cluster.directory.get_root().join("report-2");
+    flip_bit(&report_path);
+    run_step(&cluster, 0, &format!("plan {reports}")).expect_failure("cannot use report report-2");
+    fs::remove_file(report_path).unwrap();
+    run_step(&cluster, 2, "report --output report-2").expect_success();
+    run_step(
+        &cluster,
+        0,
+        &format!("approve {reports} --output approval-0"),
+    )
+    .expect_failure("may drop transfers");
+    for index in 0..7 {
+        approve_reset(&cluster, index, &format!("{reports} --accept-loss"));
+    }
+    for index in 0..7 {
+        run_step(
+            &cluster,
+            index,
+            &format!("apply {}", list_names("approval-N", 0..7)),
+        )
+        .expect_success();
+    }
+
+    cluster.restart_replicas(0..7);
+    write_receipt(&cluster, "after.json");
+    assert_eq!(cluster.read_balance(2), "1000000020.00");
+    cluster.wait_for_new_checkpoint();
+    for name in ["before.json", "after.json"] {
+        cluster
+            .run_command(&format!("receipt verify {name} --genesis genesis.json"))
+            .expect_success();
+    }
+}

@@ -1,0 +1,297 @@
+//! Chooses the chain that a view reset keeps. Every replica derives it from the same reports.
+//!
+//! The chain starts at the newest stored state. It passes through the highest certified block that
+//! the reported blocks reach, as a view change would, and then follows the highest valid blocks
+//! beyond it: their certificates may be among the lost ones, so they may have committed.
+
+use std::collections::{BTreeMap, HashMap};
+
+use heronfield_consensus::validation::{check_not_ahead, get_min_timestamp, validate_block};
+use heronfield_consensus::{FullBlock, LogEntry};
+use heronfield_protocol::committee::EPOCH;
+use heronfield_protocol::peer_message::LatestCertificates;
+use heronfield_protocol::{
+    Block, BlockHeader, BlockRef, Checkpoint, Digest, Genesis, Height, ReplicaIndex, Slot,
+    Statement, Timestamp, VerifiedRequest, View,
+};
+
+use super::Report;
+
+/// Why the reports give no plan.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum PlanError {
+    #[error("there are two reports of replica {0}")]
+    DuplicateReport(ReplicaIndex),
+    #[error("{report_count} replicas have reported, at least {quorum_size} are required")]
+    ReportCount {
+        report_count: usize,
+        quorum_size: usize,
+    },
+    #[error("the report of replica {0} is older than the newest certified block")]
+    OutdatedReport(ReplicaIndex),
+    #[error("no replica has a certified state; restore a backup, then report again")]
+    NoState,
+    #[error("reset_number must be above {0}, the number of the last reset")]
+    ResetNumber(u64),
+}
+
+/// What a view reset keeps.
+#[derive(Debug)]
+pub struct Plan {
+    /// The stored state from which the chain continues.
+    pub checkpoint: Checkpoint,
+    /// The last block that is kept.
+    pub last_block: BlockRef,
+    /// The timestamp of that block.
+    pub last_timestamp: Timestamp,
+    /// The empty child of that block, which the replicas approve.
+    pub reset_block: BlockRef,
+    /// The number of reports with an intact voting record.
+    pub intact_record_count: usize,
+    /// The highest block that a certificate proves committed, if the chain does not include it.
+    pub dropped_height: Option<Height>,
+    /// Whether the chain provably includes every committed block, if the reports are truthful.
+    pub is_lossless: bool,
+    pub(super) report_nonces: BTreeMap<ReplicaIndex, u64>,
+    /// The blocks after the checkpoint up to the reset block, and their newest certificates.
+    pub(super) entry: LogEntry,
+}
+
+impl Plan {
+    /// Derives the plan from verified `reports`, in any order. `reset_number` defaults to the next.
+    pub fn derive_plan(
+        genesis: &Genesis,
+        reports: &[Report],
+        reset_number: Option<u32>,
+        clock: Timestamp,
+    ) -> Result<Self, PlanError> {
+        let committee = genesis.build_committee();
+        let report_nonces = collect_nonces(reports, committee.get_quorum_size())?;
+        let stored = reports.iter().filter_map(|report| report.stored.as_ref());
+        let checkpoint = (stored.map(|stored| stored.statement))
+            .max_by_key(Statement::get_position)
+            .ok_or(PlanError::NoState)?;
+        let locks = Vec::from_iter(reports.iter().flat_map(list_locks));
+        let last_view = locks
+            .iter()
+            .map(|(rank, _)| rank.view)
+            .fold(View(0), View::max);
+        let reset_view = choose_reset_view(last_view, reset_number)?;
+
+        let tree = ReportedTree::build_tree(genesis, checkpoint, reports);
+        let locked = (locks.iter())
+            .filter(|(_, block)| tree.blocks.contains_key(&block.digest))
+            .filter(|(rank, _)| *rank > checkpoint.block.get_slot())
+            .max_by_key(|(rank, block)| (*rank, block.digest))
+            .map_or(checkpoint.block, |&(_, block)| block);
+        check_report_times(reports, tree.get_timestamp(&locked))?;
+        let last_block = tree.find_highest_descendant(locked, |full| {
+            // No certificate covers the block, so it must pass the checks of a voter.
+            let parent_timestamp = tree.get_parent(&full.block).map(|(_, timestamp)| timestamp);
+            let verify_requests = || {
+                VerifiedRequest::verify_batch(full.requests.to_vec(), committee.get_cluster_id())
+            };
+            full.block.view <= last_view
+                && parent_timestamp.is_some_and(|parent| {
+                    check_not_ahead(full.block.timestamp, parent, clock).is_ok()
+                })
+                && verify_requests().1.is_empty()
+        });
+
+        let last_timestamp = tree.get_timestamp(&last_block);
+        let reset = build_reset_block(reset_view, last_block, last_timestamp);
+        let mut blocks = tree.list_chain(&last_block);
+        let is_kept = |block: &BlockRef| {
+            *block == checkpoint.block || blocks.iter().any(|full| full.block.get_ref() == *block)
+        };
+        let certificates = select_certificates(reports, is_kept);
+        let dropped_height = (reports.iter().flat_map(list_committed_blocks))
+            .filter(|block| block.get_slot() > checkpoint.block.get_slot() && !is_kept(block))
+            .map(|block| block.height)
+            .max();
+        let intact_record_count = reports
+            .iter()
+            .filter(|report| report.is_record_intact)
+            .count();
+        let reset_block = reset.block.get_ref();
+        blocks.push(reset);
+        Ok(Self {
+            checkpoint,
+            last_block,
+            last_timestamp,
+            reset_block,
+            intact_record_count,
+            dropped_height,
+            // Any f+1 replicas include one of the q that voted for a committed block.
+            is_lossless: intact_record_count > committee.get_fault_limit()
+                && dropped_height.is_none(),
+            report_nonces,
+            entry: LogEntry {
+                blocks,
+                certificates,
+                ..LogEntry::default()
+            },
+        })
+    }
+}
+
+fn collect_nonces(
+    reports: &[Report],
+    quorum_size: usize,
+) -> Result<BTreeMap<ReplicaIndex, u64>, PlanError> {
+    let mut nonces = BTreeMap::new();
+    for report in reports {
+        if nonces.insert(report.index, report.nonce).is_some() {
+            return Err(PlanError::DuplicateReport(report.index));
+        }
+    }
+    if nonces.len() < quorum_size {
+        return Err(PlanError::ReportCount {
+            report_count: nonces.len(),
+            quorum_size,
+        });
+    }
+    Ok(nonces)
+}
+
+/// Refuses a report from an earlier incident, which would claim an intact record without the votes.
+fn check_report_times(reports: &[Report], block_time: Timestamp) -> Result<(), PlanError> {
+    let is_outdated =
+        |report: &&Report| check_not_ahead(block_time, block_time, report.created_at).is_err();
+    match reports.iter().find(is_outdated) {
+        Some(report) => Err(PlanError::OutdatedReport(report.index)),
+        None => Ok(()),
+    }
+}
+
+fn choose_reset_view(last_view: View, reset_number: Option<u32>) -> Result<View, PlanError> {
+    let last_number = last_view.get_reset_number();
+    (reset_number.or_else(|| u32::try_from(last_number + 1).ok()))
+        .map(View::for_reset)
+        .filter(|view| *view > last_view)
+        .ok_or(PlanError::ResetNumber(last_number))
+}
+
+fn list_committed_blocks(report: &Report) -> impl Iterator<Item = BlockRef> {
+    let commits = report.certificates.commit.iter();
+    let stable = report.list_stable_certificates();
+    (commits.map(|commit| commit.statement.0)).chain(stable.map(|stable| stable.statement.block))
+}
+
+/// Returns the certified blocks with their ranks. A block extends all that committed at lower ranks.
+fn list_locks(report: &Report) -> impl Iterator<Item = (Slot, BlockRef)> {
+    let view_start = report.view_proof.iter().map(|proof| {
+        let rank = Slot {
+            view: proof.get_opened_view(),
+            height: Height(0),
+        };
+        (rank, proof.high_certificate.statement.0)
+    });
+    let certified = list_committed_blocks(report).chain([report.high_certificate.statement.0]);
+    (certified.map(|block| (block.get_slot(), block))).chain(view_start)
+}
+
+/// Returns the newest certificates among those for blocks that satisfy `is_kept`.
+fn select_certificates(
+    reports: &[Report],
+    is_kept: impl Fn(&BlockRef) -> bool,
+) -> LatestCertificates {
+    let commits = reports
+        .iter()
+        .flat_map(|report| &report.certificates.commit);
+    let stable = reports.iter().flat_map(Report::list_stable_certificates);
+    LatestCertificates {
+        commit: (commits.filter(|commit| is_kept(&commit.statement.0)))
+            .max_by_key(|commit| commit.statement.0.height)
+            .cloned(),
+        stable: (stable.filter(|stable| is_kept(&stable.statement.block)))
+            .max_by_key(|stable| stable.statement.number)
+            .cloned(),
+    }
+}
+
+fn build_reset_block(view: View, parent: BlockRef, parent_timestamp: Timestamp) -> FullBlock {
+    FullBlock {
+        block: Block::new(BlockHeader {
+            epoch: EPOCH,
+            view,
+            height: parent.height.get_next(),
+            parent_digest: parent.digest,
+            timestamp: get_min_timestamp(parent_timestamp),
+            request_digests: Vec::new(),
+        }),
+        requests: [].into(),
+    }
+}
+
+/// The complete, well-formed blocks that descend from the checkpoint without a gap.
+struct ReportedTree<'a> {
+    checkpoint: Checkpoint,
+    blocks: HashMap<Digest, &'a FullBlock>,
+}
+
+impl<'a> ReportedTree<'a> {
+    fn build_tree(genesis: &Genesis, checkpoint: Checkpoint, reports: &'a [Report]) -> Self {
+        let mut tree = Self {
+            checkpoint,
+            blocks: HashMap::new(),
+        };
+        let lifetime = genesis.parameters.get_max_request_lifetime();
+        for full in sort_by_height(reports.iter().flat_map(|report| &report.blocks)) {
+            if let Some((parent, timestamp)) = tree.get_parent(&full.block)
+                && full.has_matching_requests()
+                && validate_block(full, &parent, timestamp, lifetime).is_ok()
+            {
+                tree.blocks.insert(full.block.get_digest(), full);
+            }
+        }
+        tree
+    }
+
+    fn get_parent(&self, block: &Block) -> Option<(BlockRef, Timestamp)> {
+        if block.parent_digest == self.checkpoint.block.digest {
+            return Some((self.checkpoint.block, self.checkpoint.timestamp));
+        }
+        let parent = &self.blocks.get(&block.parent_digest)?.block;
+        Some((parent.get_ref(), parent.timestamp))
+    }
+
+    /// Returns the timestamp of `block`, which is in the tree or is the checkpoint's.
+    fn get_timestamp(&self, block: &BlockRef) -> Timestamp {
+        let full = self.blocks.get(&block.digest);
+        full.map_or(self.checkpoint.timestamp, |full| full.block.timestamp)
+    }
+
+    /// Returns the block with the highest slot that descends from `root` through valid blocks only.
+    fn find_highest_descendant(
+        &self,
+        root: BlockRef,
+        is_valid: impl Fn(&FullBlock) -> bool,
+    ) -> BlockRef {
+        let mut descendants = HashMap::from([(root.digest, root)]);
+        for full in sort_by_height(self.blocks.values().copied()) {
+            if descendants.contains_key(&full.block.parent_digest) && is_valid(full) {
+                descendants.insert(full.block.get_digest(), full.block.get_ref());
+            }
+        }
+        let descendants = descendants.into_values();
+        (descendants.max_by_key(|block| (block.get_slot(), block.digest))).unwrap_or(root)
+    }
+
+    /// Returns the blocks after the checkpoint up to `last_block`.
+    fn list_chain(&self, last_block: &BlockRef) -> Vec<FullBlock> {
+        let chain = std::iter::successors(self.blocks.get(&last_block.digest), |full| {
+            self.blocks.get(&full.block.parent_digest)
+        });
+        let mut chain = Vec::from_iter(chain.map(|&full| full.clone()));
+        chain.reverse();
+        chain
+    }
+}
+
+fn sort_by_height<'a>(blocks: impl Iterator<Item = &'a FullBlock>) -> Vec<&'a FullBlock> {
+    let mut blocks = Vec::from_iter(blocks);
+    blocks.sort_by_key(|full| full.block.height);
+    blocks
+}

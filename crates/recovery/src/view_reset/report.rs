@@ -1,0 +1,99 @@
+//! What survives on one replica, in a file that its TLS key signs.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use heronfield_consensus::FullBlock;
+use heronfield_protocol::keys::{Message, SignatureClaim};
+use heronfield_protocol::peer_message::LatestCertificates;
+use heronfield_protocol::{
+    Certificate, CertificateError, Committee, Digest, FORMAT_VERSION, Genesis, Prepare,
+    ReplicaIndex, Signature, SigningKey, StableCertificate, TimeoutCertificate, Timestamp, decode,
+    encode,
+};
+
+const DOMAIN: &str = "heronfield/reset-report";
+
+/// One replica's certificates, and its blocks above its stored state.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Report {
+    /// The replica.
+    pub index: ReplicaIndex,
+    pub(super) nonce: u64,
+    /// When the report was made.
+    pub created_at: Timestamp,
+    /// Whether the voting record covers every vote of the replica's view.
+    pub is_record_intact: bool,
+    pub(super) view_proof: Option<TimeoutCertificate>,
+    pub(super) high_certificate: Certificate<Prepare>,
+    pub(super) certificates: LatestCertificates,
+    /// The certificate of the state on the replica's disk.
+    pub stored: Option<StableCertificate>,
+    /// The logged blocks, in any order and on any branch.
+    pub blocks: Vec<FullBlock>,
+}
+
+/// Why a file is not a usable report.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum ReportError {
+    #[error("the file is not a report, or is truncated")]
+    Malformed,
+    #[error("format_version is {0}, but this program supports {FORMAT_VERSION}")]
+    FormatVersion(u32),
+    #[error("the signature is not that of replica {0} of this cluster")]
+    Signature(ReplicaIndex),
+    #[error("it holds an invalid certificate: {0}")]
+    Certificate(#[from] CertificateError),
+}
+
+impl Report {
+    /// Returns the contents of the report's file.
+    pub fn sign_report(&self, genesis: &Genesis, tls_key: &SigningKey) -> Vec<u8> {
+        let signature = tls_key.sign(&self.build_message(genesis));
+        [
+            DOMAIN.as_bytes(),
+            &encode(&(FORMAT_VERSION, signature, self)),
+        ]
+        .concat()
+    }
+
+    /// Decodes a report's file, and verifies its signature and its certificates.
+    pub fn verify_report(contents: &[u8], genesis: &Genesis) -> Result<Self, ReportError> {
+        let (version, body) = (contents.strip_prefix(DOMAIN.as_bytes()))
+            .and_then(<[u8]>::split_first_chunk)
+            .ok_or(ReportError::Malformed)?;
+        let version = u32::from_le_bytes(*version);
+        if version != FORMAT_VERSION {
+            return Err(ReportError::FormatVersion(version));
+        }
+        let (signature, report): (Signature, Self) =
+            decode(body).map_err(|_| ReportError::Malformed)?;
+        let signer = genesis.replicas.get(usize::from(report.index));
+        let claim = signer.map(|signer| SignatureClaim {
+            public_key: signer.tls_key,
+            message: report.build_message(genesis),
+            signature,
+        });
+        if !claim.is_some_and(|claim| claim.verify()) {
+            return Err(ReportError::Signature(report.index));
+        }
+        report.verify_certificates(&genesis.build_committee())?;
+        Ok(report)
+    }
+
+    /// Returns the certificates of checkpoints.
+    pub(super) fn list_stable_certificates(&self) -> impl Iterator<Item = &StableCertificate> {
+        self.stored.iter().chain(&self.certificates.stable)
+    }
+
+    fn verify_certificates(&self, committee: &Committee) -> Result<(), CertificateError> {
+        self.high_certificate.verify_or_genesis(committee)?;
+        (self.view_proof.iter()).try_for_each(|proof| proof.verify(committee))?;
+        (self.certificates.commit.iter()).try_for_each(|commit| commit.verify(committee))?;
+        (self.list_stable_certificates()).try_for_each(|stable| stable.verify(committee))
+    }
+
+    fn build_message(&self, genesis: &Genesis) -> Message {
+        let digest = Digest::compute_encoded(DOMAIN, self);
+        Message::new(DOMAIN, genesis.compute_cluster_id(), digest)
+    }
+}

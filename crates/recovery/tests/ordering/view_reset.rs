@@ -1,0 +1,202 @@
+//! View resets. The cluster itself asserts that no executed block is replaced.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use heronfield_protocol::peer_message::{Heartbeat, LatestCertificates};
+use heronfield_protocol::{Height, PeerMessage, ReplicaIndex, View};
+use heronfield_recovery::OrderingInput;
+use heronfield_recovery::view_reset::{Plan, PlanError, Report, ResetApproval};
+
+use crate::cluster::Cluster;
+use crate::{ALL, SECOND, assert_max_latency};
+
+/// Stops every replica, erases the disks of the first `lost_count`, and returns all reports.
+fn lose_disks(cluster: &mut Cluster, lost_count: usize) -> Vec<Report> {
+    ALL.into_iter().for_each(|index| cluster.cut_power(index));
+    (0..lost_count).for_each(|index| cluster.lose_disk(index));
+    cluster.link_filter = Box::new(|_, _, _| Some(Duration::ZERO));
+    Vec::from_iter(ALL.map(|index| cluster.create_report(index)))
+}
+
+fn approve_plan(cluster: &Cluster, plan: &Plan, indexes: &[usize]) -> Vec<ResetApproval> {
+    let approve = |&index| cluster.open_stopped(index).approve_plan(plan).unwrap();
+    indexes.iter().map(approve).collect()
+}
+
+/// Completes the reset on `indexes`, starts them, and asserts that they commit.
+#[track_caller]
+fn complete_reset(cluster: &mut Cluster, plan: &Plan, indexes: &[usize]) {
+    let approvals = approve_plan(cluster, plan, indexes);
+    for &index in indexes {
+        let replica = cluster.open_stopped(index);
+        replica.apply_approvals(approvals.clone()).unwrap();
+        cluster.start_replica(index);
+    }
+    cluster.run_for(3 * SECOND);
+    assert_max_latency(&cluster.run_load(SECOND / 5, &ALL), 42);
+}
+
+#[test]
+fn keep_executed_blocks_at_any_phase_of_a_commit() {
+    for (lost_count, delay_ms) in (3..7).flat_map(|count| [15, 25, 35, 45].map(|ms| (count, ms))) {
+        let mut cluster = Cluster::start();
+        cluster.run_load(SECOND / 5, &ALL);
+        cluster.submit(1, &ALL);
+        cluster.run_for(Duration::from_millis(delay_ms));
+        let reports = lose_disks(&mut cluster, lost_count);
+        let plan = cluster.derive_plan(&reports, None).unwrap();
+        assert_eq!(plan.is_lossless, lost_count < 5, "lost_count={lost_count}");
+        // The approvers are mostly those that lost everything.
+        complete_reset(&mut cluster, &plan, &ALL[..5]);
+    }
+}
+
+#[test]
+fn keep_committed_block_whose_certificates_are_all_lost() {
+    let mut cluster = Cluster::start();
+    cluster.link_filter = Box::new(|_, receiver, message| {
+        (receiver != 6 || matches!(message, PeerMessage::Proposal(_))).then_some(Duration::ZERO)
+    });
+    let digest = cluster.submit(1, &ALL);
+    cluster.run_for(Duration::from_millis(60));
+    assert!(cluster.commit_times.contains_key(&digest));
+    let executed_height = cluster.get_status(0).executed_height;
+    assert!(cluster.get_status(6).height < executed_height);
+    let reports = lose_disks(&mut cluster, 6);
+    let plan = cluster.derive_plan(&reports, None).unwrap();
+    assert!(plan.last_block.height >= executed_height, "{plan:?}");
+    complete_reset(&mut cluster, &plan, &ALL);
+}
+
+#[test]
+fn admit_replicas_that_took_no_part() {
+    let mut cluster = Cluster::start();
+    let reports = lose_disks(&mut cluster, 3);
+    let plan = cluster.derive_plan(&reports[1..6], None).unwrap();
+    complete_reset(&mut cluster, &plan, &ALL[1..6]);
+    // Replica 0 has lost its record and replica 6 has not.
+    cluster.start_replica(0);
+    cluster.start_replica(6);
+    cluster.run_load(6 * SECOND, &ALL);
+    (3..5).for_each(|index| cluster.cut_power(index));
+    cluster.run_for(SECOND);
+    assert_max_latency(&cluster.run_load(SECOND / 5, &ALL), 42);
+}
+
+#[test]
+fn ignore_certificates_of_dropped_blocks() {
+    let mut cluster = Cluster::start();
+    cluster.cut_power(6);
+    cluster.run_load(3 * SECOND, &ALL);
+    let certificates = Rc::new(RefCell::new(LatestCertificates::default()));
+    let captured = certificates.clone();
+    cluster.link_filter = Box::new(move |_, _, message| {
+        if let PeerMessage::Heartbeat(heartbeat) = message {
+            captured.replace(heartbeat.certificates.clone());
+        }
+        Some(Duration::ZERO)
+    });
+    cluster.run_for(SECOND / 5);
+    let reports = lose_disks(&mut cluster, 6);
+    let plan = cluster.derive_plan(&reports, None).unwrap();
+    let certificates = certificates.take();
+    let dropped = certificates.stable.as_ref().unwrap().statement;
+    assert!(!plan.is_lossless && dropped.block.height.0 > plan.last_block.height.0 + 100);
+    cluster.forget_blocks_above(plan.last_block.height);
+    complete_reset(&mut cluster, &plan, &ALL);
+
+    assert!(cluster.get_status(0).height < dropped.block.height);
+    for receiver in 1..7 {
+        let message = PeerMessage::Heartbeat(Box::new(Heartbeat {
+            sent_at_us: 0,
+            view: View(0),
+            is_ready: true,
+            tail_start: Height(0),
+            certificates: certificates.clone(),
+        }));
+        let sender = ReplicaIndex(0);
+        cluster.schedule(
+            Duration::ZERO,
+            receiver,
+            OrderingInput::Peer { sender, message },
+        );
+    }
+    // The new chain passes the dropped heights and signs their checkpoint numbers again.
+    assert_max_latency(&cluster.run_load(4 * SECOND, &ALL), 42);
+    assert!(cluster.get_status(0).stable_checkpoint.unwrap().number > dropped.number);
+}
+
+#[test]
+fn name_committed_height_that_is_dropped() {
+    let mut cluster = Cluster::start();
+    cluster.submit(1, &ALL);
+    cluster.run_for(SECOND / 5);
+    let mut reports = lose_disks(&mut cluster, 3);
+    reports.iter_mut().for_each(|report| report.blocks.clear());
+    let plan = cluster.derive_plan(&reports, None).unwrap();
+    assert!(plan.dropped_height > Some(plan.last_block.height) && !plan.is_lossless);
+}
+
+#[test]
+fn refuse_unusable_reports() {
+    let mut cluster = Cluster::start();
+    let old_reports = lose_disks(&mut cluster, 0);
+    ALL.into_iter()
+        .for_each(|index| cluster.start_replica(index));
+    cluster.run_for(12 * SECOND);
+    let reports = lose_disks(&mut cluster, 3);
+    let report_count_error = PlanError::ReportCount {
+        report_count: 4,
+        quorum_size: 5,
+    };
+    let duplicate_error = PlanError::DuplicateReport(ReplicaIndex(3));
+    let outdated_error = PlanError::OutdatedReport(ReplicaIndex(0));
+    for (extra_reports, reset_number, expected_error) in [
+        (&[][..], None, report_count_error),
+        (&reports[3..4], None, duplicate_error),
+        (&old_reports[..1], None, outdated_error),
+        (&reports[..1], Some(0), PlanError::ResetNumber(0)),
+    ] {
+        let reports = [&reports[3..], extra_reports].concat();
+        let error = cluster.derive_plan(&reports, reset_number).unwrap_err();
+        assert_eq!(error, expected_error);
+    }
+}
+
+#[test]
+fn approve_one_plan_per_reset_number() {
+    let mut cluster = Cluster::start();
+    let mut reports = lose_disks(&mut cluster, 3);
+    let plan = cluster.derive_plan(&reports, None).unwrap();
+    let approvals = approve_plan(&cluster, &plan, &ALL[..4]);
+    assert_eq!(approve_plan(&cluster, &plan, &[0]), approvals[..1]);
+    let error = cluster.open_stopped(0).apply_approvals(approvals);
+    assert!(error.unwrap_err().to_string().contains("5 are required"));
+
+    let intact_reports = reports.clone();
+    reports.iter_mut().for_each(|report| report.blocks.clear());
+    let other_plan = cluster.derive_plan(&reports, None).unwrap();
+    let error = cluster.open_stopped(0).approve_plan(&other_plan);
+    assert!(error.unwrap_err().to_string().contains("reset_number=1"));
+
+    let plan = cluster.derive_plan(&intact_reports, Some(2)).unwrap();
+    complete_reset(&mut cluster, &plan, &ALL);
+    assert_eq!(cluster.get_view().get_reset_number(), 2);
+}
+
+#[test]
+fn refuse_repeated_approval_after_second_loss() {
+    let mut cluster = Cluster::start();
+    let reports = lose_disks(&mut cluster, 3);
+    let plan = cluster.derive_plan(&reports, None).unwrap();
+    complete_reset(&mut cluster, &plan, &ALL);
+    let reports = lose_disks(&mut cluster, 3);
+    let error = cluster.open_stopped(0).approve_plan(&plan).unwrap_err();
+    assert!(error.to_string().contains("since its report"), "{error}");
+
+    let plan = cluster.derive_plan(&reports, None).unwrap();
+    complete_reset(&mut cluster, &plan, &ALL);
+    assert_eq!(cluster.get_view().get_reset_number(), 2);
+}

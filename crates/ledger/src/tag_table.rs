@@ -7,38 +7,41 @@
 //!
 //! Buckets are probed linearly, and fill from the front. A miss reads only tags.
 
+mod bucket_array;
+
 use heronfield_protocol::prefetch::prefetch_line;
 use wide::u32x4;
+use zerocopy::FromBytes;
 
-/// For many entries and mostly misses: about 9.7 bytes per entry, and one line of tags per bucket.
-pub(crate) type DenseTable = TagTable<16, 900>;
+use self::bucket_array::{BucketArray, InterleavedArray};
+
+/// For many entries and mostly misses: about 9.3 bytes per entry, and one line of tags per bucket.
+pub(crate) type DenseTable = TagTable<16, 920, InterleavedArray<Bucket<16>>>;
 /// For hits: about 16 bytes per entry, and nearly every probe reads a single cache line.
-pub(crate) type SparseTable = TagTable<8, 560>;
+pub(crate) type SparseTable = TagTable<8, 560, Vec<Bucket<8>>>;
 
 const EMPTY_TAG: u32 = 0;
 /// A shard of this many entries is rebuilt in under a millisecond.
 const TARGET_SHARD_SIZE: u64 = 1 << 17;
 const MAX_SHARD_COUNT: u64 = 1 << 14;
+/// The address space of a dense map (24 GiB): half as much again as the most retained records.
+const MAX_SLOT_COUNT: u64 = 3 << 30;
 /// How full a shard is after a rebuild, in thousandths of its capacity. The value differs by shard,
 /// so that shards do not all grow at once.
-const INITIAL_FILLS: std::ops::Range<u16> = 896..944;
-/// A rebuild also leaves room for the entries to double, up to this many in the whole map (75 MB).
+const INITIAL_FILLS: std::ops::Range<u16> = 944..960;
+/// A rebuild also leaves room for the entries to double, up to this many in the whole map (90 MB).
 /// That makes rebuilds several times rarer in a small map, and adds under 2% at 600 million entries.
-const MAX_SPARE_COUNT: u64 = 1 << 23;
+const MAX_SPARE_COUNT: u64 = 10 << 20;
 
-#[derive(Clone, Copy)]
+/// All zeros when empty.
+#[derive(Clone, Copy, FromBytes)]
 #[repr(C, align(64))]
-struct Bucket<const BUCKET_SIZE: usize> {
+pub(crate) struct Bucket<const BUCKET_SIZE: usize> {
     tags: [u32; BUCKET_SIZE],
     values: [u32; BUCKET_SIZE],
 }
 
 impl<const BUCKET_SIZE: usize> Bucket<BUCKET_SIZE> {
-    const EMPTY: Self = Self {
-        tags: [EMPTY_TAG; BUCKET_SIZE],
-        values: [0; BUCKET_SIZE],
-    };
-
     /// Returns a bit mask of the slots that hold `tag`.
     #[inline]
     fn match_tag(&self, tag: u32) -> u32 {
@@ -76,60 +79,58 @@ impl KeyHash {
 /// One shard. Its capacity is `MAX_LOAD` thousandths of its slots, so at least one bucket is never
 /// full, which ends every probe.
 #[derive(Clone)]
-pub(crate) struct TagTable<const BUCKET_SIZE: usize, const MAX_LOAD: usize> {
-    buckets: Box<[Bucket<BUCKET_SIZE>]>,
+pub(crate) struct TagTable<const BUCKET_SIZE: usize, const MAX_LOAD: usize, Array> {
+    buckets: Array,
     /// The number of insertions left before the next rebuild.
     free_count: u32,
     max_spare_count: u32,
     initial_fill: u16,
 }
 
-impl<const BUCKET_SIZE: usize, const MAX_LOAD: usize> TagTable<BUCKET_SIZE, MAX_LOAD> {
+impl<const BUCKET_SIZE: usize, const MAX_LOAD: usize, Array> TagTable<BUCKET_SIZE, MAX_LOAD, Array>
+where
+    Array: BucketArray<Bucket<BUCKET_SIZE>>,
+{
     /// Builds the shards of a map with room for `entry_count` that may grow to `max_entry_count`.
     pub fn build_shards(entry_count: u64, max_entry_count: u64) -> impl Iterator<Item = Self> {
         let shard_count = (entry_count.max(max_entry_count) / TARGET_SHARD_SIZE)
             .clamp(1, MAX_SHARD_COUNT)
             .next_power_of_two();
-        let max_spare_count = (MAX_SPARE_COUNT / shard_count) as u32;
-        (INITIAL_FILLS.cycle().take(shard_count as usize)).map(move |fill| {
-            Self::with_capacity(
-                (entry_count / shard_count) as usize,
-                0,
-                max_spare_count,
-                fill,
-            )
+        let max_bucket_count = (MAX_SLOT_COUNT / shard_count) as usize / BUCKET_SIZE;
+        let arrays = Array::create_arrays(shard_count as usize, max_bucket_count);
+        (arrays.into_iter().zip(INITIAL_FILLS.cycle())).map(move |(buckets, initial_fill)| {
+            let mut shard = Self {
+                buckets,
+                free_count: 0,
+                max_spare_count: (MAX_SPARE_COUNT / shard_count) as u32,
+                initial_fill,
+            };
+            shard.reset_capacity((entry_count / shard_count) as usize, 0);
+            shard
         })
     }
 
-    fn with_capacity(
-        entry_count: usize,
-        spare_count: usize,
-        max_spare_count: u32,
-        initial_fill: u16,
-    ) -> Self {
-        let capacity = entry_count * 1000 / usize::from(initial_fill) + spare_count + 1;
+    /// Empties the shard and sizes it for `entry_count` entries and `spare_count` further ones.
+    fn reset_capacity(&mut self, entry_count: usize, spare_count: usize) {
+        let capacity = entry_count * 1000 / usize::from(self.initial_fill) + spare_count + 1;
         let bucket_count = (capacity * 1000).div_ceil(MAX_LOAD * BUCKET_SIZE);
-        Self {
-            buckets: vec![Bucket::EMPTY; bucket_count].into(),
-            free_count: (bucket_count * BUCKET_SIZE * MAX_LOAD / 1000) as u32,
-            max_spare_count,
-            initial_fill,
-        }
+        self.buckets.reset_buckets(bucket_count);
+        self.free_count = (bucket_count * BUCKET_SIZE * MAX_LOAD / 1000) as u32;
     }
 
     pub fn get_memory_bytes(&self) -> usize {
-        size_of::<Self>() + size_of_val(&*self.buckets)
+        size_of::<Self>() + self.buckets.get_length() * size_of::<Bucket<BUCKET_SIZE>>()
     }
 
     /// Returns the first bucket to probe. The mapping is monotonic, so a rebuild is sequential.
     #[inline]
     fn get_home_index(&self, tag: u32) -> usize {
-        (u64::from(tag).wrapping_mul(self.buckets.len() as u64) >> 32) as usize
+        (u64::from(tag).wrapping_mul(self.buckets.get_length() as u64) >> 32) as usize
     }
 
     #[inline]
     fn get_next_index(&self, index: usize) -> usize {
-        if index + 1 == self.buckets.len() {
+        if index + 1 == self.buckets.get_length() {
             0
         } else {
             index + 1
@@ -189,30 +190,26 @@ impl<const BUCKET_SIZE: usize, const MAX_LOAD: usize> TagTable<BUCKET_SIZE, MAX_
 
     #[inline]
     fn write_entry(&mut self, index: usize, slot: usize, tag: u32, value: u32) {
-        self.buckets[index].tags[slot] = tag;
-        self.buckets[index].values[slot] = value;
+        let bucket = &mut self.buckets[index];
+        (bucket.tags[slot], bucket.values[slot]) = (tag, value);
         self.free_count -= 1;
     }
 
     #[cold]
     fn rebuild_buckets(&mut self, is_live: impl Fn(u32) -> bool) {
         // Compact the live entries without a branch, which expired entries would mispredict.
-        let mut entries = vec![(EMPTY_TAG, 0); self.buckets.len() * BUCKET_SIZE];
+        let mut entries = vec![(EMPTY_TAG, 0); self.buckets.get_length() * BUCKET_SIZE];
         let mut live_count = 0;
-        for bucket in &self.buckets {
+        for index in 0..self.buckets.get_length() {
+            let bucket = &self.buckets[index];
             for (&tag, &value) in bucket.tags.iter().zip(&bucket.values) {
                 entries[live_count] = (tag, value);
                 live_count += usize::from((tag != EMPTY_TAG) & is_live(value));
             }
         }
         let spare_count = live_count.min(self.max_spare_count as usize);
-        *self = Self::with_capacity(
-            live_count + 1,
-            spare_count,
-            self.max_spare_count,
-            self.initial_fill,
-        );
-        let mut lengths = vec![0_u8; self.buckets.len()];
+        self.reset_capacity(live_count + 1, spare_count);
+        let mut lengths = vec![0_u8; self.buckets.get_length()];
         for &(tag, value) in &entries[..live_count] {
             let mut index = self.get_home_index(tag);
             while usize::from(lengths[index]) == BUCKET_SIZE {

@@ -39,3 +39,22 @@ fn find_every_value_under_colliding_tags() {
     assert!((0..300).all(|value| contains_entry(&table, hashes[value as usize % 3], value)));
     assert!(!contains_entry(&table, KeyHash(5 << 32), 0));
 }
+
+/// The resident part of the mapping is as long as the largest shard times the number of shards.
+#[test]
+fn grow_interleaved_shards_independently_and_evenly() {
+    let mut random = StdRng::seed_from_u64(2);
+    let hashes: Vec<_> = (0..600_000).map(|_| KeyHash(random.random())).collect();
+    let mut shards: Vec<_> = DenseTable::build_shards(0, 600_000_000).take(8).collect();
+    for (value, &hash) in (0_u32..).zip(&hashes) {
+        shards[hash.get_shard_index(8)].insert_value(hash, value, |_| true);
+    }
+    for (value, &hash) in (0_u32..).zip(&hashes) {
+        for (index, shard) in shards.iter().enumerate() {
+            let is_expected = index == hash.get_shard_index(8);
+            assert_eq!(contains_entry(shard, hash, value), is_expected);
+        }
+    }
+    let max_bytes = shards.iter().map(DenseTable::get_memory_bytes).max();
+    assert!(max_bytes.unwrap() * shards.len() < hashes.len() * 95 / 10);
+}

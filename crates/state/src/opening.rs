@@ -21,6 +21,8 @@ use crate::image::{ImageWriter, NewImage};
 const BATCH_TRANSFER_COUNT: u64 = 16 * MAX_BLOCK_OPERATIONS as u64;
 /// Above the size of a prefilled record: the estimate until one is measured.
 const MAX_RECORD_SIZE: f64 = 128.0;
+/// Slightly below the size of a prefilled record.
+const TYPICAL_RECORD_BYTES: u64 = 80;
 
 /// Why an opening state cannot be written.
 #[derive(Debug, thiserror::Error)]
@@ -67,17 +69,21 @@ impl OpeningWriter {
         directory.prepare()?;
         let history = Arc::new(HistoryStore::new(geometry, directory.clone()));
         let store = Arc::clone(&history);
-        // The ids are the caller's own, so the index needs no secret.
-        let index = HistoryIndex::new(parameters, HashSeed([0; 16]), 0..0);
-        let executor = Executor::new(tables, index, *parameters, ClusterId::default());
         Ok(Self {
             geometry,
             writer: HistoryWriter::open(geometry, directory.clone(), store, Vec::new(), &[], 0)?,
             directory,
             history,
-            executor: executor.expect("opening tables have no history"),
+            executor: create_executor(tables, parameters, 0),
             first_segment: 0,
         })
+    }
+
+    /// Sizes the id index for a prefill of `history_bytes`, which then never has to grow it.
+    pub fn reserve_history(mut self, parameters: &Parameters, history_bytes: u64) -> Self {
+        let record_count = history_bytes.min(parameters.retention_bytes) / TYPICAL_RECORD_BYTES;
+        self.executor = create_executor(self.executor.into_parts().0, parameters, record_count);
+        self
     }
 
     /// Executes random transfers, dated up to `end`, until about `history_bytes` are recorded.
@@ -160,6 +166,13 @@ impl OpeningWriter {
             tables,
         })
     }
+}
+
+fn create_executor(tables: Tables, parameters: &Parameters, record_capacity: u64) -> Executor {
+    // The ids are the caller's own, so the index needs no secret.
+    let index = HistoryIndex::new(parameters, HashSeed([0; 16]), 0..record_capacity);
+    let executor = Executor::new(tables, index, *parameters, ClusterId::default());
+    executor.expect("opening tables have no history")
 }
 
 fn execute_blocks(

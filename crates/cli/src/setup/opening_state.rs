@@ -57,6 +57,7 @@ pub fn write_opening_state(
         tables,
     )?;
     if history_bytes > 0 {
+        writer = writer.reserve_history(&genesis.parameters, history_bytes);
         let progress = start_byte_progress("Executing transfers", history_bytes);
         let end = genesis.timestamp.saturating_sub(HISTORY_AGE);
         let report_progress = |byte_count| progress.set_position(byte_count);

@@ -16,6 +16,18 @@ pub struct SegmentTarget {
     pub root: Digest,
 }
 
+impl SegmentTarget {
+    /// Reads the file of this segment into `bytes`, up to the largest size that it can have.
+    pub fn read_bytes(
+        self,
+        directory: &Directory,
+        bytes: &mut AlignedBuffer,
+    ) -> Result<(), IoError> {
+        let max_length = self.record_count * MAX_RECORD_BYTES as u64;
+        directory.read_file(StateFile::Segment(self.number), max_length, bytes)
+    }
+}
+
 /// Records with their index.
 #[derive(Debug)]
 pub struct Segment {
@@ -30,21 +42,16 @@ impl Segment {
         geometry: Geometry,
         target: SegmentTarget,
     ) -> Result<Self, IoError> {
-        Self::read_file_into(directory, geometry, target, AlignedBuffer::default())
+        let mut bytes = AlignedBuffer::default();
+        target.read_bytes(directory, &mut bytes)?;
+        Ok(Self::scan_bytes(geometry, target, bytes))
     }
 
-    /// Like [`Self::read_file`], reusing the memory of `bytes`.
-    pub fn read_file_into(
-        directory: &Directory,
-        geometry: Geometry,
-        target: SegmentTarget,
-        mut bytes: AlignedBuffer,
-    ) -> Result<Self, IoError> {
-        let max_length = target.record_count * MAX_RECORD_BYTES as u64;
-        directory.read_file(StateFile::Segment(target.number), max_length, &mut bytes)?;
+    /// Indexes as many of the records of `target` as `bytes` hold, and drops the rest of `bytes`.
+    pub fn scan_bytes(geometry: Geometry, target: SegmentTarget, mut bytes: AlignedBuffer) -> Self {
         let index = SegmentIndex::scan(geometry, &bytes, target.record_count);
         bytes.set_length(index.get_byte_count());
-        Ok(Self { bytes, index })
+        Self { bytes, index }
     }
 
     /// Returns whether these are exactly the records of `target`.

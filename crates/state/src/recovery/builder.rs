@@ -22,12 +22,13 @@ use super::segment_task::{SegmentTask, Verdict};
 use crate::certified::{CertifiedState, read_segment_roots};
 use crate::context::Context;
 use crate::counter::report_divergence;
-use crate::history::{HistoryWriter, Segment};
+use crate::history::{HistoryWriter, Segment, SegmentTarget};
 use crate::image::{ImageWriter, import_tables, open_image};
 use crate::{StateAction, StateCounter, StateError};
 
-/// The segments that are read, or replayed, in one step.
-const BATCH_SEGMENT_COUNT: usize = 8;
+/// The most records that one step reads, that it verifies, and that it replays.
+const BATCH_RECORD_COUNT: u64 = 1 << 20;
+const MAX_BATCH_SEGMENT_COUNT: u64 = 8;
 /// The segments after the replayed ones that may be in memory.
 const WINDOW_SEGMENT_COUNT: u64 = 10;
 
@@ -50,6 +51,8 @@ pub struct StateBuilder {
     has_failed_replay: bool,
     /// Each time that peers lack an image, the other one is tried.
     unavailable_image_count: usize,
+    /// The contents of the files that the last step read.
+    unverified: Vec<(SegmentTarget, AlignedBuffer)>,
     /// Verified segments that wait for the replay, by number.
     verified: BTreeMap<u64, Segment>,
     /// The target's open segment, once it is replayed.
@@ -71,6 +74,7 @@ impl StateBuilder {
             has_roots: false,
             has_failed_replay: false,
             unavailable_image_count: 0,
+            unverified: Vec::new(),
             verified: BTreeMap::new(),
             open_segment: None,
             spare_buffers: Vec::new(),
@@ -93,6 +97,7 @@ impl StateBuilder {
         let first_number = (context.geometry).get_segment_number(summary.get_first_stored_index());
         (self.verified)
             .retain(|&number, segment| number >= first_number && segment.index.is_sealed());
+        self.unverified.clear();
         self.open_segment = None;
         let record_size = (summary.history_bytes / summary.record_count.max(1)).max(1);
         downloads.records_per_second = (self.replay.as_ref())
@@ -228,7 +233,8 @@ impl StateBuilder {
         Ok(Step::Blocked)
     }
 
-    /// Replays the verified segments that are next, while it verifies or writes later ones.
+    /// Replays the verified segments that are next, while it verifies or writes later ones and reads
+    /// the ones after those. The disk and the cores are then busy at the same time.
     fn process_segments(
         &mut self,
         resources: &mut Resources,
@@ -237,32 +243,42 @@ impl StateBuilder {
         let context = Arc::clone(&resources.context);
         let replay = self.replay.as_ref().expect("the image is loaded");
         let next_number = context.geometry.get_segment_number(replay.next_index);
-        let numbers = (next_number..).take(BATCH_SEGMENT_COUNT);
+        let numbers = (next_number..).take(get_batch_size(&context));
         let mut batch: Vec<_> = numbers.map_while(|n| self.verified.remove(&n)).collect();
-        let tasks = self.plan_tasks(resources, next_number + batch.len() as u64, actions);
-        if batch.is_empty() && tasks.is_empty() {
+        let mut reads = self.plan_reads(resources, next_number + batch.len() as u64);
+        let tasks = self.plan_tasks(resources, actions);
+        if batch.is_empty() && tasks.is_empty() && reads.is_empty() {
             return Ok(Step::Blocked);
         }
-        let buffers = std::iter::repeat_with(|| self.spare_buffers.pop().unwrap_or_default());
-        let tasks = tasks.into_iter().zip(buffers).collect();
         let replay = self.replay.as_mut().expect("the image is loaded");
         let synced_count = resources.synced_segment_count;
-        let (replay_result, task_results) = context.run_both(
-            || replay.add_segments(&context, &self.target.summary, &batch),
+        let (read_result, (replay_result, task_results)) = context.run_both(
             || {
-                context.map_all(tasks, |(task, buffer)| {
-                    task.run(&context, synced_count, buffer)
-                })
+                (reads.iter_mut())
+                    .try_for_each(|(target, bytes)| target.read_bytes(&context.directory, bytes))
+            },
+            || {
+                context.run_both(
+                    || replay.add_segments(&context, &self.target.summary, &batch),
+                    || context.map_all(tasks, |task| task.run(&context, synced_count)),
+                )
             },
         );
+        read_result?;
+        for (target, bytes) in reads {
+            if bytes.is_empty() {
+                self.spare_buffers.push(bytes);
+                let local = Segment::scan_bytes(context.geometry, target, AlignedBuffer::default());
+                resources.downloads.start_segment(target, local);
+            } else {
+                self.unverified.push((target, bytes));
+            }
+        }
         for result in task_results {
             match result? {
                 Verdict::Verified(number, segment) => _ = self.verified.insert(number, segment),
-                Verdict::Incomplete(target, mut segment) => {
-                    if segment.bytes.is_empty() {
-                        self.spare_buffers.push(std::mem::take(&mut segment.bytes));
-                    }
-                    resources.downloads.start_segment(target, segment);
+                Verdict::Incomplete(target, local) => {
+                    resources.downloads.start_segment(target, local)
                 }
             }
         }
@@ -279,24 +295,39 @@ impl StateBuilder {
         Ok(Step::Advanced)
     }
 
-    fn plan_tasks(
-        &self,
-        resources: &mut Resources,
+    /// Returns the next segments of the window at `first_number` to read, each with a buffer.
+    fn plan_reads(
+        &mut self,
+        resources: &Resources,
         first_number: u64,
+    ) -> Vec<(SegmentTarget, AlignedBuffer)> {
+        let context = &resources.context;
+        let is_started = |number: u64| {
+            self.verified.contains_key(&number)
+                || resources.downloads.has_segment(number)
+                || (self.unverified.iter()).any(|(target, _)| target.number == number)
+        };
+        (first_number..first_number + WINDOW_SEGMENT_COUNT)
+            .filter(|&number| !is_started(number))
+            .map_while(|number| context.find_segment_target(&self.target.summary, number))
+            .take(get_batch_size(context))
+            .map(|target| (target, self.spare_buffers.pop().unwrap_or_default()))
+            .collect()
+    }
+
+    fn plan_tasks(
+        &mut self,
+        resources: &mut Resources,
         actions: &mut Vec<StateAction>,
     ) -> Vec<SegmentTask> {
-        let (context, downloads) = (&resources.context, &mut resources.downloads);
-        let targets: Vec<_> = (first_number..first_number + WINDOW_SEGMENT_COUNT)
-            .filter(|number| !self.verified.contains_key(number) && !downloads.has_segment(*number))
-            .map_while(|number| context.find_segment_target(&self.target.summary, number))
-            .take(BATCH_SEGMENT_COUNT)
-            .collect();
         let mut tasks = Vec::new();
-        for download in downloads.take_segments() {
+        for download in resources.downloads.take_segments() {
             actions.push(StateAction::Count(StateCounter::SegmentFetched));
-            tasks.push(SegmentTask::Finish(Box::new(download)));
+            let buffer = self.spare_buffers.pop().unwrap_or_default();
+            tasks.push(SegmentTask::Finish(Box::new(download), buffer));
         }
-        tasks.extend(targets.into_iter().map(SegmentTask::Read));
+        let unverified = self.unverified.drain(..);
+        tasks.extend(unverified.map(|(target, bytes)| SegmentTask::Verify(target, bytes)));
         tasks
     }
 
@@ -352,6 +383,12 @@ impl StateBuilder {
             .map_or(first_index, |replay| replay.next_index);
         (next_index - first_index, summary.record_count - first_index)
     }
+}
+
+/// Returns the number of segments in a batch.
+fn get_batch_size(context: &Context) -> usize {
+    let segment_count = BATCH_RECORD_COUNT / context.geometry.get_segment_size();
+    segment_count.clamp(1, MAX_BATCH_SEGMENT_COUNT) as usize
 }
 
 fn open_writer(

@@ -11,10 +11,10 @@ use crate::history::{Segment, SegmentTarget};
 
 /// A unit of work on one segment.
 pub enum SegmentTask {
-    /// Reads and verifies the local file.
-    Read(SegmentTarget),
-    /// Writes a complete download.
-    Finish(Box<SegmentDownload>),
+    /// Verifies the content of the local file.
+    Verify(SegmentTarget, AlignedBuffer),
+    /// Joins a complete download in the buffer, and writes it.
+    Finish(Box<SegmentDownload>, AlignedBuffer),
 }
 
 /// The result of a [`SegmentTask`].
@@ -26,18 +26,15 @@ pub enum Verdict {
 }
 
 impl SegmentTask {
-    /// Runs the task in `buffer`. The files below `synced_count` are known to be durable.
-    pub fn run(
-        self,
-        context: &Context,
-        synced_count: u64,
-        buffer: AlignedBuffer,
-    ) -> Result<Verdict, IoError> {
+    /// Runs the task. The files below `synced_count` are known to be durable.
+    pub fn run(self, context: &Context, synced_count: u64) -> Result<Verdict, IoError> {
         let directory = &context.directory;
         let (number, segment) = match self {
-            Self::Finish(download) => (download.target.number, download.finish(directory, buffer)?),
-            Self::Read(target) => {
-                let segment = Segment::read_file_into(directory, context.geometry, target, buffer)?;
+            Self::Finish(download, buffer) => {
+                (download.target.number, download.finish(directory, buffer)?)
+            }
+            Self::Verify(target, bytes) => {
+                let segment = Segment::scan_bytes(context.geometry, target, bytes);
                 if !segment.matches(target) {
                     return Ok(Verdict::Incomplete(target, segment));
                 }

@@ -31,6 +31,9 @@ pub struct ConsensusConfig {
     /// The memory for committed blocks that lagging peers can fetch. Blocks that this replica has
     /// not executed stay up to three times this.
     pub tail_bytes: usize,
+    /// The memory for unexecuted blocks while this replica is not ready, if that is more. It must
+    /// hold the blocks that commit during the last round of a state transfer.
+    pub catch_up_bytes: usize,
     /// The memory for waiting requests, beyond which only banks with few of them are admitted.
     pub pool_bytes: usize,
     /// The bytes that may wait for a WAL sync, and those that may wait for execution.
@@ -44,6 +47,7 @@ impl Default for ConsensusConfig {
             min_block_interval_us: 800,
             run_ahead_bytes: 64 << 20,
             tail_bytes: 96 << 20,
+            catch_up_bytes: 288 << 20,
             pool_bytes: 48 << 20,
             in_flight_bytes: 32 << 20,
         }

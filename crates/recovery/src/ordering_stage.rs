@@ -26,6 +26,8 @@ use crate::{Persisted, RecoveredLog, WalCommand};
 /// A stopping leader exits after this long even if its handover has not finished.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(2);
 const VIEW_CHANGE_REQUEST_INTERVAL: Duration = Duration::from_millis(250);
+/// A recovery normally needs one state transfer. This many without becoming ready raise an alarm.
+const STALLED_TRANSFER_COUNT: u32 = 4;
 
 /// The identity and settings of one replica.
 #[derive(Debug)]
@@ -111,6 +113,8 @@ pub struct OrderingStage {
     /// The height of a durable checkpoint that the WAL has not been truncated to.
     truncation_height: Option<Height>,
     state_progress: RecoveryProgress,
+    /// The state transfers that were started since the replica was last ready.
+    transfer_count: u32,
     alarms: BTreeMap<&'static str, String>,
     next_view_change_request_at: Duration,
     stop_deadline: Option<Duration>,
@@ -145,6 +149,7 @@ impl OrderingStage {
             announced_checkpoint_number: None,
             truncation_height: None,
             state_progress: RecoveryProgress::default(),
+            transfer_count: 0,
             alarms: BTreeMap::new(),
             next_view_change_request_at: Duration::ZERO,
             stop_deadline: None,
@@ -256,6 +261,15 @@ impl OrderingStage {
             status
                 .alarms
                 .insert("voting_record_lost".to_owned(), text.to_owned());
+        }
+        if self.transfer_count >= STALLED_TRANSFER_COUNT {
+            let text = format!(
+                "{} state transfers ended after the next block was evicted; \
+                 raise consensus.catch_up_bytes ({}) or speed up this replica's disk and network",
+                self.transfer_count - 1,
+                self.config.catch_up_bytes
+            );
+            status.alarms.insert("catch_up_stalled".to_owned(), text);
         }
         status
     }
@@ -373,10 +387,12 @@ impl OrderingStage {
                 actions.push(OrderingAction::State(StateCommand::Synchronize {
                     generation,
                 }));
+                self.transfer_count = self.transfer_count.saturating_add(1);
                 self.close_feed(now);
             }
         }
-        self.consensus.evict_committed_blocks(fed_height);
+        self.consensus
+            .evict_committed_blocks(fed_height, self.is_ready);
     }
 
     fn update_readiness(&mut self, now: Now) {
@@ -387,6 +403,9 @@ impl OrderingStage {
             && (was_ready || self.is_caught_up());
         if self.is_ready != was_ready {
             tracing::info!(is_ready = self.is_ready, "readiness changed");
+        }
+        if self.is_ready {
+            self.transfer_count = 0;
         }
         let participation = match (self.is_ready, self.stop_deadline) {
             (false, _) => Participation::Following,

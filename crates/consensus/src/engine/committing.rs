@@ -42,8 +42,8 @@ impl Consensus {
     }
 
     /// Evicts old blocks. Those above the stable checkpoint always stay, and those above
-    /// `executed_height` stay longer than the rest.
-    pub fn evict_committed_blocks(&mut self, executed_height: Height) {
+    /// `executed_height` stay longer than the rest, and longest until the replica `is_ready`.
+    pub fn evict_committed_blocks(&mut self, executed_height: Height, is_ready: bool) {
         let stable_height = self.get_stable_height();
         let tail_bytes = self.config.tail_bytes;
         self.tail
@@ -52,7 +52,13 @@ impl Consensus {
         // signers have restarted, there is no peer to transfer it from.
         let signed_checkpoint = self.get_record().get_last_checkpoint();
         if signed_checkpoint.is_none_or(|signed| signed.block.height < stable_height) {
-            self.tail.evict(stable_height, 3 * tail_bytes);
+            let catch_up_bytes = if is_ready {
+                0
+            } else {
+                self.config.catch_up_bytes
+            };
+            self.tail
+                .evict(stable_height, catch_up_bytes.max(3 * tail_bytes));
         }
     }
 

@@ -31,6 +31,10 @@ pub struct Cluster {
     pub commit_times: BTreeMap<Digest, Duration>,
     pub refusals: Vec<RefusalReason>,
     pub time: Duration,
+    /// The time from choosing the target of a state transfer to its end.
+    pub transfer_duration: Duration,
+    /// The setting of replicas that start from now on.
+    pub catch_up_bytes: usize,
     genesis: Genesis,
     processes: Vec<Option<(OrderingStage, WalStage)>>,
     events: BTreeMap<(Duration, u64), (usize, OrderingInput)>,
@@ -69,6 +73,8 @@ impl Cluster {
             commit_times: BTreeMap::new(),
             refusals: Vec::new(),
             time: Duration::ZERO,
+            transfer_duration: Duration::ZERO,
+            catch_up_bytes: ConsensusConfig::default().catch_up_bytes,
             genesis,
             processes: (0..REPLICA_COUNT).map(|_| None).collect(),
             events: BTreeMap::new(),
@@ -142,12 +148,13 @@ impl Cluster {
                 window_block_count: 32,
                 run_ahead_bytes: 0,
                 tail_bytes: 64 << 10,
+                catch_up_bytes: self.catch_up_bytes,
                 ..ConsensusConfig::default()
             },
             nonce: self.event_count << 8,
         };
         self.processes[index] = Some((OrderingStage::new(setup, log, self.get_now()), wal));
-        self.load_state(index);
+        self.load_state(index, Duration::ZERO);
         for peer in self
             .list_running()
             .into_iter()
@@ -396,25 +403,23 @@ impl Cluster {
                     self.report_state(index, StateEvent::Durable(checkpoint));
                 }
             }
-            StateCommand::Synchronize { .. } => self.load_state(index),
+            StateCommand::Synchronize { .. } => self.load_state(index, self.transfer_duration),
         }
     }
 
-    /// Reports the state as loaded at the newest certificate that the replica has seen.
-    fn load_state(&mut self, index: usize) {
+    /// Reports the state as loaded, after `delay`, at the newest certificate that the replica has seen.
+    fn load_state(&mut self, index: usize, delay: Duration) {
         let certificate = self.stable[index].clone();
         let checkpoint = certificate
             .as_ref()
             .map_or(self.genesis.build_checkpoint(), |stable| stable.statement);
         self.executed_heights[index] = checkpoint.block.height;
-        self.report_state(
-            index,
-            StateEvent::Loaded {
-                generation: self.event_count,
-                checkpoint,
-                certificate,
-            },
-        );
+        let event = StateEvent::Loaded {
+            generation: self.event_count,
+            checkpoint,
+            certificate,
+        };
+        self.schedule(delay, index, OrderingInput::State(event));
     }
 
     fn report_state(&mut self, index: usize, event: StateEvent) {

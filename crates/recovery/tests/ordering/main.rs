@@ -1,6 +1,7 @@
 //! The timing of ordering on a virtual clock, with 20 ms round trips. Every test also checks that
 //! replicas agree on the chain and that none signs twice for one position.
 
+mod catch_up;
 mod censorship;
 mod cluster;
 mod header_fetch;

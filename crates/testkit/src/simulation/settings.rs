@@ -86,6 +86,7 @@ impl Settings {
                 min_block_interval_us: 400,
                 run_ahead_bytes: 1,
                 tail_bytes: 16 << 10,
+                catch_up_bytes: 0,
                 pool_bytes: 1 << 20,
                 in_flight_bytes: 256 << 10,
             },

@@ -1,42 +1,71 @@
 //! Statements and the feed, as [`heronfield_protocol::activity`] defines them.
 //!
 //! Execution fixes the position of a query. A [`PageJob`] then answers it from the immutable history
-//! on another thread, helped by one [activity index](build_activity_index) per sealed segment. Live
-//! feeds are cut from each block's records as they are produced.
+//! on another thread. Every sealed segment has an activity index, and so has every complete [`Span`]
+//! of 16, 256, ... segments, so a page costs reads in proportion to its entries and a balance in
+//! proportion to the logarithm of the history. Live feeds are cut from each block's records.
 
+mod collector;
 mod index;
 mod job;
+mod merge;
 mod pager;
+mod search;
+mod span;
 mod subscriptions;
 
 use std::ops::Range;
 
 use bytes::Bytes;
+pub use collector::{ActivityCollector, build_activity_index};
 use heronfield_protocol::{AccountId, Amount, BankId, FormatError, Receipt, Record};
-pub use index::build_activity_index;
+pub use index::Activity;
 pub use job::PageJob;
 pub(crate) use job::ReadPosition;
+pub use merge::merge_activity_indexes;
+pub use span::Span;
 pub(crate) use subscriptions::Subscriptions;
 
+/// Access to the stored activity indexes.
+pub trait IndexSource {
+    /// Returns the part of `byte_range` that the index of `span` has, unverified, or `None` if there
+    /// is no such index. A job then gives the same page more slowly.
+    fn read_activity_index(&self, span: Span, byte_range: Range<usize>) -> Option<Bytes>;
+
+    /// Reports that the index of `span` is damaged and should be rebuilt.
+    fn discard_activity_index(&self, span: Span);
+}
+
 /// Access to the whole history, for a [`PageJob`].
-pub trait PageSource {
+pub trait PageSource: IndexSource + Sync {
     /// Why records cannot be read.
-    type Error;
+    type Error: Send;
 
     /// Returns the verified records at `record_indexes`, which lie in one segment, or `None` if this
     /// replica does not store them.
     fn read_records(&self, record_indexes: Range<u64>) -> Result<Option<Bytes>, Self::Error>;
 
-    /// Returns a part of the activity index of a sealed segment. The bytes need not be verified.
-    /// Without them the job scans the segment, which gives the same page more slowly.
-    fn read_activity_index(&self, segment_number: u64, byte_range: Range<usize>) -> Option<Bytes>;
+    /// Returns the activity of `subject` in the segment's [`ActivityCollector`], if it has one, and
+    /// the index after the last record that the collector covers.
+    fn find_collected_activity(
+        &self,
+        _segment_number: u64,
+        _subject: Subject,
+    ) -> Option<(Activity, u64)> {
+        None
+    }
 
-    /// Reports that an activity index failed its checksum and should be rebuilt.
-    fn discard_activity_index(&self, _segment_number: u64) {}
+    /// Builds the missing index of a segment, if that is sealed and stored.
+    fn build_activity_index(&self, _segment_number: u64) {}
 
     /// Returns the receipt of a record, or `None` if this replica cannot prove it.
     fn build_receipt(&self, _record_index: u64) -> Result<Option<Receipt>, Self::Error> {
         Ok(None)
+    }
+
+    /// Maps `items` in order. `function` reads from the source, so the calls should overlap.
+    fn map_all<T: Sync, R: Send>(&self, items: &[T], function: impl Fn(&T) -> R + Sync) -> Vec<R> {
+        items.iter().map(function).collect()
     }
 }
 
@@ -56,8 +85,10 @@ pub enum PageError<E> {
 
 /// Whose records a page holds.
 #[derive(Clone, Copy, Debug)]
-enum Subject {
+pub enum Subject {
+    /// The movements of an account.
     Account(AccountId),
+    /// The feed of a bank.
     Bank(BankId),
 }
 

@@ -13,7 +13,10 @@ mod reply_address;
 mod tables;
 mod tag_table;
 
-pub use activity::{PageError, PageJob, PageSource, build_activity_index};
+pub use activity::{
+    Activity, ActivityCollector, IndexSource, PageError, PageJob, PageSource, Span, Subject,
+    build_activity_index, merge_activity_indexes,
+};
 pub use executor::{BlockOutput, ExecutionError, Executor, HistoryReader, RequestContent};
 pub use hash_seed::HashSeed;
 pub use history_index::{CoverageError, HistoryIndex};

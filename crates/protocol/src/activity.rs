@@ -4,10 +4,8 @@
 //! because its reply is built later. A [`Page`] holds *every* matching record of an index range, and
 //! honest replicas send identical pages, so f+1 matching replies rule out forgery and omission.
 //!
-//! A statement starts with [`ActivityQuery::FindRange`], which fixes the index range and gives the
-//! current balance. The closing balance is that balance less the `net_amount` of the pages from
-//! `end_index` to `record_count`; the opening balance is the closing balance less the `net_amount`
-//! of the pages from `start_index` to `end_index`. Use wrapping arithmetic, which is exact.
+//! A statement starts with [`ActivityQuery::OpenStatement`], which fixes the index range and gives
+//! both balances and the first page. [`ActivityQuery::ReadPage`] reads the rest of that range.
 
 use crate::compact::{
     Compact, FormatError, Output, decode_length, implement_compact_enum, implement_compact_struct,
@@ -38,7 +36,7 @@ pub enum ActivityQuery {
         /// The block time after the last, or `None` to end at this read.
         to: Option<Timestamp>,
     },
-    /// Reads a [`Page`]. It may end before `end_index`, even without entries: continue from its end.
+    /// Reads a [`Page`]. It may end before `end_index`, even if it is not full: continue from its end.
     ReadPage {
         /// One of the bank's accounts, for its [movements](Record::get_movement); or `None` for the
         /// [feed](Record::list_parties) of the bank.
@@ -68,6 +66,17 @@ pub enum ActivityQuery {
         /// The index of the record, from a look-up or a page.
         record_index: u64,
     },
+    /// Does [`Self::FindRange`] and reads the start of that range: a [`StatementStart`].
+    OpenStatement {
+        /// One of the bank's accounts.
+        account_id: AccountId,
+        /// The first block time, or `None` to start at the oldest retained record.
+        from: Option<Timestamp>,
+        /// The block time after the last, or `None` to end at this read.
+        to: Option<Timestamp>,
+        /// The most entries in the first page, from 1 to [`MAX_PAGE_ENTRIES`].
+        max_entry_count: u32,
+    },
 }
 
 implement_compact_enum!(<'a> ActivityQuery {
@@ -75,6 +84,7 @@ implement_compact_enum!(<'a> ActivityQuery {
     1 => ReadPage { account_id, start_index, end_index, max_entry_count },
     2 => Subscribe { interval_us, duration_us },
     3 => GetReceipt { record_index },
+    4 => OpenStatement { account_id, from, to, max_entry_count },
 });
 
 impl ActivityQuery {
@@ -82,6 +92,7 @@ impl ActivityQuery {
     pub fn get_account_id(&self) -> Option<AccountId> {
         match *self {
             Self::FindRange { account_id, .. } | Self::ReadPage { account_id, .. } => account_id,
+            Self::OpenStatement { account_id, .. } => Some(account_id),
             Self::Subscribe { .. } | Self::GetReceipt { .. } => None,
         }
     }
@@ -103,6 +114,21 @@ pub struct HistoryRange {
 }
 
 implement_compact_struct!(<'a> HistoryRange { start_index, end_index, record_count, timestamp, account });
+
+/// The answer to [`ActivityQuery::OpenStatement`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct StatementStart {
+    /// The records that the statement covers.
+    pub range: HistoryRange,
+    /// The balance before them.
+    pub opening_balance: Amount,
+    /// The balance after them.
+    pub closing_balance: Amount,
+    /// The page at the start of `range`.
+    pub first_page: Page,
+}
+
+implement_compact_struct!(<'a> StatementStart { range, opening_balance, closing_balance, first_page });
 
 /// Every matching record in `start_index..end_index`.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

@@ -63,6 +63,8 @@ pub enum Detail {
     Page(Box<Page>),
     /// The answer to [`ActivityQuery::GetReceipt`](crate::ActivityQuery::GetReceipt).
     Receipt(Box<Receipt>),
+    /// The answer to [`ActivityQuery::OpenStatement`](crate::ActivityQuery::OpenStatement).
+    Statement(Box<crate::activity::StatementStart>),
 }
 
 implement_compact_enum!(<'a> Detail {
@@ -74,6 +76,7 @@ implement_compact_enum!(<'a> Detail {
     5 => Range(range),
     6 => Page(page),
     7 => Receipt(receipt),
+    8 => Statement(start),
 });
 
 /// An account as its bank sees it.

@@ -28,8 +28,8 @@ pub struct StateConfig {
     pub catch_up_bytes_per_second: u64,
     /// The limit on re-reading files to find damage. Zero disables scrubbing.
     pub scrub_bytes_per_second: u64,
-    /// The limit on reading segments to index them for statements. With zero, a query that needs an
-    /// index builds it.
+    /// The limit on reading segments to index them for statements. Indexing pauses while the history
+    /// grows faster than this. With zero, a query that needs the index of a segment builds it.
     pub index_bytes_per_second: u64,
     /// The size of the newest records that stay in memory after they are written. It should hold
     /// most of the genesis file's `recent_record_count` records, which banks may read at a high rate.
@@ -63,7 +63,7 @@ impl StateConfig {
             serve_bytes_per_second: 200_000_000,
             catch_up_bytes_per_second: 350_000_000,
             scrub_bytes_per_second: 4_000_000,
-            index_bytes_per_second: 10_000_000,
+            index_bytes_per_second: 32_000_000,
             history_cache_bytes: 128 << 20,
             certificate_interval: Duration::from_millis(250),
             removal_delay: Duration::from_secs(2),

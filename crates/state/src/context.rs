@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use heronfield_ledger::HashSeed;
+use heronfield_ledger::{ActivityCollector, HashSeed};
 use heronfield_protocol::merkle::MerkleTree;
 use heronfield_protocol::{
     Checkpoint, Committee, Genesis, ImageRef, Parameters, ReplicaIndex, StateSummary,
@@ -17,6 +17,7 @@ use crate::certified::CertifiedState;
 use crate::directory::Directory;
 use crate::history::{Geometry, HistoryStore, SegmentTarget};
 use crate::image::ImageLayout;
+use crate::query::IndexFiles;
 
 /// The settings, and the description of what is verified on disk.
 #[derive(Debug)]
@@ -30,6 +31,9 @@ pub struct Context {
     pub directory: Directory,
     pub archive: Option<Directory>,
     pub history: Arc<HistoryStore>,
+    pub index_files: IndexFiles,
+    /// The activity in the newest certified records, which no index file covers yet.
+    pub activity_collector: RwLock<Option<ActivityCollector>>,
     /// The base images that are verified and synced.
     pub images: RwLock<BTreeMap<ImageRef, Arc<ImageLayout>>>,
     /// The newest certified state whose sealed roots are in `history`.
@@ -44,12 +48,15 @@ impl Context {
         let geometry = Geometry::new(&genesis.parameters);
         let directory = Directory::new(Arc::clone(&file_system), &config.state_directory);
         let archive_path = config.archive_directory.as_ref();
+        let archive = archive_path.map(|path| Directory::new(file_system, path));
         Self {
             parameters: genesis.parameters,
             geometry,
             committee: genesis.build_committee(),
             opening: genesis.build_checkpoint(),
-            archive: archive_path.map(|path| Directory::new(file_system, path)),
+            index_files: IndexFiles::new(geometry, directory.clone(), archive.clone()),
+            activity_collector: RwLock::default(),
+            archive,
             history: Arc::new(HistoryStore::new(geometry, directory.clone())),
             directory,
             images: RwLock::default(),

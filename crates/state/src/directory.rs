@@ -6,6 +6,7 @@
 //! | `segment-roots` | The 32-byte root of every sealed segment since genesis |
 //! | `segment-N.v1` | The records of segment N, one after the other |
 //! | `index-N.v1` | Derived from segment N, for statements; rebuilt when needed |
+//! | `index-N.lL.v1` | Derived from the indexes of the Nth span of 16^L segments |
 //! | `image-N.v1` | The chunks of the tables after N records |
 //!
 //! A process modifies in place only files that it created itself: everything else is replaced by a
@@ -16,6 +17,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use heronfield_ledger::Span;
 use heronfield_protocol::FORMAT_VERSION;
 use heronfield_storage::{
     AlignedBuffer, File, FileSystem, IoError, OpenMode, SECTOR_SIZE, create_directory_durably,
@@ -40,8 +42,8 @@ pub enum StateFile {
     Segment(u64),
     /// In the archive: a segment that left the state before it was complete and verified.
     PartialSegment(u64),
-    /// The derived index of a sealed segment.
-    Index(u64),
+    /// The derived index of one or more sealed segments.
+    Index(Span),
     /// A base image, by its record count.
     Image(u64),
     /// A base image that is being written or fetched.
@@ -56,7 +58,12 @@ impl StateFile {
             Self::SegmentRoots => "segment-roots".into(),
             Self::Segment(number) => format!("segment-{number:010}.v{FORMAT_VERSION}"),
             Self::PartialSegment(number) => Self::Segment(number).get_name() + ".partial",
-            Self::Index(number) => format!("index-{number:010}.v{FORMAT_VERSION}"),
+            Self::Index(Span { level: 0, number }) => {
+                format!("index-{number:010}.v{FORMAT_VERSION}")
+            }
+            Self::Index(Span { level, number }) => {
+                format!("index-{number:010}.l{level}.v{FORMAT_VERSION}")
+            }
             Self::Image(count) => format!("image-{count:015}.v{FORMAT_VERSION}"),
             Self::PartialImage(count) => Self::Image(count).get_name() + ".partial",
         }
@@ -71,11 +78,11 @@ impl StateFile {
             Self::SegmentRoots,
             Self::Segment(number),
             Self::PartialSegment(number),
-            Self::Index(number),
             Self::Image(number),
             Self::PartialImage(number),
         ]
         .into_iter()
+        .chain((0..=Span::MAX_LEVEL).map(|level| Self::Index(Span { level, number })))
         .find(|file| file.get_name() == name)
     }
 }

@@ -64,6 +64,7 @@ pub fn build_stages(
         Box::new(stages::HistoryStage::new(Arc::clone(&context))),
         Box::new(stages::RecoveryStage::new(Arc::clone(&context))),
         Box::new(stages::ServerStage::new(Arc::clone(&context))),
-        Box::new(stages::QueryStage::new(context)),
+        Box::new(stages::QueryStage::new(Arc::clone(&context))),
+        Box::new(stages::IndexStage::new(context)),
     ]
 }

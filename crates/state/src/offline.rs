@@ -164,7 +164,7 @@ pub fn format_segment_name(number: u64) -> String {
 
 /// Returns the name of the derived index file that may lie beside segment `number`.
 pub fn format_index_name(number: u64) -> String {
-    StateFile::Index(number).get_name()
+    StateFile::Index(heronfield_ledger::Span::from_segment(0, number)).get_name()
 }
 
 /// Returns the number of the segment whose file has `name`, or `None` for any other file.

@@ -1,16 +1,20 @@
 //! Writes the state directory that a new cluster starts from.
 
+mod indexes;
 mod prefill;
 
 use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use heronfield_ledger::{ExecutionError, Executor, HashSeed, HistoryIndex, RequestContent, Tables};
+use heronfield_ledger::{
+    ExecutionError, Executor, HashSeed, HistoryIndex, RequestContent, Span, Tables,
+};
 use heronfield_protocol::block::MAX_BLOCK_OPERATIONS;
 use heronfield_protocol::{ClusterId, Digest, ImageRef, Parameters, StateSummary, Timestamp};
 use heronfield_storage::{FileSystem, IoError};
 
+use self::indexes::OpeningIndexer;
 use self::prefill::{GeneratedBlock, TRANSFER_INTERVAL_US, TransferGenerator};
 use crate::certified::{CheckpointWriter, ClaimedState};
 use crate::directory::{Directory, StateFile};
@@ -102,6 +106,7 @@ impl OpeningWriter {
         let (mut blocks, mut records) = (Vec::new(), Vec::new());
         let (mut generated_count, mut executed_count, mut executed_bytes) = (0, 0, 0);
         let mut timestamp = Timestamp(0);
+        let mut indexer = OpeningIndexer::new(self.geometry, self.directory.clone());
         // Each pass generates one batch, executes the previous one and writes the one before that.
         loop {
             let record_size =
@@ -110,7 +115,7 @@ impl OpeningWriter {
             let remaining_count = total_count.saturating_sub(generated_count);
             let batch_count = remaining_count.min(BATCH_TRANSFER_COUNT);
             if batch_count == 0 && blocks.is_empty() && records.is_empty() {
-                return Ok(());
+                return Ok(indexer.finish_indexes(&self.history)?);
             }
             let offsets = (0..batch_count).step_by(MAX_BLOCK_OPERATIONS);
             let generate_block = |offset: u64| {
@@ -124,7 +129,13 @@ impl OpeningWriter {
                 || {
                     rayon::join(
                         || offsets.map(generate_block).collect(),
-                        || write_records(&mut self.writer, &self.history, &records),
+                        || {
+                            let (write_result, index_result) = rayon::join(
+                                || write_records(&mut self.writer, &self.history, &records),
+                                || indexer.index_records(&self.history, &records),
+                            );
+                            write_result.and(index_result)
+                        },
                     )
                 },
             );
@@ -143,6 +154,8 @@ impl OpeningWriter {
         let end_index = first_retained_index.min(self.writer.get_record_count());
         while self.first_segment < self.geometry.get_segment_number(end_index) {
             (self.directory).remove_file(StateFile::Segment(self.first_segment))?;
+            let span = Span::from_segment(0, self.first_segment);
+            self.directory.remove_file(StateFile::Index(span))?;
             self.first_segment += 1;
         }
         Ok(())

@@ -29,17 +29,20 @@ pub enum StageId {
     Server,
     /// Answers banks' statement, feed and receipt queries.
     Query,
+    /// Builds the indexes that those queries use.
+    Index,
 }
 
 impl StageId {
     /// Every stage, in the order of [`crate::build_stages`] and of `stage_id as usize`.
-    pub const ALL: [Self; 6] = [
+    pub const ALL: [Self; 7] = [
         Self::Execution,
         Self::Checkpoint,
         Self::History,
         Self::Recovery,
         Self::Server,
         Self::Query,
+        Self::Index,
     ];
 
     /// Returns a name for threads and metrics.
@@ -51,6 +54,7 @@ impl StageId {
             Self::Recovery => "recovery",
             Self::Server => "state_server",
             Self::Query => "query",
+            Self::Index => "index",
         }
     }
 }

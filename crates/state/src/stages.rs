@@ -3,6 +3,7 @@
 mod checkpoint;
 mod execution;
 mod history;
+mod index;
 mod query;
 mod recovery;
 mod server;
@@ -10,6 +11,7 @@ mod server;
 pub use checkpoint::CheckpointStage;
 pub use execution::ExecutionStage;
 pub use history::HistoryStage;
+pub use index::IndexStage;
 pub use query::QueryStage;
 pub use recovery::RecoveryStage;
 pub use server::ServerStage;

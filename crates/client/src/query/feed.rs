@@ -7,7 +7,7 @@
 
 use std::time::{Duration, Instant};
 
-use heronfield_protocol::activity::{HEARTBEAT_INTERVAL_US, MAX_PAGE_ENTRIES, Page};
+use heronfield_protocol::activity::{HEARTBEAT_INTERVAL_US, Page};
 use heronfield_protocol::{ActivityQuery, Compact, Detail, ResultCode};
 
 use super::channel::{QueryEvent, QueryReceiver};
@@ -81,7 +81,7 @@ impl Feed {
                 break skip_records_before(live_page, cursor);
             }
             self.gap = Some((
-                PageReader::new(None, cursor..live_page.start_index, MAX_PAGE_ENTRIES),
+                PageReader::new(None, cursor..live_page.start_index),
                 live_page,
             ));
         };

@@ -81,7 +81,7 @@ impl Client {
     }
 
     /// Reads the movements of `account_id`, or without one the bank's feed, from the start of
-    /// `record_indexes`. The page may end early, even without entries: continue from its end.
+    /// `record_indexes`. The page may end early: continue from its end.
     pub async fn read_page(
         &self,
         account_id: Option<AccountId>,

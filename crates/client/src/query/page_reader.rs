@@ -19,7 +19,6 @@ const MAX_PAGE_COUNT: usize = 8;
 /// Returns contiguous pages of records that are known to exist.
 pub(super) struct PageReader {
     account_id: Option<AccountId>,
-    max_entry_count: u32,
     /// What has not been returned yet.
     remaining_indexes: Range<u64>,
     /// How many indexes one request asks for.
@@ -29,14 +28,9 @@ pub(super) struct PageReader {
 }
 
 impl PageReader {
-    pub(super) fn new(
-        account_id: Option<AccountId>,
-        record_indexes: Range<u64>,
-        max_entry_count: u32,
-    ) -> Self {
+    pub(super) fn new(account_id: Option<AccountId>, record_indexes: Range<u64>) -> Self {
         Self {
             account_id,
-            max_entry_count,
             remaining_indexes: record_indexes,
             span_length: u64::MAX,
             buffered_pages: VecDeque::new(),
@@ -52,12 +46,17 @@ impl PageReader {
             let spans = self.list_missing_spans();
             let reads = spans
                 .iter()
-                .map(|span| client.read_page(self.account_id, span.clone(), self.max_entry_count));
+                .map(|span| client.read_page(self.account_id, span.clone(), MAX_PAGE_ENTRIES));
             for (span, page) in spans.iter().zip(join_all(reads).await) {
                 self.insert_page(span, page?)?;
             }
         }
         Ok(None)
+    }
+
+    /// Returns the index at which the next page starts.
+    pub(super) fn get_next_index(&self) -> u64 {
+        self.remaining_indexes.start
     }
 
     fn pop_next_page(&mut self) -> Option<Page> {
@@ -94,7 +93,7 @@ impl PageReader {
     }
 
     /// Buffers the answer to `span`, and adapts the span length to it.
-    fn insert_page(&mut self, span: &Range<u64>, page: Page) -> Result<(), QueryError> {
+    pub(super) fn insert_page(&mut self, span: &Range<u64>, page: Page) -> Result<(), QueryError> {
         if page.start_index != span.start || !(span.start + 1..=span.end).contains(&page.end_index)
         {
             return Err(QueryError::MalformedReply);
@@ -122,7 +121,7 @@ mod tests {
     /// Reads `0..100_000` from a source whose page at an index covers `get_limit(index)` indexes at
     /// most. Checks that the pages are contiguous and returns the number of rounds.
     fn count_rounds(get_limit: impl Fn(u64) -> u64) -> usize {
-        let mut reader = PageReader::new(None, 0..100_000, 0);
+        let mut reader = PageReader::new(None, 0..100_000);
         let (mut next_index, mut round_count) = (0, 0);
         while next_index < 100_000 {
             for span in reader.list_missing_spans() {

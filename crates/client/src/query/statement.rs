@@ -1,9 +1,9 @@
 //! The movements of one account in a range of block time, with the balances at both ends.
 
-use std::ops::Range;
-
 use heronfield_protocol::activity::{HistoryRange, MAX_PAGE_ENTRIES};
-use heronfield_protocol::{AccountId, Amount, BankId, Currency, OperationId, Record, Timestamp};
+use heronfield_protocol::{
+    AccountId, ActivityQuery, Amount, BankId, Currency, Detail, OperationId, Record, Timestamp,
+};
 
 use super::QueryError;
 use super::page_reader::PageReader;
@@ -99,47 +99,41 @@ impl Client {
         from: Option<Timestamp>,
         to: Option<Timestamp>,
     ) -> Result<Statement, QueryError> {
-        let range = self.find_range(Some(account_id), from, to).await?;
+        let query = ActivityQuery::OpenStatement {
+            account_id,
+            from,
+            to,
+            max_entry_count: MAX_PAGE_ENTRIES,
+        };
+        let Detail::Statement(start) = self.run_query(query, |_| None).await? else {
+            return Err(QueryError::MalformedReply);
+        };
+        let (range, first_page) = (start.range, start.first_page);
         let account = range.account.ok_or(QueryError::MalformedReply)?;
-        let (later_amount, net_amount) = futures_util::future::try_join(
-            self.sum_movements(account_id, range.end_index..range.record_count),
-            self.sum_movements(account_id, range.start_index..range.end_index),
-        )
-        .await?;
-        let closing_balance = Amount(account.balance.0.wrapping_sub(later_amount));
-        let opening_balance = Amount(closing_balance.0.wrapping_sub(net_amount));
+        let indexes = range.start_index..range.end_index;
+        let mut reader = PageReader::new(Some(account_id), indexes.clone());
+        if !indexes.is_empty() {
+            reader.insert_page(&indexes, first_page)?;
+        }
         Ok(Statement {
             account_id,
             currency: account.currency,
-            opening_balance,
-            closing_balance,
+            opening_balance: start.opening_balance,
+            closing_balance: start.closing_balance,
             range,
             client: self.clone(),
-            reader: PageReader::new(
-                Some(account_id),
-                range.start_index..range.end_index,
-                MAX_PAGE_ENTRIES,
-            ),
-            running_balance: opening_balance,
+            reader,
+            running_balance: start.opening_balance,
         })
-    }
-
-    /// Returns the credits less the debits of `account_id` in `record_indexes`, modulo 2^64.
-    async fn sum_movements(
-        &self,
-        account_id: AccountId,
-        record_indexes: Range<u64>,
-    ) -> Result<i64, QueryError> {
-        let mut sum = 0_i64;
-        let mut reader = PageReader::new(Some(account_id), record_indexes, 0);
-        while let Some(page) = reader.read_page(self).await? {
-            sum = sum.wrapping_add(page.net_amount.0);
-        }
-        Ok(sum)
     }
 }
 
 impl Statement {
+    /// Returns the index of the first record that has not been read, and the balance before it.
+    pub fn get_cursor(&self) -> (u64, Amount) {
+        (self.reader.get_next_index(), self.running_balance)
+    }
+
     /// Returns the next entries, at least one, or `None` once they have added up to the closing
     /// balance. After an error, call it again.
     pub async fn read_entries(&mut self) -> Result<Option<Vec<StatementEntry>>, QueryError> {

@@ -158,10 +158,15 @@ impl PageToken {
             }
             self.start_index = page.end_index;
         }
-        Ok(StatementPage {
+        Ok(self.build_page(entries))
+    }
+
+    /// Returns the page of `entries`, which end where this token starts.
+    fn build_page(&self, entries: Vec<StatementEntry>) -> StatementPage {
+        StatementPage {
             entries,
             next_page: (self.start_index < self.end_index).then(|| self.format_token()),
-        })
+        }
     }
 }
 
@@ -175,21 +180,24 @@ pub(super) async fn get_statement(
     Query(period): Query<PeriodQuery>,
 ) -> Result<Json<Statement>, Problem> {
     let [from, to] = period.to_timestamps();
-    let statement = gateway.client.open_statement(account_id, from, to).await?;
-    let (currency, range) = (statement.currency, statement.range);
+    let mut statement = gateway.client.open_statement(account_id, from, to).await?;
+    let currency = statement.currency;
+    let entries = statement.read_entries().await?.into_iter().flatten();
+    let entries = entries.map(|entry| StatementEntry::new(entry, currency));
+    let (start_index, balance) = statement.get_cursor();
     let token = PageToken {
         account_id,
         currency,
-        start_index: range.start_index,
-        end_index: range.end_index,
-        balance: statement.opening_balance,
+        start_index,
+        end_index: statement.range.end_index,
+        balance,
     };
     Ok(Json(Statement {
         account_id: AccountNumber(account_id),
         currency: CurrencyCode(currency),
         opening_balance: Decimal::from_amount(statement.opening_balance, currency),
         closing_balance: Decimal::from_amount(statement.closing_balance, currency),
-        first_page: token.read_page(&gateway.client).await?,
+        first_page: token.build_page(entries.collect()),
     }))
 }
 

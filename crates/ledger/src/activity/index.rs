@@ -1,219 +1,305 @@
-//! The activity index of one sealed segment: per account and per bank, the net amount and the *runs*
-//! of 64 records that mention it. A look-up takes two small reads.
+//! The file format of an activity index: a sorted table with one entry per account and per bank.
 //!
 //! ```text
-//! index  = (2 * bucket_count + 1) offsets, each 4 bytes ‖ account buckets ‖ bank buckets
-//! bucket = CRC-32C of (segment number, bucket index, entries) ‖ entries
-//! entry  = id ‖ net amount ‖ run count ‖ run number differences        (compact encoding)
+//! index   = block count (u32) ‖ fence* ‖ CRC-32C ‖ block*
+//! fence   = is bank (u8) ‖ first id (u64) ‖ end of the block (u32)
+//! block   = (id difference ‖ entry)* ‖ CRC-32C
+//! entry of a segment     = (2 * run number difference + has next ‖ net amount)+
+//! entry of a larger span = mask of its 16 children (u16) ‖ net amount
 //! ```
 //!
-//! The index is derived and replica-local. If it is wrong anyway, so is only this replica's page.
+//! A *run* is 64 records. Integers in blocks are compact, and the entry of a bank has no amounts.
+//! A look-up reads the fences and one block. The index is derived and replica-local: if it is wrong
+//! despite its checksums, so is only this replica's page.
 
 use std::ops::Range;
 
+use bytes::Bytes;
 use crc_fast::CrcAlgorithm;
-use heronfield_protocol::record::decode_records;
-use heronfield_protocol::{Amount, Compact, FormatError};
+use heronfield_protocol::{AccountId, BankId, Compact, FormatError};
 
-use super::{PageSource, Subject};
-use crate::counting_sort::sort_by_small_key;
+use super::{IndexSource, Span, Subject};
 
 /// The number of records in a run, which is the unit of a verified read.
 pub(super) const RUN_RECORD_COUNT: u64 = 64;
-/// This gives buckets of about 4 kB.
-const RECORDS_PER_BUCKET: u64 = 256;
-const OFFSET_BYTES: usize = size_of::<u32>();
-/// Bounds the read that a damaged offset can cause.
-const MAX_BUCKET_BYTES: usize = 64 << 20;
+/// A block ends with the first entry that reaches this size.
+const BLOCK_BYTES: usize = 8 << 10;
+/// Covers the fences of a typical segment.
+const FIRST_READ_BYTES: usize = 8 << 10;
+const FENCE_BYTES: usize = 13;
+const WORD_BYTES: usize = size_of::<u32>();
 
-/// What a segment holds for one subject.
-#[derive(Default)]
-pub(super) struct Activity {
-    pub net_amount: Amount,
-    /// Ascending, counted from the start of the segment.
-    pub run_numbers: Vec<u64>,
+/// What a span holds for one subject. Amounts are modulo 2^64.
+#[derive(Debug, Default)]
+pub struct Activity {
+    pub(super) net_amount: i64,
+    /// Of a segment: the ascending numbers of the runs with the subject, and their net amounts.
+    pub(super) runs: Vec<(u32, i64)>,
+    /// Of a larger span: one bit for each child with the subject.
+    pub(super) child_mask: u16,
 }
 
-#[derive(Clone, Copy, Default)]
-struct Mention {
-    id: u64,
-    change: i64,
-    bucket_index: u32,
-    run_number: u32,
+impl Activity {
+    /// Adds `change` to run `run_number`, which is not below any earlier one.
+    #[inline]
+    pub(super) fn add_change(&mut self, run_number: u32, change: i64) {
+        self.net_amount = self.net_amount.wrapping_add(change);
+        match self.runs.last_mut() {
+            Some((number, amount)) if *number == run_number => {
+                *amount = amount.wrapping_add(change);
+            }
+            _ => self.runs.push((run_number, change)),
+        }
+    }
+
+    pub(super) fn clear(&mut self) {
+        self.runs.clear();
+        (self.net_amount, self.child_mask) = (0, 0);
+    }
+
+    fn encode_entry(&self, level: u32, is_bank: bool, output: &mut Vec<u8>) {
+        let encode_amount = |amount: i64, output: &mut Vec<u8>| {
+            if !is_bank {
+                amount.encode(output);
+            }
+        };
+        if level > 0 {
+            output.extend(self.child_mask.to_le_bytes());
+            return encode_amount(self.net_amount, output);
+        }
+        let mut previous_number = 0;
+        for (index, &(run_number, amount)) in self.runs.iter().enumerate() {
+            let has_next = index + 1 < self.runs.len();
+            ((run_number - previous_number) << 1 | u32::from(has_next)).encode(output);
+            encode_amount(amount, output);
+            previous_number = run_number;
+        }
+    }
+
+    #[inline]
+    fn decode_entry(
+        &mut self,
+        level: u32,
+        is_bank: bool,
+        input: &mut &[u8],
+    ) -> Result<(), FormatError> {
+        let decode_amount = |input: &mut &[u8]| if is_bank { Ok(0) } else { i64::decode(input) };
+        self.clear();
+        if level > 0 {
+            self.child_mask = u16::from_le_bytes(Compact::decode(input)?);
+            self.net_amount = decode_amount(input)?;
+            return Ok(());
+        }
+        let mut run_number = 0_u32;
+        loop {
+            let word = u32::decode(input)?;
+            run_number = run_number.wrapping_add(word >> 1);
+            self.add_change(run_number, decode_amount(input)?);
+            if word & 1 == 0 {
+                return Ok(());
+            }
+        }
+    }
 }
 
-/// Returns the number of buckets of each kind, a power of two.
-fn count_buckets(segment_record_count: u64) -> usize {
-    (segment_record_count / RECORDS_PER_BUCKET).next_power_of_two() as usize
+/// The sort key of a subject.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Key {
+    pub is_bank: bool,
+    pub id: u64,
 }
 
-/// Returns the id of `subject` and the index of its bucket.
-#[inline]
-fn locate_subject(subject: Subject, bucket_count: usize) -> (u64, usize) {
-    let (id, first_index) = match subject {
-        Subject::Account(account_id) => (account_id.0, 0),
-        Subject::Bank(bank_id) => (bank_id.0.into(), bucket_count),
-    };
-    // Fibonacci hashing spreads account numbers that share their last digits.
-    let hash = id.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 32;
-    (
-        id,
-        first_index + ((hash * bucket_count as u64) >> 32) as usize,
-    )
+impl From<Subject> for Key {
+    fn from(subject: Subject) -> Self {
+        let (is_bank, id) = match subject {
+            Subject::Account(AccountId(id)) => (false, id),
+            Subject::Bank(BankId(id)) => (true, id.into()),
+        };
+        Self { is_bank, id }
+    }
 }
 
-fn compute_checksum(segment_number: u64, bucket_index: usize, entries: &[u8]) -> [u8; 4] {
+/// `offset` is that of `bytes` among the blocks, or `usize::MAX` for the fences.
+fn compute_checksum(span: Span, offset: usize, bytes: &[u8]) -> [u8; WORD_BYTES] {
     let mut digest = crc_fast::Digest::new(CrcAlgorithm::Crc32Iscsi);
-    digest.update(
-        [segment_number, bucket_index as u64]
-            .map(u64::to_le_bytes)
-            .as_flattened(),
-    );
-    digest.update(entries);
+    let salt = [span.level.into(), span.number, offset as u64];
+    digest.update(salt.map(u64::to_le_bytes).as_flattened());
+    digest.update(bytes);
     (digest.finalize() as u32).to_le_bytes()
 }
 
-/// Builds the activity index from all the verified records of a sealed segment.
-pub fn build_activity_index(
-    segment_number: u64,
-    segment_record_count: u64,
-    records: &[u8],
-) -> Result<Vec<u8>, FormatError> {
-    let bucket_count = count_buckets(segment_record_count);
-    let mentions = collect_mentions(records, segment_record_count)?;
-    let mut mentions = sort_by_small_key(&mentions, 2 * bucket_count, |mention| {
-        mention.bucket_index as usize
-    });
-    let mut mentions = mentions.as_mut_slice();
-    let mut index = vec![0; (2 * bucket_count + 1) * OFFSET_BYTES];
-    let mut offsets = vec![index.len() as u32];
-    let mut entries = Vec::new();
-    for bucket_index in 0..2 * bucket_count {
-        let length =
-            mentions.partition_point(|mention| mention.bucket_index as usize == bucket_index);
-        let bucket;
-        (bucket, mentions) = mentions.split_at_mut(length);
-        // A stable sort keeps the run numbers ascending.
-        bucket.sort_by_key(|mention| mention.id);
-        entries.clear();
-        for subject_mentions in bucket.chunk_by(|first, second| first.id == second.id) {
-            encode_entry(subject_mentions, &mut entries);
-        }
-        index.extend(compute_checksum(segment_number, bucket_index, &entries));
-        index.extend_from_slice(&entries);
-        offsets.push(index.len() as u32);
-    }
-    for (bytes, offset) in index.as_chunks_mut().0.iter_mut().zip(offsets) {
-        *bytes = offset.to_le_bytes();
-    }
-    Ok(index)
+fn remove_checksum(span: Span, offset: usize, mut bytes: Bytes) -> Option<Bytes> {
+    let checksum = bytes.split_off(bytes.len().checked_sub(WORD_BYTES)?);
+    (*checksum == compute_checksum(span, offset, &bytes)).then_some(bytes)
 }
 
-fn collect_mentions(
-    records: &[u8],
-    segment_record_count: u64,
-) -> Result<Vec<Mention>, FormatError> {
-    let bucket_count = count_buckets(segment_record_count);
-    let mut mentions = Vec::with_capacity(4 * segment_record_count as usize);
-    let mut record_count = 0;
-    for record in decode_records(records) {
-        let record = record?;
-        let run_number = (record_count / RUN_RECORD_COUNT) as u32;
-        let mut add_mention = |subject, change| {
-            let (id, bucket_index) = locate_subject(subject, bucket_count);
-            mentions.push(Mention {
-                id,
-                change,
-                bucket_index: bucket_index as u32,
-                run_number,
-            });
+/// Encodes the index of a span from entries in ascending order.
+pub(super) struct IndexWriter {
+    span: Span,
+    fences: Vec<u8>,
+    blocks: Vec<u8>,
+    block_start: usize,
+    previous_key: Key,
+}
+
+impl IndexWriter {
+    pub fn new(span: Span) -> Self {
+        Self {
+            span,
+            fences: Vec::new(),
+            blocks: Vec::new(),
+            block_start: 0,
+            previous_key: Key::default(),
+        }
+    }
+
+    #[inline]
+    pub fn write_entry(&mut self, key: Key, activity: &Activity) {
+        if key.is_bank != self.previous_key.is_bank
+            || self.blocks.len() - self.block_start >= BLOCK_BYTES
+        {
+            self.finish_block();
+        }
+        if self.blocks.len() == self.block_start {
+            self.fences.push(key.is_bank.into());
+            self.fences.extend(key.id.to_le_bytes());
+            self.previous_key = key;
+        }
+        (key.id - self.previous_key.id).encode(&mut self.blocks);
+        activity.encode_entry(self.span.level, key.is_bank, &mut self.blocks);
+        self.previous_key = key;
+    }
+
+    fn finish_block(&mut self) {
+        let entries = &self.blocks[self.block_start..];
+        if !entries.is_empty() {
+            let checksum = compute_checksum(self.span, self.block_start, entries);
+            self.blocks.extend(checksum);
+            self.block_start = self.blocks.len();
+            self.fences.extend((self.block_start as u32).to_le_bytes());
+        }
+    }
+
+    pub fn finish_index(mut self) -> Vec<u8> {
+        self.finish_block();
+        let block_count = (self.fences.len() / FENCE_BYTES) as u32;
+        let header = [&block_count.to_le_bytes(), &self.fences[..]].concat();
+        let checksum = compute_checksum(self.span, usize::MAX, &header);
+        [&header[..], &checksum, &self.blocks].concat()
+    }
+}
+
+/// A position in the index of a span. Its methods return `None` if the index is absent or damaged,
+/// and report damage to the source.
+pub(super) struct IndexCursor<'a, S> {
+    source: &'a S,
+    span: Span,
+    fences: Bytes,
+    next_block_index: usize,
+    block: Bytes,
+    offset_in_block: usize,
+    /// The key of the last entry that was read.
+    pub key: Key,
+    /// Its content.
+    pub activity: Activity,
+}
+
+impl<'a, S: IndexSource> IndexCursor<'a, S> {
+    /// Reads the fences. The cursor is before the first entry.
+    pub fn open(source: &'a S, span: Span) -> Option<Self> {
+        let prefix = source.read_activity_index(span, 0..FIRST_READ_BYTES)?;
+        let read_fences = || {
+            let block_count = u32::from_le_bytes(*prefix.first_chunk()?) as usize;
+            let length = block_count * FENCE_BYTES + 2 * WORD_BYTES;
+            let header = match length <= prefix.len() {
+                true => prefix.slice(..length),
+                false => source.read_activity_index(span, 0..length)?,
+            };
+            Some(remove_checksum(span, usize::MAX, header)?.slice(WORD_BYTES..))
         };
-        record
-            .list_parties()
-            .for_each(|bank_id| add_mention(Subject::Bank(bank_id), 0));
-        if let Some(movement) = record.get_movement() {
-            for account_id in movement
-                .debit_account
-                .into_iter()
-                .chain(movement.credit_account)
-            {
-                add_mention(
-                    Subject::Account(account_id),
-                    movement.get_change(account_id).unwrap_or_default().0,
-                );
+        Some(Self {
+            source,
+            span,
+            fences: report_damage(source, span, read_fences())?,
+            next_block_index: 0,
+            block: Bytes::new(),
+            offset_in_block: 0,
+            key: Key::default(),
+            activity: Activity::default(),
+        })
+    }
+
+    /// Returns the entry of `key`, which is empty if the span does not mention it.
+    pub fn find_activity(mut self, key: Key) -> Option<Activity> {
+        let block_count = (self.get_fences()).partition_point(|fence| decode_fence(fence).0 <= key);
+        self.next_block_index = block_count.saturating_sub(1);
+        while self.read_entry()? && self.key <= key {
+            if self.key == key {
+                return Some(self.activity);
+            }
+            if self.offset_in_block == self.block.len() {
+                break;
             }
         }
-        record_count += 1;
+        Some(Activity::default())
     }
-    if record_count != segment_record_count {
-        return Err(FormatError::Invalid {
-            field: "record count of a sealed segment",
-            value: record_count,
-        });
+
+    /// Moves to the next entry, and returns whether there is one.
+    #[inline]
+    pub fn read_entry(&mut self) -> Option<bool> {
+        let result = self.decode_next_entry();
+        report_damage(self.source, self.span, result)
     }
-    Ok(mentions)
-}
 
-fn encode_entry(mentions: &[Mention], output: &mut Vec<u8>) {
-    let runs = mentions.chunk_by(|first, second| first.run_number == second.run_number);
-    mentions[0].id.encode(output);
-    (mentions
-        .iter()
-        .fold(0_i64, |sum, mention| sum.wrapping_add(mention.change)))
-    .encode(output);
-    (runs.clone().count() as u64).encode(output);
-    let mut previous_number = 0;
-    for run in runs {
-        (run[0].run_number - previous_number).encode(output);
-        previous_number = run[0].run_number;
-    }
-}
-
-/// Looks `subject` up in the index of a segment. Returns `None` if the index is absent or damaged.
-pub(super) fn find_activity(
-    source: &impl PageSource,
-    segment_number: u64,
-    segment_record_count: u64,
-    subject: Subject,
-) -> Option<Activity> {
-    let (id, bucket_index) = locate_subject(subject, count_buckets(segment_record_count));
-    let offset_range = bucket_index * OFFSET_BYTES..(bucket_index + 2) * OFFSET_BYTES;
-    let offsets = source.read_activity_index(segment_number, offset_range)?;
-    let activity = decode_bucket_range(&offsets).and_then(|byte_range| {
-        let bucket = source.read_activity_index(segment_number, byte_range)?;
-        let (checksum, entries) = bucket.split_first_chunk()?;
-        (*checksum == compute_checksum(segment_number, bucket_index, entries))
-            .then(|| find_entry(entries, id).ok())?
-    });
-    if activity.is_none() {
-        source.discard_activity_index(segment_number);
-    }
-    activity
-}
-
-fn decode_bucket_range(offsets: &[u8]) -> Option<Range<usize>> {
-    let [start, end] = <[[u8; 4]; 2]>::try_from(offsets.as_chunks().0)
-        .ok()?
-        .map(|bytes| u32::from_le_bytes(bytes) as usize);
-    (start < end && end - start <= MAX_BUCKET_BYTES).then_some(start..end)
-}
-
-fn find_entry(mut entries: &[u8], id: u64) -> Result<Activity, FormatError> {
-    let mut run_numbers = Vec::new();
-    while !entries.is_empty() {
-        let (entry_id, net_amount) = (u64::decode(&mut entries)?, Amount::decode(&mut entries)?);
-        let mut run_number = 0;
-        run_numbers.clear();
-        for _ in 0..u64::decode(&mut entries)? {
-            run_number += u64::from(u32::decode(&mut entries)?);
-            run_numbers.push(run_number);
+    #[inline]
+    fn decode_next_entry(&mut self) -> Option<bool> {
+        if self.offset_in_block == self.block.len() {
+            if self.next_block_index == self.get_fences().len() {
+                return Some(false);
+            }
+            self.read_next_block()?;
         }
-        if entry_id == id {
-            return Ok(Activity {
-                net_amount,
-                run_numbers,
-            });
-        }
+        let input = &mut &self.block[self.offset_in_block..];
+        self.key.id = self.key.id.wrapping_add(u64::decode(input).ok()?);
+        (self.activity)
+            .decode_entry(self.span.level, self.key.is_bank, input)
+            .ok()?;
+        self.offset_in_block = self.block.len() - input.len();
+        Some(true)
     }
-    Ok(Activity::default())
+
+    fn read_next_block(&mut self) -> Option<()> {
+        let fences = self.get_fences();
+        let previous_index = self.next_block_index.checked_sub(1);
+        let start = previous_index.map_or(0, |index| decode_fence(&fences[index]).1);
+        let (key, end) = decode_fence(&fences[self.next_block_index]);
+        let header_length = self.fences.len() + 2 * WORD_BYTES;
+        let byte_range: Range<usize> = header_length + start..header_length + end;
+        let bytes = self.source.read_activity_index(self.span, byte_range)?;
+        self.block = remove_checksum(self.span, start, bytes)?;
+        (self.key, self.offset_in_block) = (key, 0);
+        self.next_block_index += 1;
+        Some(())
+    }
+
+    fn get_fences(&self) -> &[[u8; FENCE_BYTES]] {
+        self.fences.as_chunks().0
+    }
+}
+
+#[inline]
+fn report_damage<T>(source: &impl IndexSource, span: Span, result: Option<T>) -> Option<T> {
+    if result.is_none() {
+        source.discard_activity_index(span);
+    }
+    result
+}
+
+/// Returns the first key of a block and the offset of its end.
+fn decode_fence(&[kind, id @ .., a, b, c, d]: &[u8; FENCE_BYTES]) -> (Key, usize) {
+    let (is_bank, id) = (kind != 0, u64::from_le_bytes(id));
+    (
+        Key { is_bank, id },
+        u32::from_le_bytes([a, b, c, d]) as usize,
+    )
 }

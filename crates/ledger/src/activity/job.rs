@@ -1,9 +1,10 @@
 //! An ordered query whose reply is still to be built from the history.
 
-use heronfield_protocol::activity::HistoryRange;
+use heronfield_protocol::activity::{HistoryRange, StatementStart};
 use heronfield_protocol::bank_message::AddressedMessage;
 use heronfield_protocol::{
-    AccountId, AccountState, BankId, Compact, Detail, Outcome, Record, ResultCode, Timestamp,
+    AccountId, AccountState, Amount, BankId, Compact, Detail, Outcome, Record, ResultCode,
+    Timestamp,
 };
 
 use super::pager::Pager;
@@ -34,11 +35,61 @@ enum Task {
         account: Option<AccountState>,
         from: Option<Timestamp>,
         to: Option<Timestamp>,
+        /// The size of the first page, if the range starts a statement of `account`.
+        statement_entry_count: Option<u32>,
     },
     ReadPage(Pager),
+    OpenStatement(Box<StatementTask>),
     GetReceipt {
         record_index: u64,
     },
+}
+
+#[derive(Debug)]
+struct StatementTask {
+    range: HistoryRange,
+    balance: Amount,
+    /// The sum after the range, the sum in the range, and the first page.
+    pagers: [Pager; 3],
+}
+
+impl StatementTask {
+    fn new(
+        range: HistoryRange,
+        account: AccountState,
+        max_entry_count: u32,
+        segment_record_count: u64,
+    ) -> Self {
+        let subject = Subject::Account(account.account_id);
+        let pagers = [
+            (range.end_index..range.record_count, 0),
+            (range.start_index..range.end_index, 0),
+            (range.start_index..range.end_index, max_entry_count.max(1)),
+        ];
+        Self {
+            range,
+            balance: account.balance,
+            pagers: pagers
+                .map(|(indexes, count)| Pager::new(subject, indexes, count, segment_record_count)),
+        }
+    }
+
+    fn run_step<S: PageSource>(
+        &mut self,
+        source: &S,
+    ) -> Result<Option<Detail>, PageError<S::Error>> {
+        if let Some(pager) = self.pagers.iter_mut().find(|pager| !pager.is_complete()) {
+            return pager.run_step(source).map(|()| None);
+        }
+        let [later, whole, first] = &mut self.pagers;
+        let closing_balance = self.balance.0.wrapping_sub(later.page.net_amount.0);
+        Ok(Some(Detail::Statement(Box::new(StatementStart {
+            range: self.range,
+            opening_balance: Amount(closing_balance.wrapping_sub(whole.page.net_amount.0)),
+            closing_balance: Amount(closing_balance),
+            first_page: std::mem::take(&mut first.page),
+        }))))
+    }
 }
 
 impl PageJob {
@@ -47,11 +98,17 @@ impl PageJob {
         position: ReadPosition,
         account: Option<AccountState>,
         (from, to): (Option<Timestamp>, Option<Timestamp>),
+        statement_entry_count: Option<u32>,
     ) -> Self {
         Self {
             address,
             position,
-            task: Task::FindRange { account, from, to },
+            task: Task::FindRange {
+                account,
+                from,
+                to,
+                statement_entry_count,
+            },
         }
     }
 
@@ -110,7 +167,7 @@ impl PageJob {
         self.position.record_count
     }
 
-    /// Does a bounded step, at most one segment, and returns the reply once it is complete.
+    /// Does a bounded step, and returns the reply once it is complete.
     /// After the reply or an error, drop the job.
     pub fn run_step<S: PageSource>(
         &mut self,
@@ -156,36 +213,30 @@ impl PageJob {
         &mut self,
         source: &S,
     ) -> Result<Option<Detail>, PageError<S::Error>> {
-        let ReadPosition {
-            timestamp,
-            first_retained_index,
-            record_count,
-            ..
-        } = self.position;
         match self.task {
-            Task::FindRange { account, from, to } => {
-                let find_index = |time: Option<Timestamp>| {
-                    time.map(|time| self.position.find_first_record(source, time))
-                        .transpose()
+            Task::FindRange {
+                account,
+                from,
+                to,
+                statement_entry_count,
+            } => {
+                let range = self.position.find_range(source, account, [from, to])?;
+                let Some((account, entry_count)) = account.zip(statement_entry_count) else {
+                    return Ok(Some(Detail::Range(Box::new(range))));
                 };
-                let start_index = find_index(from)?.unwrap_or(first_retained_index);
-                let end_index = find_index(to)?.unwrap_or(record_count);
-                // An empty range stays at `to`, so that its closing balance is the one at that time.
-                let start_index = start_index.min(end_index);
-                let range = HistoryRange {
-                    start_index,
-                    end_index,
-                    record_count,
-                    timestamp,
+                let task = StatementTask::new(
+                    range,
                     account,
-                };
-                Ok(Some(Detail::Range(Box::new(range))))
+                    entry_count,
+                    self.position.segment_record_count,
+                );
+                self.task = Task::OpenStatement(Box::new(task));
+                Ok(None)
             }
+            Task::OpenStatement(ref mut task) => task.run_step(source),
             Task::GetReceipt { record_index } => self.build_receipt(source, record_index).map(Some),
             Task::ReadPage(ref mut pager) => {
-                if !pager.is_complete() {
-                    pager.read_segment(source)?;
-                }
+                pager.run_step(source)?;
                 Ok(pager
                     .is_complete()
                     .then(|| Detail::Page(Box::new(std::mem::take(&mut pager.page)))))
@@ -195,6 +246,27 @@ impl PageJob {
 }
 
 impl ReadPosition {
+    fn find_range<S: PageSource>(
+        &self,
+        source: &S,
+        account: Option<AccountState>,
+        times: [Option<Timestamp>; 2],
+    ) -> Result<HistoryRange, PageError<S::Error>> {
+        let find_index = |time: &Option<_>| time.map(|time| self.find_first_record(source, time));
+        let mut indexes = source.map_all(&times, find_index).into_iter();
+        let mut take_index = |default| indexes.next().flatten().unwrap_or(Ok(default));
+        let start_index = take_index(self.first_retained_index)?;
+        let end_index = take_index(self.record_count)?;
+        Ok(HistoryRange {
+            // An empty range stays at `to`, so that its closing balance is the one at that time.
+            start_index: start_index.min(end_index),
+            end_index,
+            record_count: self.record_count,
+            timestamp: self.timestamp,
+            account,
+        })
+    }
+
     /// Returns the index of the first record at or after `time`, by binary search.
     ///
     /// The search passes over records that the replica lacks, but the result counts only if the

@@ -144,8 +144,20 @@ impl<'a> Recorder<'a> {
         };
         let job = match query {
             ActivityQuery::FindRange { from, to, .. } => {
-                PageJob::build_range_job(address, position, account, (from, to))
+                PageJob::build_range_job(address, position, account, (from, to), None)
             }
+            ActivityQuery::OpenStatement {
+                from,
+                to,
+                max_entry_count,
+                ..
+            } => PageJob::build_range_job(
+                address,
+                position,
+                account,
+                (from, to),
+                Some(max_entry_count),
+            ),
             ActivityQuery::ReadPage {
                 account_id,
                 start_index,

@@ -1,10 +1,14 @@
 //! Statements and feed pages.
 
-use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
-use heronfield_ledger::{PageSource, build_activity_index};
+use heronfield_ledger::{
+    Activity, ActivityCollector, IndexSource, PageSource, Span, Subject, build_activity_index,
+    merge_activity_indexes,
+};
 use heronfield_protocol::*;
 use rand::rngs::StdRng;
 use rand::{RngExt as _, SeedableRng as _};
@@ -16,28 +20,61 @@ const SEGMENT_RECORD_COUNT: u64 = 512;
 
 struct TestSource {
     records: Vec<Vec<u8>>,
+    segment_record_count: u64,
     first_stored_index: u64,
-    indexes: Vec<Vec<u8>>,
-    read_record_count: Cell<u64>,
-    discarded_count: Cell<u64>,
+    indexes: BTreeMap<Span, Vec<u8>>,
+    /// Covers half of the open segment.
+    collector: Option<ActivityCollector>,
+    read_record_count: AtomicU64,
+    index_read_count: AtomicU64,
+    discarded_count: AtomicU64,
 }
 
 impl TestSource {
     fn new(ledger: &TestLedger) -> Self {
         let records = ledger.history.records.clone();
-        let segments = (0..).zip(records.chunks_exact(SEGMENT_RECORD_COUNT as usize));
-        let indexes = segments
-            .map(|(number, segment)| {
-                build_activity_index(number, SEGMENT_RECORD_COUNT, &segment.concat()).unwrap()
-            })
-            .collect();
-        Self {
+        let segment_record_count = ledger.parameters.segment_record_count;
+        let segments = records.chunks_exact(segment_record_count as usize);
+        let (sealed_count, open_records) = (segments.len() as u64, segments.remainder());
+        let mut collector = ActivityCollector::new(sealed_count, segment_record_count);
+        let collected = open_records[..open_records.len() / 2].concat();
+        collector.append_records(&mut &collected[..]).unwrap();
+        let indexes = (0..).zip(segments).map(|(number, segment)| {
+            let index = build_activity_index(number, segment_record_count, &segment.concat());
+            (Span { level: 0, number }, index.unwrap())
+        });
+        let mut source = Self {
+            indexes: indexes.collect(),
             records,
+            segment_record_count,
             first_stored_index: 0,
-            indexes,
-            read_record_count: Cell::new(0),
-            discarded_count: Cell::new(0),
+            collector: Some(collector),
+            read_record_count: AtomicU64::default(),
+            index_read_count: AtomicU64::default(),
+            discarded_count: AtomicU64::default(),
+        };
+        for level in 1..=Span::MAX_LEVEL {
+            for number in 0..Span::from_segment(level, sealed_count).number {
+                let span = Span { level, number };
+                let index = merge_activity_indexes(&source, span).unwrap();
+                source.indexes.insert(span, index);
+            }
         }
+        source
+    }
+}
+
+impl IndexSource for TestSource {
+    fn read_activity_index(&self, span: Span, Range { start, end }: Range<usize>) -> Option<Bytes> {
+        self.index_read_count.fetch_add(1, Relaxed);
+        let index = self.indexes.get(&span)?;
+        Some(Bytes::copy_from_slice(
+            &index[start.min(index.len())..end.min(index.len())],
+        ))
+    }
+
+    fn discard_activity_index(&self, _span: Span) {
+        self.discarded_count.fetch_add(1, Relaxed);
     }
 }
 
@@ -46,26 +83,18 @@ impl PageSource for TestSource {
 
     fn read_records(&self, Range { start, end }: Range<u64>) -> Result<Option<Bytes>, ()> {
         assert_eq!(
-            start / SEGMENT_RECORD_COUNT,
-            (end - 1) / SEGMENT_RECORD_COUNT
+            start / self.segment_record_count,
+            (end - 1) / self.segment_record_count
         );
-        self.read_record_count.update(|count| count + end - start);
+        self.read_record_count.fetch_add(end - start, Relaxed);
         Ok((start >= self.first_stored_index)
             .then(|| self.records[start as usize..end as usize].concat().into()))
     }
 
-    fn read_activity_index(&self, segment_number: u64, byte_range: Range<usize>) -> Option<Bytes> {
-        Some(
-            self.indexes
-                .get(segment_number as usize)?
-                .get(byte_range)?
-                .to_vec()
-                .into(),
-        )
-    }
-
-    fn discard_activity_index(&self, _segment_number: u64) {
-        self.discarded_count.update(|count| count + 1);
+    fn find_collected_activity(&self, number: u64, subject: Subject) -> Option<(Activity, u64)> {
+        let collector = self.collector.as_ref()?;
+        (collector.get_segment_number() == number)
+            .then(|| (collector.find_activity(subject), collector.get_end_index()))
     }
 }
 
@@ -82,8 +111,12 @@ pub fn build_parameters() -> Parameters {
 }
 
 /// Returns a ledger after a random workload, with the accounts as they were before each block.
-fn build_history(seed: u64) -> (TestLedger, Vec<(Timestamp, Vec<i64>)>) {
-    let (mut ledger, mut workload) = (TestLedger::new(build_parameters()), Workload::new(seed));
+fn build_history(seed: u64, segment_record_count: u64) -> (TestLedger, Vec<(Timestamp, Vec<i64>)>) {
+    let parameters = Parameters {
+        segment_record_count,
+        ..build_parameters()
+    };
+    let (mut ledger, mut workload) = (TestLedger::new(parameters), Workload::new(seed));
     let mut balances = Vec::new();
     while ledger.history.records.len() < 5 * SEGMENT_RECORD_COUNT as usize + 100 {
         balances.push((
@@ -177,9 +210,16 @@ pub fn list_expected_feed(
         .collect()
 }
 
+/// With 4 records per segment, the history has spans of 16 and of 256 segments.
 #[test]
 fn add_statement_entries_up_to_the_balances_at_both_ends() {
-    let (mut ledger, balances) = build_history(1);
+    [4, SEGMENT_RECORD_COUNT]
+        .into_iter()
+        .for_each(check_statements);
+}
+
+fn check_statements(segment_record_count: u64) {
+    let (mut ledger, balances) = build_history(1, segment_record_count);
     let (source, mut random) = (TestSource::new(&ledger), StdRng::seed_from_u64(1));
     assert!(
         ledger.follower.get_first_retained_index() > 0,
@@ -245,17 +285,41 @@ fn add_statement_entries_up_to_the_balances_at_both_ends() {
             opening + list_entries(&pages).iter().map(get_change).sum::<i64>(),
             closing
         );
+        let query = ActivityQuery::OpenStatement {
+            account_id: AccountId(number),
+            from,
+            to,
+            max_entry_count: 7,
+        };
+        let Detail::Statement(start) = run_query(&mut ledger, &source, bank_id, query).detail
+        else {
+            panic!("expected a statement")
+        };
+        assert_eq!(
+            (start.opening_balance.0, start.closing_balance.0),
+            (opening, closing)
+        );
+        let empty_page = Page::build_empty(range.start_index);
+        assert_eq!(&start.first_page, pages.first().unwrap_or(&empty_page));
     }
 }
 
 #[test]
 fn send_identical_pages_with_intact_missing_and_damaged_indexes() {
-    let (mut ledger, _) = build_history(2);
+    [4, SEGMENT_RECORD_COUNT]
+        .into_iter()
+        .for_each(compare_pages_of_sources);
+}
+
+fn compare_pages_of_sources(segment_record_count: u64) {
+    let (mut ledger, _) = build_history(2, segment_record_count);
     let mut random = StdRng::seed_from_u64(2);
     let [intact, mut missing, mut damaged] = [(); 3].map(|()| TestSource::new(&ledger));
     missing.indexes.clear();
-    damaged.indexes.swap(0, 1);
-    for index in &mut damaged.indexes[2..] {
+    missing.collector = None;
+    let mut indexes = damaged.indexes.values_mut();
+    std::mem::swap(indexes.next().unwrap(), indexes.next().unwrap());
+    for index in indexes {
         let offset = random.random_range(0..index.len());
         index[offset] ^= 1;
     }
@@ -285,13 +349,41 @@ fn send_identical_pages_with_intact_missing_and_damaged_indexes() {
             );
         }
     }
-    assert!(intact.read_record_count < missing.read_record_count);
-    assert!(intact.discarded_count.get() == 0 && damaged.discarded_count.get() > 0);
+    assert!(intact.read_record_count.load(Relaxed) < missing.read_record_count.load(Relaxed));
+    assert!(intact.discarded_count.load(Relaxed) == 0 && damaged.discarded_count.load(Relaxed) > 0);
+}
+
+#[test]
+fn open_a_statement_with_reads_that_do_not_grow_with_the_history() {
+    let (mut ledger, _) = build_history(4, 4);
+    let source = TestSource::new(&ledger);
+    let segment_count = source.records.len() as u64 / 4;
+    for number in 1..=ACCOUNT_COUNT {
+        source.index_read_count.store(0, Relaxed);
+        source.read_record_count.store(0, Relaxed);
+        let query = ActivityQuery::OpenStatement {
+            account_id: AccountId(number),
+            from: Some(START_TIME),
+            to: None,
+            max_entry_count: 5,
+        };
+        let bank_id = build_opening_account(number).bank_id.0;
+        assert_eq!(
+            run_query(&mut ledger, &source, bank_id, query).result,
+            ResultCode::Ok
+        );
+        let counts =
+            [&source.index_read_count, &source.read_record_count].map(|count| count.load(Relaxed));
+        assert!(
+            counts.iter().all(|&count| count < segment_count / 4),
+            "{counts:?} of {segment_count}"
+        );
+    }
 }
 
 #[test]
 fn refuse_foreign_accounts_mixed_requests_and_discarded_history() {
-    let (mut ledger, _) = build_history(3);
+    let (mut ledger, _) = build_history(3, SEGMENT_RECORD_COUNT);
     let first_stored_index = ledger.follower.get_first_retained_index();
     let source = TestSource {
         first_stored_index,

@@ -1,46 +1,161 @@
-//! The derived index file of a sealed segment: `page hashes ‖ page ends (u32) ‖ activity index`.
+//! The derived index files. That of a segment is `page hashes ‖ page ends (u32) ‖ activity index`,
+//! and that of a larger span is only an activity index.
 //!
 //! The page table spares a full scan before a verified read of an archived segment. It is checked
-//! against the segment's root, and the activity index has its own checksums. A missing or damaged
-//! file is rebuilt from the segment.
+//! against the segment's root, and an activity index has its own checksums. A missing or damaged
+//! file is rebuilt. An index lies in the directory of its last segment.
 
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering};
 
-use heronfield_ledger::build_activity_index;
+use bytes::Bytes;
+use heronfield_ledger::{IndexSource, Span, build_activity_index, merge_activity_indexes};
 use heronfield_protocol::Digest;
+use heronfield_storage::IoError;
+use parking_lot::Mutex;
 
-use crate::StateError;
-use crate::directory::{Directory, StateFile};
-use crate::history::{Geometry, SegmentIndex};
+use crate::directory::{Directory, StateFile, read_file_range};
+use crate::history::{Geometry, Segment, SegmentIndex, SegmentTarget};
 
-/// Writes the index file of segment `number` from its verified `records` and their `index`.
-pub fn write_index_file(
-    directory: &Directory,
-    number: u64,
-    index: &SegmentIndex,
-    records: &[u8],
-) -> Result<(), StateError> {
-    let activity = build_activity_index(number, index.get_record_count(), records);
-    let mut contents = index.encode_page_table();
-    contents.extend(activity.map_err(heronfield_ledger::ApplyError::from)?);
-    directory.replace_file(StateFile::Index(number), &contents)?;
-    Ok(())
-}
-
-/// Reads the page table of segment `number`, if the file has one that hashes to `root`.
-pub fn read_page_table(
-    directory: &Directory,
+/// The index files in a state directory and its archive, shared by the index and query stages.
+#[derive(Debug)]
+pub struct IndexFiles {
     geometry: Geometry,
-    number: u64,
-    root: Digest,
-) -> Option<SegmentIndex> {
-    let range = 0..SegmentIndex::get_page_table_size(geometry);
-    let bytes = directory.read_range(StateFile::Index(number), range).ok()?;
-    SegmentIndex::decode_page_table(geometry, &bytes).filter(|index| index.compute_root() == root)
+    /// The state directory, then any archive. Files move only in that direction, so a search in
+    /// this order misses none.
+    directories: Vec<Directory>,
+    /// Two writers of one index would share its temporary file.
+    write_lock: Mutex<()>,
+    has_discarded: AtomicBool,
+    /// A failed write or removal, which [`IndexSource`] has no way to report.
+    fatal_error: Mutex<Option<IoError>>,
 }
 
-/// Returns where `range` of the activity index lies in the file.
-pub fn locate_activity(geometry: Geometry, range: Range<usize>) -> Range<usize> {
-    let offset = SegmentIndex::get_page_table_size(geometry);
-    offset + range.start..offset + range.end
+impl IndexFiles {
+    /// Performs no I/O.
+    pub fn new(geometry: Geometry, directory: Directory, archive: Option<Directory>) -> Self {
+        Self {
+            geometry,
+            directories: [directory].into_iter().chain(archive).collect(),
+            write_lock: Mutex::default(),
+            has_discarded: AtomicBool::default(),
+            fatal_error: Mutex::default(),
+        }
+    }
+
+    /// Fails if writing or removing an index file has failed.
+    pub fn check_writes(&self) -> Result<(), IoError> {
+        self.fatal_error.lock().take().map_or(Ok(()), Err)
+    }
+
+    /// Returns whether an index was discarded since the last call.
+    pub fn take_discard_flag(&self) -> bool {
+        self.has_discarded.swap(false, Ordering::Relaxed)
+    }
+
+    /// Returns the files of both directories.
+    pub fn list_files(&self) -> Result<Vec<StateFile>, IoError> {
+        let lists = self.directories.iter().map(Directory::list_files);
+        Ok(lists.collect::<Result<Vec<_>, _>>()?.concat())
+    }
+
+    /// Returns the first result of `read` for a directory that has `file`.
+    pub fn read_existing<T>(
+        &self,
+        file: StateFile,
+        read: impl Fn(&Directory) -> Option<T>,
+    ) -> Option<T> {
+        let has_file = |directory: &&Directory| matches!(directory.open_file(file), Ok(Some(_)));
+        self.directories.iter().filter(has_file).find_map(read)
+    }
+
+    /// Returns whether `span` has an index file.
+    pub fn has_index(&self, span: Span) -> bool {
+        (self.read_existing(StateFile::Index(span), |_| Some(()))).is_some()
+    }
+
+    /// Stores the `activity` index of segment `number` with the page table of `pages`.
+    pub fn write_segment_index(&self, number: u64, pages: &SegmentIndex, activity: &[u8]) {
+        let contents = [&pages.encode_page_table(), activity].concat();
+        self.write_index(Span::from_segment(0, number), &contents);
+    }
+
+    /// Indexes a sealed segment from its file. Returns `None` if no directory holds it intact.
+    pub fn build_segment_index(&self, target: SegmentTarget) -> Option<SegmentIndex> {
+        let Segment { bytes, index } =
+            self.read_existing(StateFile::Segment(target.number), |directory| {
+                let segment = Segment::read_file(directory, self.geometry, target).ok();
+                segment.filter(|segment| segment.matches(target))
+            })?;
+        let activity = build_activity_index(target.number, target.record_count, &bytes).ok()?;
+        self.write_segment_index(target.number, &index, &activity);
+        Some(index)
+    }
+
+    /// Indexes a span above level 0, and returns the size of the index. Returns `None` if a child
+    /// has no intact index.
+    pub fn build_span_index(&self, span: Span) -> Option<usize> {
+        let contents = merge_activity_indexes(self, span)?;
+        self.write_index(span, &contents);
+        Some(contents.len())
+    }
+
+    fn write_index(&self, span: Span, contents: &[u8]) {
+        let _guard = self.write_lock.lock();
+        if !self.has_index(span) {
+            let last_segment = StateFile::Segment(span.get_segment_numbers().end - 1);
+            self.read_existing(last_segment, |directory| {
+                self.store_error(
+                    directory
+                        .replace_file(StateFile::Index(span), contents)
+                        .map(drop),
+                );
+                Some(())
+            });
+        }
+    }
+
+    fn store_error(&self, result: Result<(), IoError>) {
+        if let Err(error) = result {
+            *self.fatal_error.lock() = Some(error);
+        }
+    }
+
+    /// Reads the page table of segment `number`. One that does not hash to `root` is discarded.
+    pub fn read_page_table(&self, number: u64, root: Digest) -> Option<SegmentIndex> {
+        let span = Span::from_segment(0, number);
+        let bytes = self.read_bytes(span, 0..SegmentIndex::get_page_table_size(self.geometry))?;
+        let table = SegmentIndex::decode_page_table(self.geometry, &bytes);
+        let table = table.filter(|table| table.compute_root() == root);
+        if table.is_none() {
+            self.discard_activity_index(span);
+        }
+        table
+    }
+
+    /// Returns the part of `range` that the file has. An unreadable file reads as empty.
+    fn read_bytes(&self, span: Span, range: Range<usize>) -> Option<Vec<u8>> {
+        let open_file = |directory: &Directory| directory.open_file(StateFile::Index(span)).ok()?;
+        let file = self.directories.iter().find_map(open_file)?;
+        let end = range.end.min(file.get_length().unwrap_or(0) as usize);
+        Some(read_file_range(&*file, range.start.min(end)..end).unwrap_or_default())
+    }
+}
+
+impl IndexSource for IndexFiles {
+    fn read_activity_index(&self, span: Span, byte_range: Range<usize>) -> Option<Bytes> {
+        let offset = match span.level {
+            0 => SegmentIndex::get_page_table_size(self.geometry),
+            _ => 0,
+        };
+        let range = offset + byte_range.start..offset + byte_range.end;
+        self.read_bytes(span, range).map(Bytes::from)
+    }
+
+    fn discard_activity_index(&self, span: Span) {
+        for directory in &self.directories {
+            self.store_error(directory.remove_file(StateFile::Index(span)));
+        }
+        self.has_discarded.store(true, Ordering::Relaxed);
+    }
 }

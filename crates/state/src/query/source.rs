@@ -1,45 +1,43 @@
 //! The history as queries see it: recent, stored and archived records behind one interface.
 
-use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use heronfield_ledger::PageSource;
+use heronfield_ledger::{Activity, IndexSource, PageSource, Span, Subject};
 use heronfield_protocol::Receipt;
+use parking_lot::Mutex;
+use rayon::iter::{IntoParallelRefIterator, ParallelIterator};
+use rayon::{ThreadPool, ThreadPoolBuilder};
 
-use super::index_file::{locate_activity, read_page_table, write_index_file};
 use super::receipt::build_receipt;
-use crate::StateError;
 use crate::context::Context;
-use crate::directory::{Directory, StateFile};
-use crate::history::{ReadError, Segment, SegmentIndex, SegmentTarget, read_verified_records};
+use crate::directory::StateFile;
+use crate::history::{ReadError, SegmentIndex, SegmentTarget, read_verified_records};
 
 /// The page tables of archived segments that stay in memory, about 150 kB each.
 const CACHED_TABLE_COUNT: usize = 64;
+/// The disk reads of one query that overlap.
+const READ_THREAD_COUNT: usize = 8;
 
-/// See the module documentation. Index files are written when a query first needs them.
+/// See the module documentation. A missing index of a segment is written when a query needs it.
 #[derive(Debug)]
 pub struct HistorySource {
     pub(super) context: Arc<Context>,
-    archived_tables: RefCell<VecDeque<(u64, Arc<SegmentIndex>)>>,
-    /// A failed write, which [`PageSource`] has no way to report.
-    fatal_error: RefCell<Option<StateError>>,
+    archived_tables: Mutex<VecDeque<(u64, Arc<SegmentIndex>)>>,
+    /// Started by the first query. Its threads block on the disk, so it is not the global pool,
+    /// which execution and checkpoints wait for.
+    read_pool: OnceLock<Option<ThreadPool>>,
 }
 
 impl HistorySource {
     pub fn new(context: Arc<Context>) -> Self {
         Self {
             context,
-            archived_tables: RefCell::default(),
-            fatal_error: RefCell::default(),
+            archived_tables: Mutex::default(),
+            read_pool: OnceLock::new(),
         }
-    }
-
-    /// Fails if writing an index file has failed.
-    pub fn check_writes(&self) -> Result<(), StateError> {
-        self.fatal_error.take().map_or(Ok(()), Err)
     }
 
     /// Returns the page table of segment `number`, whether it is stored or archived.
@@ -48,77 +46,63 @@ impl HistorySource {
     }
 
     fn get_archived_table(&self, number: u64) -> Option<Arc<SegmentIndex>> {
-        let mut tables = self.archived_tables.borrow_mut();
-        if let Some((_, table)) = tables.iter().find(|entry| entry.0 == number) {
+        if let Some((_, table)) = self
+            .archived_tables
+            .lock()
+            .iter()
+            .find(|entry| entry.0 == number)
+        {
             return Some(Arc::clone(table));
         }
-        let target = self.find_sealed_target(number)?;
-        let table = Arc::new(self.read_expired_segment(number, |directory| {
-            read_page_table(directory, self.context.geometry, number, target.root)
-                .or_else(|| self.build_index_file(directory, target))
-        })?);
+        let (target, files) = (self.find_sealed_target(number)?, &self.context.index_files);
+        let table = files.read_page_table(number, target.root);
+        let table = Arc::new(table.or_else(|| files.build_segment_index(target))?);
+        let mut tables = self.archived_tables.lock();
         tables.truncate(CACHED_TABLE_COUNT - 1);
         tables.push_front((number, Arc::clone(&table)));
         Some(table)
     }
 
-    /// Calls `read` with the directory of expired segment `number`. After a restart, that is the state
-    /// directory until the segment has moved, which it may do during the read.
-    fn read_expired_segment<T>(
-        &self,
-        number: u64,
-        read: impl Fn(&Directory) -> Option<T>,
-    ) -> Option<T> {
-        let (directory, archive) = (&self.context.directory, self.context.archive.as_ref()?);
-        match directory.open_file(StateFile::Segment(number)) {
-            Ok(Some(_)) => read(directory).or_else(|| read(archive)),
-            _ => read(archive),
-        }
-    }
-
     fn find_sealed_target(&self, number: u64) -> Option<SegmentTarget> {
         let summary = self.context.get_certified()?.summary;
-        let sealed_count = self
-            .context
-            .geometry
-            .get_segment_number(summary.record_count);
+        let sealed_count = (self.context.geometry).get_segment_number(summary.record_count);
         (number < sealed_count).then(|| self.context.find_segment_target(&summary, number))?
     }
 
-    /// Returns `None` if `directory` does not hold the segment intact.
-    fn build_index_file(
-        &self,
-        directory: &Directory,
-        target: SegmentTarget,
-    ) -> Option<SegmentIndex> {
-        let segment = Segment::read_file(directory, self.context.geometry, target).ok();
-        let Segment { bytes, index } = segment.filter(|segment| segment.matches(target))?;
-        if let Err(error) = write_index_file(directory, target.number, &index, &bytes) {
-            self.fatal_error.replace(Some(error));
-        }
-        Some(index)
-    }
-
-    /// Returns the directory that holds segment `number`, if any does.
-    fn get_directory(&self, number: u64) -> Option<&Directory> {
-        match self.context.history.get_segment(number) {
-            Some(_) => Some(&self.context.directory),
-            None => self.context.archive.as_ref(),
-        }
-    }
-
+    /// After a restart, an expired segment is in the state directory until it has moved.
     fn read_archived_records(&self, indexes: Range<u64>) -> Option<Bytes> {
-        let geometry = self.context.geometry;
+        let (geometry, files) = (self.context.geometry, &self.context.index_files);
         let number = geometry.get_segment_number(indexes.start);
         let table = self.get_archived_table(number)?;
-        let records = self.read_expired_segment(number, |directory| {
+        let records = files.read_existing(StateFile::Segment(number), |directory| {
             read_verified_records(directory, geometry, &table, indexes.clone()).ok()
         });
         if records.is_none() {
             // The offsets in the page table may be what is damaged.
-            self.discard_activity_index(number);
+            self.discard_activity_index(Span::from_segment(0, number));
         }
         records
+    }
+
+    /// Returns `None` if the stage may start no thread, or cannot.
+    fn get_read_pool(&self) -> Option<&ThreadPool> {
+        let start_pool = || {
+            let builder = ThreadPoolBuilder::new().num_threads(READ_THREAD_COUNT);
+            builder.thread_name(|_| "query_read".into()).build().ok()
+        };
+        let is_parallel = self.context.config.is_parallel;
+        is_parallel.then(|| self.read_pool.get_or_init(start_pool).as_ref())?
+    }
+}
+
+impl IndexSource for HistorySource {
+    fn read_activity_index(&self, span: Span, byte_range: Range<usize>) -> Option<Bytes> {
+        (self.context.index_files).read_activity_index(span, byte_range)
+    }
+
+    fn discard_activity_index(&self, span: Span) {
+        (self.archived_tables.lock()).retain(|entry| Span::from_segment(0, entry.0) != span);
+        self.context.index_files.discard_activity_index(span);
     }
 }
 
@@ -138,36 +122,27 @@ impl PageSource for HistorySource {
         }
     }
 
-    fn read_activity_index(&self, number: u64, byte_range: Range<usize>) -> Option<Bytes> {
-        let (target, directory) = (
-            self.find_sealed_target(number)?,
-            self.get_directory(number)?,
-        );
-        let range = locate_activity(self.context.geometry, byte_range);
-        let read_bytes = || {
-            directory
-                .read_range(StateFile::Index(number), range.clone())
-                .ok()
-        };
-        let bytes = read_bytes().or_else(|| {
-            self.build_index_file(directory, target)?;
-            read_bytes()
-        });
-        bytes.map(Bytes::from)
+    fn find_collected_activity(&self, number: u64, subject: Subject) -> Option<(Activity, u64)> {
+        let collector = self.context.activity_collector.read();
+        let collector = collector.as_ref()?;
+        (collector.get_segment_number() == number)
+            .then(|| (collector.find_activity(subject), collector.get_end_index()))
     }
 
-    fn discard_activity_index(&self, number: u64) {
-        self.archived_tables
-            .borrow_mut()
-            .retain(|entry| entry.0 != number);
-        if let Some(directory) = self.get_directory(number)
-            && let Err(error) = directory.remove_file(StateFile::Index(number))
-        {
-            self.fatal_error.replace(Some(error.into()));
+    fn build_activity_index(&self, number: u64) {
+        if let Some(target) = self.find_sealed_target(number) {
+            self.context.index_files.build_segment_index(target);
         }
     }
 
     fn build_receipt(&self, record_index: u64) -> Result<Option<Receipt>, ReadError> {
         build_receipt(self, record_index)
+    }
+
+    fn map_all<T: Sync, R: Send>(&self, items: &[T], function: impl Fn(&T) -> R + Sync) -> Vec<R> {
+        match (items.len() > 1).then(|| self.get_read_pool()).flatten() {
+            Some(pool) => pool.install(|| items.par_iter().map(&function).collect()),
+            None => items.iter().map(function).collect(),
+        }
     }
 }

@@ -49,7 +49,8 @@ impl Expiry {
         let (first_segment, first_image) = get_bounds(context, &summary);
         let mut files = context.directory.list_files()?;
         files.retain(|file| match *file {
-            StateFile::Segment(number) | StateFile::Index(number) => number < first_segment,
+            StateFile::Segment(number) => number < first_segment,
+            StateFile::Index(span) => span.get_segment_numbers().end <= first_segment,
             StateFile::Image(count) | StateFile::PartialImage(count) => count < first_image,
             _ => false,
         });

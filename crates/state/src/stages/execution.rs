@@ -88,7 +88,7 @@ impl ExecutionStage {
             checkpoint,
             certificate: state.certified.certificate.clone(),
         }));
-        actions.push(Message::SetLoaded(true).address_to(StageId::Query));
+        report_loaded(true, actions);
         actions.push(Message::Resume(state).address_to(StageId::Checkpoint));
     }
 
@@ -120,7 +120,7 @@ impl ExecutionStage {
             min_height: execution.height.get_next(),
         };
         actions.push(Message::Batch(batch).address_to(StageId::Checkpoint));
-        actions.push(Message::SetLoaded(false).address_to(StageId::Query));
+        report_loaded(false, actions);
         actions.push(Message::Suspend(suspension).address_to(StageId::Checkpoint));
     }
 
@@ -133,7 +133,7 @@ impl ExecutionStage {
             min_height,
         };
         actions.push(StateAction::Event(StateEvent::Unavailable));
-        actions.push(Message::SetLoaded(false).address_to(StageId::Query));
+        report_loaded(false, actions);
         actions.push(Message::Suspend(suspension).address_to(StageId::Checkpoint));
     }
 
@@ -279,4 +279,10 @@ impl StateStage for ExecutionStage {
     fn get_deadline(&self) -> Option<Duration> {
         None
     }
+}
+
+/// Tells the stages that read the history whether the state is loaded.
+fn report_loaded(is_loaded: bool, actions: &mut Vec<StateAction>) {
+    let stage_ids = [StageId::Query, StageId::Index];
+    actions.extend(stage_ids.map(|stage_id| Message::SetLoaded(is_loaded).address_to(stage_id)));
 }

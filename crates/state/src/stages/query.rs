@@ -15,7 +15,7 @@ use crate::context::Context;
 use crate::directory::StateFile;
 use crate::history::ReadError;
 use crate::internal::Message;
-use crate::query::{HistorySource, Indexer};
+use crate::query::HistorySource;
 use crate::{StageId, StateAction, StateError, StateInput, StateStage};
 
 /// Only the oldest query of a bank holds a partial page, so these are small.
@@ -28,8 +28,6 @@ const CERTIFICATE_POLL_INTERVAL: Duration = Duration::from_millis(10);
 pub struct QueryStage {
     context: Arc<Context>,
     source: HistorySource,
-    /// `None` while the state is not loaded.
-    indexer: Option<Indexer>,
     /// Only banks with runnable jobs have an entry.
     queues: BTreeMap<BankId, VecDeque<PageJob>>,
     last_bank: BankId,
@@ -43,7 +41,6 @@ impl QueryStage {
         Self {
             source: HistorySource::new(Arc::clone(&context)),
             context,
-            indexer: None,
             queues: BTreeMap::new(),
             last_bank: BankId(0),
             waiting: Vec::new(),
@@ -105,8 +102,7 @@ impl QueryStage {
             self.add_jobs(jobs);
         }
         self.run_next_job(actions);
-        self.source.check_writes()?;
-        (self.indexer.as_mut()).map_or(Ok(()), |indexer| indexer.advance(&self.context, now))
+        Ok(self.context.index_files.check_writes()?)
     }
 }
 
@@ -121,8 +117,7 @@ impl StateStage for QueryStage {
             StateInput::Timer => self.advance(now.monotonic, actions)?,
             StateInput::Internal(message) => match *message.0 {
                 Message::Queries(jobs) => self.add_jobs(jobs),
-                Message::SetLoaded(is_loaded) => {
-                    self.indexer = is_loaded.then(Indexer::default);
+                Message::SetLoaded(_) => {
                     self.queues.clear();
                     self.waiting.clear();
                 }
@@ -137,7 +132,6 @@ impl StateStage for QueryStage {
         let deadlines = [
             (!self.queues.is_empty()).then_some(Duration::ZERO),
             (!self.waiting.is_empty()).then_some(self.next_poll),
-            (self.indexer.as_ref()).and_then(|indexer| indexer.get_deadline(&self.context)),
         ];
         deadlines.into_iter().flatten().min()
     }

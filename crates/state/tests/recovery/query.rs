@@ -131,6 +131,12 @@ fn read_equal_pages_with_intact_damaged_and_missing_index_files() {
     cluster.run_blocks(400);
     assert!(cluster.replicas[1].list_files(ARCHIVE_PATH, "index-").len() > 50);
     assert_eq!(cluster.replicas[2].list_files(ARCHIVE_PATH, "index-"), []);
+    let names = cluster.replicas[1].list_files(ARCHIVE_PATH, "index-");
+    assert!(
+        names
+            .iter()
+            .any(|(path, _)| path.to_string_lossy().contains(".l1."))
+    );
 
     let outcomes = read_statement(&mut cluster, u64::MAX);
     let Detail::Page(page) = &outcomes[0].detail else {

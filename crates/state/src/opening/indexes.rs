@@ -1,0 +1,66 @@
+//! Indexes a prefilled history once, so that replicas share the index files like the segments.
+
+use bytes::Bytes;
+use heronfield_ledger::{ActivityCollector, Span};
+use heronfield_storage::IoError;
+use rayon::iter::{IntoParallelIterator, ParallelIterator};
+
+use crate::directory::Directory;
+use crate::history::{Geometry, HistoryStore};
+use crate::query::IndexFiles;
+
+pub struct OpeningIndexer {
+    geometry: Geometry,
+    files: IndexFiles,
+    collector: ActivityCollector,
+    /// Segments whose records are collected, but perhaps not yet written.
+    complete_collectors: Vec<ActivityCollector>,
+}
+
+impl OpeningIndexer {
+    pub fn new(geometry: Geometry, directory: Directory) -> Self {
+        Self {
+            geometry,
+            files: IndexFiles::new(geometry, directory, None),
+            collector: ActivityCollector::new(0, geometry.get_segment_size()),
+            complete_collectors: Vec::new(),
+        }
+    }
+
+    /// Collects the next `records`, and indexes the segments that earlier calls completed. `history`
+    /// must hold the records of all earlier calls.
+    pub fn index_records(
+        &mut self,
+        history: &HistoryStore,
+        records: &[Bytes],
+    ) -> Result<(), IoError> {
+        for collector in self.complete_collectors.drain(..) {
+            let number = collector.get_segment_number();
+            let pages = history.get_segment(number).expect("the segment is written");
+            (self.files).write_segment_index(number, &pages, &collector.encode_index());
+        }
+        for mut input in records.iter().map(|bytes| &bytes[..]) {
+            while !input.is_empty() {
+                (self.collector.append_records(&mut input)).expect("executed records are valid");
+                if self.collector.is_complete() {
+                    let number = self.collector.get_segment_number() + 1;
+                    let next = ActivityCollector::new(number, self.geometry.get_segment_size());
+                    (self.complete_collectors).push(std::mem::replace(&mut self.collector, next));
+                }
+            }
+        }
+        self.files.check_writes()
+    }
+
+    /// Indexes the last segments and every complete span.
+    pub fn finish_indexes(mut self, history: &HistoryStore) -> Result<(), IoError> {
+        self.index_records(history, &[])?;
+        for level in 1..=Span::MAX_LEVEL {
+            let span_count = Span::from_segment(level, self.collector.get_segment_number()).number;
+            (0..span_count).into_par_iter().for_each(|number| {
+                self.files.build_span_index(Span { level, number });
+            });
+        }
+        self.files.check_writes()
+    }
+}

@@ -1,0 +1,212 @@
+//! Keeps the activity indexes of the certified history complete, off the query thread.
+//!
+//! A collector follows the newest records from memory, so a query scans only the last few, and a
+//! segment is indexed without being read again. Whatever it missed, and the larger spans, form a
+//! backlog that is worked off at a limited rate.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use heronfield_ledger::{ActivityCollector, ApplyError, Span};
+use heronfield_protocol::{Now, StateSummary};
+
+use crate::context::Context;
+use crate::directory::StateFile;
+use crate::internal::Message;
+use crate::pacer::Pacer;
+use crate::{StateAction, StateError, StateInput, StateStage};
+
+/// The most records that the collector takes in one step, during which queries wait for it.
+const STEP_RECORD_COUNT: u64 = 8192;
+/// The least that an index of the backlog is charged.
+const MIN_COST_BYTES: usize = 64 << 10;
+/// How often the collector looks for newly certified records.
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// The growth of the history is measured over this time.
+const GROWTH_INTERVAL: Duration = Duration::from_secs(1);
+
+/// See the module documentation.
+pub struct IndexStage {
+    context: Arc<Context>,
+    /// `None` while the state is not loaded, or indexing is disabled.
+    indexer: Option<Indexer>,
+}
+
+#[derive(Default)]
+struct Indexer {
+    next_poll: Duration,
+    pacer: Pacer,
+    /// The levels and numbers of spans that may lack an index: children first, then the newest.
+    backlog: BTreeSet<(u32, Reverse<u64>)>,
+    is_listed: bool,
+    /// When the certified `history_bytes` were last sampled, and their value.
+    growth_sample: Option<(Duration, u64)>,
+    /// Whether the history grows faster than the indexing rate. Execution then needs the machine.
+    is_paused: bool,
+}
+
+impl IndexStage {
+    pub fn new(context: Arc<Context>) -> Self {
+        Self {
+            context,
+            indexer: None,
+        }
+    }
+}
+
+impl Indexer {
+    fn advance(&mut self, context: &Context, now: Duration) -> Result<(), StateError> {
+        self.next_poll = now + POLL_INTERVAL;
+        let Some(summary) = context.get_certified().map(|state| state.summary) else {
+            return Ok(());
+        };
+        self.sample_growth(context, summary.history_bytes, now);
+        if self.is_paused {
+            // A collector that stays behind would hide the index that a query builds.
+            *context.activity_collector.write() = None;
+            self.is_listed = false;
+            return Ok(());
+        }
+        let sealed_count = context.geometry.get_segment_number(summary.record_count);
+        if context.index_files.take_discard_flag() || !self.is_listed {
+            self.list_backlog(context, sealed_count)?;
+        }
+        if self.collect_records(context, summary.record_count)? {
+            self.next_poll = now;
+        } else if self.pacer.is_due(now) {
+            self.index_next_span(context, &summary, now);
+        }
+        Ok(context.index_files.check_writes()?)
+    }
+
+    fn sample_growth(&mut self, context: &Context, history_bytes: u64, now: Duration) {
+        let (time, bytes) = *self.growth_sample.get_or_insert((now, history_bytes));
+        if now >= time + GROWTH_INTERVAL {
+            let rate = history_bytes.saturating_sub(bytes) as f64 / (now - time).as_secs_f64();
+            self.is_paused = rate > context.config.index_bytes_per_second as f64;
+            self.growth_sample = Some((now, history_bytes));
+        }
+    }
+
+    fn list_backlog(&mut self, context: &Context, sealed_count: u64) -> Result<(), StateError> {
+        let files = BTreeSet::from_iter(context.index_files.list_files()?);
+        for file in &files {
+            let span = match *file {
+                StateFile::Segment(number) => Some(Span::from_segment(0, number)),
+                StateFile::Index(span) => span.get_parent(),
+                _ => None,
+            };
+            let span = span.filter(|&span| !files.contains(&StateFile::Index(span)));
+            self.add_to_backlog(span, sealed_count);
+        }
+        self.is_listed = true;
+        Ok(())
+    }
+
+    /// Adds `span` if all of its segments are among the first `sealed_count`.
+    fn add_to_backlog(&mut self, span: Option<Span>, sealed_count: u64) {
+        let span = span.filter(|span| span.get_segment_numbers().end <= sealed_count);
+        (self.backlog).extend(span.map(|span| (span.level, Reverse(span.number))));
+    }
+
+    /// Gives the collector its next certified records. Returns whether more are waiting.
+    fn collect_records(
+        &mut self,
+        context: &Context,
+        record_count: u64,
+    ) -> Result<bool, StateError> {
+        let geometry = context.geometry;
+        let open_number = geometry.get_segment_number(record_count);
+        let start_collector = |number| ActivityCollector::new(number, geometry.get_segment_size());
+        let (number, start) = {
+            let mut collector = context.activity_collector.write();
+            let collector = collector.get_or_insert_with(|| start_collector(open_number));
+            (collector.get_segment_number(), collector.get_end_index())
+        };
+        let available_end = geometry.get_record_range(number, record_count).end;
+        let end = available_end.min(start + STEP_RECORD_COUNT);
+        if start >= end {
+            return Ok(false);
+        }
+        let is_collected = number + 1 >= open_number && append_records(context, start..end)?;
+        if is_collected && end < geometry.get_record_range(number, u64::MAX).end {
+            return Ok(end < available_end);
+        }
+        let pages = (context.history).get_covering_segment(number, geometry.get_segment_size());
+        if is_collected && let Ok(pages) = pages {
+            let collector = context.activity_collector.read();
+            let activity = collector.as_ref().expect("it was set above").encode_index();
+            (context.index_files).write_segment_index(number, &pages, &activity);
+        }
+        // The backlog passes over a segment that has its index, and goes on to the parent.
+        for number in number..open_number {
+            self.add_to_backlog(Some(Span::from_segment(0, number)), open_number);
+        }
+        *context.activity_collector.write() = Some(start_collector(open_number));
+        Ok(number < open_number)
+    }
+
+    /// A span that cannot be indexed is left until its last missing child is, or a query needs it.
+    fn index_next_span(&mut self, context: &Context, summary: &StateSummary, now: Duration) {
+        let Some((level, Reverse(number))) = self.backlog.pop_first() else {
+            return;
+        };
+        let (files, span) = (&context.index_files, Span { level, number });
+        let cost_bytes = if files.has_index(span) {
+            Some(0)
+        } else if level == 0 {
+            let target = context.find_segment_target(summary, number);
+            let pages = target.and_then(|target| files.build_segment_index(target));
+            pages.map(|pages| pages.get_byte_count())
+        } else {
+            files.build_span_index(span)
+        };
+        let sealed_count = context.geometry.get_segment_number(summary.record_count);
+        self.add_to_backlog(cost_bytes.and(span.get_parent()), sealed_count);
+        let cost_bytes = MIN_COST_BYTES.max(cost_bytes.unwrap_or(0));
+        (self.pacer).charge(cost_bytes, context.config.index_bytes_per_second, now);
+        if !self.backlog.is_empty() {
+            self.next_poll = self.next_poll.min(self.pacer.get_next_start());
+        }
+    }
+}
+
+/// Appends the records at `indexes` to the collector. Returns whether they could be read.
+fn append_records(context: &Context, indexes: std::ops::Range<u64>) -> Result<bool, ApplyError> {
+    let Ok(records) = context.history.read_executed_records(indexes) else {
+        return Ok(false);
+    };
+    if let Some(collector) = &mut *context.activity_collector.write() {
+        collector.append_records(&mut &records[..])?;
+    }
+    Ok(true)
+}
+
+impl StateStage for IndexStage {
+    fn handle(
+        &mut self,
+        input: StateInput,
+        now: Now,
+        _actions: &mut Vec<StateAction>,
+    ) -> Result<(), StateError> {
+        match (input, &mut self.indexer) {
+            (StateInput::Timer, Some(indexer)) => indexer.advance(&self.context, now.monotonic)?,
+            (StateInput::Internal(message), _) => {
+                let Message::SetLoaded(is_loaded) = *message.0 else {
+                    unreachable!("the message is not for the index stage");
+                };
+                let is_enabled = self.context.config.index_bytes_per_second > 0;
+                self.indexer = (is_loaded && is_enabled).then(Indexer::default);
+                *self.context.activity_collector.write() = None;
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn get_deadline(&self) -> Option<Duration> {
+        self.indexer.as_ref().map(|indexer| indexer.next_poll)
+    }
+}

@@ -123,6 +123,10 @@ impl Banks {
         Ok(())
     }
 
+    pub(super) fn get_clients(&self) -> &[Client] {
+        &self.clients
+    }
+
     /// Returns how many requests all banks have signed.
     pub(super) fn count_requests(&self) -> u64 {
         self.clients.iter().map(Client::get_request_count).sum()

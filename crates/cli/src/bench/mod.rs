@@ -11,6 +11,7 @@ mod balances;
 mod banks;
 mod call;
 mod commit_gap;
+mod feeds;
 mod history;
 mod latency;
 mod load;
@@ -43,6 +44,7 @@ use rustix::time::{ClockId, clock_gettime};
 
 use self::accounts::AccountTable;
 use self::banks::{Banks, RunClock};
+use self::feeds::Feeds;
 use self::history::HistoryWriter;
 use self::load::Workload;
 use self::profile::Population;
@@ -105,6 +107,10 @@ pub fn run_bench(
     let banks = connect_banks(&directory, options, &table)?;
     accounts.read_opening_balances(&banks, &mut recorder)?;
 
+    let feeds = options
+        .has_feeds
+        .then(|| Feeds::open_feeds(banks.get_clients()))
+        .transpose()?;
     let opening_request_count = banks.count_requests();
     let opening_cpu_time = read_cpu_time();
     let clock = RunClock::start_now();
@@ -114,6 +120,7 @@ pub fn run_bench(
     let request_count = banks.count_requests() - opening_request_count;
     let cpu_time = read_cpu_time() - opening_cpu_time;
 
+    let feeds = feeds.map(Feeds::finish_feeds).transpose()?;
     let excluded_accounts = workload.finish_workload()?;
     let verification = accounts.verify_balances(&banks, clock, &excluded_accounts, &mut recorder);
     recorder.flush_history()?;
@@ -132,6 +139,7 @@ pub fn run_bench(
         request_count,
         cpu_time,
         verification,
+        feeds,
     ))
 }
 

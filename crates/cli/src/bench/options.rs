@@ -40,6 +40,9 @@ pub struct LoadOptions {
     /// Send only these banks' share of the load; give concurrent processes disjoint ranges
     #[arg(long, value_name = "FIRST-LAST")]
     pub bank_range: Option<BankRange>,
+    /// Keep a live feed open for every bank, and measure how soon it reports a credit
+    #[arg(long = "feeds")]
+    pub has_feeds: bool,
     /// A call counts as never answered after this time
     #[arg(long, value_name = "SECONDS", default_value = "20", value_parser = parse_seconds)]
     pub call_timeout: Duration,
@@ -59,6 +62,7 @@ impl Default for LoadOptions {
             history: None,
             plot: None,
             bank_range: None,
+            has_feeds: false,
             call_timeout: Duration::from_secs(20),
             client_threads: None,
         }

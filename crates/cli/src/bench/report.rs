@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::Result;
 use serde::Serialize;
 
+use super::feeds::FeedReport;
 use super::statistics::Statistics;
 
 /// The result of a run. A latency is `None` (`null` in JSON) if it is infinite.
@@ -44,6 +45,9 @@ pub struct BenchReport {
     pub generator_cpu_cores: f64,
     /// How many balances were compared.
     pub verified_account_count: u64,
+    /// What the live feeds delivered, with `--feeds`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub feeds: Option<FeedReport>,
     /// Why `verified` is false.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub verification_error: Option<String>,
@@ -57,6 +61,7 @@ impl BenchReport {
         request_count: u64,
         cpu_time: Duration,
         verification: Result<u64>,
+        feeds: Option<FeedReport>,
     ) -> Self {
         let compute_rate =
             |count: u64| (count as f64 * 1e7 / duration_us.max(1) as f64).round() / 10.0;
@@ -85,6 +90,7 @@ impl BenchReport {
             generator_cpu_cores: (cpu_time.as_secs_f64() * 1e8 / duration_us.max(1) as f64).round()
                 / 100.0,
             verified_account_count: *verification.as_ref().unwrap_or(&0),
+            feeds,
             verification_error: verification.err().map(|error| format!("{error:#}")),
         }
     }
@@ -100,7 +106,7 @@ impl fmt::Display for BenchReport {
             self.small_bank_p99_ms,
             self.generator_lag_p99_ms,
         ]
-        .map(|latency| latency.map_or("infinite".to_owned(), |latency| format!("{latency:.1} ms")));
+        .map(format_latency);
         writeln!(
             formatter,
             "offered      {:.0} transfers/s (generator: {:.1} cores, lag p99 {generator_lag})",
@@ -116,6 +122,14 @@ impl fmt::Display for BenchReport {
             "latency      p50 {p50}, p99 {p99}, p99.9 {p999}, max {max}"
         )?;
         writeln!(formatter, "small banks  p99 {small_bank_p99}")?;
+        if let Some(feeds) = &self.feeds {
+            let [p50, p99, p999] = [feeds.p50_ms, feeds.p99_ms, feeds.p999_ms].map(format_latency);
+            let count = feeds.credit_count;
+            writeln!(
+                formatter,
+                "feeds        p50 {p50}, p99 {p99}, p99.9 {p999} over {count} credits"
+            )?;
+        }
         writeln!(formatter, "commit gap   {} ms", self.max_commit_gap_ms)?;
         writeln!(
             formatter,
@@ -131,4 +145,10 @@ impl fmt::Display for BenchReport {
             Some(error) => write!(formatter, "NOT VERIFIED {error}"),
         }
     }
+}
+
+fn format_latency(latency_ms: Option<f64>) -> String {
+    latency_ms.map_or("infinite".to_owned(), |latency_ms| {
+        format!("{latency_ms:.1} ms")
+    })
 }

@@ -1,5 +1,6 @@
 //! `bench` on a real cluster.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::num::NonZeroU64;
 use std::sync::mpsc;
@@ -48,6 +49,21 @@ fn verify_every_profile_in_turn_under_one_seed() {
         );
         assert!(read_file(&cluster, "plot.svg").contains(profile));
     }
+}
+
+#[test]
+fn report_every_applied_transfer_in_a_feed() {
+    let cluster = TestCluster::start_cluster("");
+    let report = cluster
+        .run_command("bench --cluster . --rate 2000 --duration 1 --feeds --history history.csv")
+        .expect_success();
+    let history = read_file(&cluster, "history.csv");
+    let rows = history
+        .lines()
+        .filter(|row| row.contains(",transfer,") && row.contains(",ok,"));
+    let applied_ids = BTreeSet::from_iter(rows.map(|row| row.split(',').nth(4)));
+    assert!(applied_ids.len() > 1000);
+    assert_eq!(report["feeds"]["credit_count"], applied_ids.len());
 }
 
 #[test]

@@ -54,10 +54,12 @@ impl Simulation {
             let account_id = simulation.settings.get_account_id(bank_index, 0);
             vec![CallOperation::GetAccount { account_id }]
         });
+        // A call stores its invocation in whole microseconds.
+        let invoke_time = Duration::from_micros(start_time.as_micros() as u64);
         let count_answered_banks = |simulation: &Self| {
             let banks = simulation.banks.iter();
             banks
-                .filter(|bank| bank.last_answered_invoke_time >= Some(start_time))
+                .filter(|bank| bank.last_answered_invoke_time >= Some(invoke_time))
                 .count()
         };
         let has_resumed =

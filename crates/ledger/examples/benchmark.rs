@@ -19,6 +19,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const BANK_COUNT: u64 = 1800;
 const BLOCK_SIZE: u64 = 4096;
+const REFERENCE: &str = "INV-2027-000123456-PO-9876543210-EU";
 
 #[derive(Parser)]
 struct Options {
@@ -32,8 +33,14 @@ struct Options {
     /// Draw accounts uniformly instead of log-uniformly (Zipf with s = 1).
     #[arg(long)]
     uniform: bool,
+    /// Send no reference, like the `bulk` profile.
+    #[arg(long)]
+    no_reference: bool,
     #[arg(long, default_value_t = 60_000_000_000)]
     retention_bytes: u64,
+    /// Threads of each root.
+    #[arg(long, default_value_t = 1)]
+    root_thread_count: usize,
     /// Threads of the index rebuild.
     #[arg(long, default_value_t = 4)]
     thread_count: usize,
@@ -112,7 +119,7 @@ fn generate_request(
             credit_account: AccountId(credit_account + u64::from(credit_account == debit_account)),
             amount: Amount(random.random_range(1..1_000_000)),
             currency: None,
-            reference: Reference::new("INV-2027-000123456-PO-9876543210-EU").unwrap(),
+            reference: Reference::new(if options.no_reference { "" } else { REFERENCE }).unwrap(),
         };
         Operation::build_write(
             OperationId(random.random()),
@@ -134,13 +141,20 @@ fn generate_request(
 }
 
 /// Executes every transfer and checks that each one succeeds.
-fn measure_execution(options: &Options, executor: &mut Executor) -> MemoryHistory {
+fn measure_execution(
+    options: &Options,
+    executor: &mut Executor,
+    mirror: &mut Mirror,
+) -> MemoryHistory {
     let (mut random, mut history) = (
         SmallRng::from_rng(&mut rand::rng()),
         MemoryHistory::default(),
     );
     let (mut block_times, mut resend_times) = (Vec::new(), Vec::new());
-    for block_index in 0..options.transfer_count / BLOCK_SIZE {
+    let mut pending_changes = Vec::new();
+    let (mut mirror_times, mut root_times) = (Vec::new(), Vec::new());
+    let block_count = options.transfer_count / BLOCK_SIZE;
+    for block_index in 0..block_count {
         let now = Timestamp(1_800_000_000_000_000 + block_index * 2000);
         let requests: Vec<_> = (0..BLOCK_SIZE / options.request_size)
             .map(|_| generate_request(options, &mut random, now))
@@ -155,8 +169,19 @@ fn measure_execution(options: &Options, executor: &mut Executor) -> MemoryHistor
             })
             .collect();
         let output = record_time(&mut block_times, || {
-            executor.execute_requests(now, &contents, &history).unwrap()
+            let output = executor.execute_requests(now, &contents, &history).unwrap();
+            pending_changes.push(executor.take_changes());
+            output
         });
+        // The mirror has its own thread in a replica, so it must not evict the executor's cache often.
+        if pending_changes.len() == 64 || block_index + 1 == block_count {
+            for changes in pending_changes.drain(..) {
+                record_time(&mut mirror_times, || mirror.apply_changes(&changes));
+                record_time(&mut root_times, || {
+                    mirror.compute_root(options.root_thread_count)
+                });
+            }
+        }
         for reply in output.replies {
             let BankMessage::Reply(reply) = reply.message else {
                 unreachable!("execution refuses no request")
@@ -178,23 +203,17 @@ fn measure_execution(options: &Options, executor: &mut Executor) -> MemoryHistor
     }
     print_block_times("execute", block_times);
     print_block_times("execute again", resend_times);
+    print_block_times("mirror", mirror_times);
+    print_block_times("root", root_times);
     history
 }
 
 fn measure_replay(history: &MemoryHistory, tables: &mut Tables) {
-    let (mut apply_times, mut root_times) = (Vec::new(), Vec::new());
-    let mut parallel_times = Vec::new();
-    for (block_index, (_, bytes)) in history.blocks.iter().enumerate() {
+    let mut apply_times = Vec::new();
+    for (_, bytes) in &history.blocks {
         record_time(&mut apply_times, || tables.apply_records(bytes).unwrap());
-        if block_index % 2 == 0 {
-            record_time(&mut root_times, || tables.compute_root());
-        } else {
-            record_time(&mut parallel_times, || tables.compute_root_in_parallel(4));
-        }
     }
-    print_block_times("apply", apply_times);
-    print_block_times("root", root_times);
-    print_block_times("root on 4 threads", parallel_times);
+    print_block_times("replay", apply_times);
 }
 
 fn measure_rebuild(
@@ -289,10 +308,12 @@ fn main() {
     println!("opening tables, first root, snapshot: {times:.1?}");
 
     let index = HistoryIndex::new(&parameters, HashSeed(rand::random()), 0..0);
-    let mut executor =
-        Executor::new(follower.fork(), index, parameters, ClusterId::default()).unwrap();
-    let history = measure_execution(&options, &mut executor);
-    let (mut tables, index) = executor.into_parts();
+    let mut tables = follower.fork();
+    let mut mirror = tables.split_mirror();
+    mirror.compute_root(1);
+    let mut executor = Executor::new(tables, index, parameters, ClusterId::default()).unwrap();
+    let history = measure_execution(&options, &mut executor, &mut mirror);
+    let (tables, index) = executor.into_parts();
     let retained_count = tables.get_record_count() - tables.get_first_retained_index();
     println!(
         "live index: {:.1} bytes per retained record",
@@ -301,6 +322,6 @@ fn main() {
     drop(index);
 
     measure_replay(&history, &mut follower);
-    assert_eq!(follower.compute_root(), tables.compute_root());
+    assert_eq!(follower.compute_root(), mirror.compute_root(1));
     measure_rebuild(&options, &parameters, history, tables.get_record_count());
 }

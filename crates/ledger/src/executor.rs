@@ -20,10 +20,10 @@ use heronfield_protocol::{
     Timestamp,
 };
 use plan::BlockPlan;
-use recorder::Recorder;
+use recorder::{BlockRecords, Recorder};
 
 use crate::activity::Subscriptions;
-use crate::{ApplyError, CoverageError, HistoryIndex, PageJob, Tables};
+use crate::{ApplyError, CoverageError, HistoryIndex, PageJob, RowChanges, Tables};
 
 /// Access to the retained records of earlier blocks.
 pub trait HistoryReader {
@@ -97,6 +97,7 @@ pub struct Executor {
     parameters: Parameters,
     cluster_id: ClusterId,
     subscriptions: Subscriptions,
+    records: BlockRecords,
 }
 
 impl Executor {
@@ -113,6 +114,7 @@ impl Executor {
         index.get_summaries().check_coverage(retained_indexes)?;
         Ok(Self {
             subscriptions: Subscriptions::new(index.seed),
+            records: BlockRecords::default(),
             tables,
             index,
             parameters,
@@ -123,6 +125,15 @@ impl Executor {
     /// Returns the tables after the last block.
     pub fn get_tables(&self) -> &Tables {
         &self.tables
+    }
+
+    /// Returns what the [mirror](Tables::split_mirror) of the tables lacks.
+    ///
+    /// # Panics
+    ///
+    /// If the tables have no mirror.
+    pub fn take_changes(&mut self) -> RowChanges {
+        self.tables.take_changes()
     }
 
     /// Returns the index of the retained history.

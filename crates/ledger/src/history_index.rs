@@ -9,7 +9,7 @@ mod segments;
 
 use std::ops::Range;
 
-use heronfield_protocol::prefetch::PREFETCH_DISTANCE;
+use heronfield_protocol::prefetch::PREFETCH_BURST_SIZE;
 use heronfield_protocol::record::{RecordHeader, take_record};
 use heronfield_protocol::{BankId, FormatError, OperationId, Parameters};
 use parking_lot::Mutex;
@@ -89,7 +89,7 @@ impl HistoryIndex {
         let is_live = self.build_live_filter();
         for run in sorted_entries.chunk_by(|a, b| get_shard_index(a) == get_shard_index(b)) {
             let mut shard = self.shards[get_shard_index(&run[0])].lock();
-            for batch in run.chunks(4 * PREFETCH_DISTANCE) {
+            for batch in run.chunks(PREFETCH_BURST_SIZE) {
                 batch
                     .iter()
                     .for_each(|&(hash, _)| shard.prefetch_bucket(hash));
@@ -160,9 +160,20 @@ impl HistoryIndex {
             .insert_value(hash, record_index as u32, is_live);
     }
 
-    #[inline]
-    pub(crate) fn get_summaries(&mut self) -> &mut SegmentSummaries {
-        self.summaries.get_mut()
+    #[inline(always)]
+    pub(crate) fn add_to_summaries(
+        &mut self,
+        record_index: u64,
+        record: RecordHeader,
+        byte_count: usize,
+    ) {
+        (self.summaries.get_mut()).add_record(record_index, record, byte_count);
+    }
+
+    pub(crate) fn get_summaries(&mut self) -> &SegmentSummaries {
+        let summaries = self.summaries.get_mut();
+        summaries.finish_run();
+        summaries
     }
 }
 

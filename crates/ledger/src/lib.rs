@@ -21,6 +21,6 @@ pub use executor::{BlockOutput, ExecutionError, Executor, HistoryReader, Request
 pub use hash_seed::HashSeed;
 pub use history_index::{CoverageError, HistoryIndex};
 pub use tables::{
-    ApplyError, CurrencyTotals, ImageError, ImageImporter, ImageManifest, MAX_CHUNK_HEIGHT,
-    OpeningAccount, OpeningError, Snapshot, Tables,
+    ApplyError, CurrencyTotals, ImageError, ImageImporter, ImageManifest, MAX_CHUNK_HEIGHT, Mirror,
+    OpeningAccount, OpeningError, RowChanges, Snapshot, Tables,
 };

@@ -7,24 +7,28 @@
 //! - The root is the hash of the counters and of each table's size and Merkle root.
 
 mod apply;
+mod change_log;
 mod holds;
 mod image;
 mod keys;
 mod lookups;
+mod mirror;
 mod opening;
 mod pages;
 pub(crate) mod rows;
 mod table;
+mod table_tree;
 
 use std::collections::BTreeMap;
 
 pub use apply::ApplyError;
 pub(crate) use apply::get_transfer_accounts;
 use borsh::{BorshDeserialize, BorshSerialize};
-use heronfield_protocol::prefetch::{PREFETCH_DISTANCE, prefetch_line, select_ahead};
-use heronfield_protocol::{AccountId, AccountState, BankId, Currency, Digest, Timestamp};
+use heronfield_protocol::prefetch::{PREFETCH_BURST_SIZE, prefetch_line};
+use heronfield_protocol::{AccountId, AccountState, BankId, Currency, Digest, Timestamp, Transfer};
 pub use image::{ImageError, ImageImporter, ImageManifest, MAX_CHUNK_HEIGHT, Snapshot};
 use lookups::Lookups;
+pub use mirror::{Mirror, RowChanges};
 pub use opening::{OpeningAccount, OpeningError};
 use rows::{AccountRow, BankRow, HoldRow, IssuanceRow, KeyRow};
 use table::{RawTable, Table};
@@ -101,34 +105,8 @@ impl Tables {
 
     /// Returns the root. The first call hashes every row, later ones only the changed rows.
     pub fn compute_root(&mut self) -> Digest {
-        let roots = (self.get_raw_tables())
-            .map(|table| (table.byte_count as u64, table.update_tree().get_root()));
-        hash_roots(&self.counters, roots)
-    }
-
-    /// Like [`Self::compute_root`], on the calling thread and `thread_count - 1` of the rayon pool.
-    pub fn compute_root_in_parallel(&mut self, thread_count: usize) -> Digest {
-        self.accounts.raw.update_tree_in_parallel(thread_count);
-        self.compute_root()
-    }
-
-    /// Returns a checksum that is equal for two forks which have applied the same records, unless
-    /// the memory of one is corrupt.
-    ///
-    /// It covers every row that was written, and a sample of the others. Consecutive values of
-    /// `sample_number` cycle through all rows.
-    pub fn compute_checksum(&self, sample_number: u64) -> u64 {
-        let tables = [
-            &self.accounts.raw,
-            &self.banks.raw,
-            &self.keys.raw,
-            &self.issuance.raw,
-            &self.holds.raw,
-        ];
-        let checksums = tables.map(|table| table.compute_checksum(sample_number).to_le_bytes());
-        checksums
-            .iter()
-            .fold(0, |checksum, bytes| table::fold_checksum(checksum, bytes))
+        let counters = self.counters;
+        compute_tables_root(&counters, self.get_raw_tables(), 1)
     }
 
     /// Returns the number of records applied since the opening, which is the next record's index.
@@ -188,17 +166,7 @@ impl Tables {
         })
     }
 
-    #[inline(always)]
     pub(crate) fn find_account(&self, account_id: AccountId) -> Option<(u32, &AccountRow)> {
-        let hint = self.lookups.get_account_hint(account_id);
-        match (hint < self.accounts.get_row_count()).then(|| self.accounts.get_row(hint)) {
-            Some(row) if row.account_id == account_id.0 => Some((hint, row)),
-            _ => self.search_account(account_id),
-        }
-    }
-
-    #[inline(never)]
-    fn search_account(&self, account_id: AccountId) -> Option<(u32, &AccountRow)> {
         let (hash, shard) = self.lookups.locate_account(account_id);
         shard.find_value(hash, |row_index| {
             let row = self.accounts.get_row(row_index);
@@ -225,29 +193,74 @@ impl Tables {
         self.lookups.suspended_bank_count > 0 && self.get_bank(bank_index).is_suspended != 0
     }
 
-    /// Prefetches for `upcoming` items, before the first is processed: the look-up entries of the
-    /// accounts of a distant item, and the rows of a nearer one.
-    #[inline]
+    /// Prefetches the rows of the accounts of up to [`PREFETCH_BURST_SIZE`] `items`, and sets each
+    /// item's entry of `hints`.
+    #[inline(always)]
     pub(crate) fn prefetch_accounts<T>(
-        &mut self,
-        upcoming: &[T],
-        is_start: bool,
+        &self,
+        items: &[T],
         get_accounts: impl Fn(&T) -> Option<[AccountId; 2]>,
+        hints: &mut [RowHints; PREFETCH_BURST_SIZE],
     ) {
-        for item in select_ahead(upcoming, 2 * PREFETCH_DISTANCE, is_start) {
-            for account_id in get_accounts(item).as_slice().as_flattened() {
-                let (hash, shard) = self.lookups.locate_account(*account_id);
+        let mut entries = [[None; 2]; PREFETCH_BURST_SIZE];
+        for (item, entries) in items.iter().zip(&mut entries) {
+            let Some(account_ids) = get_accounts(item) else {
+                continue;
+            };
+            for (account_id, entry) in account_ids.into_iter().zip(entries) {
+                let (hash, shard) = self.lookups.locate_account(account_id);
                 shard.prefetch_bucket(hash);
+                *entry = Some((hash, shard));
             }
         }
-        for item in select_ahead(upcoming, PREFETCH_DISTANCE, is_start) {
-            for account_id in get_accounts(item).as_slice().as_flattened() {
-                if let Some(row_index) = self.lookups.update_account_hint(*account_id) {
+        for (entries, hints) in entries[..items.len()].iter().zip(hints) {
+            for (entry, hint) in entries.iter().zip(&mut hints.0) {
+                if let Some(row_index) =
+                    entry.and_then(|(hash, shard)| shard.find_value(hash, Some))
+                {
                     prefetch_line(self.accounts.get_row(row_index));
+                    *hint = row_index;
                 }
             }
         }
     }
+
+    /// Returns the debit and the credit account of `transfer`, if they are at `hints`.
+    #[inline(always)]
+    pub(crate) fn find_hinted_accounts(
+        &self,
+        transfer: &Transfer<'_>,
+        RowHints([debit_index, credit_index]): RowHints,
+    ) -> Option<[&AccountRow; 2]> {
+        if debit_index.max(credit_index) >= self.accounts.get_row_count() {
+            return None;
+        }
+        let (debit, credit) = (
+            self.accounts.get_row(debit_index),
+            self.accounts.get_row(credit_index),
+        );
+        (debit.account_id == transfer.debit_account.0
+            && credit.account_id == transfer.credit_account.0)
+            .then_some([debit, credit])
+    }
+}
+
+/// The likely row indexes of a transfer's debit and credit account. Any value is harmless.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct RowHints([u32; 2]);
+
+fn compute_tables_root(
+    counters: &Counters,
+    tables: [&mut RawTable; TABLE_COUNT],
+    thread_count: usize,
+) -> Digest {
+    let roots = tables.map(|table| {
+        (
+            table.byte_count as u64,
+            table.update_tree(thread_count).get_root(),
+        )
+    });
+    hash_roots(counters, roots)
 }
 
 /// Returns the root of the tables, given each one's size in bytes and Merkle root.

@@ -4,6 +4,7 @@ use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
+use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 /// A BLAKE3 digest.
 #[derive(
@@ -19,7 +20,11 @@ use serde::{Deserialize, Serialize};
     BorshDeserialize,
     Serialize,
     Deserialize,
+    FromBytes,
+    IntoBytes,
+    Immutable,
 )]
+#[repr(transparent)]
 pub struct Digest(#[serde(with = "hex")] pub [u8; 32]);
 
 impl Digest {

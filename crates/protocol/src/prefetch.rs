@@ -1,15 +1,13 @@
 //! Cache prefetching, which overlaps the misses of upcoming items with the work on the current one.
 
-/// How many items before its use a cache line is requested. That is about one memory latency.
-pub const PREFETCH_DISTANCE: usize = 8;
+use zerocopy::{Immutable, IntoBytes};
 
-/// Returns the items to prefetch before `upcoming[0]` is processed: the one at `distance`, and at
-/// the start of a sequence the ones before it too.
-#[inline]
-pub fn select_ahead<T>(upcoming: &[T], distance: usize, is_start: bool) -> &[T] {
-    let end = upcoming.len().min(distance + 1);
-    &upcoming[if is_start { 0 } else { distance.min(end) }..end]
-}
+/// The size of a cache line.
+pub const LINE_BYTES: usize = 64;
+
+/// How many items' lines are requested together. A prefetch that misses the TLB holds up later
+/// instructions, so only adjacent prefetches overlap their page walks.
+pub const PREFETCH_BURST_SIZE: usize = 32;
 
 /// Starts loading the cache line at the start of `value`. Does nothing except on x86-64.
 #[inline]
@@ -22,4 +20,14 @@ pub fn prefetch_line<T>(value: &T) {
     }
     #[cfg(not(target_arch = "x86_64"))]
     let _ = value;
+}
+
+/// Starts loading every cache line of `value`, which starts at a line or lies within one.
+#[inline]
+pub fn prefetch_lines(value: &(impl IntoBytes + Immutable)) {
+    value
+        .as_bytes()
+        .iter()
+        .step_by(LINE_BYTES)
+        .for_each(prefetch_line);
 }

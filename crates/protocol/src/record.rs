@@ -146,7 +146,6 @@ impl WriteEvent<'_> {
 }
 
 impl<'a> Compact<'a> for Record<'a> {
-    #[inline(always)]
     fn encode(&self, output: &mut impl Output) {
         let mut buffer = [0; MAX_RECORD_BYTES];
         let length = self.write_encoding(&mut buffer);
@@ -212,7 +211,7 @@ impl RecordHeader {
 
 impl Record<'_> {
     /// Encodes the record at the start of `buffer` and returns its size. The rest is overwritten.
-    #[inline]
+    #[inline(always)]
     pub fn write_encoding(&self, buffer: &mut [u8; MAX_RECORD_BYTES]) -> usize {
         // Leave room for the one-byte length that most records need.
         let mut body = SliceOutput(&mut buffer[1..]);
@@ -232,7 +231,7 @@ impl Record<'_> {
     }
 
     /// Returns the header of the record.
-    #[inline]
+    #[inline(always)]
     pub fn get_header(&self) -> RecordHeader {
         let write = match &self.event {
             Event::Write(write) => Some((

@@ -106,26 +106,34 @@ fn update_incrementally_like_a_rebuild() {
 
 #[test]
 fn update_in_parts_like_a_rebuild() {
-    let hash_value = |value: usize| merkle::hash_leaf(&value.to_le_bytes());
+    let build_leaf = |value: usize| -> [u8; 64] {
+        std::array::from_fn(|index| value.to_le_bytes()[index % size_of::<usize>()])
+    };
+    let build_tree = |leaves: &[[u8; 64]]| {
+        MerkleTree::new(leaves.iter().map(|leaf| merkle::hash_leaf(leaf)).collect())
+    };
     for leaf_count in [1, 5, 256, 257, 1_000, 4_096, 20_001] {
-        for (stride, part_count) in [(1, 1), (1, 7), (13, 4), (5_000, 4)] {
-            let mut leaves: Vec<_> = (0..leaf_count).map(hash_value).collect();
-            let mut tree = MerkleTree::new(leaves.clone());
+        for (stride, part_count, new_count) in
+            [(1, 1, 0), (1, 7, 0), (13, 4, 0), (5_000, 4, 0), (13, 4, 70)]
+        {
+            let mut leaves: Vec<_> = (0..leaf_count).map(build_leaf).collect();
+            let mut tree = build_tree(&leaves);
+            leaves.resize(leaf_count + new_count, [0; 64]);
             let indexes: Vec<_> = ((leaf_count - 1) % stride..leaf_count)
                 .step_by(stride)
+                .chain(leaf_count..leaves.len())
                 .collect();
             indexes
                 .iter()
-                .for_each(|&index| leaves[index] = hash_value(!index));
-            tree.set_leaves_in_parts(&indexes, part_count, |parts| {
+                .for_each(|&index| leaves[index] = build_leaf(!index));
+            tree.update_leaves(leaves.len(), &indexes, part_count, |parts| {
                 assert!(parts.len() <= part_count);
                 for part in parts.into_iter().rev() {
-                    let digests = part.leaf_indexes.iter().map(|&index| leaves[index]);
-                    part.set_leaves(&Vec::from_iter(digests));
+                    part.hash_leaves(|index| &leaves[index]);
                 }
             });
             assert!(
-                tree == MerkleTree::new(leaves),
+                tree == build_tree(&leaves),
                 "{leaf_count} leaves, stride {stride}"
             );
         }

@@ -186,15 +186,15 @@ pub struct NewImage {
 }
 
 impl NewImage {
-    /// Takes a snapshot of `tables`, which may then change.
-    pub fn take(tables: &mut Tables, geometry: Geometry) -> Self {
-        Self {
-            image: ImageRef {
-                record_count: tables.get_record_count(),
-                tables_root: tables.compute_root(),
-            },
-            snapshot: tables.take_snapshot(get_chunk_height(geometry)),
-        }
+    /// Calls `take_snapshot` with the chunk height of `geometry`. The tables may then change.
+    pub fn take(take_snapshot: impl FnOnce(u8) -> Snapshot, geometry: Geometry) -> Self {
+        let snapshot = take_snapshot(get_chunk_height(geometry));
+        let manifest = snapshot.get_manifest();
+        let image = ImageRef {
+            record_count: manifest.get_record_count(),
+            tables_root: (manifest.compute_root()).expect("a snapshot's manifest is consistent"),
+        };
+        Self { image, snapshot }
     }
 }
 

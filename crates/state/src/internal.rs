@@ -4,7 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use heronfield_ledger::{HistoryIndex, PageJob, Tables};
+use heronfield_ledger::{HistoryIndex, Mirror, PageJob, RowChanges, Tables};
 use heronfield_protocol::{BlockRef, Height, StateSummary, Timestamp};
 
 use crate::certified::CertifiedState;
@@ -60,14 +60,16 @@ pub struct LoadedState {
     pub generation: u64,
     pub certified: Arc<CertifiedState>,
     pub execution: Option<(Tables, HistoryIndex)>,
-    /// With their Merkle tree.
-    pub checkpoint_tables: Option<Tables>,
+    /// The mirror of execution's tables.
+    pub mirror: Option<Mirror>,
     pub writer: HistoryWriter,
 }
 
 /// The records of consecutive blocks.
 pub struct Batch {
     pub records: Vec<Bytes>,
+    /// The rows that the records changed. The checkpoint stage takes them.
+    pub changes: Option<RowChanges>,
     /// Absent in the last batch before a suspension, and once the checkpoint is skipped.
     pub checkpoint: Option<PendingCheckpoint>,
 }
@@ -80,7 +82,7 @@ pub struct PendingCheckpoint {
     pub summary: StateSummary,
     /// The checksum of execution's tables.
     pub tables_checksum: u64,
-    /// Set if the checkpoint stage's tables have another checksum.
+    /// Set if their mirror has another checksum.
     pub is_corrupt: bool,
     /// Present if a base image is cut at this checkpoint.
     pub image: Option<NewImage>,

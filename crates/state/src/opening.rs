@@ -166,7 +166,7 @@ impl OpeningWriter {
         let (mut tables, _) = self.executor.into_parts();
         let mut summary = summarize_tables(&mut tables);
         self.writer.fill_summary(&mut summary);
-        let image = NewImage::take(&mut tables, self.geometry);
+        let image = NewImage::take(|height| tables.take_snapshot(height), self.geometry);
         ImageWriter::start(&self.directory, image)?.finish(&self.directory)?;
         let state = ClaimedState {
             certificate: None,

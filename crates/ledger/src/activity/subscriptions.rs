@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use heronfield_protocol::activity::{HEARTBEAT_INTERVAL_US, MAX_SUBSCRIPTION_US, Page};
 use heronfield_protocol::bank_message::AddressedMessage;
 use heronfield_protocol::{
-    BankId, Detail, Outcome, PublicKey, Record, ResultCode, SessionId, Timestamp,
+    BankId, Compact, Detail, Outcome, PublicKey, Record, ResultCode, SessionId, Timestamp,
 };
 
 use crate::Tables;
@@ -108,18 +108,19 @@ impl Subscriptions {
         subscriptions.push(subscription);
     }
 
-    /// Adds the record that was just applied to the pages of its parties.
     #[inline]
+    pub fn has_any(&self) -> bool {
+        !self.schedule.is_empty()
+    }
+
+    /// Adds the record that was just applied to the pages of its parties.
     pub fn publish_record(
         &mut self,
-        record: &Record<'_>,
         encoded: &[u8],
         tables: &Tables,
         replies: &mut Vec<AddressedMessage>,
     ) {
-        if self.schedule.is_empty() {
-            return;
-        }
+        let record = Record::decode_exact(encoded).expect("execution encoded the record");
         for bank_id in record.list_parties() {
             for subscription in self.banks.get_mut(&bank_id).into_iter().flatten() {
                 let old_key = subscription.get_schedule_key();

@@ -71,20 +71,30 @@ impl<'a> From<Vec<Event<'a>>> for Acceptance<'a> {
 type Verdict<T> = Result<T, ResultCode>;
 
 impl<'a> Decider<'a> {
-    /// Decides a write with an unused id. Fills in a currency that a transfer leaves out.
-    #[inline]
-    pub fn decide_write<'text>(&self, write: &mut Write<'text>) -> Verdict<Acceptance<'text>> {
+    /// Checks the conditions that every command shares.
+    #[inline(always)]
+    pub fn check_write(&self, created_at: Timestamp, is_governance: bool) -> Verdict<()> {
         let header = self.sender.header;
-        require(write.created_at <= header.expires_at, ResultCode::TooNew)?;
+        require(created_at <= header.expires_at, ResultCode::TooNew)?;
         // The operators share one space of ids, so none of them may use an id without a quorum.
-        let is_governance = matches!(write.command, Command::Govern(_));
         require(
             is_governance == (header.bank_id == BankId::OPERATORS),
             ResultCode::Unauthorized,
+        )
+    }
+
+    /// Decides a write with an unused id. Fills in a currency that a transfer leaves out.
+    pub fn decide_write<'text>(&self, write: &mut Write<'text>) -> Verdict<Acceptance<'text>> {
+        self.check_write(
+            write.created_at,
+            matches!(write.command, Command::Govern(_)),
         )?;
         let (id, created_at) = (write.id, write.created_at);
         Ok(match &mut write.command {
-            Command::Transfer(transfer) => self.decide_transfer(transfer)?.into(),
+            Command::Transfer(transfer) => {
+                let parties = self.find_parties(transfer);
+                self.decide_transfer(transfer, parties)?.into()
+            }
             Command::OpenAccount {
                 account_id,
                 currency,
@@ -156,7 +166,11 @@ impl<'a> Decider<'a> {
 
     #[inline(always)]
     pub fn find_own_account(&self, account_id: AccountId) -> Verdict<&'a AccountRow> {
-        let account = self.find_account(account_id)?;
+        self.check_owner(self.find_account(account_id)?)
+    }
+
+    #[inline(always)]
+    fn check_owner(&self, account: &'a AccountRow) -> Verdict<&'a AccountRow> {
         require(
             account.bank_index == self.sender.bank_index,
             ResultCode::Unauthorized,

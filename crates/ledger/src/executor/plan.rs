@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use heronfield_protocol::operation::decode_operations;
-use heronfield_protocol::prefetch::PREFETCH_DISTANCE;
+use heronfield_protocol::prefetch::PREFETCH_BURST_SIZE;
 use heronfield_protocol::record::RecordHeader;
 use heronfield_protocol::{BankId, Operation, OperationId, ResultCode, Timestamp};
 
@@ -105,36 +105,29 @@ impl<'a> BlockPlan<'a> {
     }
 
     /// Fills in `steps`, and returns the candidates of all operations by ascending operation index.
-    ///
-    /// Each probe trails its prefetch, so the cache misses overlap with the hashing of later ids.
     fn probe_index(&mut self, index: &mut HistoryIndex, tables: &Tables) -> Vec<Candidate> {
-        const LAG: usize = 4 * PREFETCH_DISTANCE;
+        for request in &self.requests {
+            let bank_id = request.content.header.bank_id;
+            let operations = self.operations[request.operation_indexes.clone()].iter();
+            self.steps.extend(operations.map(|operation| {
+                get_id(operation).map_or(Step::NoId, |id| Step::Absent(index.hash_id(bank_id, id)))
+            }));
+        }
         let retained_indexes = tables.get_first_retained_index()..tables.get_record_count();
         let mut candidates = Vec::new();
-        let mut probe_step = |index: &mut HistoryIndex, steps: &[Step], operation_index: usize| {
-            if let Step::Absent(hash) = steps[operation_index] {
-                index.find_candidate(hash, retained_indexes.clone(), |record_index| {
-                    candidates.push(Candidate {
-                        operation_index,
-                        record_index,
+        for (burst_index, steps) in self.steps.chunks(PREFETCH_BURST_SIZE).enumerate() {
+            prefetch_ids(index, steps);
+            for (step, operation_index) in steps.iter().zip(burst_index * PREFETCH_BURST_SIZE..) {
+                if let Step::Absent(hash) = *step {
+                    index.find_candidate(hash, retained_indexes.clone(), |record_index| {
+                        candidates.push(Candidate {
+                            operation_index,
+                            record_index,
+                        });
+                        None::<()>
                     });
-                    None::<()>
-                });
-            }
-        };
-        for request in &self.requests {
-            for operation_index in request.operation_indexes.clone() {
-                let id = get_id(&self.operations[operation_index]);
-                let hash = id.map(|id| index.hash_id(request.content.header.bank_id, id));
-                hash.inspect(|&hash| index.prefetch_id(hash));
-                self.steps.push(hash.map_or(Step::NoId, Step::Absent));
-                if let Some(lagging_index) = operation_index.checked_sub(LAG) {
-                    probe_step(index, &self.steps, lagging_index);
                 }
             }
-        }
-        for operation_index in self.steps.len().saturating_sub(LAG)..self.steps.len() {
-            probe_step(index, &self.steps, operation_index);
         }
         candidates
     }
@@ -208,6 +201,16 @@ impl<'a> BlockPlan<'a> {
             }
         }
         Ok(())
+    }
+}
+
+/// Prefetches the index entries of the ids of `steps` that may be new.
+#[inline]
+pub(super) fn prefetch_ids(index: &mut HistoryIndex, steps: &[Step]) {
+    for step in steps {
+        if let Step::Absent(hash) = *step {
+            index.prefetch_id(hash);
+        }
     }
 }
 

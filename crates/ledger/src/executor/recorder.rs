@@ -1,34 +1,34 @@
 //! Collects the output of a block. It is the single path from a decided event to the tables, the
 //! index, the record bytes and the live feeds.
 
+use std::mem::ManuallyDrop;
+
 use heronfield_protocol::bank_message::AddressedMessage;
 use heronfield_protocol::record::MAX_RECORD_BYTES;
 use heronfield_protocol::{
-    AccountId, AccountState, ActivityQuery, Compact, Event, Record, Timestamp,
+    AccountState, ActivityQuery, Command, Compact, Event, Record, Timestamp, WriteEvent,
 };
 
 use super::plan::BlockPlan;
 use super::{BlockOutput, Executor, RequestContent};
 use crate::activity::{PageJob, ReadPosition, Subscriptions};
 use crate::reply_address::ReplyAddress;
+use crate::tables::RowHints;
+use crate::tag_table::KeyHash;
 use crate::{ApplyError, HistoryIndex, Tables};
-
-/// The record size for which the output is allocated.
-const EXPECTED_RECORD_BYTES: usize = 96;
-/// How much of the output is zeroed at a time.
-const GROWTH_BYTES: usize = 2048;
 
 pub(super) struct Recorder<'a> {
     tables: &'a mut Tables,
     pub index: &'a mut HistoryIndex,
     pub timestamp: Timestamp,
-    pub records: BlockRecords,
+    pub records: &'a mut BlockRecords,
     pub replies: Vec<AddressedMessage>,
     page_jobs: Vec<PageJob>,
     subscriptions: &'a mut Subscriptions,
 }
 
-/// The records of the current block.
+/// The records of the current block. The buffers are reused, so they stay in the CPU cache.
+#[derive(Default)]
 pub(super) struct BlockRecords {
     pub first_record_index: u64,
     /// Initialized beyond `byte_count`, so that a record is encoded in place.
@@ -39,12 +39,11 @@ pub(super) struct BlockRecords {
 
 impl BlockRecords {
     /// Appends `record` and returns its encoding.
-    #[inline]
+    #[inline(always)]
     fn push_record(&mut self, record: &Record<'_>) -> &[u8] {
         let offset = self.byte_count;
         if self.bytes.len() < offset + MAX_RECORD_BYTES {
-            self.bytes
-                .resize(offset + MAX_RECORD_BYTES + GROWTH_BYTES, 0);
+            self.bytes.resize(offset + 2 * MAX_RECORD_BYTES, 0);
         }
         let buffer = self.bytes[offset..]
             .first_chunk_mut()
@@ -66,17 +65,11 @@ impl<'a> Recorder<'a> {
             tables,
             index,
             subscriptions,
+            records,
             ..
         } = executor;
-        let operation_count = plan.operations.len();
-        let records = BlockRecords {
-            first_record_index: tables.get_record_count(),
-            bytes: Vec::with_capacity(
-                operation_count * EXPECTED_RECORD_BYTES + MAX_RECORD_BYTES + GROWTH_BYTES,
-            ),
-            byte_count: 0,
-            offsets: Vec::with_capacity(operation_count),
-        };
+        (records.first_record_index, records.byte_count) = (tables.get_record_count(), 0);
+        records.offsets.clear();
         Self {
             tables,
             index,
@@ -93,38 +86,61 @@ impl<'a> Recorder<'a> {
         self.tables
     }
 
-    /// See [`Tables::prefetch_accounts`].
-    #[inline]
-    pub fn prefetch_accounts<T>(
-        &mut self,
-        upcoming: &[T],
-        is_start: bool,
-        get_accounts: impl Fn(&T) -> Option<[AccountId; 2]>,
-    ) {
-        self.tables
-            .prefetch_accounts(upcoming, is_start, get_accounts);
+    /// Returns `false` if no record of this block has an id with `hash`.
+    #[inline(always)]
+    pub fn may_have_recorded(&mut self, hash: KeyHash) -> bool {
+        let record_indexes = self.records.first_record_index..self.tables.get_record_count();
+        self.index
+            .find_candidate(hash, record_indexes, Some)
+            .is_some()
     }
 
     /// Applies and encodes the record of `event`, and returns its index.
-    #[inline(always)]
     pub fn record_event(&mut self, event: Event<'_>) -> Result<u64, ApplyError> {
-        self.append_record(&Record {
+        let record = self.build_record(event);
+        self.tables.apply_record(&record)?;
+        Ok(self.append_record(&record))
+    }
+
+    /// Like [`Self::record_event`] for an accepted transfer that borrows its text, with confirmed `hints`.
+    #[inline(always)]
+    pub fn record_transfer(
+        &mut self,
+        write: WriteEvent<'_>,
+        hints: RowHints,
+    ) -> Result<u64, ApplyError> {
+        let record = ManuallyDrop::new(self.build_record(Event::Write(write)));
+        let Event::Write(WriteEvent {
+            command: Command::Transfer(transfer),
+            ..
+        }) = &record.event
+        else {
+            unreachable!("the command is a transfer")
+        };
+        self.tables
+            .apply_located_transfer(&record, transfer, hints)?;
+        Ok(self.append_record(&record))
+    }
+
+    #[inline(always)]
+    fn build_record<'text>(&self, event: Event<'text>) -> Record<'text> {
+        Record {
             sequence: self.tables.get_sequence() + u64::from(matches!(event, Event::Write(_))),
             timestamp: self.timestamp,
             event,
-        })
+        }
     }
 
-    fn append_record(&mut self, record: &Record<'_>) -> Result<u64, ApplyError> {
-        let record_index = self.tables.get_record_count();
-        self.tables.apply_record(record)?;
+    /// Adds the record that was just applied to the output, and returns its index.
+    #[inline(always)]
+    fn append_record(&mut self, record: &Record<'_>) -> u64 {
+        let record_index = self.tables.get_record_count() - 1;
         let encoded = self.records.push_record(record);
-        self.index
-            .get_summaries()
-            .add_record(record_index, record.get_header(), encoded.len());
-        self.subscriptions
-            .publish_record(record, encoded, self.tables, &mut self.replies);
-        Ok(record_index)
+        (self.index).add_to_summaries(record_index, record.get_header(), encoded.len());
+        if self.subscriptions.has_any() {
+            (self.subscriptions).publish_record(encoded, self.tables, &mut self.replies);
+        }
+        record_index
     }
 
     /// Starts an authorized `query` at the current position. `account` is the one that it names.
@@ -196,11 +212,10 @@ impl<'a> Recorder<'a> {
     pub fn finish_block(mut self) -> BlockOutput {
         self.subscriptions
             .send_due_pages(self.tables, self.timestamp, &mut self.replies);
-        self.records.bytes.truncate(self.records.byte_count);
         BlockOutput {
             first_record_index: self.records.first_record_index,
             record_count: self.records.offsets.len() as u64,
-            records: self.records.bytes,
+            records: self.records.bytes[..self.records.byte_count].to_vec(),
             replies: self.replies,
             page_jobs: self.page_jobs,
         }

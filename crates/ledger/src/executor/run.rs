@@ -1,21 +1,22 @@
 //! The second phase of a block: answer the operations in order, recording each new write.
 
-use std::ops::ControlFlow;
+use std::mem::ManuallyDrop;
+use std::ops::{ControlFlow, Range};
 
 use bytes::Bytes;
 use heronfield_protocol::outcome::OutcomeEncoder;
-use heronfield_protocol::prefetch::{PREFETCH_DISTANCE, select_ahead};
+use heronfield_protocol::prefetch::PREFETCH_BURST_SIZE;
 use heronfield_protocol::{
     ActivityQuery, BankId, ClusterId, Command, Compact, Detail, Event, Operation, OperationId,
     Outcome, Record, ResultCode, StoredWrite, Timestamp, Write, WriteEvent,
 };
 
 use super::decide::{self, Decider, Sender};
-use super::plan::{BlockPlan, RequestPlan, Step};
+use super::plan::{BlockPlan, RequestPlan, Step, prefetch_ids};
 use super::recorder::Recorder;
 use crate::ApplyError;
 use crate::reply_address::ReplyAddress;
-use crate::tables::get_transfer_accounts;
+use crate::tables::{RowHints, get_transfer_accounts};
 use crate::tag_table::KeyHash;
 
 /// Executes the requests of `plan` and adds their replies to `recorder`.
@@ -27,7 +28,9 @@ pub(super) fn run_requests(
     let mut runner = Runner {
         recorder,
         cluster_id,
-        operations: plan.operations.into_iter(),
+        operations: &plan.operations,
+        hints: Default::default(),
+        burst: 0..0,
         steps: &plan.steps,
         found_records: &plan.found_records,
     };
@@ -48,8 +51,10 @@ pub(super) fn run_requests(
 struct Runner<'a, 'state> {
     recorder: &'a mut Recorder<'state>,
     cluster_id: &'a ClusterId,
-    /// The operations that have not run yet.
-    operations: std::vec::IntoIter<Operation<'a>>,
+    operations: &'a [Operation<'a>],
+    /// The indexes of the operations that were prefetched last, and their hints.
+    burst: Range<usize>,
+    hints: [RowHints; PREFETCH_BURST_SIZE],
     steps: &'a [Step],
     found_records: &'a [u8],
 }
@@ -112,32 +117,90 @@ impl Runner<'_, '_> {
         let sender = match admission {
             Ok(bank_index) => Sender { header, bank_index },
             Err(result) => {
-                self.operations
-                    .by_ref()
-                    .take(request.operation_indexes.len())
-                    .for_each(drop);
                 (0..header.operation_count)
                     .for_each(|_| encoder.push_outcome(&Outcome::new(result, 0)));
                 return Ok(());
             }
         };
         for operation_index in request.operation_indexes.clone() {
-            self.prefetch_ahead(operation_index);
-            let operation = self
-                .operations
-                .next()
-                .expect("the ranges partition the operations");
-            let step = self.steps[operation_index];
-            if let Operation::Query(query) = operation {
-                if let Err(result) = self.run_query(request, sender, query, step) {
-                    encoder.push_outcome(&Outcome::new(
-                        result,
-                        self.recorder.get_tables().get_sequence(),
-                    ));
-                }
-            } else {
-                encoder.push_outcome(&self.run_operation(sender, operation, step)?);
+            if operation_index >= self.burst.end {
+                self.prefetch_burst(operation_index);
             }
+            match self.try_new_transfer(sender, operation_index)? {
+                Some(sequence) => {
+                    encoder.push_outcome(&ManuallyDrop::new(Outcome::new(ResultCode::Ok, sequence)))
+                }
+                None => self.run_any_operation(request, sender, operation_index, encoder)?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Records the operation and returns its sequence number, if it is a transfer with an unused id
+    /// that succeeds. Otherwise it changes nothing.
+    ///
+    /// It applies the same rules as [`Self::run_write`], but no value has to leave the registers.
+    #[inline(always)]
+    fn try_new_transfer(
+        &mut self,
+        sender: Sender<'_>,
+        operation_index: usize,
+    ) -> Result<Option<u64>, ApplyError> {
+        let (Operation::Write(write), Step::Absent(hash)) = (
+            &self.operations[operation_index],
+            self.steps[operation_index],
+        ) else {
+            return Ok(None);
+        };
+        let Command::Transfer(transfer) = &write.command else {
+            return Ok(None);
+        };
+        if self.recorder.may_have_recorded(hash) || self.is_too_old(sender, write.created_at) {
+            return Ok(None);
+        }
+        let hints = self.hints[operation_index - self.burst.start];
+        let decider = self.build_decider(sender);
+        let Some([debit, credit]) = decider.tables.find_hinted_accounts(transfer, hints) else {
+            return Ok(None);
+        };
+        // It owns nothing, and a call of the destructor would force it into memory.
+        let mut transfer = ManuallyDrop::new(transfer.to_borrowed());
+        let (Ok(()), Ok(counterparty_id)) = (
+            decider.check_write(write.created_at, false),
+            decider.decide_transfer(&mut transfer, [Ok(debit), Ok(credit)]),
+        ) else {
+            return Ok(None);
+        };
+        let event = WriteEvent {
+            bank_id: sender.header.bank_id,
+            id: write.id,
+            age_us: WriteEvent::compute_age(write.created_at, self.recorder.timestamp),
+            result: ResultCode::Ok,
+            counterparty_id: Some(counterparty_id),
+            command: Command::Transfer(ManuallyDrop::into_inner(transfer)),
+        };
+        let record_index = self.recorder.record_transfer(event, hints)?;
+        self.recorder.index.insert_id(hash, record_index);
+        Ok(Some(self.recorder.get_tables().get_sequence()))
+    }
+
+    #[inline(never)]
+    fn run_any_operation(
+        &mut self,
+        request: &RequestPlan<'_>,
+        sender: Sender<'_>,
+        operation_index: usize,
+        encoder: &mut OutcomeEncoder<'_>,
+    ) -> Result<(), ApplyError> {
+        let step = self.steps[operation_index];
+        match self.operations[operation_index].clone() {
+            Operation::Query(query) => {
+                if let Err(result) = self.run_query(request, sender, query, step) {
+                    let sequence = self.recorder.get_tables().get_sequence();
+                    encoder.push_outcome(&Outcome::new(result, sequence));
+                }
+            }
+            operation => encoder.push_outcome(&self.run_operation(sender, operation, step)?),
         }
         Ok(())
     }
@@ -165,24 +228,25 @@ impl Runner<'_, '_> {
         Ok(())
     }
 
-    #[inline]
-    fn prefetch_ahead(&mut self, operation_index: usize) {
+    #[inline(never)]
+    fn prefetch_burst(&mut self, start_index: usize) {
         let get_accounts = |operation: &Operation<'_>| match operation {
             Operation::Write(write) => get_transfer_accounts(&write.command),
             Operation::GetAccount(account_id) => Some([*account_id; 2]),
             _ => None,
         };
-        let is_start = operation_index == 0;
-        self.recorder
-            .prefetch_accounts(self.operations.as_slice(), is_start, get_accounts);
-        for step in select_ahead(&self.steps[operation_index..], PREFETCH_DISTANCE, is_start) {
-            if let Step::Absent(hash) = step {
-                self.recorder.index.prefetch_id(*hash);
-            }
-        }
+        self.burst = start_index..self.steps.len().min(start_index + PREFETCH_BURST_SIZE);
+        let operations = &self.operations[self.burst.clone()];
+        (self.recorder.get_tables()).prefetch_accounts(operations, get_accounts, &mut self.hints);
+        prefetch_ids(self.recorder.index, &self.steps[self.burst.clone()]);
     }
 
     #[inline(always)]
+    fn is_too_old(&self, sender: Sender<'_>, created_at: Timestamp) -> bool {
+        let bank = self.recorder.get_tables().get_bank(sender.bank_index);
+        bank.is_within_horizon(created_at)
+    }
+
     fn run_operation(
         &mut self,
         sender: Sender<'_>,
@@ -217,7 +281,6 @@ impl Runner<'_, '_> {
         }
     }
 
-    #[inline(always)]
     fn run_write(
         &mut self,
         sender: Sender<'_>,
@@ -283,7 +346,6 @@ impl Runner<'_, '_> {
 
     /// Continues with the hash of `id` if the id is certainly unused. Otherwise breaks with the
     /// outcome: `answer` of the original write, `throttled` or `too_old`.
-    #[inline(always)]
     fn resolve_id(
         &mut self,
         sender: Sender<'_>,
@@ -294,9 +356,7 @@ impl Runner<'_, '_> {
     ) -> ControlFlow<Outcome, KeyHash> {
         let tables = self.recorder.get_tables();
         let (sequence, record_count) = (tables.get_sequence(), tables.get_record_count());
-        let is_too_old = tables
-            .get_bank(sender.bank_index)
-            .is_within_horizon(created_at);
+        let is_too_old = self.is_too_old(sender, created_at);
         let bank_id = sender.header.bank_id;
         let hash = match step {
             Step::Absent(hash) => hash,

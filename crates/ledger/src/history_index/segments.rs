@@ -60,12 +60,25 @@ impl SegmentSummary {
     }
 }
 
+/// Consecutive records of one segment whose writes are of one bank. They are summarized together.
+#[derive(Default)]
+struct Run {
+    record_indexes: Range<u64>,
+    segment_end_index: u64,
+    byte_count: u64,
+    last_timestamp: Timestamp,
+    bank_id: Option<BankId>,
+    max_created_at: Timestamp,
+}
+
 /// The summaries of a set of records, by segment number. They are a function of those records only.
 pub(crate) struct SegmentSummaries {
     seed: HashSeed,
     segment_record_count: u64,
     segments: BTreeMap<u64, SegmentSummary>,
     byte_count: u64,
+    /// Not yet part of the other fields; see [`Self::finish_run`].
+    run: Run,
 }
 
 impl SegmentSummaries {
@@ -74,6 +87,7 @@ impl SegmentSummaries {
             seed,
             segment_record_count: segment_record_count.max(1),
             segments: BTreeMap::new(),
+            run: Run::default(),
             byte_count: 0,
         }
     }
@@ -100,23 +114,54 @@ impl SegmentSummaries {
         self.segments.values().map(measure_segment).sum()
     }
 
-    #[inline]
+    /// The getters include the record only after [`Self::finish_run`].
+    #[inline(always)]
     pub fn add_record(&mut self, record_index: u64, record: RecordHeader, byte_count: usize) {
-        let segment_number = record_index / self.segment_record_count;
+        let bank_id = record.write.map(|(bank_id, ..)| bank_id);
+        if record_index != self.run.record_indexes.end
+            || record_index == self.run.segment_end_index
+            || bank_id != self.run.bank_id
+        {
+            self.start_run(record_index, bank_id);
+        }
+        let run = &mut self.run;
+        run.record_indexes.end += 1;
+        run.byte_count += byte_count as u64;
+        run.last_timestamp = run.last_timestamp.max(record.timestamp);
+        if let Some((_, _, created_at)) = record.write {
+            run.max_created_at = run.max_created_at.max(created_at);
+        }
+    }
+
+    fn start_run(&mut self, record_index: u64, bank_id: Option<BankId>) {
+        self.finish_run();
+        self.run.record_indexes = record_index..record_index;
+        self.run.segment_end_index = (record_index + 1).next_multiple_of(self.segment_record_count);
+        self.run.bank_id = bank_id;
+    }
+
+    pub fn finish_run(&mut self) {
+        let run = std::mem::take(&mut self.run);
+        let Range { start, end } = run.record_indexes;
+        if start == end {
+            return;
+        }
+        let segment_number = start / self.segment_record_count;
         self.update_segment(
             segment_number,
-            1,
-            byte_count as u64,
-            record.timestamp,
+            end - start,
+            run.byte_count,
+            run.last_timestamp,
             |segment| {
-                if let Some((bank_id, _, created_at)) = record.write {
-                    segment.raise_horizon(bank_id, created_at);
+                if let Some(bank_id) = run.bank_id {
+                    segment.raise_horizon(bank_id, run.max_created_at);
                 }
             },
         );
     }
 
-    pub fn merge_summaries(&mut self, other: Self) {
+    pub fn merge_summaries(&mut self, mut other: Self) {
+        other.finish_run();
         for (number, part) in other.segments {
             if part.record_count == self.segment_record_count
                 && !self.segments.contains_key(&number)
@@ -172,6 +217,7 @@ impl SegmentSummaries {
     }
 
     pub fn expire_segments(&mut self, first_retained_index: u64) {
+        self.finish_run();
         let expired_numbers = ..first_retained_index / self.segment_record_count;
         for (_, segment) in self.segments.extract_if(expired_numbers, |_, _| true) {
             self.byte_count -= segment.byte_count;

@@ -5,16 +5,14 @@
 
 mod governance;
 
+use heronfield_protocol::prefetch::PREFETCH_BURST_SIZE;
 use heronfield_protocol::{
     AccountId, BankId, Command, Compact, Currency, Event, FormatError, OperationId, PublicKey,
     Record, ResultCode, Timestamp, Transfer, WriteEvent,
 };
 
-use super::Tables;
 use super::rows::{AccountRow, BankRow, IssuanceRow, KeyRow};
-
-/// How many records are decoded ahead, so that their accounts can be prefetched.
-const DECODE_BATCH_SIZE: usize = 128;
+use super::{RowHints, Tables};
 
 /// Why a record does not fit the tables. A record from the executor or a certified history always does.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -68,15 +66,16 @@ impl Tables {
             Event::Write(write) => get_transfer_accounts(&write.command),
             _ => None,
         };
-        let mut batch = Vec::with_capacity(DECODE_BATCH_SIZE);
+        let mut batch = Vec::with_capacity(PREFETCH_BURST_SIZE);
+        let mut hints = [RowHints::default(); PREFETCH_BURST_SIZE];
         while !bytes.is_empty() {
             batch.clear();
-            while !bytes.is_empty() && batch.len() < DECODE_BATCH_SIZE {
+            while !bytes.is_empty() && batch.len() < PREFETCH_BURST_SIZE {
                 batch.push(Record::decode(&mut bytes)?);
             }
-            for (index, record) in batch.iter().enumerate() {
-                self.prefetch_accounts(&batch[index..], index == 0, get_accounts);
-                self.apply_record(record)?;
+            self.prefetch_accounts(&batch, get_accounts, &mut hints);
+            for (record, &hints) in batch.iter().zip(&hints) {
+                self.apply_hinted_record(record, hints)?;
             }
         }
         Ok(())
@@ -84,6 +83,40 @@ impl Tables {
 
     /// Applies the next record. After an error the tables must be discarded.
     pub fn apply_record(&mut self, record: &Record<'_>) -> Result<(), ApplyError> {
+        self.apply_hinted_record(record, RowHints::default())
+    }
+
+    /// Like [`Self::apply_record`]. An accepted transfer with correct `hints` needs no look-up.
+    #[inline(always)]
+    pub(crate) fn apply_hinted_record(
+        &mut self,
+        record: &Record<'_>,
+        hints: RowHints,
+    ) -> Result<(), ApplyError> {
+        if let Event::Write(write) = &record.event
+            && let (ResultCode::Ok, Command::Transfer(transfer)) = (write.result, &write.command)
+            && self.find_hinted_accounts(transfer, hints).is_some()
+        {
+            return self.apply_located_transfer(record, transfer, hints);
+        }
+        self.advance_counters(record)?;
+        self.apply_event(&record.event)
+    }
+
+    /// Applies `record`, which accepts `transfer`, with `hints` that have been confirmed.
+    #[inline(always)]
+    pub(crate) fn apply_located_transfer(
+        &mut self,
+        record: &Record<'_>,
+        transfer: &Transfer<'_>,
+        hints: RowHints,
+    ) -> Result<(), ApplyError> {
+        self.advance_counters(record)?;
+        self.move_amount(transfer, hints.0)
+    }
+
+    #[inline(always)]
+    fn advance_counters(&mut self, record: &Record<'_>) -> Result<(), ApplyError> {
         let counters = &mut self.counters;
         let expected_sequence =
             counters.sequence + u64::from(matches!(record.event, Event::Write(_)));
@@ -102,7 +135,12 @@ impl Tables {
         counters.sequence = record.sequence;
         counters.timestamp = record.timestamp;
         counters.record_count += 1;
-        match record.event {
+        Ok(())
+    }
+
+    fn apply_event(&mut self, event: &Event<'_>) -> Result<(), ApplyError> {
+        let counters = &mut self.counters;
+        match *event {
             Event::Write(ref write) if write.result == ResultCode::Ok => self.apply_write(write),
             Event::Write(_) => Ok(()),
             Event::Posting(ref posting) => self.apply_transfer(&posting.transfer),
@@ -175,30 +213,45 @@ impl Tables {
         }
     }
 
-    #[inline(always)]
     fn apply_transfer(&mut self, transfer: &Transfer<'_>) -> Result<(), ApplyError> {
+        let debit_index = self.locate_account(transfer.debit_account)?;
+        self.move_amount(
+            transfer,
+            [debit_index, self.locate_account(transfer.credit_account)?],
+        )
+    }
+
+    #[inline(always)]
+    fn move_amount(
+        &mut self,
+        transfer: &Transfer<'_>,
+        [debit_index, credit_index]: [u32; 2],
+    ) -> Result<(), ApplyError> {
         let (account_id, amount) = (transfer.debit_account, transfer.amount.0);
         let currency = transfer.currency.ok_or(ApplyError::Currency(account_id))?;
         if amount <= 0 {
             return Err(ApplyError::Amount(account_id, amount));
         }
-        self.add_to_balance(account_id, currency, -amount)?;
-        self.add_to_balance(transfer.credit_account, currency, amount)
+        self.add_to_balance(debit_index, currency, -amount)?;
+        self.add_to_balance(credit_index, currency, amount)
     }
 
     #[inline(always)]
     fn add_to_balance(
         &mut self,
-        account_id: AccountId,
+        row_index: u32,
         currency: Currency,
         amount: i64,
     ) -> Result<(), ApplyError> {
-        let account = self.get_account_mut(account_id)?;
+        let account = self.accounts.get_row_mut(row_index);
+        let account_id = AccountId(account.account_id);
         if account.currency != currency.to_bytes() {
             return Err(ApplyError::Currency(account_id));
         }
-        account.balance =
-            (account.balance.checked_add(amount)).ok_or(ApplyError::Amount(account_id, amount))?;
+        let Some(balance) = account.balance.checked_add(amount) else {
+            return Err(ApplyError::Amount(account_id, amount));
+        };
+        account.balance = balance;
         let position_index = account.position_index as usize;
         self.lookups.positions[position_index] += i128::from(amount);
         Ok(())

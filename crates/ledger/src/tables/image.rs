@@ -149,6 +149,27 @@ pub struct Snapshot {
 }
 
 impl Snapshot {
+    pub(super) fn new(
+        counters: Counters,
+        tables: [&mut RawTable; TABLE_COUNT],
+        chunk_height: u8,
+    ) -> Self {
+        let chunk_height = chunk_height.min(MAX_CHUNK_HEIGHT);
+        let mut chunk_digests = Vec::new();
+        let tables = tables.map(|table| {
+            let tree = table.update_tree(1);
+            chunk_digests.extend(tree.get_level(tree.get_height().min(chunk_height.into())));
+            table.fork_table()
+        });
+        let manifest = ImageManifest {
+            counters,
+            chunk_height,
+            table_byte_counts: tables.each_ref().map(|table| table.byte_count as u64),
+            chunk_digests,
+        };
+        Self { manifest, tables }
+    }
+
     /// Returns the manifest of the image.
     pub fn get_manifest(&self) -> &ImageManifest {
         &self.manifest
@@ -168,20 +189,7 @@ impl Snapshot {
 impl Tables {
     /// Takes a snapshot without copying any row. `chunk_height` is capped at [`MAX_CHUNK_HEIGHT`].
     pub fn take_snapshot(&mut self, chunk_height: u8) -> Snapshot {
-        let chunk_height = chunk_height.min(MAX_CHUNK_HEIGHT);
-        let mut chunk_digests = Vec::new();
-        let tables = self.get_raw_tables().map(|table| {
-            let tree = table.update_tree();
-            chunk_digests.extend(tree.get_level(tree.get_height().min(chunk_height.into())));
-            table.fork_table()
-        });
-        let manifest = ImageManifest {
-            counters: self.counters,
-            chunk_height,
-            table_byte_counts: tables.each_ref().map(|table| table.byte_count as u64),
-            chunk_digests,
-        };
-        Snapshot { manifest, tables }
+        Snapshot::new(self.counters, self.get_raw_tables(), chunk_height)
     }
 
     /// Fills the empty look-ups from imported rows, checking what other code relies on.

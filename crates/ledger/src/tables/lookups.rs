@@ -10,13 +10,8 @@ use super::rows::{AccountRow, BankRow, HoldRow, KeyRow};
 use crate::hash_seed::{HashSeed, SeededMap};
 use crate::tag_table::{KeyHash, SparseTable};
 
-const HINT_BITS: u32 = 10;
-
 #[derive(Clone)]
 pub(crate) struct Lookups {
-    /// A direct-mapped cache of unconfirmed row indexes, which prefetching fills. Deciding and
-    /// applying a transfer then skip the hash table.
-    account_hints: Box<[u32; 1 << HINT_BITS]>,
     account_hasher: FixedState,
     account_shards: Box<[SparseTable]>,
     pub bank_indexes: SeededMap<BankId, u32>,
@@ -40,7 +35,6 @@ impl Lookups {
     /// Creates empty look-ups for `account_count` accounts, which may grow to `max_account_count`.
     pub fn new(seed: HashSeed, account_count: u64, max_account_count: u64) -> Self {
         Self {
-            account_hints: Box::new([u32::MAX; 1 << HINT_BITS]),
             account_hasher: seed.build_fast_hasher(),
             account_shards: SparseTable::build_shards(account_count, max_account_count).collect(),
             bank_indexes: seed.build_map(),
@@ -64,20 +58,6 @@ impl Lookups {
             hash,
             &self.account_shards[hash.get_shard_index(self.account_shards.len())],
         )
-    }
-
-    #[inline(always)]
-    pub fn get_account_hint(&self, account_id: AccountId) -> u32 {
-        self.account_hints[compute_hint_index(account_id)]
-    }
-
-    /// Returns the likely row index of `account_id`, and keeps it as the hint.
-    #[inline(always)]
-    pub fn update_account_hint(&mut self, account_id: AccountId) -> Option<u32> {
-        let (hash, shard) = self.locate_account(account_id);
-        let row_index = shard.find_value(hash, Some)?;
-        self.account_hints[compute_hint_index(account_id)] = row_index;
-        Some(row_index)
     }
 
     pub fn get_position(&self, bank_index: u32, currency: Currency) -> i128 {
@@ -129,10 +109,4 @@ impl Lookups {
                 .insert((Timestamp(row.expires_at), row_index));
         }
     }
-}
-
-/// Fibonacci hashing. It needs no key: a collision only costs the ordinary look-up.
-#[inline(always)]
-fn compute_hint_index(account_id: AccountId) -> usize {
-    (account_id.0.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> (u64::BITS - HINT_BITS)) as usize
 }

@@ -2,11 +2,17 @@
 
 use std::sync::Arc;
 
+use heronfield_protocol::prefetch::LINE_BYTES;
+
 /// The size of a Merkle leaf. Four accounts per leaf keep the tree at 11 bytes per account.
 pub(crate) const LEAF_BYTES: usize = 256;
-const PAGE_LEAF_COUNT: usize = 64;
+/// 64 kB, so that the page table of 2 million accounts stays in the CPU cache.
+const PAGE_LEAF_COUNT: usize = 256;
+
+pub(crate) const LEAF_LINE_COUNT: usize = LEAF_BYTES / LINE_BYTES;
 
 pub(crate) type Leaf = [u8; LEAF_BYTES];
+pub(crate) type Line = [u8; LINE_BYTES];
 
 #[derive(Clone)]
 #[repr(C, align(64))]
@@ -69,6 +75,17 @@ impl Pages {
             PageSlot::Vacant => unreachable!("a slot is refilled before it is used"),
         };
         &page.0[leaf_index % PAGE_LEAF_COUNT]
+    }
+
+    #[inline(always)]
+    pub fn get_line(&self, line_index: usize) -> &Line {
+        &self.get_leaf(line_index / LEAF_LINE_COUNT).as_chunks().0[line_index % LEAF_LINE_COUNT]
+    }
+
+    #[inline(always)]
+    pub fn get_line_mut(&mut self, line_index: usize) -> &mut Line {
+        let leaf = self.get_leaf_mut(line_index / LEAF_LINE_COUNT);
+        &mut leaf.as_chunks_mut().0[line_index % LEAF_LINE_COUNT]
     }
 
     #[inline(always)]

@@ -127,6 +127,8 @@ pub struct TestLedger {
     pub parameters: Parameters,
     pub executor: Executor,
     pub follower: Tables,
+    /// Follows the executor by its changed rows.
+    mirror: heronfield_ledger::Mirror,
     pub history: MemoryHistory,
     /// The timestamp of the next block.
     pub now: Timestamp,
@@ -153,9 +155,11 @@ impl TestLedger {
     ) -> Self {
         let mut follower = build_tables(&parameters, accounts).unwrap();
         let index = HistoryIndex::new(&parameters, HashSeed([0; 16]), 0..0);
+        let mut tables = follower.fork();
         Self {
             parameters,
-            executor: Executor::new(follower.fork(), index, parameters, CLUSTER_ID).unwrap(),
+            mirror: tables.split_mirror(),
+            executor: Executor::new(tables, index, parameters, CLUSTER_ID).unwrap(),
             follower,
             history: MemoryHistory::default(),
             now: START_TIME,
@@ -177,8 +181,9 @@ impl TestLedger {
                 .add_records(start + (piece_index * piece_size) as u64, &piece.concat())
                 .unwrap();
         }
-        self.executor =
-            Executor::new(self.follower.fork(), index, self.parameters, CLUSTER_ID).unwrap();
+        let mut tables = self.follower.fork();
+        self.mirror = tables.split_mirror();
+        self.executor = Executor::new(tables, index, self.parameters, CLUSTER_ID).unwrap();
     }
 
     pub fn build_request(&self, bank_id: u32, operations: &[Operation<'_>]) -> TestRequest {
@@ -234,8 +239,10 @@ impl TestLedger {
             self.history.records.push(record.to_vec());
         }
         self.follower.apply_records(&output.records).unwrap();
+        self.mirror.apply_changes(&self.executor.take_changes());
+        assert_eq!(self.mirror.compute_root(2), self.follower.compute_root());
         assert_eq!(
-            self.follower.compute_checksum(0),
+            self.mirror.compute_checksum(0),
             self.executor.get_tables().compute_checksum(0)
         );
         assert_eq!(

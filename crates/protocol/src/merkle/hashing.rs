@@ -6,17 +6,20 @@
 
 use blake3::platform::{Platform, words_from_le_bytes_32};
 use blake3::{BLOCK_LEN, CHUNK_LEN, IncrementCounter};
+use zerocopy::IntoBytes as _;
 
 use super::FAN_OUT;
 use crate::Digest;
 use crate::compact::FormatError;
-use crate::prefetch::prefetch_line;
+use crate::prefetch::prefetch_lines;
 use crate::record::split_records;
 
 const LEAF_KEY: &[u8; 32] = b"heronfield/merkle/leaf\0\0\0\0\0\0\0\0\0\0";
 const NODE_KEY: &[u8; 32] = b"heronfield/merkle/node\0\0\0\0\0\0\0\0\0\0";
 const NODE_BYTES: usize = FAN_OUT * size_of::<Digest>();
 const LANE_COUNT: usize = 16;
+/// Scattered inputs are prefetched and hashed in groups of this size.
+const GROUP_SIZE: usize = 2 * LANE_COUNT;
 
 // Domain flags, from section 2.2 of the BLAKE3 specification.
 const CHUNK_START: u8 = 1 << 0;
@@ -41,37 +44,87 @@ pub fn hash_node(children: &[Digest]) -> Digest {
 /// Returns the level above `children`.
 pub fn hash_level(children: &[Digest]) -> Vec<Digest> {
     let mut parents = vec![Digest::default(); children.len().div_ceil(FAN_OUT)];
-    hash_parents(children, 0..parents.len(), &mut parents);
+    let (batches, rest) = children.as_chunks::<{ LANE_COUNT * FAN_OUT }>();
+    for (batch, outputs) in batches.iter().zip(parents.chunks_mut(LANE_COUNT)) {
+        let inputs = batch.as_bytes().as_chunks::<NODE_BYTES>().0;
+        let inputs: [_; LANE_COUNT] = std::array::from_fn(|index| &inputs[index]);
+        hash_inputs(NODE_KEY, &inputs, outputs);
+    }
+    let rest_parents = &mut parents[batches.len() * LANE_COUNT..];
+    let indexes: [_; LANE_COUNT] = std::array::from_fn(|index| index);
+    hash_parents(rest, &indexes[..rest_parents.len()], rest_parents);
     parents
 }
 
 /// Recomputes `parents[index]` for each of `parent_indexes`.
-pub(super) fn hash_parents(
-    children: &[Digest],
-    parent_indexes: impl Iterator<Item = usize> + Clone,
-    parents: &mut [Digest],
-) {
-    let mut batch = Batch::<NODE_BYTES>::new(NODE_KEY);
-    let mut upcoming_indexes = parent_indexes.clone().skip(LANE_COUNT);
-    for index in parent_indexes {
-        if let Some(upcoming_index) = upcoming_indexes.next() {
-            let siblings = children[upcoming_index * FAN_OUT..].iter().take(FAN_OUT);
-            siblings.step_by(2).for_each(prefetch_line);
-        }
-        let input = concatenate_children(&children[index * FAN_OUT..]);
-        batch.push_input(&input, index, parents);
-    }
-    batch.flush_inputs(parents);
+pub(super) fn hash_parents(children: &[Digest], parent_indexes: &[usize], parents: &mut [Digest]) {
+    let inputs = children.as_bytes().as_chunks::<NODE_BYTES>().0;
+    let partial_input = concatenate_children(&children[inputs.len() * FAN_OUT..]);
+    let get_input = |index| inputs.get(index).unwrap_or(&partial_input);
+    hash_selected(NODE_KEY, parent_indexes, get_input, parents);
 }
 
+/// Sets `digests[index]` to the digest of `get_leaf(index)` for each of `indexes`.
+pub(super) fn hash_selected_leaves<'a, const LENGTH: usize>(
+    indexes: &[usize],
+    get_leaf: impl Fn(usize) -> &'a [u8; LENGTH],
+    digests: &mut [Digest],
+) {
+    hash_selected(LEAF_KEY, indexes, get_leaf, digests);
+}
+
+/// Hashes `get_input(index)` into `outputs[index]` for each of `indexes`, without copying the inputs.
+fn hash_selected<'a, const LENGTH: usize>(
+    key: &[u8; 32],
+    indexes: &[usize],
+    get_input: impl Fn(usize) -> &'a [u8; LENGTH],
+    outputs: &mut [Digest],
+) {
+    let prefetch_group = |group: &[usize], outputs: &[Digest]| {
+        let mut inputs = [const { &[0; LENGTH] }; GROUP_SIZE];
+        for (input, &index) in inputs.iter_mut().zip(group) {
+            *input = get_input(index);
+            prefetch_lines(*input);
+            prefetch_lines(&outputs[index]);
+        }
+        inputs
+    };
+    let mut groups = indexes.chunks(GROUP_SIZE);
+    let mut next_inputs = prefetch_group(groups.next().unwrap_or_default(), outputs);
+    let mut digests = [Digest::default(); GROUP_SIZE];
+    for group in indexes.chunks(GROUP_SIZE) {
+        let inputs = next_inputs;
+        next_inputs = prefetch_group(groups.next().unwrap_or_default(), outputs);
+        hash_inputs(key, &inputs[..group.len()], &mut digests);
+        for (&index, digest) in group.iter().zip(&digests) {
+            outputs[index] = *digest;
+        }
+    }
+}
+
+/// Writes the keyed hashes of `inputs` to the start of `outputs`.
 #[inline]
+fn hash_inputs<const LENGTH: usize>(
+    key: &[u8; 32],
+    inputs: &[&[u8; LENGTH]],
+    outputs: &mut [Digest],
+) {
+    const { assert!(LENGTH.is_multiple_of(BLOCK_LEN) && LENGTH <= CHUNK_LEN) };
+    Platform::detect().hash_many(
+        inputs,
+        &words_from_le_bytes_32(key),
+        0,
+        IncrementCounter::No,
+        KEYED_HASH,
+        CHUNK_START,
+        CHUNK_END | ROOT,
+        outputs[..inputs.len()].as_mut_bytes(),
+    );
+}
+
+/// Returns the first [`FAN_OUT`] of `children`, padded with zeros.
 fn concatenate_children(children: &[Digest]) -> [u8; NODE_BYTES] {
     let mut bytes = [0; NODE_BYTES];
-    // The usual case has a constant length, so it needs no call of `memcpy`.
-    if let Some(children) = children.first_chunk::<FAN_OUT>() {
-        bytes.copy_from_slice(children.map(|child| child.0).as_flattened());
-        return bytes;
-    }
     for (output, child) in bytes.as_chunks_mut().0.iter_mut().zip(children) {
         *output = child.0;
     }
@@ -80,10 +133,10 @@ fn concatenate_children(children: &[Digest]) -> [u8; NODE_BYTES] {
 
 /// Appends the digest of each of `leaves` to `digests`.
 pub fn hash_leaves<'a>(leaves: impl IntoIterator<Item = &'a [u8]>, digests: &mut Vec<Digest>) {
-    let mut one_block = Batch::<64>::new(LEAF_KEY);
-    let mut two_blocks = Batch::<128>::new(LEAF_KEY);
-    let mut three_blocks = Batch::<192>::new(LEAF_KEY);
-    let mut four_blocks = Batch::<256>::new(LEAF_KEY);
+    let mut one_block = Batch::<64>::new();
+    let mut two_blocks = Batch::<128>::new();
+    let mut three_blocks = Batch::<192>::new();
+    let mut four_blocks = Batch::<256>::new();
     for leaf in leaves {
         let index = digests.len();
         digests.push(Digest::default());
@@ -112,19 +165,16 @@ pub fn hash_records(bytes: &[u8], digests: &mut Vec<Digest>) -> Result<(), Forma
     result
 }
 
-/// Inputs of one padded length that wait for a full set of SIMD lanes.
+/// Leaves of one padded length that wait for a full set of SIMD lanes.
 struct Batch<const LENGTH: usize> {
-    key: &'static [u8; 32],
     inputs: [[u8; LENGTH]; LANE_COUNT],
     output_indexes: [usize; LANE_COUNT],
     input_count: usize,
 }
 
 impl<const LENGTH: usize> Batch<LENGTH> {
-    fn new(key: &'static [u8; 32]) -> Self {
-        const { assert!(LENGTH.is_multiple_of(BLOCK_LEN) && LENGTH <= CHUNK_LEN) };
+    fn new() -> Self {
         Self {
-            key,
             inputs: [[0; LENGTH]; LANE_COUNT],
             output_indexes: [0; LANE_COUNT],
             input_count: 0,
@@ -146,19 +196,14 @@ impl<const LENGTH: usize> Batch<LENGTH> {
 
     fn flush_inputs(&mut self, outputs: &mut [Digest]) {
         let input_count = std::mem::take(&mut self.input_count);
-        let mut digests = [[0; 32]; LANE_COUNT];
-        Platform::detect().hash_many(
+        let mut digests = [Digest::default(); LANE_COUNT];
+        hash_inputs(
+            LEAF_KEY,
             &self.inputs.each_ref()[..input_count],
-            &words_from_le_bytes_32(self.key),
-            0,
-            IncrementCounter::No,
-            KEYED_HASH,
-            CHUNK_START,
-            CHUNK_END | ROOT,
-            digests.as_flattened_mut(),
+            &mut digests,
         );
         for (&index, digest) in self.output_indexes[..input_count].iter().zip(digests) {
-            outputs[index] = Digest(digest);
+            outputs[index] = digest;
         }
     }
 }

@@ -1,6 +1,6 @@
 //! A Merkle tree with every level in memory.
 
-use super::hashing::hash_parents;
+use super::hashing::{hash_parents, hash_selected_leaves};
 use super::{FAN_OUT, MerklePath, hash_level};
 use crate::Digest;
 
@@ -77,16 +77,23 @@ impl MerkleTree {
         self.rehash_ancestors(0, changed_indexes);
     }
 
-    /// Like [`Self::set_leaves`] for existing leaves, in at most `part_count` independent parts.
+    /// Grows the tree to `leaf_count` leaves and rehashes those at the ascending `leaf_indexes`,
+    /// which must include the new ones. The work is split into at most `part_count` independent parts.
     ///
-    /// `update_parts` must call [`TreePart::set_leaves`] on every part, on any threads.
-    pub fn set_leaves_in_parts(
+    /// `update_parts` must call [`TreePart::hash_leaves`] on every part, on any threads.
+    pub fn update_leaves(
         &mut self,
+        leaf_count: usize,
         leaf_indexes: &[usize],
         part_count: usize,
         update_parts: impl FnOnce(Vec<TreePart<'_>>),
     ) {
-        let part_height = self.get_height().saturating_sub(SHARED_LEVEL_COUNT);
+        // The levels above the leaves grow in `rehash_ancestors`, after the parts.
+        let part_height = match leaf_count > self.levels[0].len() {
+            true => 0,
+            false => self.get_height().saturating_sub(SHARED_LEVEL_COUNT),
+        };
+        self.levels[0].resize(leaf_count, Digest::default());
         let subtree_size = FAN_OUT.pow(part_height as u32);
         let part_length = leaf_indexes.len().div_ceil(part_count);
         let mut levels: Vec<_> = (self.levels[..=part_height].iter_mut())
@@ -113,11 +120,8 @@ impl MerkleTree {
             first_index = end_index;
         }
         update_parts(parts);
-        let mut changed_indexes: Vec<_> = leaf_indexes
-            .iter()
-            .map(|index| index / subtree_size)
-            .collect();
-        changed_indexes.dedup();
+        let mut changed_indexes = leaf_indexes.to_vec();
+        replace_by_ancestors(&mut changed_indexes, part_height);
         self.rehash_ancestors(part_height, changed_indexes);
     }
 
@@ -139,19 +143,21 @@ impl MerkleTree {
 /// Adjacent subtrees of a [`MerkleTree`], with their share of the changed leaves.
 pub struct TreePart<'a> {
     /// The indexes of the changed leaves in the whole tree, ascending.
-    pub leaf_indexes: &'a [usize],
+    leaf_indexes: &'a [usize],
     first_index: usize,
     levels: Vec<&'a mut [Digest]>,
 }
 
 impl TreePart<'_> {
-    /// Sets the leaves at [`Self::leaf_indexes`] to `digests`.
-    pub fn set_leaves(mut self, digests: &[Digest]) {
+    /// Rehashes the changed leaves and their ancestors. `get_leaf` takes an index in the whole tree.
+    pub fn hash_leaves<'a, const LENGTH: usize>(
+        mut self,
+        get_leaf: impl Fn(usize) -> &'a [u8; LENGTH],
+    ) {
         let indexes = self.leaf_indexes.iter();
         let mut changed_indexes: Vec<_> = indexes.map(|index| index - self.first_index).collect();
-        for (&index, &digest) in changed_indexes.iter().zip(digests) {
-            self.levels[0][index] = digest;
-        }
+        let get_own_leaf = |index| get_leaf(self.first_index + index);
+        hash_selected_leaves(&changed_indexes, get_own_leaf, self.levels[0]);
         for height in 1..self.levels.len() {
             let (lower_levels, upper_levels) = self.levels.split_at_mut(height);
             rehash_parents(
@@ -165,9 +171,19 @@ impl TreePart<'_> {
 
 /// Recomputes the parents of the children at `changed_indexes`, which become those parents' indexes.
 fn rehash_parents(children: &[Digest], changed_indexes: &mut Vec<usize>, parents: &mut [Digest]) {
-    changed_indexes
-        .iter_mut()
-        .for_each(|index| *index /= FAN_OUT);
-    changed_indexes.dedup();
-    hash_parents(children, changed_indexes.iter().copied(), parents);
+    replace_by_ancestors(changed_indexes, 1);
+    hash_parents(children, changed_indexes, parents);
+}
+
+/// Replaces ascending `indexes` by those of their distinct ancestors `height` levels above.
+fn replace_by_ancestors(indexes: &mut Vec<usize>, height: usize) {
+    // `Vec::dedup` would branch on each comparison, and mispredict often.
+    let (mut count, mut previous) = (0, usize::MAX);
+    for position in 0..indexes.len() {
+        let ancestor = indexes[position] >> (FAN_OUT.ilog2() as usize * height);
+        indexes[count] = ancestor;
+        count += usize::from(ancestor != previous);
+        previous = ancestor;
+    }
+    indexes.truncate(count);
 }

@@ -97,6 +97,15 @@ implement_compact_struct!(<'a> Transfer<'a> {
 });
 
 impl Transfer<'_> {
+    /// Returns a copy that borrows the text.
+    #[inline(always)]
+    pub fn to_borrowed(&self) -> Transfer<'_> {
+        Transfer {
+            reference: self.reference.to_borrowed(),
+            ..*self
+        }
+    }
+
     /// Copies the borrowed text.
     pub fn into_owned(self) -> Transfer<'static> {
         Transfer {

@@ -125,6 +125,12 @@ impl<'a> Reference<'a> {
         &self.0
     }
 
+    /// Returns a copy that borrows the text.
+    #[inline(always)]
+    pub fn to_borrowed(&self) -> Reference<'_> {
+        Reference(Cow::Borrowed(&self.0))
+    }
+
     /// Copies borrowed text.
     pub fn into_owned(self) -> Reference<'static> {
         Reference(Cow::Owned(self.0.into_owned()))

@@ -233,8 +233,8 @@ impl Loader {
         let state = LoadedState {
             generation,
             certified: builder.target,
-            execution: Some((replay.tables.fork(), replay.index)),
-            checkpoint_tables: Some(replay.tables),
+            mirror: Some(replay.tables.split_mirror()),
+            execution: Some((replay.tables, replay.index)),
             writer,
         };
         (state, replay.new_image)

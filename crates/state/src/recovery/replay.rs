@@ -185,7 +185,11 @@ fn cut_image(context: &Context, tables: &mut Tables, image: ImageRef, slot: &mut
         && context.get_image(image).is_none()
         && slot.as_ref().is_none_or(|taken| taken.image != image)
     {
-        *slot = Some(NewImage::take(tables, context.geometry)).filter(|taken| taken.image == image);
+        *slot = Some(NewImage::take(
+            |height| tables.take_snapshot(height),
+            context.geometry,
+        ))
+        .filter(|taken| taken.image == image);
     }
 }
 

@@ -1,7 +1,7 @@
 //! Computes the root of the tables at each checkpoint, and cuts base images.
 //!
-//! The stage has its own tables and applies exactly the records up to a checkpoint, so the root
-//! always describes one consistent state while execution runs ahead.
+//! The stage has a mirror of the tables and applies exactly the changes up to a checkpoint, so the
+//! root always describes one consistent state while execution runs ahead.
 //!
 //! With a backlog, after a restart or in overload, it skips the roots of some checkpoints. Every
 //! replica still computes each [`MANDATORY_STRIDE`]th one and the last ones before ordering stalls,
@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use heronfield_ledger::Tables;
+use heronfield_ledger::Mirror;
 use heronfield_protocol::{ImageRef, Now, Parameters};
 
 use crate::context::Context;
@@ -26,6 +26,8 @@ const ASSUMED_RECORD_BYTES: u64 = 128;
 /// At least this many records per account separate two images, which bounds their share of writes.
 const MIN_RECORDS_PER_ACCOUNT: u64 = 4;
 
+/// With this many checkpoints queued, a root takes several threads, which costs more CPU time in all.
+const MIN_PARALLEL_BACKLOG_COUNT: usize = 2;
 /// With this many checkpoints queued, roots may be skipped.
 const MAX_BACKLOG_COUNT: usize = 8;
 /// A checkpoint whose number is a multiple of this is never skipped.
@@ -35,7 +37,7 @@ const MANDATORY_STRIDE: u64 = 8;
 pub struct CheckpointStage {
     context: Arc<Context>,
     /// `None` while recovery owns the state.
-    tables: Option<Tables>,
+    mirror: Option<Mirror>,
     images: [ImageRef; 2],
     queue: VecDeque<Message>,
 }
@@ -44,65 +46,63 @@ impl CheckpointStage {
     pub fn new(context: Arc<Context>) -> Self {
         Self {
             context,
-            tables: None,
+            mirror: None,
             images: Default::default(),
             queue: VecDeque::new(),
         }
     }
 
-    fn process_next_message(&mut self, actions: &mut Vec<StateAction>) -> Result<(), StateError> {
+    fn process_next_message(&mut self, actions: &mut Vec<StateAction>) {
         let Some(mut message) = self.queue.pop_front() else {
-            return Ok(());
+            return;
         };
         match &mut message {
             Message::Resume(state) => {
-                self.tables = state.checkpoint_tables.take();
+                self.mirror = state.mirror.take();
                 self.images = state.certified.summary.images;
             }
-            Message::Batch(batch) => self.apply_batch(batch, actions)?,
-            Message::Suspend(suspension) => suspension.tables = self.tables.take(),
+            Message::Batch(batch) => self.apply_batch(batch, actions),
+            Message::Suspend(suspension) => {
+                let parts = suspension.tables.take().zip(self.mirror.take());
+                suspension.tables = parts.map(|(tables, mirror)| tables.join_mirror(mirror));
+            }
             _ => unreachable!("the message is not for the checkpoint stage"),
         }
         actions.push(message.address_to(StageId::History));
-        Ok(())
     }
 
-    fn apply_batch(
-        &mut self,
-        batch: &mut Batch,
-        actions: &mut Vec<StateAction>,
-    ) -> Result<(), StateError> {
-        let tables = self.tables.as_mut().expect("batches follow a resume");
-        for records in &batch.records {
-            tables.apply_records(records)?;
-        }
+    fn apply_batch(&mut self, batch: &mut Batch, actions: &mut Vec<StateAction>) {
+        let mirror = self.mirror.as_mut().expect("batches follow a resume");
+        mirror.apply_changes(&batch.changes.take().expect("execution sends the changes"));
         let Some(checkpoint) = &mut batch.checkpoint else {
-            return Ok(());
+            return;
         };
-        // The root says nothing about execution's tables, which answer reads.
+        // The root says nothing about execution's unchanged rows, which answer reads.
         checkpoint.is_corrupt =
-            tables.compute_checksum(checkpoint.number) != checkpoint.tables_checksum;
+            mirror.compute_checksum(checkpoint.number) != checkpoint.tables_checksum;
         if checkpoint.is_corrupt {
-            return Ok(());
+            return;
         }
-        let interval = compute_image_interval(&self.context.parameters, tables.get_account_count());
-        let is_image_due = tables.get_record_count() - self.images[0].record_count >= interval;
+        let interval = compute_image_interval(&self.context.parameters, mirror.get_account_count());
+        let is_image_due = mirror.get_record_count() - self.images[0].record_count >= interval;
         let has_backlog = self.queue.len() >= MAX_BACKLOG_COUNT;
         if has_backlog && !is_image_due && !checkpoint.number.is_multiple_of(MANDATORY_STRIDE) {
             batch.checkpoint = None;
-            actions.push(StateAction::Count(StateCounter::CheckpointSkipped));
-            return Ok(());
+            return actions.push(StateAction::Count(StateCounter::CheckpointSkipped));
         }
-        let thread_count = self.context.get_hashing_thread_count();
-        checkpoint.summary.tables_root = tables.compute_root_in_parallel(thread_count);
-        checkpoint.summary.first_retained_index = tables.get_first_retained_index();
+        let thread_count = match self.queue.len() {
+            ..MIN_PARALLEL_BACKLOG_COUNT => 1,
+            _ => self.context.get_hashing_thread_count(),
+        };
+        checkpoint.summary.tables_root = mirror.compute_root(thread_count);
+        checkpoint.summary.first_retained_index = mirror.get_first_retained_index();
         if is_image_due {
-            let image = NewImage::take(tables, self.context.geometry);
+            let image =
+                NewImage::take(|height| mirror.take_snapshot(height), self.context.geometry);
             self.images = [image.image, self.images[0]];
             checkpoint.image = Some(image);
         }
         checkpoint.summary.images = self.images;
-        Ok(())
     }
 }
 
@@ -122,7 +122,7 @@ impl StateStage for CheckpointStage {
     ) -> Result<(), StateError> {
         match input {
             StateInput::Internal(message) => self.queue.push_back(*message.0),
-            StateInput::Timer => self.process_next_message(actions)?,
+            StateInput::Timer => self.process_next_message(actions),
             _ => {}
         }
         Ok(())

@@ -109,14 +109,16 @@ impl ExecutionStage {
 
     /// Hands the tables and the index to recovery, to be advanced by state transfer.
     fn suspend_for_transfer(&mut self, actions: &mut Vec<StateAction>) {
-        let execution = self.loaded.take().expect("the generation was checked");
+        let mut execution = self.loaded.take().expect("the generation was checked");
         let batch = Batch {
             records: execution.interval.records,
+            changes: Some(execution.executor.take_changes()),
             checkpoint: None,
         };
+        let (tables, index) = execution.executor.into_parts();
         let suspension = Suspension {
-            index: Some(execution.executor.into_parts().1),
-            tables: None,
+            index: Some(index),
+            tables: Some(tables),
             min_height: execution.height.get_next(),
         };
         actions.push(Message::Batch(batch).address_to(StageId::Checkpoint));
@@ -217,6 +219,7 @@ impl Execution {
         let finished = std::mem::replace(interval, next_interval);
         let batch = Batch {
             records: finished.records,
+            changes: Some(self.executor.take_changes()),
             checkpoint: Some(PendingCheckpoint {
                 number: finished.number,
                 block: committed.block.get_ref(),

@@ -24,8 +24,8 @@ impl Decider<'_> {
         let mut effects = Vec::new();
         for (leg, hold) in group.legs.iter().zip(holds) {
             let (transfer, amount) = (leg.build_transfer(group.reference.clone()), leg.amount.0);
-            let debit = self.find_account(leg.debit_account)?;
-            let [mut debit, mut credit] = [debit, self.check_parties(debit, &transfer)?]
+            let (debit, credit) = self.check_parties(&transfer, self.find_parties(&transfer))?;
+            let [mut debit, mut credit] = [debit, credit]
                 .map(|account| *changed_accounts.get(&account.account_id).unwrap_or(account));
             if let Some(hold) = hold {
                 debit.held -= amount;

@@ -12,7 +12,8 @@ use super::{Decider, Verdict, require};
 impl Decider<'_> {
     /// Returns the bank that a posting would credit.
     pub(super) fn decide_hold(&self, id: OperationId, hold: &mut Hold<'_>) -> Verdict<BankId> {
-        let (debit, credit) = self.check_own_transfer(&mut hold.transfer)?;
+        let parties = self.find_parties(&hold.transfer);
+        let (debit, credit) = self.check_own_transfer(&mut hold.transfer, parties)?;
         require(
             debit.held.checked_add(hold.transfer.amount.0).is_some(),
             ResultCode::BalanceOverflow,
@@ -49,8 +50,7 @@ impl Decider<'_> {
             reference: reference.clone(),
         };
         require(transfer.amount <= hold.amount, ResultCode::InvalidAmount)?;
-        let debit = self.find_account(hold.debit_account)?;
-        let credit = self.check_parties(debit, &transfer)?;
+        let (debit, credit) = self.check_parties(&transfer, self.find_parties(&transfer))?;
         check_overflow(debit, credit, transfer.amount.0)?;
         let posting = Posting {
             id,

@@ -5,43 +5,55 @@ use heronfield_protocol::{BankId, ResultCode, Transfer};
 use super::{Decider, Verdict, require};
 use crate::tables::rows::AccountRow;
 
+/// The results of looking up the debit and the credit account.
+type Parties<'a> = [Verdict<&'a AccountRow>; 2];
+
 impl<'a> Decider<'a> {
+    /// Looks up the debit and the credit account.
+    pub(super) fn find_parties(&self, transfer: &Transfer<'_>) -> Parties<'a> {
+        [transfer.debit_account, transfer.credit_account].map(|id| self.find_account(id))
+    }
+
     /// Returns the credited bank.
-    #[inline]
-    pub(super) fn decide_transfer(&self, transfer: &mut Transfer<'_>) -> Verdict<BankId> {
-        let (debit, credit) = self.check_own_transfer(transfer)?;
+    #[inline(always)]
+    pub fn decide_transfer(
+        &self,
+        transfer: &mut Transfer<'_>,
+        parties: Parties<'a>,
+    ) -> Verdict<BankId> {
+        let (debit, credit) = self.check_own_transfer(transfer, parties)?;
         check_overflow(debit, credit, transfer.amount.0)?;
         Ok(BankId(credit.bank_id))
     }
 
     /// Checks a transfer or hold from the sender's account, up to the available funds.
-    #[inline]
+    #[inline(always)]
     pub(super) fn check_own_transfer(
         &self,
         transfer: &mut Transfer<'_>,
+        [debit, credit]: Parties<'a>,
     ) -> Verdict<(&'a AccountRow, &'a AccountRow)> {
-        let debit = self.find_own_account(transfer.debit_account)?;
-        transfer
-            .currency
-            .get_or_insert_with(|| debit.get_currency());
-        let credit = self.check_parties(debit, transfer)?;
+        let debit = self.check_owner(debit?)?;
+        transfer.currency = Some(transfer.currency.unwrap_or_else(|| debit.get_currency()));
+        let (debit, credit) = self.check_parties(transfer, [Ok(debit), credit])?;
         check_funds(debit, transfer.amount.0)?;
         Ok((debit, credit))
     }
 
-    /// Checks everything that does not depend on a balance, and returns the credit account.
-    #[inline]
+    /// Checks everything that does not depend on a balance, and returns the two accounts.
+    #[inline(always)]
     pub(super) fn check_parties(
         &self,
-        debit: &AccountRow,
         transfer: &Transfer<'_>,
-    ) -> Verdict<&'a AccountRow> {
+        [debit, credit]: Parties<'a>,
+    ) -> Verdict<(&'a AccountRow, &'a AccountRow)> {
+        let debit = debit?;
         require(transfer.amount.0 > 0, ResultCode::InvalidAmount)?;
         require(
             transfer.debit_account != transfer.credit_account,
             ResultCode::SameAccount,
         )?;
-        let credit = self.find_account(transfer.credit_account)?;
+        let credit = credit?;
         let currency = transfer.currency.map(|currency| currency.to_bytes());
         require(
             currency == Some(debit.currency) && currency == Some(credit.currency),
@@ -60,7 +72,7 @@ impl<'a> Decider<'a> {
             is_active(debit) && is_active(credit),
             ResultCode::BankSuspended,
         )?;
-        Ok(credit)
+        Ok((debit, credit))
     }
 }
 

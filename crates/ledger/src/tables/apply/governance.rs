@@ -72,7 +72,7 @@ impl Tables {
         if amount.0 <= 0 {
             return Err(ApplyError::Amount(account_id, amount.0));
         }
-        self.add_to_balance(account_id, currency, sign * amount.0)?;
+        self.add_to_balance(self.locate_account(account_id)?, currency, sign * amount.0)?;
         self.debit_issuance(currency, sign * amount.0);
         Ok(())
     }

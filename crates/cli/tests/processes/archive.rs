@@ -192,7 +192,7 @@ fn fetch_from_peers_despite_damaged_and_stopped_ones() {
 }
 
 #[test]
-#[ignore = "needs HERONFIELD_TEST_BUCKET_URL, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY of a disposable S3 server"]
+#[ignore = "needs an S3 server; .ci/operator-checks starts one and runs this test"]
 fn export_to_s3_server() {
     let bucket_url = std::env::var("HERONFIELD_TEST_BUCKET_URL").unwrap();
     let (mut cluster, _) = start_expiring_cluster();

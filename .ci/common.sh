@@ -1,0 +1,61 @@
+# Shared by the scripts that check a real cluster with outside tools. They source it from the repository root.
+#
+# HERONFIELD_TOOL_DIRECTORY  where the tools are installed on first use
+
+repository=$PWD
+tools=${HERONFIELD_TOOL_DIRECTORY:-${XDG_CACHE_HOME:-$HOME/.cache}/heronfield-checks}
+work_directory=$(mktemp -d)
+process_ids=()
+export PYTHONDONTWRITEBYTECODE=1 NO_PROXY=127.0.0.1
+
+stop_processes() {
+    for process_id in "${process_ids[@]}"; do
+        kill "$process_id" 2>/dev/null || true
+    done
+    wait
+    rm -rf "$work_directory"
+}
+trap stop_processes EXIT
+
+# Installs the requirements file $1 and puts its programs on the PATH.
+install_python_packages() {
+    [[ -x $tools/venv/bin/pip ]] || python3 -m venv "$tools/venv"
+    "$tools/venv/bin/pip" install --quiet --disable-pip-version-check -r "$1"
+    PATH=$tools/venv/bin:$PATH
+}
+
+# Installs the conda-forge package $2 unless the program $1 is on the PATH.
+install_program() {
+    PATH=$PATH:$tools/$2/bin
+    command -v "$1" >/dev/null || micromamba create -q -y -p "$tools/$2" -c conda-forge "$2"
+}
+
+build_program() {
+    cargo build --quiet --package heronfield
+    PATH=$(realpath "${CARGO_TARGET_DIR:-target}")/debug:$PATH
+}
+
+find_free_ports() {
+    python3 "$repository/.ci/find_free_ports.py"
+}
+
+# Starts a cluster in the directory `net` with the options $@.
+start_cluster() {
+    heronfield cluster init net --base-port "$(find_free_ports)" "$@" >/dev/null
+    heronfield cluster up net >cluster.log 2>&1 &
+    process_ids+=($!)
+    heronfield status --cluster net --wait-ready 60 >/dev/null || { cat cluster.log; return 1; }
+}
+
+lint_python_files() {
+    ruff check --no-cache --select E,F,I,B,UP --config 'lint.isort.known-third-party=["gateway_client"]' "$@"
+    ruff format --no-cache --check "$@"
+    mypy --strict --follow-imports=silent "$@"
+}
+
+run_checks() {
+    for check in "$@"; do
+        echo "== $check"
+        "$check"
+    done
+}

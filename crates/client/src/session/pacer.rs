@@ -9,6 +9,8 @@ use std::time::Duration;
 
 const BASE_LATENCY_FRACTION: f64 = 0.125;
 const QUEUEING_DELAY_GAIN: f64 = 0.5;
+/// The part of the interval that follows the base latency is at most this multiple of the other.
+const MAX_BASE_INTERVAL_RATIO: u32 = 3;
 const MAX_INTERVAL: Duration = Duration::from_millis(500);
 /// The base latency until the first reply.
 const ASSUMED_BASE_LATENCY: Duration = Duration::from_millis(50);
@@ -75,6 +77,8 @@ impl Pacer {
         // A wait delays every operation of a batch but saves only one request, so a busy bank waits less.
         let fraction = BASE_LATENCY_FRACTION / (self.last_operation_count.max(1) as f64).sqrt();
         let base_interval = self.base_latency.unwrap_or_default().mul_f64(fraction);
+        // Without a queue the cluster has capacity to spare, and waiting would only add latency.
+        let base_interval = base_interval.min(self.congestion_interval * MAX_BASE_INTERVAL_RATIO);
         self.last_sent_at + (base_interval + self.congestion_interval).min(MAX_INTERVAL)
     }
 

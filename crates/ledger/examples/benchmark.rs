@@ -3,7 +3,6 @@
 //! `cargo run --release -p heronfield-ledger --example benchmark -- --help`
 
 use std::convert::Infallible;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use clap::Parser;
@@ -13,6 +12,7 @@ use heronfield_protocol::record::split_records;
 use heronfield_protocol::*;
 use rand::rngs::SmallRng;
 use rand::{RngExt as _, SeedableRng as _};
+use rayon::prelude::*;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -237,21 +237,20 @@ fn measure_rebuild(
     })
     .collect();
     measure_activity_index(&pieces[0].1, parameters.segment_record_count);
-    let (start, next_piece) = (Instant::now(), AtomicUsize::new(0));
-    let index = HistoryIndex::new(parameters, HashSeed(rand::random()), 0..record_count);
-    let verify_and_index = || {
-        while let Some((first_index, bytes)) =
-            pieces.get(next_piece.fetch_add(1, Ordering::Relaxed))
-        {
-            let mut leaves = Vec::new();
-            merkle::hash_records(bytes, &mut leaves).unwrap();
-            std::hint::black_box(merkle::compute_root(&leaves));
-            index.add_records(*first_index, bytes).unwrap();
-        }
-    };
-    std::thread::scope(|scope| {
-        (0..options.thread_count).for_each(|_| drop(scope.spawn(verify_and_index)))
-    });
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(options.thread_count);
+    let (pool, start) = (pool.build().unwrap(), Instant::now());
+    let mut index = HistoryIndex::new(parameters, HashSeed(rand::random()), 0..record_count);
+    for batch in pieces.chunks(options.thread_count) {
+        let batch: Vec<_> = batch.iter().map(|piece| (piece.0, &piece.1[..])).collect();
+        pool.install(|| {
+            batch.par_iter().for_each(|(_, bytes)| {
+                let mut leaves = Vec::new();
+                merkle::hash_records(bytes, &mut leaves).unwrap();
+                std::hint::black_box(merkle::compute_root(&leaves));
+            });
+            index.add_records(&batch, true).unwrap();
+        });
+    }
     let byte_count = pieces.iter().map(|piece| piece.1.len()).sum::<usize>() as f64;
     println!(
         "hash and index: {:.2} GB/s on {} threads, {:.1} history bytes and {:.1} index bytes per record",

@@ -5,7 +5,6 @@
 //! also their redo log. The [`HistoryIndex`] is derived from the retained records.
 
 mod activity;
-mod counting_sort;
 mod executor;
 mod hash_seed;
 mod history_index;

@@ -21,9 +21,8 @@ pub(crate) type DenseTable = TagTable<16, 920, InterleavedArray<Bucket<16>>>;
 pub(crate) type SparseTable = TagTable<8, 560, Vec<Bucket<8>>>;
 
 const EMPTY_TAG: u32 = 0;
-/// A shard of this many entries is rebuilt in under a millisecond.
-const TARGET_SHARD_SIZE: u64 = 1 << 17;
-const MAX_SHARD_COUNT: u64 = 1 << 14;
+/// At 60 GB of history a shard then has 100,000 entries, and is rebuilt in under a millisecond.
+const MAX_SHARD_COUNT: u64 = 1 << 13;
 /// The address space of a dense map (24 GiB): half as much again as the most retained records.
 const MAX_SLOT_COUNT: u64 = 3 << 30;
 /// How full a shard is after a rebuild, in thousandths of its capacity. The value differs by shard,
@@ -92,8 +91,13 @@ where
     Array: BucketArray<Bucket<BUCKET_SIZE>>,
 {
     /// Builds the shards of a map with room for `entry_count` that may grow to `max_entry_count`.
-    pub fn build_shards(entry_count: u64, max_entry_count: u64) -> impl Iterator<Item = Self> {
-        let shard_count = (entry_count.max(max_entry_count) / TARGET_SHARD_SIZE)
+    /// A shard then has at most about `shard_size` entries, unless that takes too many shards.
+    pub fn build_shards(
+        entry_count: u64,
+        max_entry_count: u64,
+        shard_size: u64,
+    ) -> impl Iterator<Item = Self> {
+        let shard_count = (entry_count.max(max_entry_count) / shard_size)
             .clamp(1, MAX_SHARD_COUNT)
             .next_power_of_two();
         let max_bucket_count = (MAX_SLOT_COUNT / shard_count) as usize / BUCKET_SIZE;

@@ -10,6 +10,9 @@ use super::rows::{AccountRow, BankRow, HoldRow, KeyRow};
 use crate::hash_seed::{HashSeed, SeededMap};
 use crate::tag_table::{KeyHash, SparseTable};
 
+/// A shard of this many accounts is rebuilt in under a millisecond.
+const SHARD_SIZE: u64 = 1 << 17;
+
 #[derive(Clone)]
 pub(crate) struct Lookups {
     account_hasher: FixedState,
@@ -36,7 +39,8 @@ impl Lookups {
     pub fn new(seed: HashSeed, account_count: u64, max_account_count: u64) -> Self {
         Self {
             account_hasher: seed.build_fast_hasher(),
-            account_shards: SparseTable::build_shards(account_count, max_account_count).collect(),
+            account_shards: SparseTable::build_shards(account_count, max_account_count, SHARD_SIZE)
+                .collect(),
             bank_indexes: seed.build_map(),
             key_indexes: seed.build_map(),
             key_expiries: BTreeSet::new(),

@@ -15,7 +15,9 @@ fn keep_every_live_entry_in_bounded_memory() {
     let hashes: Vec<_> = (0..4 * WINDOW_SIZE)
         .map(|_| KeyHash(random.random()))
         .collect();
-    let mut table = DenseTable::build_shards(0, 600_000_000).next().unwrap();
+    let mut table = DenseTable::build_shards(0, 600_000_000, 1 << 13)
+        .next()
+        .unwrap();
     for (value, &hash) in (0_u32..).zip(&hashes) {
         let oldest_value = value.saturating_sub(WINDOW_SIZE);
         table.insert_value(hash, value, |other| other >= oldest_value);
@@ -32,7 +34,7 @@ fn keep_every_live_entry_in_bounded_memory() {
 #[test]
 fn find_every_value_under_colliding_tags() {
     let hashes = [0, 1 << 32, u64::MAX].map(KeyHash);
-    let mut table = DenseTable::build_shards(0, 0).next().unwrap();
+    let mut table = DenseTable::build_shards(0, 0, 1).next().unwrap();
     for value in 0..300 {
         table.insert_value(hashes[value as usize % 3], value, |_| true);
     }
@@ -45,7 +47,9 @@ fn find_every_value_under_colliding_tags() {
 fn grow_interleaved_shards_independently_and_evenly() {
     let mut random = StdRng::seed_from_u64(2);
     let hashes: Vec<_> = (0..600_000).map(|_| KeyHash(random.random())).collect();
-    let mut shards: Vec<_> = DenseTable::build_shards(0, 600_000_000).take(8).collect();
+    let mut shards: Vec<_> = DenseTable::build_shards(0, 600_000_000, 1 << 13)
+        .take(8)
+        .collect();
     for (value, &hash) in (0_u32..).zip(&hashes) {
         shards[hash.get_shard_index(8)].insert_value(hash, value, |_| true);
     }

@@ -135,8 +135,9 @@ fn refuse_an_index_that_lacks_or_repeats_records() {
     let mut ledger = TestLedger::default();
     ledger.submit_command(1, build_transfer_command(1, 2, 5));
     for (copy_count, is_accepted) in [(0, false), (1, true), (2, false)] {
-        let index = HistoryIndex::new(&ledger.parameters, HashSeed([1; 16]), 0..1);
-        (0..copy_count).for_each(|_| index.add_records(0, &ledger.history.records[0]).unwrap());
+        let mut index = HistoryIndex::new(&ledger.parameters, HashSeed([1; 16]), 0..1);
+        let pieces = vec![(0, &ledger.history.records[0][..]); copy_count];
+        index.add_records(&pieces, true).unwrap();
         let result = Executor::new(ledger.follower.fork(), index, ledger.parameters, CLUSTER_ID);
         assert_eq!(result.is_ok(), is_accepted, "copy_count={copy_count}");
     }

@@ -173,12 +173,15 @@ impl TestLedger {
         self.follower = import_snapshot(&self.follower.take_snapshot(1), root, seed);
         assert_eq!(self.follower.compute_root(), root);
         let start = self.follower.get_first_retained_index();
-        let index = HistoryIndex::new(&self.parameters, seed, start..start);
+        let mut index = HistoryIndex::new(&self.parameters, seed, start..start);
         let piece_size = 1 + usize::from(seed.0[0]) % 50;
         let pieces = self.history.records[start as usize..].chunks(piece_size);
         for (piece_index, piece) in pieces.enumerate().rev() {
             index
-                .add_records(start + (piece_index * piece_size) as u64, &piece.concat())
+                .add_records(
+                    &[(start + (piece_index * piece_size) as u64, &piece.concat())],
+                    false,
+                )
                 .unwrap();
         }
         let mut tables = self.follower.fork();

@@ -26,11 +26,11 @@ use crate::history::{HistoryWriter, Segment, SegmentTarget};
 use crate::image::{ImageWriter, import_tables, open_image};
 use crate::{StateAction, StateCounter, StateError};
 
-/// The most records that one step reads, that it verifies, and that it replays.
-const BATCH_RECORD_COUNT: u64 = 1 << 20;
-const MAX_BATCH_SEGMENT_COUNT: u64 = 8;
+/// The most segments that one step reads, that it verifies, and that it replays. A disk reads this
+/// many in about the time that one core verifies one.
+const BATCH_SEGMENT_COUNT: usize = 6;
 /// The segments after the replayed ones that may be in memory.
-const WINDOW_SEGMENT_COUNT: u64 = 10;
+const WINDOW_SEGMENT_COUNT: u64 = 2 * BATCH_SEGMENT_COUNT as u64;
 
 /// The result of [`StateBuilder::advance`].
 pub enum Step {
@@ -243,7 +243,7 @@ impl StateBuilder {
         let context = Arc::clone(&resources.context);
         let replay = self.replay.as_ref().expect("the image is loaded");
         let next_number = context.geometry.get_segment_number(replay.next_index);
-        let numbers = (next_number..).take(get_batch_size(&context));
+        let numbers = (next_number..).take(BATCH_SEGMENT_COUNT);
         let mut batch: Vec<_> = numbers.map_while(|n| self.verified.remove(&n)).collect();
         let mut reads = self.plan_reads(resources, next_number + batch.len() as u64);
         let tasks = self.plan_tasks(resources, actions);
@@ -310,7 +310,7 @@ impl StateBuilder {
         (first_number..first_number + WINDOW_SEGMENT_COUNT)
             .filter(|&number| !is_started(number))
             .map_while(|number| context.find_segment_target(&self.target.summary, number))
-            .take(get_batch_size(context))
+            .take(BATCH_SEGMENT_COUNT)
             .map(|target| (target, self.spare_buffers.pop().unwrap_or_default()))
             .collect()
     }
@@ -383,12 +383,6 @@ impl StateBuilder {
             .map_or(first_index, |replay| replay.next_index);
         (next_index - first_index, summary.record_count - first_index)
     }
-}
-
-/// Returns the number of segments in a batch.
-fn get_batch_size(context: &Context) -> usize {
-    let segment_count = BATCH_RECORD_COUNT / context.geometry.get_segment_size();
-    segment_count.clamp(1, MAX_BATCH_SEGMENT_COUNT) as usize
 }
 
 fn open_writer(

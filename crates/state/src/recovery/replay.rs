@@ -115,19 +115,19 @@ impl Replay {
             self.next_index += segment.index.get_record_count() - offset;
         }
         let is_retained = |piece: &&Piece| piece.first_index >= summary.first_retained_index;
-        let retained_pieces = pieces.iter().filter(is_retained).collect();
-        let index_piece = |piece: &Piece| self.index.add_records(piece.first_index, piece.bytes);
+        let retained_pieces: Vec<_> = (pieces.iter().filter(is_retained))
+            .map(|piece| (piece.first_index, piece.bytes))
+            .collect();
         let (tables, new_image) = (&mut self.tables, &mut self.new_image);
         let apply_piece = |piece: &Piece| {
             piece.apply_until(tables, summary.images[0].record_count)?;
             cut_image(context, tables, summary.images[0], new_image);
             piece.apply_until(tables, piece.end_index)
         };
-        let (apply_result, index_results) = context.run_both(
+        let (apply_result, index_result) = context.run_both(
             || pieces.iter().try_for_each(apply_piece),
-            || context.map_all(retained_pieces, index_piece),
+            || (self.index).add_records(&retained_pieces, context.config.is_parallel),
         );
-        let index_result: Result<(), _> = index_results.into_iter().collect();
         (apply_result.and(index_result.map_err(ApplyError::from))).map_err(ReplayError::Apply)
     }
 }

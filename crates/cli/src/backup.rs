@@ -91,7 +91,11 @@ fn restore_backup(
 ) -> Result<Checkpoint> {
     // Checked first, so that a wrong path leaves the data directory untouched.
     backup.read_state(&[], |_| Ok(()))?;
-    let _lock = open_data_directory(&ReplicaConfig::read_file(config_path)?, &replica.genesis)?;
+    let _lock = open_data_directory(
+        &OsFileSystem,
+        &ReplicaConfig::read_file(config_path)?,
+        &replica.genesis,
+    )?;
     copy_state(backup, replica)
 }
 

@@ -123,7 +123,7 @@ impl LockedReplica {
         let config = ReplicaConfig::read_file(config_path)?;
         let genesis = Genesis::read_file(&config.genesis_file)?;
         let keys = config.load_keys(&genesis)?;
-        let directory = open_data_directory(&config, &genesis)?;
+        let directory = open_data_directory(&OsFileSystem, &config, &genesis)?;
         let wal = WalStage::open(
             Arc::new(OsFileSystem),
             &directory.get_wal_path(),

@@ -54,7 +54,8 @@ fn keep_every_saved_transfer_after_four_lost_disks() {
     let load = Load::start_load(&cluster);
     load.wait_for_transfers(5000);
     cluster.kill_replicas(0..4);
-    remove_data(&cluster, 0..4);
+    remove_data(&cluster, 0..3);
+    fs::remove_dir_all(cluster.directory.get_data_directory(3).join("wal")).unwrap();
     cluster.start_replicas(0..4);
     cluster.wait_for_status("the four wait in the handshake", |report| {
         let mut replicas = report.replicas[..4].iter();
@@ -87,7 +88,7 @@ fn keep_every_saved_transfer_after_four_lost_disks() {
         run_step(&cluster, index, &apply).expect_success();
     }
 
-    // The quorum needs all four replicas that lost their disks.
+    // The quorum needs all four replicas that lost their records.
     cluster.restart_replicas(0..5);
     load.wait_for_transfers(2000);
     cluster.restart_replicas(5..7);

@@ -8,6 +8,7 @@
 
 mod plan;
 mod report;
+mod reported_tree;
 
 use std::collections::HashSet;
 

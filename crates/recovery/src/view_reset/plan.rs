@@ -4,18 +4,19 @@
 //! the reported blocks reach, as a view change would, and then follows the highest valid blocks
 //! beyond it: their certificates may be among the lost ones, so they may have committed.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 
-use heronfield_consensus::validation::{check_not_ahead, get_min_timestamp, validate_block};
+use heronfield_consensus::validation::{check_not_ahead, get_min_timestamp};
 use heronfield_consensus::{FullBlock, LogEntry};
 use heronfield_protocol::committee::EPOCH;
 use heronfield_protocol::peer_message::LatestCertificates;
 use heronfield_protocol::{
-    Block, BlockHeader, BlockRef, Checkpoint, Digest, Genesis, Height, ReplicaIndex, Slot,
-    Statement, Timestamp, VerifiedRequest, View,
+    Block, BlockHeader, BlockRef, Checkpoint, Genesis, Height, ReplicaIndex, Slot, Statement,
+    Timestamp, View,
 };
 
 use super::Report;
+use super::reported_tree::ReportedTree;
 
 /// Why the reports give no plan.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -81,23 +82,11 @@ impl Plan {
 
         let tree = ReportedTree::build_tree(genesis, checkpoint, reports);
         let locked = (locks.iter())
-            .filter(|(_, block)| tree.blocks.contains_key(&block.digest))
-            .filter(|(rank, _)| *rank > checkpoint.block.get_slot())
+            .filter(|(rank, block)| tree.has_block(block) && *rank > checkpoint.block.get_slot())
             .max_by_key(|(rank, block)| (*rank, block.digest))
             .map_or(checkpoint.block, |&(_, block)| block);
         check_report_times(reports, tree.get_timestamp(&locked))?;
-        let last_block = tree.find_highest_descendant(locked, |full| {
-            // No certificate covers the block, so it must pass the checks of a voter.
-            let parent_timestamp = tree.get_parent(&full.block).map(|(_, timestamp)| timestamp);
-            let verify_requests = || {
-                VerifiedRequest::verify_batch(full.requests.to_vec(), committee.get_cluster_id())
-            };
-            full.block.view <= last_view
-                && parent_timestamp.is_some_and(|parent| {
-                    check_not_ahead(full.block.timestamp, parent, clock).is_ok()
-                })
-                && verify_requests().1.is_empty()
-        });
+        let last_block = tree.find_highest_valid_descendant(locked, last_view, clock);
 
         let last_timestamp = tree.get_timestamp(&last_block);
         let reset = build_reset_block(reset_view, last_block, last_timestamp);
@@ -223,75 +212,4 @@ fn build_reset_block(view: View, parent: BlockRef, parent_timestamp: Timestamp) 
         }),
         requests: [].into(),
     }
-}
-
-/// The complete, well-formed blocks that descend from the checkpoint without a gap.
-struct ReportedTree<'a> {
-    checkpoint: Checkpoint,
-    blocks: HashMap<Digest, &'a FullBlock>,
-}
-
-impl<'a> ReportedTree<'a> {
-    fn build_tree(genesis: &Genesis, checkpoint: Checkpoint, reports: &'a [Report]) -> Self {
-        let mut tree = Self {
-            checkpoint,
-            blocks: HashMap::new(),
-        };
-        let lifetime = genesis.parameters.get_max_request_lifetime();
-        for full in sort_by_height(reports.iter().flat_map(|report| &report.blocks)) {
-            if let Some((parent, timestamp)) = tree.get_parent(&full.block)
-                && full.has_matching_requests()
-                && validate_block(full, &parent, timestamp, lifetime).is_ok()
-            {
-                tree.blocks.insert(full.block.get_digest(), full);
-            }
-        }
-        tree
-    }
-
-    fn get_parent(&self, block: &Block) -> Option<(BlockRef, Timestamp)> {
-        if block.parent_digest == self.checkpoint.block.digest {
-            return Some((self.checkpoint.block, self.checkpoint.timestamp));
-        }
-        let parent = &self.blocks.get(&block.parent_digest)?.block;
-        Some((parent.get_ref(), parent.timestamp))
-    }
-
-    /// Returns the timestamp of `block`, which is in the tree or is the checkpoint's.
-    fn get_timestamp(&self, block: &BlockRef) -> Timestamp {
-        let full = self.blocks.get(&block.digest);
-        full.map_or(self.checkpoint.timestamp, |full| full.block.timestamp)
-    }
-
-    /// Returns the block with the highest slot that descends from `root` through valid blocks only.
-    fn find_highest_descendant(
-        &self,
-        root: BlockRef,
-        is_valid: impl Fn(&FullBlock) -> bool,
-    ) -> BlockRef {
-        let mut descendants = HashMap::from([(root.digest, root)]);
-        for full in sort_by_height(self.blocks.values().copied()) {
-            if descendants.contains_key(&full.block.parent_digest) && is_valid(full) {
-                descendants.insert(full.block.get_digest(), full.block.get_ref());
-            }
-        }
-        let descendants = descendants.into_values();
-        (descendants.max_by_key(|block| (block.get_slot(), block.digest))).unwrap_or(root)
-    }
-
-    /// Returns the blocks after the checkpoint up to `last_block`.
-    fn list_chain(&self, last_block: &BlockRef) -> Vec<FullBlock> {
-        let chain = std::iter::successors(self.blocks.get(&last_block.digest), |full| {
-            self.blocks.get(&full.block.parent_digest)
-        });
-        let mut chain = Vec::from_iter(chain.map(|&full| full.clone()));
-        chain.reverse();
-        chain
-    }
-}
-
-fn sort_by_height<'a>(blocks: impl Iterator<Item = &'a FullBlock>) -> Vec<&'a FullBlock> {
-    let mut blocks = Vec::from_iter(blocks);
-    blocks.sort_by_key(|full| full.block.height);
-    blocks
 }

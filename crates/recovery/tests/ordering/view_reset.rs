@@ -4,8 +4,11 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use heronfield_consensus::FullBlock;
 use heronfield_protocol::peer_message::{Heartbeat, LatestCertificates};
-use heronfield_protocol::{Height, PeerMessage, ReplicaIndex, View};
+use heronfield_protocol::{
+    Block, BlockHeader, ClusterId, Height, PeerMessage, ReplicaIndex, Request, SigningKey, View,
+};
 use heronfield_recovery::OrderingInput;
 use heronfield_recovery::view_reset::{Plan, PlanError, Report, ResetApproval};
 
@@ -68,6 +71,42 @@ fn keep_committed_block_whose_certificates_are_all_lost() {
     let plan = cluster.derive_plan(&reports, None).unwrap();
     assert!(plan.last_block.height >= executed_height, "{plan:?}");
     complete_reset(&mut cluster, &plan, &ALL);
+}
+
+#[test]
+fn drop_forged_request_that_a_report_appends() {
+    let mut cluster = Cluster::start();
+    let digest = cluster.submit(1, &ALL);
+    cluster.run_for(Duration::from_millis(60));
+    let mut reports = lose_disks(&mut cluster, 3);
+    let expected_plan = cluster.derive_plan(&reports, None).unwrap();
+    let mut blocks = reports[6].blocks.iter();
+    let genuine = blocks
+        .find(|full| full.block.request_digests == [digest])
+        .unwrap()
+        .requests[0]
+        .clone();
+    let other_key = SigningKey::from_seed([1; 32]);
+    let forged =
+        Request::sign(*genuine.get_header(), &[], ClusterId::default(), &other_key).unwrap();
+    for (request, expected_extra_count) in [(forged, 0), (genuine, 1)] {
+        let parent = expected_plan.last_block;
+        let block = Block::new(BlockHeader {
+            epoch: 0,
+            view: parent.view,
+            height: parent.height.get_next(),
+            parent_digest: parent.digest,
+            timestamp: expected_plan.last_timestamp.saturating_add(SECOND),
+            request_digests: vec![request.get_digest()],
+        });
+        let requests = [request].into();
+        reports[0].blocks = vec![FullBlock { block, requests }];
+        let plan = cluster.derive_plan(&reports, None).unwrap();
+        assert_eq!(
+            plan.last_block.height.0,
+            parent.height.0 + expected_extra_count
+        );
+    }
 }
 
 #[test]

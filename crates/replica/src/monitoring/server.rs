@@ -59,11 +59,13 @@ pub(crate) struct MonitoringServer {
 }
 
 impl MonitoringServer {
-    pub fn start(address: &str, sources: MonitoringSources) -> Result<Self, ReplicaError> {
-        Self::spawn_thread(address, sources).map_err(|cause| ReplicaError::Monitoring {
-            address: address.into(),
-            cause,
-        })
+    /// Starts the server, unless the configuration has no `monitoring_address`.
+    pub fn start(sources: MonitoringSources) -> Result<Option<Self>, ReplicaError> {
+        let Some(address) = sources.config.monitoring_address.clone() else {
+            return Ok(None);
+        };
+        let result = Self::spawn_thread(&address, sources);
+        (result.map(Some)).map_err(|cause| ReplicaError::Monitoring { address, cause })
     }
 
     fn spawn_thread(address: &str, sources: MonitoringSources) -> io::Result<Self> {

@@ -1,106 +1,76 @@
 //! The metrics that are derived from the status at the time of a scrape.
 
+use std::sync::atomic::AtomicU64;
+
 use heronfield_protocol::ReplicaStatus;
-use heronfield_protocol::status::PeerStatus;
+use heronfield_protocol::status::{PeerStatus, RecoveryProgress};
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
-use std::sync::atomic::AtomicU64;
 
 pub(super) fn register_status(
     registry: &mut Registry,
     status: &ReplicaStatus,
     disk_free_bytes: Option<u64>,
 ) {
-    let (progress, checkpoint) = (&status.progress, status.stable_checkpoint.as_ref());
-    let checkpoint_lag =
-        checkpoint.map(|checkpoint| status.height.count_since(checkpoint.block.height));
-    for (name, help, value) in [
-        (
-            "ready",
-            "Whether the replica votes and answers banks",
-            Some(status.is_ready.into()),
-        ),
-        (
-            "leader",
-            "Whether the replica leads its view",
-            Some(status.is_leader.into()),
-        ),
-        ("view", "The current view", Some(status.view.0)),
-        (
-            "committed_height",
-            "The highest committed block",
-            Some(status.height.0),
-        ),
-        (
-            "executed_height",
-            "The highest executed block",
-            Some(status.executed_height.0),
-        ),
-        (
-            "stable_checkpoint",
-            "The number of the newest matched stable checkpoint",
-            checkpoint.map(|checkpoint| checkpoint.number),
-        ),
-        (
-            "checkpoint_lag_blocks",
-            "Committed blocks after the stable checkpoint",
-            checkpoint_lag,
-        ),
-        (
-            "pool_bytes",
-            "Memory in requests that wait to be ordered",
-            Some(status.pool_bytes),
-        ),
-        (
-            "recovery_completed_units",
-            "Bytes or blocks done in this phase",
-            Some(progress.completed),
-        ),
-        (
-            "recovery_expected_units",
-            "Bytes or blocks in this phase, or 0 if unknown",
-            Some(progress.total),
-        ),
-        (
-            "recovery_remaining_seconds",
-            "Estimated time left in this phase",
-            progress.remaining_ms.map(|ms| ms.div_ceil(1000)),
-        ),
-        (
-            "equivocating_replicas",
-            "Replicas proven to have signed conflicting messages",
-            Some(status.equivocations.len() as u64),
-        ),
-        (
-            "disk_free_bytes",
-            "Free space for the data directory",
-            disk_free_bytes,
-        ),
-    ] {
-        if let Some(value) = value {
-            registry.register(name, help, ConstGauge::new(value as f64));
-        }
+    register_progress(registry, status);
+    register_recovery(registry, &status.progress);
+    let mut register = |name, help, value| register_gauge(registry, name, help, value);
+    let help = "Whether the replica votes and answers banks";
+    register("ready", help, Some(status.is_ready.into()));
+    let help = "Whether the replica leads its view";
+    register("leader", help, Some(status.is_leader.into()));
+    let help = "Memory in requests that wait to be ordered";
+    register("pool_bytes", help, Some(status.pool_bytes));
+    let help = "Replicas proven to have signed conflicting messages";
+    let equivocation_count = status.equivocations.len() as u64;
+    register("equivocating_replicas", help, Some(equivocation_count));
+    let help = "Free space for the data directory";
+    register("disk_free_bytes", help, disk_free_bytes);
+    let alarms = status.alarms.keys().map(|kind| (kind.clone(), 1.0));
+    let help = "1 for each raised alarm";
+    registry.register("alarm", help, build_family("kind", alarms));
+    register_peers(registry, &status.peers);
+}
+
+fn register_progress(registry: &mut Registry, status: &ReplicaStatus) {
+    let mut register = |name, help, value| register_gauge(registry, name, help, value);
+    register("view", "The current view", Some(status.view.0));
+    let help = "The highest committed block";
+    register("committed_height", help, Some(status.height.0));
+    let help = "The highest executed block";
+    register("executed_height", help, Some(status.executed_height.0));
+    if let Some(checkpoint) = status.stable_checkpoint {
+        let help = "The number of the newest matched stable checkpoint";
+        register("stable_checkpoint", help, Some(checkpoint.number));
+        let help = "Committed blocks after the stable checkpoint";
+        let lag = status.height.count_since(checkpoint.block.height);
+        register("checkpoint_lag_blocks", help, Some(lag));
     }
     let operation_count = ConstCounter::new(status.committed_operation_count);
-    registry.register(
-        "committed_operations",
-        "Operations in committed blocks",
-        operation_count,
-    );
-    registry.register(
-        "phase",
-        "1 for the current phase",
-        build_family("phase", [(progress.phase.get_name().into(), 1.0)]),
-    );
-    let alarms = status.alarms.keys().map(|kind| (kind.clone(), 1.0));
-    registry.register(
-        "alarm",
-        "1 for each raised alarm",
-        build_family("kind", alarms),
-    );
-    register_peers(registry, &status.peers);
+    let help = "Operations in committed blocks";
+    registry.register("committed_operations", help, operation_count);
+}
+
+fn register_recovery(registry: &mut Registry, progress: &RecoveryProgress) {
+    let phase = build_family("phase", [(progress.phase.get_name().into(), 1.0)]);
+    registry.register("phase", "1 for the current phase", phase);
+    let mut register = |name, help, value| register_gauge(registry, name, help, value);
+    let help = "Bytes or blocks done in this phase";
+    register("recovery_completed_units", help, Some(progress.completed));
+    let help = "Bytes or blocks in this phase, or 0 if unknown";
+    register("recovery_expected_units", help, Some(progress.total));
+    let help = "Estimated time left in this phase";
+    let remaining_seconds = progress.remaining_ms.map(|ms| ms.div_ceil(1000));
+    register("recovery_remaining_seconds", help, remaining_seconds);
+}
+
+/// Registers nothing for an unknown `value`.
+fn register_gauge(registry: &mut Registry, name: &str, help: &str, value: Option<u64>) {
+    if let Some(value) = value {
+        registry.register(name, help, ConstGauge::new(value as f64));
+    }
 }
 
 fn register_peers(registry: &mut Registry, peers: &[PeerStatus]) {

@@ -29,7 +29,6 @@ use heronfield_transport::{Listener, ThreadGuard};
 use ordering_loop::OrderingCommand;
 use router::Router;
 pub(crate) use startup::get_core_count;
-pub use startup::{initialize_data_directory, open_data_directory};
 use worker::Worker;
 
 use crate::monitoring::MonitoringServer;

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use crossbeam_channel::{Receiver, bounded, unbounded};
-use heronfield_protocol::{ClusterId, Genesis, SigningKey};
+use heronfield_protocol::{Genesis, SigningKey};
 use heronfield_recovery::{OrderingSetup, OrderingStage, WalCommand, WalStage};
 use heronfield_state::{StageId, StateConfig};
-use heronfield_storage::{DataDirectory, FileSystem, OsFileSystem};
+use heronfield_storage::FileSystem;
 use heronfield_transport::{
     ConnectionKind, Dialer, EventLoop, Identity, Listener, ListenerOptions, raise_file_limit,
 };
@@ -26,54 +26,12 @@ use super::verifier::{CountedJob, VerifierQueue, run_verifier};
 use super::worker::{Worker, WorkerMessage, run_state_stage, run_wal_stage};
 use super::{Environment, Replica};
 use crate::monitoring::{Metrics, MonitoringServer, MonitoringSources, SharedStatus};
-use crate::{ArchivePolicy, ReplicaConfig, ReplicaError};
+use crate::{ArchivePolicy, ReplicaConfig, ReplicaError, open_data_directory};
 
 /// File descriptors for everything but banks: files, pollers, peers and status queries.
 const RESERVED_FILE_COUNT: u64 = 512;
 /// The most unauthenticated connections. Reconnecting banks beyond it back off and retry.
 const MAX_HANDSHAKE_COUNT: usize = 2048;
-
-/// Creates the data directory of a new replica, with the empty voting record that nothing else
-/// creates. The directory stays locked until the result is dropped.
-pub fn initialize_data_directory(
-    config: &ReplicaConfig,
-    genesis: &Genesis,
-) -> Result<DataDirectory, ReplicaError> {
-    let (file_system, committee) = (Arc::new(OsFileSystem), genesis.build_committee());
-    let identity = build_directory_identity(config, committee.get_cluster_id());
-    let directory = DataDirectory::create(&*file_system, &config.data_directory, identity)?;
-    heronfield_recovery::create_voting_record(
-        file_system,
-        &directory.get_wal_path(),
-        config.wal.build_config(),
-        &committee,
-    )
-    .map_err(ReplicaError::WalCreation)?;
-    Ok(directory)
-}
-
-/// Locks the data directory of a stopped replica. An existing voting record stays as it is.
-pub fn open_data_directory(
-    config: &ReplicaConfig,
-    genesis: &Genesis,
-) -> Result<DataDirectory, ReplicaError> {
-    let identity = build_directory_identity(config, genesis.compute_cluster_id());
-    Ok(DataDirectory::open(
-        &OsFileSystem,
-        &config.data_directory,
-        identity,
-    )?)
-}
-
-fn build_directory_identity(
-    config: &ReplicaConfig,
-    cluster_id: ClusterId,
-) -> heronfield_storage::Identity {
-    heronfield_storage::Identity {
-        cluster_id: cluster_id.0.0,
-        replica_index: config.index.0.into(),
-    }
-}
 
 pub(super) fn start_replica(
     config: &ReplicaConfig,
@@ -85,29 +43,16 @@ pub(super) fn start_replica(
     let file_limit = raise_file_limit(genesis.banks.len() as u64 + RESERVED_FILE_COUNT)?;
     let (router, inputs) = build_router(config, &genesis, &environment)?;
     let file_system = environment.file_system;
-    let directory_identity = build_directory_identity(config, router.cluster_id);
-    let directory = DataDirectory::open(&*file_system, &config.data_directory, directory_identity)?;
+    let directory = open_data_directory(&*file_system, config, &genesis)?;
 
-    let monitoring_server = config.monitoring_address.as_ref().map(|address| {
-        let (metrics, status, file_system) = (
-            router.metrics.clone(),
-            router.status.clone(),
-            file_system.clone(),
-        );
-        let (config, genesis, tls_key) = (config.clone(), genesis.clone(), keys.tls_key);
-        MonitoringServer::start(
-            address,
-            MonitoringSources {
-                metrics,
-                status,
-                file_system,
-                config,
-                genesis,
-                tls_key,
-            },
-        )
-    });
-    let monitoring_server = monitoring_server.transpose()?;
+    let monitoring_server = MonitoringServer::start(MonitoringSources {
+        metrics: router.metrics.clone(),
+        status: router.status.clone(),
+        file_system: file_system.clone(),
+        config: config.clone(),
+        genesis: genesis.clone(),
+        tls_key: keys.tls_key,
+    })?;
     let listener = start_listener(config, &identity, file_limit, &router)?;
     let mut replica = Replica {
         event_loops: vec![

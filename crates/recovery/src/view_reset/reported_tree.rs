@@ -1,0 +1,99 @@
+//! The union of the blocks in all reports.
+
+use std::collections::HashMap;
+
+use heronfield_consensus::FullBlock;
+use heronfield_consensus::validation::{check_not_ahead, validate_block};
+use heronfield_protocol::{
+    Block, BlockRef, Checkpoint, ClusterId, Digest, Genesis, Timestamp, VerifiedRequest, View,
+};
+
+use super::Report;
+
+/// The complete, well-formed blocks that descend from the checkpoint without a gap.
+pub(super) struct ReportedTree<'a> {
+    cluster_id: ClusterId,
+    checkpoint: Checkpoint,
+    blocks: HashMap<Digest, &'a FullBlock>,
+}
+
+impl<'a> ReportedTree<'a> {
+    pub fn build_tree(genesis: &Genesis, checkpoint: Checkpoint, reports: &'a [Report]) -> Self {
+        let mut tree = Self {
+            cluster_id: genesis.compute_cluster_id(),
+            checkpoint,
+            blocks: HashMap::new(),
+        };
+        let lifetime = genesis.parameters.get_max_request_lifetime();
+        for full in sort_by_height(reports.iter().flat_map(|report| &report.blocks)) {
+            if let Some((parent, timestamp)) = tree.get_parent(&full.block)
+                && full.has_matching_requests()
+                && validate_block(full, &parent, timestamp, lifetime).is_ok()
+            {
+                tree.blocks.insert(full.block.get_digest(), full);
+            }
+        }
+        tree
+    }
+
+    pub fn has_block(&self, block: &BlockRef) -> bool {
+        self.blocks.contains_key(&block.digest)
+    }
+
+    fn get_parent(&self, block: &Block) -> Option<(BlockRef, Timestamp)> {
+        if block.parent_digest == self.checkpoint.block.digest {
+            return Some((self.checkpoint.block, self.checkpoint.timestamp));
+        }
+        let parent = &self.blocks.get(&block.parent_digest)?.block;
+        Some((parent.get_ref(), parent.timestamp))
+    }
+
+    /// Returns the timestamp of `block`, which is in the tree or is the checkpoint's.
+    pub fn get_timestamp(&self, block: &BlockRef) -> Timestamp {
+        let full = self.blocks.get(&block.digest);
+        full.map_or(self.checkpoint.timestamp, |full| full.block.timestamp)
+    }
+
+    /// Returns the block with the highest slot that descends from `root` through blocks that a
+    /// replica in `last_view` could have voted for. No certificate covers them.
+    pub fn find_highest_valid_descendant(
+        &self,
+        root: BlockRef,
+        last_view: View,
+        clock: Timestamp,
+    ) -> BlockRef {
+        let is_valid = |FullBlock { block, requests }: &FullBlock| {
+            let is_timely = |(_, parent_timestamp)| {
+                check_not_ahead(block.timestamp, parent_timestamp, clock).is_ok()
+            };
+            let (_, invalid) = VerifiedRequest::verify_batch(requests.to_vec(), self.cluster_id);
+            block.view <= last_view
+                && self.get_parent(block).is_some_and(is_timely)
+                && invalid.is_empty()
+        };
+        let mut descendants = HashMap::from([(root.digest, root)]);
+        for full in sort_by_height(self.blocks.values().copied()) {
+            if descendants.contains_key(&full.block.parent_digest) && is_valid(full) {
+                descendants.insert(full.block.get_digest(), full.block.get_ref());
+            }
+        }
+        let descendants = descendants.into_values();
+        (descendants.max_by_key(|block| (block.get_slot(), block.digest))).unwrap_or(root)
+    }
+
+    /// Returns the blocks after the checkpoint up to `last_block`.
+    pub fn list_chain(&self, last_block: &BlockRef) -> Vec<FullBlock> {
+        let chain = std::iter::successors(self.blocks.get(&last_block.digest), |full| {
+            self.blocks.get(&full.block.parent_digest)
+        });
+        let mut chain = Vec::from_iter(chain.map(|&full| full.clone()));
+        chain.reverse();
+        chain
+    }
+}
+
+fn sort_by_height<'a>(blocks: impl Iterator<Item = &'a FullBlock>) -> Vec<&'a FullBlock> {
+    let mut blocks = Vec::from_iter(blocks);
+    blocks.sort_by_key(|full| full.block.height);
+    blocks
+}

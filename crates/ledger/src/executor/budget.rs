@@ -4,6 +4,9 @@
 //! the same reason an exhausted budget refuses every operation with an id, without probing. Look-ups
 //! stop at half of the budget, so that they never throttle the bank's writes.
 //!
+//! A hit is charged for the page that it reads. A resent request repeats consecutive records, which
+//! share pages, so a bank can resend its traffic much faster than it can probe scattered ids.
+//!
 //! The bucket is one timestamp in the bank's row, changed by a record like any other state. A
 //! block's charge of at most one old read is waived, so ordinary traffic adds few such records.
 //!
@@ -25,13 +28,25 @@ const MAX_OPERATOR_OPERATIONS: u32 = 4;
 /// The cost of a statement or feed query, in old reads.
 const QUERY_READ_COUNT: u64 = 25;
 
+/// The records that one verified read of the history returns.
+const PAGE_RECORD_COUNT: u64 = 64;
+/// A later record in the page of the bank's previous hit costs this fraction of a recent read.
+const SAME_PAGE_COST_DIVISOR: u64 = 16;
+
+/// One bank's reads in this block.
+#[derive(Clone, Copy, Default)]
+struct Charge {
+    cost_us: u64,
+    last_record_index: Option<u64>,
+}
+
 #[derive(Clone)]
 pub(super) struct ReadBudgets {
     parameters: Parameters,
     timestamp: Timestamp,
     first_recent_index: u64,
-    /// This block's charges in microseconds, by the index of the bank's row.
-    charges: BTreeMap<u32, u64>,
+    /// By the index of the bank's row.
+    charges: BTreeMap<u32, Charge>,
     operator_operation_counts: BTreeMap<PublicKey, u32>,
 }
 
@@ -56,10 +71,10 @@ impl ReadBudgets {
     #[inline]
     pub fn get_debt(&self, tables: &Tables, bank_index: u32) -> u64 {
         let refilled_at = tables.get_bank(bank_index).reads_refilled_at;
-        let charge = self.charges.get(&bank_index).copied().unwrap_or(0);
+        let charge = self.charges.get(&bank_index).copied().unwrap_or_default();
         refilled_at
             .saturating_sub(self.timestamp.0)
-            .saturating_add(charge)
+            .saturating_add(charge.cost_us)
     }
 
     /// Returns whether `operation` may read the history, given the `debt_us` of its bank.
@@ -89,7 +104,13 @@ impl ReadBudgets {
     }
 
     pub fn charge_read(&mut self, bank_index: u32, record_index: u64) {
-        let cost_us = if self.is_recent(record_index) {
+        let charge = self.charges.entry(bank_index).or_default();
+        let is_same_page = (charge.last_record_index.replace(record_index)).is_some_and(|last| {
+            last < record_index && last / PAGE_RECORD_COUNT == record_index / PAGE_RECORD_COUNT
+        });
+        let cost_us = if is_same_page {
+            self.parameters.recent_read_cost_us / SAME_PAGE_COST_DIVISOR
+        } else if self.is_recent(record_index) {
             self.parameters.recent_read_cost_us
         } else {
             self.parameters.old_read_cost_us
@@ -108,14 +129,14 @@ impl ReadBudgets {
 
     fn add_charge(&mut self, bank_index: u32, cost_us: u64) {
         let charge = self.charges.entry(bank_index).or_default();
-        *charge = charge.saturating_add(cost_us);
+        charge.cost_us = charge.cost_us.saturating_add(cost_us);
     }
 
     pub fn record_charges(&self, recorder: &mut Recorder<'_>) -> Result<(), ApplyError> {
-        for (&bank_index, &charge) in &self.charges {
+        for (&bank_index, charge) in &self.charges {
             let tables = recorder.get_tables();
             let bank_id = BankId(tables.get_bank(bank_index).bank_id);
-            if charge > self.parameters.old_read_cost_us && bank_id != BankId::OPERATORS {
+            if charge.cost_us > self.parameters.old_read_cost_us && bank_id != BankId::OPERATORS {
                 let debt_us = self.get_debt(tables, bank_index);
                 recorder.record_event(Event::ReadsCharged {
                     bank_id,

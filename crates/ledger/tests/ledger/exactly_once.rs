@@ -183,3 +183,32 @@ fn throttle_only_the_bank_that_floods_and_stop_its_reads() {
     ledger.now.0 += 300_000;
     assert_eq!(count_accepted(ledger.submit_operations(1, &lookups)), 10);
 }
+
+/// The largest bank resends five seconds of its traffic after an outage, in one second of block time.
+#[test]
+fn throttle_no_write_of_a_bank_that_resends_whole_requests() {
+    for recent_record_count in [0, u64::MAX] {
+        let mut ledger = TestLedger::new(Parameters {
+            recent_record_count,
+            ..Parameters::default()
+        });
+        let mut build_operation =
+            |_| Operation::Write(ledger.build_write(build_transfer_command(1, 2, 1)));
+        let operations = Vec::from_iter((0..100_000).map(&mut build_operation));
+        let submit_all = |ledger: &mut TestLedger| {
+            let requests = operations.chunks(1000);
+            Vec::from_iter(requests.flat_map(|request| {
+                ledger.now.0 += 10_000;
+                ledger.submit_operations(1, request)
+            }))
+        };
+        let first_outcomes = submit_all(&mut ledger);
+        let throttled_count = (submit_all(&mut ledger).iter().zip(&first_outcomes))
+            .filter(|(outcome, first_outcome)| outcome != first_outcome)
+            .count();
+        assert_eq!(
+            throttled_count, 0,
+            "recent_record_count={recent_record_count}"
+        );
+    }
+}

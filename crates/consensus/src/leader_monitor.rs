@@ -2,26 +2,31 @@
 //!
 //! Both are judged only on requests that this follower has forwarded. A bank can withhold a request
 //! from the leader, but it cannot delay a forwarded one, and an honest leader orders those first. So
-//! neither a lying bank nor a long backlog makes an honest leader look faulty.
+//! neither a lying bank nor a long backlog makes an honest leader look faulty. Only a commit ends a
+//! forward: a leader can fill blocks itself, and can name a request in a block that never commits.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use heronfield_protocol::{Digest, Request, Timestamp};
+use hashbrown::HashMap;
+use heronfield_protocol::{BankId, Digest, Request, Timestamp};
 
-use crate::request_pool::{RequestState, compute_weight};
+use crate::request_pool::{PROPOSED_GRACE_PERIOD, RequestState, compute_weight};
 
 /// A request is forwarded after waiting this long plus a round trip.
 const FORWARD_DELAY: Duration = Duration::from_millis(60);
 /// No request is forwarded while this weight of forwards awaits its commit.
 const MAX_FORWARDED_WEIGHT: usize = 256 << 10;
-/// A forwarded request must be proposed within this time plus two round trips.
-const CENSORSHIP_TIMEOUT: Duration = Duration::from_millis(800);
-/// It must commit within this time plus three round trips, however full the blocks are: a leader can
-/// fill blocks itself, and can name a request in a block that never commits.
-const COMMIT_TIMEOUT: Duration = Duration::from_millis(1600);
+/// A bank counts toward that weight with at most this much, and gets no further forward beyond it.
+/// Otherwise one accomplice of the leader could keep another bank's request from being forwarded.
+const MAX_BANK_WEIGHT: usize = MAX_FORWARDED_WEIGHT / 4;
+/// A forwarded request must commit within this time plus three round trips. An honest leader's
+/// [`crate::byte_window::ByteWindow`] keeps its pipeline well below that under any load.
+const COMMIT_TIMEOUT: Duration = Duration::from_millis(900);
 /// The block time since the stable checkpoint from which a throttled leader is not to blame.
-const OVERDUE_CHECKPOINT_AGE: Duration = Duration::from_secs(1);
+const OVERDUE_CHECKPOINT_AGE: Duration = Duration::from_millis(500);
+/// The most that remains of an extended commit timeout when the leader is no longer throttled.
+const TIMEOUT_AFTER_STALL: Duration = Duration::from_millis(500);
 /// A forward is slow if it takes this much longer than two round trips.
 const SLOW_MARGIN: Duration = Duration::from_millis(100);
 /// A leader is slow if most forwards in a period of this length are.
@@ -40,10 +45,14 @@ pub(crate) enum LeaderFault {
 #[derive(Debug)]
 struct Forward {
     digest: Digest,
+    bank_id: BankId,
     weight: usize,
     expires_at: Timestamp,
     sent_at: Duration,
-    /// [`LeaderMonitor::committed_bytes`] at that time.
+    /// The end of the commit timeout, without the round trips.
+    due_at: Duration,
+    /// [`LeaderMonitor::stalled_time`] and [`LeaderMonitor::committed_bytes`] at `sent_at`.
+    stalled_time: Duration,
     committed_bytes: usize,
 }
 
@@ -60,13 +69,17 @@ pub(crate) struct LeaderMonitor {
     forwards: VecDeque<Forward>,
     /// The number of leading forwards that a block names.
     proposed_count: usize,
+    /// The weight of each bank's forwards.
+    bank_weights: HashMap<BankId, usize>,
+    /// Their sum, each capped at [`MAX_BANK_WEIGHT`].
     forwarded_weight: usize,
     /// When the last block committed that could have held any further request.
     last_spare_room_at: Duration,
-    /// When checkpoints last lagged so far that the leader could order no request.
-    last_throttled_at: Duration,
-    /// When that was last so with a checkpoint overdue.
+    /// When a checkpoint was last overdue, and lagged so far that the leader could order no request.
     last_stalled_at: Duration,
+    is_stalled: bool,
+    /// For how long that has been so in total.
+    stalled_time: Duration,
     committed_bytes: usize,
     slow_period: Option<SlowPeriod>,
 }
@@ -76,20 +89,38 @@ impl LeaderMonitor {
         FORWARD_DELAY + round_trip
     }
 
-    pub(crate) fn get_forward_capacity(&self) -> usize {
-        MAX_FORWARDED_WEIGHT.saturating_sub(self.forwarded_weight)
-    }
-
-    pub(crate) fn record_forward(&mut self, request: &Request, now: Duration) {
-        let weight = compute_weight(request);
-        self.forwarded_weight += weight;
+    /// Starts the timeout of `request`, or returns `false` if too many forwards await their commit.
+    /// A request that `is_proposed` has already waited out a grace period in the leader's pipeline.
+    pub(crate) fn admit_forward(
+        &mut self,
+        request: &Request,
+        is_proposed: bool,
+        now: Duration,
+    ) -> bool {
+        let (header, weight) = (request.get_header(), compute_weight(request));
+        let bank_weight = self.bank_weights.get(&header.bank_id).copied().unwrap_or(0);
+        if self.forwarded_weight >= MAX_FORWARDED_WEIGHT || bank_weight >= MAX_BANK_WEIGHT {
+            return false;
+        }
+        self.update_bank_weight(header.bank_id, |bank_weight| bank_weight + weight);
         self.forwards.push_back(Forward {
             digest: request.get_digest(),
+            bank_id: header.bank_id,
             weight,
-            expires_at: request.get_header().expires_at,
+            expires_at: header.expires_at,
             sent_at: now,
+            due_at: now + COMMIT_TIMEOUT - PROPOSED_GRACE_PERIOD * u32::from(is_proposed),
+            stalled_time: self.stalled_time,
             committed_bytes: self.committed_bytes,
         });
+        true
+    }
+
+    fn update_bank_weight(&mut self, bank_id: BankId, update: impl FnOnce(usize) -> usize) {
+        let bank_weight = self.bank_weights.entry(bank_id).or_default();
+        self.forwarded_weight -= MAX_BANK_WEIGHT.min(*bank_weight);
+        *bank_weight = update(*bank_weight);
+        self.forwarded_weight += MAX_BANK_WEIGHT.min(*bank_weight);
     }
 
     pub(crate) fn record_commit(&mut self, has_spare_room: bool, byte_count: usize, now: Duration) {
@@ -99,11 +130,20 @@ impl LeaderMonitor {
         }
     }
 
-    /// Restarts the censorship timeout of every forward. A leader can throttle itself with large
-    /// blocks, so the commit timeout restarts only if the stable checkpoint is also old.
-    pub(crate) fn record_throttling(&mut self, checkpoint_age: Duration, now: Duration) {
-        self.last_throttled_at = now;
-        if checkpoint_age >= OVERDUE_CHECKPOINT_AGE {
+    /// Suspends the timeout of every forward while the leader `is_throttled`. A leader can throttle
+    /// itself with large blocks, so this counts only if the stable checkpoint is also old.
+    pub(crate) fn record_throttling(
+        &mut self,
+        is_throttled: bool,
+        checkpoint_age: Duration,
+        now: Duration,
+    ) {
+        if self.is_stalled {
+            self.stalled_time += now - self.last_stalled_at;
+        }
+        let was_stalled = self.is_stalled;
+        self.is_stalled = is_throttled && checkpoint_age >= OVERDUE_CHECKPOINT_AGE;
+        if was_stalled || self.is_stalled {
             self.last_stalled_at = now;
         }
     }
@@ -138,11 +178,9 @@ impl LeaderMonitor {
                 .pop_front_if(|forward| get_state(forward) == RequestState::Removed)
         {
             self.proposed_count -= 1;
-            self.forwarded_weight -= forward.weight;
+            self.update_bank_weight(forward.bank_id, |bank_weight| bank_weight - forward.weight);
         }
-        if self.is_forward_omitted(round_trip)
-            || self.is_commit_overdue(pipeline_bytes, round_trip, now)
-        {
+        if self.is_commit_overdue(pipeline_bytes, round_trip, now) {
             return Some(LeaderFault::Censoring);
         }
         let period = self
@@ -170,15 +208,6 @@ impl LeaderMonitor {
         }
     }
 
-    fn is_forward_omitted(&self, round_trip: Duration) -> bool {
-        self.forwards
-            .get(self.proposed_count)
-            .is_some_and(|forward| {
-                let waiting_since = forward.sent_at.max(self.last_throttled_at);
-                self.last_spare_room_at > waiting_since + CENSORSHIP_TIMEOUT + 2 * round_trip
-            })
-    }
-
     fn is_commit_overdue(
         &self,
         pipeline_bytes: usize,
@@ -187,12 +216,11 @@ impl LeaderMonitor {
     ) -> bool {
         self.forwards.front().is_some_and(|forward| {
             // A leader that has ordered that much was not stalled.
-            let waiting_since = if self.committed_bytes - forward.committed_bytes > pipeline_bytes {
-                forward.sent_at
-            } else {
-                forward.sent_at.max(self.last_stalled_at)
-            };
-            now > waiting_since + COMMIT_TIMEOUT + 3 * round_trip
+            let is_overtaken = self.committed_bytes - forward.committed_bytes > pipeline_bytes;
+            let extension = (self.stalled_time - forward.stalled_time)
+                .min((self.last_stalled_at + TIMEOUT_AFTER_STALL).saturating_sub(forward.due_at));
+            let due_at = forward.due_at + extension * u32::from(!is_overtaken);
+            now > due_at + 3 * round_trip
         })
     }
 }

@@ -6,6 +6,7 @@
 //! here can cost progress, but cannot make the replica contradict itself.
 
 mod block_tree;
+mod byte_window;
 mod committed_tail;
 mod config;
 mod engine;

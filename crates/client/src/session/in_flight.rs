@@ -99,12 +99,17 @@ impl<Token> InFlightBatch<Token> {
     pub(super) fn get_retry_time(&self, timeouts: RetryTimeouts) -> Duration {
         let timeout = match self.leader {
             Some(_) if self.is_disturbed => Duration::ZERO,
-            Some(_) if self.is_postponed => timeouts.broadcast.max(timeouts.direct),
+            Some(_) if self.is_postponed => timeouts.broadcast,
             Some(_) => timeouts.direct,
             None if self.is_disturbed || !self.quorum.is_empty() => timeouts.broadcast,
             None => QUEUED_TIMEOUT_FACTOR * timeouts.broadcast,
         };
-        self.progress_at + timeout
+        let retry_at = self.progress_at + timeout;
+        match self.leader {
+            // Otherwise a leader that answers one request per timeout could hide a long queue.
+            Some(_) => retry_at.min(self.signed_at + timeouts.broadcast),
+            None => retry_at,
+        }
     }
 
     /// Returns when the request was sent, if it is direct and has failed by silence alone.

@@ -18,7 +18,7 @@ const MIN_PROBE_INTERVAL: Duration = Duration::from_secs(2);
 /// A direct request is broadcast after this long plus twice the latency of a broadcast.
 const DIRECT_TIMEOUT: Duration = Duration::from_millis(100);
 /// Followers cannot see a direct request, so this bounds how long a leader can drop it unnoticed.
-const MAX_DIRECT_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_DIRECT_TIMEOUT: Duration = Duration::from_millis(500);
 /// Two timeouts within this time suspend direct requests for half of it.
 const FAILURE_WINDOW: Duration = Duration::from_secs(6);
 

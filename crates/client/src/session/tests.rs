@@ -244,7 +244,7 @@ fn batch_more_as_latency_rises() {
     };
     let (unloaded_count, loaded_count) = (count_requests(40), count_requests(200));
     assert!(
-        unloaded_count < 64 && loaded_count * 5 < unloaded_count,
+        unloaded_count < 20 && loaded_count * 5 < unloaded_count,
         "unloaded_count={unloaded_count}, loaded_count={loaded_count}"
     );
 }
@@ -481,6 +481,35 @@ fn fall_back_with_oldest_direct_request_first() {
 }
 
 #[test]
+fn broadcast_within_half_a_second_although_leader_has_stretched_the_latency() {
+    let mut harness = Harness::connect_session(Limits::default());
+    harness.complete_round_trip(900 * MILLISECOND);
+    harness.submit_operation(8);
+    assert_eq!(harness.sent.len(), 1);
+    harness.advance_time(500 * MILLISECOND);
+    assert_eq!(harness.sent.len(), 1 + 7);
+}
+
+#[test]
+fn broadcast_whole_queue_although_leader_answers_earlier_requests_one_by_one() {
+    let mut harness = Harness::connect_session(Limits::default());
+    harness.complete_round_trip(50 * MILLISECOND);
+    for operation in 0..10 {
+        harness.submit_operation(operation);
+        harness.advance_time(10 * MILLISECOND);
+    }
+    let requests = harness.take_requests();
+    for request in &requests[..6] {
+        harness.send_replies(&[0, 1, 2], request, b"ok");
+        harness.advance_time(170 * MILLISECOND);
+    }
+    harness.advance_time(200 * MILLISECOND);
+    let last_payload = requests.last().unwrap().get_payload();
+    let mut broadcasts = harness.take_requests().into_iter();
+    assert!(broadcasts.any(|request| request.get_payload() == last_payload));
+}
+
+#[test]
 fn send_fewer_requests_while_nothing_is_answered() {
     let mut harness = Harness::connect_session(Limits::default());
     harness.complete_round_trip(40 * MILLISECOND);
@@ -492,7 +521,7 @@ fn send_fewer_requests_while_nothing_is_answered() {
     }
     let request_count = harness.session.get_request_count() - first_count;
     // The interval of an answered session would give over 200.
-    assert!(request_count < 35, "request_count={request_count}");
+    assert!(request_count < 30, "request_count={request_count}");
 }
 
 #[test]

@@ -81,20 +81,18 @@ impl Consensus {
             > self.config.window_block_count
     }
 
-    /// Returns whether the leader is near the run-ahead bound, and if so tells the monitor.
+    /// Returns whether the leader is near the run-ahead bound, and tells the monitor.
     pub(super) fn detect_throttling(&mut self, now: Now) -> bool {
         let tip = self.get_tip_position();
         let is_throttled = self.compute_run_ahead(&tip) > self.config.run_ahead_bytes / 2;
-        if is_throttled {
-            let checkpoint_age = self
-                .get_stable_checkpoint()
-                .map_or(Duration::MAX, |stable| {
-                    tip.timestamp.duration_since(stable.timestamp)
-                });
-            self.view
-                .monitor
-                .record_throttling(checkpoint_age, now.monotonic);
-        }
+        let checkpoint_age = self
+            .get_stable_checkpoint()
+            .map_or(Duration::MAX, |stable| {
+                tip.timestamp.duration_since(stable.timestamp)
+            });
+        self.view
+            .monitor
+            .record_throttling(is_throttled, checkpoint_age, now.monotonic);
         is_throttled
     }
 
@@ -180,7 +178,9 @@ impl Consensus {
         self.view
             .monitor
             .record_commit(could_order_more, byte_count, now.monotonic);
-        self.view.committed_bytes += byte_count;
+        self.view
+            .byte_window
+            .record_commit(byte_count, self.round_trip, now.monotonic);
         self.tail.push(full, is_logged);
         Some(())
     }

@@ -28,6 +28,7 @@ use heronfield_protocol::{
 use heronfield_safety::{Signer, Verified, VotingRecord};
 
 use crate::block_tree::BlockTree;
+use crate::byte_window::ByteWindow;
 use crate::committed_tail::CommittedTail;
 use crate::config::WAL_BYTES_PER_BLOCK;
 use crate::fetcher::Fetcher;
@@ -115,8 +116,7 @@ struct ViewState {
     last_proposal_at: Option<Duration>,
     /// How many of the leader's own prepare votes await their sync.
     unsynced_proposal_count: usize,
-    /// The memory of the blocks committed during the view.
-    committed_bytes: usize,
+    byte_window: ByteWindow,
     monitor: LeaderMonitor,
     inline_policy: InlinePolicy,
 }

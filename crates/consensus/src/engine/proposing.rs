@@ -21,7 +21,6 @@ const BLOCKS_PER_ROUND_TRIP: u32 = 12;
 const MAX_BLOCK_INTERVAL: Duration = Duration::from_millis(10);
 /// With this many proposals waiting for their sync, a further one would only wait too.
 const MAX_UNSYNCED_PROPOSAL_COUNT: usize = 2;
-const INITIAL_WINDOW_BYTES: usize = 2 << 20;
 
 impl Consensus {
     pub(super) fn propose_blocks(&mut self, now: Now) {
@@ -48,10 +47,11 @@ impl Consensus {
         let run_ahead = self.compute_run_ahead(&parent);
         let is_window_open = parent.block.height.count_since(self.tail.get_tip().height)
             < self.config.window_block_count;
-        // The bytes in flight double with each round of commits, so that a new leader does not bury its
-        // followers under a backlog and lose the view before anything commits.
-        let byte_window =
-            (INITIAL_WINDOW_BYTES + self.view.committed_bytes).min(self.config.in_flight_bytes / 2);
+        let byte_window = self
+            .view
+            .byte_window
+            .get_size_bytes()
+            .min(self.config.in_flight_bytes / 2);
         let uncommitted_bytes = parent.offset.saturating_sub(self.tail.get_end_offset()) as usize;
         let can_order = is_window_open
             && uncommitted_bytes <= byte_window

@@ -181,20 +181,20 @@ impl Consensus {
         if now.monotonic < first_commit_at + delay {
             return;
         }
-        let weight_limit = self.view.monitor.get_forward_capacity();
-        let mut requests =
-            self.pool
-                .take_overdue(self.get_view(), now.monotonic - delay, weight_limit);
-        let block_time = self.tail.get_tip_timestamp();
-        requests.retain(|request| {
-            let is_valid = is_valid_at(request, block_time, self.max_request_lifetime);
-            if is_valid {
-                self.view.monitor.record_forward(request, now.monotonic);
-            } else {
-                self.pool.remove(&request.get_digest());
-            }
-            is_valid
-        });
+        let (view, block_time) = (self.get_view(), self.tail.get_tip_timestamp());
+        let is_valid =
+            |request: &Request| is_valid_at(request, block_time, self.max_request_lifetime);
+        let admit = |request: &Request, is_proposed| {
+            !is_valid(request)
+                || self
+                    .view
+                    .monitor
+                    .admit_forward(request, is_proposed, now.monotonic)
+        };
+        let mut requests = self.pool.take_overdue(view, now.monotonic - delay, admit);
+        for request in requests.extract_if(.., |request| !is_valid(request)) {
+            self.pool.remove(&request.get_digest());
+        }
         if !requests.is_empty() {
             self.outbox
                 .send(self.get_leader(), PeerMessage::Requests(requests));

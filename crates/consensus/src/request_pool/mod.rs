@@ -29,7 +29,7 @@ const TURN_WEIGHT: usize = 16 << 10;
 /// About the size of a transfer.
 const OPERATION_WEIGHT: usize = 64;
 /// A request that a block names is overdue this much later than one that no block names.
-const PROPOSED_GRACE_PERIOD: Duration = Duration::from_millis(200);
+pub(crate) const PROPOSED_GRACE_PERIOD: Duration = Duration::from_millis(200);
 
 /// Returns the share of a block that `request` takes, in bytes. Blocks are limited in operations too,
 /// and a request of a few bytes can declare thousands of them.
@@ -376,13 +376,13 @@ impl RequestPool {
     }
 
     /// Returns banks' requests that arrived before `arrived_before`, or a grace period earlier if a
-    /// block of `view` names them: one turn per bank, until `weight_limit` is reached. Each is
-    /// returned once per view.
+    /// block of `view` names them: one turn per bank, which ends with the first request that
+    /// `admit` refuses. `admit` also gets whether a block names it. Each is returned once per view.
     pub(crate) fn take_overdue(
         &mut self,
         view: View,
         arrived_before: Duration,
-        weight_limit: usize,
+        mut admit: impl FnMut(&Request, bool) -> bool,
     ) -> Vec<Request> {
         let mut batch = Batch::default();
         let cursor = Source::Bank(self.overdue_cursor);
@@ -392,7 +392,7 @@ impl RequestPool {
             (Bound::Included(first_bank), Bound::Included(cursor)),
         ] {
             for (_, queue) in self.queues.range_mut(range) {
-                let turn_end = weight_limit.min(batch.weight + TURN_WEIGHT);
+                let turn_end = batch.weight + TURN_WEIGHT;
                 while let Some(item) = queue.items.get(queue.handled_count)
                     && item.arrived_at < arrived_before
                     && batch.weight < turn_end
@@ -400,8 +400,9 @@ impl RequestPool {
                     let entry = self.entries.get(&item.digest);
                     // The item may have outlived its entry, and a peer may have sent a new copy.
                     if let Some(entry) = entry.filter(|entry| entry.is_from_bank) {
-                        if entry.proposed_in == Some(view)
-                            && item.arrived_at + PROPOSED_GRACE_PERIOD >= arrived_before
+                        let is_proposed = entry.proposed_in == Some(view);
+                        if is_proposed && item.arrived_at + PROPOSED_GRACE_PERIOD >= arrived_before
+                            || !admit(&entry.request, is_proposed)
                         {
                             break;
                         }

@@ -107,10 +107,10 @@ fn forward_bank_request_that_leader_sent_first() {
     pool.drop_stale(Timestamp(0), later);
     assert_eq!(pool.get_memory_bytes(), request.get_memory_bytes());
     assert_eq!(
-        pool.take_overdue(VIEW, later, 1 << 20),
+        pool.take_overdue(VIEW, later, |_, _| true),
         [request.into_request()]
     );
-    assert_eq!(pool.take_overdue(VIEW, later, 1 << 20), []);
+    assert_eq!(pool.take_overdue(VIEW, later, |_, _| true), []);
     pool.drop_stale(Timestamp(100), later);
     assert_eq!(pool.get_memory_bytes(), 0);
 }

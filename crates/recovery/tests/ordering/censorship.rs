@@ -7,30 +7,70 @@ use heronfield_protocol::*;
 use heronfield_recovery::OrderingInput;
 
 use crate::cluster::Cluster;
-use crate::{ALL, SECOND, assert_max_latency, list_all_except};
+use crate::{ALL, SECOND, assert_max_latency, get_follower, list_all_except};
 
-/// Two faulty leaders in a row must fit into the five seconds of P5.
-const MAX_CENSORED_LATENCY_MS: u64 = 2300;
+/// The SDK takes up to 500 ms before followers see a request, and two faulty leaders in a row must
+/// fit into the five seconds of P5.
+const MAX_CENSORED_LATENCY_MS: u64 = 1200;
 const STEP: Duration = Duration::from_millis(50);
+const CENSORED_BANK_ID: u32 = 1;
 
-/// Keeps one request from the leader, calls `disguise` with its digest before every step, and checks
-/// that the request commits in time.
+fn is_censored_forward(message: &PeerMessage) -> bool {
+    let is_censored = |request: &Request| request.get_header().bank_id.0 == CENSORED_BANK_ID;
+    matches!(message, PeerMessage::Requests(requests) if requests.iter().any(is_censored))
+}
+
+/// Sends one request to all replicas except `censors`, calls `disguise` with the leader and the digest
+/// before every step, and returns the request's latency.
+fn measure_censored_latency(
+    cluster: &mut Cluster,
+    censors: &[usize],
+    mut disguise: impl FnMut(&mut Cluster, usize, Digest),
+) -> Duration {
+    let receivers = Vec::from_iter(ALL.into_iter().filter(|index| !censors.contains(index)));
+    let (digest, sent_at) = (cluster.submit(CENSORED_BANK_ID, &receivers), cluster.time);
+    while cluster.time < sent_at + 8 * SECOND {
+        if let Some(&commit_time) = cluster.commit_times.get(&digest) {
+            return commit_time - sent_at;
+        }
+        disguise(cluster, cluster.get_leader(), digest);
+        cluster.run_for(STEP);
+    }
+    Duration::MAX
+}
+
+/// Checks that a request commits in time although the leader drops every forward.
 #[track_caller]
-fn assert_censored_request_commits(mut disguise: impl FnMut(&mut Cluster, usize, Digest)) {
+fn assert_censored_request_commits(disguise: impl FnMut(&mut Cluster, usize, Digest)) {
     let mut cluster = Cluster::start();
     let leader = cluster.get_leader();
     cluster.link_filter = Box::new(move |_, receiver, message| {
         (receiver != leader || !matches!(message, PeerMessage::Requests(_)))
             .then_some(Duration::ZERO)
     });
-    let (digest, sent_at) = (cluster.submit(1, &list_all_except(leader)), cluster.time);
-    while cluster.time < sent_at + 5 * SECOND {
-        disguise(&mut cluster, leader, digest);
-        cluster.run_for(STEP);
-    }
-    let commit_time = cluster.commit_times.get(&digest);
-    let latency = commit_time.map_or(Duration::MAX, |&time| time - sent_at);
+    let latency = measure_censored_latency(&mut cluster, &[leader], disguise);
     assert_max_latency(&[latency], MAX_CENSORED_LATENCY_MS);
+}
+
+/// Makes `leader` name `digest`, after `delay`, in a block whose parent does not exist.
+fn send_decoy_proposal(cluster: &mut Cluster, leader: usize, digest: Digest, delay: Duration) {
+    let sender = ReplicaIndex(leader as u16);
+    let block = Block::new(BlockHeader {
+        epoch: committee::EPOCH,
+        view: cluster.get_view(),
+        height: Height(cluster.get_status(leader).height.0 + 60),
+        parent_digest: Digest::default(),
+        timestamp: Timestamp(0),
+        request_digests: vec![digest],
+    });
+    let message = PeerMessage::Proposal(Box::new(Proposal {
+        block,
+        view_proof: None,
+    }));
+    for follower in list_all_except(leader) {
+        let message = message.clone();
+        cluster.schedule(delay, follower, OrderingInput::Peer { sender, message });
+    }
 }
 
 #[test]
@@ -39,28 +79,60 @@ fn replace_leader_that_names_request_in_block_that_never_commits() {
     for delay in [STEP / 2, 6 * STEP] {
         let mut is_sent = false;
         assert_censored_request_commits(|cluster, leader, digest| {
-            if std::mem::replace(&mut is_sent, true) {
-                return;
-            }
-            let sender = ReplicaIndex(leader as u16);
-            let block = Block::new(BlockHeader {
-                epoch: committee::EPOCH,
-                view: cluster.get_view(),
-                height: Height(cluster.get_status(leader).height.0 + 60),
-                parent_digest: Digest::default(),
-                timestamp: Timestamp(0),
-                request_digests: vec![digest],
-            });
-            let message = PeerMessage::Proposal(Box::new(Proposal {
-                block,
-                view_proof: None,
-            }));
-            for follower in list_all_except(leader) {
-                let message = message.clone();
-                cluster.schedule(delay, follower, OrderingInput::Peer { sender, message });
+            if !std::mem::replace(&mut is_sent, true) {
+                send_decoy_proposal(cluster, leader, digest, delay);
             }
         });
     }
+}
+
+/// Each leader names the request in a decoy, and gets near the run-ahead bound while checkpoints take
+/// 600 ms. The second also withholds its first block for most of the progress timeout.
+#[test]
+fn replace_two_leaders_that_combine_every_excuse() {
+    let mut cluster = Cluster::start();
+    let censors = [cluster.get_leader(), get_follower(&cluster, 1)];
+    cluster.link_filter = Box::new(move |sender, receiver, message| match message {
+        PeerMessage::Checkpoint(_) => Some(12 * STEP),
+        PeerMessage::Proposal(proposal)
+            if sender == censors[1] && proposal.view_proof.is_some() =>
+        {
+            Some(9 * STEP)
+        }
+        _ if censors.contains(&receiver) && is_censored_forward(message) => None,
+        _ => Some(Duration::ZERO),
+    });
+    let mut step_counts = [0; 2];
+    let latency = measure_censored_latency(&mut cluster, &censors, |cluster, leader, digest| {
+        let Some(position) = censors.iter().position(|&censor| censor == leader) else {
+            return;
+        };
+        step_counts[position] += 1;
+        match step_counts[position] {
+            1 => send_decoy_proposal(cluster, leader, digest, STEP / 2),
+            12..=16 => drop(cluster.submit_sized(2, 1, 450 << 10, &ALL)),
+            _ => {}
+        }
+    });
+    assert_max_latency(&[latency], 4500);
+}
+
+/// The accomplice's requests fill the followers' forwards, and the leader orders each just in time.
+#[test]
+fn replace_leader_whose_accomplice_occupies_the_forwards() {
+    let mut cluster = Cluster::start();
+    let leader = cluster.get_leader();
+    cluster.link_filter = Box::new(move |_, receiver, message| match message {
+        _ if receiver == leader && is_censored_forward(message) => None,
+        PeerMessage::Requests(_) if receiver == leader => Some(15 * STEP),
+        _ => Some(Duration::ZERO),
+    });
+    for _ in 0..10 {
+        cluster.submit_sized(2, 4096, 100, &list_all_except(leader));
+    }
+    cluster.run_for(2 * STEP);
+    let latency = measure_censored_latency(&mut cluster, &[leader], |_, _, _| {});
+    assert_max_latency(&[latency], MAX_CENSORED_LATENCY_MS);
 }
 
 #[test]

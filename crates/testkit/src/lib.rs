@@ -5,5 +5,6 @@
 pub mod chaos;
 pub mod check;
 pub mod faulty_replica;
+pub mod flood;
 pub mod lies;
 pub mod simulation;

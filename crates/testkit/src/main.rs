@@ -8,6 +8,7 @@ use heronfield::GlobalOptions;
 use heronfield_testkit::chaos::{ChaosOptions, run_chaos};
 use heronfield_testkit::check::{CheckOptions, run_check};
 use heronfield_testkit::faulty_replica::run_faulty_replica;
+use heronfield_testkit::flood::{FloodOptions, run_flood};
 use heronfield_testkit::simulation::command::SimulateOptions;
 
 #[global_allocator]
@@ -33,6 +34,11 @@ enum Command {
     #[command(after_help = "Example:\n  heronfield-testkit check \
         --accounts-file network/accounts.csv --history history.csv")]
     Check(CheckOptions),
+    /// Flood the replicas of a running test network as a bank, a peer or a stranger
+    #[command(
+        after_help = "Example:\n  heronfield-testkit flood lookups --cluster network --sources 48,49,50"
+    )]
+    Flood(FloodOptions),
     Simulate(SimulateOptions),
     /// The replica that `chaos` starts
     #[command(subcommand, hide = true)]
@@ -55,6 +61,7 @@ fn main() -> ExitCode {
         Command::Chaos(options) => run_chaos(&options, output),
         Command::Replica(ReplicaCommand::Run { config }) => run_faulty_replica(&config),
         Command::Check(options) => run_check(&options, output),
+        Command::Flood(options) => run_flood(&options, output),
         Command::Simulate(options) => options.run_command(output),
     })
 }

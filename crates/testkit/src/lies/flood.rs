@@ -17,6 +17,18 @@ impl Liar {
             PeerMessage::Prepare(vote) => (vote.statement.0.view, vote.statement.0.height),
             _ => return vec![message],
         };
+        vec![
+            message,
+            self.draw_flood_message(current_view, current_height),
+        ]
+    }
+
+    /// Returns a message for a position at or beyond the given one.
+    pub(crate) fn draw_flood_message(
+        &mut self,
+        current_view: View,
+        current_height: Height,
+    ) -> PeerMessage {
         self.flood_count += 1;
         let replica_count = self.signer.committee.get_replica_count() as u64;
         let led_view = self.flood_count * replica_count + u64::from(self.signer.index.0);
@@ -24,7 +36,7 @@ impl Liar {
         let heights = [current_height.0 + self.flood_count, u64::MAX];
         let view = View(views[self.random.random_range(0..views.len())]);
         let height = Height(heights[self.random.random_range(0..heights.len())]);
-        vec![message, self.build_flood_message(view, height)]
+        self.build_flood_message(view, height)
     }
 
     fn build_flood_message(&mut self, view: View, height: Height) -> PeerMessage {

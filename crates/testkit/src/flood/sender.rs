@@ -1,0 +1,128 @@
+//! The thread that keeps the send queues of a flood full.
+
+use std::any::Any;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use heronfield_protocol::{Genesis, SigningKey};
+use heronfield_transport::{
+    CloseReason, ConnectionId, ConnectionLimits, Connections, DialOptions, Dialer, EventLoop,
+    Handler, Hello, Identity, Peer,
+};
+
+const LIMITS: ConnectionLimits = ConnectionLimits {
+    max_frame_size: 8 << 20,
+    max_queued_size: 64 << 20,
+};
+/// A stream waits while one of its connections has this much queued.
+const MAX_QUEUED_SIZE: usize = 256 << 10;
+const REFILL_INTERVAL: Duration = Duration::from_millis(1);
+
+/// A running flood. Dropping it closes its connections.
+pub struct Flood {
+    pub(super) sent_bytes: Arc<AtomicU64>,
+    pub(super) _guard: Box<dyn Any>,
+}
+
+impl Flood {
+    /// Returns the bytes queued so far, over all connections.
+    pub fn get_sent_bytes(&self) -> u64 {
+        self.sent_bytes.load(Ordering::Relaxed)
+    }
+}
+
+/// Connections that all get the same frames.
+pub(super) type Stream = Vec<DialOptions>;
+
+/// Returns one connection with `hello` to each of `addresses`, which are in index order.
+pub(super) fn build_stream(
+    genesis: &Genesis,
+    addresses: Vec<String>,
+    key: &SigningKey,
+    hello: Hello,
+) -> Result<Stream> {
+    let identity = Identity::from_seed(&key.expose_seed())?;
+    let replicas = addresses.into_iter().zip(&genesis.replicas);
+    Ok(Vec::from_iter(replicas.map(|(address, replica)| {
+        DialOptions {
+            address,
+            identity: identity.clone(),
+            remote_key: replica.tls_key.0,
+            hello,
+            limits: LIMITS,
+            tag: 0,
+            gate: None,
+        }
+    })))
+}
+
+/// Sends each of `streams` the frames that `build_frame` returns for its index.
+pub(super) fn send_frames(
+    streams: Vec<Stream>,
+    is_reading: bool,
+    build_frame: impl FnMut(usize) -> Vec<u8> + Send + 'static,
+) -> Result<Flood> {
+    let sent_bytes = Arc::new(AtomicU64::new(0));
+    let sender = Sender {
+        undialled_streams: streams,
+        streams: Vec::new(),
+        is_reading,
+        build_frame,
+        sent_bytes: sent_bytes.clone(),
+    };
+    let thread = EventLoop::new(&Dialer::start(1)?)?.spawn("flood", sender)?;
+    Ok(Flood {
+        sent_bytes,
+        _guard: Box::new(thread),
+    })
+}
+
+struct Sender<F> {
+    undialled_streams: Vec<Stream>,
+    streams: Vec<Vec<ConnectionId>>,
+    is_reading: bool,
+    build_frame: F,
+    sent_bytes: Arc<AtomicU64>,
+}
+
+impl<F: FnMut(usize) -> Vec<u8> + Send + 'static> Handler for Sender<F> {
+    type Command = ();
+
+    fn handle_command(&mut self, _: &mut Connections, (): ()) {}
+
+    fn handle_connected(&mut self, connections: &mut Connections, id: ConnectionId, _: &Peer) {
+        connections.set_paused(id, !self.is_reading);
+    }
+
+    fn handle_frame(&mut self, _: &mut Connections, _: ConnectionId, _: &[u8]) {}
+
+    fn handle_disconnected(&mut self, _: &mut Connections, _: ConnectionId, _: &CloseReason) {}
+
+    fn finish_iteration(&mut self, connections: &mut Connections) -> Option<Instant> {
+        for stream in self.undialled_streams.drain(..) {
+            let ids = stream.into_iter().map(|options| connections.dial(options));
+            self.streams.push(ids.collect());
+        }
+        for (index, ids) in self.streams.iter().enumerate() {
+            let deadline = Instant::now() + REFILL_INTERVAL;
+            while let Some(queued_size) = ids
+                .iter()
+                .filter_map(|&id| connections.get_queued_size(id))
+                .max()
+                && queued_size < MAX_QUEUED_SIZE
+                && Instant::now() < deadline
+            {
+                let frame = (self.build_frame)(index);
+                let sent_count = ids
+                    .iter()
+                    .filter(|&&id| connections.send(id, &frame))
+                    .count();
+                self.sent_bytes
+                    .fetch_add((sent_count * frame.len()) as u64, Ordering::Relaxed);
+            }
+        }
+        Some(Instant::now() + REFILL_INTERVAL)
+    }
+}

@@ -11,9 +11,11 @@ pub(crate) trait Row: FromBytes + IntoBytes + Immutable + KnownLayout {}
 impl<T: FromBytes + IntoBytes + Immutable + KnownLayout> Row for T {}
 
 /// An account, in one cache line. Rows are never removed, so an account id is never reused.
+/// Public for the testkit, which corrupts rows in memory.
 #[derive(Clone, Copy, Default, FromBytes, IntoBytes, Immutable, KnownLayout)]
 #[repr(C)]
-pub(crate) struct AccountRow {
+#[doc(hidden)]
+pub struct AccountRow {
     pub account_id: u64,
     pub balance: i64,
     pub credit_limit: i64,

@@ -247,7 +247,17 @@ fn is_signed_lie(lie: Lie) -> bool {
         Equivocate | AlternateChains | WrongCheckpoint | Flood | RevertChain | InvalidProposal => {
             true
         }
-        WrongReply | BadState | Censor | SlowLeader | Silent | WithholdCheckpoints
-        | UnderstateHandshake | HideProposals | Replay | InvalidSignatures | Corrupt => false,
+        WrongReply
+        | BadState
+        | Censor
+        | SlowLeader
+        | Silent
+        | WithholdCheckpoints
+        | UnderstateHandshake
+        | HideProposals
+        | Replay
+        | InvalidSignatures
+        | InvalidRequestSignatures
+        | Corrupt => false,
     }
 }

@@ -35,6 +35,7 @@ pub use self::message_log::{MessageLog, MessageWriter, ReceivedStatement, Signat
 use self::model::Model;
 pub use self::model::OpeningAccount;
 pub use self::signatures::SignatureChecker;
+pub(crate) use self::signatures::encode_content;
 pub use self::violation::{Violation, ViolationKind, Violations};
 
 /// Collects client calls, in any order, and checks P1, P2, P5 and P8.

@@ -62,7 +62,7 @@ pub(super) fn get_statement_key(statement: &SignedStatement) -> StatementKey {
 }
 
 /// Encodes what was signed, without the signature.
-pub(super) fn encode_content(statement: &SignedStatement) -> Vec<u8> {
+pub(crate) fn encode_content(statement: &SignedStatement) -> Vec<u8> {
     match statement {
         SignedStatement::Prepare(signed) => encode(&signed.statement),
         SignedStatement::Commit(signed) => encode(&signed.statement),

@@ -3,12 +3,16 @@
 
 use std::fs::{self, File};
 use std::io;
+use std::mem::offset_of;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
+use heronfield_ledger::AccountRow;
+use zerocopy::FromBytes;
+
 /// The size and alignment of an account row, in memory as in a base image.
-const ROW_SIZE: usize = 64;
-const BALANCE_OFFSET: usize = 8;
+const ROW_SIZE: usize = size_of::<AccountRow>();
+const BALANCE_OFFSET: usize = offset_of!(AccountRow, balance);
 const SCAN_SIZE: usize = 64 << 10;
 
 /// Changes the balance in every copy of bank 1's account rows, and returns how many it changed.
@@ -48,12 +52,14 @@ pub(super) fn corrupt_balances() -> io::Result<usize> {
     Ok(changed_count)
 }
 
-/// Recognizes `account_id, balance, credit_limit, held = 0, bank_id = 1, two indexes, currency, 0…`.
-fn is_account_row(row: &[u8; ROW_SIZE]) -> bool {
-    row[32..36] == 1_u32.to_le_bytes()
-        && row[24..32] == [0; 8]
-        && row[44..47].iter().all(u8::is_ascii_uppercase)
-        && row[47..] == [0; 17]
+/// Recognizes a row of bank 1 without holds.
+fn is_account_row(bytes: &[u8; ROW_SIZE]) -> bool {
+    AccountRow::read_from_bytes(bytes).is_ok_and(|row| {
+        (row.bank_id, row.held) == (1, 0)
+            && [row.is_debit_blocked, row.is_credit_blocked, row.is_closed] == [0; 3]
+            && row.currency.iter().all(u8::is_ascii_uppercase)
+            && row.reserved.iter().all(|&byte| byte == 0)
+    })
 }
 
 /// Returns the writable mappings that no file backs.

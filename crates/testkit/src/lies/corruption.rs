@@ -62,13 +62,17 @@ pub fn falsify_reply(reply: Reply) -> Reply {
     }
 }
 
-/// Returns `request` with the same digest, an invalid signature and sometimes invalid MACs.
-fn invalidate_signature(request: &Request, random: &mut impl Rng) -> Request {
+/// Returns `request` with the same digest, an invalid signature and, with `mac_probability`, invalid MACs.
+pub(super) fn invalidate_signature(
+    request: &Request,
+    mac_probability: f64,
+    random: &mut impl Rng,
+) -> Request {
     let mut bytes = request.as_bytes().to_vec();
     let authenticator_count = request.get_header().route.get_authenticator_count();
     let authenticators_offset = bytes.len() - authenticator_count * AUTHENTICATOR_BYTES;
     bytes[authenticators_offset - size_of::<Signature>()] ^= 1;
-    if random.random_bool(0.3) {
+    if random.random_bool(mac_probability) {
         bytes[authenticators_offset..].fill(0);
     }
     Request::parse(bytes).expect("the header and the size are unchanged")
@@ -98,7 +102,7 @@ impl Liar {
                 if self.random.random() =>
             {
                 for request in requests {
-                    *request = invalidate_signature(request, &mut self.random);
+                    *request = invalidate_signature(request, 0.3, &mut self.random);
                 }
             }
             PeerMessage::Blocks { .. } | PeerMessage::Bodies { .. } => {

@@ -16,7 +16,7 @@ use clap::ValueEnum;
 use heronfield_protocol::peer_message::{LatestCertificates, WitnessedVotes};
 use heronfield_protocol::{
     BankId, BankMessage, Certificate, Commit, Committee, Digest, Height, PeerMessage, Prepare,
-    ReplicaIndex, Signed, SigningKey, Statement, Timeout,
+    ReplicaIndex, Request, Signed, SigningKey, Statement, Timeout,
 };
 use heronfield_state::TransferMessage;
 use rand::rngs::Xoshiro256PlusPlus;
@@ -68,6 +68,8 @@ pub enum Lie {
     Replay,
     /// Sends its commit and checkpoint votes with invalid signatures, and to only some peers.
     InvalidSignatures,
+    /// Invalidates the signature of each direct request that it relays, and keeps the MACs.
+    InvalidRequestSignatures,
     /// Changes random bytes of its messages.
     Corrupt,
 }
@@ -247,6 +249,15 @@ impl Liar {
             (Lie::UnderstateHandshake, message) => self.understate_handshake(message),
             (Lie::InvalidSignatures, message) => {
                 Vec::from_iter(self.invalidate_vote(receiver, message))
+            }
+            (Lie::InvalidRequestSignatures, PeerMessage::Requests(requests)) => {
+                let invalidate = |request: &Request| match request.get_header().route.is_direct() {
+                    true => corruption::invalidate_signature(request, 0.0, &mut self.random),
+                    false => request.clone(),
+                };
+                vec![PeerMessage::Requests(
+                    requests.iter().map(invalidate).collect(),
+                )]
             }
             (Lie::Flood, message) => self.add_flood_messages(message),
             (Lie::Replay, message) => self.add_old_message(message),

@@ -5,6 +5,7 @@ use std::time::Duration;
 use heronfield_protocol::operation::{decode_operations, encode_operations};
 use heronfield_protocol::{Command, CommittedBlock, Operation, Request, Write};
 use heronfield_recovery::OrderingInput;
+use heronfield_state::StageId;
 
 use super::process::Stage;
 use super::{MessageFilter, NodeId, Simulation};
@@ -88,6 +89,11 @@ impl Simulation {
     /// Replaces the filter that drops messages between replicas on open connections.
     pub fn set_message_filter(&mut self, filter: Option<MessageFilter>) {
         self.message_filter = filter;
+    }
+
+    /// Sets the largest time that one step of the state stage `stage_id` on `machine` takes.
+    pub fn set_stage_latency(&mut self, machine: NodeId, stage_id: StageId, latency: Duration) {
+        self.machines[machine].stage_latencies[Stage::State(stage_id).get_index()] = latency;
     }
 
     /// Sets how far the wall clock of `machine` is from the true time.

@@ -4,13 +4,13 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use heronfield_client::session::Input;
-use heronfield_protocol::{PeerMessage, SignedStatement, encode};
+use heronfield_protocol::{PeerMessage, encode};
 use heronfield_recovery::WalStage;
 
 use super::cluster_keys::list_opening_accounts;
 use super::machine::WAL_PATH;
 use super::{NodeId, Simulation};
-use crate::check::{CallOperation, HistoryChecker, LivenessOptions, ViolationKind};
+use crate::check::{CallOperation, HistoryChecker, LivenessOptions, ViolationKind, encode_content};
 
 /// P5: a call is answered within this time once the faults have ended.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -146,7 +146,7 @@ impl Simulation {
         let record = encode(log.get_record());
         let mut checked_kinds = BTreeSet::new();
         for statement in messages.iter().rev().filter_map(PeerMessage::get_statement) {
-            let bytes = encode_without_signature(&statement);
+            let bytes = encode_content(&statement);
             if checked_kinds.insert(statement.get_kind_and_position().0)
                 && !record.windows(bytes.len()).any(|window| window == bytes)
             {
@@ -210,15 +210,5 @@ impl Simulation {
             self.machines[machine].is_byzantine,
             status.alarms.keys(),
         )
-    }
-}
-
-fn encode_without_signature(statement: &SignedStatement) -> Vec<u8> {
-    match statement {
-        SignedStatement::Prepare(signed) => encode(&signed.statement),
-        SignedStatement::Commit(signed) => encode(&signed.statement),
-        SignedStatement::Suspect(signed) => encode(&signed.statement),
-        SignedStatement::Timeout(signed) => encode(&signed.statement),
-        SignedStatement::Checkpoint(signed) => encode(&signed.statement),
     }
 }

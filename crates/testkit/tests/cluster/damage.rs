@@ -1,6 +1,7 @@
 //! Lost, old and damaged disks, and corrupt memory.
 
-use heronfield_testkit::chaos::Target;
+use anyhow::Result;
+use heronfield_testkit::chaos::{ChaosCluster, Target};
 
 use crate::harness::{FOLLOWERS, ScenarioSteps, check_scenario};
 
@@ -14,6 +15,20 @@ fn recover_leader_and_follower_from_empty_disks() {
     });
 }
 
+/// Restarts replica `index` after `disk_step`, and asserts that it is ready only in a later view.
+fn assert_view_is_fenced(cluster: &mut ChaosCluster, index: usize, disk_step: &str) -> Result<()> {
+    let old_view = cluster.wait_for_status(index, "a status", |_| true)?.view;
+    cluster.inject_steps(&["kill", disk_step, "start"], &[index])?;
+    let view = cluster
+        .wait_for_status(index, "readiness", |status| status.is_ready)?
+        .view;
+    assert!(
+        view > old_view,
+        "ready in view {view}, in which its forgotten votes may lie"
+    );
+    Ok(())
+}
+
 #[test]
 fn vote_only_in_later_view_after_rollback() {
     check_scenario("", |cluster, _| {
@@ -21,33 +36,14 @@ fn vote_only_in_later_view_after_rollback() {
         cluster.inject_steps(&["lie understate_handshake"], &[0])?;
         cluster.inject_steps(&["kill", "save_disk", "start", "wait_ready"], &[index])?;
         cluster.wait_for_checkpoints(3)?;
-        let old_view = cluster.wait_for_status(index, "a status", |_| true)?.view;
-        cluster.inject_steps(&["kill", "restore_disk", "start"], &[index])?;
-        let view = cluster
-            .wait_for_status(index, "readiness", |status| status.is_ready)?
-            .view;
-        assert!(
-            view > old_view,
-            "ready in view {view}, in which its forgotten votes may lie"
-        );
-        Ok(())
+        assert_view_is_fenced(cluster, index, "restore_disk")
     });
 }
 
 #[test]
 fn vote_only_in_later_view_after_disk_loss() {
     check_scenario("", |cluster, _| {
-        let index = FOLLOWERS[0];
-        let old_view = cluster.wait_for_status(index, "a status", |_| true)?.view;
-        cluster.inject_steps(&["kill", "wipe_disk", "start"], &[index])?;
-        let view = cluster
-            .wait_for_status(index, "readiness", |status| status.is_ready)?
-            .view;
-        assert!(
-            view > old_view,
-            "ready in view {view}, in which its forgotten votes may lie"
-        );
-        Ok(())
+        assert_view_is_fenced(cluster, FOLLOWERS[0], "wipe_disk")
     });
 }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use clap::ValueEnum;
-use heronfield_protocol::{PeerMessage, ReplicaIndex};
+use heronfield_protocol::{PeerMessage, ReplicaIndex, Request};
 use heronfield_testkit::lies::Lie;
 use heronfield_testkit::simulation::{Crash, Settings};
 
@@ -33,6 +33,30 @@ fn replace_a_slow_or_censoring_leader() {
         assert!(is_replaced, "{lie:?}");
         cluster.verify_promises();
     }
+}
+
+/// Followers store such requests on their MACs. Afterwards nobody holds the valid signatures, yet the
+/// blocks must be replayed from the WAL, and fetched by a replica that missed them.
+#[test]
+fn keep_requests_whose_stored_signatures_are_invalid() {
+    let mut cluster = start_cluster(1);
+    let (view, leader) = (cluster.get_view(), cluster.get_leader());
+    let absent = cluster.get_follower(4);
+    cluster.set_lie(leader, Some(Lie::InvalidRequestSignatures));
+    let (messages, answered_count) = (cluster.record_messages(), cluster.count_answered_calls());
+    cluster.run_for(SECOND);
+    cluster.crash_replica(absent, Crash::Kill);
+    cluster.run_for(SECOND / 2);
+    let is_direct = |request: &Request| request.get_header().route.is_direct();
+    let relay_count = (messages.borrow().iter())
+        .filter(|(_, _, message)| matches!(message, PeerMessage::Requests(requests) if requests.iter().any(is_direct)))
+        .count();
+    assert!(relay_count > 100 && cluster.count_answered_calls() > answered_count + 100);
+    assert_eq!(cluster.get_view(), view);
+    cluster.crash_replica(leader, Crash::PowerLoss);
+    let others = cluster.list_machines().filter(|&machine| machine != leader);
+    cluster.restart_replicas(others, Crash::PowerLoss);
+    cluster.verify_promises();
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use heronfield_protocol::PeerMessage;
-use heronfield_state::StateCounter;
+use heronfield_state::{StageId, StateCounter};
 use heronfield_testkit::lies::Lie;
 use heronfield_testkit::simulation::{Crash, Damage, DiskArea, Settings, Simulation};
 
@@ -114,6 +114,25 @@ fn stop_answering_and_repair_after_divergence() {
     );
     cluster.verify_promises();
     assert_eq!(count_state_path(&cluster, StateCounter::Diverged), 1);
+}
+
+/// A slow query stage still has jobs at the divergence, and a slow rebuild gives it time to run them.
+#[test]
+fn answer_no_queued_query_after_divergence() {
+    let mut settings = Settings::new(4);
+    settings.call_interval = Duration::from_millis(20);
+    settings.max_calls_per_submission = 1;
+    let mut cluster = start_cluster_with(settings, 1);
+    let machine = cluster.get_follower(2);
+    cluster.set_stage_latency(machine, StageId::Query, SECOND);
+    cluster.run_for(3 * SECOND);
+    cluster.set_stage_latency(machine, StageId::Query, SECOND / 20);
+    cluster.set_stage_latency(machine, StageId::Recovery, SECOND);
+    cluster.diverge_state(machine);
+    cluster.wait_until(|cluster| !cluster.is_ready(machine));
+    cluster.run_for(2 * SECOND);
+    cluster.set_stage_latency(machine, StageId::Recovery, Duration::ZERO);
+    cluster.verify_promises();
 }
 
 #[test]

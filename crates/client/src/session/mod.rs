@@ -268,7 +268,8 @@ impl<Token> Session<Token> {
     fn expire_batches(&mut self, now: Duration, actions: &mut Vec<Action<Token>>) {
         let timeout = self.timeout;
         for batch in self.in_flight.extract_if(.., |batch| batch.deadline <= now) {
-            self.window.record_completion(batch.window_bytes, timeout);
+            self.window
+                .record_completion(batch.window_bytes, now - batch.first_signed_at);
             let cause = OutcomeUnknown::Timeout {
                 timeout,
                 connected_count: self.router.list_connected().count(),
@@ -287,6 +288,12 @@ impl<Token> Session<Token> {
                 actions,
             );
         }
+    }
+
+    /// Returns the age beyond which a batch is not sent, because it could expire before its reply.
+    /// Under a backlog every batch is that old, so no reply would ever open the window again.
+    fn get_queue_timeout(&self) -> Duration {
+        self.timeout - self.get_retry_timeout().broadcast.min(self.timeout / 2)
     }
 
     fn get_retry_timeout(&self) -> RetryTimeouts {
@@ -355,6 +362,12 @@ impl<Token> Session<Token> {
 
     fn send_batches(&mut self, now: Now, actions: &mut Vec<Action<Token>>) {
         while let Some(batch) = self.pop_due_batch(now.monotonic) {
+            let queued_time = now.monotonic.saturating_sub(batch.opened_at);
+            if queued_time > self.get_queue_timeout() {
+                let error = NotSent::Timeout(queued_time).into();
+                push_completion(batch.submissions, Err(error), actions);
+                continue;
+            }
             let direct_route = self
                 .router
                 .choose_direct_route(batch.payload.len(), now.monotonic);

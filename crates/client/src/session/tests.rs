@@ -299,6 +299,36 @@ fn bound_window_and_queue_and_complete_each_submission_once() {
     ));
 }
 
+/// After an outage the oldest queued batch is about to expire. If it is sent, it expires in flight,
+/// and so does each one after it.
+#[test]
+fn drain_backlog_after_outage_longer_than_the_timeout() {
+    let mut harness = Harness::connect_session(Limits::default());
+    let (outage_step_count, latency_step_count) = (500, 4);
+    let mut requests_by_step = Vec::new();
+    for step in 0..outage_step_count + 200 {
+        let operations = [[0_u8; 100]; 500];
+        harness
+            .session
+            .submit(&operations, step as u64, harness.time)
+            .unwrap();
+        harness.advance_time(30 * MILLISECOND);
+        requests_by_step.push(harness.take_requests());
+        if step >= outage_step_count {
+            for request in &requests_by_step[step - latency_step_count] {
+                harness.send_replies(&[0, 1, 2], request, b"ok");
+            }
+        }
+    }
+    let last = harness.completions.last().unwrap();
+    let lag_step_count = requests_by_step.len() as u64 - last.submissions[0].0;
+    assert!(
+        last.result.is_ok() && lag_step_count <= 6,
+        "result={:?}, lag_step_count={lag_step_count}",
+        last.result
+    );
+}
+
 #[test]
 fn refuse_submissions_outside_request_limits_and_keep_the_open_batch() {
     let mut harness = Harness::connect_session(Limits::default());

@@ -8,10 +8,10 @@
 use std::time::Duration;
 
 const MIN_WINDOW_BYTES: usize = 2 << 20;
-/// The window holds the commits of about this long plus two round trips.
-const MAX_QUEUEING_DELAY: Duration = Duration::from_millis(150);
+/// The window holds the bytes of about this long plus two round trips.
+const MAX_QUEUEING_DELAY: Duration = Duration::from_millis(100);
 
-/// The committed bytes of one view, with exponential decay.
+/// The bytes completed in one view, with exponential decay.
 #[derive(Debug, Default)]
 pub(crate) struct ByteWindow {
     recent_bytes: f64,
@@ -19,7 +19,12 @@ pub(crate) struct ByteWindow {
 }
 
 impl ByteWindow {
-    pub(crate) fn record_commit(&mut self, byte_count: usize, round_trip: Duration, now: Duration) {
+    pub(crate) fn record_completion(
+        &mut self,
+        byte_count: usize,
+        round_trip: Duration,
+        now: Duration,
+    ) {
         let time_constant = MAX_QUEUEING_DELAY + 2 * round_trip;
         let elapsed = now - std::mem::replace(&mut self.updated_at, now);
         let decay = time_constant.div_duration_f64(time_constant + elapsed);
@@ -41,10 +46,10 @@ mod tests {
         for bytes_per_ms in [100_000, 10_000] {
             for _ in 0..300 {
                 now += Duration::from_millis(10);
-                window.record_commit(10 * bytes_per_ms, Duration::from_millis(20), now);
+                window.record_completion(10 * bytes_per_ms, Duration::from_millis(20), now);
             }
             let delay_ms = (window.get_size_bytes() - MIN_WINDOW_BYTES) / bytes_per_ms;
-            assert!((190..=200).contains(&delay_ms), "delay_ms={delay_ms}");
+            assert!((140..=150).contains(&delay_ms), "delay_ms={delay_ms}");
         }
     }
 }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use hashbrown::HashMap;
 use heronfield_protocol::{BankId, Digest, Request, Timestamp};
 
-use crate::request_pool::{PROPOSED_GRACE_PERIOD, RequestState, compute_weight};
+use crate::request_pool::{ForwardLimit, PROPOSED_GRACE_PERIOD, RequestState, compute_weight};
 
 /// A request is forwarded after waiting this long plus a round trip.
 const FORWARD_DELAY: Duration = Duration::from_millis(60);
@@ -19,6 +19,7 @@ const FORWARD_DELAY: Duration = Duration::from_millis(60);
 const MAX_FORWARDED_WEIGHT: usize = 256 << 10;
 /// A bank counts toward that weight with at most this much, and gets no further forward beyond it.
 /// Otherwise one accomplice of the leader could keep another bank's request from being forwarded.
+/// Only one request of more than this weight is outstanding, so all forwards fit into a few blocks.
 const MAX_BANK_WEIGHT: usize = MAX_FORWARDED_WEIGHT / 4;
 /// A forwarded request must commit within this time plus three round trips. An honest leader's
 /// [`crate::byte_window::ByteWindow`] keeps its pipeline well below that under any load.
@@ -73,6 +74,7 @@ pub(crate) struct LeaderMonitor {
     bank_weights: HashMap<BankId, usize>,
     /// Their sum, each capped at [`MAX_BANK_WEIGHT`].
     forwarded_weight: usize,
+    has_large_forward: bool,
     /// When the last block committed that could have held any further request.
     last_spare_room_at: Duration,
     /// When a checkpoint was last overdue, and lagged so far that the leader could order no request.
@@ -89,19 +91,24 @@ impl LeaderMonitor {
         FORWARD_DELAY + round_trip
     }
 
-    /// Starts the timeout of `request`, or returns `false` if too many forwards await their commit.
+    /// Starts the timeout of `request`, unless too many forwards await their commit.
     /// A request that `is_proposed` has already waited out a grace period in the leader's pipeline.
     pub(crate) fn admit_forward(
         &mut self,
         request: &Request,
         is_proposed: bool,
         now: Duration,
-    ) -> bool {
+    ) -> Result<(), ForwardLimit> {
         let (header, weight) = (request.get_header(), compute_weight(request));
         let bank_weight = self.bank_weights.get(&header.bank_id).copied().unwrap_or(0);
-        if self.forwarded_weight >= MAX_FORWARDED_WEIGHT || bank_weight >= MAX_BANK_WEIGHT {
-            return false;
+        let is_large = weight > MAX_BANK_WEIGHT;
+        if bank_weight >= MAX_BANK_WEIGHT {
+            return Err(ForwardLimit::Bank);
         }
+        if self.forwarded_weight >= MAX_FORWARDED_WEIGHT || (is_large && self.has_large_forward) {
+            return Err(ForwardLimit::Shared);
+        }
+        self.has_large_forward |= is_large;
         self.update_bank_weight(header.bank_id, |bank_weight| bank_weight + weight);
         self.forwards.push_back(Forward {
             digest: request.get_digest(),
@@ -113,7 +120,7 @@ impl LeaderMonitor {
             stalled_time: self.stalled_time,
             committed_bytes: self.committed_bytes,
         });
-        true
+        Ok(())
     }
 
     fn update_bank_weight(&mut self, bank_id: BankId, update: impl FnOnce(usize) -> usize) {
@@ -178,6 +185,7 @@ impl LeaderMonitor {
                 .pop_front_if(|forward| get_state(forward) == RequestState::Removed)
         {
             self.proposed_count -= 1;
+            self.has_large_forward &= forward.weight <= MAX_BANK_WEIGHT;
             self.update_bank_weight(forward.bank_id, |bank_weight| bank_weight - forward.weight);
         }
         if self.is_commit_overdue(pipeline_bytes, round_trip, now) {

@@ -10,6 +10,7 @@ mod byte_window;
 mod committed_tail;
 mod config;
 mod engine;
+mod execution_backlog;
 mod fetcher;
 mod inline_policy;
 mod leader_monitor;

@@ -18,6 +18,11 @@ const SERVING_BURST: Duration = Duration::from_millis(64);
 /// One peer can obtain a view change this often, and four in a row.
 pub(crate) const VIEW_CHANGE_COST: Duration = Duration::from_secs(20);
 
+/// A leader accepts 6,250 forwards per second from one peer, in bursts of 2,500. That exceeds both
+/// the rate of an honest follower and the number that it has outstanding.
+pub(crate) const FORWARD_COST: Duration = Duration::from_micros(160);
+const FORWARD_BURST: Duration = Duration::from_millis(400);
+
 /// The last heartbeat on the current connection.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct PeerReport {
@@ -29,6 +34,7 @@ pub(crate) struct PeerReport {
 pub(crate) struct Peer {
     pub(crate) report: Option<PeerReport>,
     pub(crate) view_change_budget: TokenBucket,
+    pub(crate) forward_budget: TokenBucket,
     /// The memory of its requests whose signatures are being verified.
     pub(crate) unverified_bytes: usize,
     is_connected: bool,
@@ -44,6 +50,7 @@ impl Peer {
         Self {
             report: None,
             view_change_budget: TokenBucket::new(VIEW_CHANGE_COST * 4),
+            forward_budget: TokenBucket::new(FORWARD_BURST),
             unverified_bytes: 0,
             is_connected: false,
             last_heard_at: Duration::ZERO,

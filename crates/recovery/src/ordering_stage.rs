@@ -339,6 +339,8 @@ impl OrderingStage {
             }
             (StateEvent::Executed { generation, height }, Some(feed)) => {
                 feed.record_execution(generation, height);
+                self.consensus
+                    .record_execution(feed.get_executed_height(), now);
             }
             (StateEvent::Matched(checkpoint), Some(feed)) => feed.record_match(checkpoint),
             (StateEvent::Executed { .. } | StateEvent::Matched(_), None) => {}

@@ -62,6 +62,13 @@ impl Consensus {
         }
     }
 
+    /// Notes that the blocks up to `height` are executed.
+    pub fn record_execution(&mut self, height: Height, now: Now) {
+        self.view
+            .backlog
+            .record_execution(height, self.round_trip, now.monotonic);
+    }
+
     /// Continues after `checkpoint`, which is stable, if that is above the tip.
     pub fn skip_to_checkpoint(&mut self, checkpoint: &Checkpoint) {
         if checkpoint.block.height > self.tail.get_tip().height {
@@ -180,7 +187,7 @@ impl Consensus {
             .record_commit(could_order_more, byte_count, now.monotonic);
         self.view
             .byte_window
-            .record_commit(byte_count, self.round_trip, now.monotonic);
+            .record_completion(byte_count, self.round_trip, now.monotonic);
         self.tail.push(full, is_logged);
         Some(())
     }

@@ -31,6 +31,7 @@ use crate::block_tree::BlockTree;
 use crate::byte_window::ByteWindow;
 use crate::committed_tail::CommittedTail;
 use crate::config::WAL_BYTES_PER_BLOCK;
+use crate::execution_backlog::ExecutionBacklog;
 use crate::fetcher::Fetcher;
 use crate::inline_policy::InlinePolicy;
 use crate::leader_monitor::LeaderMonitor;
@@ -117,6 +118,7 @@ struct ViewState {
     /// How many of the leader's own prepare votes await their sync.
     unsynced_proposal_count: usize,
     byte_window: ByteWindow,
+    backlog: ExecutionBacklog,
     monitor: LeaderMonitor,
     inline_policy: InlinePolicy,
 }

@@ -12,6 +12,7 @@ use super::{Consensus, Participation};
 use crate::FullBlock;
 use crate::block_tree::{get_key, get_parent_key};
 use crate::config::IDLE_BLOCK_INTERVAL;
+use crate::execution_backlog::BACKLOG_BLOCK_INTERVAL;
 use crate::request_pool::Batch;
 use crate::validation::{get_min_timestamp, is_valid_at};
 
@@ -97,6 +98,9 @@ impl Consensus {
         }
         self.view.last_proposal_at = Some(now.monotonic);
         self.view.unsynced_proposal_count += 1;
+        self.view
+            .backlog
+            .record_proposal(block.height, batch.weight);
         self.send_inline_bodies(&batch, now);
         self.send_proposal(block.clone());
         let key = get_key(&block.get_ref());
@@ -112,6 +116,9 @@ impl Consensus {
         let last_proposal_at = self.view.last_proposal_at.unwrap_or_default();
         if !can_order || !self.pool.has_waiting_requests() {
             return Some(last_proposal_at + IDLE_BLOCK_INTERVAL);
+        }
+        if self.view.backlog.is_full() {
+            return Some(last_proposal_at + BACKLOG_BLOCK_INTERVAL);
         }
         if self.pool.can_fill_block() {
             return Some(last_proposal_at);

@@ -11,7 +11,8 @@ use heronfield_protocol::{
 use super::{Consensus, Participation};
 use crate::config::POOL_SCAN_INTERVAL;
 use crate::leader_monitor::{LeaderFault, LeaderMonitor};
-use crate::request_pool::Source;
+use crate::peers::FORWARD_COST;
+use crate::request_pool::{ForwardLimit, Source};
 use crate::validation::is_valid_at;
 use crate::verification::VERIFICATION_BATCH_SIZE;
 use crate::{VerificationJob, VerificationResult};
@@ -20,6 +21,8 @@ use crate::{VerificationJob, VerificationResult};
 /// have missed that block through a state transfer, and would otherwise suspect censorship.
 const REORDER_AGE: Duration = Duration::from_secs(1);
 const MAX_UNVERIFIED_BYTES: usize = 8 << 20;
+/// Keeps a follower below the rate that a leader accepts, see [`FORWARD_COST`].
+const MAX_FORWARDS_PER_SCAN: usize = 128;
 
 impl Consensus {
     /// Admits requests that banks sent on their own connections.
@@ -79,6 +82,13 @@ impl Consensus {
             return;
         }
         requests.retain(|request| {
+            if is_leader {
+                let budget = &mut self.peers[sender].forward_budget;
+                if !budget.has_capacity(now.monotonic) {
+                    return false;
+                }
+                budget.charge(FORWARD_COST, now.monotonic);
+            }
             let digest = request.get_digest();
             if self.is_just_committed(&digest) || self.pool.promote(sender, &digest, now.monotonic)
             {
@@ -165,7 +175,9 @@ impl Consensus {
             now.monotonic,
         );
         match fault {
-            Some(LeaderFault::Censoring) => self.suspect_leader("it omits a forwarded request"),
+            Some(LeaderFault::Censoring) => {
+                self.suspect_leader("a forwarded request does not commit")
+            }
             Some(LeaderFault::Slow) => self.suspect_leader("it is steadily slow"),
             None => {}
         }
@@ -184,12 +196,18 @@ impl Consensus {
         let (view, block_time) = (self.get_view(), self.tail.get_tip_timestamp());
         let is_valid =
             |request: &Request| is_valid_at(request, block_time, self.max_request_lifetime);
+        let mut forward_count = 0;
         let admit = |request: &Request, is_proposed| {
-            !is_valid(request)
-                || self
-                    .view
+            if forward_count == MAX_FORWARDS_PER_SCAN {
+                return Err(ForwardLimit::Shared);
+            }
+            if is_valid(request) {
+                self.view
                     .monitor
-                    .admit_forward(request, is_proposed, now.monotonic)
+                    .admit_forward(request, is_proposed, now.monotonic)?;
+                forward_count += 1;
+            }
+            Ok(())
         };
         let mut requests = self.pool.take_overdue(view, now.monotonic - delay, admit);
         for request in requests.extract_if(.., |request| !is_valid(request)) {

@@ -24,7 +24,7 @@ const GUARANTEED_BANK_BYTES: usize = 16 << 10;
 const PEER_QUEUE_BYTES: usize = 16 << 20;
 /// A request known only from a peer is dropped after this long.
 const PEER_REQUEST_LIFETIME: Duration = Duration::from_secs(5);
-/// A queue's turn ends with the request that reaches this weight.
+/// A queue's turn ends with the request that reaches this weight. Later turns repay the excess.
 const TURN_WEIGHT: usize = 16 << 10;
 /// About the size of a transfer.
 const OPERATION_WEIGHT: usize = 64;
@@ -47,6 +47,15 @@ pub(crate) enum RequestState {
     Proposed,
     /// It has committed or expired.
     Removed,
+}
+
+/// Why an overdue request is not forwarded yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum ForwardLimit {
+    /// Its own bank has too many forwards outstanding.
+    Bank,
+    /// Other banks have. The next search starts at the first bank that meets this limit.
+    Shared,
 }
 
 /// Where a request came from.
@@ -80,6 +89,8 @@ struct Queue {
     /// The number of leading items that were proposed (leader) or forwarded (follower) in this view.
     handled_count: usize,
     is_scheduled: bool,
+    /// The weight by which earlier turns in blocks were too long.
+    excess_weight: usize,
 }
 
 impl Queue {
@@ -99,7 +110,7 @@ pub(crate) struct Batch {
     pub(crate) forwarded_count: usize,
     operation_count: usize,
     byte_count: usize,
-    weight: usize,
+    pub(crate) weight: usize,
 }
 
 impl Batch {
@@ -122,7 +133,7 @@ pub(crate) struct RequestPool {
     queues: BTreeMap<Source, Queue>,
     /// The queues with unhandled items, in round-robin order: of peers, then of banks.
     schedules: [VecDeque<Source>; 2],
-    /// The bank after which the next search for overdue requests starts.
+    /// The bank at which the next search for overdue requests starts.
     overdue_cursor: BankId,
     memory_bytes: usize,
     capacity_bytes: usize,
@@ -345,7 +356,8 @@ impl RequestPool {
                 .queues
                 .get_mut(&source)
                 .expect("queues are never removed");
-            let turn_end = batch.weight + TURN_WEIGHT;
+            let repaid_weight = queue.excess_weight.min(TURN_WEIGHT);
+            let turn_end = batch.weight + TURN_WEIGHT - repaid_weight;
             while let Some(item) = queue.items.get(queue.handled_count)
                 && batch.weight < turn_end
             {
@@ -368,6 +380,8 @@ impl RequestPool {
                 }
                 queue.handled_count += 1;
             }
+            queue.excess_weight += batch.weight.saturating_sub(turn_end);
+            queue.excess_weight -= repaid_weight;
             queue.is_scheduled = queue.handled_count < queue.items.len();
             if queue.is_scheduled {
                 schedule.push_back(source);
@@ -382,14 +396,15 @@ impl RequestPool {
         &mut self,
         view: View,
         arrived_before: Duration,
-        mut admit: impl FnMut(&Request, bool) -> bool,
+        mut admit: impl FnMut(&Request, bool) -> Result<(), ForwardLimit>,
     ) -> Vec<Request> {
         let mut batch = Batch::default();
         let cursor = Source::Bank(self.overdue_cursor);
         let first_bank = Source::Bank(BankId::default());
+        let mut next_cursor = None;
         for range in [
-            (Bound::Excluded(cursor), Bound::Unbounded),
-            (Bound::Included(first_bank), Bound::Included(cursor)),
+            (Bound::Included(cursor), Bound::Unbounded),
+            (Bound::Included(first_bank), Bound::Excluded(cursor)),
         ] {
             for (_, queue) in self.queues.range_mut(range) {
                 let turn_end = batch.weight + TURN_WEIGHT;
@@ -402,17 +417,22 @@ impl RequestPool {
                     if let Some(entry) = entry.filter(|entry| entry.is_from_bank) {
                         let is_proposed = entry.proposed_in == Some(view);
                         if is_proposed && item.arrived_at + PROPOSED_GRACE_PERIOD >= arrived_before
-                            || !admit(&entry.request, is_proposed)
                         {
                             break;
                         }
-                        self.overdue_cursor = entry.request.get_header().bank_id;
+                        if let Err(limit) = admit(&entry.request, is_proposed) {
+                            if limit == ForwardLimit::Shared {
+                                next_cursor.get_or_insert(entry.request.get_header().bank_id);
+                            }
+                            break;
+                        }
                         batch.push(entry.request.clone());
                     }
                     queue.handled_count += 1;
                 }
             }
         }
+        self.overdue_cursor = next_cursor.unwrap_or(self.overdue_cursor);
         batch.requests
     }
 }

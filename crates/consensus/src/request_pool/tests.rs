@@ -71,6 +71,18 @@ fn end_turn_of_bank_whose_short_requests_declare_many_operations() {
 }
 
 #[test]
+fn give_banks_equal_weight_whatever_the_size_of_their_requests() {
+    let mut pool = RequestPool::new(64 << 20);
+    for nonce in 0..100 {
+        insert_from_bank(&mut pool, &build_sized_request(1, nonce, 4096, 0));
+        insert_from_bank(&mut pool, &build_request(2, nonce, 256));
+    }
+    let bank_ids = Vec::from_iter((0..4).flat_map(|_| take_bank_ids(&mut pool, VIEW)));
+    let count_requests = |bank_id| bank_ids.iter().filter(|&&other| other == bank_id).count();
+    assert_eq!((count_requests(1), count_requests(2)), (4, 64));
+}
+
+#[test]
 fn admit_small_bank_while_another_fills_pool() {
     let mut pool = RequestPool::new(1 << 20);
     let admitted =
@@ -107,10 +119,10 @@ fn forward_bank_request_that_leader_sent_first() {
     pool.drop_stale(Timestamp(0), later);
     assert_eq!(pool.get_memory_bytes(), request.get_memory_bytes());
     assert_eq!(
-        pool.take_overdue(VIEW, later, |_, _| true),
+        pool.take_overdue(VIEW, later, |_, _| Ok(())),
         [request.into_request()]
     );
-    assert_eq!(pool.take_overdue(VIEW, later, |_, _| true), []);
+    assert_eq!(pool.take_overdue(VIEW, later, |_, _| Ok(())), []);
     pool.drop_stale(Timestamp(100), later);
     assert_eq!(pool.get_memory_bytes(), 0);
 }

@@ -20,6 +20,7 @@ use super::filtered_io::FilteredIo;
 use super::input_interval::InputInterval;
 use super::ordering_loop::OrderingCommand;
 use super::pause_schedule::PauseSchedule;
+use super::reply_backlog::ReplyBacklog;
 use super::request_limiter::RequestLimiter;
 use super::router::Router;
 use crate::monitoring::{Histogram, LatencySampler};
@@ -51,6 +52,7 @@ pub(super) struct BankLoop {
     banks: HashMap<BankId, Bank>,
     ordering_budget: ByteBudget,
     pauses: PauseSchedule,
+    reply_backlog: ReplyBacklog,
     input_interval: InputInterval,
     io: FilteredIo,
     frame: Vec<u8>,
@@ -65,6 +67,7 @@ impl BankLoop {
             banks: HashMap::new(),
             ordering_budget: ByteBudget::new(ORDERING_BUDGET_SIZE),
             pauses: PauseSchedule::default(),
+            reply_backlog: ReplyBacklog::default(),
             input_interval: InputInterval::new(config),
             io: FilteredIo::new(router.traffic_filter.clone()),
             frame: Vec::new(),
@@ -101,6 +104,7 @@ impl BankLoop {
                 Endpoint::Bank(bank_id, session_id),
                 &self.frame,
             );
+            self.reply_backlog.record_send(connections, id);
         }
     }
 

@@ -10,6 +10,7 @@ mod key_directory;
 mod ordering_loop;
 mod pause_schedule;
 mod peer_links;
+mod reply_backlog;
 mod request_limiter;
 mod router;
 mod startup;

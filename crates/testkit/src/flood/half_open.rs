@@ -3,13 +3,13 @@
 use std::collections::VecDeque;
 use std::io::Write;
 use std::net::TcpStream;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use anyhow::Result;
 
-use super::Flood;
+use super::sender::{Counters, Flood};
 
 /// Beyond this count, the oldest connection is closed.
 const MAX_CONNECTION_COUNT: usize = 8000;
@@ -21,9 +21,9 @@ const RECORD_HEADER: [u8; 5] = [22, 3, 1, 0x40, 0];
 pub(super) fn open_connections(addresses: Vec<String>) -> Result<Flood> {
     heronfield::system::raise_file_limit(2 * MAX_CONNECTION_COUNT as u64)?;
     let (guard, stop_signal) = mpsc::channel::<()>();
-    let sent_bytes = Arc::new(AtomicU64::new(0));
+    let counters = Arc::<Counters>::default();
     let flood = Flood {
-        sent_bytes: sent_bytes.clone(),
+        counters: counters.clone(),
         _guard: Box::new(guard),
     };
     let partial_record = [&RECORD_HEADER[..], &[0; 16_000]].concat();
@@ -32,7 +32,9 @@ pub(super) fn open_connections(addresses: Vec<String>) -> Result<Flood> {
         while stop_signal.recv_timeout(ROUND_INTERVAL) == Err(mpsc::RecvTimeoutError::Timeout) {
             for mut stream in addresses.iter().flat_map(TcpStream::connect) {
                 let byte_count = stream.write(&partial_record).unwrap_or(0);
-                sent_bytes.fetch_add(byte_count as u64, Ordering::Relaxed);
+                counters
+                    .sent_bytes
+                    .fetch_add(byte_count as u64, Ordering::Relaxed);
                 streams.push_front(stream);
             }
             streams.truncate(MAX_CONNECTION_COUNT);

@@ -20,16 +20,27 @@ const LIMITS: ConnectionLimits = ConnectionLimits {
 const MAX_QUEUED_SIZE: usize = 256 << 10;
 const REFILL_INTERVAL: Duration = Duration::from_millis(1);
 
+#[derive(Default)]
+pub(super) struct Counters {
+    pub sent_bytes: AtomicU64,
+    pub close_count: AtomicU64,
+}
+
 /// A running flood. Dropping it closes its connections.
 pub struct Flood {
-    pub(super) sent_bytes: Arc<AtomicU64>,
+    pub(super) counters: Arc<Counters>,
     pub(super) _guard: Box<dyn Any>,
 }
 
 impl Flood {
     /// Returns the bytes queued so far, over all connections.
     pub fn get_sent_bytes(&self) -> u64 {
-        self.sent_bytes.load(Ordering::Relaxed)
+        self.counters.sent_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Returns how many authenticated connections have closed.
+    pub fn get_close_count(&self) -> u64 {
+        self.counters.close_count.load(Ordering::Relaxed)
     }
 }
 
@@ -64,17 +75,17 @@ pub(super) fn send_frames(
     is_reading: bool,
     build_frame: impl FnMut(usize) -> Vec<u8> + Send + 'static,
 ) -> Result<Flood> {
-    let sent_bytes = Arc::new(AtomicU64::new(0));
+    let counters = Arc::<Counters>::default();
     let sender = Sender {
         undialled_streams: streams,
         streams: Vec::new(),
         is_reading,
         build_frame,
-        sent_bytes: sent_bytes.clone(),
+        counters: counters.clone(),
     };
     let thread = EventLoop::new(&Dialer::start(1)?)?.spawn("flood", sender)?;
     Ok(Flood {
-        sent_bytes,
+        counters,
         _guard: Box::new(thread),
     })
 }
@@ -84,7 +95,7 @@ struct Sender<F> {
     streams: Vec<Vec<ConnectionId>>,
     is_reading: bool,
     build_frame: F,
-    sent_bytes: Arc<AtomicU64>,
+    counters: Arc<Counters>,
 }
 
 impl<F: FnMut(usize) -> Vec<u8> + Send + 'static> Handler for Sender<F> {
@@ -98,7 +109,9 @@ impl<F: FnMut(usize) -> Vec<u8> + Send + 'static> Handler for Sender<F> {
 
     fn handle_frame(&mut self, _: &mut Connections, _: ConnectionId, _: &[u8]) {}
 
-    fn handle_disconnected(&mut self, _: &mut Connections, _: ConnectionId, _: &CloseReason) {}
+    fn handle_disconnected(&mut self, _: &mut Connections, _: ConnectionId, _: &CloseReason) {
+        self.counters.close_count.fetch_add(1, Ordering::Relaxed);
+    }
 
     fn finish_iteration(&mut self, connections: &mut Connections) -> Option<Instant> {
         for stream in self.undialled_streams.drain(..) {
@@ -119,7 +132,8 @@ impl<F: FnMut(usize) -> Vec<u8> + Send + 'static> Handler for Sender<F> {
                     .iter()
                     .filter(|&&id| connections.send(id, &frame))
                     .count();
-                self.sent_bytes
+                self.counters
+                    .sent_bytes
                     .fetch_add((sent_count * frame.len()) as u64, Ordering::Relaxed);
             }
         }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use heronfield::bench::LoadOptions;
+use heronfield::bench::{BankRange, LoadOptions};
 use heronfield::cluster::{InitOptions, PortReservation, init_cluster};
 use heronfield_protocol::ReplicaStatus;
 use heronfield_testkit::chaos::{
@@ -76,6 +76,15 @@ pub fn check_scenario(
     extra_options: &str,
     scenario: impl FnOnce(&mut ChaosCluster, &LoadHandle) -> Result<()>,
 ) -> ChaosReport {
+    check_scenario_with_banks(extra_options, None, scenario)
+}
+
+/// Like [`check_scenario`], with load only from the banks in `bank_range`.
+pub fn check_scenario_with_banks(
+    extra_options: &str,
+    bank_range: Option<BankRange>,
+    scenario: impl FnOnce(&mut ChaosCluster, &LoadHandle) -> Result<()>,
+) -> ChaosReport {
     let _ = tracing_subscriber::fmt()
         .with_ansi(false)
         .with_test_writer()
@@ -93,6 +102,7 @@ pub fn check_scenario(
         load: LoadOptions {
             rate: TRANSFERS_PER_SECOND,
             duration: Some(Duration::from_secs(900)),
+            bank_range,
             client_threads: Some(NonZeroUsize::MIN),
             ..LoadOptions::default()
         },

@@ -82,29 +82,3 @@ fn keep_committing_despite_other_lies() {
         Ok(())
     });
 }
-
-#[cfg(target_os = "linux")]
-#[test]
-fn bound_memory_under_flood_of_future_views() {
-    const MAX_GROWTH_KB: u64 = 64 << 10;
-    let read_resident_kb = |cluster: &ChaosCluster| -> u64 {
-        let status = std::fs::read_to_string(format!(
-            "/proc/{}/status",
-            cluster.get_process_id(6).unwrap()
-        ))
-        .unwrap();
-        let line = status
-            .lines()
-            .find(|line| line.starts_with("VmRSS:"))
-            .unwrap();
-        line.split_whitespace().nth(1).unwrap().parse().unwrap()
-    };
-    check_scenario("", |cluster, _| {
-        let resident_kb = read_resident_kb(cluster);
-        cluster.inject_steps(&["lie flood"], &[3, 4])?;
-        cluster.wait_for_checkpoints(20)?;
-        let growth_kb = read_resident_kb(cluster).saturating_sub(resident_kb);
-        assert!(growth_kb < MAX_GROWTH_KB, "growth_kb={growth_kb}");
-        Ok(())
-    });
-}

@@ -8,6 +8,8 @@ mod catch_up;
 mod commands;
 mod damage;
 mod disk_errors;
+#[cfg(target_os = "linux")]
+mod floods;
 mod harness;
 mod lies;
 mod power_loss;

@@ -20,6 +20,8 @@ const MAX_FLUSH_SIZE: usize = 512 * 1024;
 const MAX_CLIENT_READ_SIZE: usize = 32 * 1024;
 /// Reading stops while this much input waits for its injected delay.
 const MAX_DELAYED_SIZE: usize = 8 * 1024 * 1024;
+/// A bank chooses its own delay and has many connections, so its limit is smaller.
+const MAX_CLIENT_DELAYED_SIZE: usize = 2 * 1024 * 1024;
 
 pub(super) struct Connection {
     stream: TcpStream,
@@ -124,7 +126,11 @@ impl Connection {
     }
 
     pub fn needs_read(&self) -> bool {
-        let is_stopped = self.is_paused || self.delayed_size >= MAX_DELAYED_SIZE;
+        let max_delayed_size = match self.link.peer.hello.kind.is_between_replicas() {
+            true => MAX_DELAYED_SIZE,
+            false => MAX_CLIENT_DELAYED_SIZE,
+        };
+        let is_stopped = self.is_paused || self.delayed_size >= max_delayed_size;
         self.is_readable && !is_stopped && self.close_reason.is_none() && self.link.is_open()
     }
 

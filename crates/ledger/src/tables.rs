@@ -8,6 +8,7 @@
 
 mod apply;
 mod change_log;
+mod directory;
 mod holds;
 mod image;
 mod keys;

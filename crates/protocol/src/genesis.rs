@@ -39,9 +39,9 @@ pub struct GenesisBank {
     pub bank_id: BankId,
     /// The bank's first key, for requests and connections.
     pub public_key: PublicKey,
-    /// The ISO 9362 business identifier code.
+    /// The ISO 9362 code with which the bank starts in the [directory](crate::directory).
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub bic: Option<String>,
+    pub bic: Option<crate::Bic>,
     /// Per currency, the account that settles ISO 20022 payments which name only the bank.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub settlement_accounts: BTreeMap<Currency, AccountId>,

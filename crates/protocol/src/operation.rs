@@ -19,7 +19,7 @@ pub use identifiers::{AccountId, MAX_REFERENCE_BYTES, OperationId, Reference, Re
 use crate::compact::{
     Compact, FormatError, implement_compact_enum, implement_compact_struct, require_end,
 };
-use crate::{ActivityQuery, Currency, Timestamp};
+use crate::{ActivityQuery, BankName, Currency, Timestamp};
 
 /// One ordered step.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -42,6 +42,13 @@ pub enum Operation<'a> {
     GetPosition(Currency),
     /// Reads a statement or the feed. A request with other operations beside it is malformed.
     Query(ActivityQuery),
+    /// Reads a member's entry in the directory, or answers `unknown_bank`.
+    FindBank {
+        /// The member.
+        name: BankName,
+        /// The currency of the settlement account.
+        currency: Currency,
+    },
 }
 
 implement_compact_enum!(<'a> Operation<'a> {
@@ -51,6 +58,7 @@ implement_compact_enum!(<'a> Operation<'a> {
     3 => GetHold(hold_id),
     4 => GetPosition(currency),
     5 => Query(query),
+    6 => FindBank { name, currency },
 });
 
 impl<'a> Operation<'a> {

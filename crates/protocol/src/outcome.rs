@@ -8,12 +8,13 @@ mod result_code;
 
 pub use result_code::{ResultCode, UnknownResultError};
 
+use crate::activity::StatementStart;
 use crate::compact::{
     Compact, FormatError, Output, implement_compact_enum, implement_compact_struct, require_end,
 };
 use crate::{
-    AccountId, Amount, BankId, Currency, Digest, HistoryRange, OperationId, Page, Receipt,
-    Timestamp, Transfer,
+    AccountId, Amount, BankId, Currency, Digest, DirectoryEntry, HistoryRange, OperationId, Page,
+    Receipt, Timestamp, Transfer,
 };
 
 /// An upper bound on the encoded size of one outcome, other than a [`Page`] or a [`Receipt`].
@@ -64,7 +65,9 @@ pub enum Detail {
     /// The answer to [`ActivityQuery::GetReceipt`](crate::ActivityQuery::GetReceipt).
     Receipt(Box<Receipt>),
     /// The answer to [`ActivityQuery::OpenStatement`](crate::ActivityQuery::OpenStatement).
-    Statement(Box<crate::activity::StatementStart>),
+    Statement(Box<StatementStart>),
+    /// The answer to [`Operation::FindBank`](crate::Operation::FindBank).
+    Bank(Box<DirectoryEntry>),
 }
 
 implement_compact_enum!(<'a> Detail {
@@ -77,6 +80,7 @@ implement_compact_enum!(<'a> Detail {
     6 => Page(page),
     7 => Receipt(receipt),
     8 => Statement(start),
+    9 => Bank(entry),
 });
 
 /// An account as its bank sees it.

@@ -3,7 +3,8 @@
 use anyhow::Result;
 use clap::{ArgAction, Args, Subcommand};
 use heronfield_protocol::{
-    AccountAmount, AccountId, Amount, BankId, Currency, GovernanceAction, PublicKey,
+    AccountAmount, AccountId, Amount, BankId, Bic, Currency, DirectoryEntry, GovernanceAction,
+    PublicKey,
 };
 use serde::{Deserialize, Serialize};
 
@@ -83,6 +84,21 @@ pub enum Action {
         after_help = "Example:\n  heronfield governance propose p.json defund --account 1 --amount 5000 --currency EUR"
     )]
     Defund(DecimalAmount),
+    /// Set the BIC and the settlement account by which ISO 20022 payments reach a bank
+    #[command(
+        after_help = "Example:\n  heronfield governance propose p.json set-directory-entry --bank-id 17 --bic DEUTDEFF --settlement-account 1700"
+    )]
+    SetDirectoryEntry {
+        /// The bank
+        #[arg(long, value_name = "ID", value_parser = parse_bank_id)]
+        bank_id: BankId,
+        /// Its ISO 9362 code [default: unchanged]
+        #[arg(long, required_unless_present = "settlement_account")]
+        bic: Option<Bic>,
+        /// One of its accounts, which replaces the one in the same currency [default: unchanged]
+        #[arg(long, value_name = "ID")]
+        settlement_account: Option<AccountId>,
+    },
 }
 
 /// A bank with its new key.
@@ -153,6 +169,15 @@ impl Action {
             }
             Self::Fund(ref funding) => GovernanceAction::Fund(funding.parse_amount()?),
             Self::Defund(ref funding) => GovernanceAction::Defund(funding.parse_amount()?),
+            Self::SetDirectoryEntry {
+                bank_id,
+                bic,
+                settlement_account,
+            } => GovernanceAction::SetDirectoryEntry(DirectoryEntry {
+                bank_id,
+                bic,
+                settlement_account,
+            }),
         })
     }
 }

@@ -5,9 +5,9 @@ use std::fs::DirBuilder;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use clap::Subcommand;
-use heronfield_protocol::{BankId, GenesisBank, GenesisReplica, PublicKey, SigningKey};
+use heronfield_protocol::{BankId, Bic, GenesisBank, GenesisReplica, PublicKey, SigningKey};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
@@ -43,8 +43,8 @@ pub enum KeysCommand {
         #[arg(long, value_name = "ID", value_parser = parse_bank_id)]
         bank_id: BankId,
         /// The bank's ISO 9362 code, by which ISO 20022 messages name it
-        #[arg(long, value_parser = parse_bic)]
-        bic: Option<String>,
+        #[arg(long)]
+        bic: Option<Bic>,
     },
     /// Show the public key of a key file
     #[command(after_help = "Example:\n  heronfield keys show my-bank/bank.key")]
@@ -127,12 +127,4 @@ fn generate_key(directory: &Path, file_name: &str) -> Result<PublicKey> {
     let key = SigningKey::generate();
     key.write_file(&directory.join(file_name))?;
     Ok(key.get_public_key())
-}
-
-fn parse_bic(text: &str) -> Result<String> {
-    ensure!(
-        matches!(text.len(), 8 | 11) && text.bytes().all(|byte| byte.is_ascii_alphanumeric()),
-        "expected 8 or 11 letters and digits"
-    );
-    Ok(text.to_ascii_uppercase())
 }

@@ -12,7 +12,7 @@ use anyhow::{Context, Result};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use heronfield_client::Client;
 use heronfield_gateway::execution::{WriteStatus, get_result_name};
-use heronfield_gateway::iso20022::{self, BankDirectory, Document};
+use heronfield_gateway::iso20022::{self, DirectoryCache, Document};
 use heronfield_gateway::table::TableOptions;
 use heronfield_gateway::text::decode_text;
 use heronfield_gateway::time::DateOrder;
@@ -129,7 +129,7 @@ async fn submit_document(
     document: &Document,
     result_file: ResultFile,
 ) -> Result<Summary> {
-    let directory = BankDirectory::new(&client.get_genesis().banks, client.get_bank_id());
+    let directory = DirectoryCache::default();
     let progress = start_item_progress("Submitting", document.transactions.len() as u64);
     let statuses = iso20022::process_document(client, &directory, document, |count| {
         progress.set_position(count as u64)

@@ -145,10 +145,8 @@ fn report_pending_without_a_quorum() {
     write_file(&cluster, "payments.xml", PACS_008);
     cluster
         .run_command("submit payments.xml --config bank-1/bank.toml --timeout 0.2")
-        .expect_failure("3 of 4 transfers is unknown");
+        .expect_failure("4 of 4 transfers is unknown");
     let report = read_file(&cluster, "payments.xml.pacs.002.xml");
-    assert_eq!(
-        list_values(&report, "TxSts"),
-        ["PDNG", "PDNG", "PDNG", "RJCT"]
-    );
+    // Without the directory, even the payment to a bank that is no member cannot be rejected.
+    assert_eq!(list_values(&report, "TxSts"), ["PDNG"; 4]);
 }

@@ -17,7 +17,8 @@ use crate::Client;
 
 /// The subscription is renewed after this time without a page: replicas forget it on a restart.
 const SILENCE_TIMEOUT: Duration = Duration::from_micros(2 * HEARTBEAT_INTERVAL_US);
-/// It is also renewed at this interval, which brings restarted replicas back into it.
+/// It is also renewed after half to all of this time, which brings restarted replicas back into it.
+/// The time is random, because after an outage all banks renew at once.
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(30);
 const SUBSCRIPTION: ActivityQuery = ActivityQuery::Subscribe {
     // Pages of a busy bank are this far apart, which bounds the messages that its feed costs.
@@ -98,7 +99,8 @@ impl Feed {
     fn renew_if_due(&mut self) {
         if Instant::now() >= self.renewal_at {
             self.receiver.send_query(SUBSCRIPTION);
-            self.renewal_at = Instant::now() + RENEWAL_INTERVAL;
+            self.renewal_at =
+                Instant::now() + RENEWAL_INTERVAL.mul_f64(rand::random_range(0.5..1.0));
         }
     }
 

@@ -36,14 +36,14 @@ pub use server::{Server, ServerError, TlsFiles};
 pub use statements::StatementEntry;
 
 use self::problem::Problem;
-use crate::iso20022::BankDirectory;
+use crate::iso20022::DirectoryCache;
 
 const MAX_STREAM_COUNT: usize = 256;
 
 /// What the handlers share.
 struct Gateway {
     client: Client,
-    directory: BankDirectory,
+    directory: DirectoryCache,
     stream_permits: Arc<Semaphore>,
     is_stopping: watch::Receiver<bool>,
 }
@@ -118,7 +118,7 @@ pub fn build_openapi() -> utoipa::openapi::OpenApi {
 
 /// Builds the API of the bank of `client`. Every request must present `token`.
 fn build_router(client: Client, token: Token, is_stopping: watch::Receiver<bool>) -> Router {
-    let directory = BankDirectory::new(&client.get_genesis().banks, client.get_bank_id());
+    let directory = DirectoryCache::default();
     let admission = Arc::new(admission::Admission::new(token));
     Router::from(list_routes())
         .route("/openapi.json", get(|| async { Json(build_openapi()) }))

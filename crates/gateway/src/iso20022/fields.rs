@@ -115,7 +115,7 @@ impl<'a> Fields<'a> {
         let member_id = (self.find_child(name, "FinInstnId/ClrSysMmbId/MmbId")?)
             .filter(|_| system.is_none_or(|system| system.eq_ignore_ascii_case(SCHEME_NAME)));
         Ok(Some(Agent {
-            bic: bic.map(Into::into),
+            bic: bic.and_then(|text| text.parse().ok()),
             // No bank has the highest id, so a malformed member id resolves to no member.
             bank_id: member_id.map(|text| BankId(text.parse().unwrap_or(u32::MAX))),
         }))

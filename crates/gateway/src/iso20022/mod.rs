@@ -14,7 +14,7 @@ mod tests;
 mod xml_reader;
 mod xml_writer;
 
-pub use directory::BankDirectory;
+pub use directory::DirectoryCache;
 pub use document::{Document, Instruction, Party, Payment, Transaction, read_document};
 pub use processing::{TransactionStatus, process_document};
 pub(crate) use statement::StatementWriter;

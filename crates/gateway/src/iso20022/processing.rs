@@ -4,9 +4,10 @@ use std::borrow::Cow;
 use std::time::Duration;
 
 use heronfield_client::{CallResult, Client};
-use heronfield_protocol::{Command, Operation, ResultCode, Timestamp};
+use heronfield_protocol::{Command, Detail, Operation, Outcome, ResultCode, Timestamp};
 
-use super::{BankDirectory, Document, IsoError, Transaction};
+use super::directory::BankDirectory;
+use super::{DirectoryCache, Document, IsoError, Transaction};
 use crate::execution::{WriteStatus, execute_in_order, get_result_code, get_sequence};
 use crate::time::check_not_in_future;
 
@@ -73,26 +74,53 @@ fn get_reason_code(result: ResultCode) -> Option<&'static str> {
 /// `report_progress` receives the number of transactions that the ledger has answered.
 pub async fn process_document(
     client: &Client,
-    directory: &BankDirectory,
+    cache: &DirectoryCache,
     document: &Document,
     report_progress: impl Fn(usize),
 ) -> Result<Vec<TransactionStatus>, IsoError> {
     let now = Timestamp::read_clock();
     check_document(document, now)?;
-    let mut operations = Vec::new();
-    let rejections: Vec<_> = (document.transactions.iter())
-        .map(|transaction| {
-            build_operation(transaction, directory, now)
-                .map(|operation| operations.push(operation))
-                .err()
-        })
-        .collect();
+    let directory = match cache.read_directory(client, document).await {
+        Ok(directory) => directory,
+        Err(error) => {
+            let status = TransactionStatus::from_answer(&Err(error));
+            return Ok(vec![status; document.transactions.len()]);
+        }
+    };
+    // The directory may have changed since an earlier submission settled the same payment, so a
+    // payment that cannot be resolved is looked up before it is rejected.
+    let (operations, rejections): (Vec<_>, Vec<_>) = (document.transactions.iter())
+        .map(
+            |transaction| match build_operation(transaction, &directory, now) {
+                Ok(operation) => (operation, None),
+                Err(rejection) => (build_lookup(transaction), Some(rejection)),
+            },
+        )
+        .unzip();
     let answers = execute_in_order(client, &operations, report_progress).await;
-    let mut statuses = answers.iter().map(TransactionStatus::from_answer);
-    Ok(rejections
+    let build_status = |(answer, rejection): (CallResult, Option<_>)| match (answer, rejection) {
+        (Ok(outcome), Some(rejection)) if outcome.result == ResultCode::NotFound => rejection,
+        (
+            Ok(Outcome {
+                detail: Detail::StoredWrite(write),
+                ..
+            }),
+            Some(_),
+        ) => TransactionStatus::from_answer(&Ok(Outcome::new(
+            ResultCode::IdConflict,
+            write.sequence,
+        ))),
+        (answer, _) => TransactionStatus::from_answer(&answer),
+    };
+    Ok(answers
         .into_iter()
-        .filter_map(|rejection| rejection.or_else(|| statuses.next()))
+        .zip(rejections)
+        .map(build_status)
         .collect())
+}
+
+fn build_lookup(&Transaction { id, created_at, .. }: &Transaction) -> Operation<'static> {
+    Operation::GetTransfer { id, created_at }
 }
 
 fn check_document(document: &Document, now: Timestamp) -> Result<(), IsoError> {
@@ -111,7 +139,7 @@ pub(super) fn build_operation<'a>(
 ) -> Result<Operation<'a>, TransactionStatus> {
     let &Transaction { id, created_at, .. } = transaction;
     let Some(payment) = transaction.get_payment() else {
-        return Ok(Operation::GetTransfer { id, created_at });
+        return Ok(build_lookup(transaction));
     };
     if payment.settlement_date > Some(now.saturating_add(MAX_UTC_OFFSET)) {
         let description = "IntrBkSttlmDt is in the future, and the ledger settles immediately";

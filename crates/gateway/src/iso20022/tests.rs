@@ -1,6 +1,6 @@
 use heronfield_client::{NotSent, OutcomeUnknown};
 use heronfield_protocol::{
-    AccountId, Amount, BankId, Command, Currency, GenesisBank, Operation, Outcome, PublicKey,
+    AccountId, Amount, BankId, BankName, Command, Currency, DirectoryEntry, Operation, Outcome,
     ResultCode,
 };
 
@@ -19,13 +19,25 @@ fn read_text(text: &str) -> Document {
 
 /// Returns the debit and credit account of each payment of bank 1, or its reason code.
 fn resolve_payments(text: &str) -> Vec<Result<(u64, u64), &'static str>> {
-    let banks = [(1, "AAAADEFF"), (2, "BBBBFRPPXXX")].map(|(number, bic)| GenesisBank {
+    let banks = [(1, "AAAADEFF"), (2, "BBBBFRPPXXX")].map(|(number, bic)| DirectoryEntry {
         bank_id: BankId(number),
-        public_key: PublicKey([0; 32]),
-        bic: Some(bic.into()),
-        settlement_accounts: [(Currency::EUR, AccountId(100 * u64::from(number)))].into(),
+        bic: bic.parse().ok(),
+        settlement_account: Some(AccountId(100 * u64::from(number))),
     });
-    let directory = BankDirectory::new(&banks, BankId(1));
+    let find_entry = |key @ (name, currency)| {
+        let mut entry = *banks.iter().find(|bank| match name {
+            BankName::Id(bank_id) => bank.bank_id == bank_id,
+            BankName::Bic(bic) => bank.bic == Some(bic.to_institution()),
+        })?;
+        entry
+            .settlement_account
+            .take_if(|_| currency != Currency::EUR);
+        Some((key, entry))
+    };
+    let entries = directory::list_keys(&read_text(text))
+        .into_iter()
+        .filter_map(find_entry);
+    let directory = directory::BankDirectory::new(entries.collect(), BankId(1));
     let now = parse_time("2026-12-01T12:00:00Z", None).unwrap();
     let resolve = |transaction| match build_operation(transaction, &directory, now) {
         Ok(Operation::Write(heronfield_protocol::Write {

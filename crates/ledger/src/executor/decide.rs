@@ -147,6 +147,10 @@ impl<'a> Decider<'a> {
                     .ok_or(ResultCode::UnknownCurrency)?;
                 Detail::Position(self.tables.get_position(bank_id, currency))
             }
+            Operation::FindBank { name, currency } => {
+                let entry = self.tables.find_directory_entry(name, currency);
+                Detail::Bank(Box::new(entry.ok_or(ResultCode::UnknownBank)?))
+            }
             Operation::Write(_) | Operation::GetTransfer { .. } | Operation::Query(_) => {
                 unreachable!("these need the history")
             }

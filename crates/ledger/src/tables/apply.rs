@@ -57,6 +57,9 @@ pub enum ApplyError {
     /// The amount is out of range, or would take a sum of the account out of range.
     #[error("amount {1} is out of range for account {0}")]
     Amount(AccountId, i64),
+    /// Two banks have one BIC.
+    #[error("BIC {0} belongs to two banks")]
+    DuplicateBic(heronfield_protocol::Bic),
 }
 
 impl Tables {
@@ -286,11 +289,14 @@ impl Tables {
     }
 
     #[inline(always)]
-    fn get_account_mut(&mut self, account_id: AccountId) -> Result<&mut AccountRow, ApplyError> {
+    pub(super) fn get_account_mut(
+        &mut self,
+        account_id: AccountId,
+    ) -> Result<&mut AccountRow, ApplyError> {
         Ok(self.accounts.get_row_mut(self.locate_account(account_id)?))
     }
 
-    fn get_bank_mut(&mut self, bank_id: BankId) -> Result<&mut BankRow, ApplyError> {
+    pub(super) fn get_bank_mut(&mut self, bank_id: BankId) -> Result<&mut BankRow, ApplyError> {
         Ok(self.banks.get_row_mut(self.locate_bank(bank_id)?))
     }
 

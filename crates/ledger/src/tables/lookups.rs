@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher as _;
 
 use foldhash::quality::FixedState;
-use heronfield_protocol::{AccountId, BankId, Currency, OperationId, PublicKey, Timestamp};
+use heronfield_protocol::{AccountId, BankId, Bic, Currency, OperationId, PublicKey, Timestamp};
 
 use super::rows::{AccountRow, BankRow, HoldRow, KeyRow};
 use crate::hash_seed::{HashSeed, SeededMap};
@@ -19,6 +19,8 @@ pub(crate) struct Lookups {
     account_shards: Box<[SparseTable]>,
     pub bank_indexes: SeededMap<BankId, u32>,
     pub key_indexes: SeededMap<PublicKey, u32>,
+    pub bic_owners: BTreeMap<Bic, BankId>,
+    pub settlement_accounts: BTreeMap<(BankId, Currency), AccountId>,
     /// The keys that are being retired.
     pub key_expiries: BTreeSet<(Timestamp, PublicKey)>,
     pub hold_indexes: BTreeMap<(BankId, OperationId), u32>,
@@ -43,6 +45,8 @@ impl Lookups {
                 .collect(),
             bank_indexes: seed.build_map(),
             key_indexes: seed.build_map(),
+            bic_owners: BTreeMap::new(),
+            settlement_accounts: BTreeMap::new(),
             key_expiries: BTreeSet::new(),
             hold_indexes: BTreeMap::new(),
             hold_expiries: BTreeSet::new(),
@@ -74,6 +78,11 @@ impl Lookups {
         let (hash, _) = self.locate_account(AccountId(row.account_id));
         let shard_index = hash.get_shard_index(self.account_shards.len());
         self.account_shards[shard_index].insert_value(hash, row_index, |_| true);
+        if row.is_settlement != 0 {
+            let key = (BankId(row.bank_id), row.get_currency());
+            self.settlement_accounts
+                .insert(key, AccountId(row.account_id));
+        }
         let key = (row.bank_index, row.get_currency());
         let position_index = *self.position_indexes.entry(key).or_insert_with(|| {
             self.positions.push(0);
@@ -85,6 +94,8 @@ impl Lookups {
 
     pub fn add_bank(&mut self, row_index: u32, row: &BankRow) {
         self.bank_indexes.insert(BankId(row.bank_id), row_index);
+        self.bic_owners
+            .extend(Bic::from_bytes(row.bic).map(|bic| (bic, BankId(row.bank_id))));
         self.bank_key_indexes.push(Vec::new());
         self.suspended_bank_count += u32::from(row.is_suspended != 0);
     }

@@ -1,7 +1,7 @@
 //! Builds the tables of the opening state.
 
 use heronfield_protocol::{
-    AccountId, Amount, BankId, Currency, GenesisBank, Parameters, PublicKey,
+    AccountId, Amount, BankId, Currency, DirectoryEntry, GenesisBank, Parameters, PublicKey,
 };
 
 use super::lookups::Lookups;
@@ -73,6 +73,16 @@ impl Tables {
         }
         for account in accounts {
             tables.insert_opening_account(account)?;
+        }
+        for bank in banks {
+            tables.update_directory(DirectoryEntry {
+                bank_id: bank.bank_id,
+                bic: bank.bic,
+                settlement_account: None,
+            })?;
+            for &account_id in bank.settlement_accounts.values() {
+                tables.set_settlement_account(account_id)?;
+            }
         }
         Ok(tables)
     }

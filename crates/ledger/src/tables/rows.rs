@@ -29,7 +29,9 @@ pub struct AccountRow {
     pub is_debit_blocked: u8,
     pub is_credit_blocked: u8,
     pub is_closed: u8,
-    pub reserved: [u8; 14],
+    /// Whether the directory names this account for its bank and currency.
+    pub is_settlement: u8,
+    pub reserved: [u8; 13],
 }
 
 impl AccountRow {
@@ -72,7 +74,9 @@ pub(crate) struct BankRow {
     pub hold_count: u32,
     pub hold_quota: u32,
     pub is_suspended: u8,
-    pub reserved: [u8; 27],
+    /// Zeros if the bank has no BIC.
+    pub bic: [u8; 11],
+    pub reserved: [u8; 16],
 }
 
 impl BankRow {

@@ -267,3 +267,59 @@ fn fit_the_largest_governance_write_in_a_record() {
             < MAX_RECORD_BYTES
     );
 }
+
+#[test]
+fn find_banks_by_their_current_directory_entries_after_a_restart() {
+    let mut ledger = TestLedger::default();
+    let build_entry = |bank_id, bic: &str, account_id: Option<u64>| DirectoryEntry {
+        bank_id: BankId(bank_id),
+        bic: bic.parse().ok(),
+        settlement_account: account_id.map(AccountId),
+    };
+    let set_entry =
+        |bank_id, bic, account_id| SetDirectoryEntry(build_entry(bank_id, bic, account_id));
+    ledger.expect_governance([
+        (set_entry(1, "OLDDDEFF", Some(1)), Ok),
+        (set_entry(1, "aaaadeff", Some(4)), Ok),
+        (set_entry(1, "", Some(10)), Ok),
+        (set_entry(2, "AAAADEFFXXX", None), BicInUse),
+        (set_entry(2, "AAAADEFF002", Some(1)), UnknownAccount),
+        (set_entry(2, "AAAADEFF002", None), Ok),
+        (set_entry(0, "OPERDEFF", None), UnknownBank),
+    ]);
+    let parse_name = |bic: &str| BankName::Bic(bic.parse().unwrap());
+    for _ in 0..2 {
+        for (name, currency, expected) in [
+            (
+                BankName::Id(BankId(1)),
+                Currency::EUR,
+                Some((1, "AAAADEFF", Some(4))),
+            ),
+            (
+                parse_name("AAAADEFF001"),
+                Currency::USD,
+                Some((1, "AAAADEFF", Some(10))),
+            ),
+            (
+                parse_name("AAAADEFF002"),
+                Currency::EUR,
+                Some((2, "AAAADEFF002", None)),
+            ),
+            (parse_name("OLDDDEFF"), Currency::EUR, None),
+            (BankName::Id(BankId::OPERATORS), Currency::EUR, None),
+        ] {
+            let outcome = ledger
+                .submit_operations(3, &[Operation::FindBank { name, currency }])
+                .remove(0);
+            let expected =
+                expected.map_or((UnknownBank, Detail::None), |(bank_id, bic, account_id)| {
+                    (
+                        Ok,
+                        Detail::Bank(Box::new(build_entry(bank_id, bic, account_id))),
+                    )
+                });
+            assert_eq!((outcome.result, outcome.detail), expected, "{name:?}");
+        }
+        ledger.restart_executor(7);
+    }
+}

@@ -8,7 +8,8 @@ use crate::compact::{BoundedList, Compact, implement_compact_enum, implement_com
 use crate::genesis::MAX_REPLICA_COUNT;
 use crate::keys::{Message, SignatureClaim};
 use crate::{
-    Amount, BankId, ClusterId, Currency, Digest, PublicKey, Signature, SigningKey, Timestamp,
+    Amount, BankId, ClusterId, Currency, Digest, DirectoryEntry, PublicKey, Signature, SigningKey,
+    Timestamp,
 };
 
 /// The largest number of approvals in one write, which is the quorum of the largest cluster.
@@ -65,6 +66,8 @@ pub enum GovernanceAction {
     Fund(AccountAmount),
     /// Moves a positive amount from an account to the issuance account, without using credit.
     Defund(AccountAmount),
+    /// Replaces a bank's BIC, its settlement account in the currency of that account, or both.
+    SetDirectoryEntry(DirectoryEntry),
 }
 
 implement_compact_enum!(<'a> GovernanceAction {
@@ -77,6 +80,7 @@ implement_compact_enum!(<'a> GovernanceAction {
     6 => SetCreditLimit(limit),
     7 => Fund(funding),
     8 => Defund(funding),
+    9 => SetDirectoryEntry(entry),
 });
 
 /// An amount for one account.

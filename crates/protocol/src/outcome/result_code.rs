@@ -80,6 +80,8 @@ define_result_codes! {
     BankExists = 22 "bank_exists",
     /// The proposal's `expires_at` has passed.
     ProposalExpired = 23 "proposal_expired",
+    /// Another bank has this BIC.
+    BicInUse = 24 "bic_in_use",
 
     /// The id belongs to an earlier write with other terms. That write stands; this one is ignored.
     IdConflict = 64 "id_conflict",

@@ -2,7 +2,7 @@
 
 use heronfield_protocol::operation::compute_approval_quorum;
 use heronfield_protocol::{
-    AccountAmount, Approval, BankId, GovernanceAction, Proposal, ResultCode,
+    AccountAmount, Approval, BankId, DirectoryEntry, GovernanceAction, Proposal, ResultCode,
 };
 
 use super::{Acceptance, Decider, Verdict, require};
@@ -70,8 +70,27 @@ impl<'a> Decider<'a> {
                 require(own_funds >= funding.amount.0, ResultCode::InsufficientFunds)?;
                 BankId(account.bank_id)
             }
+            GovernanceAction::SetDirectoryEntry(entry) => self.decide_directory_entry(entry)?,
         };
         Ok(bank_id.into())
+    }
+
+    fn decide_directory_entry(&self, entry: DirectoryEntry) -> Verdict<BankId> {
+        self.check_member(entry.bank_id)?;
+        let owner_id = entry.bic.and_then(|bic| self.tables.find_bic_owner(bic));
+        require(
+            owner_id.is_none_or(|id| id == entry.bank_id),
+            ResultCode::BicInUse,
+        )?;
+        if let Some(account_id) = entry.settlement_account {
+            let account = self.find_account(account_id)?;
+            require(
+                account.bank_id == entry.bank_id.0,
+                ResultCode::UnknownAccount,
+            )?;
+            require(account.is_closed == 0, ResultCode::AccountClosed)?;
+        }
+        Ok(entry.bank_id)
     }
 
     /// Verifies signatures last, and only as many as there are operators.

@@ -59,6 +59,7 @@ impl Tables {
             }
             GovernanceAction::Fund(funding) => self.apply_funding(funding, 1)?,
             GovernanceAction::Defund(funding) => self.apply_funding(funding, -1)?,
+            GovernanceAction::SetDirectoryEntry(entry) => self.update_directory(entry)?,
         }
         Ok(())
     }

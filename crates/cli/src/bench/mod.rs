@@ -34,8 +34,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use clap::Args;
 use heronfield_client::Limits;
-use heronfield_protocol::Reference;
 use heronfield_protocol::time::convert_to_microseconds;
+use heronfield_protocol::{Reference, Timestamp};
 pub use load::RunControl;
 pub use options::{BankRange, LoadOptions};
 pub use profile::Profile;
@@ -55,6 +55,8 @@ use crate::cluster::ClusterDirectory;
 
 const MONTH_END_REFERENCE: &str = "INV/2027-01/HERONFIELD/000000012345";
 const _: () = assert!(MONTH_END_REFERENCE.len() == 35);
+/// Keeps the closing reads of one process out of the last calls of those that started with it.
+const CONCURRENT_VERIFICATION_DELAY: Duration = Duration::from_secs(1);
 
 /// The arguments of `heronfield bench`.
 #[derive(Debug, Args)]
@@ -111,6 +113,7 @@ pub fn run_bench(
         .has_feeds
         .then(|| Feeds::open_feeds(banks.get_clients()))
         .transpose()?;
+    options.start_at.map(sleep_until_start).transpose()?;
     let opening_request_count = banks.count_requests();
     let opening_cpu_time = read_cpu_time();
     let clock = RunClock::start_now();
@@ -121,6 +124,10 @@ pub fn run_bench(
     let cpu_time = read_cpu_time() - opening_cpu_time;
 
     let feeds = feeds.map(Feeds::finish_feeds).transpose()?;
+    if options.start_at.is_some() {
+        std::thread::sleep(CONCURRENT_VERIFICATION_DELAY);
+    }
+
     let excluded_accounts = workload.finish_workload()?;
     let verification = accounts.verify_balances(&banks, clock, &excluded_accounts, &mut recorder);
     recorder.flush_history()?;
@@ -194,6 +201,18 @@ fn connect_banks(
         limits,
         reference,
     )
+}
+
+fn sleep_until_start(start_at: Timestamp) -> Result<()> {
+    let now = Timestamp::read_clock();
+    let Some(remaining_us) = start_at.0.checked_sub(now.0) else {
+        bail!(
+            "--start-at passed {:?} before the opening balances were read",
+            Duration::from_micros(now.0 - start_at.0)
+        );
+    };
+    std::thread::sleep(Duration::from_micros(remaining_us));
+    Ok(())
 }
 
 fn read_cpu_time() -> Duration {

@@ -6,9 +6,10 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use clap::Args;
+use heronfield_protocol::Timestamp;
 
 use super::Profile;
-use crate::parsers::parse_seconds;
+use crate::parsers::{parse_seconds, parse_timestamp};
 
 const DEFAULT_RATE: NonZeroU64 = NonZeroU64::new(25_000).unwrap();
 const DEFAULT_PROFILE_DURATION: Duration = Duration::from_secs(10);
@@ -43,6 +44,9 @@ pub struct LoadOptions {
     /// Keep a live feed open for every bank, and measure how soon it reports a credit
     #[arg(long = "feeds")]
     pub has_feeds: bool,
+    /// Start the load at this time, such as 2027-01-31T16:00:00Z; give concurrent processes the same
+    #[arg(long, value_name = "TIME", value_parser = parse_timestamp)]
+    pub start_at: Option<Timestamp>,
     /// A call counts as never answered after this time
     #[arg(long, value_name = "SECONDS", default_value = "20", value_parser = parse_seconds)]
     pub call_timeout: Duration,
@@ -63,6 +67,7 @@ impl Default for LoadOptions {
             plot: None,
             bank_range: None,
             has_feeds: false,
+            start_at: None,
             call_timeout: Duration::from_secs(20),
             client_threads: None,
         }

@@ -120,6 +120,13 @@ fn verify_disjoint_bank_ranges_concurrently() {
 }
 
 #[test]
+fn refuse_a_start_time_in_the_past() {
+    TestCluster::start_cluster("")
+        .run_command("bench --cluster . --start-at 2020-01-01T00:00:00Z")
+        .expect_failure("--start-at passed");
+}
+
+#[test]
 fn fail_verification_after_a_transfer_that_bench_did_not_send() {
     let cluster = TestCluster::start_cluster("");
     let options = LoadOptions {

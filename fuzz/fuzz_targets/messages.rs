@@ -10,8 +10,8 @@ use heronfield_consensus::LogEntry;
 use heronfield_ledger::ImageManifest;
 use heronfield_protocol::receipt::Receipt;
 use heronfield_protocol::{
-    BankMessage, ClusterId, Committee, PeerMessage, PublicKey, Request, VerifiedRequest, decode,
-    encode,
+    BankMessage, ClusterId, Committee, InlineRequests, PeerMessage, PublicKey, Request,
+    VerifiedRequest, decode, encode,
 };
 use heronfield_safety::VotingRecord;
 use heronfield_state::TransferMessage;
@@ -38,7 +38,8 @@ fn check_peer_message(message: PeerMessage) {
     match message {
         PeerMessage::NewView(proof) => drop(proof.verify(&COMMITTEE)),
         PeerMessage::Timeout(timeout) => drop(timeout.evidence.verify(&COMMITTEE)),
-        PeerMessage::Requests(requests) => {
+        PeerMessage::Requests(requests)
+        | PeerMessage::InlineRequests(InlineRequests { requests, .. }) => {
             VerifiedRequest::verify_batch(requests, ClusterId::default());
         }
         _ => {}

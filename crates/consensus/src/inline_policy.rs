@@ -52,11 +52,6 @@ impl InlinePolicy {
         }
     }
 
-    /// Returns the followers that have fetched recently.
-    pub(crate) fn list_followers(&self) -> impl Iterator<Item = ReplicaIndex> {
-        self.followers.keys().copied()
-    }
-
     pub(crate) fn should_inline(
         &self,
         peer: ReplicaIndex,

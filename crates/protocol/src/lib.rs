@@ -60,7 +60,7 @@ pub use peer_message::PeerMessage;
 pub use pipeline::{CommittedBlock, StateCommand, StateEvent};
 pub use receipt::{Receipt, ReceiptError};
 pub use record::{Event, Movement, Posting, Record, ReleaseReason, WriteEvent};
-pub use request::{AuthenticatedRequest, Request, RequestHeader, VerifiedRequest};
+pub use request::{AuthenticatedRequest, InlineRequests, Request, RequestHeader, VerifiedRequest};
 pub use route::Route;
 pub use state_summary::{ImageRef, StateSummary};
 pub use statement::{

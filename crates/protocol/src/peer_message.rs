@@ -3,9 +3,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Block, BlockRef, Certificate, Checkpoint, Commit, Digest, Evidence, Height, Prepare, Request,
-    Signed, SignedStatement, StableCertificate, Suspect, Timeout, TimeoutCertificate,
-    TimeoutMessage, View,
+    Block, BlockRef, Certificate, Checkpoint, Commit, Digest, Evidence, Height, InlineRequests,
+    Prepare, Request, Signed, SignedStatement, StableCertificate, Suspect, Timeout,
+    TimeoutCertificate, TimeoutMessage, View,
 };
 
 /// The largest encoded [`PeerMessage`].
@@ -32,8 +32,7 @@ pub enum PeerMessage {
     Heartbeat(Box<Heartbeat>),
     /// Echoes [`Heartbeat::sent_at_us`], to measure the round trip.
     HeartbeatEcho(u64),
-    /// Overdue requests from a follower to the leader, or bodies that the leader sends ahead of the
-    /// proposal that names them.
+    /// Overdue requests from a follower to the leader.
     Requests(Vec<Request>),
     /// Asks for a block and its ancestors down to `min_height`.
     GetBlocks {
@@ -69,6 +68,8 @@ pub enum PeerMessage {
     HandshakeResponse(Box<HandshakeResponse>),
     /// The sender has lost its voting record and can vote again only after this view.
     ViewChangeRequest(View),
+    /// Bodies that the leader sends ahead of the proposal that names them.
+    InlineRequests(InlineRequests),
 }
 
 /// A block of the sender's view. It carries no new signature, so it leaves before the leader's WAL

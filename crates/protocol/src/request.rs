@@ -3,12 +3,15 @@
 //! The digest covers the header and the payload but not the signature, so a second valid
 //! signature does not make a second request. Ordering never reads the payload.
 
+mod inline;
+
 use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use subtle::ConstantTimeEq as _;
 
+pub use self::inline::InlineRequests;
 use crate::authenticator::{AUTHENTICATOR_BYTES, SessionCredential, SessionKey};
 use crate::keys::{self, Message, SignatureClaim};
 use crate::{
@@ -132,7 +135,8 @@ impl Request {
         })))
     }
 
-    fn parse_header(bytes: &[u8]) -> Result<RequestHeader, RequestError> {
+    /// Checks all but the size of the MACs.
+    fn decode_header(bytes: &[u8]) -> Result<RequestHeader, RequestError> {
         if !(REQUEST_OVERHEAD_BYTES..=MAX_REQUEST_BYTES).contains(&bytes.len()) {
             return Err(RequestError::Size(bytes.len()));
         }
@@ -141,6 +145,11 @@ impl Request {
         if !(1..=MAX_REQUEST_OPERATIONS).contains(&header.operation_count.into()) {
             return Err(RequestError::OperationCount(header.operation_count));
         }
+        Ok(header)
+    }
+
+    fn parse_header(bytes: &[u8]) -> Result<RequestHeader, RequestError> {
+        let header = Self::decode_header(bytes)?;
         if bytes.len() < HEADER_BYTES + header.get_trailer_bytes() {
             return Err(RequestError::AuthenticatorCount(
                 header.route.get_authenticator_count(),

@@ -21,9 +21,9 @@ use std::time::Duration;
 use heronfield_protocol::bank_message::AddressedMessage;
 use heronfield_protocol::statement::Equivocation;
 use heronfield_protocol::{
-    BlockRef, Certificate, Checkpoint, Commit, Committee, Digest, Evidence, Genesis, Height, Now,
-    PeerMessage, Prepare, ReplicaIndex, ReplicaStatus, Signed, SigningKey, Slot, StableCertificate,
-    Suspect, Timeout, TimeoutCertificate, View,
+    BlockRef, Certificate, Checkpoint, Commit, Committee, Digest, Evidence, Genesis, Height,
+    InlineRequests, Now, PeerMessage, Prepare, ReplicaIndex, ReplicaStatus, Signed, SigningKey,
+    Slot, StableCertificate, Suspect, Timeout, TimeoutCertificate, View,
 };
 use heronfield_safety::{Signer, Verified, VotingRecord};
 
@@ -305,7 +305,10 @@ impl Consensus {
             PeerMessage::NewView(proof) => self.handle_view_proof(sender, *proof, now),
             PeerMessage::Heartbeat(heartbeat) => self.handle_heartbeat(sender, *heartbeat, now),
             PeerMessage::HeartbeatEcho(sent_at_us) => self.handle_echo(sender, sent_at_us, now),
-            PeerMessage::Requests(requests) => self.handle_peer_requests(sender, requests, now),
+            PeerMessage::Requests(requests)
+            | PeerMessage::InlineRequests(InlineRequests { requests, .. }) => {
+                self.handle_peer_requests(sender, requests, now)
+            }
             PeerMessage::GetBlocks { digest, min_height } => {
                 self.serve_blocks(sender, digest, min_height, now);
             }

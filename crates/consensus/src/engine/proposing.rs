@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use heronfield_protocol::committee::EPOCH;
 use heronfield_protocol::peer_message::Proposal;
-use heronfield_protocol::{Block, BlockHeader, Now, PeerMessage, Request};
+use heronfield_protocol::{Block, BlockHeader, InlineRequests, Now, PeerMessage, Request};
 use heronfield_safety::Anchor;
 
 use super::voting::{Acceptance, ChainPosition};
@@ -165,23 +165,23 @@ impl Consensus {
     /// Sends the bodies that followers cannot have, ahead of the proposal.
     fn send_inline_bodies(&mut self, batch: &Batch, now: Now) {
         let (forwarded, from_banks) = batch.requests.split_at(batch.forwarded_count);
-        let is_direct = |request: &&Request| request.get_header().route.is_direct();
-        let for_all: Vec<_> = forwarded
-            .iter()
-            .chain(from_banks.iter().filter(is_direct))
-            .cloned()
-            .collect();
-        if !for_all.is_empty() {
-            self.outbox.broadcast(PeerMessage::Requests(for_all));
-        }
         let policy = &self.view.inline_policy;
-        for peer in policy.list_followers() {
+        for receiver in self
+            .committee
+            .list_replicas()
+            .filter(|&peer| peer != self.index)
+        {
             let should_inline = |request: &&Request| {
-                !is_direct(request) && policy.should_inline(peer, request, now.monotonic)
+                request.get_header().route.is_direct()
+                    || policy.should_inline(receiver, request, now.monotonic)
             };
-            let requests: Vec<_> = from_banks.iter().filter(should_inline).cloned().collect();
+            let requests = forwarded
+                .iter()
+                .chain(from_banks.iter().filter(should_inline));
+            let requests = Vec::from_iter(requests.cloned());
             if !requests.is_empty() {
-                self.outbox.send(peer, PeerMessage::Requests(requests));
+                let message = PeerMessage::InlineRequests(InlineRequests { receiver, requests });
+                self.outbox.send(receiver, message);
             }
         }
     }

@@ -8,7 +8,8 @@ use heronfield_protocol::outcome::{Detail, decode_outcomes, encode_outcomes};
 use heronfield_protocol::peer_message::LatestCertificates;
 use heronfield_protocol::request::MAX_REQUEST_OPERATIONS;
 use heronfield_protocol::{
-    Height, PeerMessage, ReplicaIndex, Reply, Request, ResultCode, Signature, decode, encode,
+    Height, InlineRequests, PeerMessage, ReplicaIndex, Reply, Request, ResultCode, Signature,
+    decode, encode,
 };
 use heronfield_state::TransferMessage;
 use rand::{Rng, RngExt};
@@ -98,7 +99,9 @@ impl Liar {
     /// Falsifies what a peer uses to catch up by blocks.
     pub(super) fn corrupt_served_data(&mut self, mut message: PeerMessage) -> Option<PeerMessage> {
         match &mut message {
-            PeerMessage::Bodies { requests, .. } | PeerMessage::Requests(requests)
+            PeerMessage::Bodies { requests, .. }
+            | PeerMessage::Requests(requests)
+            | PeerMessage::InlineRequests(InlineRequests { requests, .. })
                 if self.random.random() =>
             {
                 for request in requests {

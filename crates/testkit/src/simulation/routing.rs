@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use heronfield_protocol::bank_message::AddressedMessage;
 use heronfield_protocol::{
-    BankMessage, PeerMessage, RefusalReason, ReplicaIndex, StateCommand, StateEvent, encode,
+    BankMessage, PeerMessage, RefusalReason, ReplicaIndex, StateCommand, StateEvent, decode, encode,
 };
 use heronfield_recovery::{OrderingAction, OrderingInput, Persisted};
 use heronfield_state::{
@@ -179,7 +179,13 @@ impl Simulation {
             let filter = self.message_filter.as_mut();
             if filter.is_none_or(|filter| filter(machine, receiver, &message)) {
                 tracing::trace!(receiver, ?message);
-                let frame = Frame::Peer(message);
+                // The only message that its encoding changes.
+                let frame = Frame::Peer(match message {
+                    PeerMessage::InlineRequests(_) => {
+                        decode(&encode(&message)).expect("the requests are those of one block")
+                    }
+                    _ => message,
+                });
                 self.network.send_frame(machine, receiver, frame, delay);
             }
         }

@@ -47,6 +47,21 @@ impl Latencies {
         self.unanswered_count
     }
 
+    /// Returns one row per bucket that is not empty, and a last one for the unanswered operations.
+    pub(super) fn format_csv(&self) -> String {
+        let rows = String::from_iter(self.answered_us.iter_recorded().map(|bucket| {
+            format!(
+                "{},{}\n",
+                bucket.value_iterated_to(),
+                bucket.count_at_value()
+            )
+        }));
+        format!(
+            "latency_us,call_count\n{rows}inf,{}\n",
+            self.unanswered_count
+        )
+    }
+
     /// Returns the latency at `quantile`, or `None` if it is infinite or there is no operation.
     pub(super) fn get_quantile_ms(&self, quantile: f64) -> Option<f64> {
         let rank = (quantile * self.get_operation_count() as f64)
@@ -76,5 +91,9 @@ mod tests {
         assert_eq!(latencies.get_quantile_ms(0.98), Some(0.98));
         assert_eq!(latencies.get_quantile_ms(0.99), None);
         assert_eq!(latencies.get_quantile_ms(1.0), None);
+        let text = latencies.format_csv();
+        assert!(
+            text.starts_with("latency_us,call_count\n10,1\n") && text.ends_with("980,1\ninf,2\n")
+        );
     }
 }

@@ -132,6 +132,10 @@ pub fn run_bench(
     let verification = accounts.verify_balances(&banks, clock, &excluded_accounts, &mut recorder);
     recorder.flush_history()?;
     let statistics = recorder.statistics;
+    if let Some(path) = &options.histogram {
+        std::fs::write(path, statistics.latencies.format_csv())
+            .with_context(|| format!("cannot write {}", path.display()))?;
+    }
     if let Some(path) = &options.plot {
         plot::write_plot(path, &describe_load(options), &statistics.timeline)?;
     }

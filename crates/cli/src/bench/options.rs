@@ -35,6 +35,9 @@ pub struct LoadOptions {
     /// Record every call in this CSV file
     #[arg(long, value_name = "FILE")]
     pub history: Option<PathBuf>,
+    /// Write the latency distribution to this CSV file; those of concurrent processes add up
+    #[arg(long, value_name = "FILE")]
+    pub histogram: Option<PathBuf>,
     /// Draw rate and latency over time
     #[arg(long, value_name = "FILE.svg")]
     pub plot: Option<PathBuf>,
@@ -64,6 +67,7 @@ impl Default for LoadOptions {
             seed: 0,
             trace: None,
             history: None,
+            histogram: None,
             plot: None,
             bank_range: None,
             has_feeds: false,

@@ -61,8 +61,9 @@ impl fmt::Display for CheckReport {
         )?;
         write!(
             formatter,
-            "longest stall outside an outage: {} ms",
-            history.longest_stall_us / 1000
+            "longest stall outside an outage: {} ms, of one bank: {} ms",
+            history.longest_stall_us / 1000,
+            history.longest_bank_stall_us / 1000
         )?;
         if history.violations.is_empty() {
             write!(formatter, "\nno violation")?;

@@ -6,6 +6,7 @@
 
 use std::ops::Range;
 
+use hashbrown::HashMap;
 use rayon::slice::ParallelSliceMut;
 
 use super::call::{Row, RowKind};
@@ -14,7 +15,7 @@ use super::violation::{ViolationKind, Violations};
 /// When and how soon commits are required.
 #[derive(Clone, Debug)]
 pub struct LivenessOptions {
-    /// The longest stall allowed.
+    /// The longest stall allowed. One bank may wait twice as long, because its client backs off.
     pub max_stall_us: u64,
     /// Times, sorted by start, in which more than f replicas were faulty or still recovering.
     /// A stall is measured anew from the end of each.
@@ -66,6 +67,34 @@ pub(super) fn check_liveness(
         }
     }
     check_gap(waiting_since_us..gap_end_us);
+    longest_stall_us
+}
+
+/// Reports every time that one bank waited too long for an answer to any of its transfers, and returns
+/// the longest wait. `rows` must be in the order that [`check_liveness`] leaves.
+pub(super) fn check_bank_liveness(
+    rows: &[Row],
+    options: &LivenessOptions,
+    violations: &mut Violations,
+) -> u64 {
+    let (mut last_answers_us, mut longest_stall_us) = (HashMap::new(), 0);
+    for row in rows
+        .iter()
+        .filter(|row| row.kind == RowKind::Transfer && row.result.is_some())
+    {
+        let last_answer_us = last_answers_us.insert(row.bank_id, row.complete_us);
+        let gap_us = row.invoke_us.max(last_answer_us.unwrap_or(0))..row.complete_us;
+        let stall_us = find_longest_stall(gap_us, &options.outages_us);
+        let length_us = stall_us.end - stall_us.start;
+        longest_stall_us = longest_stall_us.max(length_us);
+        if length_us / 2 > options.max_stall_us {
+            let message = format_args!(
+                "bank_id={} got no answer for {length_us} us, in {stall_us:?}",
+                row.bank_id
+            );
+            violations.add(ViolationKind::CommitStall, message);
+        }
+    }
     longest_stall_us
 }
 

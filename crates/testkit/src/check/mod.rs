@@ -55,6 +55,8 @@ pub struct HistoryReport {
     pub unresolved_transfer_count: u64,
     /// Longest time outside an outage in which transfers were waiting and none was saved.
     pub longest_stall_us: u64,
+    /// Longest time outside an outage in which one bank waited and got no answer.
+    pub longest_bank_stall_us: u64,
     /// The broken promises.
     #[serde(flatten)]
     pub violations: Violations,
@@ -84,6 +86,7 @@ impl HistoryChecker {
         let mut violations = Violations::default();
         let calls_checked = rows.len() as u64;
         let longest_stall_us = liveness::check_liveness(&mut rows, liveness, &mut violations);
+        let longest_bank_stall_us = liveness::check_bank_liveness(&rows, liveness, &mut violations);
         let transfers = exactly_once::merge_attempts(&mut rows, &mut model, &mut violations);
         order::check_order(
             &mut rows,
@@ -96,6 +99,7 @@ impl HistoryChecker {
             saved_transfer_count: transfers.saved_count,
             unresolved_transfer_count: transfers.unresolved_count,
             longest_stall_us,
+            longest_bank_stall_us,
             violations,
         }
     }

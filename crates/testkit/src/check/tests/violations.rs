@@ -268,6 +268,27 @@ fn detect_commit_stall() {
 }
 
 #[test]
+fn detect_stall_of_one_bank_while_another_is_served() {
+    for (end_s, is_violated) in [(10, false), (11, true)] {
+        let create_served = |second: u64| Call {
+            bank_id: 2,
+            ..create_transfer(
+                second * SECOND_US..second * SECOND_US,
+                second.into(),
+                5,
+                OK,
+                second,
+            )
+        };
+        let mut calls = Vec::from_iter((1..end_s).map(create_served));
+        calls.push(create_transfer(0..end_s * SECOND_US, 0, 5, OK, end_s));
+        let report = check_calls(&calls, &LivenessOptions::default());
+        assert_eq!(report.longest_bank_stall_us, end_s * SECOND_US);
+        assert_eq!(report.violations.contains(CommitStall), is_violated);
+    }
+}
+
+#[test]
 fn measure_stall_from_end_of_outage() {
     let calls = [create_transfer(0..20 * SECOND_US, 1, 5, OK, 1)];
     for (outage_end_s, is_violated) in [(16, false), (14, true)] {

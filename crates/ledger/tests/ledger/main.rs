@@ -8,7 +8,6 @@ mod harness;
 mod holds;
 mod images;
 mod live_feeds;
-mod model;
 mod properties;
 mod transfers;
 mod workload;

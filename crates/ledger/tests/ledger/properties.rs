@@ -2,12 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use heronfield_protocol::operation::decode_operations;
+use heronfield_model::Model;
 use heronfield_protocol::*;
 use rand::RngExt as _;
 
 use crate::harness::*;
-use crate::model::Model;
 use crate::workload::Workload;
 
 fn build_parameters(seed: u64) -> Parameters {
@@ -21,44 +20,34 @@ fn build_parameters(seed: u64) -> Parameters {
     }
 }
 
-/// Returns the operations of `request` with a `'static` lifetime, which the model stores.
-fn leak_operations(request: &TestRequest) -> Vec<Operation<'static>> {
-    let mut operations = Vec::new();
-    decode_operations(
-        request.payload.clone().leak(),
-        request.header.operation_count.into(),
-        &mut operations,
-    )
-    .unwrap();
-    operations
-}
-
 #[test]
 fn agree_with_the_model_through_expiry_and_restarts() {
     let mut results = BTreeSet::new();
     let mut consented_group_count = 0;
+    let (operator_keys, banks) = list_founders();
     for seed in 0..40 {
         let parameters = build_parameters(seed);
         let (mut ledger, mut workload) = (TestLedger::new(parameters), Workload::new(seed));
-        let mut model = Model::new(parameters, &ledger.follower);
+        let mut model = Model::new(
+            CLUSTER_ID,
+            parameters,
+            &operator_keys,
+            &banks,
+            ledger.follower.iterate_accounts(),
+        );
         for block_index in 0..150 {
             let requests = workload.generate_block(&ledger);
             model.start_block(ledger.now);
             for (request, outcomes) in requests.iter().zip(ledger.execute_block(&requests)) {
-                for (operation, outcome) in leak_operations(request).iter().zip(outcomes) {
-                    let expected = model.execute_operation(request.header.bank_id, operation);
-                    assert_eq!(
-                        (outcome.result, outcome.sequence),
-                        expected,
-                        "seed={seed}, {operation:?}"
-                    );
-                    results.insert(outcome.result.as_str());
-                }
+                (model.check_request(&request.header, &request.payload, &outcomes))
+                    .unwrap_or_else(|mismatch| panic!("seed={seed}: {mismatch}"));
+                assert!(!list_results(&outcomes).contains(&ResultCode::Throttled));
+                results.extend(outcomes.iter().map(|outcome| outcome.result.as_str()));
             }
             let mut accounts: Vec<_> = ledger.follower.iterate_accounts().collect();
             accounts.sort_by_key(|(_, account)| account.account_id);
             assert!(
-                accounts.iter().eq(model.books.accounts.values()),
+                accounts.into_iter().eq(model.iterate_accounts()),
                 "seed={seed}, block_index={block_index}"
             );
             if let Some(index) = ledger.follower.get_first_retained_index().checked_sub(1) {

@@ -100,6 +100,18 @@ fn write_opening_state(
     settings: &Settings,
 ) -> anyhow::Result<()> {
     genesis.validate()?;
+    let tables = build_opening_tables(genesis, settings);
+    let writer = OpeningWriter::new(
+        disk.mount(),
+        Path::new(STATE_PATH),
+        &genesis.parameters,
+        tables,
+    )?;
+    genesis.state_root = writer.finish()?.state_root;
+    Ok(())
+}
+
+pub fn build_opening_tables(genesis: &Genesis, settings: &Settings) -> Tables {
     let operator_keys: Vec<_> = genesis
         .replicas
         .iter()
@@ -114,8 +126,6 @@ fn write_opening_state(
             credit_limit: Amount(account.credit_limit),
         });
     let (parameters, seed) = (&genesis.parameters, HashSeed([0; 16]));
-    let tables = Tables::build_opening(parameters, &operator_keys, &genesis.banks, accounts, seed)?;
-    let writer = OpeningWriter::new(disk.mount(), Path::new(STATE_PATH), parameters, tables)?;
-    genesis.state_root = writer.finish()?.state_root;
-    Ok(())
+    Tables::build_opening(parameters, &operator_keys, &genesis.banks, accounts, seed)
+        .expect("the accounts and keys are distinct")
 }

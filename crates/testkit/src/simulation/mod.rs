@@ -116,7 +116,7 @@ impl Simulation {
             is_load_enabled: true,
             message_filter: None,
             last_signer: 0,
-            invariants: Invariants::new(&keys.committee, &machines),
+            invariants: Invariants::new(&keys, &settings, &machines),
             coverage: Coverage::default(),
             trace: DefaultHasher::new(),
             machines,

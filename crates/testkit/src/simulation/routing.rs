@@ -74,7 +74,8 @@ impl Simulation {
             OrderingAction::State(mut command) => {
                 match &mut command {
                     StateCommand::Execute { block, .. } => {
-                        self.invariants.check_execution(machine, block);
+                        self.invariants
+                            .check_execution(machine, block, &mut self.coverage);
                         self.alter_block_if_scheduled(machine, block);
                     }
                     StateCommand::Synchronize { .. } => {

@@ -1,8 +1,7 @@
 //! Traffic beyond plain transfers: accounts, holds, groups, keys, governance and history queries.
 //!
-//! The checker's model does not cover these, and this bank ignores its replies. They are checked by
-//! agreement instead: replicas that have restarted or transferred their state must send the same
-//! replies and compute the same checkpoints as those that have not.
+//! This bank ignores its replies: the model checks them all as the blocks execute. Its partner in
+//! groups is the lying bank, whose accounts no honest bank uses.
 
 use std::time::Duration;
 
@@ -11,8 +10,8 @@ use heronfield_protocol::operation::{
     AccountAmount, GovernanceAction, Group, GroupLeg, Hold, Proposal, encode_operations,
 };
 use heronfield_protocol::{
-    AccountId, Amount, BankId, Command, Currency, Operation, OperationId, Reference, Request,
-    RequestHeader, Route, SigningKey, Timestamp, Transfer,
+    AccountId, Amount, BankId, BankName, Bic, Command, Currency, DirectoryEntry, Operation,
+    OperationId, Reference, Request, RequestHeader, Route, SigningKey, Timestamp, Transfer,
 };
 
 use super::bank::{SESSION_ID, draw_id, get_bank_id, read_bank_clocks};
@@ -23,12 +22,18 @@ use crate::check::{Call, CallOperation};
 
 /// The ids of the accounts that this bank opens start here.
 const FIRST_NEW_ACCOUNT_ID: u64 = 1 << 40;
+/// The last has no issuance account until the operators add it.
+const CURRENCIES: [&str; 3] = ["EUR", "USD", "CHF"];
+const BICS: [&str; 3] = ["AAAADEFF", "AAAADEFF001", "BBBBFRPP"];
 const REQUEST_LIFETIME: Duration = Duration::from_secs(30);
 
 pub struct SettlementBank {
     bank_id: BankId,
     key: SigningKey,
     first_account_id: u64,
+    partner_account_id: u64,
+    /// The last group to which the partner has consented.
+    consented_group: Option<Group<'static>>,
     write_ids: Vec<(OperationId, Timestamp)>,
     hold_ids: Vec<OperationId>,
     /// One unanswered call for each write, which explains its position in the total order.
@@ -42,13 +47,15 @@ impl SettlementBank {
             bank_id: get_bank_id(bank_index),
             key: keys.bank_keys[bank_index].clone(),
             first_account_id: settings.get_account_id(bank_index, 0),
+            partner_account_id: settings.get_account_id(settings.bank_count, 0),
+            consented_group: None,
             write_ids: Vec::new(),
             hold_ids: vec![OperationId::from_u128(0)],
             calls: Vec::new(),
         }
     }
 
-    /// Draws a request of this bank, or one of the operators that concerns it.
+    /// Draws a request of this bank, or one of its partner or the operators that concerns it.
     pub fn draw_request(
         &mut self,
         keys: &ClusterKeys,
@@ -56,10 +63,19 @@ impl SettlementBank {
         random: &mut Random,
     ) -> Request {
         let (mut bank_id, mut key) = (self.bank_id, self.key.clone());
-        let operations = match random.draw_index(8) {
+        let operations = match random.draw_index(9) {
             0 => {
                 (bank_id, key) = (BankId::OPERATORS, random.draw_item(&keys.operator_keys));
-                vec![self.draw_governance(keys, now, random)]
+                let read = Operation::GetPosition(draw_currency(random));
+                vec![self.draw_governance(keys, now, random), read]
+            }
+            2 => {
+                let partner_index = keys.bank_keys.len() - 2;
+                (bank_id, key) = (
+                    get_bank_id(partner_index),
+                    keys.bank_keys[partner_index].clone(),
+                );
+                vec![self.draw_consent(now, random)]
             }
             1 => vec![Operation::Query(self.draw_query(now, random))],
             _ => (0..=random.draw_index(5))
@@ -82,10 +98,20 @@ impl SettlementBank {
 
     fn draw_operation(&mut self, now: Duration, random: &mut Random) -> Operation<'static> {
         let has_written = !self.write_ids.is_empty();
-        match random.draw_index(12) {
+        match random.draw_index(13) {
             0 => Operation::GetAccount(self.draw_account(random)),
             1 => Operation::GetHold(self.draw_hold_id(random)),
-            2 => Operation::GetPosition(Currency::EUR),
+            2 => Operation::GetPosition(draw_currency(random)),
+            4 => {
+                let names = [
+                    BankName::Id(self.draw_bank_id(random)),
+                    BankName::Bic(draw_bic(random)),
+                ];
+                Operation::FindBank {
+                    name: random.draw_item(&names),
+                    currency: draw_currency(random),
+                }
+            }
             3 if has_written => {
                 let (id, created_at) = random.draw_item(&self.write_ids);
                 Operation::GetTransfer { id, created_at }
@@ -103,10 +129,10 @@ impl SettlementBank {
 
     fn draw_command(&mut self, id: OperationId, random: &mut Random) -> Command<'static> {
         let account_id = self.draw_account(random);
-        match random.draw_index(14) {
+        match random.draw_index(16) {
             0 | 1 => Command::OpenAccount {
                 account_id,
-                currency: Currency::EUR,
+                currency: draw_currency(random),
             },
             2 => Command::SetAccountBlocks {
                 account_id,
@@ -134,8 +160,37 @@ impl SettlementBank {
                 public_key: draw_spare_key(random),
                 overlap_us: random.draw_number(0..1_000_000),
             },
+            12 | 13 => Command::TransferGroup(
+                self.consented_group
+                    .clone()
+                    .unwrap_or_else(|| self.draw_group(random)),
+            ),
             _ => Command::Transfer(self.draw_transfer(random)),
         }
+    }
+
+    /// Draws the partner's hold for an exchange of its dollars for this bank's euros.
+    fn draw_consent(&mut self, now: Duration, random: &mut Random) -> Operation<'static> {
+        let (id, created_at) = self.create_write_id(now, random);
+        let (own_id, partner_id) = (self.first_account_id, self.partner_account_id);
+        let terms = [
+            (own_id, partner_id, Currency::EUR, None),
+            (partner_id + 2, own_id + 2, Currency::USD, Some(id)),
+        ];
+        let legs = terms.map(|(debit_id, credit_id, currency, hold_id)| GroupLeg {
+            debit_account: AccountId(debit_id),
+            credit_account: AccountId(credit_id),
+            amount: Amount(random.draw_number(1..30) as i64),
+            currency,
+            hold_id,
+        });
+        let group = self.consented_group.insert(build_group(legs));
+        let hold = Hold {
+            transfer: legs[1].build_transfer(Reference::default()),
+            timeout_us: random.draw_number(1..3_000_000),
+            group_digest: Some(group.compute_digest()).filter(|_| random.draw_bool(0.9)),
+        };
+        Operation::build_write(id, created_at, Command::CreateHold(Box::new(hold)))
     }
 
     fn draw_governance(
@@ -154,7 +209,7 @@ impl SettlementBank {
         let signers = keys
             .operator_keys
             .iter()
-            .take(keys.committee.get_quorum_size());
+            .take(keys.committee.get_quorum_size() - usize::from(random.draw_bool(0.1)));
         let approvals =
             signers.map(|key| proposal.sign_approval(keys.committee.get_cluster_id(), key));
         let approvals = Vec::from_iter(approvals).try_into();
@@ -166,11 +221,11 @@ impl SettlementBank {
         let amount = AccountAmount {
             account_id: self.draw_account(random),
             amount: Amount(random.draw_number(1..500) as i64),
-            currency: Currency::EUR,
+            currency: draw_currency(random),
         };
-        match random.draw_index(7) {
+        match random.draw_index(11) {
             0 => GovernanceAction::AdmitBank {
-                bank_id: BankId(random.draw_number(100..110) as u32),
+                bank_id: self.draw_bank_id(random),
                 public_key: draw_spare_key(random),
             },
             1 => GovernanceAction::SetSuspended {
@@ -185,26 +240,50 @@ impl SettlementBank {
             3 => GovernanceAction::RevokeKey(draw_spare_key(random)),
             4 => GovernanceAction::SetCreditLimit(amount),
             5 => GovernanceAction::Fund(amount),
-            _ => GovernanceAction::Defund(amount),
+            6 => GovernanceAction::Defund(amount),
+            7 => GovernanceAction::AddCurrency(draw_currency(random)),
+            8 => GovernanceAction::ReplaceKeys {
+                bank_id: draw_new_bank_id(random),
+                public_key: draw_spare_key(random),
+            },
+            _ => GovernanceAction::SetDirectoryEntry(DirectoryEntry {
+                bank_id: self.draw_bank_id(random),
+                bic: Some(draw_bic(random)).filter(|_| random.draw_bool(0.8)),
+                settlement_account: Some(amount.account_id).filter(|_| random.draw_bool(0.5)),
+            }),
         }
     }
 
     fn draw_query(&self, now: Duration, random: &mut Random) -> ActivityQuery {
         let account_id = Some(self.draw_account(random)).filter(|_| random.draw_bool(0.5));
-        if random.draw_bool(0.3) {
-            let from = read_bank_clocks(random.draw_duration(now)).wall;
-            return ActivityQuery::FindRange {
-                account_id,
-                from: random.draw_item(&[None, Some(from)]),
-                to: None,
-            };
+        let [from, to] = [(); 2].map(|()| {
+            Some(read_bank_clocks(random.draw_duration(now)).wall).filter(|_| random.draw_bool(0.6))
+        });
+        let max_entry_count = random.draw_item(&[0, 5, 1_000]);
+        match (random.draw_bool(0.5), account_id) {
+            (true, Some(account_id)) => {
+                return ActivityQuery::OpenStatement {
+                    account_id,
+                    from,
+                    to,
+                    max_entry_count,
+                };
+            }
+            (true, None) => {
+                return ActivityQuery::FindRange {
+                    account_id,
+                    from,
+                    to,
+                };
+            }
+            (false, _) => {}
         }
         let index_limit = random.draw_item(&[20, 300, 3_000]);
         ActivityQuery::ReadPage {
             account_id,
             start_index: random.draw_number(0..index_limit),
             end_index: u64::MAX,
-            max_entry_count: random.draw_item(&[0, 5, 1_000]),
+            max_entry_count,
         }
     }
 
@@ -219,10 +298,7 @@ impl SettlementBank {
                 hold_id: None,
             }
         });
-        Group {
-            legs: Vec::from_iter(legs).try_into().expect("three legs fit"),
-            reference: Reference::default(),
-        }
+        build_group(legs)
     }
 
     fn draw_transfer(&self, random: &mut Random) -> Transfer<'static> {
@@ -237,9 +313,14 @@ impl SettlementBank {
 
     fn draw_account(&self, random: &mut Random) -> AccountId {
         match random.draw_bool(0.7) {
-            true => AccountId(self.first_account_id + random.draw_number(0..2)),
+            true => AccountId(self.first_account_id + random.draw_item(&[0, 0, 1, 1, 2])),
             false => AccountId(FIRST_NEW_ACCOUNT_ID + random.draw_number(0..12)),
         }
+    }
+
+    fn draw_bank_id(&self, random: &mut Random) -> BankId {
+        let bank_ids = [self.bank_id, get_bank_id(0), draw_new_bank_id(random)];
+        random.draw_item(&bank_ids)
     }
 
     fn draw_hold_id(&self, random: &mut Random) -> OperationId {
@@ -266,4 +347,24 @@ impl SettlementBank {
 /// Draws one of a few keys that sign no request.
 fn draw_spare_key(random: &mut Random) -> heronfield_protocol::PublicKey {
     SigningKey::from_seed([random.draw_number(0..8) as u8; 32]).get_public_key()
+}
+
+fn draw_new_bank_id(random: &mut Random) -> BankId {
+    BankId(random.draw_number(100..103) as u32)
+}
+
+fn draw_currency(random: &mut Random) -> Currency {
+    let index = random.draw_item(&[0, 0, 0, 1, 2]);
+    CURRENCIES[index].parse().expect("the code is in ISO 4217")
+}
+
+fn draw_bic(random: &mut Random) -> Bic {
+    random.draw_item(&BICS).parse().expect("the code is valid")
+}
+
+fn build_group(legs: impl IntoIterator<Item = GroupLeg>) -> Group<'static> {
+    Group {
+        legs: Vec::from_iter(legs).try_into().expect("three legs fit"),
+        reference: Reference::default(),
+    }
 }

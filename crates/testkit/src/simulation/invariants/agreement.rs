@@ -2,12 +2,13 @@
 
 use heronfield_protocol::outcome::decode_outcomes;
 use heronfield_protocol::{
-    Checkpoint, CommittedBlock, Compact, Digest, Height, Operation, ReplicaStatus, Reply,
-    ResultCode, StateEvent,
+    Checkpoint, CommittedBlock, Compact, Height, Operation, ReplicaStatus, Reply, ResultCode,
+    StateEvent,
 };
 
 use super::{Invariants, NodeId, QueryCancellation};
 use crate::check::ViolationKind;
+use crate::simulation::coverage::Coverage;
 
 impl Invariants {
     /// Checks P4 when the readiness of `machine` changes.
@@ -23,7 +24,7 @@ impl Invariants {
         }
     }
 
-    /// Checks P4 for a reply to a bank, and that all machines send the same one for one execution.
+    /// Checks P4 for a reply to a bank, and that the model allows it.
     pub fn check_reply(&mut self, machine: NodeId, reply: &Reply) {
         let facts = &self.machines[machine];
         let request = self
@@ -37,17 +38,16 @@ impl Invariants {
             let message = "replied to a bank before its state matched a stable checkpoint";
             return self.add_violation(ViolationKind::AnswerBeforeReady, machine, message);
         }
-        let payload = Digest::compute("reply", &reply.payload);
         // Replicas differ in how much of the archive they keep.
         let is_archive_missing = request.is_query
             && decode_outcomes(&reply.payload, 1)
                 .is_ok_and(|outcomes| outcomes[0].result == ResultCode::TooOld);
         if !facts.has_diverged
             && !is_archive_missing
-            && request.reply_payloads.insert(payload)
-            && request.reply_payloads.len() > request.execution_count
+            && !request.expected_payloads.contains(&reply.payload)
         {
-            let message = format!("sent {reply:?}, which differs from other replies: {request:?}");
+            let message =
+                format!("sent {reply:?}, which differs from the committed order's: {request:?}");
             self.add_violation(ViolationKind::Disagreement, machine, message);
         }
     }
@@ -76,20 +76,15 @@ impl Invariants {
     }
 
     /// Checks that `committed` is committed, and that all machines execute it at its height.
-    pub fn check_execution(&mut self, machine: NodeId, committed: &CommittedBlock) {
+    pub fn check_execution(
+        &mut self,
+        machine: NodeId,
+        committed: &CommittedBlock,
+        coverage: &mut Coverage,
+    ) {
         let block = committed.block.get_ref();
         if !self.executed_blocks.contains_key(&block.height) {
-            for request in &committed.requests {
-                let facts = self
-                    .executed_requests
-                    .entry(request.get_digest())
-                    .or_default();
-                facts.execution_count += 1;
-                facts.is_query = matches!(
-                    Operation::decode(&mut request.get_payload()),
-                    Ok(Operation::Query(_))
-                );
-            }
+            self.check_outcomes(machine, committed, coverage);
         }
         let expected_digest = *self
             .executed_blocks
@@ -113,6 +108,32 @@ impl Invariants {
         };
         let message = format!("executes {block:?}, {problem}");
         self.add_violation(ViolationKind::Disagreement, machine, message);
+    }
+
+    /// Checks a block that `machine` is the first to execute, and notes the replies that it calls for.
+    fn check_outcomes(
+        &mut self,
+        machine: NodeId,
+        committed: &CommittedBlock,
+        coverage: &mut Coverage,
+    ) {
+        let payloads = match self.outcome_checker.check_block(committed, coverage) {
+            Ok(payloads) => payloads,
+            Err(mismatch) => {
+                return self.add_violation(ViolationKind::WrongResult, machine, mismatch);
+            }
+        };
+        for (request, payload) in committed.requests.iter().zip(payloads) {
+            let facts = self
+                .executed_requests
+                .entry(request.get_digest())
+                .or_default();
+            facts.expected_payloads.push(payload);
+            facts.is_query = matches!(
+                Operation::decode(&mut request.get_payload()),
+                Ok(Operation::Query(_))
+            );
+        }
     }
 
     /// Checks that machines compute equal checkpoints, and rely only on stable ones.

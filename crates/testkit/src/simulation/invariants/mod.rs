@@ -1,23 +1,28 @@
-//! The checks that run at every step: P3, P4, P6, P7, the voting rules and agreement.
+//! The checks that run at every step: P2, P3, P4, P6, P7, the voting rules and agreement.
 //!
 //! They see the outputs of every stage, and trust nothing that a replica reports about others: a
 //! block is committed, and a checkpoint stable, only if enough votes were really released.
 
 mod agreement;
+mod outcomes;
 mod signatures;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 use std::time::Duration;
 
+use bytes::Bytes;
 use heronfield_protocol::{
     Block, BlockRef, Checkpoint, Committee, Digest, Height, ReplicaIndex, SignedStatement, Slot,
     Statement, View,
 };
 use heronfield_safety::VotingRecord;
 
+use self::outcomes::OutcomeChecker;
 use super::NodeId;
+use super::cluster_keys::{ClusterKeys, build_opening_tables};
 use super::machine::Machine;
+use super::settings::Settings;
 use crate::check::{ViolationKind, Violations};
 
 /// See [`Statement::get_position`].
@@ -83,12 +88,12 @@ struct MachineFacts {
     process: ProcessFacts,
 }
 
-/// How often a request was ordered, and the different replies that it got.
+/// What the executions of one request must answer.
 #[derive(Debug, Default)]
 struct RequestFacts {
-    execution_count: usize,
     is_query: bool,
-    reply_payloads: BTreeSet<Digest>,
+    /// One for each time that the request was ordered.
+    expected_payloads: Vec<Bytes>,
 }
 
 /// The voters for each block or checkpoint.
@@ -131,12 +136,14 @@ pub struct Invariants {
     committed_blocks: BTreeMap<View, BlockRef>,
     executed_blocks: BTreeMap<Height, Digest>,
     executed_requests: BTreeMap<Digest, RequestFacts>,
+    outcome_checker: OutcomeChecker,
     computed_checkpoints: BTreeMap<u64, Checkpoint>,
     stable_checkpoints: BTreeMap<u64, Checkpoint>,
 }
 
 impl Invariants {
-    pub fn new(committee: &Committee, machines: &[Machine]) -> Self {
+    pub fn new(keys: &ClusterKeys, settings: &Settings, machines: &[Machine]) -> Self {
+        let (committee, genesis) = (&keys.committee, &keys.genesis);
         let create_facts = |machine: &Machine| MachineFacts {
             index: machine.index,
             is_byzantine: machine.is_byzantine,
@@ -154,6 +161,7 @@ impl Invariants {
             committed_blocks: BTreeMap::new(),
             executed_blocks: BTreeMap::new(),
             executed_requests: BTreeMap::new(),
+            outcome_checker: OutcomeChecker::new(genesis, build_opening_tables(genesis, settings)),
             computed_checkpoints: BTreeMap::new(),
             stable_checkpoints: BTreeMap::new(),
         }

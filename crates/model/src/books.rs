@@ -1,0 +1,126 @@
+//! Everything that commands change.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use heronfield_protocol::{
+    AccountId, AccountState, BankId, Bic, ClusterId, Command, Currency, GenesisBank, HoldState,
+    OperationId, Parameters, PublicKey, ResultCode, Timestamp, Write,
+};
+
+use crate::keys::Key;
+
+pub type Verdict<T = ()> = Result<T, ResultCode>;
+
+pub fn require(condition: bool, rejection: ResultCode) -> Verdict {
+    condition.then_some(()).ok_or(rejection)
+}
+
+/// A member, or the operators.
+#[derive(Clone, Default)]
+pub struct Bank {
+    pub keys: Vec<Key>,
+    pub is_suspended: bool,
+    pub account_quota: usize,
+    pub hold_quota: usize,
+    pub bic: Option<Bic>,
+    pub settlement_accounts: BTreeMap<Currency, AccountId>,
+}
+
+#[derive(Clone, Default)]
+pub struct Books {
+    pub parameters: Parameters,
+    pub now: Timestamp,
+    pub accounts: BTreeMap<AccountId, (BankId, AccountState)>,
+    pub banks: BTreeMap<BankId, Bank>,
+    pub holds: BTreeMap<(BankId, OperationId), HoldState>,
+    pub currencies: BTreeSet<Currency>,
+    /// The changes of balances by the current write, in order.
+    pub changes: Vec<(AccountId, i64)>,
+}
+
+impl Books {
+    pub fn new(
+        parameters: Parameters,
+        operator_keys: &[PublicKey],
+        banks: &[GenesisBank],
+        accounts: impl IntoIterator<Item = (BankId, AccountState)>,
+    ) -> Self {
+        let mut books = Self {
+            parameters,
+            ..Self::default()
+        };
+        books.add_bank(BankId::OPERATORS, operator_keys);
+        for founder in banks {
+            let bank = books.add_bank(founder.bank_id, &[founder.public_key]);
+            (bank.bic, bank.settlement_accounts) =
+                (founder.bic, founder.settlement_accounts.clone());
+        }
+        for (bank_id, account) in accounts {
+            books.get_bank_mut(bank_id).account_quota += 1;
+            books.currencies.insert(account.currency);
+            books
+                .accounts
+                .insert(account.account_id, (bank_id, account));
+        }
+        books
+    }
+
+    pub fn add_bank(&mut self, bank_id: BankId, keys: &[PublicKey]) -> &mut Bank {
+        self.banks.entry(bank_id).or_insert(Bank {
+            keys: keys.iter().copied().map(Key::new).collect(),
+            account_quota: self.parameters.account_quota as usize,
+            hold_quota: self.parameters.hold_quota as usize,
+            ..Bank::default()
+        })
+    }
+
+    pub fn get_bank_mut(&mut self, bank_id: BankId) -> &mut Bank {
+        self.banks.get_mut(&bank_id).expect("the bank exists")
+    }
+
+    /// After a rejection the books must be discarded.
+    pub fn execute_command(
+        &mut self,
+        cluster_id: ClusterId,
+        bank_id: BankId,
+        write: &Write<'_>,
+    ) -> Verdict {
+        match write.command {
+            Command::Transfer(ref transfer) => self.execute_transfer(bank_id, transfer),
+            Command::OpenAccount {
+                account_id,
+                currency,
+            } => self.open_account(bank_id, account_id, currency),
+            Command::SetAccountBlocks {
+                account_id,
+                is_debit_blocked,
+                is_credit_blocked,
+            } => {
+                let account = self.get_open_account_mut(bank_id, account_id)?;
+                (account.is_debit_blocked, account.is_credit_blocked) =
+                    (is_debit_blocked, is_credit_blocked);
+                Ok(())
+            }
+            Command::CloseAccount(account_id) => {
+                let account = self.get_open_account_mut(bank_id, account_id)?;
+                account.is_closed = true;
+                require(
+                    account.balance.0 == 0 && account.held.0 == 0,
+                    ResultCode::AccountNotEmpty,
+                )
+            }
+            Command::CreateHold(ref hold) => self.create_hold(bank_id, write.id, hold),
+            Command::PostHold {
+                hold_id, amount, ..
+            } => self.post_hold(bank_id, hold_id, amount),
+            Command::VoidHold(hold_id) => self.release_hold(bank_id, hold_id).map(drop),
+            Command::TransferGroup(ref group) => self.execute_group(bank_id, group),
+            Command::AddKey(public_key) => self.add_key(bank_id, public_key),
+            Command::RetireKey {
+                public_key,
+                overlap_us,
+            } => self.retire_key(bank_id, public_key, overlap_us),
+            Command::Govern(ref governance) => self.enact_proposal(cluster_id, write, governance),
+        }
+    }
+}

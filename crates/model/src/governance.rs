@@ -1,0 +1,160 @@
+//! The operators' actions, and the directory that they maintain.
+
+use std::collections::BTreeSet;
+
+use heronfield_protocol::ResultCode::{
+    AccountClosed, BankExists, BicInUse, CurrencyMismatch, InsufficientFunds, InvalidAmount,
+    NotApproved, ProposalExpired, UnknownAccount, UnknownBank,
+};
+use heronfield_protocol::operation::Governance;
+use heronfield_protocol::{
+    AccountAmount, AccountState, Approval, BankId, BankName, Bic, ClusterId, Currency,
+    DirectoryEntry, GovernanceAction, Proposal, Write,
+};
+
+use crate::books::{Bank, Books, Verdict, require};
+
+impl Books {
+    pub fn enact_proposal(
+        &mut self,
+        cluster_id: ClusterId,
+        write: &Write<'_>,
+        governance: &Governance,
+    ) -> Verdict {
+        let &Governance {
+            action,
+            expires_at,
+            ref approvals,
+        } = governance;
+        let proposal = Proposal {
+            id: write.id,
+            created_at: write.created_at,
+            expires_at,
+            action,
+        };
+        let operator_keys = &self.banks[&BankId::OPERATORS].keys;
+        let mut signers = BTreeSet::new();
+        let is_valid = |approval: &Approval| {
+            operator_keys
+                .iter()
+                .any(|key| key.public_key == approval.public_key)
+                && signers.insert(approval.public_key)
+                && proposal.verify_approval(cluster_id, approval)
+        };
+        let fault_limit = operator_keys.len() / 3;
+        require(
+            approvals.len() > 2 * fault_limit && approvals.iter().all(is_valid),
+            NotApproved,
+        )?;
+        require(self.now <= expires_at, ProposalExpired)?;
+        self.execute_action(action)
+    }
+
+    fn execute_action(&mut self, action: GovernanceAction) -> Verdict {
+        match action {
+            GovernanceAction::AdmitBank {
+                bank_id,
+                public_key,
+            } => {
+                require(!self.banks.contains_key(&bank_id), BankExists)?;
+                self.add_bank(bank_id, &[]);
+                self.add_key(bank_id, public_key)?;
+            }
+            GovernanceAction::SetSuspended {
+                bank_id,
+                is_suspended,
+            } => {
+                self.get_member_mut(bank_id)?.is_suspended = is_suspended;
+            }
+            GovernanceAction::SetQuotas {
+                bank_id,
+                account_quota,
+                hold_quota,
+            } => {
+                let bank = self.get_member_mut(bank_id)?;
+                (bank.account_quota, bank.hold_quota) =
+                    (account_quota as usize, hold_quota as usize);
+            }
+            GovernanceAction::RevokeKey(public_key) => self.revoke_key(public_key)?,
+            GovernanceAction::ReplaceKeys {
+                bank_id,
+                public_key,
+            } => {
+                let keys = &mut self.get_member_mut(bank_id)?.keys;
+                keys.iter_mut().for_each(|key| key.is_ended = true);
+                self.add_key(bank_id, public_key)?;
+            }
+            GovernanceAction::AddCurrency(currency) => self.currencies.extend([currency]),
+            GovernanceAction::SetCreditLimit(terms) => {
+                self.get_governed_account(terms, 0)?.credit_limit = terms.amount;
+            }
+            GovernanceAction::Fund(terms) => {
+                self.get_governed_account(terms, 1)?;
+                self.change_balances(&[(terms.account_id, terms.amount.0)])?;
+            }
+            GovernanceAction::Defund(terms) => {
+                let account = self.get_governed_account(terms, 1)?;
+                let own_funds = i128::from(account.balance.0) - i128::from(account.held.0);
+                require(own_funds >= terms.amount.0.into(), InsufficientFunds)?;
+                self.change_balances(&[(terms.account_id, -terms.amount.0)])?;
+            }
+            GovernanceAction::SetDirectoryEntry(entry) => self.set_directory_entry(entry)?,
+        }
+        Ok(())
+    }
+
+    fn get_member_mut(&mut self, bank_id: BankId) -> Verdict<&mut Bank> {
+        (self
+            .banks
+            .get_mut(&bank_id)
+            .filter(|_| bank_id != BankId::OPERATORS))
+        .ok_or(UnknownBank)
+    }
+
+    fn get_governed_account(
+        &mut self,
+        terms: AccountAmount,
+        min_amount: i64,
+    ) -> Verdict<&mut AccountState> {
+        let (_, account) = self.get_account(terms.account_id)?;
+        require(terms.amount.0 >= min_amount, InvalidAmount)?;
+        require(account.currency == terms.currency, CurrencyMismatch)?;
+        require(!account.is_closed, AccountClosed)?;
+        Ok(self.get_account_mut(terms.account_id))
+    }
+
+    fn set_directory_entry(&mut self, entry: DirectoryEntry) -> Verdict {
+        let bank = self.get_member_mut(entry.bank_id)?;
+        bank.bic = entry.bic.or(bank.bic);
+        let owners = self
+            .banks
+            .values()
+            .filter(|bank| entry.bic.is_some() && bank.bic == entry.bic);
+        require(owners.count() <= 1, BicInUse)?;
+        if let Some(account_id) = entry.settlement_account {
+            let account = self
+                .get_own_account(entry.bank_id, account_id)
+                .or(Err(UnknownAccount))?;
+            require(!account.is_closed, AccountClosed)?;
+            (self.get_bank_mut(entry.bank_id).settlement_accounts)
+                .insert(account.currency, account_id);
+        }
+        Ok(())
+    }
+
+    pub fn find_bank(&self, name: BankName, currency: Currency) -> Verdict<DirectoryEntry> {
+        let find_by_bic = |bic: Bic| self.banks.iter().find(|entry| entry.1.bic == Some(bic));
+        let entry = match name {
+            BankName::Id(BankId::OPERATORS) => None,
+            BankName::Id(bank_id) => self.banks.get_key_value(&bank_id),
+            BankName::Bic(bic) => find_by_bic(bic).or(find_by_bic(bic.to_institution())),
+        };
+        let (&bank_id, bank) = entry.ok_or(UnknownBank)?;
+        let settlement_account = bank.settlement_accounts.get(&currency).copied();
+        Ok(DirectoryEntry {
+            bank_id,
+            bic: bank.bic,
+            settlement_account,
+        })
+    }
+}

@@ -1,0 +1,124 @@
+//! The reads of the history: look-ups and statements. Record indexes are not modelled.
+
+use std::collections::BTreeMap;
+
+use heronfield_protocol::activity::StatementStart;
+use heronfield_protocol::{
+    AccountId, AccountState, ActivityQuery, BankId, Detail, OperationId, Outcome, ResultCode,
+    Timestamp,
+};
+
+use crate::{Model, require_equal};
+
+/// Every change of each balance, with its block time.
+#[derive(Clone, Default)]
+pub struct Movements(BTreeMap<AccountId, Vec<(Timestamp, i64)>>);
+
+impl Movements {
+    pub fn append_changes(
+        &mut self,
+        now: Timestamp,
+        changes: impl Iterator<Item = (AccountId, i64)>,
+    ) {
+        for (account_id, change) in changes {
+            self.0.entry(account_id).or_default().push((now, change));
+        }
+    }
+
+    /// Without `from`, the statement starts wherever retention does, so only its end is known.
+    fn check_statement(
+        &self,
+        account: AccountState,
+        [from, to]: [Option<Timestamp>; 2],
+        actual: &StatementStart,
+    ) -> Result<(), String> {
+        let id = account.account_id;
+        let movements = self.0.get(&id).map_or(&[][..], Vec::as_slice);
+        let find_index = |time| movements.partition_point(|movement| movement.0 < time);
+        let compute_balance = |index: usize| {
+            (movements[index..].iter()).fold(account.balance.0, |balance, movement| {
+                balance.wrapping_sub(movement.1)
+            })
+        };
+        let end = to.map_or(movements.len(), find_index);
+        require_equal(&actual.closing_balance.0, &compute_balance(end))?;
+        let Some(start) = from.map(|time| find_index(time).min(end)) else {
+            return Ok(());
+        };
+        require_equal(&actual.opening_balance.0, &compute_balance(start))?;
+        let entries = Vec::from_iter(actual.first_page.entries.iterate_records().map(
+            |(_, record)| {
+                let change = record
+                    .get_movement()
+                    .and_then(|movement| movement.get_change(id));
+                (record.timestamp, change.unwrap_or_default().0)
+            },
+        ));
+        let is_last_page = actual.first_page.end_index == actual.range.end_index;
+        let page_end = if is_last_page {
+            end
+        } else {
+            end.min(start + entries.len().max(1))
+        };
+        require_equal(&&entries[..], &&movements[start..page_end])
+    }
+}
+
+impl Model {
+    pub(crate) fn check_lookup(
+        &self,
+        bank_id: BankId,
+        id: OperationId,
+        created_at: Timestamp,
+        actual: &Outcome,
+    ) -> Result<(), String> {
+        let (result, stored_sequence) = match self.find_write(bank_id, id, created_at) {
+            Ok(Some(write)) => (write.result, Some(write.sequence)),
+            Ok(None) => (ResultCode::NotFound, None),
+            Err(result) => (result, None),
+        };
+        let actual_sequence = match &actual.detail {
+            Detail::StoredWrite(write) => Some(write.sequence),
+            _ => None,
+        };
+        require_equal(
+            &(actual.result, actual.sequence, actual_sequence),
+            &(result, self.sequence, stored_sequence),
+        )
+    }
+
+    pub(crate) fn check_query(
+        &self,
+        bank_id: BankId,
+        query: ActivityQuery,
+        actual: &Outcome,
+    ) -> Result<(), String> {
+        let account = (query.get_account_id()).map(|id| self.books.get_own_account(bank_id, id));
+        let account = match account.transpose() {
+            Ok(account) => account,
+            Err(result) => return require_equal(actual, &Outcome::new(result, self.sequence)),
+        };
+        require_equal(&actual.sequence, &self.sequence)?;
+        match (query, account, &actual.detail) {
+            (
+                ActivityQuery::OpenStatement { from, to, .. },
+                Some(account),
+                Detail::Statement(start),
+            ) => self.movements.check_statement(account, [from, to], start),
+            (ActivityQuery::OpenStatement { .. }, ..) => Err("a statement".into()),
+            (ActivityQuery::FindRange { .. }, _, Detail::Range(range)) => {
+                require_equal(&range.account, &account)
+            }
+            (_, None, Detail::Page(page)) => {
+                let is_visible = page
+                    .entries
+                    .iterate_records()
+                    .all(|entry| entry.1.is_visible_to(bank_id));
+                is_visible
+                    .then_some(())
+                    .ok_or_else(|| "only the bank's own records".into())
+            }
+            _ => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,170 @@
+//! Checks the outcome of every committed operation against the [`Model`] (P2).
+//!
+//! No replica need send a given reply, so each block is executed once more here, without faults.
+//! The model checks those outcomes, and every reply of a replica must equal one of them.
+
+use std::convert::Infallible;
+use std::ops::Range;
+
+use bytes::Bytes;
+use heronfield_ledger::{
+    BlockOutput, Executor, HashSeed, HistoryIndex, HistoryReader, IndexSource, PageSource,
+    RequestContent, Span, Tables,
+};
+use heronfield_model::{Mismatch, Model};
+use heronfield_protocol::outcome::decode_outcomes;
+use heronfield_protocol::record::split_records;
+use heronfield_protocol::{
+    BankMessage, Command, CommittedBlock, Compact, Digest, Event, Genesis, Record, ReleaseReason,
+    ResultCode,
+};
+
+use crate::simulation::coverage::Coverage;
+
+/// Every record since genesis, without an index.
+#[derive(Default)]
+struct History(Vec<Vec<u8>>);
+
+impl HistoryReader for History {
+    type Error = Infallible;
+
+    fn read_record(&self, record_index: u64, output: &mut Vec<u8>) -> Result<(), Infallible> {
+        output.extend(&self.0[record_index as usize]);
+        Ok(())
+    }
+}
+
+impl IndexSource for History {
+    fn read_activity_index(&self, _: Span, _: Range<usize>) -> Option<Bytes> {
+        None
+    }
+
+    fn discard_activity_index(&self, _: Span) {}
+}
+
+impl PageSource for History {
+    type Error = Infallible;
+
+    fn read_records(&self, Range { start, end }: Range<u64>) -> Result<Option<Bytes>, Infallible> {
+        Ok(Some(self.0[start as usize..end as usize].concat().into()))
+    }
+}
+
+pub struct OutcomeChecker {
+    executor: Executor,
+    history: History,
+    model: Model,
+}
+
+impl OutcomeChecker {
+    pub fn new(genesis: &Genesis, tables: Tables) -> Self {
+        let (cluster_id, parameters) = (genesis.compute_cluster_id(), genesis.parameters);
+        let operator_keys = Vec::from_iter(genesis.replicas.iter().map(|keys| keys.operator_key));
+        let accounts = tables.iterate_accounts();
+        let model = Model::new(
+            cluster_id,
+            parameters,
+            &operator_keys,
+            &genesis.banks,
+            accounts,
+        );
+        let index = HistoryIndex::new(&parameters, HashSeed([0; 16]), 0..0);
+        Self {
+            executor: Executor::new(tables, index, parameters, cluster_id)
+                .expect("the history is empty"),
+            history: History::default(),
+            model,
+        }
+    }
+
+    /// Checks the next block, and returns the payload of the reply to each of its requests.
+    pub fn check_block(
+        &mut self,
+        committed: &CommittedBlock,
+        coverage: &mut Coverage,
+    ) -> Result<Vec<Bytes>, Mismatch> {
+        let payloads = self.execute_block(committed, coverage);
+        self.model.start_block(committed.block.timestamp);
+        for (request, payload) in committed.requests.iter().zip(&payloads) {
+            let outcomes =
+                decode_outcomes(payload, request.get_operation_count()).unwrap_or_default();
+            (outcomes.iter()).for_each(|outcome| coverage.count_path(outcome.result.as_str()));
+            (self.model).check_request(request.get_header(), request.get_payload(), &outcomes)?;
+        }
+        if let Some(index) = self
+            .executor
+            .get_tables()
+            .get_first_retained_index()
+            .checked_sub(1)
+        {
+            self.model
+                .expire_writes(decode_record(&self.history.0[index as usize]).sequence);
+        }
+        Ok(payloads)
+    }
+
+    fn execute_block(&mut self, committed: &CommittedBlock, coverage: &mut Coverage) -> Vec<Bytes> {
+        // A digest only addresses the reply, so it can name the position in the block.
+        let contents =
+            Vec::from_iter((0_u64..).zip(&committed.requests).map(|(index, request)| {
+                RequestContent {
+                    header: request.get_header(),
+                    digest: Digest::compute_encoded("position", &index),
+                    payload: request.get_payload(),
+                    should_reply: true,
+                }
+            }));
+        let output =
+            (self.executor).execute_requests(committed.block.timestamp, &contents, &self.history);
+        let BlockOutput {
+            records,
+            mut replies,
+            page_jobs,
+            ..
+        } = output.expect("the history is intact");
+        for encoded in split_records(&records).flatten() {
+            count_rare_event(&decode_record(encoded).event, coverage);
+            self.history.0.push(encoded.to_vec());
+        }
+        for mut job in page_jobs {
+            let mut steps = std::iter::repeat_with(|| job.run_step(&self.history));
+            replies.extend(steps.find_map(Result::transpose).and_then(Result::ok));
+        }
+        let find_payload = |content: &RequestContent<'_>| {
+            replies
+                .iter()
+                .find_map(|addressed| match &addressed.message {
+                    BankMessage::Reply(reply) if reply.request_digest == content.digest => {
+                        Some(reply.payload.clone())
+                    }
+                    _ => None,
+                })
+        };
+        contents
+            .iter()
+            .map(|content| find_payload(content).unwrap_or_default())
+            .collect()
+    }
+}
+
+fn decode_record(encoded: &[u8]) -> Record<'_> {
+    Record::decode_exact(encoded).expect("the executor writes valid records")
+}
+
+fn count_rare_event(event: &Event<'_>, coverage: &mut Coverage) {
+    coverage.count_path(match event {
+        Event::HoldReleased {
+            reason: ReleaseReason::Expired,
+            ..
+        } => "hold_expired",
+        Event::Write(write) if write.result == ResultCode::Ok => match &write.command {
+            Command::TransferGroup(group) if group.legs.iter().any(|leg| leg.hold_id.is_some()) => {
+                "consented_group"
+            }
+            Command::PostHold { .. } => "hold_posted",
+            Command::Govern(_) => "proposal_enacted",
+            _ => return,
+        },
+        _ => return,
+    });
+}

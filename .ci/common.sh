@@ -47,6 +47,12 @@ start_cluster() {
     heronfield status --cluster net --wait-ready 60 >/dev/null || { cat cluster.log; return 1; }
 }
 
+# Writes a private key to $1 and its self-signed certificate for 127.0.0.1 to $2.
+create_certificate() {
+    openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 1 -subj /CN=test \
+        -addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=CA:FALSE -keyout "$1" -out "$2" 2>/dev/null
+}
+
 lint_python_files() {
     ruff check --no-cache --select E,F,I,B,UP --config 'lint.isort.known-third-party=["gateway_client"]' "$@"
     ruff format --no-cache --check "$@"

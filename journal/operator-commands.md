@@ -23,11 +23,32 @@ directory as a lost disk instead of initializing it.
 
 `rusty-s3` signs requests and `ureq` sends them: three blocking calls, with credentials only from the
 environment. `object_store` was not built; it would add an async client and credential discovery that
-nothing here needs. The ignored test `export_to_s3_server` passes against SeaweedFS 4.18, and a manual
-run of 1,670 segments covered paginated listing. HTTPS endpoints have not been tried.
+nothing here needs. CI runs `export_to_s3_server` against MinIO over HTTPS. It has also passed against
+SeaweedFS 4.18, where a manual run of 1,670 segments covered paginated listing.
 
 Two ways to lose the only copy of a segment are refused: a store inside the data directory, and a store
 of another cluster, whose segments have the same names and would be replaced as damaged.
+
+## Fetching the archive from peers
+
+The state-transfer connection could not carry it: there is one per pair of replicas, so a command that opened
+another would displace the running replica's, and its server reads only verified, retained segments. A new
+connection kind, open to replicas' TLS keys only, serves file bytes in 2 MiB chunks from a thread of its own.
+The server verifies nothing, because the command already checks each whole segment against its certified roots.
+
+## A cut-off replica
+
+Readiness in the ordering stage never falls when peers vanish, and must not: a replica that stopped voting
+would delay the recovery from every partition. Operators read the same flag, and saw `ready` on a replica that
+could reach nobody. The published status now says `no_quorum` below 2f connected peers. The change is made
+where the status is published, so the simulator still checks its invariants against the stage's own flag.
+
+## The unit under systemd
+
+Run once under systemd 252 as PID 1 of private namespaces, with the unit unchanged: `start` stayed in
+`activating` with status `handshake` until the peers came, `restart` returned in 0.17 s, SIGKILL was followed by an
+automatic restart, and `stop` ended with status 0. The runbook had omitted creating the user and changing the
+files' owner. CI cannot start systemd, so it runs `systemd-analyze verify` and tests the notifications against a socket.
 
 ## Wrong guesses
 

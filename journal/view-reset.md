@@ -62,5 +62,9 @@ checkpoint from a peer that holds that whole state. The replica then stalls, and
 
 `crates/recovery/tests/ordering/view_reset.rs` loses three to six disks at each phase of a commit, while the harness
 asserts that no executed block is replaced and that no key signs twice. `crates/cli/tests/processes/view_reset.rs`
-runs the commands on real processes: four disks lost under load, and all seven with one backup. The seeded
-simulator does not run resets.
+runs the commands on real processes: four disks lost under load, and all seven with one backup. Without
+the filter on old certificates, `ignore_certificates_of_dropped_blocks` fails. The seeded simulator does not run resets.
+
+One run by hand at 70,000 transfers/s (200 banks, a busy 32-core machine) killed all seven and deleted four data
+directories. A surviving report was 2.2 MB, each step took about 0.2 s, all seven were ready 1.1 s after their start, and
+`bench`, which ran throughout, had no unanswered transfer and verified all 200,000 balances.

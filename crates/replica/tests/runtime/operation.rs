@@ -2,9 +2,10 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 
 use heronfield_protocol::ReplicaIndex;
-use heronfield_replica::{Environment, Replica, ReplicaConfig};
+use heronfield_replica::{Environment, PeerArchive, Replica, ReplicaConfig};
+use heronfield_state::format_segment_name;
 
-use crate::support::{SingleReplica, TIMEOUT, build_bank_key};
+use crate::support::{SingleReplica, TIMEOUT, build_bank_key, build_tls_key};
 
 fn fetch_path(single: &SingleReplica, method: &str, path: &str) -> String {
     let mut stream = TcpStream::connect(single.replica.get_monitoring_address().unwrap()).unwrap();
@@ -121,4 +122,28 @@ fn release_directory_and_port_on_stop() {
         Environment::default(),
     )
     .unwrap();
+}
+
+#[test]
+fn serve_archived_segments_of_several_chunks() {
+    let single = SingleReplica::start();
+    let (address, key) = (single.replica.get_listen_address(), build_tls_key(0));
+    let archive = PeerArchive::connect_peer(
+        &single.genesis,
+        single.config.index,
+        &address.to_string(),
+        &key,
+    );
+    let archive = archive.unwrap();
+    // The second size is a multiple of the chunk size.
+    for (number, size) in [(0, (5 << 20) + 1), (1, 4 << 20)] {
+        let contents = Vec::from_iter((0..size).map(|offset| (offset % 251) as u8));
+        let directory = single.config.data_directory.join("archive");
+        std::fs::write(directory.join(format_segment_name(number)), &contents).unwrap();
+        assert!(
+            archive.read_segment(number).unwrap() == Some(contents),
+            "size={size}"
+        );
+    }
+    assert_eq!(archive.read_segment(2).unwrap(), None);
 }

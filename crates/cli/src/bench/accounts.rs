@@ -5,7 +5,6 @@ use std::ops::Range;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use hashbrown::HashMap;
 use heronfield_gateway::table::TableOptions;
 use heronfield_protocol::Currency;
 use rand::SeedableRng;
@@ -26,6 +25,15 @@ pub(super) struct AccountReference {
 }
 
 impl AccountReference {
+    /// Refers to an account that `accounts.csv` does not list.
+    pub(super) fn build_unlisted(id: u64) -> Self {
+        Self {
+            id,
+            index: UNKNOWN_INDEX,
+            currency_index: 0,
+        }
+    }
+
     /// Returns the index in the table, or `None` for an account that `accounts.csv` does not list.
     pub(super) fn get_index(self) -> Option<usize> {
         (self.index != UNKNOWN_INDEX).then_some(self.index as usize)
@@ -54,7 +62,7 @@ impl AccountTable {
     }
 
     /// Builds the table from triples of account id, bank id and currency.
-    fn from_rows(
+    pub(super) fn from_rows(
         mut rows: Vec<(u64, u32, Currency)>,
         bank_range: Option<BankRange>,
         seed: u64,
@@ -150,24 +158,12 @@ impl AccountTable {
     pub(super) fn iterate_selected_accounts(
         &self,
     ) -> impl Iterator<Item = (AccountReference, usize)> {
-        self.accounts
-            .iter()
-            .filter_map(|&(account, _)| Some((account, self.get_bank_index(account)?)))
+        self.iterate_accounts()
+            .filter_map(|account| Some((account, self.get_bank_index(account)?)))
     }
 
-    /// Builds the function that resolves any account id, listed or not.
-    pub(super) fn build_resolver(&self) -> impl Fn(u64) -> AccountReference + use<> {
-        let accounts: HashMap<_, _> = self
-            .accounts
-            .iter()
-            .map(|&(account, _)| (account.id, account))
-            .collect();
-        move |id| {
-            accounts.get(&id).copied().unwrap_or(AccountReference {
-                id,
-                index: UNKNOWN_INDEX,
-                currency_index: 0,
-            })
-        }
+    /// Returns every account, most popular first.
+    pub(super) fn iterate_accounts(&self) -> impl Iterator<Item = AccountReference> {
+        self.accounts.iter().map(|&(account, _)| account)
     }
 }

@@ -130,12 +130,12 @@ mod tests {
     /// Returns the expected balance of an account that opens with 100 at sequence 10, after a
     /// debit of 7 got `first_answer` and its retry got `retry_answer`.
     fn compute_balance(first_answer: Answer, retry_answer: Answer) -> i64 {
-        let resolve_account = AccountTable::generate_table(1, 2, None).build_resolver();
+        let accounts = Vec::from_iter(AccountTable::generate_table(1, 2, None).iterate_accounts());
         let transfer = Transfer {
             id: 1,
             created_offset_us: 0,
-            debit: resolve_account(1),
-            credit: resolve_account(2),
+            debit: accounts[0],
+            credit: accounts[1],
             amount: 7,
         };
         let mut model = BalanceModel::new(2);

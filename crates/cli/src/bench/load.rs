@@ -4,13 +4,12 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
-use std::thread::{self, JoinHandle, Scope};
+use std::thread::{self, Scope};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use crossbeam_channel::{Receiver, Sender, TryRecvError};
 use hashbrown::HashSet;
-use heronfield_gateway::table::TableError;
 use smallvec::smallvec;
 
 use super::accounts::AccountTable;
@@ -19,14 +18,12 @@ use super::call::{Answer, Arrival, CompletedArrival};
 use super::profile::{Population, ProfileStream};
 use super::recorder::Recorder;
 use super::resender::Resender;
-use super::trace::TraceReader;
+use super::trace::{TraceReader, TraceStreams};
 use crate::progress::start_spinner;
 
 /// Arrivals are refused while this many calls are in flight or unresolved, which bounds memory
 /// under overload.
 const MAX_HELD_CALLS: usize = 3_000_000;
-/// How many rows of a trace are parsed ahead of the schedule.
-const TRACE_READ_AHEAD_ROWS: usize = 1 << 18;
 /// The recorder polls at this interval, so that a completion never has to wake it.
 const RECORDER_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
@@ -41,32 +38,22 @@ pub(super) enum Workload {
     },
     Trace {
         path: PathBuf,
-        arrivals: Receiver<Arrival>,
-        reader: JoinHandle<Result<HashSet<u64>, TableError>>,
+        streams: TraceStreams,
     },
 }
 
 impl Workload {
     /// Starts to parse the rows of the trace at `path` that are scheduled before `end_us`.
-    pub(super) fn open_trace(path: &Path, table: Arc<AccountTable>, end_us: u64) -> Result<Self> {
-        let mut reader =
-            TraceReader::open(path, table).with_context(|| describe_trace_error(path))?;
-        let (sender, arrivals) = crossbeam_channel::bounded(TRACE_READ_AHEAD_ROWS);
-        let read_rows = move || {
-            while let Some(arrival) = reader.read_arrival()? {
-                if arrival.scheduled_us >= end_us || sender.send(arrival).is_err() {
-                    break;
-                }
-            }
-            Ok(reader.into_externally_credited_accounts())
-        };
-        let reader = thread::Builder::new()
-            .name("bench-trace".into())
-            .spawn(read_rows)?;
+    pub(super) fn open_trace(
+        path: &Path,
+        table: Arc<AccountTable>,
+        stream_count: usize,
+        end_us: u64,
+    ) -> Result<Self> {
+        let reader = TraceReader::open(path, table).with_context(|| describe_trace_error(path))?;
         Ok(Self::Trace {
             path: path.to_owned(),
-            arrivals,
-            reader,
+            streams: TraceStreams::start_reader(reader, stream_count, end_us)?,
         })
     }
 
@@ -74,17 +61,9 @@ impl Workload {
     pub(super) fn finish_workload(self) -> Result<HashSet<u64>> {
         match self {
             Self::Profile { .. } => Ok(HashSet::new()),
-            Self::Trace {
-                path,
-                arrivals,
-                reader,
-            } => {
-                drop(arrivals);
-                reader
-                    .join()
-                    .expect("the trace reader does not panic")
-                    .with_context(|| describe_trace_error(&path))
-            }
+            Self::Trace { path, streams } => streams
+                .stop_reader()
+                .with_context(|| describe_trace_error(&path)),
         }
     }
 }
@@ -224,9 +203,9 @@ pub(super) fn run_load(
     let (sender, receiver) = crossbeam_channel::unbounded();
     thread::scope(|scope| {
         let spawn_result = match *workload {
-            Workload::Trace { ref arrivals, .. } => {
-                generator.spawn_stream(scope, arrivals.iter(), sender.clone())
-            }
+            Workload::Trace { ref streams, .. } => streams
+                .list_streams()
+                .try_for_each(|stream| generator.spawn_stream(scope, stream, sender.clone())),
             Workload::Profile {
                 ref population,
                 rate,

@@ -160,7 +160,8 @@ fn build_workload(
     end_us: u64,
 ) -> Result<Workload> {
     if let Some(path) = &options.trace {
-        return Workload::open_trace(path, table.clone(), end_us);
+        let stream_count = get_core_count().div_ceil(16);
+        return Workload::open_trace(path, table.clone(), stream_count, end_us);
     }
     let population = Population::build(options.profile, table);
     let rate = options.rate.get() as f64 * population.traffic_share;
@@ -184,10 +185,9 @@ fn connect_banks(
     options: &LoadOptions,
     table: &AccountTable,
 ) -> Result<Banks> {
-    let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
     let thread_count = options
         .client_threads
-        .map_or(core_count.div_ceil(4), NonZeroUsize::get);
+        .map_or(get_core_count().div_ceil(4), NonZeroUsize::get);
     let has_reference = options.trace.is_none() && options.profile == Profile::MonthEnd;
     let reference = Reference::new(if has_reference {
         MONTH_END_REFERENCE
@@ -217,6 +217,10 @@ fn sleep_until_start(start_at: Timestamp) -> Result<()> {
     };
     std::thread::sleep(Duration::from_micros(remaining_us));
     Ok(())
+}
+
+fn get_core_count() -> usize {
+    std::thread::available_parallelism().map_or(1, NonZeroUsize::get)
 }
 
 fn read_cpu_time() -> Duration {

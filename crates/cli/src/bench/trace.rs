@@ -2,6 +2,9 @@
 //!
 //! Memory grows only with the number of distinct ids, which are kept to recognize retries.
 
+mod resolver;
+mod streams;
+
 use std::fs::File;
 use std::path::Path;
 use std::sync::Arc;
@@ -12,6 +15,8 @@ use heronfield_gateway::table::{Cell, Column, TableError, TableReader};
 use smallvec::smallvec;
 use uuid::Uuid;
 
+use self::resolver::{AccountResolver, OwnedAccount};
+pub(super) use self::streams::TraceStreams;
 use super::accounts::{AccountReference, AccountTable};
 use super::call::{Arrival, Call, Transfer};
 
@@ -36,7 +41,7 @@ pub(super) struct TraceReader {
 
 struct RowParser {
     table: Arc<AccountTable>,
-    resolve_account: Box<dyn Fn(u64) -> AccountReference + Send>,
+    resolver: AccountResolver,
     previous_offset_us: u64,
     /// The bank index and the offset of the first transfer with each id.
     first_uses: Vec<HashMap<[u8; 16], (u32, u64)>>,
@@ -48,7 +53,7 @@ struct RowParser {
 impl TraceReader {
     pub(super) fn open(path: &Path, table: Arc<AccountTable>) -> Result<Self, TableError> {
         let parser = RowParser {
-            resolve_account: Box::new(table.build_resolver()),
+            resolver: AccountResolver::new(&table),
             table,
             previous_offset_us: 0,
             first_uses: vec![HashMap::new(); ID_SHARD_COUNT],
@@ -107,16 +112,7 @@ impl RowParser {
 
     /// Returns the index of the bank that owns the account in `cell`, and the account.
     fn parse_sender(&self, cell: Cell<'_>) -> Result<(u32, AccountReference), TableError> {
-        let account = (self.resolve_account)(cell.parse_u64()?);
-        if account.get_index().is_none() {
-            return Err(cell.create_error("is not in accounts.csv, so no bank sends this row"));
-        }
-        Ok((
-            self.table
-                .get_bank_index(account)
-                .map_or(OTHER_BANK_INDEX, |index| index as u32),
-            account,
-        ))
+        require_sender(self.resolver.find_account(cell.parse_u64()?), cell)
     }
 
     fn parse_transfer(
@@ -125,13 +121,19 @@ impl RowParser {
         [id, debit, credit, amount]: [Cell<'_>; 4],
     ) -> Result<(u32, Call), TableError> {
         let id = parse_id(id)?;
-        let (bank_index, debit) = self.parse_sender(debit)?;
-        let credit = (self.resolve_account)(credit.parse_u64()?);
+        let account_ids = [debit.parse_u64()?, credit.parse_u64()?];
+        // Adjacent look-ups overlap their cache misses.
+        let [sender, receiver] = account_ids.map(|id| self.resolver.find_account(id));
+        let first_use = self.find_first_use(id);
+        let (bank_index, debit) = require_sender(sender, debit)?;
+        let credit = receiver.map_or(AccountReference::build_unlisted(account_ids[1]), |entry| {
+            entry.0
+        });
         let amount = amount.parse_amount(self.table.get_currency(debit))?.0;
         if bank_index == OTHER_BANK_INDEX {
             self.externally_credited_accounts.insert(credit.id);
         }
-        let first_offset_us = self.find_first_offset(bank_index, id);
+        let first_offset_us = first_use.and_then(|_| self.find_first_offset(bank_index, id));
         let transfer = Transfer {
             id,
             created_offset_us: first_offset_us.unwrap_or(offset_us),
@@ -193,6 +195,16 @@ impl RowParser {
             _ => self.later_bank_uses.get(&(bank_index, id)).copied(),
         }
     }
+}
+
+/// Returns the bank index and the account of `sender`, which `cell` names.
+fn require_sender(
+    sender: Option<OwnedAccount>,
+    cell: Cell<'_>,
+) -> Result<(u32, AccountReference), TableError> {
+    let (account, bank_index) = sender
+        .ok_or_else(|| cell.create_error("is not in accounts.csv, so no bank sends this row"))?;
+    Ok((bank_index.unwrap_or(OTHER_BANK_INDEX), account))
 }
 
 fn get_shard_index(id: u128) -> usize {

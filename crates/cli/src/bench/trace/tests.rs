@@ -1,11 +1,8 @@
 use super::*;
 use crate::bench::BankRange;
 
-/// Reads `rows`, in which `ID` stands for one fixed id, for two banks with six accounts.
-fn read_trace(
-    rows: &str,
-    bank_range: Option<BankRange>,
-) -> Result<(Vec<Arrival>, HashSet<u64>), TableError> {
+/// Opens `rows`, in which `ID` stands for one fixed id, for two banks with six accounts.
+fn open_trace(rows: &str, bank_range: Option<BankRange>) -> Result<TraceReader, TableError> {
     let file = tempfile::NamedTempFile::new().unwrap();
     let rows = rows.replace("ID", &Uuid::from_u128(9).to_string());
     std::fs::write(
@@ -13,10 +10,17 @@ fn read_trace(
         format!("offset_us,operation,id,debit_account,credit_account,amount\n{rows}"),
     )
     .unwrap();
-    let mut reader = TraceReader::open(
+    TraceReader::open(
         file.path(),
         Arc::new(AccountTable::generate_table(2, 6, bank_range)),
-    )?;
+    )
+}
+
+fn read_trace(
+    rows: &str,
+    bank_range: Option<BankRange>,
+) -> Result<(Vec<Arrival>, HashSet<u64>), TableError> {
+    let mut reader = open_trace(rows, bank_range)?;
     let arrivals =
         std::iter::from_fn(|| reader.read_arrival().transpose()).collect::<Result<_, _>>()?;
     Ok((arrivals, reader.into_externally_credited_accounts()))
@@ -92,5 +96,39 @@ fn name_row_and_column_of_an_error() {
             message.contains("row 3") && message.contains(expected),
             "{message}"
         );
+    }
+}
+
+#[test]
+fn keep_each_bank_in_one_stream_and_group_its_simultaneous_rows() {
+    let build_rows = |offset_us: u64, account_id: u64, row_count| {
+        format!("{offset_us},get_account,,{account_id},,\n").repeat(row_count)
+    };
+    let rows = [(5, 1, 4500), (5, 2, 2), (6, 1, 1), (9, 2, 1)]
+        .map(|(offset_us, account_id, row_count)| build_rows(offset_us, account_id, row_count));
+    let reader = open_trace(&rows.concat(), None).unwrap();
+    let streams = TraceStreams::start_reader(reader, 2, 9).unwrap();
+    let summarize = |arrival: Arrival| {
+        (
+            arrival.bank_index,
+            arrival.scheduled_us,
+            arrival.calls.len(),
+        )
+    };
+    let groups = streams.list_streams().flatten().map(summarize);
+    let mut expected = vec![(0, 5, 1000); 4];
+    expected.extend([(0, 5, 96), (0, 5, 404), (0, 6, 1), (1, 5, 2)]);
+    assert_eq!(Vec::from_iter(groups), expected);
+    streams.stop_reader().unwrap();
+}
+
+#[test]
+fn find_consecutive_and_scattered_account_ids() {
+    let ids = [7, 8, 9, 11, u64::MAX];
+    let rows = ids.map(|id| (id, 1, heronfield_protocol::Currency::EUR));
+    let resolver = AccountResolver::new(&AccountTable::from_rows(rows.into(), None, 1).unwrap());
+    for id in [0, 6, 10, 12].into_iter().chain(ids) {
+        let actual = resolver.find_account(id).map(|(account, _)| account.id);
+        assert_eq!(actual, ids.contains(&id).then_some(id));
     }
 }

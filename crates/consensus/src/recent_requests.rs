@@ -1,4 +1,7 @@
 //! The requests of recently committed blocks, so that a late copy does not linger in the pool.
+//!
+//! Direct requests are left out. Their only copy goes to the leader, so none is late, and they are so
+//! many that growing the map would stall ordering for tens of milliseconds.
 
 use std::time::Duration;
 
@@ -32,9 +35,10 @@ impl RecentRequests {
             self.current.clear();
             self.generation_start = timestamp;
         }
-        let digests = full.block.request_digests.iter();
+        let requests = full.requests.iter();
+        let broadcasts = requests.filter(|request| !request.get_header().route.is_direct());
         self.current
-            .extend(digests.map(|digest| (get_prefix(digest), timestamp)));
+            .extend(broadcasts.map(|request| (get_prefix(&request.get_digest()), timestamp)));
     }
 
     /// Returns the timestamp of the block that committed `digest`, if that was recent.
@@ -54,11 +58,13 @@ mod tests {
     use heronfield_protocol::{Block, BlockHeader, Height, View};
 
     use super::*;
+    use crate::request_pool::tests::build_request;
 
     #[test]
     fn distinguish_digests_with_equal_first_64_bits() {
-        let (committed, mut other) = (Digest([1; 32]), Digest([1; 32]));
-        other.0[8] = 2;
+        let request = build_request(1, 0, 1).into_request();
+        let (committed, mut other) = (request.get_digest(), request.get_digest());
+        other.0[8] ^= 1;
         let block = Block::new(BlockHeader {
             epoch: 0,
             view: View(1),
@@ -68,7 +74,7 @@ mod tests {
             request_digests: vec![committed],
         });
         let mut recent = RecentRequests::default();
-        let requests = [].into();
+        let requests = [request].into();
         recent.insert_block(&FullBlock { block, requests });
         assert_eq!(recent.get_commit_time(&committed), Some(Timestamp(7)));
         assert_eq!(recent.get_commit_time(&other), None);

@@ -5,7 +5,7 @@
 //! the pool is dropped when it reaches the front.
 
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound;

@@ -6,7 +6,7 @@ use super::*;
 const VIEW: View = View(1);
 const PEER: Source = Source::Peer(ReplicaIndex(2));
 
-fn build_request(bank_id: u32, nonce: u64, operation_count: u16) -> VerifiedRequest {
+pub(crate) fn build_request(bank_id: u32, nonce: u64, operation_count: u16) -> VerifiedRequest {
     let payload_bytes = 64 * usize::from(operation_count);
     build_sized_request(bank_id, nonce, operation_count, payload_bytes)
 }

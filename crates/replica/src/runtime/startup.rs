@@ -121,9 +121,11 @@ fn build_router(
     environment: &Environment,
 ) -> Result<(Arc<Router>, Inputs), ReplicaError> {
     let dialer = Dialer::start(1)?;
+    let core_count = get_core_count();
+    let default_thread_count = (core_count / 2).clamp(1, 4).max(core_count / 5).min(8);
     let bank_thread_count = config
         .bank_thread_count
-        .map_or((get_core_count() / 2).clamp(1, 4), NonZeroUsize::get);
+        .map_or(default_thread_count, NonZeroUsize::get);
     let (wal_sender, wal_queue) = unbounded();
     let (state_senders, state_queues) = StageId::ALL.iter().map(|_| unbounded()).unzip();
     let (verifier_senders, verifier_queues) =

@@ -19,14 +19,44 @@ const RISE_WEIGHT: f64 = 0.25;
 /// The base latency is the lowest sample of the current and the previous window.
 const BASE_WINDOW: Duration = Duration::from_secs(60);
 
+/// A queue that has not drained for one to two windows of this length is a standing queue.
+const STANDING_QUEUE_WINDOW: Duration = Duration::from_millis(50);
+/// A standing queue means too many requests, not a pause, so it lengthens the interval much more.
+const STANDING_QUEUE_GAIN: u32 = 3;
+const MAX_STANDING_INTERVAL: Duration = Duration::from_millis(50);
+/// The latency of an unloaded cluster varies by this much plus `1 / JITTER_DIVISOR` of the base.
+const MIN_JITTER: Duration = Duration::from_millis(1);
+const JITTER_DIVISOR: u32 = 32;
+
+/// The lowest sample of the current and the previous window that has one.
+#[derive(Debug, Default)]
+struct WindowedMinimum {
+    minima: [Option<Duration>; 2],
+    window_end: Duration,
+}
+
+impl WindowedMinimum {
+    /// Returns the minimum, `sample` included.
+    fn record_sample(&mut self, sample: Duration, window: Duration, now: Duration) -> Duration {
+        if now >= self.window_end {
+            self.minima = [self.minima[1], None];
+            self.window_end = now + window;
+        }
+        self.minima[1] = Some(self.minima[1].unwrap_or(sample).min(sample));
+        self.get_minimum().unwrap_or(sample)
+    }
+
+    fn get_minimum(&self) -> Option<Duration> {
+        self.minima.into_iter().flatten().min()
+    }
+}
+
 /// Estimates latency and derives the time of the next request from it.
 #[derive(Debug, Default)]
 pub(super) struct Pacer {
     smoothed_latency: Duration,
-    base_latency: Option<Duration>,
-    /// The lowest samples of the previous and the current window.
-    window_minima: [Option<Duration>; 2],
-    window_end: Duration,
+    base_latency: WindowedMinimum,
+    recent_latency: WindowedMinimum,
     /// The part of the interval that answers queueing.
     congestion_interval: Duration,
     last_operation_count: usize,
@@ -43,16 +73,14 @@ impl Pacer {
             }
             _ => latency,
         };
-        if now >= self.window_end {
-            self.window_minima = [self.window_minima[1], None];
-            self.window_end = now + BASE_WINDOW;
-        }
-        let [previous, current] = &mut self.window_minima;
-        let current = *current.insert(current.unwrap_or(latency).min(latency));
-        let base_latency = previous.unwrap_or(current).min(current);
-        self.base_latency = Some(base_latency);
+        let base_latency = self.base_latency.record_sample(latency, BASE_WINDOW, now);
         let queueing_delay = self.smoothed_latency.saturating_sub(base_latency);
-        self.congestion_interval = queueing_delay.mul_f64(QUEUEING_DELAY_GAIN);
+        let standing_delay = self
+            .recent_latency
+            .record_sample(latency, STANDING_QUEUE_WINDOW, now)
+            .saturating_sub(base_latency + MIN_JITTER + base_latency / JITTER_DIVISOR);
+        self.congestion_interval = queueing_delay.mul_f64(QUEUEING_DELAY_GAIN)
+            + (standing_delay * STANDING_QUEUE_GAIN).min(MAX_STANDING_INTERVAL);
         latency - base_latency
     }
 
@@ -65,8 +93,11 @@ impl Pacer {
         now: Duration,
     ) {
         (self.last_sent_at, self.last_operation_count) = (now, operation_count);
-        let queueing_delay =
-            oldest_age.saturating_sub(self.base_latency.unwrap_or(ASSUMED_BASE_LATENCY));
+        let queueing_delay = oldest_age.saturating_sub(
+            self.base_latency
+                .get_minimum()
+                .unwrap_or(ASSUMED_BASE_LATENCY),
+        );
         self.congestion_interval = self
             .congestion_interval
             .max(queueing_delay.mul_f64(QUEUEING_DELAY_GAIN));
@@ -76,7 +107,11 @@ impl Pacer {
     pub(super) fn get_next_send_time(&self) -> Duration {
         // A wait delays every operation of a batch but saves only one request, so a busy bank waits less.
         let fraction = BASE_LATENCY_FRACTION / (self.last_operation_count.max(1) as f64).sqrt();
-        let base_interval = self.base_latency.unwrap_or_default().mul_f64(fraction);
+        let base_interval = self
+            .base_latency
+            .get_minimum()
+            .unwrap_or_default()
+            .mul_f64(fraction);
         // Without a queue the cluster has capacity to spare, and waiting would only add latency.
         let base_interval = base_interval.min(self.congestion_interval * MAX_BASE_INTERVAL_RATIO);
         self.last_sent_at + (base_interval + self.congestion_interval).min(MAX_INTERVAL)
@@ -84,5 +119,33 @@ impl Pacer {
 
     pub(super) fn get_smoothed_latency(&self) -> Duration {
         self.smoothed_latency
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the interval after one reply every 20 ms with the given latencies.
+    fn compute_interval_ms(latencies_ms: &[u64]) -> u128 {
+        let mut pacer = Pacer::default();
+        for (index, &latency_ms) in (0..).zip(latencies_ms) {
+            let now = Duration::from_millis(20 * index);
+            pacer.record_latency(Duration::from_millis(latency_ms), now);
+        }
+        pacer.get_next_send_time().as_millis()
+    }
+
+    #[test]
+    fn wait_longer_for_a_standing_queue_than_for_a_pause() {
+        assert_eq!(compute_interval_ms(&[50; 10]), 0);
+        let pause_interval_ms = compute_interval_ms(&[50, 50, 50, 60, 60]);
+        assert!((1..10).contains(&pause_interval_ms), "{pause_interval_ms}");
+        let standing_queue = [50, 60, 60, 60, 60, 60, 60, 60];
+        assert!(compute_interval_ms(&standing_queue) > 3 * pause_interval_ms);
+        assert_eq!(
+            compute_interval_ms(&[&standing_queue[..], &[50]].concat()),
+            0
+        );
     }
 }

@@ -544,14 +544,18 @@ fn send_fewer_requests_while_nothing_is_answered() {
     let mut harness = Harness::connect_session(Limits::default());
     harness.complete_round_trip(40 * MILLISECOND);
     harness.sent.clear();
-    let first_count = harness.session.get_request_count();
-    for operation in 0..900 {
-        harness.submit_operation(operation);
-        harness.advance_time(MILLISECOND);
-    }
-    let request_count = harness.session.get_request_count() - first_count;
-    // The interval of an answered session would give over 200.
-    assert!(request_count < 30, "request_count={request_count}");
+    let mut count_requests_during = |duration_ms| {
+        let first_count = harness.session.get_request_count();
+        for operation in 0..duration_ms {
+            harness.submit_operation(operation);
+            harness.advance_time(MILLISECOND);
+        }
+        harness.session.get_request_count() - first_count
+    };
+    // No reply is overdue during the first round trip.
+    assert_eq!(count_requests_during(40), 40);
+    let request_count = count_requests_during(860);
+    assert!(request_count < 20, "request_count={request_count}");
 }
 
 #[test]

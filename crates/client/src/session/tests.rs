@@ -242,10 +242,10 @@ fn batch_more_as_latency_rises() {
         }
         harness.take_requests().len()
     };
-    let (unloaded_count, loaded_count) = (count_requests(40), count_requests(200));
+    let [idle_count, busy_count, overloaded_count] = [40, 42, 200].map(count_requests);
     assert!(
-        unloaded_count < 20 && loaded_count * 5 < unloaded_count,
-        "unloaded_count={unloaded_count}, loaded_count={loaded_count}"
+        idle_count > 40 && busy_count < 20 && overloaded_count * 5 < busy_count,
+        "idle_count={idle_count}, busy_count={busy_count}, overloaded_count={overloaded_count}"
     );
 }
 

@@ -6,10 +6,11 @@
 //! forward: a leader can fill blocks itself, and can name a request in a block that never commits.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use hashbrown::HashMap;
-use heronfield_protocol::{BankId, Digest, Request, Timestamp};
+use heronfield_protocol::{BankId, Digest, Height, Request, Timestamp};
 
 use crate::request_pool::{ForwardLimit, PROPOSED_GRACE_PERIOD, RequestState, compute_weight};
 
@@ -22,7 +23,7 @@ const MAX_FORWARDED_WEIGHT: usize = 256 << 10;
 /// Only one request of more than this weight is outstanding, so all forwards fit into a few blocks.
 const MAX_BANK_WEIGHT: usize = MAX_FORWARDED_WEIGHT / 4;
 /// A forwarded request must commit within this time plus three round trips. An honest leader's
-/// [`crate::byte_window::ByteWindow`] keeps its pipeline well below that under any load.
+/// [`crate::backlog::Backlog`] keeps its pipeline well below that under any load.
 const COMMIT_TIMEOUT: Duration = Duration::from_millis(900);
 /// The block time since the stable checkpoint from which a throttled leader is not to blame.
 const OVERDUE_CHECKPOINT_AGE: Duration = Duration::from_millis(500);
@@ -33,6 +34,8 @@ const SLOW_MARGIN: Duration = Duration::from_millis(100);
 /// A leader is slow if most forwards in a period of this length are.
 const SLOW_PERIOD: Duration = Duration::from_secs(1);
 const MIN_SLOW_COUNT: u32 = 3;
+/// A leader that commits this much in such a period is busy. It is about twice the peak load.
+const BUSY_PERIOD_BYTES: usize = 32 << 20;
 /// A request this close to its expiry may be dropped by an honest leader.
 const EXPIRY_MARGIN: Duration = Duration::from_secs(1);
 
@@ -60,6 +63,8 @@ struct Forward {
 #[derive(Debug)]
 struct SlowPeriod {
     started_at: Duration,
+    /// [`LeaderMonitor::committed_bytes`] at that time.
+    committed_bytes: usize,
     slow_count: u32,
     fast_count: u32,
 }
@@ -84,6 +89,9 @@ pub(crate) struct LeaderMonitor {
     stalled_time: Duration,
     committed_bytes: usize,
     slow_period: Option<SlowPeriod>,
+    /// The height that was known to be committed when the oldest forward became overdue. A follower
+    /// that lacks blocks up to it cannot tell whether they hold the request.
+    overdue_height: Option<Height>,
 }
 
 impl LeaderMonitor {
@@ -157,10 +165,12 @@ impl LeaderMonitor {
 
     /// Retires the forwards that have committed, and returns the leader's fault, if any.
     /// An honest leader commits at most `pipeline_bytes` ahead of a forward.
+    /// `heights` runs from this follower's tip to the highest block that it knows to be committed.
     pub(crate) fn find_fault(
         &mut self,
         get_state: impl Fn(&Digest) -> RequestState,
         block_time: Timestamp,
+        heights: Range<Height>,
         pipeline_bytes: usize,
         round_trip: Duration,
         now: Duration,
@@ -185,16 +195,20 @@ impl LeaderMonitor {
                 .pop_front_if(|forward| get_state(forward) == RequestState::Removed)
         {
             self.proposed_count -= 1;
+            self.overdue_height = None;
             self.has_large_forward &= forward.weight <= MAX_BANK_WEIGHT;
             self.update_bank_weight(forward.bank_id, |bank_weight| bank_weight - forward.weight);
         }
-        if self.is_commit_overdue(pipeline_bytes, round_trip, now) {
+        if self.is_commit_overdue(pipeline_bytes, round_trip, now)
+            && *self.overdue_height.get_or_insert(heights.end) <= heights.start
+        {
             return Some(LeaderFault::Censoring);
         }
         let period = self
             .slow_period
             .take_if(|period| now >= period.started_at + SLOW_PERIOD)?;
-        (period.slow_count >= MIN_SLOW_COUNT && period.slow_count > period.fast_count)
+        let is_busy = self.committed_bytes - period.committed_bytes >= BUSY_PERIOD_BYTES;
+        (!is_busy && period.slow_count >= MIN_SLOW_COUNT && period.slow_count > period.fast_count)
             .then_some(LeaderFault::Slow)
     }
 
@@ -209,6 +223,7 @@ impl LeaderMonitor {
             None => {
                 self.slow_period = is_slow.then_some(SlowPeriod {
                     started_at: now,
+                    committed_bytes: self.committed_bytes,
                     slow_count: 0,
                     fast_count: 0,
                 });

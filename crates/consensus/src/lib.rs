@@ -5,12 +5,11 @@
 //! of money. Whether a statement may be signed is decided in the `safety` crate alone: a mistake
 //! here can cost progress, but cannot make the replica contradict itself.
 
+mod backlog;
 mod block_tree;
-mod byte_window;
 mod committed_tail;
 mod config;
 mod engine;
-mod execution_backlog;
 mod fetcher;
 mod inline_policy;
 mod leader_monitor;

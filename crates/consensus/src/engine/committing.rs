@@ -65,8 +65,8 @@ impl Consensus {
     /// Notes that the blocks up to `height` are executed.
     pub fn record_execution(&mut self, height: Height, now: Now) {
         self.view
-            .backlog
-            .record_execution(height, self.round_trip, now.monotonic);
+            .execution_backlog
+            .record_progress(height, self.round_trip, now.monotonic);
     }
 
     /// Continues after `checkpoint`, which is stable, if that is above the tip.
@@ -186,8 +186,8 @@ impl Consensus {
             .monitor
             .record_commit(could_order_more, byte_count, now.monotonic);
         self.view
-            .byte_window
-            .record_completion(byte_count, self.round_trip, now.monotonic);
+            .commit_backlog
+            .record_progress(key.0, self.round_trip, now.monotonic);
         self.tail.push(full, is_logged);
         Some(())
     }

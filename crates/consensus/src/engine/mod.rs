@@ -27,11 +27,10 @@ use heronfield_protocol::{
 };
 use heronfield_safety::{Signer, Verified, VotingRecord};
 
+use crate::backlog::Backlog;
 use crate::block_tree::BlockTree;
-use crate::byte_window::ByteWindow;
 use crate::committed_tail::CommittedTail;
 use crate::config::WAL_BYTES_PER_BLOCK;
-use crate::execution_backlog::ExecutionBacklog;
 use crate::fetcher::Fetcher;
 use crate::inline_policy::InlinePolicy;
 use crate::leader_monitor::LeaderMonitor;
@@ -117,8 +116,8 @@ struct ViewState {
     last_proposal_at: Option<Duration>,
     /// How many of the leader's own prepare votes await their sync.
     unsynced_proposal_count: usize,
-    byte_window: ByteWindow,
-    backlog: ExecutionBacklog,
+    commit_backlog: Backlog,
+    execution_backlog: Backlog,
     monitor: LeaderMonitor,
     inline_policy: InlinePolicy,
 }

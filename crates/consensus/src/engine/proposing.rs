@@ -12,7 +12,6 @@ use super::{Consensus, Participation};
 use crate::FullBlock;
 use crate::block_tree::{get_key, get_parent_key};
 use crate::config::IDLE_BLOCK_INTERVAL;
-use crate::execution_backlog::BACKLOG_BLOCK_INTERVAL;
 use crate::request_pool::Batch;
 use crate::validation::{get_min_timestamp, is_valid_at};
 
@@ -20,6 +19,9 @@ use crate::validation::{get_min_timestamp, is_valid_at};
 /// part of the latency, and the signature cost per block stays small on slow networks.
 const BLOCKS_PER_ROUND_TRIP: u32 = 12;
 const MAX_BLOCK_INTERVAL: Duration = Duration::from_millis(10);
+/// The time between blocks while the execution backlog is full. Ordering never stops for it, so a
+/// leader whose execution stalls still orders forwards.
+const BACKLOG_BLOCK_INTERVAL: Duration = Duration::from_millis(25);
 /// With this many proposals waiting for their sync, a further one would only wait too.
 const MAX_UNSYNCED_PROPOSAL_COUNT: usize = 2;
 
@@ -48,14 +50,10 @@ impl Consensus {
         let run_ahead = self.compute_run_ahead(&parent);
         let is_window_open = parent.block.height.count_since(self.tail.get_tip().height)
             < self.config.window_block_count;
-        let byte_window = self
-            .view
-            .byte_window
-            .get_size_bytes()
-            .min(self.config.in_flight_bytes / 2);
         let uncommitted_bytes = parent.offset.saturating_sub(self.tail.get_end_offset()) as usize;
         let can_order = is_window_open
-            && uncommitted_bytes <= byte_window
+            && !self.view.commit_backlog.is_full()
+            && uncommitted_bytes <= self.config.in_flight_bytes / 2
             && run_ahead < self.config.run_ahead_bytes;
         // The first block is exempt from both bounds, or a window of uncommitted blocks from the
         // previous view would never commit.
@@ -98,9 +96,12 @@ impl Consensus {
         }
         self.view.last_proposal_at = Some(now.monotonic);
         self.view.unsynced_proposal_count += 1;
-        self.view
-            .backlog
-            .record_proposal(block.height, batch.weight);
+        for backlog in [
+            &mut self.view.commit_backlog,
+            &mut self.view.execution_backlog,
+        ] {
+            backlog.record_proposal(block.height, batch.weight);
+        }
         self.send_inline_bodies(&batch, now);
         self.send_proposal(block.clone());
         let key = get_key(&block.get_ref());
@@ -117,7 +118,7 @@ impl Consensus {
         if !can_order || !self.pool.has_waiting_requests() {
             return Some(last_proposal_at + IDLE_BLOCK_INTERVAL);
         }
-        if self.view.backlog.is_full() {
+        if self.view.execution_backlog.is_full() {
             return Some(last_proposal_at + BACKLOG_BLOCK_INTERVAL);
         }
         if self.pool.can_fill_block() {

@@ -170,6 +170,7 @@ impl Consensus {
         let fault = self.view.monitor.find_fault(
             |digest| self.pool.get_state(digest, view),
             self.tail.get_tip_timestamp(),
+            self.tail.get_tip().height..self.commit_target.height,
             self.config.in_flight_bytes,
             self.round_trip,
             now.monotonic,

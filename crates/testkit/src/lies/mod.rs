@@ -16,7 +16,7 @@ use clap::ValueEnum;
 use heronfield_protocol::peer_message::{LatestCertificates, WitnessedVotes};
 use heronfield_protocol::{
     BankId, BankMessage, Certificate, Commit, Committee, Digest, Height, PeerMessage, Prepare,
-    ReplicaIndex, Request, Signed, SigningKey, Statement, Timeout,
+    ReplicaIndex, Signed, SigningKey, Statement, Timeout,
 };
 use heronfield_state::TransferMessage;
 use rand::rngs::Xoshiro256PlusPlus;
@@ -250,14 +250,13 @@ impl Liar {
             (Lie::InvalidSignatures, message) => {
                 Vec::from_iter(self.invalidate_vote(receiver, message))
             }
-            (Lie::InvalidRequestSignatures, PeerMessage::Requests(requests)) => {
-                let invalidate = |request: &Request| match request.get_header().route.is_direct() {
-                    true => corruption::invalidate_signature(request, 0.0, &mut self.random),
-                    false => request.clone(),
-                };
-                vec![PeerMessage::Requests(
-                    requests.iter().map(invalidate).collect(),
-                )]
+            (Lie::InvalidRequestSignatures, PeerMessage::InlineRequests(mut inline)) => {
+                for request in &mut inline.requests {
+                    if request.get_header().route.is_direct() {
+                        *request = corruption::invalidate_signature(request, 0.0, &mut self.random);
+                    }
+                }
+                vec![PeerMessage::InlineRequests(inline)]
             }
             (Lie::Flood, message) => self.add_flood_messages(message),
             (Lie::Replay, message) => self.add_old_message(message),

@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-use heronfield_protocol::operation::{decode_operations, encode_operations};
-use heronfield_protocol::{Command, CommittedBlock, Operation, Request, Write};
 use heronfield_recovery::OrderingInput;
 use heronfield_state::StageId;
 
@@ -133,57 +131,5 @@ impl Simulation {
                 }
             }
         }
-    }
-
-    /// Makes `machine` execute its next transfer with another amount, as a memory error would.
-    pub fn diverge_state(&mut self, machine: NodeId) {
-        self.machines[machine].should_diverge = true;
-    }
-
-    pub(super) fn alter_block_if_scheduled(&mut self, machine: NodeId, block: &mut CommittedBlock) {
-        if !self.machines[machine].should_diverge {
-            return;
-        }
-        for request in &mut block.requests {
-            if let Some(altered_request) = self.alter_amounts(request, 1 << machine) {
-                tracing::info!(height = %block.block.height, "altering a request");
-                *request = altered_request;
-                self.machines[machine].should_diverge = false;
-                return self.invariants.record_divergence(machine);
-            }
-        }
-    }
-
-    /// Returns `request` with `bit` flipped in its amounts, or `None` if it holds no transfer.
-    ///
-    /// Each machine has its own bit. Two that diverge one after the other, with one wrong reply to a
-    /// call that is still pending, would be more than f faults for that call.
-    fn alter_amounts(&self, request: &Request, bit: i64) -> Option<Request> {
-        let mut operations = Vec::new();
-        decode_operations(
-            request.get_payload(),
-            request.get_operation_count(),
-            &mut operations,
-        )
-        .ok()?;
-        for operation in &mut operations {
-            if let Operation::Write(Write {
-                command: Command::Transfer(transfer),
-                ..
-            }) = operation
-            {
-                transfer.amount.0 ^= bit;
-            }
-        }
-        let payload = encode_operations(&operations);
-        // Execution does not verify signatures, so any key will do.
-        let (cluster_id, key) = (
-            self.keys.committee.get_cluster_id(),
-            &self.keys.bank_keys[0],
-        );
-        let altered_request = Request::sign(*request.get_header(), &payload, cluster_id, key);
-        altered_request
-            .ok()
-            .filter(|altered| altered.get_digest() != request.get_digest())
     }
 }

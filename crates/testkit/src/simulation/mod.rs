@@ -13,6 +13,7 @@ mod cluster_keys;
 pub mod command;
 mod coverage;
 mod disk_faults;
+mod divergence;
 mod event_queue;
 mod faults;
 mod invariants;
@@ -28,10 +29,11 @@ mod settings;
 mod settlement_bank;
 mod verification;
 
+use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
-use heronfield_protocol::{PeerMessage, ReplicaIndex, ReplicaStatus};
+use heronfield_protocol::{Height, OperationId, PeerMessage, ReplicaIndex, ReplicaStatus};
 
 use self::bank::Bank;
 pub use self::campaign::{SeedReport, run_seed};
@@ -88,6 +90,8 @@ pub struct Simulation {
     lying_bank: LyingBank,
     settlement_bank: SettlementBank,
     is_load_enabled: bool,
+    /// The height of the first block with each transfer.
+    transfer_heights: BTreeMap<OperationId, Height>,
     message_filter: Option<MessageFilter>,
     /// The machine that released the latest signature.
     last_signer: NodeId,
@@ -114,6 +118,7 @@ impl Simulation {
             lying_bank: LyingBank::new(&settings, &keys),
             settlement_bank: SettlementBank::new(&settings, &keys),
             is_load_enabled: true,
+            transfer_heights: BTreeMap::new(),
             message_filter: None,
             last_signer: 0,
             invariants: Invariants::new(&keys, &settings, &machines),

@@ -49,7 +49,7 @@ fn keep_requests_whose_stored_signatures_are_invalid() {
     cluster.run_for(SECOND / 2);
     let is_direct = |request: &Request| request.get_header().route.is_direct();
     let relay_count = (messages.borrow().iter())
-        .filter(|(_, _, message)| matches!(message, PeerMessage::Requests(requests) if requests.iter().any(is_direct)))
+        .filter(|(_, _, message)| matches!(message, PeerMessage::InlineRequests(inline) if inline.requests.iter().any(is_direct)))
         .count();
     assert!(relay_count > 100 && cluster.count_answered_calls() > answered_count + 100);
     assert_eq!(cluster.get_view(), view);

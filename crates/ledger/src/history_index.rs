@@ -16,14 +16,14 @@ pub use segments::CoverageError;
 pub(crate) use segments::SegmentSummaries;
 
 use crate::hash_seed::{HashSeed, IdHasher};
-use crate::tag_table::{DenseTable, KeyHash};
+use crate::tag_table::{DenseTable, FreeSlot, KeyHash, ProbeEnd};
 
 /// The most records that 32-bit entries can tell from expired ones. Retention never exceeds it.
 pub(crate) const MAX_RETAINED_RECORD_COUNT: u64 = (1 << 31) - (1 << 24);
 /// The record size from which the number of shards is estimated.
 const TYPICAL_RECORD_BYTES: u64 = 80;
 /// A probe meets a false candidate, which costs a disk read, with a probability of this over 2^32.
-const SHARD_SIZE: u64 = 1 << 13;
+const SHARD_SIZE: u64 = 1 << 14;
 
 /// The id index and the segment summaries of the retained history.
 pub struct HistoryIndex {
@@ -84,22 +84,40 @@ impl HistoryIndex {
 
     #[inline]
     pub(crate) fn prefetch_id(&mut self, hash: KeyHash) {
-        self.get_shard(hash).prefetch_bucket(hash);
+        self.get_shard(hash).prefetch_tags(hash);
     }
 
-    /// Passes each candidate in `record_indexes`, which are retained, to `confirm`.
+    #[inline]
+    pub(crate) fn prefetch_insertion(&mut self, hash: KeyHash, end: ProbeEnd) {
+        self.get_shard(hash).prefetch_end(end);
+    }
+
+    /// Passes each candidate in `record_indexes`, which are retained, to `confirm`, until that
+    /// returns `Some`.
     #[inline]
     pub(crate) fn find_candidate<T>(
         &mut self,
         hash: KeyHash,
         record_indexes: Range<u64>,
         mut confirm: impl FnMut(u64) -> Option<T>,
-    ) -> Option<T> {
+    ) -> Result<T, ProbeEnd> {
         let Range { start, end } = record_indexes;
-        self.get_shard(hash).find_value(hash, |value| {
+        self.get_shard(hash).probe_buckets(hash, |value| {
             let record_index = start + u64::from(value.wrapping_sub(start as u32));
             (record_index < end).then(|| confirm(record_index))?
         })
+    }
+
+    /// Returns a slot for `hash` only if no id with that hash was inserted since the probe to `end`.
+    #[inline(always)]
+    pub(crate) fn find_free_slot(&mut self, hash: KeyHash, end: ProbeEnd) -> Option<FreeSlot> {
+        self.get_shard(hash).find_free_slot(hash, end)
+    }
+
+    #[inline(always)]
+    pub(crate) fn fill_slot(&mut self, slot: FreeSlot, record_index: u64) {
+        self.get_shard(slot.get_hash())
+            .fill_slot(slot, record_index as u32);
     }
 
     #[inline]

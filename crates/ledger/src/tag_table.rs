@@ -75,6 +75,28 @@ impl KeyHash {
     }
 }
 
+/// Where the probe for a hash ended. Until the shard is rebuilt, a later entry with that hash is in
+/// this bucket unless the bucket is full.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct ProbeEnd {
+    bucket_index: u32,
+    rebuild_count: u16,
+}
+
+/// An empty slot for a hash. Any insertion into the map invalidates it.
+pub(crate) struct FreeSlot {
+    hash: KeyHash,
+    bucket_index: usize,
+    slot_index: usize,
+}
+
+impl FreeSlot {
+    #[inline]
+    pub fn get_hash(&self) -> KeyHash {
+        self.hash
+    }
+}
+
 /// One shard. Its capacity is `MAX_LOAD` thousandths of its slots, so at least one bucket is never
 /// full, which ends every probe.
 #[derive(Clone)]
@@ -84,6 +106,8 @@ pub(crate) struct TagTable<const BUCKET_SIZE: usize, const MAX_LOAD: usize, Arra
     free_count: u32,
     max_spare_count: u32,
     initial_fill: u16,
+    /// Wraps around; a [`ProbeEnd`] is kept for fewer insertions than that takes.
+    rebuild_count: u16,
 }
 
 impl<const BUCKET_SIZE: usize, const MAX_LOAD: usize, Array> TagTable<BUCKET_SIZE, MAX_LOAD, Array>
@@ -108,6 +132,7 @@ where
                 free_count: 0,
                 max_spare_count: (MAX_SPARE_COUNT / shard_count) as u32,
                 initial_fill,
+                rebuild_count: 0,
             };
             shard.reset_capacity((entry_count / shard_count) as usize, 0);
             shard
@@ -141,7 +166,7 @@ where
         }
     }
 
-    /// Prefetches the lines that most probes for `hash` read.
+    /// Prefetches the lines that most probes and insertions for `hash` read.
     #[inline]
     pub fn prefetch_bucket(&self, hash: KeyHash) {
         let index = self.get_home_index(hash.get_tag());
@@ -152,13 +177,39 @@ where
         }
     }
 
+    /// Prefetches the lines that most probes for an absent `hash` read.
+    #[inline]
+    pub fn prefetch_tags(&self, hash: KeyHash) {
+        let mut index = self.get_home_index(hash.get_tag());
+        for _ in 0..3 {
+            prefetch_line(&self.buckets[index].tags);
+            index = self.get_next_index(index);
+        }
+    }
+
+    /// Prefetches the bucket at `end`.
+    #[inline]
+    pub fn prefetch_end(&self, end: ProbeEnd) {
+        if end.rebuild_count == self.rebuild_count {
+            let bucket = &self.buckets[end.bucket_index as usize];
+            prefetch_line(&bucket.tags);
+            prefetch_line(&bucket.values);
+        }
+    }
+
     /// Passes each value stored under the tag of `hash` to `confirm`, until that returns `Some`.
     #[inline(always)]
-    pub fn find_value<T>(
+    pub fn find_value<T>(&self, hash: KeyHash, confirm: impl FnMut(u32) -> Option<T>) -> Option<T> {
+        self.probe_buckets(hash, confirm).ok()
+    }
+
+    /// Like [`Self::find_value`], but tells where an unsuccessful probe ended.
+    #[inline(always)]
+    pub fn probe_buckets<T>(
         &self,
         hash: KeyHash,
         mut confirm: impl FnMut(u32) -> Option<T>,
-    ) -> Option<T> {
+    ) -> Result<T, ProbeEnd> {
         let tag = hash.get_tag();
         let mut index = self.get_home_index(tag);
         loop {
@@ -166,15 +217,44 @@ where
             let mut mask = bucket.match_tag(tag);
             while mask != 0 {
                 if let Some(found) = confirm(bucket.values[mask.trailing_zeros() as usize]) {
-                    return Some(found);
+                    return Ok(found);
                 }
                 mask &= mask - 1;
             }
             if !bucket.is_full() {
-                return None;
+                return Err(ProbeEnd {
+                    bucket_index: index as u32,
+                    rebuild_count: self.rebuild_count,
+                });
             }
             index = self.get_next_index(index);
         }
+    }
+
+    /// Returns the slot for `hash` in the bucket at `end`, if that bucket shows that `hash` has not
+    /// been inserted since the probe, and an insertion needs no rebuild.
+    #[inline(always)]
+    pub fn find_free_slot(&self, hash: KeyHash, end: ProbeEnd) -> Option<FreeSlot> {
+        if end.rebuild_count != self.rebuild_count || self.free_count == 0 {
+            return None;
+        }
+        let bucket_index = end.bucket_index as usize;
+        let bucket = &self.buckets[bucket_index];
+        (!bucket.is_full() && bucket.match_tag(hash.get_tag()) == 0).then(|| FreeSlot {
+            hash,
+            bucket_index,
+            slot_index: bucket.match_tag(EMPTY_TAG).trailing_zeros() as usize,
+        })
+    }
+
+    #[inline(always)]
+    pub fn fill_slot(&mut self, slot: FreeSlot, value: u32) {
+        self.write_entry(
+            slot.bucket_index,
+            slot.slot_index,
+            slot.hash.get_tag(),
+            value,
+        );
     }
 
     /// Adds an entry. If the shard is full, first rebuilds it with the values that pass `is_live`.
@@ -211,6 +291,7 @@ where
                 live_count += usize::from((tag != EMPTY_TAG) & is_live(value));
             }
         }
+        self.rebuild_count = self.rebuild_count.wrapping_add(1);
         let spare_count = live_count.min(self.max_spare_count as usize);
         self.reset_capacity(live_count + 1, spare_count);
         let mut lengths = vec![0_u8; self.buckets.get_length()];

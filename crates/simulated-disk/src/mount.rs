@@ -272,6 +272,13 @@ impl File for OpenFile {
             })
     }
 
+    fn has_several_links(&self) -> Result<bool, IoError> {
+        self.mount
+            .access_disk(IoOperation::GetLength, &self.path, |state| {
+                Ok(state.tree.count_links(self.file_id) > 1)
+            })
+    }
+
     fn set_length(&self, length: u64) -> Result<(), IoError> {
         self.change_contents(IoOperation::SetLength, length, |contents| {
             contents.set_length(length as usize);

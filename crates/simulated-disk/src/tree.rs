@@ -180,6 +180,14 @@ impl Tree {
         Ok(())
     }
 
+    pub fn count_links(&self, file_id: FileId) -> usize {
+        let directories = self.directories.iter();
+        let nodes = directories.flat_map(|directory| directory.cached_entries.values());
+        nodes
+            .filter(|node| matches!(node, Node::File(other) if *other == file_id))
+            .count()
+    }
+
     pub fn get_used_space(&self) -> u64 {
         let directories = self.directories.iter();
         let nodes = directories.flat_map(|directory| directory.cached_entries.values().copied());

@@ -9,8 +9,9 @@
 //! | `index-N.lL.v1` | Derived from the indexes of the Nth span of 16^L segments |
 //! | `image-N.v1` | The chunks of the tables after N records |
 //!
-//! A process modifies in place only files that it created itself: everything else is replaced by a
-//! rename. All files of a stopped replica can therefore be shared through hard links.
+//! A process modifies in place only files that it created itself, and expired segments that have no
+//! other link: everything else is replaced by a rename. All files of a stopped replica can
+//! therefore be shared through hard links.
 
 use std::io::ErrorKind;
 use std::ops::Range;
@@ -29,7 +30,8 @@ use crate::StateError;
 const MIN_BULK_READ_BYTES: usize = 64 << 10;
 /// One call for a whole segment would fill the device's queue ahead of every WAL sync.
 const MAX_IO_BYTES: usize = 1 << 20;
-const TEMPORARY_EXTENSION: &str = "tmp";
+/// [`Directory::prepare`] removes the files with this extension.
+pub const TEMPORARY_EXTENSION: &str = "tmp";
 
 /// A file of the state directory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -8,6 +8,7 @@ mod geometry;
 mod recent;
 mod segment;
 mod segment_index;
+mod spare_files;
 mod store;
 mod writer;
 

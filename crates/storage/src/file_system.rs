@@ -80,6 +80,9 @@ pub trait File: Debug + Send + Sync {
     /// Returns the length in bytes.
     fn get_length(&self) -> Result<u64, IoError>;
 
+    /// Returns whether the file has more than one hard link.
+    fn has_several_links(&self) -> Result<bool, IoError>;
+
     /// Truncates the file, or extends it with zeros, to `length` bytes.
     fn set_length(&self, length: u64) -> Result<(), IoError>;
 }

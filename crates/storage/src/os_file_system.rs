@@ -2,7 +2,7 @@
 
 use std::fs::{self, OpenOptions, TryLockError};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
@@ -192,6 +192,14 @@ impl File for OsFile {
 
     fn get_length(&self) -> Result<u64, IoError> {
         let result = self.buffered.metadata().map(|metadata| metadata.len());
+        add_context(IoOperation::GetLength, &self.path, result)
+    }
+
+    fn has_several_links(&self) -> Result<bool, IoError> {
+        let result = self
+            .buffered
+            .metadata()
+            .map(|metadata| metadata.nlink() > 1);
         add_context(IoOperation::GetLength, &self.path, result)
     }
 

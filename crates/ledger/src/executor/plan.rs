@@ -1,5 +1,6 @@
 //! The first phase of a block: decode its requests and find the earlier records of their ids.
 
+use std::convert::Infallible;
 use std::ops::Range;
 
 use heronfield_protocol::operation::decode_operations;
@@ -9,7 +10,7 @@ use heronfield_protocol::{BankId, Operation, OperationId, ResultCode, Timestamp}
 
 use super::budget::ReadBudgets;
 use super::{ExecutionError, Executor, HistoryReader, RequestContent};
-use crate::tag_table::KeyHash;
+use crate::tag_table::{KeyHash, ProbeEnd};
 use crate::{HistoryIndex, Tables};
 
 pub(super) struct BlockPlan<'a> {
@@ -37,7 +38,7 @@ pub(super) enum Step {
     /// The operation has no id.
     NoId,
     /// No retained record has the id.
-    Absent(KeyHash),
+    Absent(KeyHash, ProbeEnd),
     /// The record with the id, at `offset` in [`BlockPlan::found_records`].
     Found { record_index: u64, offset: usize },
     /// The bank's read budget is exhausted.
@@ -110,22 +111,31 @@ impl<'a> BlockPlan<'a> {
             let bank_id = request.content.header.bank_id;
             let operations = self.operations[request.operation_indexes.clone()].iter();
             self.steps.extend(operations.map(|operation| {
-                get_id(operation).map_or(Step::NoId, |id| Step::Absent(index.hash_id(bank_id, id)))
+                get_id(operation).map_or(Step::NoId, |id| {
+                    Step::Absent(index.hash_id(bank_id, id), ProbeEnd::default())
+                })
             }));
         }
         let retained_indexes = tables.get_first_retained_index()..tables.get_record_count();
         let mut candidates = Vec::new();
-        for (burst_index, steps) in self.steps.chunks(PREFETCH_BURST_SIZE).enumerate() {
-            prefetch_ids(index, steps);
-            for (step, operation_index) in steps.iter().zip(burst_index * PREFETCH_BURST_SIZE..) {
-                if let Step::Absent(hash) = *step {
-                    index.find_candidate(hash, retained_indexes.clone(), |record_index| {
+        for (burst_index, steps) in self.steps.chunks_mut(PREFETCH_BURST_SIZE).enumerate() {
+            for step in &*steps {
+                if let Step::Absent(hash, _) = *step {
+                    index.prefetch_id(hash);
+                }
+            }
+            for (step, operation_index) in steps.iter_mut().zip(burst_index * PREFETCH_BURST_SIZE..)
+            {
+                if let Step::Absent(hash, end) = step {
+                    let add_candidate = |record_index| {
                         candidates.push(Candidate {
                             operation_index,
                             record_index,
                         });
-                        None::<()>
-                    });
+                        None::<Infallible>
+                    };
+                    Err(*end) =
+                        index.find_candidate(*hash, retained_indexes.clone(), add_candidate);
                 }
             }
         }
@@ -186,7 +196,7 @@ impl<'a> BlockPlan<'a> {
                 while let Some(candidate) = candidates.next_if(|next| next.operation_index == index)
                 {
                     let (record_index, offset) = (candidate.record_index, self.found_records.len());
-                    if matches!(step, Step::Absent(_))
+                    if matches!(step, Step::Absent(..))
                         && read_id(reader, record_index, &mut self.found_records)?
                             == get_id(operation).map(|id| (request.content.header.bank_id, id))
                     {
@@ -201,16 +211,6 @@ impl<'a> BlockPlan<'a> {
             }
         }
         Ok(())
-    }
-}
-
-/// Prefetches the index entries of the ids of `steps` that may be new.
-#[inline]
-pub(super) fn prefetch_ids(index: &mut HistoryIndex, steps: &[Step]) {
-    for step in steps {
-        if let Step::Absent(hash) = *step {
-            index.prefetch_id(hash);
-        }
     }
 }
 

@@ -14,7 +14,6 @@ use super::{BlockOutput, Executor, RequestContent};
 use crate::activity::{PageJob, ReadPosition, Subscriptions};
 use crate::reply_address::ReplyAddress;
 use crate::tables::RowHints;
-use crate::tag_table::KeyHash;
 use crate::{ApplyError, HistoryIndex, Tables};
 
 pub(super) struct Recorder<'a> {
@@ -84,15 +83,6 @@ impl<'a> Recorder<'a> {
     #[inline]
     pub fn get_tables(&self) -> &Tables {
         self.tables
-    }
-
-    /// Returns `false` if no record of this block has an id with `hash`.
-    #[inline(always)]
-    pub fn may_have_recorded(&mut self, hash: KeyHash) -> bool {
-        let record_indexes = self.records.first_record_index..self.tables.get_record_count();
-        self.index
-            .find_candidate(hash, record_indexes, Some)
-            .is_some()
     }
 
     /// Applies and encodes the record of `event`, and returns its index.

@@ -12,7 +12,7 @@ use heronfield_protocol::{
 };
 
 use super::decide::{self, Decider, Sender};
-use super::plan::{BlockPlan, RequestPlan, Step, prefetch_ids};
+use super::plan::{BlockPlan, RequestPlan, Step};
 use super::recorder::Recorder;
 use crate::ApplyError;
 use crate::reply_address::ReplyAddress;
@@ -136,8 +136,8 @@ impl Runner<'_, '_> {
         Ok(())
     }
 
-    /// Records the operation and returns its sequence number, if it is a transfer with an unused id
-    /// that succeeds. Otherwise it changes nothing.
+    /// Records nearly every transfer that has an unused id and succeeds, and returns its sequence
+    /// number. For any other operation it changes nothing.
     ///
     /// It applies the same rules as [`Self::run_write`], but no value has to leave the registers.
     #[inline(always)]
@@ -146,7 +146,7 @@ impl Runner<'_, '_> {
         sender: Sender<'_>,
         operation_index: usize,
     ) -> Result<Option<u64>, ApplyError> {
-        let (Operation::Write(write), Step::Absent(hash)) = (
+        let (Operation::Write(write), Step::Absent(hash, end)) = (
             &self.operations[operation_index],
             self.steps[operation_index],
         ) else {
@@ -155,9 +155,12 @@ impl Runner<'_, '_> {
         let Command::Transfer(transfer) = &write.command else {
             return Ok(None);
         };
-        if self.recorder.may_have_recorded(hash) || self.is_too_old(sender, write.created_at) {
+        let (Some(slot), false) = (
+            self.recorder.index.find_free_slot(hash, end),
+            self.is_too_old(sender, write.created_at),
+        ) else {
             return Ok(None);
-        }
+        };
         let hints = self.hints[operation_index - self.burst.start];
         let decider = self.build_decider(sender);
         let Some([debit, credit]) = decider.tables.find_hinted_accounts(transfer, hints) else {
@@ -180,7 +183,7 @@ impl Runner<'_, '_> {
             command: Command::Transfer(ManuallyDrop::into_inner(transfer)),
         };
         let record_index = self.recorder.record_transfer(event, hints)?;
-        self.recorder.index.insert_id(hash, record_index);
+        self.recorder.index.fill_slot(slot, record_index);
         Ok(Some(self.recorder.get_tables().get_sequence()))
     }
 
@@ -236,9 +239,13 @@ impl Runner<'_, '_> {
             _ => None,
         };
         self.burst = start_index..self.steps.len().min(start_index + PREFETCH_BURST_SIZE);
+        for step in &self.steps[self.burst.clone()] {
+            if let Step::Absent(hash, end) = *step {
+                self.recorder.index.prefetch_insertion(hash, end);
+            }
+        }
         let operations = &self.operations[self.burst.clone()];
         (self.recorder.get_tables()).prefetch_accounts(operations, get_accounts, &mut self.hints);
-        prefetch_ids(self.recorder.index, &self.steps[self.burst.clone()]);
     }
 
     #[inline(always)]
@@ -359,7 +366,7 @@ impl Runner<'_, '_> {
         let is_too_old = self.is_too_old(sender, created_at);
         let bank_id = sender.header.bank_id;
         let hash = match step {
-            Step::Absent(hash) => hash,
+            Step::Absent(hash, _) => hash,
             Step::Found {
                 record_index,
                 offset,
@@ -380,7 +387,7 @@ impl Runner<'_, '_> {
             index.find_candidate(hash, records.first_record_index..record_count, |index| {
                 Original::match_record(index, records.get_record(index), bank_id, id)
             });
-        match original {
+        match original.ok() {
             Some(original) => ControlFlow::Break(answer(original)),
             None if is_too_old => ControlFlow::Break(Outcome::new(ResultCode::TooOld, sequence)),
             None => ControlFlow::Continue(hash),

@@ -25,7 +25,7 @@ fn find_retained_records_across_the_32_bit_boundary() {
             let hash = hash_id(&index, record_index);
             let expected = (record_index >= start).then_some(record_index);
             assert_eq!(
-                index.find_candidate(hash, start..end + 1000, Some),
+                index.find_candidate(hash, start..end + 1000, Some).ok(),
                 expected
             );
         }

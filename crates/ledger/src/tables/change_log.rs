@@ -1,5 +1,7 @@
 //! The cache lines of one table that execution has written, copied for the checkpoint stage.
 
+use std::hint::select_unpredictable;
+
 use super::pages::{Line, Pages};
 
 /// Lines are copied in batches of this size, while they are still in the CPU cache and the TLB.
@@ -59,15 +61,19 @@ impl ChangeLog {
             line_indexes,
             lines,
         } = &mut self.changes;
+        // Whether a line is new is unpredictable, so each is appended, and then kept or not.
         for line_index in self.pending_indexes.drain(..) {
-            let position = &mut self.positions[line_index % FILTER_SIZE];
-            if line_indexes.get(*position as usize) == Some(&line_index) {
-                lines[*position as usize] = *pages.get_line(line_index);
-            } else {
-                *position = u32::try_from(lines.len()).expect("a checkpoint has few changes");
-                line_indexes.push(line_index);
-                lines.push(*pages.get_line(line_index));
-            }
+            let (line, end) = (pages.get_line(line_index), lines.len());
+            line_indexes.push(line_index);
+            lines.push(*line);
+            let entry = &mut self.positions[line_index % FILTER_SIZE];
+            let guess = end.min(*entry as usize);
+            let position = select_unpredictable(line_indexes[guess] == line_index, guess, end);
+            *entry = u32::try_from(position).expect("a checkpoint has few changes");
+            lines[position] = *line;
+            let length = end + usize::from(position == end);
+            line_indexes.truncate(length);
+            lines.truncate(length);
         }
     }
 }

@@ -62,3 +62,30 @@ fn grow_interleaved_shards_independently_and_evenly() {
     let max_bytes = shards.iter().map(DenseTable::get_memory_bytes).max();
     assert!(max_bytes.unwrap() * shards.len() < hashes.len() * 95 / 10);
 }
+
+#[test]
+fn offer_a_free_slot_only_for_a_hash_that_is_still_absent() {
+    let mut random = StdRng::seed_from_u64(3);
+    let mut table = DenseTable::build_shards(0, 0).next().unwrap();
+    let (mut inserted, mut slot_count) = (std::collections::BTreeMap::new(), 0);
+    for block_index in 0..200_u32 {
+        // About a third of a block's hashes repeat an earlier one of the block.
+        let choices: [KeyHash; 100] = std::array::from_fn(|_| KeyHash(random.random()));
+        let hashes: [KeyHash; 100] = std::array::from_fn(|_| choices[random.random_range(0..100)]);
+        let ends = hashes.map(|hash| table.probe_buckets(hash, |_| None::<()>).unwrap_err());
+        for ((hash, end), value) in hashes.into_iter().zip(ends).zip(block_index * 100..) {
+            let is_new = *inserted.entry(hash.0).or_insert(value) == value;
+            if let Some(slot) = table.find_free_slot(hash, end) {
+                assert!(is_new, "value={value}");
+                table.fill_slot(slot, value);
+                slot_count += 1;
+            } else if is_new {
+                table.insert_value(hash, value, |_| true);
+            }
+        }
+    }
+    assert!(slot_count > inserted.len() * 8 / 10);
+    for (hash, value) in inserted {
+        assert!(contains_entry(&table, KeyHash(hash), value));
+    }
+}

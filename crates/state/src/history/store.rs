@@ -11,6 +11,7 @@ use parking_lot::{Mutex, RwLock};
 
 use super::recent::{RecentRecords, RecordBatch};
 use super::segment_index::skip_records;
+use super::spare_files::SpareFiles;
 use super::{Geometry, SegmentIndex};
 use crate::directory::{Directory, StateFile};
 
@@ -36,6 +37,8 @@ pub struct HistoryStore {
     sealed_roots: RwLock<Vec<Digest>>,
     segments: RwLock<BTreeMap<u64, Arc<SegmentIndex>>>,
     recent: Mutex<RecentRecords>,
+    /// The files that new segments overwrite.
+    pub(crate) spare_files: SpareFiles,
 }
 
 impl HistoryStore {
@@ -47,6 +50,7 @@ impl HistoryStore {
             sealed_roots: RwLock::default(),
             segments: RwLock::default(),
             recent: Mutex::default(),
+            spare_files: SpareFiles::default(),
         }
     }
 

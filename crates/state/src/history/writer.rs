@@ -1,7 +1,7 @@
 //! Appends records to the open segment and maintains the history's Merkle roots.
 //!
-//! Writes are direct and cover whole sectors, so the open segment ends with zeros and its last
-//! sector is rewritten as it fills. The rewrite keeps the earlier bytes of that sector, so tearing
+//! Writes are direct and cover whole sectors, so the last sector of the open segment ends with zeros
+//! and is rewritten as it fills. The rewrite keeps the earlier bytes of that sector, so tearing
 //! it damages nothing that was synced.
 
 use std::sync::Arc;
@@ -88,7 +88,9 @@ impl HistoryWriter {
         let is_new_file = self.open_file.is_none();
         let file = match &self.open_file {
             Some(file) => Arc::clone(file),
-            None => (self.directory).create_file(StateFile::Segment(self.get_open_number()))?,
+            None => {
+                (self.store.spare_files).create_segment(&self.directory, self.get_open_number())?
+            }
         };
         let (file_length, length) = (self.open_index.get_byte_count(), self.buffer.len());
         self.buffer.set_length(length.next_multiple_of(SECTOR_SIZE));

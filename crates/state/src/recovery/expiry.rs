@@ -69,6 +69,10 @@ impl Expiry {
             if let StateFile::Segment(number) = file {
                 context.history.remove_segments(|stored| stored <= number);
                 actions.push(StateAction::Count(StateCounter::SegmentExpired));
+                if context.archive.is_none() {
+                    (context.history.spare_files).remove_segment(&context.directory, number)?;
+                    continue;
+                }
             }
             context.directory.remove_file(file)?;
         }

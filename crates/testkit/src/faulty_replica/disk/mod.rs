@@ -220,6 +220,10 @@ impl File for FaultyFile {
         self.inner.get_length()
     }
 
+    fn has_several_links(&self) -> Result<bool, IoError> {
+        self.inner.has_several_links()
+    }
+
     fn set_length(&self, length: u64) -> Result<(), IoError> {
         self.injector
             .inject_fault(IoOperation::SetLength, &self.path)?;

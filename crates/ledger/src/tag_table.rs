@@ -32,6 +32,13 @@ const INITIAL_FILLS: std::ops::Range<u16> = 944..960;
 /// That makes rebuilds several times rarer in a small map, and adds under 2% at 600 million entries.
 const MAX_SPARE_COUNT: u64 = 10 << 20;
 
+/// Beyond this load, in thousandths, a probe for an absent key often reads more than two buckets.
+const MAX_FAST_LOAD: usize = 780;
+/// A map that stays below this many entries can afford slots that keep it near [`MAX_FAST_LOAD`].
+const MAX_SMALL_ENTRY_COUNT: u64 = 1 << 27;
+/// The most such slots in the whole map (100 MB).
+const MAX_RESERVE_COUNT: u64 = 12 << 20;
+
 /// All zeros when empty.
 #[derive(Clone, Copy, FromBytes)]
 #[repr(C, align(64))]
@@ -105,6 +112,7 @@ pub(crate) struct TagTable<const BUCKET_SIZE: usize, const MAX_LOAD: usize, Arra
     /// The number of insertions left before the next rebuild.
     free_count: u32,
     max_spare_count: u32,
+    max_reserve_count: u32,
     initial_fill: u16,
     /// Wraps around; a [`ProbeEnd`] is kept for fewer insertions than that takes.
     rebuild_count: u16,
@@ -124,6 +132,12 @@ where
         let shard_count = (entry_count.max(max_entry_count) / shard_size)
             .clamp(1, MAX_SHARD_COUNT)
             .next_power_of_two();
+        let is_small = entry_count.max(max_entry_count) < MAX_SMALL_ENTRY_COUNT;
+        let max_reserve_count = if is_small {
+            MAX_RESERVE_COUNT / shard_count
+        } else {
+            0
+        };
         let max_bucket_count = (MAX_SLOT_COUNT / shard_count) as usize / BUCKET_SIZE;
         let arrays = Array::create_arrays(shard_count as usize, max_bucket_count);
         (arrays.into_iter().zip(INITIAL_FILLS.cycle())).map(move |(buckets, initial_fill)| {
@@ -131,6 +145,7 @@ where
                 buckets,
                 free_count: 0,
                 max_spare_count: (MAX_SPARE_COUNT / shard_count) as u32,
+                max_reserve_count: max_reserve_count as u32,
                 initial_fill,
                 rebuild_count: 0,
             };
@@ -142,9 +157,15 @@ where
     /// Empties the shard and sizes it for `entry_count` entries and `spare_count` further ones.
     fn reset_capacity(&mut self, entry_count: usize, spare_count: usize) {
         let capacity = entry_count * 1000 / usize::from(self.initial_fill) + spare_count + 1;
-        let bucket_count = (capacity * 1000).div_ceil(MAX_LOAD * BUCKET_SIZE);
+        let reserve_count = (capacity * MAX_LOAD.saturating_sub(MAX_FAST_LOAD) / MAX_FAST_LOAD)
+            .min(self.max_reserve_count as usize);
+        let bucket_count = ((capacity + reserve_count) * 1000).div_ceil(MAX_LOAD * BUCKET_SIZE);
         self.buckets.reset_buckets(bucket_count);
-        self.free_count = (bucket_count * BUCKET_SIZE * MAX_LOAD / 1000) as u32;
+        // Each shard fills another part of its reserve, up to half, which spreads the rebuilds over time.
+        let unfilled_count = reserve_count
+            - reserve_count * usize::from(self.initial_fill - INITIAL_FILLS.start)
+                / (2 * INITIAL_FILLS.len());
+        self.free_count = (bucket_count * BUCKET_SIZE * MAX_LOAD / 1000 - unfilled_count) as u32;
     }
 
     pub fn get_memory_bytes(&self) -> usize {

@@ -63,6 +63,7 @@ implement_compact_enum!(<'a> Operation<'a> {
 
 impl<'a> Operation<'a> {
     /// Builds a write.
+    #[inline]
     pub fn build_write(id: OperationId, created_at: Timestamp, command: Command<'a>) -> Self {
         Self::Write(Write {
             id,

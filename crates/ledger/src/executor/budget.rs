@@ -103,6 +103,11 @@ impl ReadBudgets {
         *count <= MAX_OPERATOR_OPERATIONS
     }
 
+    /// Returns whether [`Self::admit_operation`] would admit any number of operations of any kind.
+    pub fn is_unrestricted(&self, header: &RequestHeader, debt_us: u64) -> bool {
+        header.bank_id != BankId::OPERATORS && debt_us < self.parameters.read_budget_us / 2
+    }
+
     pub fn charge_read(&mut self, bank_index: u32, record_index: u64) {
         let charge = self.charges.entry(bank_index).or_default();
         let is_same_page = (charge.last_record_index.replace(record_index)).is_some_and(|last| {

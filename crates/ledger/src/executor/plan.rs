@@ -183,7 +183,19 @@ impl<'a> BlockPlan<'a> {
                 continue;
             };
             let mut debt_us = self.budgets.get_debt(tables, bank_index);
-            for index in request.operation_indexes.clone() {
+            let Range { start, end } = request.operation_indexes;
+            // Nothing is charged without a candidate or a query, and a query is alone in its request.
+            if end - start > 1
+                && candidates
+                    .peek()
+                    .is_none_or(|next| next.operation_index >= end)
+                && self
+                    .budgets
+                    .is_unrestricted(request.content.header, debt_us)
+            {
+                continue;
+            }
+            for index in start..end {
                 let (operation, step) = (&self.operations[index], &mut self.steps[index]);
                 if !self
                     .budgets

@@ -5,6 +5,8 @@
 
 mod governance;
 
+use std::mem::offset_of;
+
 use heronfield_protocol::prefetch::PREFETCH_BURST_SIZE;
 use heronfield_protocol::{
     AccountId, BankId, Command, Compact, Currency, Event, FormatError, OperationId, PublicKey,
@@ -246,7 +248,7 @@ impl Tables {
         currency: Currency,
         amount: i64,
     ) -> Result<(), ApplyError> {
-        let account = self.accounts.get_row_mut(row_index);
+        let account = self.accounts.get_row(row_index);
         let account_id = AccountId(account.account_id);
         if account.currency != currency.to_bytes() {
             return Err(ApplyError::Currency(account_id));
@@ -254,9 +256,8 @@ impl Tables {
         let Some(balance) = account.balance.checked_add(amount) else {
             return Err(ApplyError::Amount(account_id, amount));
         };
-        account.balance = balance;
-        let position_index = account.position_index as usize;
-        self.lookups.positions[position_index] += i128::from(amount);
+        self.lookups.positions[account.position_index as usize] += i128::from(amount);
+        (self.accounts).set_field(row_index, offset_of!(AccountRow, balance), balance);
         Ok(())
     }
 

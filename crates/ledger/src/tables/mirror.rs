@@ -1,19 +1,19 @@
 //! A second copy of the rows, which follows the executor's tables on another thread and holds
 //! their Merkle trees.
 //!
-//! It receives the rows that execution wrote, so a certified root also vouches for those rows in the
-//! executor's copy. The checksum covers the other rows, one sample at a time.
+//! It receives the values that execution wrote, so a certified root also vouches for those values in
+//! the executor's copy. The checksum covers the rest, one sample at a time.
 
 use heronfield_protocol::Digest;
 
-use super::change_log::ChangedLines;
+use super::change_log::TableChanges;
 use super::table::RawTable;
 use super::{Counters, Snapshot, TABLE_COUNT, Tables, compute_tables_root};
 
 /// What has changed in the [`Tables`] since the previous changes were taken.
 pub struct RowChanges {
     counters: Counters,
-    tables: [(usize, ChangedLines); TABLE_COUNT],
+    tables: [TableChanges; TABLE_COUNT],
 }
 
 /// See the module documentation.

@@ -5,7 +5,7 @@ use std::marker::PhantomData;
 use heronfield_protocol::merkle::MerkleTree;
 use heronfield_protocol::prefetch::{LINE_BYTES, PREFETCH_BURST_SIZE, prefetch_line};
 
-use super::change_log::{ChangeLog, ChangedLines};
+use super::change_log::{ChangeLog, LINE_WORD_COUNT, TableChanges, Word};
 use super::pages::{LEAF_BYTES, LEAF_LINE_COUNT, Pages};
 use super::rows::Row;
 use super::table_tree::TableTree;
@@ -53,46 +53,56 @@ impl RawTable {
 
     /// Returns a copy-on-write copy that takes over the tree, and starts to log changes for it.
     pub fn split_mirror(&mut self) -> Self {
-        self.log = Some(ChangeLog::new());
+        self.log = Some(ChangeLog::default());
         Self {
             tree: self.tree.take(),
             ..self.fork_table()
         }
     }
 
-    /// Returns the size of the table and the lines that its mirror lacks.
-    pub fn take_changes(&mut self) -> (usize, ChangedLines) {
+    /// Returns the changes that the mirror lacks.
+    pub fn take_changes(&mut self) -> TableChanges {
         let log = self.log.as_mut().expect("the table has a mirror");
-        (self.byte_count, log.take_changes(&self.pages))
+        log.take_changes(&self.pages, self.byte_count)
     }
 
     /// Applies the result of [`Self::take_changes`].
-    pub fn apply_changes(&mut self, (byte_count, changes): &(usize, ChangedLines)) {
-        self.grow_table(*byte_count);
-        let line_groups = changes.lines.chunks(PREFETCH_BURST_SIZE);
-        for (indexes, lines) in changes
-            .line_indexes
-            .chunks(PREFETCH_BURST_SIZE)
-            .zip(line_groups)
-        {
-            for &line_index in indexes {
-                prefetch_line(self.pages.get_line(line_index));
+    pub fn apply_changes(&mut self, changes: &TableChanges) {
+        self.grow_table(changes.byte_count);
+        for burst in changes.words.chunks(2 * PREFETCH_BURST_SIZE) {
+            for (word_index, _) in burst {
+                prefetch_line(self.pages.get_line(word_index / LINE_WORD_COUNT));
             }
-            for (&line_index, line) in indexes.iter().zip(lines) {
-                self.mark_lines(line_index, 1);
-                *self.pages.get_line_mut(line_index) = *line;
+            for &(word_index, word) in burst {
+                self.write_word(word_index, word);
             }
+        }
+        for &(line_index, line) in &changes.lines {
+            self.mark_lines(line_index, 1);
+            *self.pages.get_line_mut(line_index) = line;
         }
     }
 
-    /// Notes that `line_count` lines of one leaf are about to be written.
     #[inline(always)]
+    fn write_word(&mut self, word_index: usize, word: Word) {
+        let line_index = word_index / LINE_WORD_COUNT;
+        if let Some(tree) = &mut self.tree {
+            tree.mark_leaf(line_index / LEAF_LINE_COUNT);
+        }
+        if let Some(log) = &mut self.log {
+            log.words.push((word_index, word));
+        }
+        self.pages.get_line_mut(line_index).as_chunks_mut().0[word_index % LINE_WORD_COUNT] = word;
+    }
+
+    /// Notes that `line_count` lines of one leaf are about to be written.
     fn mark_lines(&mut self, first_index: usize, line_count: usize) {
         if let Some(tree) = &mut self.tree {
             tree.mark_leaf(first_index / LEAF_LINE_COUNT);
         }
         if let Some(log) = &mut self.log {
-            log.mark_lines(&self.pages, first_index, line_count);
+            log.line_indexes
+                .extend(first_index..first_index + line_count);
         }
     }
 
@@ -157,7 +167,13 @@ impl<R: Row> Table<R> {
         R::ref_from_bytes(bytes).expect("rows are aligned")
     }
 
+    /// Writes the 64-bit field at `field_offset` of a row. Logging it costs less than a whole row.
     #[inline(always)]
+    pub fn set_field(&mut self, row_index: u32, field_offset: usize, value: i64) {
+        let offset = row_index as usize * size_of::<R>() + field_offset;
+        (self.raw).write_word(offset / size_of::<Word>(), value.to_le_bytes());
+    }
+
     pub fn get_row_mut(&mut self, row_index: u32) -> &mut R {
         let (leaf_index, offset) = Self::locate_row(row_index);
         let line_index = row_index as usize * size_of::<R>() / LINE_BYTES;

@@ -66,7 +66,7 @@ fn grow_interleaved_shards_independently_and_evenly() {
 #[test]
 fn offer_a_free_slot_only_for_a_hash_that_is_still_absent() {
     let mut random = StdRng::seed_from_u64(3);
-    let mut table = DenseTable::build_shards(0, 0).next().unwrap();
+    let mut table = DenseTable::build_shards(0, 0, 1).next().unwrap();
     let (mut inserted, mut slot_count) = (std::collections::BTreeMap::new(), 0);
     for block_index in 0..200_u32 {
         // About a third of a block's hashes repeat an earlier one of the block.

@@ -12,7 +12,10 @@ pub trait Output {
 impl Output for Vec<u8> {
     #[inline(always)]
     fn write_bytes(&mut self, bytes: &[u8]) {
-        self.extend_from_slice(bytes);
+        match bytes {
+            &[byte] => self.push(byte),
+            _ => self.extend_from_slice(bytes),
+        }
     }
 
     #[inline(always)]

@@ -115,6 +115,7 @@ impl Books {
             } => self.post_hold(bank_id, hold_id, amount),
             Command::VoidHold(hold_id) => self.release_hold(bank_id, hold_id).map(drop),
             Command::TransferGroup(ref group) => self.execute_group(bank_id, group),
+            Command::Marker => Ok(()),
             Command::AddKey(public_key) => self.add_key(bank_id, public_key),
             Command::RetireKey {
                 public_key,

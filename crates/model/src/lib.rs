@@ -53,6 +53,8 @@ pub struct Model {
     /// The keys that were valid when the block began.
     block_keys: BTreeSet<(BankId, PublicKey)>,
     sequence: u64,
+    /// How many of the request's next operations require a write that has no outcome.
+    skipped_count: u32,
     writes: BTreeMap<(BankId, OperationId), RecordedWrite>,
     /// The keys of `writes`, oldest first.
     write_order: VecDeque<(BankId, OperationId)>,
@@ -74,6 +76,7 @@ impl Model {
             movements: Movements::default(),
             block_keys: BTreeSet::new(),
             sequence: 0,
+            skipped_count: 0,
             writes: BTreeMap::new(),
             write_order: VecDeque::new(),
             horizons: BTreeMap::new(),
@@ -116,6 +119,7 @@ impl Model {
         outcomes: &[Outcome],
     ) -> Result<(), Mismatch> {
         let operations = self.admit_request(header, payload);
+        self.skipped_count = 0;
         for index in 0..usize::from(header.operation_count) {
             let operation = operations.as_ref().map(|operations| &operations[index]);
             let actual = outcomes.get(index);
@@ -155,11 +159,16 @@ impl Model {
         actual: &Outcome,
     ) -> Result<(), String> {
         let bank_id = header.bank_id;
+        let throttled = Outcome::new(ResultCode::Throttled, self.sequence);
+        if let Some(count) = self.skipped_count.checked_sub(1) {
+            self.skipped_count = count;
+            return require_equal(actual, &throttled);
+        }
         let has_budget = matches!(
             operation,
             Operation::Write(_) | Operation::GetTransfer { .. } | Operation::Query(_)
         );
-        if has_budget && *actual == Outcome::new(ResultCode::Throttled, self.sequence) {
+        if has_budget && *actual == throttled {
             return Ok(());
         }
         let answer = match *operation {
@@ -168,6 +177,17 @@ impl Model {
             }
             Operation::GetTransfer { id, created_at } => {
                 return self.check_lookup(bank_id, id, created_at, actual);
+            }
+            Operation::RequireWrite {
+                id,
+                dependent_count,
+            } => {
+                let verdict = require(*actual != throttled, ResultCode::Throttled).and(require(
+                    self.writes.contains_key(&(bank_id, id)),
+                    ResultCode::NotFound,
+                ));
+                self.skipped_count = verdict.map_or(dependent_count, |()| 0);
+                verdict.map(|()| Detail::None)
             }
             Operation::Query(query) => return self.check_query(bank_id, query, actual),
             Operation::GetAccount(id) => {

@@ -49,6 +49,15 @@ pub enum Operation<'a> {
         /// The currency of the settlement account.
         currency: Currency,
     },
+    /// Orders the next operations of this request after a write in another request, so that both
+    /// requests can be in flight. It answers `ok` if the write has an outcome. Otherwise they are
+    /// not executed, and are answered `throttled`.
+    RequireWrite {
+        /// The id of one of the bank's retained writes.
+        id: OperationId,
+        /// How many of the next operations depend on it.
+        dependent_count: u32,
+    },
 }
 
 implement_compact_enum!(<'a> Operation<'a> {
@@ -59,6 +68,7 @@ implement_compact_enum!(<'a> Operation<'a> {
     4 => GetPosition(currency),
     5 => Query(query),
     6 => FindBank { name, currency },
+    7 => RequireWrite { id, dependent_count },
 });
 
 impl<'a> Operation<'a> {

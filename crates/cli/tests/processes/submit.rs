@@ -75,6 +75,31 @@ fn send_nothing_from_an_invalid_file() {
     assert_eq!(cluster.read_balance(2), format_balance(0));
 }
 
+/// Account 1001 starts empty, so every second row needs the one before it. The second file replaces
+/// some pairs, which then lie between repeated rows that exhaust the read budget.
+#[test]
+fn keep_the_order_of_rows_across_requests_in_flight() {
+    let cluster = TestCluster::start_cluster("--rtt-ms 10 --parameter read_budget_us=3000");
+    let config = "--config bank-1/bank.toml";
+    (cluster.run_command(&format!("account open 1001 --currency EUR {config}"))).expect_success();
+    for revision in 0..2 {
+        let mut text = String::from("id,created_at,debit_account,credit_account,amount\n");
+        for index in 0..15_000 {
+            let suffix = if index % 500 == 0 { revision } else { 0 };
+            writeln!(text, "in-{index}-{suffix},2026-12-15,1,1001,1").unwrap();
+            writeln!(text, "out-{index}-{suffix},2026-12-15,1001,2,1").unwrap();
+        }
+        write_file(&cluster, "chain.csv", &text);
+        (cluster.run_command(&format!("submit chain.csv {config}"))).expect_success();
+        let results = read_file(&cluster, "chain.csv.results.csv");
+        let new_rows =
+            (results.lines().skip(1)).filter(|row| row.contains(&format!("-{revision},")));
+        let sequences = new_rows.map(|row| row.rsplit(',').next().unwrap().parse::<u64>().unwrap());
+        assert!(sequences.is_sorted(), "revision={revision}");
+    }
+    assert_eq!(cluster.read_balance(2), format_balance(100 * (15_000 + 30)));
+}
+
 #[test]
 fn pay_once_after_an_interruption() {
     const ROW_COUNT: i64 = 30_000;

@@ -86,7 +86,7 @@ impl ReadBudgets {
         operation: &Operation<'_>,
     ) -> bool {
         let max_debt_us = match operation {
-            Operation::Write(_) => self.parameters.read_budget_us,
+            Operation::Write(_) | Operation::RequireWrite { .. } => self.parameters.read_budget_us,
             Operation::GetTransfer { .. } | Operation::Query(_) => {
                 self.parameters.read_budget_us.div_ceil(2)
             }

@@ -113,6 +113,7 @@ impl<'a> Decider<'a> {
                 .into(),
             Command::VoidHold(hold_id) => self.decide_voiding(*hold_id)?.into(),
             Command::TransferGroup(group) => self.decide_group(id, group)?.into(),
+            Command::Marker => ().into(),
             Command::AddKey(public_key) => self.decide_new_key(*public_key)?.into(),
             Command::RetireKey { public_key, .. } => self.decide_retirement(*public_key)?.into(),
             Command::Govern(governance) => {
@@ -151,7 +152,10 @@ impl<'a> Decider<'a> {
                 let entry = self.tables.find_directory_entry(name, currency);
                 Detail::Bank(Box::new(entry.ok_or(ResultCode::UnknownBank)?))
             }
-            Operation::Write(_) | Operation::GetTransfer { .. } | Operation::Query(_) => {
+            Operation::Write(_)
+            | Operation::GetTransfer { .. }
+            | Operation::RequireWrite { .. }
+            | Operation::Query(_) => {
                 unreachable!("these need the history")
             }
         })

@@ -249,7 +249,7 @@ fn read_id<R: HistoryReader>(
 fn get_id(operation: &Operation<'_>) -> Option<OperationId> {
     match operation {
         Operation::Write(write) => Some(write.id),
-        Operation::GetTransfer { id, .. } => Some(*id),
+        Operation::GetTransfer { id, .. } | Operation::RequireWrite { id, .. } => Some(*id),
         _ => None,
     }
 }

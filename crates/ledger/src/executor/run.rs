@@ -122,7 +122,8 @@ impl Runner<'_, '_> {
                 return Ok(());
             }
         };
-        for operation_index in request.operation_indexes.clone() {
+        let mut operation_indexes = request.operation_indexes.clone();
+        while let Some(operation_index) = operation_indexes.next() {
             if operation_index >= self.burst.end {
                 self.prefetch_burst(operation_index);
             }
@@ -130,7 +131,10 @@ impl Runner<'_, '_> {
                 Some(sequence) => {
                     encoder.push_outcome(&ManuallyDrop::new(Outcome::new(ResultCode::Ok, sequence)))
                 }
-                None => self.run_any_operation(request, sender, operation_index, encoder)?,
+                None => {
+                    operation_indexes.start +=
+                        self.run_any_operation(request, sender, operation_index, encoder)?
+                }
             }
         }
         Ok(())
@@ -187,6 +191,7 @@ impl Runner<'_, '_> {
         Ok(Some(self.recorder.get_tables().get_sequence()))
     }
 
+    /// Returns how many of the next operations it has answered too.
     #[inline(never)]
     fn run_any_operation(
         &mut self,
@@ -194,9 +199,32 @@ impl Runner<'_, '_> {
         sender: Sender<'_>,
         operation_index: usize,
         encoder: &mut OutcomeEncoder<'_>,
-    ) -> Result<(), ApplyError> {
+    ) -> Result<usize, ApplyError> {
         let step = self.steps[operation_index];
         match self.operations[operation_index].clone() {
+            Operation::RequireWrite {
+                id,
+                dependent_count,
+            } => {
+                // No horizon reaches this time, so an id that has expired is `not_found`.
+                let outcome = self.look_up_write(sender, id, Timestamp(u64::MAX), step);
+                let is_found = outcome.detail != Detail::None;
+                let result = if is_found {
+                    ResultCode::Ok
+                } else {
+                    outcome.result
+                };
+                encoder.push_outcome(&Outcome::new(result, outcome.sequence));
+                let later_count = request.operation_indexes.end - operation_index - 1;
+                let skipped_count = if is_found {
+                    0
+                } else {
+                    later_count.min(dependent_count as usize)
+                };
+                let skipped = Outcome::new(ResultCode::Throttled, outcome.sequence);
+                (0..skipped_count).for_each(|_| encoder.push_outcome(&skipped));
+                return Ok(skipped_count);
+            }
             Operation::Query(query) => {
                 if let Err(result) = self.run_query(request, sender, query, step) {
                     let sequence = self.recorder.get_tables().get_sequence();
@@ -205,7 +233,7 @@ impl Runner<'_, '_> {
             }
             operation => encoder.push_outcome(&self.run_operation(sender, operation, step)?),
         }
-        Ok(())
+        Ok(0)
     }
 
     fn run_query(

@@ -212,3 +212,40 @@ fn throttle_no_write_of_a_bank_that_resends_whole_requests() {
         );
     }
 }
+
+#[test]
+fn execute_dependent_operations_only_after_the_required_write() {
+    use ResultCode::{InsufficientFunds, NotFound, Ok, Throttled};
+    let mut ledger = TestLedger::default();
+    let [first, second, independent] =
+        [5000, 2, 4].map(|amount| ledger.build_write(build_transfer_command(1, 2, amount)));
+    let requirement = Operation::RequireWrite {
+        id: first.id,
+        dependent_count: 1,
+    };
+    let later = [
+        requirement,
+        Operation::Write(second),
+        Operation::Write(independent),
+    ];
+    let early_results = list_results(&ledger.submit_operations(1, &later));
+    assert_eq!(early_results, [NotFound, Throttled, Ok]);
+    assert_eq!(ledger.get_balance(1), OPENING_BALANCE - 4);
+
+    // A rejection in the same block is an outcome too.
+    let requests = [&[Operation::Write(first)][..], &later]
+        .map(|operations| ledger.build_request(1, operations));
+    let outcomes = ledger.execute_block(&requests).concat();
+    assert_eq!(list_results(&outcomes), [InsufficientFunds, Ok, Ok, Ok]);
+    assert_eq!(ledger.get_balance(1), OPENING_BALANCE - 6);
+
+    let unbounded = Operation::RequireWrite {
+        id: OperationId::from_u128(1),
+        dependent_count: u32::MAX,
+    };
+    let requests = [&[unbounded][..], &later].map(|operations| ledger.build_request(1, operations));
+    assert_eq!(
+        list_results(&ledger.execute_block(&requests).concat()),
+        [NotFound, Ok, Ok, Ok]
+    );
+}

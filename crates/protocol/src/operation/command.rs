@@ -60,6 +60,9 @@ pub enum Command<'a> {
     },
     /// An action of the operators. It is their only command, and no bank's.
     Govern(Box<Governance>),
+    /// Changes nothing. At the end of a request, its record shows that all of the request was
+    /// executed, so that another can [require](super::Operation::RequireWrite) it.
+    Marker,
 }
 
 implement_compact_enum!(<'a> Command<'a> {
@@ -74,6 +77,7 @@ implement_compact_enum!(<'a> Command<'a> {
     8 => AddKey(public_key),
     9 => RetireKey { public_key, overlap_us },
     10 => Govern(governance),
+    11 => Marker,
 });
 
 /// A movement of money between two accounts of one currency.

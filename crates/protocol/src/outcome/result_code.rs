@@ -93,7 +93,8 @@ define_result_codes! {
     TooNew = 67 "too_new",
     /// The key is not the bank's, or the account or the command is not the bank's to use.
     Unauthorized = 68 "unauthorized",
-    /// The bank has used up its budget of history reads. Send the operation again later.
+    /// The bank has used up its budget of history reads, or a write that the operation requires has
+    /// no outcome yet. Send the operation again later.
     Throttled = 69 "throttled",
     /// The request's payload cannot be decoded. None of its operations was executed.
     Malformed = 70 "malformed",

@@ -100,11 +100,13 @@ impl Record<'_> {
         })
     }
 
-    /// Returns the banks whose feeds hold this record, each once. A rejection is in no feed.
+    /// Returns the banks whose feeds hold this record, each once. A rejection or a marker is in none.
     #[inline]
     pub fn list_parties(&self) -> impl Iterator<Item = BankId> + use<> {
         let (first, second) = match &self.event {
-            Event::Write(write) if write.result == ResultCode::Ok => {
+            Event::Write(write)
+                if write.result == ResultCode::Ok && !matches!(write.command, Command::Marker) =>
+            {
                 (Some(write.bank_id), write.counterparty_id)
             }
             Event::Posting(posting) => (Some(posting.debit_bank_id), Some(posting.credit_bank_id)),

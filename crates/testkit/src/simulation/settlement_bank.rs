@@ -98,7 +98,7 @@ impl SettlementBank {
 
     fn draw_operation(&mut self, now: Duration, random: &mut Random) -> Operation<'static> {
         let has_written = !self.write_ids.is_empty();
-        match random.draw_index(13) {
+        match random.draw_index(14) {
             0 => Operation::GetAccount(self.draw_account(random)),
             1 => Operation::GetHold(self.draw_hold_id(random)),
             2 => Operation::GetPosition(draw_currency(random)),
@@ -110,6 +110,16 @@ impl SettlementBank {
                 Operation::FindBank {
                     name: random.draw_item(&names),
                     currency: draw_currency(random),
+                }
+            }
+            5 if has_written => {
+                let ids = [
+                    random.draw_item(&self.write_ids).0,
+                    OperationId::from_u128(0),
+                ];
+                Operation::RequireWrite {
+                    id: random.draw_item(&ids),
+                    dependent_count: random.draw_number(0..4) as u32,
                 }
             }
             3 if has_written => {
@@ -129,7 +139,7 @@ impl SettlementBank {
 
     fn draw_command(&mut self, id: OperationId, random: &mut Random) -> Command<'static> {
         let account_id = self.draw_account(random);
-        match random.draw_index(16) {
+        match random.draw_index(17) {
             0 | 1 => Command::OpenAccount {
                 account_id,
                 currency: draw_currency(random),
@@ -155,6 +165,7 @@ impl SettlementBank {
             },
             8 => Command::VoidHold(self.draw_hold_id(random)),
             9 => Command::TransferGroup(self.draw_group(random)),
+            14 => Command::Marker,
             10 => Command::AddKey(draw_spare_key(random)),
             11 => Command::RetireKey {
                 public_key: draw_spare_key(random),

@@ -81,10 +81,7 @@ impl Plan {
         let reset_view = choose_reset_view(last_view, reset_number)?;
 
         let tree = ReportedTree::build_tree(genesis, checkpoint, reports);
-        let locked = (locks.iter())
-            .filter(|(rank, block)| tree.has_block(block) && *rank > checkpoint.block.get_slot())
-            .max_by_key(|(rank, block)| (*rank, block.digest))
-            .map_or(checkpoint.block, |&(_, block)| block);
+        let (locked, is_highest_lock) = choose_locked_block(locks, checkpoint.block, &tree);
         check_report_times(reports, tree.get_timestamp(&locked))?;
         let last_block = tree.find_highest_valid_descendant(locked, last_view, clock);
 
@@ -114,6 +111,7 @@ impl Plan {
             dropped_height,
             // Any f+1 replicas include one of the q that voted for a committed block.
             is_lossless: intact_record_count > committee.get_fault_limit()
+                && is_highest_lock
                 && dropped_height.is_none(),
             report_nonces,
             entry: LogEntry {
@@ -179,6 +177,22 @@ fn list_locks(report: &Report) -> impl Iterator<Item = (Slot, BlockRef)> {
     });
     let certified = list_committed_blocks(report).chain([report.high_certificate.statement.0]);
     (certified.map(|block| (block.get_slot(), block))).chain(view_start)
+}
+
+/// Returns the block of the highest lock that `tree` reaches, and whether no lock is higher.
+fn choose_locked_block(
+    mut locks: Vec<(Slot, BlockRef)>,
+    root: BlockRef,
+    tree: &ReportedTree<'_>,
+) -> (BlockRef, bool) {
+    locks.retain(|(rank, _)| *rank > root.get_slot());
+    locks.sort_by_key(|(rank, block)| (*rank, block.digest));
+    let mut blocks = locks.into_iter().rev().map(|(_, block)| block);
+    let highest = blocks.clone().next().unwrap_or(root);
+    let locked = blocks
+        .find(|block| *block == root || tree.has_block(block))
+        .unwrap_or(root);
+    (locked, locked == highest)
 }
 
 /// Returns the newest certificates among those for blocks that satisfy `is_kept`.

@@ -179,6 +179,22 @@ fn name_committed_height_that_is_dropped() {
 }
 
 #[test]
+fn claim_no_losslessness_without_the_highest_certified_block() {
+    let mut cluster = Cluster::start();
+    let digest = cluster.submit(1, &ALL);
+    while !cluster.commit_times.contains_key(&digest) {
+        cluster.run_for(Duration::from_millis(1));
+    }
+    // The commit certificate is built at the next heartbeat, so only prepare certificates exist.
+    let mut reports = lose_disks(&mut cluster, 3);
+    for report in &mut reports {
+        (report.blocks).retain(|full| full.block.request_digests != [digest]);
+    }
+    let plan = cluster.derive_plan(&reports, None).unwrap();
+    assert_eq!((plan.dropped_height, plan.is_lossless), (None, false));
+}
+
+#[test]
 fn refuse_unusable_reports() {
     let mut cluster = Cluster::start();
     let old_reports = lose_disks(&mut cluster, 0);

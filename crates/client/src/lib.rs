@@ -42,6 +42,6 @@ pub use client::Client;
 pub use config::{BankConfig, ConfigError, ReplicaEndpoint};
 pub use error::{CallResult, ClientError, NotSent, OutcomeUnknown};
 pub use pool::ClientPool;
-pub use query::{Feed, QueryError, Statement, StatementEntry};
+pub use query::{Feed, PageReader, QueryError, Statement, StatementEntry};
 pub use session::{Limits, Session};
 pub use write_id::{MissingCreatedAt, WriteId};

@@ -15,7 +15,7 @@ use crate::record::MAX_RECORD_BYTES;
 use crate::{AccountId, AccountState, Amount, Record, Timestamp};
 
 /// The most entries in a page that is read. A page of a subscription is limited only in bytes.
-pub const MAX_PAGE_ENTRIES: u32 = 1000;
+pub const MAX_PAGE_ENTRIES: u32 = 4000;
 /// The largest size of the entries of one page.
 pub const MAX_PAGE_BYTES: usize = 512 << 10;
 /// The longest duration of a subscription.

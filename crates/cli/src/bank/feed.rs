@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use clap::Args;
 use heronfield_client::{Client, QueryError};
 use heronfield_gateway::http::FeedEvent;
-use heronfield_protocol::activity::{MAX_PAGE_ENTRIES, Page};
+use heronfield_protocol::activity::Page;
 use serde_json::json;
 
 use super::ConnectionOptions;
@@ -41,16 +41,14 @@ pub async fn run_feed(arguments: &FeedArguments, output: &Output) -> Result<()> 
 
 async fn print_past_events(client: &Client, cursor: Option<u64>) -> Result<u64> {
     let range = client.find_range(None, None, None).await?;
-    let mut cursor = cursor.unwrap_or(range.start_index);
-    while cursor < range.end_index {
-        let page = client
-            .read_page(None, cursor..range.end_index, MAX_PAGE_ENTRIES)
-            .await;
-        let page = page.with_context(|| format!("feed at cursor {cursor}"))?;
+    let mut reader =
+        client.open_page_reader(None, cursor.unwrap_or(range.start_index)..range.end_index);
+    while let Some(page) = (reader.read_page().await)
+        .with_context(|| format!("feed at cursor {}", reader.get_next_index()))?
+    {
         print_page(&page)?;
-        cursor = page.end_index;
     }
-    Ok(cursor)
+    Ok(reader.get_next_index())
 }
 
 async fn follow_feed(client: &Client, cursor: Option<u64>) -> Result<Option<u64>> {

@@ -67,7 +67,7 @@ impl Feed {
     pub async fn read_page(&mut self) -> Result<Page, QueryError> {
         let page = loop {
             if let Some((reader, live_page)) = &mut self.gap {
-                match reader.read_page(self.receiver.get_client()).await? {
+                match reader.read_page().await? {
                     Some(page) => break page,
                     None => {
                         let page = std::mem::take(live_page);
@@ -81,10 +81,9 @@ impl Feed {
             if cursor >= live_page.start_index {
                 break skip_records_before(live_page, cursor);
             }
-            self.gap = Some((
-                PageReader::new(None, cursor..live_page.start_index),
-                live_page,
-            ));
+            let reader =
+                (self.receiver.get_client()).open_page_reader(None, cursor..live_page.start_index);
+            self.gap = Some((reader, live_page));
         };
         self.cursor = Some(page.end_index);
         self.renew_if_due();

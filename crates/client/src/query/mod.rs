@@ -21,6 +21,7 @@ use heronfield_protocol::{AccountId, ActivityQuery, Detail, ResultCode, Timestam
 
 use self::channel::{QueryEvent, QueryReceiver};
 pub use self::feed::Feed;
+pub use self::page_reader::PageReader;
 pub use self::statement::{Statement, StatementEntry};
 pub(crate) use self::table::{QueryCommand, QueryTable};
 use crate::Client;

@@ -17,8 +17,65 @@ use crate::Client;
 const MAX_PAGE_COUNT: usize = 8;
 
 /// Returns contiguous pages of records that are known to exist.
-pub(super) struct PageReader {
+pub struct PageReader {
+    client: Client,
     account_id: Option<AccountId>,
+    pages: PageBuffer,
+}
+
+impl Client {
+    /// Like [`Self::read_page`], for all of `record_indexes`, which must not reach beyond the history.
+    pub fn open_page_reader(
+        &self,
+        account_id: Option<AccountId>,
+        record_indexes: Range<u64>,
+    ) -> PageReader {
+        PageReader {
+            client: self.clone(),
+            account_id,
+            pages: PageBuffer::new(record_indexes),
+        }
+    }
+}
+
+impl PageReader {
+    /// Returns the next page, or `None` at the end. After an error it can be called again.
+    pub async fn read_page(&mut self) -> Result<Option<Page>, QueryError> {
+        while !self.pages.remaining_indexes.is_empty() {
+            if let Some(page) = self.pages.pop_next_page() {
+                return Ok(Some(page));
+            }
+            let spans = self.pages.list_missing_spans();
+            let read_span = |span: &Range<u64>| {
+                self.client
+                    .read_page(self.account_id, span.clone(), MAX_PAGE_ENTRIES)
+            };
+            for (span, page) in spans
+                .iter()
+                .zip(join_all(spans.iter().map(read_span)).await)
+            {
+                self.pages.insert_page(span, page?)?;
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns the index at which the next page starts.
+    pub fn get_next_index(&self) -> u64 {
+        self.pages.remaining_indexes.start
+    }
+
+    /// Takes the first page, which another query has returned.
+    pub(super) fn insert_first_page(&mut self, page: Page) -> Result<(), QueryError> {
+        match self.pages.remaining_indexes.clone() {
+            indexes if indexes.is_empty() => Ok(()),
+            indexes => self.pages.insert_page(&indexes, page),
+        }
+    }
+}
+
+/// The pages that have arrived, and the spans that are still missing.
+struct PageBuffer {
     /// What has not been returned yet.
     remaining_indexes: Range<u64>,
     /// How many indexes one request asks for.
@@ -27,36 +84,13 @@ pub(super) struct PageReader {
     buffered_pages: VecDeque<Page>,
 }
 
-impl PageReader {
-    pub(super) fn new(account_id: Option<AccountId>, record_indexes: Range<u64>) -> Self {
+impl PageBuffer {
+    fn new(record_indexes: Range<u64>) -> Self {
         Self {
-            account_id,
             remaining_indexes: record_indexes,
             span_length: u64::MAX,
             buffered_pages: VecDeque::new(),
         }
-    }
-
-    /// Returns the next page, or `None` at the end. After an error it can be called again.
-    pub(super) async fn read_page(&mut self, client: &Client) -> Result<Option<Page>, QueryError> {
-        while !self.remaining_indexes.is_empty() {
-            if let Some(page) = self.pop_next_page() {
-                return Ok(Some(page));
-            }
-            let spans = self.list_missing_spans();
-            let reads = spans
-                .iter()
-                .map(|span| client.read_page(self.account_id, span.clone(), MAX_PAGE_ENTRIES));
-            for (span, page) in spans.iter().zip(join_all(reads).await) {
-                self.insert_page(span, page?)?;
-            }
-        }
-        Ok(None)
-    }
-
-    /// Returns the index at which the next page starts.
-    pub(super) fn get_next_index(&self) -> u64 {
-        self.remaining_indexes.start
     }
 
     fn pop_next_page(&mut self) -> Option<Page> {
@@ -93,7 +127,7 @@ impl PageReader {
     }
 
     /// Buffers the answer to `span`, and adapts the span length to it.
-    pub(super) fn insert_page(&mut self, span: &Range<u64>, page: Page) -> Result<(), QueryError> {
+    fn insert_page(&mut self, span: &Range<u64>, page: Page) -> Result<(), QueryError> {
         if page.start_index != span.start || !(span.start + 1..=span.end).contains(&page.end_index)
         {
             return Err(QueryError::MalformedReply);
@@ -121,7 +155,7 @@ mod tests {
     /// Reads `0..100_000` from a source whose page at an index covers `get_limit(index)` indexes at
     /// most. Checks that the pages are contiguous and returns the number of rounds.
     fn count_rounds(get_limit: impl Fn(u64) -> u64) -> usize {
-        let mut reader = PageReader::new(None, 0..100_000);
+        let mut reader = PageBuffer::new(0..100_000);
         let (mut next_index, mut round_count) = (0, 0);
         while next_index < 100_000 {
             for span in reader.list_missing_spans() {

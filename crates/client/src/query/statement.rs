@@ -1,6 +1,6 @@
 //! The movements of one account in a range of block time, with the balances at both ends.
 
-use heronfield_protocol::activity::{HistoryRange, MAX_PAGE_ENTRIES};
+use heronfield_protocol::activity::HistoryRange;
 use heronfield_protocol::{
     AccountId, ActivityQuery, Amount, BankId, Currency, Detail, OperationId, Record, Timestamp,
 };
@@ -85,7 +85,6 @@ pub struct Statement {
     pub closing_balance: Amount,
     /// The records that the statement covers, and the block time at which it was made.
     pub range: HistoryRange,
-    client: Client,
     reader: PageReader,
     running_balance: Amount,
 }
@@ -103,25 +102,22 @@ impl Client {
             account_id,
             from,
             to,
-            max_entry_count: MAX_PAGE_ENTRIES,
+            max_entry_count: Statement::FIRST_PAGE_ENTRIES,
         };
         let Detail::Statement(start) = self.run_query(query, |_| None).await? else {
             return Err(QueryError::MalformedReply);
         };
         let (range, first_page) = (start.range, start.first_page);
         let account = range.account.ok_or(QueryError::MalformedReply)?;
-        let indexes = range.start_index..range.end_index;
-        let mut reader = PageReader::new(Some(account_id), indexes.clone());
-        if !indexes.is_empty() {
-            reader.insert_page(&indexes, first_page)?;
-        }
+        let mut reader =
+            self.open_page_reader(Some(account_id), range.start_index..range.end_index);
+        reader.insert_first_page(first_page)?;
         Ok(Statement {
             account_id,
             currency: account.currency,
             opening_balance: start.opening_balance,
             closing_balance: start.closing_balance,
             range,
-            client: self.clone(),
             reader,
             running_balance: start.opening_balance,
         })
@@ -129,6 +125,9 @@ impl Client {
 }
 
 impl Statement {
+    /// The most entries that the first [`Self::read_entries`] returns, without another query.
+    pub const FIRST_PAGE_ENTRIES: u32 = 1000;
+
     /// Returns the index of the first record that has not been read, and the balance before it.
     pub fn get_cursor(&self) -> (u64, Amount) {
         (self.reader.get_next_index(), self.running_balance)
@@ -137,7 +136,7 @@ impl Statement {
     /// Returns the next entries, at least one, or `None` once they have added up to the closing
     /// balance. After an error, call it again.
     pub async fn read_entries(&mut self) -> Result<Option<Vec<StatementEntry>>, QueryError> {
-        while let Some(page) = self.reader.read_page(&self.client).await? {
+        while let Some(page) = self.reader.read_page().await? {
             let mut entries = Vec::new();
             let mut balance = self.running_balance;
             for (index, record) in page.entries.iterate_records() {

@@ -8,7 +8,6 @@ use axum::extract::{Path, Query, State};
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use heronfield_client::{Client, QueryError};
-use heronfield_protocol::activity::MAX_PAGE_ENTRIES;
 use heronfield_protocol::{AccountId, Amount, Currency, Receipt, Timestamp};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -137,7 +136,7 @@ impl PageToken {
                 .read_page(
                     Some(self.account_id),
                     self.start_index..self.end_index,
-                    MAX_PAGE_ENTRIES,
+                    heronfield_client::Statement::FIRST_PAGE_ENTRIES,
                 )
                 .await?;
             for (index, record) in page.entries.iterate_records() {

@@ -16,6 +16,10 @@ const MAX_DIRECT_PAYLOAD_BYTES: usize = 4 << 10;
 /// differ, because after a view change they would otherwise all broadcast at the same moments.
 const PROBE_REQUEST_COUNT: u32 = 64;
 const MIN_PROBE_INTERVAL: Duration = Duration::from_secs(2);
+/// Before this many direct requests that time is `QUIET_PROBE_FACTOR` times longer, so that the cost of
+/// broadcasts follows the traffic and not the number of banks.
+const QUIET_REQUEST_COUNT: u32 = 16;
+const QUIET_PROBE_FACTOR: u32 = 8;
 /// A direct request is broadcast after this long plus twice the latency of a broadcast.
 const DIRECT_TIMEOUT: Duration = Duration::from_millis(100);
 /// Followers cannot see a direct request, so this bounds how long a leader can drop it unnoticed.
@@ -38,7 +42,7 @@ pub(super) struct Router {
     broadcast_latency: Duration,
     direct_request_count: u32,
     probe_interval: Duration,
-    next_probe_at: Duration,
+    last_broadcast_at: Duration,
     last_timeout_at: Option<Duration>,
     suspended_until: Duration,
 }
@@ -52,7 +56,7 @@ impl Router {
             direct_request_count: 0,
             probe_interval: MIN_PROBE_INTERVAL
                 + MIN_PROBE_INTERVAL * (session_id.0 % 1024) as u32 / 1024,
-            next_probe_at: Duration::ZERO,
+            last_broadcast_at: Duration::ZERO,
             last_timeout_at: None,
             suspended_until: Duration::ZERO,
         }
@@ -141,9 +145,11 @@ impl Router {
         payload_bytes: usize,
         now: Duration,
     ) -> Option<(ReplicaIndex, Route)> {
+        let is_quiet = self.direct_request_count < QUIET_REQUEST_COUNT;
+        let probe_interval = self.probe_interval * if is_quiet { QUIET_PROBE_FACTOR } else { 1 };
         let is_allowed = payload_bytes <= MAX_DIRECT_PAYLOAD_BYTES
             && self.direct_request_count < PROBE_REQUEST_COUNT
-            && (self.suspended_until..self.next_probe_at).contains(&now);
+            && (self.suspended_until..self.last_broadcast_at + probe_interval).contains(&now);
         let is_allowed = (is_allowed || is_enabled("all-direct")) && !is_enabled("all-broadcast");
         let leader = self.find_leader();
         let route = self
@@ -152,7 +158,7 @@ impl Router {
         if route.is_some() {
             self.direct_request_count += 1;
         } else {
-            (self.direct_request_count, self.next_probe_at) = (0, now + self.probe_interval);
+            (self.direct_request_count, self.last_broadcast_at) = (0, now);
         }
         Some((leader, route?))
     }
@@ -168,5 +174,25 @@ impl Router {
             .max()
             .unwrap_or_default()
             .get_leader(replica_count)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns how many of 1,000 requests, `interval` apart, are broadcast.
+    fn count_broadcasts(interval: Duration) -> usize {
+        let mut router = Router::new(7, SessionId(0));
+        (0..7).for_each(|index| router.set_connected(ReplicaIndex(index), true));
+        router.record_broadcast((0..3).map(ReplicaIndex), 0, Duration::ZERO);
+        let routes = (1..=1000).map(|index| router.choose_direct_route(100, index * interval));
+        routes.filter(Option::is_none).count()
+    }
+
+    #[test]
+    fn broadcast_a_share_of_requests_that_depends_on_their_rate() {
+        let intervals = [1, 100, 500, 4_000, 16_000].map(Duration::from_millis);
+        assert_eq!(intervals.map(count_broadcasts), [15, 50, 58, 250, 1000]);
     }
 }

@@ -125,7 +125,10 @@ impl Consensus {
             return Some(last_proposal_at);
         }
         let min_interval = Duration::from_micros(self.config.min_block_interval_us);
-        let interval = (self.round_trip / BLOCKS_PER_ROUND_TRIP).min(MAX_BLOCK_INTERVAL);
+        // A block costs each replica messages and signatures in proportion to the committee's size.
+        let size_factor = (self.committee.get_fault_limit() as u32 / 2).max(1);
+        let interval = (self.round_trip / BLOCKS_PER_ROUND_TRIP).max(min_interval) * size_factor;
+        let interval = interval.min(MAX_BLOCK_INTERVAL);
         (self.view.unsynced_proposal_count < MAX_UNSYNCED_PROPOSAL_COUNT)
             .then_some(last_proposal_at + interval.max(min_interval))
     }
@@ -165,21 +168,22 @@ impl Consensus {
 
     /// Sends the bodies that followers cannot have, ahead of the proposal.
     fn send_inline_bodies(&mut self, batch: &Batch, now: Now) {
-        let (forwarded, from_banks) = batch.requests.split_at(batch.forwarded_count);
+        // Overdue requests that the leader also has from their bank are a sign of congestion, which
+        // sending them to every follower would add to.
+        let is_needed_by_all = |request: &Request| {
+            request.get_header().route.is_direct() || !self.pool.is_from_bank(&request.get_digest())
+        };
+        let needs = Vec::from_iter(batch.requests.iter().map(is_needed_by_all));
         let policy = &self.view.inline_policy;
         for receiver in self
             .committee
             .list_replicas()
             .filter(|&peer| peer != self.index)
         {
-            let should_inline = |request: &&Request| {
-                request.get_header().route.is_direct()
-                    || policy.should_inline(receiver, request, now.monotonic)
-            };
-            let requests = forwarded
-                .iter()
-                .chain(from_banks.iter().filter(should_inline));
-            let requests = Vec::from_iter(requests.cloned());
+            let requests = (batch.requests.iter().zip(&needs)).filter(|&(request, &is_needed)| {
+                is_needed || policy.should_inline(receiver, request, now.monotonic)
+            });
+            let requests = Vec::from_iter(requests.map(|(request, _)| request.clone()));
             if !requests.is_empty() {
                 let message = PeerMessage::InlineRequests(InlineRequests { receiver, requests });
                 self.outbox.send(receiver, message);

@@ -106,8 +106,6 @@ impl Queue {
 #[derive(Debug, Default)]
 pub(crate) struct Batch {
     pub(crate) requests: Vec<Request>,
-    /// The number of leading requests that came from peers.
-    pub(crate) forwarded_count: usize,
     operation_count: usize,
     byte_count: usize,
     pub(crate) weight: usize,
@@ -267,6 +265,13 @@ impl RequestPool {
         Some(entry.request.clone())
     }
 
+    /// Returns whether the request has arrived on its bank's own connection.
+    pub(crate) fn is_from_bank(&self, digest: &Digest) -> bool {
+        self.entries
+            .get(digest)
+            .is_some_and(|entry| entry.is_from_bank)
+    }
+
     pub(crate) fn get_state(&self, digest: &Digest, view: View) -> RequestState {
         match self.entries.get(digest) {
             Some(entry) if entry.proposed_in == Some(view) => RequestState::Proposed,
@@ -331,7 +336,6 @@ impl RequestPool {
     pub(crate) fn take_batch(&mut self, view: View, is_valid: impl Fn(&Request) -> bool) -> Batch {
         let mut batch = Batch::default();
         self.fill_batch(&mut batch, false, view, &is_valid);
-        batch.forwarded_count = batch.requests.len();
         self.fill_batch(&mut batch, true, view, &is_valid);
         self.waiting_operation_count = if self.has_waiting_requests() {
             self.waiting_operation_count

@@ -50,7 +50,7 @@ verified, passed to ordering and answered. CPU time of the bank threads per requ
 At 65 µs, the profile is about half signatures, 18% `send` (which on loopback includes the receiver's
 TCP stack), 4% `recvmsg`, 4% `epoll_wait` and `futex`, and the rest rustls, allocation and this code,
 with no function of the transport above 1%. System-call entry is under 1%, so io_uring has little to
-remove and was not built. `send` in place of `writev` for a single record took the entry path from
+remove; `io-uring.md` has the comparison. `send` in place of `writev` for a single record took the entry path from
 1.2 to 1.6% of the thread to 0.4 to 0.6%.
 
 **Wrong guess: one thread is enough.** By the survey a request costs 20 µs. It cost 31 µs at best,

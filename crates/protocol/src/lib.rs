@@ -15,7 +15,6 @@ pub mod compact;
 pub mod digest;
 pub mod directory;
 pub mod encoding;
-pub mod experiment;
 pub mod format_version;
 pub mod genesis;
 pub mod identifiers;

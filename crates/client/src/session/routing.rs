@@ -7,7 +7,6 @@
 
 use std::time::Duration;
 
-use heronfield_protocol::experiment::is_enabled;
 use heronfield_protocol::{ReplicaIndex, Route, SessionId, View};
 
 /// Larger requests are broadcast, which keeps bulk traffic off the leader's uplink.
@@ -150,7 +149,6 @@ impl Router {
         let is_allowed = payload_bytes <= MAX_DIRECT_PAYLOAD_BYTES
             && self.direct_request_count < PROBE_REQUEST_COUNT
             && (self.suspended_until..self.last_broadcast_at + probe_interval).contains(&now);
-        let is_allowed = (is_allowed || is_enabled("all-direct")) && !is_enabled("all-broadcast");
         let leader = self.find_leader();
         let route = self
             .direct_route

@@ -37,10 +37,6 @@ use crate::{
     AlignedBuffer, File, FileSystem, IoError, OpenMode, SECTOR_SIZE, create_directory_durably,
 };
 
-/// For a comparison: appends overwrite through the page cache instead of using direct I/O.
-static IS_BUFFERED: std::sync::LazyLock<bool> =
-    std::sync::LazyLock::new(|| std::env::var_os("HERONFIELD_BUFFERED_WAL").is_some());
-
 /// The size of the reads of recovery and of the writes that zero a file.
 const BULK_TRANSFER_SIZE: u64 = 1 << 20;
 
@@ -259,11 +255,7 @@ impl Wal {
             let capacity = (self.manifest.get_segment_size() - offset) as usize;
             let (chunk, rest) = unwritten.split_at(capacity.min(unwritten.len()));
             let file = &self.segment_files[segment_index as usize];
-            if *IS_BUFFERED {
-                file.write_at(offset, chunk)?;
-            } else {
-                file.write_bulk_at(offset, chunk)?;
-            }
+            file.write_bulk_at(offset, chunk)?;
             file.sync()?;
             self.end_position += (chunk.len() / SECTOR_SIZE) as u64;
             unwritten = rest;

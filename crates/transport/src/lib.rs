@@ -19,8 +19,6 @@ mod file_limit;
 mod frame;
 mod handshake;
 mod hello;
-#[cfg(all(test, target_os = "linux"))]
-mod io_benchmark;
 mod link;
 mod mailbox;
 mod query;

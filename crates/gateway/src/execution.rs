@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use heronfield_client::{CallResult, Client, ClientError, OutcomeUnknown, WriteId};
+use heronfield_protocol::operation::PayloadEncoder;
 use heronfield_protocol::request::{
     MAX_REQUEST_BYTES, MAX_REQUEST_OPERATIONS, REQUEST_OVERHEAD_BYTES,
 };
@@ -120,10 +121,10 @@ pub async fn execute_in_order(
 /// Returns the longest prefix of `operations` that fits in one request with a requirement and a
 /// marker, and at least one of them.
 fn select_batch<'a, 'b>(operations: &'a [Operation<'b>]) -> &'a [Operation<'b>] {
-    let mut payload = Vec::new();
+    let mut payload = PayloadEncoder::default();
     let has_capacity = |operation: &&Operation| {
         operation.encode(&mut payload);
-        REQUEST_OVERHEAD_BYTES + ORDERING_BYTES + payload.len() <= MAX_REQUEST_BYTES
+        REQUEST_OVERHEAD_BYTES + ORDERING_BYTES + payload.as_bytes().len() <= MAX_REQUEST_BYTES
     };
     let count = operations
         .iter()

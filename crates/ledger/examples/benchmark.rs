@@ -107,7 +107,7 @@ fn generate_request(
         false => ((count as f64).powf(random.random()) as u64).clamp(1, count) - 1,
     };
     let bank_id = draw_rank(random, BANK_COUNT) + 1;
-    let mut payload = Vec::new();
+    let mut payload = operation::PayloadEncoder::default();
     for _ in 0..options.request_size {
         let debit_account =
             draw_rank(random, options.account_count / BANK_COUNT) * BANK_COUNT + bank_id;
@@ -137,7 +137,7 @@ fn generate_request(
         expires_at: now,
         operation_count: options.request_size as u16,
     };
-    (header, payload)
+    (header, payload.into_bytes())
 }
 
 /// Executes every transfer and checks that each one succeeds.

@@ -6,6 +6,7 @@
 mod command;
 mod governance;
 mod identifiers;
+mod payload;
 
 pub use command::{
     Command, Group, GroupLeg, Hold, MAX_BANK_KEYS, MAX_GROUP_LEGS, MAX_HOLD_TIMEOUT_US, Transfer,
@@ -15,10 +16,9 @@ pub use governance::{
     compute_approval_quorum,
 };
 pub use identifiers::{AccountId, MAX_REFERENCE_BYTES, OperationId, Reference, ReferenceError};
+pub use payload::{PayloadEncoder, decode_operations, encode_operations};
 
-use crate::compact::{
-    Compact, FormatError, implement_compact_enum, implement_compact_struct, require_end,
-};
+use crate::compact::{Compact, FormatError, Output, implement_compact_enum};
 use crate::{ActivityQuery, BankName, Currency, Timestamp};
 
 /// One ordered step.
@@ -94,36 +94,20 @@ pub struct Write<'a> {
     pub command: Command<'a>,
 }
 
-implement_compact_struct!(<'a> Write<'a> { id, created_at, command });
-
-/// Returns the payload of a request that holds `operations`.
-pub fn encode_operations(operations: &[Operation<'_>]) -> Vec<u8> {
-    let mut payload = Vec::new();
-    for operation in operations {
-        operation.encode(&mut payload);
+impl<'a> Compact<'a> for Write<'a> {
+    #[inline(always)]
+    fn encode(&self, output: &mut impl Output) {
+        self.id.encode(output);
+        output.convert_created_at(self.created_at).encode(output);
+        self.command.encode(output);
     }
-    payload
-}
 
-/// Appends the operations of `payload` to `operations`, which is unchanged on an error.
-///
-/// The payload must hold exactly `operation_count` operations, and a query must be alone.
-pub fn decode_operations<'a>(
-    mut payload: &'a [u8],
-    operation_count: usize,
-    operations: &mut Vec<Operation<'a>>,
-) -> Result<(), FormatError> {
-    let original_length = operations.len();
-    (0..operation_count)
-        .try_for_each(|_| match Operation::decode(&mut payload)? {
-            Operation::Query(_) if operation_count > 1 => {
-                FormatError::reject("operation_count of a query", operation_count as u64)
-            }
-            operation => {
-                operations.push(operation);
-                Ok(())
-            }
+    #[inline(always)]
+    fn decode(input: &mut &'a [u8]) -> Result<Self, FormatError> {
+        Ok(Self {
+            id: Compact::decode(input)?,
+            created_at: Compact::decode(input)?,
+            command: Compact::decode(input)?,
         })
-        .and_then(|()| require_end(payload))
-        .inspect_err(|_| operations.truncate(original_length))
+    }
 }

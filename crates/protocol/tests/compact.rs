@@ -1,6 +1,8 @@
 //! The compact encodings of operations, outcomes and records.
 
-use heronfield_protocol::operation::{MAX_REFERENCE_BYTES, decode_operations, encode_operations};
+use heronfield_protocol::operation::{
+    MAX_REFERENCE_BYTES, PayloadEncoder, decode_operations, encode_operations,
+};
 use heronfield_protocol::outcome::{MAX_OUTCOME_BYTES, decode_outcomes, encode_outcomes};
 use heronfield_protocol::record::{decode_records, split_records};
 use heronfield_protocol::*;
@@ -89,6 +91,27 @@ fn split_and_decode_records_of_every_length() {
     let mut digests = Vec::new();
     assert!(merkle::hash_records(&bytes, &mut digests).is_err());
     assert_eq!(digests.len(), records.len());
+}
+
+#[test]
+fn encode_close_creation_times_briefly_and_undo_an_oversized_append() {
+    let build_write = |created_at| {
+        let command = Command::CloseAccount(AccountId(1));
+        Operation::build_write(OperationId::default(), Timestamp(created_at), command)
+    };
+    let times = [1 << 50, 1 << 50, (1 << 50) + 900, u64::MAX, 0];
+    let operations = times.map(build_write);
+    let (mut encoder, mut lengths) = (PayloadEncoder::default(), Vec::new());
+    for operation in operations.chunks(1) {
+        let length = encoder.as_bytes().len();
+        assert!(!encoder.try_append(&[build_write(7)], length));
+        assert!(encoder.try_append(operation, usize::MAX));
+        lengths.push(encoder.as_bytes().len() - length);
+    }
+    assert_eq!(lengths, [27, 20, 21, 28, 28]);
+    let mut decoded = Vec::new();
+    decode_operations(encoder.as_bytes(), times.len(), &mut decoded).unwrap();
+    assert_eq!(decoded, operations);
 }
 
 #[test]

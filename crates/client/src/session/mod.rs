@@ -370,9 +370,9 @@ impl<Token> Session<Token> {
             }
             let direct_route = self
                 .router
-                .choose_direct_route(batch.payload.len(), now.monotonic);
+                .choose_direct_route(batch.payload.as_bytes().len(), now.monotonic);
             let request = self.send_request(
-                &batch.payload,
+                batch.payload.as_bytes(),
                 batch.operation_count,
                 direct_route,
                 now,

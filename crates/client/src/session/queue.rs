@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use heronfield_protocol::Compact;
+use heronfield_protocol::operation::PayloadEncoder;
 use heronfield_protocol::request::{
     MAX_REQUEST_BYTES, MAX_REQUEST_OPERATIONS, REQUEST_OVERHEAD_BYTES,
 };
@@ -15,7 +16,7 @@ pub(super) type Submissions<Token> = Vec<(Token, usize)>;
 
 /// The content of one future request.
 pub(super) struct Batch<Token> {
-    pub payload: Vec<u8>,
+    pub payload: PayloadEncoder,
     pub operation_count: usize,
     pub submissions: Submissions<Token>,
     /// When the first submission arrived. The timeout of the whole batch starts then.
@@ -24,7 +25,7 @@ pub(super) struct Batch<Token> {
 
 impl<Token> Batch<Token> {
     pub(super) fn get_request_bytes(&self) -> usize {
-        REQUEST_OVERHEAD_BYTES + self.payload.len()
+        REQUEST_OVERHEAD_BYTES + self.payload.as_bytes().len()
     }
 }
 
@@ -33,6 +34,8 @@ const MAX_OPEN_TIME: Duration = Duration::from_millis(600);
 
 /// Beyond this size a request's fixed cost no longer matters, and smaller ones share a block more fairly.
 const MAX_OPEN_BYTES: usize = 48 << 10;
+
+const MAX_PAYLOAD_BYTES: usize = MAX_REQUEST_BYTES - REQUEST_OVERHEAD_BYTES;
 
 /// Batches in order of submission. Only the last one still grows.
 pub(crate) struct BatchQueue<Token> {
@@ -67,36 +70,28 @@ impl<Token> BatchQueue<Token> {
             ));
         }
         let operation_count = operations.len();
-        let encode_operations = |buffer: &mut Vec<u8>| {
-            operations
-                .iter()
-                .for_each(|operation| operation.encode(buffer))
-        };
-        let payload = match self.batches.back_mut().filter(|batch| {
-            now < batch.opened_at + MAX_OPEN_TIME && batch.payload.len() < MAX_OPEN_BYTES
-        }) {
-            Some(batch) => {
-                let start = batch.payload.len();
-                encode_operations(&mut batch.payload);
-                if operation_count > 0
-                    && fits_in_request(batch.operation_count + operation_count, batch.payload.len())
-                {
-                    self.queued_bytes += batch.payload.len() - start;
-                    batch.operation_count += operation_count;
-                    batch.submissions.push((token, operation_count));
-                    return Ok(false);
-                }
-                batch.payload.split_off(start)
+        if let Some(batch) = self.batches.back_mut() {
+            let start = batch.payload.as_bytes().len();
+            if now < batch.opened_at + MAX_OPEN_TIME
+                && start < MAX_OPEN_BYTES
+                && (1..=MAX_REQUEST_OPERATIONS - batch.operation_count).contains(&operation_count)
+                && batch.payload.try_append(operations, MAX_PAYLOAD_BYTES)
+            {
+                self.queued_bytes += batch.payload.as_bytes().len() - start;
+                batch.operation_count += operation_count;
+                batch.submissions.push((token, operation_count));
+                return Ok(false);
             }
-            None => {
-                let mut payload =
-                    Vec::with_capacity(128 * operation_count.min(MAX_REQUEST_OPERATIONS));
-                encode_operations(&mut payload);
-                payload
-            }
-        };
-        if !fits_in_request(operation_count, payload.len()) {
-            let byte_count = REQUEST_OVERHEAD_BYTES + payload.len();
+        }
+        let mut payload =
+            PayloadEncoder::with_capacity(128 * operation_count.min(MAX_REQUEST_OPERATIONS));
+        operations
+            .iter()
+            .for_each(|operation| operation.encode(&mut payload));
+        if !(1..=MAX_REQUEST_OPERATIONS).contains(&operation_count)
+            || payload.as_bytes().len() > MAX_PAYLOAD_BYTES
+        {
+            let byte_count = REQUEST_OVERHEAD_BYTES + payload.as_bytes().len();
             return Err((
                 token,
                 NotSent::Size {
@@ -105,7 +100,7 @@ impl<Token> BatchQueue<Token> {
                 },
             ));
         }
-        self.queued_bytes += payload.len();
+        self.queued_bytes += payload.as_bytes().len();
         self.batches.push_back(Batch {
             payload,
             operation_count,
@@ -129,12 +124,7 @@ impl<Token> BatchQueue<Token> {
         predicate: impl FnOnce(&Batch<Token>) -> bool,
     ) -> Option<Batch<Token>> {
         let batch = self.batches.pop_front_if(|batch| predicate(batch))?;
-        self.queued_bytes -= batch.payload.len();
+        self.queued_bytes -= batch.payload.as_bytes().len();
         Some(batch)
     }
-}
-
-fn fits_in_request(operation_count: usize, payload_bytes: usize) -> bool {
-    (1..=MAX_REQUEST_OPERATIONS).contains(&operation_count)
-        && REQUEST_OVERHEAD_BYTES + payload_bytes <= MAX_REQUEST_BYTES
 }

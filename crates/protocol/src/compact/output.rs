@@ -1,5 +1,7 @@
 //! Where an encoding goes.
 
+use crate::Timestamp;
+
 /// A byte buffer that encodings are appended to.
 pub trait Output {
     /// Appends `bytes`.
@@ -7,6 +9,12 @@ pub trait Output {
 
     /// Appends the first `length` bytes of `word`. A store of a fixed size needs no branch on it.
     fn write_word(&mut self, word: [u8; 8], length: usize);
+
+    /// Returns the value to encode for a write's `created_at`.
+    #[inline(always)]
+    fn convert_created_at(&mut self, created_at: Timestamp) -> Timestamp {
+        created_at
+    }
 }
 
 impl Output for Vec<u8> {

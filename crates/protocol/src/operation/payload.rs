@@ -1,0 +1,115 @@
+//! A request's payload: its operations, one after the other.
+//!
+//! Each write's `created_at` is XORed with that of the payload's previous write, if there is one.
+//! Close times then take one to three bytes instead of eight.
+
+use super::Operation;
+use crate::Timestamp;
+use crate::compact::{Compact, FormatError, Output, require_end};
+use crate::prefetch::prefetch_line;
+
+/// How far decoding prefetches ahead.
+const PREFETCH_BYTES: usize = 768;
+
+/// A payload that operations are appended to.
+#[derive(Debug, Default)]
+pub struct PayloadEncoder {
+    bytes: Vec<u8>,
+    previous_created_at: Timestamp,
+}
+
+impl PayloadEncoder {
+    /// Returns an empty payload with room for `byte_count` bytes.
+    pub fn with_capacity(byte_count: usize) -> Self {
+        Self {
+            bytes: Vec::with_capacity(byte_count),
+            ..Self::default()
+        }
+    }
+
+    /// Appends `operations` and returns true, unless the payload would then exceed `max_bytes`.
+    pub fn try_append<'a>(&mut self, operations: &[impl Compact<'a>], max_bytes: usize) -> bool {
+        let (length, previous_created_at) = (self.bytes.len(), self.previous_created_at);
+        operations
+            .iter()
+            .for_each(|operation| operation.encode(self));
+        let has_room = self.bytes.len() <= max_bytes;
+        if !has_room {
+            self.bytes.truncate(length);
+            self.previous_created_at = previous_created_at;
+        }
+        has_room
+    }
+
+    /// Returns the payload so far.
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
+    /// Returns the payload.
+    pub fn into_bytes(self) -> Vec<u8> {
+        self.bytes
+    }
+}
+
+impl Output for PayloadEncoder {
+    #[inline(always)]
+    fn write_bytes(&mut self, bytes: &[u8]) {
+        self.bytes.write_bytes(bytes);
+    }
+
+    #[inline(always)]
+    fn write_word(&mut self, word: [u8; 8], length: usize) {
+        self.bytes.write_word(word, length);
+    }
+
+    #[inline(always)]
+    fn convert_created_at(&mut self, created_at: Timestamp) -> Timestamp {
+        Timestamp(created_at.0 ^ std::mem::replace(&mut self.previous_created_at, created_at).0)
+    }
+}
+
+/// Returns the payload of a request that holds `operations`.
+pub fn encode_operations(operations: &[Operation<'_>]) -> Vec<u8> {
+    let mut encoder = PayloadEncoder::default();
+    operations
+        .iter()
+        .for_each(|operation| operation.encode(&mut encoder));
+    encoder.into_bytes()
+}
+
+/// Appends the operations of `payload` to `operations`, which is unchanged on an error.
+///
+/// The payload must hold exactly `operation_count` operations, and a query must be alone.
+pub fn decode_operations<'a>(
+    mut payload: &'a [u8],
+    operation_count: usize,
+    operations: &mut Vec<Operation<'a>>,
+) -> Result<(), FormatError> {
+    let (original_length, mut previous_created_at) = (operations.len(), 0);
+    (0..operation_count)
+        .try_for_each(|_| {
+            // The request was received long ago, on another core.
+            payload
+                .get(PREFETCH_BYTES)
+                .inspect(|byte| prefetch_line(*byte));
+            let mut operation = Operation::decode(&mut payload)?;
+            match &mut operation {
+                Operation::Query(_) if operation_count > 1 => {
+                    return FormatError::reject(
+                        "operation_count of a query",
+                        operation_count as u64,
+                    );
+                }
+                Operation::Write(write) => {
+                    write.created_at.0 ^= previous_created_at;
+                    previous_created_at = write.created_at.0;
+                }
+                _ => {}
+            }
+            operations.push(operation);
+            Ok(())
+        })
+        .and_then(|()| require_end(payload))
+        .inspect_err(|_| operations.truncate(original_length))
+}

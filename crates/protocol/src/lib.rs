@@ -35,6 +35,7 @@ pub mod statement;
 pub mod status;
 pub mod time;
 pub mod token_bucket;
+pub mod variant;
 pub mod view_change;
 
 pub use activity::{ActivityQuery, HistoryRange, Page};

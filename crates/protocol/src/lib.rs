@@ -35,7 +35,6 @@ pub mod statement;
 pub mod status;
 pub mod time;
 pub mod token_bucket;
-pub mod variant;
 pub mod view_change;
 
 pub use activity::{ActivityQuery, HistoryRange, Page};

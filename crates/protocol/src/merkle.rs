@@ -18,7 +18,7 @@ pub use tree::{MerkleTree, TreePart};
 use crate::Digest;
 
 /// The number of children of a node.
-pub const FAN_OUT: usize = crate::variant::parse_variant(option_env!("FAN_OUT"), 4);
+pub const FAN_OUT: usize = 4;
 
 /// Returns the number of levels above the leaves in a tree with `leaf_count` leaves.
 pub fn compute_height(leaf_count: u64) -> usize {

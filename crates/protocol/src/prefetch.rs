@@ -7,14 +7,11 @@ pub const LINE_BYTES: usize = 64;
 
 /// How many items' lines are requested together. A prefetch that misses the TLB holds up later
 /// instructions, so only adjacent prefetches overlap their page walks.
-pub const PREFETCH_BURST_SIZE: usize = crate::variant::parse_variant(option_env!("BURST_SIZE"), 32);
+pub const PREFETCH_BURST_SIZE: usize = 32;
 
 /// Starts loading the cache line at the start of `value`. Does nothing except on x86-64.
 #[inline]
 pub fn prefetch_line<T>(value: &T) {
-    if const { crate::variant::parse_variant(option_env!("PREFETCH"), 1) == 0 } {
-        return;
-    }
     #[cfg(target_arch = "x86_64")]
     // SAFETY: SSE is part of x86-64, and a prefetch has no effect other than on the cache.
     unsafe {

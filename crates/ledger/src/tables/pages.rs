@@ -5,10 +5,9 @@ use std::sync::Arc;
 use heronfield_protocol::prefetch::LINE_BYTES;
 
 /// The size of a Merkle leaf. Four accounts per leaf keep the tree at 11 bytes per account.
-pub(crate) const LEAF_BYTES: usize =
-    heronfield_protocol::variant::parse_variant(option_env!("LEAF_BYTES"), 256);
+pub(crate) const LEAF_BYTES: usize = 256;
 /// 64 kB, so that the page table of 2 million accounts stays in the CPU cache.
-const PAGE_LEAF_COUNT: usize = (64 << 10) / LEAF_BYTES;
+const PAGE_LEAF_COUNT: usize = 256;
 
 pub(crate) const LEAF_LINE_COUNT: usize = LEAF_BYTES / LINE_BYTES;
 

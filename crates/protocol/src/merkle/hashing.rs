@@ -110,12 +110,6 @@ fn hash_inputs<const LENGTH: usize>(
     outputs: &mut [Digest],
 ) {
     const { assert!(LENGTH.is_multiple_of(BLOCK_LEN) && LENGTH <= CHUNK_LEN) };
-    if const { crate::variant::parse_variant(option_env!("MULTI_BUFFER"), 1) == 0 } {
-        for (input, output) in inputs.iter().zip(outputs) {
-            *output = Digest(blake3::keyed_hash(key, *input).into());
-        }
-        return;
-    }
     Platform::detect().hash_many(
         inputs,
         &words_from_le_bytes_32(key),

@@ -1,7 +1,7 @@
 //! Accounts, operations, history records and the root of the tables.
 //!
 //! This crate is deterministic and performs no I/O. The [`Executor`] turns a committed block into
-//! records and replies. Only [`Tables::apply_record`] changes the [`Tables`], so the records are
+//! records and replies. Only applying a record changes the [`Tables`], so the records are
 //! also their redo log. The [`HistoryIndex`] is derived from the retained records.
 
 mod activity;

@@ -1,7 +1,7 @@
 //! The mutable part of the state: accounts, banks, keys, issuance accounts, holds and a few counters.
 //!
 //! Invariants:
-//! - After the opening, only [`Tables::apply_record`] changes a row, so equal histories give equal
+//! - After the opening, only applying a record changes a row, so equal histories give equal
 //!   bytes, whatever the [`HashSeed`].
 //! - In each currency, the balances and the issuance account sum to zero.
 //! - The root is the hash of the counters and of each table's size and Merkle root.

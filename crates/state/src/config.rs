@@ -18,7 +18,7 @@ pub struct StateConfig {
     pub hash_seed: [u8; 32],
     /// Whether the stages use the rayon thread pool. With `false` a stage starts no thread.
     pub is_parallel: bool,
-    /// The most threads that rehash the tables for one checkpoint.
+    /// The most threads that rehash the tables for one checkpoint, while others are queued.
     pub hashing_thread_count: usize,
     /// The limit on writing base images.
     pub image_bytes_per_second: u64,

@@ -19,7 +19,7 @@ use crate::{StateCounter, StateError};
 pub enum StageId {
     /// Executes committed blocks and replies. The only one on the latency path of a transfer.
     Execution,
-    /// Applies the records to its own tables and computes their root.
+    /// Keeps a mirror of execution's tables and computes their root.
     Checkpoint,
     /// Hashes, writes and syncs the history, and compares roots with certificates.
     History,

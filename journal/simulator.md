@@ -98,9 +98,25 @@ Seeds 1 to 3,000 passed at the first attempt; commits resumed within 3.1 s. The 
 stable test. Part of 5 remains: rare paths got no new scenarios, so a path can become much rarer before the test
 fails, and `simulate` checks coverage only from 1,000 seeds on. The runs below predate these checks.
 
-**Check 4 has not been shown to catch its defect.** With `queues.clear()` and `waiting.clear()` removed from the
-query stage, seeds 1 to 3,000 still passed. Probably no seed has a runnable query job left at a divergence, which
-occurs only 443 times. That needs a scenario. Checks 2 and 3 were not tested against a broken product.
+With `queues.clear()` and `waiting.clear()` removed from the query stage, seeds 1 to 3,000 still passed check 4:
+hardly any seed has a runnable query job left at a divergence. A scenario now slows the query stage until jobs queue
+up, and the mutation `keep-cancelled-queries` must fail it. `waiting` holds only receipts, which are not
+simulated. Checks 2 and 3 were not tested against a broken product.
+
+### Second review: scrub rates and the session's tests
+
+By a model that had written none of these changes.
+
+| Change | As strict? |
+|---|---|
+| Scrub rates of random seeds raised from 0, 20 and 200 kB/s to 0, 10 and 50 MB/s, and that of scenarios from 50 kB/s to 5 MB/s | Yes. No check waits for the scrubber. A step costs at least 256 KiB, so the old rates made one step in 1.3 to 13 s, which in a 10 s seed is about the rate 0 that a third of seeds keep. Fewer seeds now leave damage unnoticed for long |
+| A fourth replier: losing one is no longer a failure | Yes. A new test requires the fall-back when a second is lost |
+| `busy` from three replicas instead of one | Yes, and two must not shrink the window |
+| `batch_more_as_latency_rises`: 45 submissions instead of 150 | **No.** Its bound of 64 requests could no longer fail. Now 20, against 15 measured |
+| `send_fewer_requests_while_nothing_is_answered`: bound raised from 25 to 35 | **No**, though the pacer had changed on purpose. Now 30, against 27 measured |
+
+The simulator's divergence altered the next request with a transfer. When a new schedule made that a duplicate,
+three scenarios failed because no state diverged. It now alters a transfer's first execution.
 
 ## How sensitive it is
 

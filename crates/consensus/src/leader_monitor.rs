@@ -27,7 +27,9 @@ const MAX_BANK_WEIGHT: usize = MAX_FORWARDED_WEIGHT / 4;
 const COMMIT_TIMEOUT: Duration = Duration::from_millis(900);
 /// The block time since the stable checkpoint from which a throttled leader is not to blame.
 const OVERDUE_CHECKPOINT_AGE: Duration = Duration::from_millis(500);
-/// The most that remains of an extended commit timeout when the leader is no longer throttled.
+/// The duration of a sync from which this follower blames the disks, not the leader.
+const STALLED_SYNC_TIME: Duration = Duration::from_millis(100);
+/// The most that remains of an extended commit timeout after a stall.
 const TIMEOUT_AFTER_STALL: Duration = Duration::from_millis(500);
 /// A forward is slow if it takes this much longer than two round trips.
 const SLOW_MARGIN: Duration = Duration::from_millis(100);
@@ -82,7 +84,8 @@ pub(crate) struct LeaderMonitor {
     has_large_forward: bool,
     /// When the last block committed that could have held any further request.
     last_spare_room_at: Duration,
-    /// When a checkpoint was last overdue, and lagged so far that the leader could order no request.
+    /// When a checkpoint was last overdue, and lagged so far that the leader could order no request,
+    /// or this follower's own sync was.
     last_stalled_at: Duration,
     is_stalled: bool,
     /// For how long that has been so in total.
@@ -145,19 +148,22 @@ impl LeaderMonitor {
         }
     }
 
-    /// Suspends the timeout of every forward while the leader `is_throttled`. A leader can throttle
-    /// itself with large blocks, so this counts only if the stable checkpoint is also old.
-    pub(crate) fn record_throttling(
+    /// Suspends the timeout of every forward during a long `sync_time`, and while the leader
+    /// `is_throttled`. A leader can throttle itself with large blocks, so that counts only if the
+    /// stable checkpoint is also old.
+    pub(crate) fn record_stall(
         &mut self,
         is_throttled: bool,
         checkpoint_age: Duration,
+        sync_time: Duration,
         now: Duration,
     ) {
         if self.is_stalled {
             self.stalled_time += now - self.last_stalled_at;
         }
         let was_stalled = self.is_stalled;
-        self.is_stalled = is_throttled && checkpoint_age >= OVERDUE_CHECKPOINT_AGE;
+        self.is_stalled = is_throttled && checkpoint_age >= OVERDUE_CHECKPOINT_AGE
+            || sync_time >= STALLED_SYNC_TIME;
         if was_stalled || self.is_stalled {
             self.last_stalled_at = now;
         }

@@ -92,6 +92,7 @@ impl Consensus {
     pub(super) fn detect_throttling(&mut self, now: Now) -> bool {
         let tip = self.get_tip_position();
         let is_throttled = self.compute_run_ahead(&tip) > self.config.run_ahead_bytes / 2;
+        let sync_time = self.measure_sync_time(now);
         let checkpoint_age = self
             .get_stable_checkpoint()
             .map_or(Duration::MAX, |stable| {
@@ -99,7 +100,7 @@ impl Consensus {
             });
         self.view
             .monitor
-            .record_throttling(is_throttled, checkpoint_age, now.monotonic);
+            .record_stall(is_throttled, checkpoint_age, sync_time, now.monotonic);
         is_throttled
     }
 

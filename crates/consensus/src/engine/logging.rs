@@ -1,5 +1,7 @@
 //! What ordering writes to the WAL, what happens when that is durable, and how it is read back.
 
+use std::time::Duration;
+
 use hashbrown::HashMap;
 use heronfield_protocol::{Now, PeerMessage};
 use heronfield_safety::{PendingRecord, Verified};
@@ -37,6 +39,7 @@ impl Consensus {
     /// Counts this replica's own `messages`, which appends of `byte_count` bytes have released.
     pub fn handle_persisted(&mut self, messages: Vec<PeerMessage>, byte_count: usize, now: Now) {
         self.unsynced_bytes -= byte_count;
+        self.unsynced_since = None;
         for message in messages {
             let Some(statement) = message.get_statement() else {
                 continue;
@@ -58,6 +61,14 @@ impl Consensus {
     pub(super) fn log_block(&mut self, full: FullBlock) {
         self.unsynced_bytes += full.get_memory_bytes();
         self.unlogged_blocks.push(full);
+    }
+
+    /// Returns for how long the WAL has had work and completed none, as far as calls have observed it.
+    pub(super) fn measure_sync_time(&mut self, now: Now) -> Duration {
+        if self.unsynced_bytes == 0 {
+            return Duration::ZERO;
+        }
+        now.monotonic - *self.unsynced_since.get_or_insert(now.monotonic)
     }
 
     pub(super) fn is_log_congested(&self) -> bool {

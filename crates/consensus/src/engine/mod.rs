@@ -175,6 +175,7 @@ pub struct Consensus {
     /// Blocks for the next append, and the bytes of all appends that await their sync.
     unlogged_blocks: Vec<FullBlock>,
     unsynced_bytes: usize,
+    unsynced_since: Option<Duration>,
 
     next_heartbeat_at: Duration,
     next_resend_at: Duration,
@@ -236,6 +237,7 @@ impl Consensus {
             committed_operation_count: 0,
             unlogged_blocks: Vec::new(),
             unsynced_bytes: 0,
+            unsynced_since: None,
             next_heartbeat_at: now.monotonic,
             next_resend_at: now.monotonic,
             next_pool_scan_at: now.monotonic,

@@ -61,7 +61,19 @@ impl Consensus {
     pub(super) fn run_fetches(&mut self, now: Now) {
         self.run_header_fetches(now);
         let decided: Vec<_> = self.tree.list_decided(DECIDED_FETCH_COUNT).collect();
-        for key in decided {
+        // Proposals that arrived while the limit on fetches was reached would otherwise be fetched one
+        // by one, each when its vote is due.
+        let proposals = self
+            .view
+            .proposals
+            .iter()
+            .filter(|_| self.is_participating());
+        let proposed = Vec::from_iter(
+            proposals
+                .take(UNDECIDED_FETCH_COUNT)
+                .map(|(&height, &digest)| (height, digest)),
+        );
+        for key in decided.into_iter().chain(proposed) {
             self.request_bodies(key, now);
         }
         let is_verifying = self.peers[self.get_leader()].unverified_bytes > 0;

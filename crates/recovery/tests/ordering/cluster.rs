@@ -31,6 +31,7 @@ pub struct Cluster {
     pub commit_times: BTreeMap<Digest, Duration>,
     pub refusals: Vec<RefusalReason>,
     pub time: Duration,
+    window_block_count: u64,
     /// The time from choosing the target of a state transfer to its end.
     pub transfer_duration: Duration,
     /// The setting of replicas that start from now on.
@@ -52,6 +53,11 @@ fn build_key(number: usize) -> SigningKey {
 impl Cluster {
     /// Starts all replicas and runs until they commit.
     pub fn start() -> Self {
+        Self::start_with_window(32)
+    }
+
+    /// Like [`Self::start`], with `window_block_count` blocks in flight.
+    pub fn start_with_window(window_block_count: u64) -> Self {
         let replicas = (0..REPLICA_COUNT).map(|index| GenesisReplica {
             consensus_key: build_key(index).get_public_key(),
             tls_key: build_key(index + 10).get_public_key(),
@@ -73,6 +79,7 @@ impl Cluster {
             commit_times: BTreeMap::new(),
             refusals: Vec::new(),
             time: Duration::ZERO,
+            window_block_count,
             transfer_duration: Duration::ZERO,
             catch_up_bytes: ConsensusConfig::default().catch_up_bytes,
             genesis,
@@ -145,7 +152,7 @@ impl Cluster {
             index: ReplicaIndex(index as u16),
             consensus_key: build_key(index),
             config: ConsensusConfig {
-                window_block_count: 32,
+                window_block_count: self.window_block_count,
                 run_ahead_bytes: 0,
                 tail_bytes: 64 << 10,
                 catch_up_bytes: self.catch_up_bytes,

@@ -89,6 +89,25 @@ fn send_bodies_inline_after_one_fetch() {
     assert_max_latency(&latencies[5..], 42);
 }
 
+/// More blocks lack bodies than a follower fetches at one time.
+#[test]
+fn fetch_bodies_of_a_full_window_in_parallel() {
+    let mut cluster = Cluster::start_with_window(64);
+    cluster.link_filter = Box::new(|_, _, message| match message {
+        PeerMessage::InlineRequests(_) => None,
+        PeerMessage::Bodies { .. } => Some(Duration::from_millis(90)),
+        _ => Some(Duration::ZERO),
+    });
+    let (leader, started_at) = (cluster.get_leader(), cluster.time);
+    let mut digest = None;
+    for _ in 0..60 {
+        digest = Some(cluster.submit(1, &[leader]));
+        cluster.run_for(Duration::from_millis(2));
+    }
+    cluster.run_for(5 * SECOND);
+    assert_max_latency(&[cluster.commit_times[&digest.unwrap()] - started_at], 450);
+}
+
 #[test]
 fn replace_censoring_leader() {
     let mut cluster = Cluster::start();

@@ -32,8 +32,10 @@ Crash points are found by observation: the replica logs each kind of call on eac
 the test loses power at every one. A new kind of write is covered without a change to the test.
 
 `diverge` has no hook in the product either: the process changes account rows in its own memory
-through `/proc/self/mem`. The price is that it knows the row layout. When the layout changed, the
-action silently did nothing for one hour of runs, until its test failed.
+through `/proc/self/mem`. At first it repeated the row layout. When that changed, the action silently
+did nothing for one hour of runs, until its test failed, so it now uses the ledger's type. Once a replica died of a
+general protection fault 15 s after a `diverge`, which is what the flipped bit does to a pointer: probably a freed row
+had been partly reused. The action now changes only rows with plausible values and intact neighbours.
 
 ## Bugs found
 
@@ -80,7 +82,7 @@ On the commit "Replay a second time before blaming the program for a wrong root"
 was 2.7 s. **Eleven runs had no violation and one failed.** In that one the node fell behind, 4.5
 million calls went unanswered, and 121,634 transfers were `too_old` before a resend learned their
 outcome. The duplicate window allows that answer, but the load generator fails a run for it. The
-resends seem to have been throttled by the read budget for old ids; that was not confirmed. The other
+cause was [found later](resends-after-outage.md). The other
 runs had 3,000 to 69,000 unanswered calls each, and one had 726,000.
 
 **Faulty leaders.** `--banks 50 --accounts 200000 --rate 70000 --rtt-ms 20`, the schedules in
@@ -112,7 +114,7 @@ Signed messages are not recorded with the shipped binary, so this run did not ch
 ## Left open
 
 - The history checker does not model holds, groups or governance.
-- P5 is checked for the cluster as a whole. The collapse to 2,000/s above would pass it.
+- P5 is checked as the absence of stalls, also per bank. The collapse to 2,000/s above would pass it.
 - The test with a distant site caught `answer-read-locally` at first, but no longer does since the SDK
   changed its routing and batching. The simulator catches it in 192 of 199 seeds.
 - A replica that is cut off keeps reporting `ready`, however far it falls behind, until it starts a

@@ -13,9 +13,11 @@ use zerocopy::FromBytes;
 /// The size and alignment of an account row, in memory as in a base image.
 const ROW_SIZE: usize = size_of::<AccountRow>();
 const BALANCE_OFFSET: usize = offset_of!(AccountRow, balance);
+/// Test networks' ids and amounts are below this, and heap addresses are above it.
+const MAX_PLAUSIBLE_VALUE: u64 = 1 << 40;
 const SCAN_SIZE: usize = 64 << 10;
 
-/// Changes the balance in every copy of bank 1's account rows, and returns how many it changed.
+/// Changes the balance in the copies of bank 1's account rows, and returns how many it changed.
 pub(super) fn corrupt_balances() -> io::Result<usize> {
     let memory = File::options()
         .read(true)
@@ -28,37 +30,49 @@ pub(super) fn corrupt_balances() -> io::Result<usize> {
             // A region can be unmapped at any time.
             let size = memory.read_at(&mut buffer, address).unwrap_or(0);
             let rows = buffer[..size]
-                .as_chunks()
+                .as_chunks::<ROW_SIZE>()
                 .0
                 .iter()
                 .zip((address..).step_by(ROW_SIZE));
             row_addresses.extend(
-                rows.filter(|(row, _)| is_account_row(row))
+                rows.filter(|(row, _)| parse_row(*row).is_some_and(|row| row.bank_id == 1))
                     .map(|(_, address)| address),
             );
         }
     }
     row_addresses.sort_unstable();
     row_addresses.dedup();
-    let (mut row, mut changed_count) = ([0; ROW_SIZE], 0);
+    let (mut rows, mut changed_count) = ([0; 3 * ROW_SIZE], 0);
     for address in row_addresses {
-        if memory.read_exact_at(&mut row, address).is_ok() && is_account_row(&row) {
+        // A freed row may be partly reused, and a change could then hit a pointer. Intact neighbours
+        // show that it is not.
+        if memory
+            .read_exact_at(&mut rows, address - ROW_SIZE as u64)
+            .is_ok()
+            && rows.chunks(ROW_SIZE).all(|row| parse_row(row).is_some())
+        {
             // Execution rarely writes this byte of the balance, so the change is not overwritten.
             let offset = BALANCE_OFFSET + 6;
-            memory.write_all_at(&[row[offset] ^ 1], address + offset as u64)?;
+            memory.write_all_at(&[rows[ROW_SIZE + offset] ^ 1], address + offset as u64)?;
             changed_count += 1;
         }
     }
     Ok(changed_count)
 }
 
-/// Recognizes a row of bank 1 without holds.
-fn is_account_row(bytes: &[u8; ROW_SIZE]) -> bool {
-    AccountRow::read_from_bytes(bytes).is_ok_and(|row| {
-        (row.bank_id, row.held) == (1, 0)
-            && [row.is_debit_blocked, row.is_credit_blocked, row.is_closed] == [0; 3]
+/// Recognizes an open account without holds or blocks.
+fn parse_row(bytes: &[u8]) -> Option<AccountRow> {
+    AccountRow::read_from_bytes(bytes).ok().filter(|row| {
+        let values = [
+            row.account_id,
+            row.balance.unsigned_abs(),
+            row.credit_limit.unsigned_abs(),
+        ];
+        row.held == 0
             && row.currency.iter().all(u8::is_ascii_uppercase)
+            && [row.is_debit_blocked, row.is_credit_blocked, row.is_closed] == [0; 3]
             && row.reserved.iter().all(|&byte| byte == 0)
+            && values.iter().all(|&value| value < MAX_PLAUSIBLE_VALUE)
     })
 }
 

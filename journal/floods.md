@@ -1,0 +1,64 @@
+# Floods, and the cost of suspecting a leader sooner
+
+## Problem
+
+Every queue had a limit, but nobody had measured a flood. `heronfield-testkit flood` now sends ten kinds. Unless
+it says otherwise, a figure is from one 8-core virtual machine that runs all seven replicas, three flooding banks or
+two flooding replicas, and `month-end` at 20,000/s from 47 other banks for 15 s with 20 ms round trips. A flood
+saturates that machine, so it is harsher than any deployment. Without one, p99 was 93 ms and a replica took 259 MB.
+
+## What grew
+
+| Flood | First run: others' p99, view changes, peak memory | Cause | Fix | Next runs |
+|---|---|---|---|---|
+| `reads` | 2,644 ms, 0, 452 MB | A read takes about 5 bytes, so the run-ahead bound let millions queue in front of execution | The leader slows down while its execution lags | 385 ms |
+| `unread_replies` | 19,743 ms, 2, 1,198 MB | 16 MiB of replies for each of 48 sessions | 32 MiB per bank thread in all | 587 and 634 ms, 0, 624 MB |
+| `large_requests` | 1,243 ms, 1, 1,222 MB | A bank chooses its injected delay, and 8 MiB per connection waited for it | 2 MiB | 698 and 917 ms, 1,040 MB |
+| `forwards` | 10,838 ms, 3, 828 MB | Junk forwards delayed the honest ones, so honest leaders looked slow | 6,250 forwards per second and peer | 157 ms, 0, 567 MB |
+| `lookups` | 520 ms, 0, 491 MB | As for `reads` | The same, and a shorter backlog | 190 to 412 ms in six runs |
+| `small_requests`, `oversized_frames`, `half_open`, `future_views`, `unread_transfers` | 77 to 297 ms, 0, 266 to 575 MB | | None needed | |
+
+The first four fixes were measured together, along with turns that repay their excess. Before that, a bank with
+256 KiB requests got sixteen times the share of one with 16 KiB requests.
+
+Stopping altogether while execution lags was rejected: a stalled execution would then order no forwards and cost the view.
+
+## Censorship
+
+Times are from the virtual-clock cluster, from the followers' first sight of the request.
+
+| Faulty leader | Before | After |
+|---|---|---|
+| Names the request in a block that never commits | 2.03 s | 1.13 s |
+| Commits few but full blocks, or stays near the run-ahead bound | 1.83 s | 1.13 s |
+| A colluding bank occupies the forwards | 1.75 s | 1.13 s |
+| Two in a row with every excuse, while checkpoints take over a second | **6.58 s** | 4.30 s |
+| The SDK's longest wait before followers see the request | 1 s | 0.5 s |
+
+So the estimate that two leaders could break the 5 s was right. Three changes gave the last figure. One commit
+timeout of 900 ms replaced two of 800 ms and 1.6 s. A stall now suspends it; restarting it with 500 ms left gave
+4.50 s, and could be repeated. And the leader's backlog follows its commit rate, so that an honest pipeline is short
+in time.
+
+## Honest leaders that the shorter timeout replaced
+
+Offering about twice the sustainable `month-end`, `uniform` or `bulk` rate caused no view change in ten runs. The
+floods did, and each case had its own cause.
+
+| Seen | Cause | Fix |
+|---|---|---|
+| Three view changes under `large_requests` | My per-bank share let each follower forward three 512 KiB requests instead of one | One large forward at a time |
+| "Steadily slow" | A saturated leader's blocks still have spare room | Not slow above 32 MiB/s |
+| One follower suspects | It lacked committed blocks that held the request | It first fetches them |
+| Under `reads`, a view change in about one run of five | See below | |
+
+For the last I first blamed a window counted in bytes, and then stalls of the shared disk. Both changes were kept, as
+both cases can occur, and neither helped. Logging every replica's heights ten times a second showed 60 blocks in flight that committed one
+per round trip. A follower fetches the bodies of at most 32 blocks, and a proposal that arrived beyond that limit
+got its fetch only when its vote was due. Fetches are now refilled from the waiting proposals.
+
+## Left open
+
+Under `large_requests` the 8-core machine still changes the view in some runs: its rate swings threefold within a
+second, and a 512 KiB forward then misses the timeout. A timeout that grows with the request would cure that, but a
+colluding bank could use it to bring two faulty leaders above 5 s.

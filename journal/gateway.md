@@ -14,13 +14,13 @@ the ledger's duplicate check does the rest. That decided several smaller things:
   another gateway still has in flight.
 
 The price is that a second run reads every duplicate from the history, within the bank's read budget:
-22 to 28 s for a million rows, during which the bank's other writes can be throttled too.
+at first 22 to 28 s for a million rows, during which the bank's other writes can be throttled too.
 
 ## One request at a time
 
 Concurrent requests may be reordered, and a rejection is final, so a row that spends what an earlier
-row received could fail for good. `execute_in_order` therefore keeps one request of up to 4,096
-operations in flight. A million rows cost 245 commit latencies; pipelining was not built. The first
+row received could fail for good. `execute_in_order` therefore first kept one request of up to 4,096
+operations in flight, so a million rows cost 245 commit latencies; `bank-features.md` has what replaced it. The first
 version retried throttled rows apart from their successors, which could break the order in exactly the
 resumed run. It now resends from the first throttled row.
 
@@ -29,7 +29,8 @@ resumed run. It now resends from the first throttled row.
 `DbtrAcct` and `CdtrAcct` hold customers' account numbers. Reading their digits as ledger accounts
 would sooner or later pay a stranger, and a bank cannot check who owns another's account. So banks
 resolve through the genesis file to settlement accounts, and a ledger account needs an explicit scheme
-name. Banks admitted later can be paid only that way; a directory in the ledger would fix that.
+name. Banks admitted later could be paid only that way, until the directory moved into the ledger
+(`bank-features.md`).
 
 Input is streamed with quick-xml and matched by local name. The typed crates each lack a needed
 message or hold amounts as floats, and a tree would cost many times the file's size. Of 14 public

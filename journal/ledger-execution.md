@@ -43,7 +43,8 @@ and replay rules, all of which holds already have.
 operator fill it or occupy another's id. Here bank 0 records nothing without a quorum.
 
 **Statements use a derived index per segment,** with each account's net amount and runs of 64 records:
-8 bytes per record under Zipf and 20 under uniform traffic, built in 120 to 230 ms per segment.
+8 bytes per record under Zipf and 20 under uniform traffic, built in 120 to 230 ms per segment
+(`statement-indexes.md` has the levels that were added later).
 Back-pointers in the records would need no index, but would reveal the counterparty's other activity in
 a receipt, and an opening balance would walk every later entry of a busy account.
 

@@ -163,6 +163,9 @@ pub struct PageEntries(Vec<u8>);
 impl PageEntries {
     /// Appends the encoding of a valid record. The entries must not be [full](Self::is_full).
     pub fn push_record(&mut self, record_index: u64, encoded_record: &[u8]) {
+        // Most pages of a live feed have one or two entries, which then need one allocation.
+        self.0
+            .reserve(2 * (size_of::<u64>() + encoded_record.len()));
         record_index.encode(&mut self.0);
         self.0.extend_from_slice(encoded_record);
     }

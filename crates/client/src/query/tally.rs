@@ -16,8 +16,8 @@ const _: () = assert!(MAX_REPLICA_COUNT <= u128::BITS as usize);
 
 #[derive(Default)]
 struct Votes {
-    /// How many replicas have the digest among their recent ones.
-    reference_count: usize,
+    /// One bit per replica that has the digest among its recent ones.
+    holder_mask: u128,
     /// One bit per replica that has sent the payload in the current round.
     replica_mask: u128,
 }
@@ -55,16 +55,18 @@ impl Tally {
 
     fn remember_digest(&mut self, replica: ReplicaIndex, digest: Digest) -> &mut Votes {
         let recent = &mut self.recent_digests[usize::from(replica)];
-        if !recent.contains(&digest) {
+        let replica_bit = 1 << replica.0;
+        let votes = self.votes.entry(digest).or_default();
+        if votes.holder_mask & replica_bit == 0 {
+            votes.holder_mask |= replica_bit;
             recent.push_back(digest);
-            self.votes.entry(digest).or_default().reference_count += 1;
         }
         if recent.len() > MAX_PAYLOADS_PER_REPLICA
             && let Some(oldest) = recent.pop_front()
             && let Entry::Occupied(mut votes) = self.votes.entry(oldest)
         {
-            votes.get_mut().reference_count -= 1;
-            if votes.get().reference_count == 0 {
+            votes.get_mut().holder_mask &= !replica_bit;
+            if votes.get().holder_mask == 0 {
                 votes.remove();
             }
         }

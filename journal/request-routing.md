@@ -66,4 +66,4 @@ all 1,800 banks on one machine, 70,000/s collapsed to 43,000/s with a p50 of 1.9
 out and were broadcast, which tripled the packets. Falling back with the oldest request only, and
 lengthening the interval with the age of unanswered requests, gave 46,000/s and 0.9 s. That is not a cure:
 1,800 banks that each broadcast twice a second still exceed such a link. Both runs also had a bug of mine that the simulator found later: each fall-back
-leaked the size of the MACs from the SDK's window.
+leaked the size of the MACs from the SDK's window. `separate-machines.md` has the later figures.

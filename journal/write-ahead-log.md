@@ -39,6 +39,23 @@ One writer on the shared 32-core machine (virtio disk, ext4 without a journal, l
 Opening reads every file once and the retained appends a second time: 54 to 66 ms for a nearly empty
 pool of 64 MiB, and 155 to 186 ms for a full one. These syncs are faster than a physical disk's.
 
+## Direct I/O against the page cache
+
+The commit "Add switches for inline bodies, digests only and buffered WAL writes" overwrites the same
+files through the page cache before `fdatasync`; a later commit removed it. Seven replicas on one disk, 32 vCPUs of a
+Xeon, 1,800 banks, 500,000 accounts, no delay, three alternating runs of 4 to 5 s:
+
+| Load | Write | p50 ms | p99 ms |
+|---|---|---|---|
+| `month-end` 70,000/s | **Direct** | 2.0, 2.3, 2.3 | 4.7, 5.8, 5.9 |
+| | Page cache | 2.1, 2.4, 2.3 | 4.8, 5.6, 6.0 |
+| `bulk` 1,000,000/s | **Direct** | 3.3, 4.4, 4.8 | 8.7, 10.0, 11.4 |
+| | Page cache | 3.6, 5.0, 5.5 | 8.8, 10.9, 17.7 |
+
+Small appends tie. For large ones direct I/O is 9 to 15% faster at the median in each pair, probably by the
+copy that it saves. It also keeps data that is never read again out of the page cache, and leaves no page
+that looks clean after a failed write-back. It stays.
+
 ## Wrong guesses
 
 - **"Erasing the valid sectors of a torn tail is enough."** The test with 100 consecutive crashes per

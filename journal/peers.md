@@ -1,0 +1,33 @@
+# Measuring other systems
+
+## Problem
+
+The goals were set against figures of Autobahn and BFT-SMaRt from another processor, without network delay.
+A ratio needs both sides on one machine. `docs/performance.md` has the results.
+
+## Set-up
+
+Neither system, nor its harness, is in this repository.
+
+| | Autobahn | BFT-SMaRt |
+|---|---|---|
+| Source | `neilgiri/autobahn-artifact` at `6d77e0307e9d` | `bft-smart/library` at `681cec8cf83e`, with Debian's Netty 4.1.48 and Bouncy Castle 1.72, on Java 17 |
+| Changes | Listeners on loopback, `TCP_NODELAY`, RocksDB 7.8.3, microsecond logs | None |
+| Load | Our open-loop client: 1 ms ticks, 128-byte transactions of mostly zeros, 2,300 latency samples a second | Our application with 2 million balances; 32 clients with one key; 100 transactions of 128 bytes per request, Poisson arrivals |
+| Latency ends at | The third replica's commit, from its log | The third matching reply |
+| Settings | One worker, batches of 500 kB or 5 ms, k = 4, fast path with a 5 ms timeout, two threads per process. For the highest rate: 1 MB or 50 ms, three threads | ECDSA on requests; log and checkpoints synced to disk; no batch timeout; at most 1,024 requests per batch, or 256 in the runs without delay; parallel collector, 3 to 6 GB of heap |
+| Timeout | 1 s; for a kill 100 ms, or 200 ms with delay | 2 s; 1 s in the runs with delay |
+| Run | 3 s of warm-up, then 10 s; 6 s after a kill | 12 s of warm-up, then 12 s; 8 s after a kill |
+
+The delay came from a TCP proxy that holds every read for 10 ms, on all links between replicas and from clients.
+
+## What went wrong
+
+- **Autobahn with a short timeout often stops by itself.** In six of ten runs meant for a kill it committed nothing from before
+  the kill onward. Its log shows view changes from the start, while it waits for load; I did not find the cause. The table
+  shows the four other runs. Its default timeout of 1 s never stopped, but with a replica down every seventh slot
+  waits for the timeout.
+- **One run is not a capacity.** Autobahn held 1,500,000/s in the first run, with a p99 of 383 ms. Forty minutes later
+  it reached 1,310,000/s twice, with a growing queue. Offered 1,900,000/s it reached 1,470,000/s.
+- **BFT-SMaRt is faster here than in the earlier figures**: 510,000 to 546,000/s against about 340,000/s. The
+  processor differs, and so does the limit on a batch's bytes, which I raised from 1 MB to 16 MB.

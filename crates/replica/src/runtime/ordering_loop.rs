@@ -25,6 +25,10 @@ use crate::monitoring::Histogram;
 /// The longest time between two publications of the status while it changes.
 const STATUS_INTERVAL: Duration = Duration::from_millis(20);
 
+/// Request bodies are not queued behind this much for a peer, which can fetch them from another. A
+/// full queue would close the connection, and the peer would suspect its leader.
+const MAX_QUEUED_SIZE_FOR_BODIES: usize = 16 << 20;
+
 pub(super) enum OrderingCommand {
     Requests(Vec<VerifiedRequest>, Charge),
     BankSession(SessionCredential),
@@ -74,8 +78,15 @@ impl OrderingLoop {
     ) {
         self.frame.clear();
         encode_into(message, &mut self.frame);
+        let has_bodies = matches!(
+            message,
+            PeerMessage::InlineRequests(_) | PeerMessage::Bodies { .. }
+        );
         for peer in peers {
-            if let Some(id) = self.links.get_connection(peer) {
+            if let Some(id) = self.links.get_connection(peer)
+                && !(has_bodies
+                    && connections.get_queued_size(id) > Some(MAX_QUEUED_SIZE_FOR_BODIES))
+            {
                 self.io
                     .send_frame(connections, id, Endpoint::Consensus(peer), &self.frame);
             }

@@ -78,17 +78,22 @@ impl HistoryIndex {
     }
 
     #[inline]
-    fn get_shard(&mut self, hash: KeyHash) -> &mut DenseTable {
+    fn get_shard(&self, hash: KeyHash) -> &DenseTable {
+        &self.shards[hash.get_shard_index(self.shards.len())]
+    }
+
+    #[inline]
+    fn get_shard_mut(&mut self, hash: KeyHash) -> &mut DenseTable {
         &mut self.shards[hash.get_shard_index(self.shards.len())]
     }
 
     #[inline]
-    pub(crate) fn prefetch_id(&mut self, hash: KeyHash) {
+    pub(crate) fn prefetch_id(&self, hash: KeyHash) {
         self.get_shard(hash).prefetch_tags(hash);
     }
 
     #[inline]
-    pub(crate) fn prefetch_insertion(&mut self, hash: KeyHash, end: ProbeEnd) {
+    pub(crate) fn prefetch_insertion(&self, hash: KeyHash, end: ProbeEnd) {
         self.get_shard(hash).prefetch_end(end);
     }
 
@@ -96,7 +101,7 @@ impl HistoryIndex {
     /// returns `Some`.
     #[inline]
     pub(crate) fn find_candidate<T>(
-        &mut self,
+        &self,
         hash: KeyHash,
         record_indexes: Range<u64>,
         mut confirm: impl FnMut(u64) -> Option<T>,
@@ -110,20 +115,20 @@ impl HistoryIndex {
 
     /// Returns a slot for `hash` only if no id with that hash was inserted since the probe to `end`.
     #[inline(always)]
-    pub(crate) fn find_free_slot(&mut self, hash: KeyHash, end: ProbeEnd) -> Option<FreeSlot> {
+    pub(crate) fn find_free_slot(&self, hash: KeyHash, end: ProbeEnd) -> Option<FreeSlot> {
         self.get_shard(hash).find_free_slot(hash, end)
     }
 
     #[inline(always)]
     pub(crate) fn fill_slot(&mut self, slot: FreeSlot, record_index: u64) {
-        self.get_shard(slot.get_hash())
+        self.get_shard_mut(slot.get_hash())
             .fill_slot(slot, record_index as u32);
     }
 
     #[inline]
     pub(crate) fn insert_id(&mut self, hash: KeyHash, record_index: u64) {
         let is_live = self.build_live_filter();
-        self.get_shard(hash)
+        self.get_shard_mut(hash)
             .insert_value(hash, record_index as u32, is_live);
     }
 

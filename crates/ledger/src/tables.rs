@@ -34,6 +34,8 @@ pub use opening::{OpeningAccount, OpeningError};
 use rows::{AccountRow, BankRow, HoldRow, IssuanceRow, KeyRow};
 use table::{RawTable, Table};
 
+use crate::tag_table::{KeyHash, SparseTable};
+
 const TABLE_COUNT: usize = 5;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -194,14 +196,13 @@ impl Tables {
         self.lookups.suspended_bank_count > 0 && self.get_bank(bank_index).is_suspended != 0
     }
 
-    /// Prefetches the rows of the accounts of up to [`PREFETCH_BURST_SIZE`] `items`, and sets each
-    /// item's entry of `hints`.
+    /// Appends one entry to `hints` for each of up to [`PREFETCH_BURST_SIZE`] `items`.
     #[inline(always)]
-    pub(crate) fn prefetch_accounts<T>(
+    pub(crate) fn append_row_hints<T>(
         &self,
         items: &[T],
         get_accounts: impl Fn(&T) -> Option<[AccountId; 2]>,
-        hints: &mut [RowHints; PREFETCH_BURST_SIZE],
+        hints: &mut Vec<RowHints>,
     ) {
         let mut entries = [[None; 2]; PREFETCH_BURST_SIZE];
         for (item, entries) in items.iter().zip(&mut entries) {
@@ -214,14 +215,20 @@ impl Tables {
                 *entry = Some((hash, shard));
             }
         }
-        for (entries, hints) in entries[..items.len()].iter().zip(hints) {
-            for (entry, hint) in entries.iter().zip(&mut hints.0) {
-                if let Some(row_index) =
-                    entry.and_then(|(hash, shard)| shard.find_value(hash, Some))
-                {
-                    prefetch_line(self.accounts.get_row(row_index));
-                    *hint = row_index;
-                }
+        let find_hint = |entry: Option<(KeyHash, &SparseTable)>| {
+            let row_index = entry.and_then(|(hash, shard)| shard.find_value(hash, Some));
+            row_index.unwrap_or(u32::MAX)
+        };
+        for &[debit, credit] in &entries[..items.len()] {
+            hints.push(RowHints([find_hint(debit), find_hint(credit)]));
+        }
+    }
+
+    #[inline(always)]
+    pub(crate) fn prefetch_rows(&self, hints: RowHints) {
+        for row_index in hints.0 {
+            if row_index < self.accounts.get_row_count() {
+                prefetch_line(self.accounts.get_row(row_index));
             }
         }
     }

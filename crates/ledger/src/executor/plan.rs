@@ -1,166 +1,77 @@
 //! The first phase of a block: decode its requests and find the earlier records of their ids.
 
-use std::convert::Infallible;
 use std::ops::Range;
 
-use heronfield_protocol::operation::decode_operations;
-use heronfield_protocol::prefetch::PREFETCH_BURST_SIZE;
 use heronfield_protocol::record::RecordHeader;
-use heronfield_protocol::{BankId, Operation, OperationId, ResultCode, Timestamp};
+use heronfield_protocol::{BankId, Operation, OperationId, Timestamp};
 
 use super::budget::ReadBudgets;
+use super::plan_part::{Candidate, PlanPart, Step, count_operations, get_id};
 use super::{ExecutionError, Executor, HistoryReader, RequestContent};
-use crate::tag_table::{KeyHash, ProbeEnd};
-use crate::{HistoryIndex, Tables};
+use crate::Tables;
+
+/// Fewer operations than this are not worth waking a thread.
+const MIN_PART_OPERATION_COUNT: usize = 1000;
 
 pub(super) struct BlockPlan<'a> {
-    pub requests: Vec<RequestPlan<'a>>,
-    /// The operations of the accepted requests, in order.
-    pub operations: Vec<Operation<'a>>,
-    /// One per operation.
-    pub steps: Vec<Step>,
-    /// The records that `steps` refer to.
+    /// In the order of their requests.
+    pub parts: Vec<PlanPart<'a>>,
+    /// The records that the steps refer to.
     pub found_records: Vec<u8>,
     pub budgets: ReadBudgets,
 }
 
-pub(super) struct RequestPlan<'a> {
-    pub content: RequestContent<'a>,
-    /// The index of the bank's row, or the result of every operation.
-    pub admission: Result<u32, ResultCode>,
-    /// The request's part of [`BlockPlan::operations`]; empty if it is refused.
-    pub operation_indexes: Range<usize>,
-}
-
-/// What the history before the block says about the id of one operation.
-#[derive(Clone, Copy)]
-pub(super) enum Step {
-    /// The operation has no id.
-    NoId,
-    /// No retained record has the id.
-    Absent(KeyHash, ProbeEnd),
-    /// The record with the id, at `offset` in [`BlockPlan::found_records`].
-    Found { record_index: u64, offset: usize },
-    /// The bank's read budget is exhausted.
-    Throttled,
-}
-
-/// A record that may have the id of an operation.
-struct Candidate {
-    operation_index: usize,
-    record_index: u64,
-}
-
 impl<'a> BlockPlan<'a> {
     pub fn build_plan<R: HistoryReader>(
-        executor: &mut Executor,
+        executor: &Executor,
         timestamp: Timestamp,
         requests: &[RequestContent<'a>],
         reader: &R,
     ) -> Result<Self, ExecutionError<R::Error>> {
-        let mut plan = Self::decode_requests(executor, timestamp, requests);
-        let candidates = plan.probe_index(&mut executor.index, &executor.tables);
-        let old_indexes = plan.select_old_reads(&executor.tables, &candidates);
+        let tables = &executor.tables;
+        let mut plan = Self {
+            parts: Vec::new(),
+            found_records: Vec::new(),
+            budgets: ReadBudgets::new(executor.parameters, tables, timestamp),
+        };
+        let mut parts = build_parts(executor, timestamp, requests);
+        let old_indexes = plan.select_old_reads(tables, &parts);
         if !old_indexes.is_empty() {
             reader.prefetch_records(&old_indexes);
         }
-        plan.confirm_candidates(&executor.tables, &candidates, reader)?;
-        Ok(plan)
-    }
-
-    fn decode_requests(
-        executor: &Executor,
-        timestamp: Timestamp,
-        requests: &[RequestContent<'a>],
-    ) -> Self {
-        let count_operations =
-            |request: &RequestContent<'_>| usize::from(request.header.operation_count);
-        let operation_count = requests.iter().map(count_operations).sum();
-        let mut plan = Self {
-            requests: Vec::with_capacity(requests.len()),
-            operations: Vec::with_capacity(operation_count),
-            steps: Vec::with_capacity(operation_count),
-            found_records: Vec::new(),
-            budgets: ReadBudgets::new(executor.parameters, &executor.tables, timestamp),
-        };
-        for request @ &RequestContent {
-            header, payload, ..
-        } in requests
-        {
-            let start = plan.operations.len();
-            let admission = (executor.tables)
-                .authorize_key(header.bank_id, header.public_key, timestamp)
-                .ok_or(ResultCode::Unauthorized)
-                .and_then(|bank_index| {
-                    decode_operations(payload, count_operations(request), &mut plan.operations)
-                        .map_or(Err(ResultCode::Malformed), |()| Ok(bank_index))
-                });
-            let operation_indexes = start..plan.operations.len();
-            plan.requests.push(RequestPlan {
-                content: *request,
-                admission,
-                operation_indexes,
-            });
+        for part in &mut parts {
+            plan.confirm_candidates(tables, part, reader)?;
         }
-        plan
-    }
-
-    /// Fills in `steps`, and returns the candidates of all operations by ascending operation index.
-    fn probe_index(&mut self, index: &mut HistoryIndex, tables: &Tables) -> Vec<Candidate> {
-        for request in &self.requests {
-            let bank_id = request.content.header.bank_id;
-            let operations = self.operations[request.operation_indexes.clone()].iter();
-            self.steps.extend(operations.map(|operation| {
-                get_id(operation).map_or(Step::NoId, |id| {
-                    Step::Absent(index.hash_id(bank_id, id), ProbeEnd::default())
-                })
-            }));
-        }
-        let retained_indexes = tables.get_first_retained_index()..tables.get_record_count();
-        let mut candidates = Vec::new();
-        for (burst_index, steps) in self.steps.chunks_mut(PREFETCH_BURST_SIZE).enumerate() {
-            for step in &*steps {
-                if let Step::Absent(hash, _) = *step {
-                    index.prefetch_id(hash);
-                }
-            }
-            for (step, operation_index) in steps.iter_mut().zip(burst_index * PREFETCH_BURST_SIZE..)
-            {
-                if let Step::Absent(hash, end) = step {
-                    let add_candidate = |record_index| {
-                        candidates.push(Candidate {
-                            operation_index,
-                            record_index,
-                        });
-                        None::<Infallible>
-                    };
-                    Err(*end) =
-                        index.find_candidate(*hash, retained_indexes.clone(), add_candidate);
-                }
-            }
-        }
-        candidates
+        Ok(Self { parts, ..plan })
     }
 
     /// Returns the candidates that are not recent and that the budgets allow, if all are hits.
-    fn select_old_reads(&self, tables: &Tables, candidates: &[Candidate]) -> Vec<u64> {
+    fn select_old_reads(&self, tables: &Tables, parts: &[PlanPart<'_>]) -> Vec<u64> {
         let mut budgets = self.budgets.clone();
         let mut record_indexes = Vec::new();
-        for &Candidate {
-            operation_index,
-            record_index,
-        } in candidates
-            .iter()
-            .filter(|candidate| !self.budgets.is_recent(candidate.record_index))
+        let candidates = (parts.iter())
+            .flat_map(|part| {
+                part.candidates
+                    .iter()
+                    .map(move |candidate| (part, candidate))
+            })
+            .filter(|(_, candidate)| !self.budgets.is_recent(candidate.record_index));
+        for (
+            part,
+            &Candidate {
+                operation_index,
+                record_index,
+            },
+        ) in candidates
         {
-            let request_index = (self.requests)
+            let request_index = (part.requests)
                 .partition_point(|request| request.operation_indexes.end <= operation_index);
-            let request = &self.requests[request_index];
+            let request = &part.requests[request_index];
             if let Ok(bank_index) = request.admission
                 && budgets.admit_operation(
                     request.content.header,
                     budgets.get_debt(tables, bank_index),
-                    &self.operations[operation_index],
+                    &part.operations[operation_index],
                 )
             {
                 budgets.charge_read(bank_index, record_index);
@@ -174,11 +85,11 @@ impl<'a> BlockPlan<'a> {
     fn confirm_candidates<R: HistoryReader>(
         &mut self,
         tables: &Tables,
-        candidates: &[Candidate],
+        part: &mut PlanPart<'_>,
         reader: &R,
     ) -> Result<(), ExecutionError<R::Error>> {
-        let mut candidates = candidates.iter().peekable();
-        for request in &self.requests {
+        let mut candidates = part.candidates.iter().peekable();
+        for request in &part.requests {
             let Ok(bank_index) = request.admission else {
                 continue;
             };
@@ -196,7 +107,7 @@ impl<'a> BlockPlan<'a> {
                 continue;
             }
             for index in start..end {
-                let (operation, step) = (&self.operations[index], &mut self.steps[index]);
+                let (operation, step) = (&part.operations[index], &mut part.steps[index]);
                 if !self
                     .budgets
                     .admit_operation(request.content.header, debt_us, operation)
@@ -226,6 +137,40 @@ impl<'a> BlockPlan<'a> {
     }
 }
 
+/// Builds one part, or for a large block one per thread.
+fn build_parts<'a>(
+    executor: &Executor,
+    timestamp: Timestamp,
+    mut requests: &[RequestContent<'a>],
+) -> Vec<PlanPart<'a>> {
+    let (tables, index) = (&executor.tables, &executor.index);
+    let build_part = |requests| PlanPart::build_part(tables, index, timestamp, requests);
+    let operation_count: usize = requests.iter().map(count_operations).sum();
+    let max_part_count = operation_count / MIN_PART_OPERATION_COUNT;
+    let Some(pool) = executor.helper_pool.as_ref().filter(|_| max_part_count > 1) else {
+        return vec![build_part(requests)];
+    };
+    let part_count = max_part_count.min(pool.current_num_threads() + 1);
+    let mut parts: Vec<_> = (0..part_count).map(|_| PlanPart::default()).collect();
+    let (own_part, other_parts) = parts.split_last_mut().expect("there are several parts");
+    pool.in_place_scope(|scope| {
+        for part in other_parts {
+            // A request belongs to the share that holds its middle.
+            let mut taken_count = 0;
+            let fits_in_share = |request: &&RequestContent<'_>| {
+                taken_count += count_operations(request);
+                taken_count - count_operations(request) / 2 < operation_count / part_count
+            };
+            let (first, rest) =
+                requests.split_at(requests.iter().take_while(fits_in_share).count());
+            requests = rest;
+            scope.spawn(|_| *part = build_part(first));
+        }
+        *own_part = build_part(requests);
+    });
+    parts
+}
+
 /// Appends a record to `buffer` and returns its bank and id, if it is a write.
 fn read_id<R: HistoryReader>(
     reader: &R,
@@ -243,13 +188,4 @@ fn read_id<R: HistoryReader>(
             error,
         })?;
     Ok(header.write.map(|(bank_id, id, _)| (bank_id, id)))
-}
-
-#[inline]
-fn get_id(operation: &Operation<'_>) -> Option<OperationId> {
-    match operation {
-        Operation::Write(write) => Some(write.id),
-        Operation::GetTransfer { id, .. } | Operation::RequireWrite { id, .. } => Some(*id),
-        _ => None,
-    }
 }

@@ -74,7 +74,7 @@ impl<'a> Recorder<'a> {
             index,
             timestamp,
             records,
-            replies: Vec::with_capacity(plan.requests.len()),
+            replies: Vec::with_capacity(plan.parts.iter().map(|part| part.requests.len()).sum()),
             page_jobs: Vec::new(),
             subscriptions,
         }

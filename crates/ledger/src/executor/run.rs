@@ -1,22 +1,23 @@
 //! The second phase of a block: answer the operations in order, recording each new write.
 
 use std::mem::ManuallyDrop;
-use std::ops::{ControlFlow, Range};
+use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use heronfield_protocol::outcome::OutcomeEncoder;
-use heronfield_protocol::prefetch::PREFETCH_BURST_SIZE;
+use heronfield_protocol::prefetch::{PREFETCH_BURST_SIZE, prefetch_lines};
 use heronfield_protocol::{
     ActivityQuery, BankId, ClusterId, Command, Compact, Detail, Event, Operation, OperationId,
     Outcome, Record, ResultCode, StoredWrite, Timestamp, Write, WriteEvent,
 };
 
 use super::decide::{self, Decider, Sender};
-use super::plan::{BlockPlan, RequestPlan, Step};
+use super::plan::BlockPlan;
+use super::plan_part::{RequestPlan, Step};
 use super::recorder::Recorder;
 use crate::ApplyError;
 use crate::reply_address::ReplyAddress;
-use crate::tables::{RowHints, get_transfer_accounts};
+use crate::tables::RowHints;
 use crate::tag_table::KeyHash;
 
 /// Executes the requests of `plan` and adds their replies to `recorder`.
@@ -25,24 +26,26 @@ pub(super) fn run_requests(
     recorder: &mut Recorder<'_>,
     cluster_id: &ClusterId,
 ) -> Result<(), ApplyError> {
-    let mut runner = Runner {
-        recorder,
-        cluster_id,
-        operations: &plan.operations,
-        hints: Default::default(),
-        burst: 0..0,
-        steps: &plan.steps,
-        found_records: &plan.found_records,
-    };
     let mut payload = Vec::new();
-    for request in &plan.requests {
-        payload.clear();
-        runner.run_request(request, &mut OutcomeEncoder::new(&mut payload))?;
-        // A query that has started has no outcome yet.
-        if request.content.should_reply && !payload.is_empty() {
-            let reply =
-                ReplyAddress::new(&request.content).build_reply(Bytes::copy_from_slice(&payload));
-            runner.recorder.replies.push(reply);
+    for part in &plan.parts {
+        let mut runner = Runner {
+            recorder,
+            cluster_id,
+            operations: &part.operations,
+            steps: &part.steps,
+            hints: &part.hints,
+            prefetched_count: 0,
+            found_records: &plan.found_records,
+        };
+        for request in &part.requests {
+            payload.clear();
+            runner.run_request(request, &mut OutcomeEncoder::new(&mut payload))?;
+            // A query that has started has no outcome yet.
+            if request.content.should_reply && !payload.is_empty() {
+                let reply = ReplyAddress::new(&request.content)
+                    .build_reply(Bytes::copy_from_slice(&payload));
+                runner.recorder.replies.push(reply);
+            }
         }
     }
     Ok(())
@@ -52,10 +55,10 @@ struct Runner<'a, 'state> {
     recorder: &'a mut Recorder<'state>,
     cluster_id: &'a ClusterId,
     operations: &'a [Operation<'a>],
-    /// The indexes of the operations that were prefetched last, and their hints.
-    burst: Range<usize>,
-    hints: [RowHints; PREFETCH_BURST_SIZE],
     steps: &'a [Step],
+    hints: &'a [RowHints],
+    /// The index of the first operation that has not been prefetched.
+    prefetched_count: usize,
     found_records: &'a [u8],
 }
 
@@ -124,7 +127,7 @@ impl Runner<'_, '_> {
         };
         let mut operation_indexes = request.operation_indexes.clone();
         while let Some(operation_index) = operation_indexes.next() {
-            if operation_index >= self.burst.end {
+            if operation_index >= self.prefetched_count {
                 self.prefetch_burst(operation_index);
             }
             match self.try_new_transfer(sender, operation_index)? {
@@ -165,7 +168,7 @@ impl Runner<'_, '_> {
         ) else {
             return Ok(None);
         };
-        let hints = self.hints[operation_index - self.burst.start];
+        let hints = self.hints[operation_index];
         let decider = self.build_decider(sender);
         let Some([debit, credit]) = decider.tables.find_hinted_accounts(transfer, hints) else {
             return Ok(None);
@@ -261,19 +264,22 @@ impl Runner<'_, '_> {
 
     #[inline(never)]
     fn prefetch_burst(&mut self, start_index: usize) {
-        let get_accounts = |operation: &Operation<'_>| match operation {
-            Operation::Write(write) => get_transfer_accounts(&write.command),
-            Operation::GetAccount(account_id) => Some([*account_id; 2]),
-            _ => None,
-        };
-        self.burst = start_index..self.steps.len().min(start_index + PREFETCH_BURST_SIZE);
-        for step in &self.steps[self.burst.clone()] {
-            if let Step::Absent(hash, end) = *step {
+        self.prefetched_count = self.steps.len().min(start_index + PREFETCH_BURST_SIZE);
+        for index in start_index..self.prefetched_count {
+            if let Step::Absent(hash, end) = self.steps[index] {
                 self.recorder.index.prefetch_insertion(hash, end);
             }
+            self.recorder.get_tables().prefetch_rows(self.hints[index]);
         }
-        let operations = &self.operations[self.burst.clone()];
-        (self.recorder.get_tables()).prefetch_accounts(operations, get_accounts, &mut self.hints);
+        // Another core may have written the plan.
+        let next_indexes = self.prefetched_count
+            ..self
+                .steps
+                .len()
+                .min(self.prefetched_count + PREFETCH_BURST_SIZE);
+        prefetch_lines(&self.operations[next_indexes.clone()]);
+        prefetch_lines(&self.steps[next_indexes.clone()]);
+        prefetch_lines(&self.hints[next_indexes]);
     }
 
     #[inline(always)]

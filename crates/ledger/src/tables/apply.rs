@@ -72,13 +72,15 @@ impl Tables {
             _ => None,
         };
         let mut batch = Vec::with_capacity(PREFETCH_BURST_SIZE);
-        let mut hints = [RowHints::default(); PREFETCH_BURST_SIZE];
+        let mut hints = Vec::with_capacity(PREFETCH_BURST_SIZE);
         while !bytes.is_empty() {
             batch.clear();
             while !bytes.is_empty() && batch.len() < PREFETCH_BURST_SIZE {
                 batch.push(Record::decode(&mut bytes)?);
             }
-            self.prefetch_accounts(&batch, get_accounts, &mut hints);
+            hints.clear();
+            self.append_row_hints(&batch, get_accounts, &mut hints);
+            hints.iter().for_each(|&hints| self.prefetch_rows(hints));
             for (record, &hints) in batch.iter().zip(&hints) {
                 self.apply_hinted_record(record, hints)?;
             }

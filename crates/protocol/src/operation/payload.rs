@@ -6,7 +6,7 @@
 use super::Operation;
 use crate::Timestamp;
 use crate::compact::{Compact, FormatError, Output, require_end};
-use crate::prefetch::prefetch_line;
+use crate::prefetch::{LINE_BYTES, prefetch_address};
 
 /// How far decoding prefetches ahead.
 const PREFETCH_BYTES: usize = 768;
@@ -89,10 +89,11 @@ pub fn decode_operations<'a>(
     let (original_length, mut previous_created_at) = (operations.len(), 0);
     (0..operation_count)
         .try_for_each(|_| {
-            // The request was received long ago, on another core.
-            payload
-                .get(PREFETCH_BYTES)
-                .inspect(|byte| prefetch_line(*byte));
+            // The request was received on another core, and the output is newly allocated.
+            prefetch_address(payload.as_ptr().wrapping_add(PREFETCH_BYTES));
+            let output = operations.as_ptr_range().end.cast::<u8>();
+            prefetch_address(output.wrapping_add(PREFETCH_BYTES));
+            prefetch_address(output.wrapping_add(PREFETCH_BYTES + LINE_BYTES));
             let mut operation = Operation::decode(&mut payload)?;
             match &mut operation {
                 Operation::Query(_) if operation_count > 1 => {

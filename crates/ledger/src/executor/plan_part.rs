@@ -1,0 +1,167 @@
+//! Decodes consecutive requests of a block and probes the id index and the account look-up for them.
+//!
+//! It only reads the state, so the parts of a large block are built on several threads.
+
+use std::convert::Infallible;
+use std::ops::Range;
+
+use heronfield_protocol::operation::decode_operations;
+use heronfield_protocol::prefetch::PREFETCH_BURST_SIZE;
+use heronfield_protocol::{AccountId, Operation, OperationId, ResultCode, Timestamp};
+
+use super::RequestContent;
+use crate::tables::{RowHints, get_transfer_accounts};
+use crate::tag_table::{KeyHash, ProbeEnd};
+use crate::{HistoryIndex, Tables};
+
+#[derive(Default)]
+pub(super) struct PlanPart<'a> {
+    pub requests: Vec<RequestPlan<'a>>,
+    /// The operations of the accepted requests, in order.
+    pub operations: Vec<Operation<'a>>,
+    /// One per operation.
+    pub steps: Vec<Step>,
+    /// One per operation.
+    pub hints: Vec<RowHints>,
+    /// By ascending operation index.
+    pub candidates: Vec<Candidate>,
+}
+
+pub(super) struct RequestPlan<'a> {
+    pub content: RequestContent<'a>,
+    /// The index of the bank's row, or the result of every operation.
+    pub admission: Result<u32, ResultCode>,
+    /// The request's part of [`PlanPart::operations`]; empty if it is refused.
+    pub operation_indexes: Range<usize>,
+}
+
+/// What the history before the block says about the id of one operation.
+#[derive(Clone, Copy)]
+pub(super) enum Step {
+    /// The operation has no id.
+    NoId,
+    /// No retained record has the id.
+    Absent(KeyHash, ProbeEnd),
+    /// The record with the id, at `offset` in the plan's `found_records`.
+    Found { record_index: u64, offset: usize },
+    /// The bank's read budget is exhausted.
+    Throttled,
+}
+
+/// A record that may have the id of an operation.
+pub(super) struct Candidate {
+    pub operation_index: usize,
+    pub record_index: u64,
+}
+
+impl<'a> PlanPart<'a> {
+    pub fn build_part(
+        tables: &Tables,
+        index: &HistoryIndex,
+        timestamp: Timestamp,
+        requests: &[RequestContent<'a>],
+    ) -> Self {
+        let operation_count = requests.iter().map(count_operations).sum();
+        let mut part = Self {
+            requests: Vec::with_capacity(requests.len()),
+            operations: Vec::with_capacity(operation_count),
+            steps: Vec::with_capacity(operation_count),
+            hints: Vec::with_capacity(operation_count),
+            candidates: Vec::new(),
+        };
+        for request in requests {
+            part.add_request(tables, index, timestamp, request);
+        }
+        let retained_indexes = tables.get_first_retained_index()..tables.get_record_count();
+        for start in (0..part.steps.len()).step_by(PREFETCH_BURST_SIZE) {
+            let burst = start..part.steps.len().min(start + PREFETCH_BURST_SIZE);
+            for step in &part.steps[burst.clone()] {
+                if let Step::Absent(hash, _) = *step {
+                    index.prefetch_id(hash);
+                }
+            }
+            tables.append_row_hints(
+                &part.operations[burst.clone()],
+                get_accounts,
+                &mut part.hints,
+            );
+            part.probe_index(index, burst, &retained_indexes);
+        }
+        part
+    }
+
+    fn add_request(
+        &mut self,
+        tables: &Tables,
+        index: &HistoryIndex,
+        timestamp: Timestamp,
+        request: &RequestContent<'a>,
+    ) {
+        let (header, start) = (request.header, self.operations.len());
+        let admission = tables
+            .authorize_key(header.bank_id, header.public_key, timestamp)
+            .ok_or(ResultCode::Unauthorized)
+            .and_then(|bank_index| {
+                decode_operations(
+                    request.payload,
+                    count_operations(request),
+                    &mut self.operations,
+                )
+                .map_or(Err(ResultCode::Malformed), |()| Ok(bank_index))
+            });
+        self.steps
+            .extend(self.operations[start..].iter().map(|operation| {
+                get_id(operation).map_or(Step::NoId, |id| {
+                    Step::Absent(index.hash_id(header.bank_id, id), ProbeEnd::default())
+                })
+            }));
+        self.requests.push(RequestPlan {
+            content: *request,
+            admission,
+            operation_indexes: start..self.operations.len(),
+        });
+    }
+
+    /// Collects the candidates of the operations at `operation_indexes`, and notes where each probe ends.
+    fn probe_index(
+        &mut self,
+        index: &HistoryIndex,
+        operation_indexes: Range<usize>,
+        retained_indexes: &Range<u64>,
+    ) {
+        for operation_index in operation_indexes {
+            if let Step::Absent(hash, end) = &mut self.steps[operation_index] {
+                let add_candidate = |record_index| {
+                    self.candidates.push(Candidate {
+                        operation_index,
+                        record_index,
+                    });
+                    None::<Infallible>
+                };
+                Err(*end) = index.find_candidate(*hash, retained_indexes.clone(), add_candidate);
+            }
+        }
+    }
+}
+
+pub(super) fn count_operations(request: &RequestContent<'_>) -> usize {
+    request.header.operation_count.into()
+}
+
+#[inline]
+fn get_accounts(operation: &Operation<'_>) -> Option<[AccountId; 2]> {
+    match operation {
+        Operation::Write(write) => get_transfer_accounts(&write.command),
+        Operation::GetAccount(account_id) => Some([*account_id; 2]),
+        _ => None,
+    }
+}
+
+#[inline]
+pub(super) fn get_id(operation: &Operation<'_>) -> Option<OperationId> {
+    match operation {
+        Operation::Write(write) => Some(write.id),
+        Operation::GetTransfer { id, .. } | Operation::RequireWrite { id, .. } => Some(*id),
+        _ => None,
+    }
+}

@@ -9,13 +9,11 @@
 
 mod budget;
 mod decide;
+mod decoded_block;
 mod expiry;
 mod plan;
-mod plan_part;
 mod recorder;
 mod run;
-
-use std::sync::Arc;
 
 use heronfield_protocol::bank_message::AddressedMessage;
 use heronfield_protocol::{
@@ -23,7 +21,6 @@ use heronfield_protocol::{
     Timestamp,
 };
 use plan::BlockPlan;
-use rayon::ThreadPool;
 use recorder::{BlockRecords, Recorder};
 
 use crate::activity::Subscriptions;
@@ -102,7 +99,6 @@ pub struct Executor {
     cluster_id: ClusterId,
     subscriptions: Subscriptions,
     records: BlockRecords,
-    helper_pool: Option<Arc<ThreadPool>>,
 }
 
 impl Executor {
@@ -120,17 +116,11 @@ impl Executor {
         Ok(Self {
             subscriptions: Subscriptions::new(index.seed),
             records: BlockRecords::default(),
-            helper_pool: None,
             tables,
             index,
             parameters,
             cluster_id,
         })
-    }
-
-    /// Lets the threads of `pool` share the first phase of large blocks. It changes no output.
-    pub fn set_helper_pool(&mut self, pool: Option<Arc<ThreadPool>>) {
-        self.helper_pool = pool;
     }
 
     /// Returns the tables after the last block.

@@ -35,8 +35,6 @@ impl WalTuning {
 pub struct StateTuning {
     /// See [`StateConfig::hashing_thread_count`].
     pub hashing_thread_count: Option<usize>,
-    /// See [`StateConfig::execution_helper_count`].
-    pub execution_helper_count: Option<usize>,
     /// See [`StateConfig::image_bytes_per_second`].
     pub image_bytes_per_second: Option<NonZeroU64>,
     /// See [`StateConfig::serve_bytes_per_second`].
@@ -58,8 +56,6 @@ impl StateTuning {
         config.hashing_thread_count = self
             .hashing_thread_count
             .unwrap_or(config.hashing_thread_count);
-        config.execution_helper_count =
-            (self.execution_helper_count).unwrap_or(config.execution_helper_count);
         for (value, field) in [
             (
                 self.image_bytes_per_second.map(Into::into),

@@ -20,8 +20,6 @@ pub struct StateConfig {
     pub is_parallel: bool,
     /// The most threads that rehash the tables for one checkpoint, while others are queued.
     pub hashing_thread_count: usize,
-    /// The threads that help execution to decode and look up a block of 2,000 operations or more.
-    pub execution_helper_count: usize,
     /// The limit on writing base images.
     pub image_bytes_per_second: u64,
     /// The limit on serving state transfer. Twice the commit rate applies if that is higher.
@@ -61,7 +59,6 @@ impl StateConfig {
             hash_seed,
             is_parallel: true,
             hashing_thread_count: 4,
-            execution_helper_count: 2,
             image_bytes_per_second: 100_000_000,
             serve_bytes_per_second: 200_000_000,
             catch_up_bytes_per_second: 350_000_000,

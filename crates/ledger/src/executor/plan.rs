@@ -6,16 +6,12 @@ use heronfield_protocol::record::RecordHeader;
 use heronfield_protocol::{BankId, Operation, OperationId, Timestamp};
 
 use super::budget::ReadBudgets;
-use super::plan_part::{Candidate, PlanPart, Step, count_operations, get_id};
+use super::decoded_block::{Candidate, DecodedBlock, Step, get_id};
 use super::{ExecutionError, Executor, HistoryReader, RequestContent};
 use crate::Tables;
 
-/// Fewer operations than this are not worth waking a thread.
-const MIN_PART_OPERATION_COUNT: usize = 1000;
-
 pub(super) struct BlockPlan<'a> {
-    /// In the order of their requests.
-    pub parts: Vec<PlanPart<'a>>,
+    pub block: DecodedBlock<'a>,
     /// The records that the steps refer to.
     pub found_records: Vec<u8>,
     pub budgets: ReadBudgets,
@@ -30,48 +26,37 @@ impl<'a> BlockPlan<'a> {
     ) -> Result<Self, ExecutionError<R::Error>> {
         let tables = &executor.tables;
         let mut plan = Self {
-            parts: Vec::new(),
+            block: DecodedBlock::decode_requests(tables, &executor.index, timestamp, requests),
             found_records: Vec::new(),
             budgets: ReadBudgets::new(executor.parameters, tables, timestamp),
         };
-        let mut parts = build_parts(executor, timestamp, requests);
-        let old_indexes = plan.select_old_reads(tables, &parts);
+        let old_indexes = plan.select_old_reads(tables);
         if !old_indexes.is_empty() {
             reader.prefetch_records(&old_indexes);
         }
-        for part in &mut parts {
-            plan.confirm_candidates(tables, part, reader)?;
-        }
-        Ok(Self { parts, ..plan })
+        plan.confirm_candidates(tables, reader)?;
+        Ok(plan)
     }
 
     /// Returns the candidates that are not recent and that the budgets allow, if all are hits.
-    fn select_old_reads(&self, tables: &Tables, parts: &[PlanPart<'_>]) -> Vec<u64> {
+    fn select_old_reads(&self, tables: &Tables) -> Vec<u64> {
         let mut budgets = self.budgets.clone();
         let mut record_indexes = Vec::new();
-        let candidates = (parts.iter())
-            .flat_map(|part| {
-                part.candidates
-                    .iter()
-                    .map(move |candidate| (part, candidate))
-            })
-            .filter(|(_, candidate)| !self.budgets.is_recent(candidate.record_index));
-        for (
-            part,
-            &Candidate {
-                operation_index,
-                record_index,
-            },
-        ) in candidates
+        let candidates = (self.block.candidates.iter())
+            .filter(|candidate| !self.budgets.is_recent(candidate.record_index));
+        for &Candidate {
+            operation_index,
+            record_index,
+        } in candidates
         {
-            let request_index = (part.requests)
+            let request_index = (self.block.requests)
                 .partition_point(|request| request.operation_indexes.end <= operation_index);
-            let request = &part.requests[request_index];
+            let request = &self.block.requests[request_index];
             if let Ok(bank_index) = request.admission
                 && budgets.admit_operation(
                     request.content.header,
                     budgets.get_debt(tables, bank_index),
-                    &part.operations[operation_index],
+                    &self.block.operations[operation_index],
                 )
             {
                 budgets.charge_read(bank_index, record_index);
@@ -85,11 +70,10 @@ impl<'a> BlockPlan<'a> {
     fn confirm_candidates<R: HistoryReader>(
         &mut self,
         tables: &Tables,
-        part: &mut PlanPart<'_>,
         reader: &R,
     ) -> Result<(), ExecutionError<R::Error>> {
-        let mut candidates = part.candidates.iter().peekable();
-        for request in &part.requests {
+        let mut candidates = self.block.candidates.iter().peekable();
+        for request in &self.block.requests {
             let Ok(bank_index) = request.admission else {
                 continue;
             };
@@ -107,7 +91,8 @@ impl<'a> BlockPlan<'a> {
                 continue;
             }
             for index in start..end {
-                let (operation, step) = (&part.operations[index], &mut part.steps[index]);
+                let (operation, step) =
+                    (&self.block.operations[index], &mut self.block.steps[index]);
                 if !self
                     .budgets
                     .admit_operation(request.content.header, debt_us, operation)
@@ -135,40 +120,6 @@ impl<'a> BlockPlan<'a> {
         }
         Ok(())
     }
-}
-
-/// Builds one part, or for a large block one per thread.
-fn build_parts<'a>(
-    executor: &Executor,
-    timestamp: Timestamp,
-    mut requests: &[RequestContent<'a>],
-) -> Vec<PlanPart<'a>> {
-    let (tables, index) = (&executor.tables, &executor.index);
-    let build_part = |requests| PlanPart::build_part(tables, index, timestamp, requests);
-    let operation_count: usize = requests.iter().map(count_operations).sum();
-    let max_part_count = operation_count / MIN_PART_OPERATION_COUNT;
-    let Some(pool) = executor.helper_pool.as_ref().filter(|_| max_part_count > 1) else {
-        return vec![build_part(requests)];
-    };
-    let part_count = max_part_count.min(pool.current_num_threads() + 1);
-    let mut parts: Vec<_> = (0..part_count).map(|_| PlanPart::default()).collect();
-    let (own_part, other_parts) = parts.split_last_mut().expect("there are several parts");
-    pool.in_place_scope(|scope| {
-        for part in other_parts {
-            // A request belongs to the share that holds its middle.
-            let mut taken_count = 0;
-            let fits_in_share = |request: &&RequestContent<'_>| {
-                taken_count += count_operations(request);
-                taken_count - count_operations(request) / 2 < operation_count / part_count
-            };
-            let (first, rest) =
-                requests.split_at(requests.iter().take_while(fits_in_share).count());
-            requests = rest;
-            scope.spawn(|_| *part = build_part(first));
-        }
-        *own_part = build_part(requests);
-    });
-    parts
 }
 
 /// Appends a record to `buffer` and returns its bank and id, if it is a write.

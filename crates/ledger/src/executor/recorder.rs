@@ -74,7 +74,7 @@ impl<'a> Recorder<'a> {
             index,
             timestamp,
             records,
-            replies: Vec::with_capacity(plan.parts.iter().map(|part| part.requests.len()).sum()),
+            replies: Vec::with_capacity(plan.block.requests.len()),
             page_jobs: Vec::new(),
             subscriptions,
         }

@@ -12,8 +12,8 @@ use heronfield_protocol::{
 };
 
 use super::decide::{self, Decider, Sender};
+use super::decoded_block::{RequestPlan, Step};
 use super::plan::BlockPlan;
-use super::plan_part::{RequestPlan, Step};
 use super::recorder::Recorder;
 use crate::ApplyError;
 use crate::reply_address::ReplyAddress;
@@ -26,26 +26,24 @@ pub(super) fn run_requests(
     recorder: &mut Recorder<'_>,
     cluster_id: &ClusterId,
 ) -> Result<(), ApplyError> {
+    let mut runner = Runner {
+        recorder,
+        cluster_id,
+        operations: &plan.block.operations,
+        steps: &plan.block.steps,
+        hints: &plan.block.hints,
+        prefetched_count: 0,
+        found_records: &plan.found_records,
+    };
     let mut payload = Vec::new();
-    for part in &plan.parts {
-        let mut runner = Runner {
-            recorder,
-            cluster_id,
-            operations: &part.operations,
-            steps: &part.steps,
-            hints: &part.hints,
-            prefetched_count: 0,
-            found_records: &plan.found_records,
-        };
-        for request in &part.requests {
-            payload.clear();
-            runner.run_request(request, &mut OutcomeEncoder::new(&mut payload))?;
-            // A query that has started has no outcome yet.
-            if request.content.should_reply && !payload.is_empty() {
-                let reply = ReplyAddress::new(&request.content)
-                    .build_reply(Bytes::copy_from_slice(&payload));
-                runner.recorder.replies.push(reply);
-            }
+    for request in &plan.block.requests {
+        payload.clear();
+        runner.run_request(request, &mut OutcomeEncoder::new(&mut payload))?;
+        // A query that has started has no outcome yet.
+        if request.content.should_reply && !payload.is_empty() {
+            let reply =
+                ReplyAddress::new(&request.content).build_reply(Bytes::copy_from_slice(&payload));
+            runner.recorder.replies.push(reply);
         }
     }
     Ok(())
@@ -271,7 +269,7 @@ impl Runner<'_, '_> {
             }
             self.recorder.get_tables().prefetch_rows(self.hints[index]);
         }
-        // Another core may have written the plan.
+        // The plan of a large block does not stay in the CPU cache.
         let next_indexes = self.prefetched_count
             ..self
                 .steps

@@ -158,33 +158,3 @@ fn conserve_money_or_fail_without_a_panic_on_damaged_records() {
     }
     assert_eq!(verdicts.len(), 2);
 }
-
-#[test]
-fn produce_identical_bytes_with_helper_threads() {
-    let pool = rayon::ThreadPoolBuilder::new().num_threads(2).build();
-    let pool = Some(std::sync::Arc::new(pool.unwrap()));
-    for seed in 0..4 {
-        let parameters = Parameters {
-            recent_record_count: 300,
-            retention_bytes: 1 << 20,
-            ..build_parameters(seed)
-        };
-        let (mut ledger, mut twin) = (TestLedger::new(parameters), TestLedger::new(parameters));
-        twin.executor.set_helper_pool(pool.clone());
-        let mut workload = Workload::new(seed);
-        for min_operation_count in [100, 2000, 3000, 8000, 2500, 5000] {
-            let (mut requests, mut operation_count) = (Vec::new(), 0);
-            while operation_count < min_operation_count {
-                for request in workload.generate_block(&ledger) {
-                    operation_count += request.header.operation_count;
-                    requests.push(request);
-                }
-            }
-            let [output, twin_output] =
-                [&mut ledger, &mut twin].map(|ledger| ledger.try_execute_block(&requests).unwrap());
-            assert!(output.record_count > 0);
-            assert!(output.records == twin_output.records, "seed={seed}");
-            assert!(output.replies == twin_output.replies, "seed={seed}");
-        }
-    }
-}

@@ -8,7 +8,6 @@ use heronfield_ledger::Executor;
 use heronfield_protocol::{
     CommittedBlock, Height, Now, StateCommand, StateEvent, StateSummary, Timestamp,
 };
-use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use crate::context::Context;
 use crate::history::BlockReader;
@@ -25,8 +24,6 @@ pub struct ExecutionStage {
     context: Arc<Context>,
     /// `None` while recovery owns the state.
     loaded: Option<Execution>,
-    /// Unlike the global pool, it has the normal priority.
-    helper_pool: Option<Arc<ThreadPool>>,
 }
 
 struct Execution {
@@ -65,19 +62,7 @@ impl CheckpointInterval {
 
 impl ExecutionStage {
     pub fn new(context: Arc<Context>) -> Self {
-        let thread_count = context.config.execution_helper_count;
-        let start_pool = || {
-            let builder = ThreadPoolBuilder::new().num_threads(thread_count);
-            builder
-                .thread_name(|_| "planning".into())
-                .build()
-                .ok()
-                .map(Arc::new)
-        };
         Self {
-            helper_pool: (context.config.is_parallel && thread_count > 0)
-                .then(start_pool)
-                .flatten(),
             context,
             loaded: None,
         }
@@ -97,7 +82,6 @@ impl ExecutionStage {
             synced_number: checkpoint.number,
             interval: CheckpointInterval::new(checkpoint.number + 1, checkpoint.timestamp),
         });
-        execution.executor.set_helper_pool(self.helper_pool.clone());
         execution.report_bank_keys(actions);
         actions.push(StateAction::Event(StateEvent::Loaded {
             generation: state.generation,

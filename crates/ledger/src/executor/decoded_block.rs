@@ -1,6 +1,4 @@
-//! Decodes consecutive requests of a block and probes the id index and the account look-up for them.
-//!
-//! It only reads the state, so the parts of a large block are built on several threads.
+//! Decodes the requests of a block, and probes the id index and the account look-up for them.
 
 use std::convert::Infallible;
 use std::ops::Range;
@@ -14,8 +12,7 @@ use crate::tables::{RowHints, get_transfer_accounts};
 use crate::tag_table::{KeyHash, ProbeEnd};
 use crate::{HistoryIndex, Tables};
 
-#[derive(Default)]
-pub(super) struct PlanPart<'a> {
+pub(super) struct DecodedBlock<'a> {
     pub requests: Vec<RequestPlan<'a>>,
     /// The operations of the accepted requests, in order.
     pub operations: Vec<Operation<'a>>,
@@ -31,7 +28,7 @@ pub(super) struct RequestPlan<'a> {
     pub content: RequestContent<'a>,
     /// The index of the bank's row, or the result of every operation.
     pub admission: Result<u32, ResultCode>,
-    /// The request's part of [`PlanPart::operations`]; empty if it is refused.
+    /// The request's part of [`DecodedBlock::operations`]; empty if it is refused.
     pub operation_indexes: Range<usize>,
 }
 
@@ -54,15 +51,15 @@ pub(super) struct Candidate {
     pub record_index: u64,
 }
 
-impl<'a> PlanPart<'a> {
-    pub fn build_part(
+impl<'a> DecodedBlock<'a> {
+    pub fn decode_requests(
         tables: &Tables,
         index: &HistoryIndex,
         timestamp: Timestamp,
         requests: &[RequestContent<'a>],
     ) -> Self {
         let operation_count = requests.iter().map(count_operations).sum();
-        let mut part = Self {
+        let mut block = Self {
             requests: Vec::with_capacity(requests.len()),
             operations: Vec::with_capacity(operation_count),
             steps: Vec::with_capacity(operation_count),
@@ -70,24 +67,24 @@ impl<'a> PlanPart<'a> {
             candidates: Vec::new(),
         };
         for request in requests {
-            part.add_request(tables, index, timestamp, request);
+            block.add_request(tables, index, timestamp, request);
         }
         let retained_indexes = tables.get_first_retained_index()..tables.get_record_count();
-        for start in (0..part.steps.len()).step_by(PREFETCH_BURST_SIZE) {
-            let burst = start..part.steps.len().min(start + PREFETCH_BURST_SIZE);
-            for step in &part.steps[burst.clone()] {
+        for start in (0..block.steps.len()).step_by(PREFETCH_BURST_SIZE) {
+            let burst = start..block.steps.len().min(start + PREFETCH_BURST_SIZE);
+            for step in &block.steps[burst.clone()] {
                 if let Step::Absent(hash, _) = *step {
                     index.prefetch_id(hash);
                 }
             }
             tables.append_row_hints(
-                &part.operations[burst.clone()],
+                &block.operations[burst.clone()],
                 get_accounts,
-                &mut part.hints,
+                &mut block.hints,
             );
-            part.probe_index(index, burst, &retained_indexes);
+            block.probe_index(index, burst, &retained_indexes);
         }
-        part
+        block
     }
 
     fn add_request(
@@ -144,7 +141,7 @@ impl<'a> PlanPart<'a> {
     }
 }
 
-pub(super) fn count_operations(request: &RequestContent<'_>) -> usize {
+fn count_operations(request: &RequestContent<'_>) -> usize {
     request.header.operation_count.into()
 }
 

@@ -40,7 +40,17 @@ fn prepare_old_disk(block_count: u64) -> (Cluster, DiskSnapshot) {
 
 #[test]
 fn reload_without_peers_after_a_power_loss_during_execution() {
+    check_power_loss_during_execution(prepare_old_disk(70));
+}
+
+#[test]
+fn reload_without_peers_after_a_power_loss_while_segments_are_overwritten() {
     let (mut cluster, snapshot) = prepare_old_disk(70);
+    cluster.replicas[1].config.archive_directory = None;
+    check_power_loss_during_execution((cluster, snapshot));
+}
+
+fn check_power_loss_during_execution((mut cluster, snapshot): (Cluster, DiskSnapshot)) {
     cluster.log_length = 1_000;
     let is_done = |cluster: &Cluster| {
         let replica = &cluster.replicas[1];

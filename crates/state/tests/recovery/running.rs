@@ -32,6 +32,8 @@ fn keep_the_state_bounded_and_archive_every_expired_segment() {
     }
     assert!(cluster.replicas[1].get_count(StateCounter::SegmentExpired) > 100);
     assert_eq!(cluster.replicas[1].list_files(ARCHIVE_PATH, ""), []);
+    // New segments take the spare files, so these stay below their limit.
+    assert!(cluster.replicas[1].list_files(STATE_PATH, "spare-").len() < 16);
 }
 
 #[test]
@@ -102,6 +104,8 @@ fn leave_hard_linked_files_unchanged() {
     let mut cluster = Cluster::start_with(4, build_parameters(), 20_500);
     let replica = &mut cluster.replicas[1];
     replica.kill_process();
+    // Expired segments then become spare files, which new segments may overwrite.
+    replica.config.archive_directory = None;
     let (source, copy) = (Path::new(STATE_PATH), Path::new("/copy"));
     share_state_directory(&replica.disk.mount(), source, copy).unwrap();
     let read_copy = |cluster: &Cluster| {
@@ -113,6 +117,7 @@ fn leave_hard_linked_files_unchanged() {
     cluster.start_replica(1);
     cluster.run_blocks(200);
     assert!(expected_contents.len() > 10);
+    assert!(cluster.replicas[1].get_count(StateCounter::SegmentExpired) > 30);
     assert!(read_copy(&cluster) == expected_contents);
 }
 

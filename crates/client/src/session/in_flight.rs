@@ -40,6 +40,8 @@ pub(super) struct InFlightBatch<Token> {
     earlier_attempts: Vec<(Digest, Duration)>,
     /// When the batch was last signed, or a batch ahead of it was last answered.
     progress_at: Duration,
+    /// When a replica first replied.
+    pub first_reply_at: Option<Duration>,
     pub deadline: Duration,
     pub submissions: Submissions<Token>,
     pub quorum: ReplyQuorum,
@@ -66,6 +68,7 @@ impl<Token> InFlightBatch<Token> {
             signed_at: now,
             earlier_attempts: Vec::new(),
             progress_at: now,
+            first_reply_at: None,
             deadline,
             submissions,
             quorum: ReplyQuorum::default(),
@@ -101,14 +104,17 @@ impl<Token> InFlightBatch<Token> {
             Some(_) if self.is_disturbed => Duration::ZERO,
             Some(_) if self.is_postponed => timeouts.broadcast,
             Some(_) => timeouts.direct,
-            None if self.is_disturbed || !self.quorum.is_empty() => timeouts.broadcast,
+            None if self.is_disturbed => timeouts.broadcast,
             None => QUEUED_TIMEOUT_FACTOR * timeouts.broadcast,
         };
         let retry_at = self.progress_at + timeout;
         match self.leader {
             // Otherwise a leader that answers one request per timeout could hide a long queue.
             Some(_) => retry_at.min(self.signed_at + timeouts.broadcast),
-            None => retry_at,
+            // After a long time in a queue, the other replies are still only just behind the first.
+            None => self.first_reply_at.map_or(retry_at, |reply_at| {
+                retry_at.min(reply_at.max(self.progress_at) + timeouts.broadcast)
+            }),
         }
     }
 

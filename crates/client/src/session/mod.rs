@@ -238,6 +238,7 @@ impl<Token> Session<Token> {
             return;
         };
         let fault_limit = self.cluster.replica_count / 3;
+        self.in_flight[index].first_reply_at.get_or_insert(now);
         if self.in_flight[index]
             .quorum
             .add_reply(replica, &reply.payload)

@@ -33,10 +33,6 @@ impl ReplyQuorum {
         other_count + 1
     }
 
-    pub(super) fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
     pub(super) fn list_senders(&self, payload: &Bytes) -> impl Iterator<Item = ReplicaIndex> {
         let matching = self.0.iter().filter(move |(_, known)| known == payload);
         matching.map(|&(sender, _)| sender)

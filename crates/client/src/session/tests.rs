@@ -196,6 +196,18 @@ fn sign_again_without_replies_and_accept_replies_to_the_first_request() {
 }
 
 #[test]
+fn wait_one_timeout_for_the_quorum_after_a_late_first_reply() {
+    let (mut harness, request) = start_one_request();
+    harness.advance_time(2 * MIN_RETRY_TIMEOUT);
+    harness.send_replies(&[0], &request, b"ok");
+    harness.advance_time(MIN_RETRY_TIMEOUT - MILLISECOND);
+    harness.send_replies(&[1], &request, b"ok");
+    assert_eq!(harness.take_requests(), []);
+    harness.advance_time(MILLISECOND);
+    assert_eq!(harness.take_requests().len(), 1);
+}
+
+#[test]
 fn postpone_retry_only_while_earlier_requests_are_answered() {
     let (mut harness, _lost) = start_one_request();
     (8..10).for_each(|operation| harness.submit_operation(operation));

@@ -9,7 +9,7 @@
 
 mod bucket_array;
 
-use heronfield_protocol::prefetch::prefetch_line;
+use heronfield_protocol::prefetch::{prefetch_line, prefetch_lines};
 use wide::u32x4;
 use zerocopy::FromBytes;
 
@@ -21,6 +21,8 @@ pub(crate) type DenseTable = TagTable<16, 920, InterleavedArray<Bucket<16>>>;
 pub(crate) type SparseTable = TagTable<8, 560, Vec<Bucket<8>>>;
 
 const EMPTY_TAG: u32 = 0;
+/// In buckets. The hardware does not prefetch from one run of a shard to the next.
+const REBUILD_PREFETCH_DISTANCE: usize = 24;
 /// At 60 GB of history a shard then has 100,000 entries, and is rebuilt in under a millisecond.
 const MAX_SHARD_COUNT: u64 = 1 << 13;
 /// The address space of a dense map (24 GiB): half as much again as the most retained records.
@@ -303,26 +305,34 @@ where
     #[cold]
     fn rebuild_buckets(&mut self, is_live: impl Fn(u32) -> bool) {
         // Compact the live entries without a branch, which expired entries would mispredict.
-        let mut entries = vec![(EMPTY_TAG, 0); self.buckets.get_length() * BUCKET_SIZE];
+        let bucket_count = self.buckets.get_length();
+        let mut entries = vec![(EMPTY_TAG, 0); bucket_count * BUCKET_SIZE];
         let mut live_count = 0;
-        for index in 0..self.buckets.get_length() {
-            let bucket = &self.buckets[index];
+        for index in 0..bucket_count {
+            prefetch_lines(
+                &self.buckets[(index + REBUILD_PREFETCH_DISTANCE).min(bucket_count - 1)],
+            );
+            let (bucket, mut count) = (&self.buckets[index], 0_usize);
+            let output = &mut entries[live_count..][..BUCKET_SIZE];
             for (&tag, &value) in bucket.tags.iter().zip(&bucket.values) {
-                entries[live_count] = (tag, value);
-                live_count += usize::from((tag != EMPTY_TAG) & is_live(value));
+                output[count % BUCKET_SIZE] = (tag, value);
+                count += usize::from((tag != EMPTY_TAG) & is_live(value));
             }
+            live_count += count;
         }
         self.rebuild_count = self.rebuild_count.wrapping_add(1);
         let spare_count = live_count.min(self.max_spare_count as usize);
         self.reset_capacity(live_count + 1, spare_count);
+        self.free_count -= live_count as u32;
         let mut lengths = vec![0_u8; self.buckets.get_length()];
         for &(tag, value) in &entries[..live_count] {
             let mut index = self.get_home_index(tag);
             while usize::from(lengths[index]) == BUCKET_SIZE {
                 index = self.get_next_index(index);
             }
-            self.write_entry(index, lengths[index].into(), tag, value);
-            lengths[index] += 1;
+            let (bucket, slot) = (&mut self.buckets[index], usize::from(lengths[index]));
+            lengths[index] = slot as u8 + 1;
+            (bucket.tags[slot], bucket.values[slot]) = (tag, value);
         }
     }
 }

@@ -25,6 +25,8 @@ use crate::image::{ImageWriter, NewImage};
 const BATCH_TRANSFER_COUNT: u64 = 16 * MAX_BLOCK_OPERATIONS as u64;
 /// Above the size of a prefilled record: the estimate until one is measured.
 const MAX_RECORD_SIZE: f64 = 128.0;
+/// Leaves a microsecond for each block that follows too low an estimate of the transfer count.
+const MIN_AGE_US: u64 = 10_000;
 /// Slightly below the size of a prefilled record.
 const TYPICAL_RECORD_BYTES: u64 = 80;
 
@@ -119,8 +121,9 @@ impl OpeningWriter {
             }
             let offsets = (0..batch_count).step_by(MAX_BLOCK_OPERATIONS);
             let generate_block = |offset: u64| {
-                let age_us = (remaining_count - offset) * TRANSFER_INTERVAL_US;
-                timestamp = timestamp.max(Timestamp(end.0.saturating_sub(age_us)));
+                let age_us = (remaining_count - offset) * TRANSFER_INTERVAL_US + MIN_AGE_US;
+                // A transfer dated like an expired one is `too_old`, and would add no record.
+                timestamp = Timestamp(end.0.saturating_sub(age_us).max(timestamp.0 + 1));
                 let count = (batch_count - offset).min(MAX_BLOCK_OPERATIONS as u64);
                 generator.generate_block(timestamp, count)
             };

@@ -6,6 +6,7 @@ Every queue had a limit, but nobody had measured a flood. `heronfield-testkit fl
 it says otherwise, a figure is from one 8-core virtual machine that runs all seven replicas, three flooding banks or
 two flooding replicas, and `month-end` at 20,000/s from 47 other banks for 15 s with 20 ms round trips. A flood
 saturates that machine, so it is harsher than any deployment. Without one, p99 was 93 ms and a replica took 259 MB.
+Memory is as `benchmarks/measure` prints it, in thousands of KiB.
 
 ## What grew
 
@@ -55,7 +56,12 @@ floods did, and each case had its own cause.
 For the last I first blamed a window counted in bytes, and then stalls of the shared disk. Both changes were kept, as
 both cases can occur, and neither helped. Logging every replica's heights ten times a second showed 60 blocks in flight that committed one
 per round trip. A follower fetches the bodies of at most 32 blocks, and a proposal that arrived beyond that limit
-got its fetch only when its vote was due. Fetches are now refilled from the waiting proposals.
+got its fetch only when its vote was due. Fetches are now refilled from the waiting proposals. That
+alone took a window of 60 such blocks from 3.8 s to under 0.45 s in its test, and the next ten runs had no view change.
+
+Under `large_requests` the leader's send queue to a slow follower reached 64 MiB, which closed the connection. Bodies are now
+dropped above 16 MiB. View changes went from two in six runs to one in nine, too few to tell apart, and peak memory in
+15 s from 886-1,074 to 912-979 MB.
 
 ## Left open
 

@@ -14,7 +14,8 @@ on an 8-core virtual machine. Five runs did not fail. Confining seed 18 to four 
 | Reads charged by the page | 1,688,850 | 81,746 | 107,145 |
 | Also no batch sent just before its deadline | 173,080 | 171,523 | 0 |
 
-The later rows also contain that day's changes to the leader's pipeline.
+The later rows also contain the [changes to the leader's pipeline](floods.md) made until then. A later commit gave
+234,726 unanswered calls, all of them never sent, and none `too_old`.
 
 ## Two causes
 

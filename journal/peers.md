@@ -24,9 +24,9 @@ The delay came from a TCP proxy that holds every read for 10 ms, on all links be
 ## What went wrong
 
 - **Autobahn with a short timeout often stops by itself.** In six of ten runs meant for a kill it committed nothing from before
-  the kill onward. Its log shows view changes from the start, while it waits for load; I did not find the cause. The table
-  shows the four other runs. Its default timeout of 1 s never stopped, but with a replica down every seventh slot
-  waits for the timeout.
+  the kill onward. The log of a healthy run shows view changes from the start, while it waits for load; I did not find the cause. Of the four
+  other runs, the table shows the two with delay; without delay the gap was 108 and 109 ms. Its default timeout of 1 s never stopped, but with a replica down the
+  timeout recurs.
 - **One run is not a capacity.** Autobahn held 1,500,000/s in the first run, with a p99 of 383 ms. Forty minutes later
   it reached 1,310,000/s twice, with a growing queue. Offered 1,900,000/s it reached 1,470,000/s.
 - **BFT-SMaRt is faster here than in the earlier figures**: 510,000 to 546,000/s against about 340,000/s. The

@@ -26,6 +26,9 @@ pub struct GatewayArguments {
     /// The bearer token, generated if the file is missing [default: gateway.token beside --config]
     #[arg(long, value_name = "FILE")]
     token_file: Option<PathBuf>,
+    /// Let the token add and retire the bank's keys; an added key outlasts the token
+    #[arg(long = "allow-key-changes")]
+    can_change_keys: bool,
     /// The TLS certificate chain, in PEM format
     #[arg(long, value_name = "FILE", requires = "tls_key")]
     tls_certificate: Option<PathBuf>,
@@ -65,7 +68,9 @@ pub fn run_gateway(arguments: GatewayArguments, output: &Output) -> Result<()> {
             &serde_json::json!({ "url": url, "token_file": token_file }),
             format_args!("Listening on {url}; the bearer token is in {token_file}"),
         )?;
-        Ok(server.serve(client, token, shutdown).await?)
+        Ok(server
+            .serve(client, token, arguments.can_change_keys, shutdown)
+            .await?)
     })
 }
 

@@ -99,6 +99,27 @@ pub enum BankName {
     Bic(Bic),
 }
 
+/// A number is a member id: the country code in a BIC has letters.
+impl FromStr for BankName {
+    type Err = BicError;
+
+    fn from_str(text: &str) -> Result<Self, BicError> {
+        match text.parse().ok().filter(|_| !text.starts_with('+')) {
+            Some(number) => Ok(Self::Id(BankId(number))),
+            None => text.parse().map(Self::Bic),
+        }
+    }
+}
+
+impl fmt::Display for BankName {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Id(bank_id) => bank_id.fmt(formatter),
+            Self::Bic(bic) => bic.fmt(formatter),
+        }
+    }
+}
+
 implement_compact_enum!(<'a> BankName { 0 => Id(bank_id), 1 => Bic(bic) });
 
 /// What every member may know of a bank, for one currency.

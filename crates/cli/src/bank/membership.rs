@@ -1,12 +1,14 @@
-//! `bank`: a bank's configuration and keys.
+//! `bank`: a bank's configuration and keys, and the directory of members.
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use clap::Subcommand;
 use heronfield_protocol::time::convert_to_microseconds;
-use heronfield_protocol::{Command, PublicKey};
+use heronfield_protocol::{BankName, Command, Currency, Detail, Operation, PublicKey};
+use serde_json::json;
 
+use super::ConnectionOptions;
 use super::write::WriteOptions;
 use crate::parsers::{parse_public_key, parse_seconds};
 use crate::{Output, setup};
@@ -20,6 +22,20 @@ pub enum BankCommand {
         --addresses a.example:7400,b.example:7400,c.example:7400,d.example:7400"
     )]
     Init(setup::BankInitArguments),
+    /// Find a member and its settlement account, as an ISO 20022 payment does
+    #[command(
+        after_help = "Example:\n  heronfield bank find DEUTDEFF --currency EUR --config bank.toml"
+    )]
+    Find {
+        /// A member id or a BIC
+        name: BankName,
+        /// The currency of the settlement account
+        #[arg(long, value_name = "CODE")]
+        currency: Currency,
+        /// The bank that asks.
+        #[command(flatten)]
+        connection: ConnectionOptions,
+    },
     /// Add a key to the bank, the first step of a rotation
     #[command(
         after_help = "Example:\n  heronfield bank add-key $(heronfield keys show new/bank.key) --config bank.toml"
@@ -54,6 +70,22 @@ impl BankCommand {
     pub fn run_command(self, output: &Output) -> Result<()> {
         match self {
             Self::Init(arguments) => setup::run_bank_init(&arguments, output),
+            Self::Find {
+                name,
+                currency,
+                connection,
+            } => {
+                let read = Operation::FindBank { name, currency };
+                let outcome = connection.open_connection()?.execute_read(read)?;
+                let Detail::Bank(entry) = outcome.detail else {
+                    bail!("bank {name}: {}", outcome.result)
+                };
+                output.print_fields(&json!({
+                    "bank_id": entry.bank_id,
+                    "bic": entry.bic,
+                    "settlement_account": entry.settlement_account,
+                }))
+            }
             Self::AddKey {
                 public_key,
                 options,

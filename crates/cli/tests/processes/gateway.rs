@@ -441,3 +441,28 @@ fn report_an_unknown_outcome_without_a_quorum() {
         (504, &json!("unknown"))
     );
 }
+
+#[test]
+fn find_members_and_change_keys_only_if_allowed() {
+    let cluster = TestCluster::start_cluster("");
+    let restricted = Gateway::start_gateway(&cluster, 1, "");
+    let expected = json!({ "bank_id": 2, "settlement_account": "2" });
+    assert_eq!(restricted.get_json("/v1/banks/2/EUR"), (200, expected));
+    assert_eq!(restricted.get_json("/v1/banks/NONEDEFF/EUR").0, 404);
+
+    let key_path = format!("/v1/keys/{}", "ab".repeat(32));
+    let add_key = |gateway: &Gateway| gateway.post_write(&format!("{key_path}/add"), json!({}));
+    assert_eq!(add_key(&restricted), "key_changes_disabled");
+    let gateway = Gateway::start_gateway(&cluster, 1, "--allow-key-changes");
+    let retire_key = || {
+        gateway.post_write(
+            &format!("{key_path}/retire"),
+            json!({ "overlap_seconds": 60 }),
+        )
+    };
+    assert_eq!(retire_key(), "unknown_key");
+    assert_eq!(
+        [add_key(&gateway), add_key(&gateway), retire_key()],
+        ["ok", "key_in_use", "ok"]
+    );
+}

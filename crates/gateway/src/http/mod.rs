@@ -10,6 +10,7 @@ mod feed_event;
 mod groups;
 mod holds;
 mod iso20022;
+mod membership;
 mod problem;
 mod server;
 mod statements;
@@ -43,6 +44,8 @@ const MAX_STREAM_COUNT: usize = 256;
 /// What the handlers share.
 struct Gateway {
     client: Client,
+    /// Off by default: a key that the holder of a stolen token adds would outlast that token.
+    can_change_keys: bool,
     directory: DirectoryCache,
     stream_permits: Arc<Semaphore>,
     is_stopping: watch::Receiver<bool>,
@@ -100,6 +103,9 @@ fn list_routes() -> OpenApiRouter<Arc<Gateway>> {
         .routes(routes!(statements::export_csv_statement))
         .routes(routes!(statements::export_camt053_statement))
         .routes(routes!(statements::get_receipt))
+        .routes(routes!(membership::find_bank))
+        .routes(routes!(membership::add_key))
+        .routes(routes!(membership::retire_key))
         .routes(routes!(feed::follow_feed))
         .routes(routes!(iso20022::submit_iso20022))
 }
@@ -117,13 +123,19 @@ pub fn build_openapi() -> utoipa::openapi::OpenApi {
 }
 
 /// Builds the API of the bank of `client`. Every request must present `token`.
-fn build_router(client: Client, token: Token, is_stopping: watch::Receiver<bool>) -> Router {
+fn build_router(
+    client: Client,
+    token: Token,
+    can_change_keys: bool,
+    is_stopping: watch::Receiver<bool>,
+) -> Router {
     let directory = DirectoryCache::default();
     let admission = Arc::new(admission::Admission::new(token));
     Router::from(list_routes())
         .route("/openapi.json", get(|| async { Json(build_openapi()) }))
         .with_state(Arc::new(Gateway {
             client,
+            can_change_keys,
             directory,
             stream_permits: Arc::new(Semaphore::new(MAX_STREAM_COUNT)),
             is_stopping,

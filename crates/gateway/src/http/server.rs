@@ -106,11 +106,12 @@ impl Server {
     }
 
     /// Serves the API of the bank of `client` until `shutdown` completes and the requests in
-    /// progress have ended.
+    /// progress have ended. With `can_change_keys`, `token` may also add and retire the bank's keys.
     pub async fn serve(
         self,
         client: Client,
         token: Token,
+        can_change_keys: bool,
         shutdown: impl Future<Output = ()> + Send + 'static,
     ) -> io::Result<()> {
         let handle = Handle::new();
@@ -129,7 +130,7 @@ impl Server {
             stop_sender.send_replace(true);
             handle.graceful_shutdown(Some(SHUTDOWN_TIMEOUT));
         });
-        let service = build_router(client, token, is_stopping).into_make_service();
+        let service = build_router(client, token, can_change_keys, is_stopping).into_make_service();
         match self.tls_config {
             Some(config) => {
                 server

@@ -87,6 +87,26 @@ define_string_value!(
 );
 
 define_string_value!(
+    MemberName(heronfield_protocol::BankName),
+    "A member id or a BIC.",
+    "1",
+    |text| text.parse().ok(),
+    Clone::clone,
+    |schema| schema.pattern(Some("^([0-9]+|[A-Za-z0-9]{8}|[A-Za-z0-9]{11})$"))
+);
+
+define_string_value!(
+    KeyText(heronfield_protocol::PublicKey),
+    "An Ed25519 public key in hexadecimal.",
+    "d75a980182b10ab7d54bfed3c964073a0ee172f3daa62325af021a68f707511a",
+    |text| hex::FromHex::from_hex(text)
+        .ok()
+        .map(heronfield_protocol::PublicKey),
+    Clone::clone,
+    |schema| schema.pattern(Some("^[0-9A-Fa-f]{64}$"))
+);
+
+define_string_value!(
     Time(Timestamp),
     "An RFC 3339 date and time, from 1970 on.",
     "2026-12-01T09:30:00Z",

@@ -1,0 +1,119 @@
+//! The bank's keys, and the directory of members.
+
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::{Path, State};
+use axum::http::StatusCode;
+use heronfield_client::WriteId;
+use heronfield_protocol::time::convert_to_microseconds;
+use heronfield_protocol::{Command, Detail, Operation};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::problem::Problem;
+use super::values::{AccountNumber, CurrencyCode, Id, KeyText, MemberName, Time};
+use super::writes::{WriteIdentity, WriteResponse, WriteResult, execute_write, parse_write_id};
+use super::{Gateway, SharedGateway};
+
+/// A member bank, as ISO 20022 payments find it.
+#[derive(Serialize, ToSchema)]
+pub(super) struct Member {
+    bank_id: u32,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    bic: Option<String>,
+    /// Absent if the bank has none in this currency.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    settlement_account: Option<AccountNumber>,
+}
+
+/// Find a member and its settlement account.
+#[utoipa::path(get, path = "/v1/banks/{name}/{currency}", tag = "membership",
+    params(("name" = MemberName, Path), ("currency" = CurrencyCode, Path)),
+    responses((status = OK, description = "The member.", body = Member)))]
+pub(super) async fn find_bank(
+    State(gateway): SharedGateway,
+    Path(path): Path<(MemberName, CurrencyCode)>,
+) -> Result<Json<Member>, Problem> {
+    let (MemberName(name), CurrencyCode(currency)) = path;
+    let outcome = gateway
+        .client
+        .execute(Operation::FindBank { name, currency })
+        .await?;
+    match outcome.detail {
+        Detail::Bank(entry) => Ok(Json(Member {
+            bank_id: entry.bank_id.0,
+            bic: entry.bic.map(String::from),
+            settlement_account: entry.settlement_account.map(AccountNumber),
+        })),
+        _ => Err(Problem::from_failed_read(
+            outcome.result,
+            format_args!("bank {name}"),
+        )),
+    }
+}
+
+/// Add a key to the bank.
+///
+/// The gateway must run with `--allow-key-changes`.
+#[utoipa::path(post, path = "/v1/keys/{public_key}/add", tag = "membership", params(("public_key" = KeyText, Path)),
+    responses((status = OK, description = "The key is valid from the next block.", body = WriteResult)))]
+pub(super) async fn add_key(
+    State(gateway): SharedGateway,
+    Path(KeyText(public_key)): Path<KeyText>,
+    Json(request): Json<WriteIdentity>,
+) -> WriteResponse {
+    change_keys(
+        &gateway,
+        request.parse_write_id()?,
+        Command::AddKey(public_key),
+    )
+    .await
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct RetirementRequest {
+    /// How long the key stays valid.
+    overlap_seconds: u32,
+    id: Id,
+    /// When `id` was first used. Required unless `id` is a UUIDv7; never change it in a retry.
+    created_at: Option<Time>,
+}
+
+/// End one of the bank's keys; another must remain.
+///
+/// The gateway must run with `--allow-key-changes`.
+#[utoipa::path(post, path = "/v1/keys/{public_key}/retire", tag = "membership", params(("public_key" = KeyText, Path)),
+    responses((status = OK, description = "The key ends after the overlap.", body = WriteResult)))]
+pub(super) async fn retire_key(
+    State(gateway): SharedGateway,
+    Path(KeyText(public_key)): Path<KeyText>,
+    Json(request): Json<RetirementRequest>,
+) -> WriteResponse {
+    let overlap_us = convert_to_microseconds(Duration::from_secs(request.overlap_seconds.into()));
+    let write_id = parse_write_id(&request.id, &request.created_at)?;
+    change_keys(
+        &gateway,
+        write_id,
+        Command::RetireKey {
+            public_key,
+            overlap_us,
+        },
+    )
+    .await
+}
+
+async fn change_keys(gateway: &Gateway, write_id: WriteId, command: Command<'_>) -> WriteResponse {
+    if !gateway.can_change_keys {
+        let detail = "this gateway runs without --allow-key-changes";
+        return Err(Problem::new(
+            StatusCode::FORBIDDEN,
+            "key_changes_disabled",
+            detail,
+        ));
+    }
+    execute_write(&gateway.client, write_id, command).await
+}

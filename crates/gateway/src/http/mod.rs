@@ -79,7 +79,7 @@ type SharedGateway = axum::extract::State<Arc<Gateway>>;
             repeat it unchanged until its status is `applied` or `rejected`."
     ),
     security(("token" = [])),
-    components(schemas(Problem, FeedEvent))
+    components(schemas(Problem, FeedEvent, values::KeyText, values::MemberName))
 )]
 struct ApiDocument;
 

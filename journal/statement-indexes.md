@@ -36,7 +36,6 @@ The changes were measured only together.
 `benchmarks/statements` on 7 GB (75 million records) under 70,000 transfers/s, without delay and with the
 page cache evicted before each statement: first pages took 8 to 21 ms in the median and 23 ms at most,
 over hot and cold accounts and four kinds of period. The host's cache below the virtual disk cannot be evicted.
-`docs/performance.md` has the figures at full size.
 
 ## What is left
 

@@ -2,8 +2,9 @@
 
 **Problem.** One thread must decide, record and apply every transfer, with an exactly-once check against
 600 million earlier ids in about 10 bytes of memory each, and every replica must give the same bytes
-whatever its hash seed, restart point or disk. The goal was 250 ns per transfer. **It is missed:** 510 to
-730 ns on a loaded machine, and 360 ns in the best single run.
+whatever its hash seed, restart point or disk. The goal was 250 ns per transfer. The first version took 510 to
+730 ns on a loaded machine. It now takes 215 to 340 ns alone, and 365 to 410 ns in a cluster at full load; see
+[the second pass](#second-pass).
 
 All figures are from `crates/ledger/examples/benchmark.rs`: 2 million Zipfian accounts, 1,800 banks,
 random ids, a 35-byte reference, requests of 1,024 and blocks of 4,096, unless stated. The 32-vCPU machine
@@ -78,6 +79,46 @@ be. It is bound by instructions: that loop has no codec, rules, replies, index g
 A profile of a real replica agreed: 84% of its memory was in huge pages, and the kernel had under 4% of
 the thread. The profile is now flat. The next real gain is to move work off the thread: phase one is a fifth of
 it and changes no state, and record encoding is about a tenth. That raises the rate but saves no CPU.
+
+## Second pass
+
+For the [bulk rate](bulk-rate.md), on an Emerald Rapids machine. Cluster figures are from `perf`, in ns per transfer.
+
+| Change | Effect |
+|---|---|
+| A path for accepted transfers that shares the rules but keeps the record in registers; row indexes passed along instead of four look-ups; summaries per run of one bank; a reused record buffer; 64 kB pages; prefetching in bursts | Together 550 to 380 in the cluster, including 41 for the mirror's log. Replay 260 to 190. They were not measured separately |
+| Inserting an id where its probe ended, instead of probing twice more | Removed 20 of insertion and about 17 of a second probe |
+| Up to 100 MB of slots that keep an index below 134 million entries at 65 to 85% load, not 87 to 92% | Probing 100 to 65; rebuilds 10 to 23 |
+| Finding the accounts in the first phase, while the id's buckets load | 5% alone, in three simultaneous pairs |
+| Prefetching in a rebuild | 13.5 to 14.0 before and 8.5 to 11.0 after, in three simultaneous pairs of the benchmark. In the cluster rebuilds took 40 before, and were not measured after |
+
+That leaves about 1,600 instructions: 860 to decide, apply and encode, 330 to decode and 370 to probe and prefetch.
+
+**Huge pages and prefetching.** The benchmark with `--no-reference`, variants from "Add compile-time variants of
+hashing and prefetching", all at once on a shared machine, three times. Median block, ns per transfer, with 8
+million ids in the index. Equal code differed by 20% between processes.
+
+| Variant | Zipf | Uniform |
+|---|---|---|
+| **Bursts of 32, huge pages** | 228 to 342 | 300 to 339 |
+| Bursts of 4 | 298 to 388 | 347 to 417 |
+| No prefetching | 413 to 562 | 498 to 535 |
+| No huge pages (`PR_SET_THP_DISABLE`) | 303 to 493 | 364 to 422 |
+| Compiled for x86-64-v3 | 230 to 322 | 315 to 332 |
+
+AVX2 and BMI2 gain nothing, so there is no run-time dispatch here. For the id index alone, a C loop over 600 MB
+read one random line in 12 ns with huge pages and 20 ns without, and three adjacent buckets in 32 and 36 ns.
+With 40 ns of other work per item and no huge pages, a rolling prefetch took 103 ns and bursts 71; with huge
+pages the rolling one was slightly ahead, 56 against 65. Prefetching into L2 only made no consistent difference.
+
+**Helper threads lost.** Two threads shared the first phase of blocks from 2,000 operations ("Plan large blocks on
+helper threads"). At 2.3 million/s, three alternating pairs: the execution thread fell from 88 to 72% of a core, but
+its elapsed share only from 89 to 86%, and the helpers used 35%. Waking a thread with cold caches takes about as
+long as its part of a 2 ms block. So the guess above, that the next gain is to move work off the thread, was wrong
+within a block. A stage that works a whole block ahead was not built, because its probes would race with insertions.
+
+**Also dropped.** A match arm that would write a decoded transfer field by field: the compiler made it a call.
+Two-choice buckets, after a simulation: following a rebuild in tag order, 36 to 57% of them were full at 92% load.
 
 ## Bugs found by reading
 

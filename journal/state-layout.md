@@ -46,8 +46,7 @@ blocks of 4,096, three runs, ns per transfer:
   million/s allows. With eight checkpoints queued, a replica computes only every eighth root. This departs
   from a checkpoint every 4,096 operations, so it is counted (`checkpoint_skipped`) and should be reported
   with any throughput figure. Its gain was not measured on its own.
-- **Not tried:** sending changed rows instead of records to the checkpoint stage. It would remove most of
-  the apply cost, but adds a copy to the execution thread, which is saturated too.
+- **Later,** the stage received changed values instead of records; see [Merkle hashing](merkle-hashing.md).
 
 The background indexer took 15% of a core per replica at 1.0 million/s (quiet) while falling ever further
 behind. It now pauses while the history grows more than twice as fast as it can index.
@@ -86,4 +85,5 @@ The root comes from the checkpoint stage's copy, so a corrupt balance in executi
 certificate for as long as it changed no decision, while reads of it were wrong. Hashing both copies would
 double the largest cost. Each copy now folds a row into a 64-bit checksum just before writing it, and each
 checkpoint compares those checksums together with a rotating 128 kB sample of each table. A mismatch is
-handled as a divergence. Its cost was not measured.
+handled as a divergence. Its cost was not measured. The checksum before each write went with the
+[mirror](merkle-hashing.md); the sample stays.

@@ -70,7 +70,7 @@ fn bound_memory_under_flood_of_future_views() {
 /// Each of the 16 sessions could hold 16 MiB by itself.
 #[test]
 fn disconnect_bank_that_reads_no_replies_on_any_session() {
-    check_flood(192, |cluster| {
+    check_flood(160, |cluster| {
         let flood =
             FloodKind::UnreadReplies.start_flood(cluster.get_directory(), FLOODING_BANK_ID)?;
         cluster.wait_for_condition("a closed connection per replica", |_| {

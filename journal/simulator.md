@@ -164,6 +164,7 @@ seconds and 129 million answered calls.
 | `c92bca2` | 0 to 99,999 | 0 | 3.9 s |
 | `5300429`, with all five fixes | 0 to 99,999 | 0 | 3.9 s |
 | `aaff5a3` | 100,000 to 131,999 | 0 | 2.9 s |
+| `a37f246` | 10,000,000 to 10,101,199 | 0 | 3.8 s |
 
 The second run still had the bug with the refused roots. Any change to the product or the simulator gives
 every seed a new schedule, so a bug that 2 of 100,000 seeds reach can hide from the next 100,000. A failed

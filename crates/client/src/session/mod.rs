@@ -18,6 +18,7 @@ mod reply_quorum;
 mod routing;
 #[cfg(test)]
 mod tests;
+mod variant;
 mod window;
 
 use std::sync::Arc;

@@ -18,7 +18,6 @@ mod reply_quorum;
 mod routing;
 #[cfg(test)]
 mod tests;
-mod variant;
 mod window;
 
 use std::sync::Arc;

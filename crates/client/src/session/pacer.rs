@@ -7,8 +7,6 @@
 
 use std::time::Duration;
 
-use super::variant::is_variant;
-
 const BASE_LATENCY_FRACTION: f64 = 0.125;
 const QUEUEING_DELAY_GAIN: f64 = 0.5;
 /// The part of the interval that follows the base latency is at most this multiple of the other.
@@ -81,7 +79,6 @@ impl Pacer {
             .recent_latency
             .record_sample(latency, STANDING_QUEUE_WINDOW, now)
             .saturating_sub(base_latency + MIN_JITTER + base_latency / JITTER_DIVISOR);
-        let standing_delay = standing_delay * u32::from(!is_variant("no_standing_gain"));
         self.congestion_interval = queueing_delay.mul_f64(QUEUEING_DELAY_GAIN)
             + (standing_delay * STANDING_QUEUE_GAIN).min(MAX_STANDING_INTERVAL);
         latency - base_latency
@@ -115,12 +112,6 @@ impl Pacer {
             .get_minimum()
             .unwrap_or_default()
             .mul_f64(fraction);
-        if is_variant("no_pacing") {
-            return self.last_sent_at;
-        } else if is_variant("fixed_base_interval") {
-            return self.last_sent_at
-                + (base_interval + self.congestion_interval).min(MAX_INTERVAL);
-        }
         // Without a queue the cluster has capacity to spare, and waiting would only add latency.
         let base_interval = base_interval.min(self.congestion_interval * MAX_BASE_INTERVAL_RATIO);
         self.last_sent_at + (base_interval + self.congestion_interval).min(MAX_INTERVAL)

@@ -9,8 +9,6 @@ use std::time::Duration;
 
 use heronfield_protocol::{ReplicaIndex, Route, SessionId, View};
 
-use super::variant::is_variant;
-
 /// Larger requests are broadcast, which keeps bulk traffic off the leader's uplink.
 const MAX_DIRECT_PAYLOAD_BYTES: usize = 4 << 10;
 /// A broadcast follows this many direct requests, or between this much time and twice that. Sessions
@@ -106,18 +104,8 @@ impl Router {
                 .checked_rem(others.len() as u64)
                 .map(|index| others[index as usize]),
         );
-        if is_variant("three_repliers") {
-            repliers.truncate(self.replicas.len() / 3 + 1);
-        } else if is_variant("all_repliers") {
-            repliers = self.list_connected().collect();
-        }
-        let authenticator_count = if is_variant("no_macs") {
-            0
-        } else {
-            self.replicas.len()
-        };
         self.broadcast_latency = latency;
-        self.direct_route = Some(Route::build_direct(repliers, authenticator_count));
+        self.direct_route = Some(Route::build_direct(repliers, self.replicas.len()));
     }
 
     /// Returns whether f+1 of the repliers of `route` are connected.
@@ -158,8 +146,7 @@ impl Router {
     ) -> Option<(ReplicaIndex, Route)> {
         let is_quiet = self.direct_request_count < QUIET_REQUEST_COUNT;
         let probe_interval = self.probe_interval * if is_quiet { QUIET_PROBE_FACTOR } else { 1 };
-        let is_allowed = !is_variant("broadcast")
-            && payload_bytes <= MAX_DIRECT_PAYLOAD_BYTES
+        let is_allowed = payload_bytes <= MAX_DIRECT_PAYLOAD_BYTES
             && self.direct_request_count < PROBE_REQUEST_COUNT
             && (self.suspended_until..self.last_broadcast_at + probe_interval).contains(&now);
         let leader = self.find_leader();

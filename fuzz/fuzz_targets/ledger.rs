@@ -87,7 +87,7 @@ libfuzzer_sys::fuzz_target!(|payloads: Vec<(u8, &[u8])>| {
             let _ = decode_outcomes(&reply.payload, header.operation_count.into());
         }
         // The same bytes as a peer's records and as a replica's reply.
-        let _ = replayed.fork().apply_records(payload);
+        let _ = replayed.fork_tables().apply_records(payload);
         let _ = decode_outcomes(payload, header.operation_count.into());
     }
     let (mut tables, _) = executor.into_parts();

@@ -11,7 +11,7 @@ use heronfield_ledger::ImageManifest;
 use heronfield_protocol::receipt::Receipt;
 use heronfield_protocol::{
     BankMessage, ClusterId, Committee, InlineRequests, PeerMessage, PublicKey, Request,
-    VerifiedRequest, decode, encode,
+    VerifiedRequest, decode_value, encode_value,
 };
 use heronfield_safety::VotingRecord;
 use heronfield_state::TransferMessage;
@@ -23,8 +23,8 @@ static COMMITTEE: LazyLock<Committee> =
 fn check_round_trip<T: BorshDeserialize + BorshSerialize>(bytes: &[u8]) -> Option<T> {
     let mut rest = bytes;
     let value = T::deserialize(&mut rest).ok()?;
-    assert_eq!(encode(&value), bytes[..bytes.len() - rest.len()]);
-    assert_eq!(decode::<T>(bytes).is_ok(), rest.is_empty());
+    assert_eq!(encode_value(&value), bytes[..bytes.len() - rest.len()]);
+    assert_eq!(decode_value::<T>(bytes).is_ok(), rest.is_empty());
     Some(value)
 }
 
@@ -36,8 +36,8 @@ fn check_peer_message(message: PeerMessage) {
             .is_none_or(|statement| statements.contains(&statement))
     );
     match message {
-        PeerMessage::NewView(proof) => drop(proof.verify(&COMMITTEE)),
-        PeerMessage::Timeout(timeout) => drop(timeout.evidence.verify(&COMMITTEE)),
+        PeerMessage::NewView(proof) => drop(proof.verify_signatures(&COMMITTEE)),
+        PeerMessage::Timeout(timeout) => drop(timeout.evidence.verify_signatures(&COMMITTEE)),
         PeerMessage::Requests(requests)
         | PeerMessage::InlineRequests(InlineRequests { requests, .. }) => {
             VerifiedRequest::verify_batch(requests, ClusterId::default());
@@ -58,7 +58,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         4 => drop(check_round_trip::<Receipt>(bytes)),
         5 => drop(check_round_trip::<ImageManifest>(bytes)),
         _ => {
-            if let Ok(request) = Request::parse(bytes) {
+            if let Ok(request) = Request::parse_bytes(bytes) {
                 assert!(request.get_payload().len() < bytes.len());
             }
         }

@@ -108,7 +108,7 @@ pub fn run_audit(arguments: &AuditArguments, output: &Output) -> Result<()> {
     let findings = files.read_state(&arguments.archives, |state| {
         audit_state(
             &state,
-            opening_tables.as_mut().map(Tables::fork),
+            opening_tables.as_mut().map(Tables::fork_tables),
             arguments.find,
         )
     })?;

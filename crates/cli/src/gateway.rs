@@ -62,14 +62,15 @@ pub fn run_gateway(arguments: GatewayArguments, output: &Output) -> Result<()> {
         });
     run_async(async {
         let shutdown = watch_termination_signals()?;
-        let server = Server::bind(resolve_address(&arguments.listen).await?, tls_files).await?;
+        let server =
+            Server::bind_address(resolve_address(&arguments.listen).await?, tls_files).await?;
         let (url, token_file) = (server.get_url(), token_file.display().to_string());
         output.print_result(
             &serde_json::json!({ "url": url, "token_file": token_file }),
             format_args!("Listening on {url}; the bearer token is in {token_file}"),
         )?;
         Ok(server
-            .serve(client, token, arguments.can_change_keys, shutdown)
+            .serve_api(client, token, arguments.can_change_keys, shutdown)
             .await?)
     })
 }
@@ -88,7 +89,7 @@ fn load_token(path: &Path) -> Result<Token> {
     if !path.try_exists()? {
         generate_token_file(path)?;
     }
-    Ok(Token::parse(&std::fs::read_to_string(path)?)?)
+    Ok(Token::parse_text(&std::fs::read_to_string(path)?)?)
 }
 
 /// The file has mode 600. If two gateways start at once, both use the token of the first.

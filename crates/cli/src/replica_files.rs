@@ -53,7 +53,7 @@ impl ReplicaFiles {
                 .map(PathBuf::as_path),
         );
         let mut attempt = || {
-            StoredState::open(&file_system, &self.genesis, &state_path, &archives)
+            StoredState::open_directory(&file_system, &self.genesis, &state_path, &archives)
                 .and_then(&mut read)
         };
         let mut result = attempt();

@@ -124,7 +124,7 @@ impl LockedReplica {
         let genesis = Genesis::read_file(&config.genesis_file)?;
         let keys = config.load_keys(&genesis)?;
         let directory = open_data_directory(&OsFileSystem, &config, &genesis)?;
-        let wal = WalStage::open(
+        let wal = WalStage::open_log(
             Arc::new(OsFileSystem),
             &directory.get_wal_path(),
             config.wal.build_config(),

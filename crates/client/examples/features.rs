@@ -41,7 +41,7 @@ async fn execute_all(client: &Client, operations: &[Operation<'_>]) -> Result {
 async fn time_writes(client: &Client, count: u64) -> Result {
     let time_commands =
         async |name: &str, commands: Vec<Command<'static>>| -> Result<Vec<WriteId>> {
-            let ids = Vec::from_iter(commands.iter().map(|_| WriteId::generate()));
+            let ids = Vec::from_iter(commands.iter().map(|_| WriteId::generate_unique()));
             let writes = Vec::from_iter(
                 ids.iter()
                     .zip(commands)
@@ -119,7 +119,7 @@ fn main() -> Result {
     let [_, config, large_account] = &Vec::from_iter(std::env::args())[..] else {
         return Err("expected BANK_TOML LARGE_ACCOUNT".into());
     };
-    let client = Client::connect(&BankConfig::load(config)?)?;
+    let client = Client::connect_bank(&BankConfig::load_file(config)?)?;
     futures_executor::block_on(async {
         execute_all(&client, &[Operation::GetPosition(Currency::EUR)]).await?;
         time_history_reads(&client, large_account.parse()?).await?;

@@ -59,17 +59,18 @@ impl Client {
 
     /// Creates a client with its own network thread and the default [`Limits`]. It dials in the
     /// background and accepts calls at once.
-    pub fn connect(config: &BankConfig) -> Result<Self, ConfigError> {
+    pub fn connect_bank(config: &BankConfig) -> Result<Self, ConfigError> {
         Self::connect_with_limits(config, Limits::default())
     }
 
-    /// Like [`Self::connect`], with a chosen timeout and queue size.
+    /// Like [`Self::connect_bank`], with a chosen timeout and queue size.
     pub fn connect_with_limits(config: &BankConfig, limits: Limits) -> Result<Self, ConfigError> {
-        ClientPool::start(Genesis::read_file(&config.genesis_file)?, 1)?.connect(config, limits)
+        ClientPool::start_threads(Genesis::read_file(&config.genesis_file)?, 1)?
+            .connect_bank(config, limits)
     }
 
     /// Executes one operation. Dropping the future does not withdraw it.
-    pub async fn execute(&self, operation: Operation<'_>) -> CallResult {
+    pub async fn execute_operation(&self, operation: Operation<'_>) -> CallResult {
         self.execute_batch(&[operation]).await.remove(0)
     }
 
@@ -101,7 +102,7 @@ impl Client {
         let mut receivers = Vec::new();
         for chunk in operations.chunks(CHUNK_OPERATION_COUNT) {
             let (sender, receiver) = oneshot::channel();
-            self.submit(chunk, move |results| drop(sender.send(results.to_vec())));
+            self.submit_operations(chunk, move |results| drop(sender.send(results.to_vec())));
             receivers.push((receiver, chunk.len()));
         }
         let mut results = Vec::with_capacity(operations.len());
@@ -122,10 +123,10 @@ impl Client {
     /// # use heronfield_protocol::{AccountId, Operation};
     /// # fn run_example(client: heronfield_client::Client) {
     /// let reads = [1, 2, 3].map(|number| Operation::GetAccount(AccountId(number)));
-    /// client.submit(&reads, |results| println!("{results:?}"));
+    /// client.submit_operations(&reads, |results| println!("{results:?}"));
     /// # }
     /// ```
-    pub fn submit(
+    pub fn submit_operations(
         &self,
         operations: &[Operation<'_>],
         callback: impl FnOnce(&[CallResult]) + Send + 'static,

@@ -81,7 +81,7 @@ pub enum ConfigError {
 
 impl BankConfig {
     /// Reads the file at `path` and resolves its paths against the file's directory.
-    pub fn load(path: impl AsRef<Path>) -> Result<Self, ConfigError> {
+    pub fn load_file(path: impl AsRef<Path>) -> Result<Self, ConfigError> {
         let path = path.as_ref();
         let mut config: Self = std::fs::read_to_string(path)
             .and_then(|text| toml::from_str(&text).map_err(io::Error::other))
@@ -130,7 +130,7 @@ mod tests {
             key_file: directory.path().join("bank.key"),
             ..written
         };
-        assert_eq!(BankConfig::load(&path).unwrap(), expected);
+        assert_eq!(BankConfig::load_file(&path).unwrap(), expected);
     }
 
     #[test]
@@ -138,7 +138,7 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("bank.toml");
         std::fs::write(&path, "bank = 1").unwrap();
-        let message = BankConfig::load(&path).unwrap_err().to_string();
+        let message = BankConfig::load_file(&path).unwrap_err().to_string();
         assert!(
             message.contains("bank.toml") && message.contains("unknown field `bank`"),
             "{message}"

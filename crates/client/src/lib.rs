@@ -9,15 +9,15 @@
 //! use heronfield_protocol::{AccountId, Amount, Command, Reference, Transfer};
 //!
 //! # async fn run_example() -> Result<(), Box<dyn std::error::Error>> {
-//! let client = Client::connect(&BankConfig::load("network/bank-1/bank.toml")?)?;
-//! let operation = WriteId::generate().build_write(Command::Transfer(Transfer {
+//! let client = Client::connect_bank(&BankConfig::load_file("network/bank-1/bank.toml")?)?;
+//! let operation = WriteId::generate_unique().build_write(Command::Transfer(Transfer {
 //!     debit_account: AccountId(1),
 //!     credit_account: AccountId(2),
 //!     amount: Amount(1250),
 //!     currency: None,
 //!     reference: Reference::new("invoice 2291")?,
 //! }));
-//! match client.execute(operation).await {
+//! match client.execute_operation(operation).await {
 //!     Ok(outcome) => println!("{} at sequence {}", outcome.result, outcome.sequence),
 //!     Err(error) => println!("retry with the same id: {error}"),
 //! }

@@ -9,7 +9,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use heronfield_protocol::{BankMessage, Compact, Now, Operation, ReplicaIndex, Route, decode};
+use heronfield_protocol::{
+    BankMessage, Compact, Now, Operation, ReplicaIndex, Route, decode_value,
+};
 use heronfield_transport::{CloseReason, ConnectionId, Connections, DialOptions, Handler, Peer};
 use parking_lot::Mutex;
 
@@ -92,7 +94,7 @@ impl NetworkThread {
             return;
         };
         let session = &mut client.session;
-        session.handle(input, Now::read_clocks(self.origin), &mut self.actions);
+        session.handle_input(input, Now::read_clocks(self.origin), &mut self.actions);
         let deadline = session.get_next_deadline();
         client
             .shared
@@ -114,7 +116,7 @@ impl NetworkThread {
                         .get_queued_size(id)
                         .is_some_and(|size| size <= MAX_WINDOW_BYTES)
                     {
-                        connections.send(id, request.as_bytes());
+                        connections.send_frame(id, request.as_bytes());
                     }
                 }
                 Action::Complete(completion) => {
@@ -143,7 +145,7 @@ impl NetworkThread {
         };
         if let Some(request) = client.queries.apply_command(command, sign_query) {
             for &id in &client.connection_ids {
-                connections.send(id, request.as_bytes());
+                connections.send_frame(id, request.as_bytes());
             }
         }
     }
@@ -167,7 +169,7 @@ impl NetworkThread {
         client
             .connection_ids
             .into_iter()
-            .for_each(|id| connections.remove(id));
+            .for_each(|id| connections.remove_connection(id));
         if let Some(deadline) = client.deadline {
             self.timers.remove(&(deadline, client_index));
         }
@@ -190,7 +192,7 @@ impl Handler for NetworkThread {
             } => {
                 let queries = QueryTable::new(replicas.len());
                 let dial_replica = |(index, options)| {
-                    connections.dial(DialOptions {
+                    connections.dial_destination(DialOptions {
                         tag: build_tag(client_index, index),
                         ..options
                     })
@@ -227,13 +229,13 @@ impl Handler for NetworkThread {
             .iter()
             .flat_map(|queries| queries.list_unanswered_requests())
         {
-            connections.send(id, request.as_bytes());
+            connections.send_frame(id, request.as_bytes());
         }
     }
 
     fn handle_frame(&mut self, connections: &mut Connections, id: ConnectionId, frame: &[u8]) {
         let (client_index, replica) = split_tag(id);
-        match decode(frame) {
+        match decode_value(frame) {
             Ok(BankMessage::Reply(reply))
                 if self
                     .get_queries(client_index)
@@ -242,7 +244,7 @@ impl Handler for NetworkThread {
             Ok(message) => {
                 self.apply_input(connections, client_index, Input::Message(replica, message))
             }
-            Err(_) => connections.disconnect(id),
+            Err(_) => connections.close_connection(id),
         }
     }
 

@@ -30,9 +30,9 @@ const CONNECTION_LIMITS: ConnectionLimits = ConnectionLimits {
 /// use heronfield_client::{BankConfig, ClientPool, Limits};
 /// use heronfield_protocol::Genesis;
 ///
-/// let pool = ClientPool::start(Genesis::read_file("genesis.json".as_ref())?, 4)?;
-/// let first = pool.connect(&BankConfig::load("bank-1/bank.toml")?, Limits::default())?;
-/// let second = pool.connect(&BankConfig::load("bank-2/bank.toml")?, Limits::default())?;
+/// let pool = ClientPool::start_threads(Genesis::read_file("genesis.json".as_ref())?, 4)?;
+/// let first = pool.connect_bank(&BankConfig::load_file("bank-1/bank.toml")?, Limits::default())?;
+/// let second = pool.connect_bank(&BankConfig::load_file("bank-2/bank.toml")?, Limits::default())?;
 /// # Ok::<(), Box<dyn std::error::Error>>(())
 /// ```
 #[derive(Clone)]
@@ -48,15 +48,15 @@ struct PoolState {
 
 impl ClientPool {
     /// Starts `thread_count` network threads (at least one), and as many for TLS handshakes.
-    pub fn start(genesis: Genesis, thread_count: usize) -> Result<Self, ConfigError> {
+    pub fn start_threads(genesis: Genesis, thread_count: usize) -> Result<Self, ConfigError> {
         let origin = Instant::now();
-        let dialer = Dialer::start(thread_count)?;
+        let dialer = Dialer::start_threads(thread_count)?;
         let start_thread = |index| {
             let event_loop = EventLoop::new(&dialer)?;
             let handle = event_loop.get_handle();
             Ok((
                 handle,
-                event_loop.spawn(&format!("client-{index}"), NetworkThread::new(origin))?,
+                event_loop.spawn_thread(&format!("client-{index}"), NetworkThread::new(origin))?,
             ))
         };
         let threads = (0..thread_count.max(1))
@@ -74,7 +74,7 @@ impl ClientPool {
 
     /// Creates a client and starts to dial every replica. It accepts calls at once.
     /// `config.genesis_file` is not read: the pool's genesis applies.
-    pub fn connect(&self, config: &BankConfig, limits: Limits) -> Result<Client, ConfigError> {
+    pub fn connect_bank(&self, config: &BankConfig, limits: Limits) -> Result<Client, ConfigError> {
         let key = SigningKey::read_file(&config.key_file)?;
         let session_id = SessionId(rand::random());
         let replicas = self.build_dial_options(config, &key, session_id)?;
@@ -135,8 +135,12 @@ impl ClientPool {
         let replicas = config.replicas.iter().zip(&self.0.genesis.replicas);
         Ok(Vec::from_iter((0..).map(ReplicaIndex).zip(replicas).map(
             |(index, (endpoint, replica))| {
-                let session_key =
-                    SessionKey::derive(key, self.0.cluster.cluster_id, session_id, index);
+                let session_key = SessionKey::derive_from_bank_key(
+                    key,
+                    self.0.cluster.cluster_id,
+                    session_id,
+                    index,
+                );
                 let hello = Hello {
                     secret: Some(Secret(session_key.0)),
                     ..hello
@@ -166,6 +170,6 @@ impl ClientPool {
 
     pub(crate) fn send_command(&self, client_index: u32, command: Command) {
         let (handle, _) = &self.0.threads[client_index as usize % self.0.threads.len()];
-        handle.send(command);
+        handle.send_command(command);
     }
 }

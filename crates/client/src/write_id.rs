@@ -19,7 +19,7 @@ pub struct MissingCreatedAt(pub OperationId);
 
 impl WriteId {
     /// Generates a UUIDv7 from the system clock and a secure random source.
-    pub fn generate() -> Self {
+    pub fn generate_unique() -> Self {
         Self::from_parts(Uuid::now_v7().into(), None).expect("a UUIDv7 contains a time")
     }
 
@@ -29,7 +29,7 @@ impl WriteId {
     /// ```
     /// use heronfield_client::WriteId;
     ///
-    /// let generated = WriteId::generate();
+    /// let generated = WriteId::generate_unique();
     /// assert_eq!(WriteId::from_parts(generated.id, None), Ok(generated));
     ///
     /// let uetr = "8a562c67-ca16-48ba-b074-65581be6f011".parse().unwrap();

@@ -31,8 +31,8 @@ fn assert_reads_succeed(client: &Client, account_count: u64) {
 #[test]
 fn return_honest_results_to_concurrent_callers_despite_faulty_replicas() {
     let cluster =
-        MockCluster::start([Lies, Lies, SendsGarbage, RefusesKey, Honest, Honest, Honest]);
-    let client = Client::connect(&cluster.config).unwrap();
+        MockCluster::start_replicas([Lies, Lies, SendsGarbage, RefusesKey, Honest, Honest, Honest]);
+    let client = Client::connect_bank(&cluster.config).unwrap();
     std::thread::scope(|scope| {
         for account_count in [1, 100, 5000, 20_000] {
             let client = &client;
@@ -43,10 +43,10 @@ fn return_honest_results_to_concurrent_callers_despite_faulty_replicas() {
 
 #[test]
 fn keep_sending_to_the_others_while_a_replica_never_reads() {
-    let cluster = MockCluster::start([
+    let cluster = MockCluster::start_replicas([
         NeverReads, NeverReads, Honest, Honest, Honest, RefusesKey, RefusesKey,
     ]);
-    let client = Client::connect(&cluster.config).unwrap();
+    let client = Client::connect_bank(&cluster.config).unwrap();
     let transfer = Transfer {
         debit_account: AccountId(1),
         credit_account: AccountId(2),
@@ -55,7 +55,7 @@ fn keep_sending_to_the_others_while_a_replica_never_reads() {
         reference: Reference::new("x".repeat(175)).unwrap(),
     };
     // 40 MB in all: more than the send queue and the socket buffers of a connection hold.
-    let writes = vec![WriteId::generate().build_write(Command::Transfer(transfer)); 20_000];
+    let writes = vec![WriteId::generate_unique().build_write(Command::Transfer(transfer)); 20_000];
     for _ in 0..10 {
         assert!(
             block_on(client.execute_batch(&writes))
@@ -67,7 +67,7 @@ fn keep_sending_to_the_others_while_a_replica_never_reads() {
 
 #[test]
 fn complete_call_after_reconnect() {
-    let cluster = MockCluster::start([
+    let cluster = MockCluster::start_replicas([
         DropsFirstConnection,
         Honest,
         Honest,
@@ -76,18 +76,18 @@ fn complete_call_after_reconnect() {
         NeverReads,
         NeverReads,
     ]);
-    assert_reads_succeed(&Client::connect(&cluster.config).unwrap(), 1);
+    assert_reads_succeed(&Client::connect_bank(&cluster.config).unwrap(), 1);
 }
 
 #[test]
 fn repeat_only_throttled_operations() {
-    let cluster = MockCluster::start([ThrottlesOnce; 7]);
-    assert_reads_succeed(&Client::connect(&cluster.config).unwrap(), 10);
+    let cluster = MockCluster::start_replicas([ThrottlesOnce; 7]);
+    assert_reads_succeed(&Client::connect_bank(&cluster.config).unwrap(), 10);
 }
 
 #[test]
 fn report_unknown_outcome_and_connection_errors_without_a_quorum() {
-    let cluster = MockCluster::start([
+    let cluster = MockCluster::start_replicas([
         Lies, Lies, Honest, Honest, RefusesKey, RefusesKey, RefusesKey,
     ]);
     let limits = Limits {
@@ -95,7 +95,7 @@ fn report_unknown_outcome_and_connection_errors_without_a_quorum() {
         ..Limits::default()
     };
     let client = Client::connect_with_limits(&cluster.config, limits).unwrap();
-    let result = block_on(client.execute(READ));
+    let result = block_on(client.execute_operation(READ));
     assert!(
         matches!(
             result,
@@ -112,11 +112,11 @@ fn report_unknown_outcome_and_connection_errors_without_a_quorum() {
 
 #[test]
 fn complete_pending_callbacks_when_the_client_is_dropped() {
-    let cluster = MockCluster::start([NeverReads; 7]);
+    let cluster = MockCluster::start_replicas([NeverReads; 7]);
     let (sender, receiver) = mpsc::channel();
-    Client::connect(&cluster.config)
+    Client::connect_bank(&cluster.config)
         .unwrap()
-        .submit(&[READ], move |results| {
+        .submit_operations(&[READ], move |results| {
             sender.send(results.to_vec()).unwrap()
         });
     assert_eq!(
@@ -127,9 +127,9 @@ fn complete_pending_callbacks_when_the_client_is_dropped() {
 
 #[test]
 fn refuse_configuration_with_a_missing_replica() {
-    let mut cluster = MockCluster::start([Honest; 7]);
+    let mut cluster = MockCluster::start_replicas([Honest; 7]);
     cluster.config.replicas.pop();
-    let error = Client::connect(&cluster.config).err();
+    let error = Client::connect_bank(&cluster.config).err();
     assert!(
         matches!(
             error,
@@ -144,7 +144,7 @@ fn refuse_configuration_with_a_missing_replica() {
 
 #[test]
 fn ignore_pages_and_receipt_replies_of_two_liars() {
-    let cluster = MockCluster::start([
+    let cluster = MockCluster::start_replicas([
         Lies,
         Lies,
         NeverReads,
@@ -153,7 +153,7 @@ fn ignore_pages_and_receipt_replies_of_two_liars() {
         Honest,
         Honest,
     ]);
-    let client = Client::connect(&cluster.config).unwrap();
+    let client = Client::connect_bank(&cluster.config).unwrap();
     let page = block_on(client.open_feed(Some(4)).read_page()).unwrap();
     assert_eq!((page.start_index, page.end_index), (4, 10));
     assert_eq!(

@@ -47,7 +47,7 @@ impl Node {
             while let Some(request) = requests.get_mut(*first_missing_index) {
                 if request.is_none() {
                     let digest = &self.block.request_digests[*first_missing_index];
-                    *request = Some(pool.claim(digest, self.block.view)?);
+                    *request = Some(pool.claim_request(digest, self.block.view)?);
                 }
                 *first_missing_index += 1;
             }
@@ -74,7 +74,7 @@ impl Node {
         let mut indexes = Vec::new();
         for ((index, request), digest) in (0..).zip(requests).zip(&self.block.request_digests) {
             if request.is_none() {
-                *request = pool.claim(digest, self.block.view);
+                *request = pool.claim_request(digest, self.block.view);
             }
             indexes.extend(request.is_none().then_some(index));
         }
@@ -139,7 +139,7 @@ pub(crate) struct BlockTree {
 }
 
 impl BlockTree {
-    pub(crate) fn get(&self, key: &BlockKey) -> Option<&Node> {
+    pub(crate) fn get_node(&self, key: &BlockKey) -> Option<&Node> {
         self.nodes.get(key)
     }
 

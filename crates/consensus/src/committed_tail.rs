@@ -39,7 +39,7 @@ impl CommittedTail {
     }
 
     /// Forgets all blocks and continues after `tip`.
-    pub(crate) fn reset(&mut self, tip: BlockRef, tip_timestamp: Timestamp) {
+    pub(crate) fn reset_to_tip(&mut self, tip: BlockRef, tip_timestamp: Timestamp) {
         *self = Self {
             end_offset: self.end_offset,
             ..Self::new(tip, tip_timestamp)
@@ -70,7 +70,7 @@ impl CommittedTail {
         block.map_or(self.end_offset, |block| block.start_offset)
     }
 
-    pub(crate) fn push(&mut self, full: FullBlock, is_logged: bool) {
+    pub(crate) fn push_block(&mut self, full: FullBlock, is_logged: bool) {
         self.tip = full.block.get_ref();
         self.tip_timestamp = full.block.timestamp;
         self.heights.insert(self.tip.digest, self.tip.height);
@@ -94,7 +94,7 @@ impl CommittedTail {
     }
 
     /// Evicts blocks at or below `max_height` while the tail is larger than `byte_limit`.
-    pub(crate) fn evict(&mut self, max_height: Height, byte_limit: usize) {
+    pub(crate) fn evict_blocks(&mut self, max_height: Height, byte_limit: usize) {
         while let Some(oldest) = self.blocks.front()
             && oldest.full.block.height <= max_height
             && self.end_offset - oldest.start_offset > byte_limit as u64

@@ -63,7 +63,7 @@ impl Fetch {
         now: Duration,
     ) -> Option<ReplicaIndex> {
         if let Some(silent_server) = self.server {
-            peers[silent_server].avoid(now);
+            peers[silent_server].avoid_as_source(now);
         }
         let first_server = self.first_server.take();
         self.server = first_server

@@ -41,7 +41,7 @@ impl InlinePolicy {
         let until = now + INLINE_DURATION;
         let banks = &mut follower.inline_until_by_bank;
         if follower.fetch_budget.has_capacity(now) && banks.len() < MAX_BANK_COUNT {
-            follower.fetch_budget.charge(FETCH_COST, now);
+            follower.fetch_budget.charge_cost(FETCH_COST, now);
             banks.extend(
                 requests
                     .iter()

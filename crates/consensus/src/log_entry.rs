@@ -53,7 +53,7 @@ pub struct LogEntry {
 
 impl LogEntry {
     /// Absorbs a later entry.
-    pub fn merge(&mut self, mut later: Self) {
+    pub fn merge_entry(&mut self, mut later: Self) {
         self.blocks.append(&mut later.blocks);
         self.certificates = later.certificates;
         if !later.witnessed.is_empty() {

@@ -77,11 +77,11 @@ impl Peer {
         self.is_connected && now < self.last_heard_at + SILENCE_TIMEOUT
     }
 
-    pub(crate) fn mute(&mut self, now: Duration) {
+    pub(crate) fn mute_messages(&mut self, now: Duration) {
         self.muted_until = now + MUTE_DURATION;
     }
 
-    pub(crate) fn avoid(&mut self, now: Duration) {
+    pub(crate) fn avoid_as_source(&mut self, now: Duration) {
         self.avoided_until = now + AVOID_DURATION;
     }
 
@@ -102,7 +102,7 @@ impl Peer {
     pub(crate) fn charge_served_bytes(&mut self, byte_count: usize, now: Duration) {
         let byte_count = u32::try_from(byte_count.max(4096)).unwrap_or(u32::MAX);
         self.serving_budget
-            .charge(SERVING_COST_PER_BYTE * byte_count, now);
+            .charge_cost(SERVING_COST_PER_BYTE * byte_count, now);
     }
 }
 

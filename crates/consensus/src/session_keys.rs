@@ -10,7 +10,7 @@ use heronfield_protocol::{AuthenticatedRequest, BankId, ReplicaIndex, Request};
 pub(crate) struct SessionKeys(HashMap<BankId, Vec<SessionCredential>>);
 
 impl SessionKeys {
-    pub(crate) fn insert(&mut self, credential: SessionCredential) {
+    pub(crate) fn insert_credential(&mut self, credential: SessionCredential) {
         let credentials = self.0.entry(credential.bank_id).or_default();
         credentials.retain(|known| known.session_id != credential.session_id);
         credentials.truncate(MAX_BANK_SESSION_COUNT - 1);
@@ -18,7 +18,7 @@ impl SessionKeys {
     }
 
     /// Checks the MAC of `request` for `own_index`.
-    pub(crate) fn authenticate(
+    pub(crate) fn authenticate_request(
         &self,
         request: &Request,
         own_index: ReplicaIndex,

@@ -28,7 +28,7 @@ pub struct VerificationJob {
     pub(crate) cluster_id: ClusterId,
 }
 
-/// What [`VerificationJob::run`] found.
+/// What [`VerificationJob::verify_signatures`] found.
 #[derive(Debug)]
 pub struct VerificationResult {
     pub(crate) sender: ReplicaIndex,
@@ -38,7 +38,7 @@ pub struct VerificationResult {
 
 impl VerificationJob {
     /// Verifies the signatures.
-    pub fn run(self) -> VerificationResult {
+    pub fn verify_signatures(self) -> VerificationResult {
         let (valid, invalid) = VerifiedRequest::verify_batch(self.requests, self.cluster_id);
         VerificationResult {
             sender: self.sender,
@@ -67,7 +67,7 @@ mod tests {
             expires_at: Timestamp(1),
             operation_count: 1,
         };
-        let sign = |key| Request::sign(header, &[], cluster_id, key).unwrap();
+        let sign = |key| Request::build_signed(header, &[], cluster_id, key).unwrap();
         let mut requests = vec![sign(&key); 3 * VERIFICATION_BATCH_SIZE];
         assert_eq!(verify_until_invalid(&requests, cluster_id), requests);
         requests[VERIFICATION_BATCH_SIZE] = sign(&other_key);

@@ -25,7 +25,7 @@ impl<S: Statement> VoteLog<S> {
 
     /// Adds `vote`, whose signer must be a member. If the signer has already sent another vote for
     /// that position, keeps and returns that one instead.
-    pub(crate) fn insert(&mut self, vote: Signed<S>) -> Option<Signed<S>> {
+    pub(crate) fn insert_vote(&mut self, vote: Signed<S>) -> Option<Signed<S>> {
         let votes = &mut self.votes_by_signer[usize::from(vote.signer)];
         match find_position(votes, &vote.statement) {
             Ok(index) if votes[index].statement == vote.statement => None,
@@ -74,13 +74,15 @@ impl<S: Statement> VoteLog<S> {
             if let Ok(proof) = Verified::new(assemble(signatures.collect()), committee) {
                 return Some(proof);
             }
-            let invalid = votes.into_iter().find(|vote| !vote.verify(committee))?;
-            self.remove(&invalid);
+            let invalid = votes
+                .into_iter()
+                .find(|vote| !vote.verify_signature(committee))?;
+            self.remove_vote(&invalid);
             offenders.push(invalid.signer);
         }
     }
 
-    pub(crate) fn remove(&mut self, vote: &Signed<S>) {
+    pub(crate) fn remove_vote(&mut self, vote: &Signed<S>) {
         self.votes_by_signer[usize::from(vote.signer)].retain(|other| other != vote);
     }
 }

@@ -109,7 +109,7 @@ async fn send_transfer(
     debit_account: AccountId,
     credit_account: AccountId,
 ) -> Result<bool> {
-    let write_id = WriteId::generate();
+    let write_id = WriteId::generate_unique();
     match target {
         Target::Sdk(client) => {
             let (amount, currency, reference) =
@@ -122,7 +122,7 @@ async fn send_transfer(
                 reference,
             };
             let outcome = client
-                .execute(write_id.build_write(Command::Transfer(transfer)))
+                .execute_operation(write_id.build_write(Command::Transfer(transfer)))
                 .await?;
             Ok(outcome.result == ResultCode::Ok)
         }
@@ -142,7 +142,7 @@ async fn send_transfer(
 
 async fn connect_target(arguments: &[&str]) -> Result<Target> {
     Ok(match arguments {
-        ["sdk", config] => Target::Sdk(Client::connect(&BankConfig::load(config)?)?),
+        ["sdk", config] => Target::Sdk(Client::connect_bank(&BankConfig::load_file(config)?)?),
         [protocol @ ("http1" | "http2"), address, token_file] => Target::Http(HttpTarget {
             address: (*address).to_owned(),
             authorization: format!("Bearer {}", std::fs::read_to_string(token_file)?.trim()),

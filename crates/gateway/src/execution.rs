@@ -86,8 +86,13 @@ pub async fn execute_in_order(
             let batch = select_batch(&operations[sent_count..]);
             sent_count += batch.len();
             let required_id = in_flight.back().and_then(|batch| batch.marker_id);
-            let marker = (sent_count < operations.len()).then(WriteId::generate);
-            in_flight.push_back(PendingBatch::submit(client, batch, required_id, marker));
+            let marker = (sent_count < operations.len()).then(WriteId::generate_unique);
+            in_flight.push_back(PendingBatch::submit_operations(
+                client,
+                batch,
+                required_id,
+                marker,
+            ));
         }
         let batch = in_flight.pop_front().expect("an operation is unanswered");
         let (mut batch_answers, has_overtaken) = batch.receive_answers().await;
@@ -123,7 +128,7 @@ pub async fn execute_in_order(
 fn select_batch<'a, 'b>(operations: &'a [Operation<'b>]) -> &'a [Operation<'b>] {
     let mut payload = PayloadEncoder::default();
     let has_capacity = |operation: &&Operation| {
-        operation.encode(&mut payload);
+        operation.encode_into(&mut payload);
         REQUEST_OVERHEAD_BYTES + ORDERING_BYTES + payload.as_bytes().len() <= MAX_REQUEST_BYTES
     };
     let count = operations
@@ -144,7 +149,7 @@ struct PendingBatch {
 }
 
 impl PendingBatch {
-    fn submit(
+    fn submit_operations(
         client: &Client,
         batch: &[Operation<'_>],
         required_id: Option<OperationId>,
@@ -158,7 +163,7 @@ impl PendingBatch {
         operations.extend_from_slice(batch);
         operations.extend(marker.map(|marker| marker.build_write(Command::Marker)));
         let (sender, receiver) = oneshot::channel();
-        client.submit(&operations, move |answers| {
+        client.submit_operations(&operations, move |answers| {
             drop(sender.send(answers.to_vec()))
         });
         Self {

@@ -6,8 +6,9 @@ use heronfield_protocol::{Digest, OperationId};
 
 /// Returns the UUID that `text` spells, or else the hash of `text`.
 pub fn derive_id(text: &str) -> OperationId {
-    text.parse()
-        .unwrap_or_else(|_| convert_to_id(Digest::compute("heronfield/text-id", text.as_bytes())))
+    text.parse().unwrap_or_else(|_| {
+        convert_to_id(Digest::hash_bytes("heronfield/text-id", text.as_bytes()))
+    })
 }
 
 /// Returns the id of an ISO 20022 transaction that has neither a UETR nor a `TxId`.

@@ -80,7 +80,7 @@ impl HistoryReader for MemoryHistory {
 }
 
 fn get_bank_key(bank_id: u64) -> PublicKey {
-    PublicKey(Digest::compute("key", &bank_id.to_le_bytes()).0)
+    PublicKey(Digest::hash_bytes("key", &bank_id.to_le_bytes()).0)
 }
 
 fn build_tables(options: &Options, parameters: &Parameters) -> Tables {
@@ -126,7 +126,7 @@ fn generate_request(
             now,
             Command::Transfer(transfer),
         )
-        .encode(&mut payload);
+        .encode_into(&mut payload);
     }
     let header = RequestHeader {
         bank_id: BankId(bank_id as u32),
@@ -307,7 +307,7 @@ fn main() {
     println!("opening tables, first root, snapshot: {times:.1?}");
 
     let index = HistoryIndex::new(&parameters, HashSeed(rand::random()), 0..0);
-    let mut tables = follower.fork();
+    let mut tables = follower.fork_tables();
     let mut mirror = tables.split_mirror();
     mirror.compute_root(1);
     let mut executor = Executor::new(tables, index, parameters, ClusterId::default()).unwrap();

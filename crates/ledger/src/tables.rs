@@ -101,7 +101,7 @@ impl Tables {
     }
 
     /// Returns an independent copy. It shares the rows copy-on-write and has no Merkle tree.
-    pub fn fork(&mut self) -> Self {
+    pub fn fork_tables(&mut self) -> Self {
         let raw_tables = self.get_raw_tables().map(RawTable::fork_table);
         Self::assemble_tables(self.counters, raw_tables, self.lookups.clone())
     }

@@ -7,7 +7,7 @@ use heronfield_protocol::ResultCode::{
 };
 use heronfield_protocol::{AccountId, AccountState, Amount, BankId, Currency, Transfer};
 
-use crate::books::{Books, Verdict, require};
+use crate::books::{Books, Verdict, require_condition};
 
 impl Books {
     pub fn get_account(&self, id: AccountId) -> Verdict<(BankId, AccountState)> {
@@ -23,7 +23,7 @@ impl Books {
 
     pub fn get_own_account(&self, bank_id: BankId, id: AccountId) -> Verdict<AccountState> {
         let (owner_id, account) = self.get_account(id)?;
-        require(owner_id == bank_id, Unauthorized).map(|()| account)
+        require_condition(owner_id == bank_id, Unauthorized).map(|()| account)
     }
 
     pub fn get_open_account_mut(
@@ -31,7 +31,7 @@ impl Books {
         bank_id: BankId,
         id: AccountId,
     ) -> Verdict<&mut AccountState> {
-        require(!self.get_own_account(bank_id, id)?.is_closed, AccountClosed)?;
+        require_condition(!self.get_own_account(bank_id, id)?.is_closed, AccountClosed)?;
         Ok(self.get_account_mut(id))
     }
 
@@ -42,15 +42,15 @@ impl Books {
         currency: Currency,
     ) -> Verdict {
         let bank = &self.banks[&bank_id];
-        require(!bank.is_suspended, BankSuspended)?;
-        require(!self.accounts.contains_key(&account_id), AccountExists)?;
-        require(self.currencies.contains(&currency), UnknownCurrency)?;
+        require_condition(!bank.is_suspended, BankSuspended)?;
+        require_condition(!self.accounts.contains_key(&account_id), AccountExists)?;
+        require_condition(self.currencies.contains(&currency), UnknownCurrency)?;
         let account_count = self
             .accounts
             .values()
             .filter(|entry| entry.0 == bank_id)
             .count();
-        require(account_count < bank.account_quota, QuotaExceeded)?;
+        require_condition(account_count < bank.account_quota, QuotaExceeded)?;
         let account = AccountState {
             account_id,
             currency,
@@ -67,7 +67,7 @@ impl Books {
 
     /// The operators' position is the issuance account, which makes each currency sum to zero.
     pub fn sum_position(&self, bank_id: BankId, currency: Currency) -> Verdict<i128> {
-        require(self.currencies.contains(&currency), UnknownCurrency)?;
+        require_condition(self.currencies.contains(&currency), UnknownCurrency)?;
         let accounts = self
             .accounts
             .values()
@@ -89,25 +89,25 @@ impl Books {
 
     /// Checks everything but ownership and overflow. Reserved funds are not checked again.
     pub fn check_transfer(&self, transfer: &Transfer<'_>, is_reserved: bool) -> Verdict {
-        require(transfer.amount.0 > 0, InvalidAmount)?;
-        require(
+        require_condition(transfer.amount.0 > 0, InvalidAmount)?;
+        require_condition(
             transfer.debit_account != transfer.credit_account,
             SameAccount,
         )?;
         let (debit_bank_id, debit) = self.get_account(transfer.debit_account)?;
         let (credit_bank_id, credit) = self.get_account(transfer.credit_account)?;
         let currency = transfer.currency.unwrap_or(debit.currency);
-        require(
+        require_condition(
             [debit.currency, credit.currency] == [currency; 2],
             CurrencyMismatch,
         )?;
-        require(!debit.is_closed && !credit.is_closed, AccountClosed)?;
-        require(
+        require_condition(!debit.is_closed && !credit.is_closed, AccountClosed)?;
+        require_condition(
             !debit.is_debit_blocked && !credit.is_credit_blocked,
             AccountBlocked,
         )?;
         let is_active = |bank_id| !self.banks[bank_id].is_suspended;
-        require(
+        require_condition(
             [debit_bank_id, credit_bank_id].iter().all(is_active),
             BankSuspended,
         )?;
@@ -118,7 +118,7 @@ impl Books {
             transfer.amount,
         ]
         .map(|amount| i128::from(amount.0));
-        require(
+        require_condition(
             is_reserved || balance - held - amount >= -limit,
             InsufficientFunds,
         )
@@ -136,7 +136,7 @@ impl Books {
     pub fn change_balances(&mut self, changes: &[(AccountId, i64)]) -> Verdict {
         let is_in_range =
             |&(id, change): &(_, i64)| self.accounts[&id].1.balance.0.checked_add(change).is_some();
-        require(changes.iter().all(is_in_range), BalanceOverflow)?;
+        require_condition(changes.iter().all(is_in_range), BalanceOverflow)?;
         for &(id, change) in changes {
             self.get_account_mut(id).balance.0 += change;
         }

@@ -11,7 +11,7 @@ use crate::keys::Key;
 
 pub type Verdict<T = ()> = Result<T, ResultCode>;
 
-pub fn require(condition: bool, rejection: ResultCode) -> Verdict {
+pub fn require_condition(condition: bool, rejection: ResultCode) -> Verdict {
     condition.then_some(()).ok_or(rejection)
 }
 
@@ -104,7 +104,7 @@ impl Books {
             Command::CloseAccount(account_id) => {
                 let account = self.get_open_account_mut(bank_id, account_id)?;
                 account.is_closed = true;
-                require(
+                require_condition(
                     account.balance.0 == 0 && account.held.0 == 0,
                     ResultCode::AccountNotEmpty,
                 )

@@ -12,7 +12,7 @@ use heronfield_protocol::{
     DirectoryEntry, GovernanceAction, Proposal, Write,
 };
 
-use crate::books::{Bank, Books, Verdict, require};
+use crate::books::{Bank, Books, Verdict, require_condition};
 
 impl Books {
     pub fn enact_proposal(
@@ -42,11 +42,11 @@ impl Books {
                 && proposal.verify_approval(cluster_id, approval)
         };
         let fault_limit = operator_keys.len() / 3;
-        require(
+        require_condition(
             approvals.len() > 2 * fault_limit && approvals.iter().all(is_valid),
             NotApproved,
         )?;
-        require(self.now <= expires_at, ProposalExpired)?;
+        require_condition(self.now <= expires_at, ProposalExpired)?;
         self.execute_action(action)
     }
 
@@ -56,7 +56,7 @@ impl Books {
                 bank_id,
                 public_key,
             } => {
-                require(!self.banks.contains_key(&bank_id), BankExists)?;
+                require_condition(!self.banks.contains_key(&bank_id), BankExists)?;
                 self.add_bank(bank_id, &[]);
                 self.add_key(bank_id, public_key)?;
             }
@@ -95,7 +95,7 @@ impl Books {
             GovernanceAction::Defund(terms) => {
                 let account = self.get_governed_account(terms, 1)?;
                 let own_funds = i128::from(account.balance.0) - i128::from(account.held.0);
-                require(own_funds >= terms.amount.0.into(), InsufficientFunds)?;
+                require_condition(own_funds >= terms.amount.0.into(), InsufficientFunds)?;
                 self.change_balances(&[(terms.account_id, -terms.amount.0)])?;
             }
             GovernanceAction::SetDirectoryEntry(entry) => self.set_directory_entry(entry)?,
@@ -117,9 +117,9 @@ impl Books {
         min_amount: i64,
     ) -> Verdict<&mut AccountState> {
         let (_, account) = self.get_account(terms.account_id)?;
-        require(terms.amount.0 >= min_amount, InvalidAmount)?;
-        require(account.currency == terms.currency, CurrencyMismatch)?;
-        require(!account.is_closed, AccountClosed)?;
+        require_condition(terms.amount.0 >= min_amount, InvalidAmount)?;
+        require_condition(account.currency == terms.currency, CurrencyMismatch)?;
+        require_condition(!account.is_closed, AccountClosed)?;
         Ok(self.get_account_mut(terms.account_id))
     }
 
@@ -130,12 +130,12 @@ impl Books {
             .banks
             .values()
             .filter(|bank| entry.bic.is_some() && bank.bic == entry.bic);
-        require(owners.count() <= 1, BicInUse)?;
+        require_condition(owners.count() <= 1, BicInUse)?;
         if let Some(account_id) = entry.settlement_account {
             let account = self
                 .get_own_account(entry.bank_id, account_id)
                 .or(Err(UnknownAccount))?;
-            require(!account.is_closed, AccountClosed)?;
+            require_condition(!account.is_closed, AccountClosed)?;
             (self.get_bank_mut(entry.bank_id).settlement_accounts)
                 .insert(account.currency, account_id);
         }

@@ -11,7 +11,7 @@ use heronfield_protocol::{
     Amount, BankId, Group, Hold, HoldState, OperationId, Reference, Timestamp, Transfer,
 };
 
-use crate::books::{Books, Verdict, require};
+use crate::books::{Books, Verdict, require_condition};
 
 impl Books {
     pub fn get_hold(&self, bank_id: BankId, hold_id: OperationId) -> Verdict<HoldState> {
@@ -37,7 +37,7 @@ impl Books {
         self.check_transfer(&hold.transfer, false)?;
         self.get_account_mut(debit_account).held.0 =
             debit.held.0.checked_add(amount.0).ok_or(BalanceOverflow)?;
-        require(
+        require_condition(
             (1..=MAX_HOLD_TIMEOUT_US).contains(&hold.timeout_us),
             InvalidTimeout,
         )?;
@@ -52,12 +52,12 @@ impl Books {
             expires_at: Timestamp(self.now.0 + hold.timeout_us),
             group_digest: hold.group_digest,
         };
-        require(
+        require_condition(
             self.holds.insert((bank_id, hold_id), state).is_none(),
             HoldExists,
         )?;
         let hold_count = self.holds.keys().filter(|key| key.0 == bank_id).count();
-        require(hold_count <= self.banks[&bank_id].hold_quota, QuotaExceeded)
+        require_condition(hold_count <= self.banks[&bank_id].hold_quota, QuotaExceeded)
     }
 
     pub fn post_hold(
@@ -74,7 +74,7 @@ impl Books {
             currency: None,
             reference: Reference::default(),
         };
-        require(transfer.amount <= hold.amount, InvalidAmount)?;
+        require_condition(transfer.amount <= hold.amount, InvalidAmount)?;
         self.check_transfer(&transfer, true)?;
         self.move_money(&transfer)
     }
@@ -109,7 +109,7 @@ impl Books {
             let has_consent = leg.hold_id.map_or(owner_id == bank_id, |hold_id| {
                 self.get_hold(owner_id, hold_id).is_ok_and(is_consent)
             });
-            require(has_consent, ConsentMissing)?;
+            require_condition(has_consent, ConsentMissing)?;
         }
         group.legs.iter().try_for_each(|leg| {
             if let Some(hold_id) = leg.hold_id {

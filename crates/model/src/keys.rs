@@ -4,7 +4,7 @@ use heronfield_protocol::ResultCode::{KeyInUse, LastKey, QuotaExceeded, UnknownK
 use heronfield_protocol::operation::MAX_BANK_KEYS;
 use heronfield_protocol::{BankId, PublicKey, Timestamp};
 
-use crate::books::{Books, Verdict, require};
+use crate::books::{Books, Verdict, require_condition};
 
 #[derive(Clone, Copy)]
 pub struct Key {
@@ -45,7 +45,7 @@ impl Books {
 
     pub fn add_key(&mut self, bank_id: BankId, public_key: PublicKey) -> Verdict {
         let mut all_keys = self.banks.values().flat_map(|bank| &bank.keys);
-        require(all_keys.all(|key| key.public_key != public_key), KeyInUse)?;
+        require_condition(all_keys.all(|key| key.public_key != public_key), KeyInUse)?;
         let keys = &mut self.get_bank_mut(bank_id).keys;
         if keys.len() < MAX_BANK_KEYS {
             keys.push(Key::new(public_key));
@@ -68,7 +68,7 @@ impl Books {
         let keys = &mut self.get_bank_mut(bank_id).keys;
         let key = find_key(keys.iter_mut(), public_key)?;
         key.expires_at = Some(key.expires_at.map_or(end, |time| time.min(end)));
-        require(
+        require_condition(
             keys.iter()
                 .any(|key| !key.is_ended && key.expires_at.is_none()),
             LastKey,

@@ -21,7 +21,7 @@ use heronfield_protocol::{
     Parameters, PublicKey, RequestHeader, ResultCode, Timestamp, Write,
 };
 
-use self::books::{Books, Verdict, require};
+use self::books::{Books, Verdict, require_condition};
 use self::reads::Movements;
 use self::terms::Terms;
 
@@ -144,11 +144,11 @@ impl Model {
         payload: &'a [u8],
     ) -> Verdict<Vec<Operation<'a>>> {
         let (key, mut operations) = ((header.bank_id, header.public_key), Vec::new());
-        require(self.block_keys.contains(&key), ResultCode::Unauthorized)?;
+        require_condition(self.block_keys.contains(&key), ResultCode::Unauthorized)?;
         decode_operations(payload, header.operation_count.into(), &mut operations)
             .or(Err(ResultCode::Malformed))?;
         let is_usable = self.books.list_usable_keys().any(|other| other == key);
-        require(is_usable, ResultCode::Unauthorized).map(|()| operations)
+        require_condition(is_usable, ResultCode::Unauthorized).map(|()| operations)
     }
 
     /// An error describes what was expected.
@@ -182,10 +182,12 @@ impl Model {
                 id,
                 dependent_count,
             } => {
-                let verdict = require(*actual != throttled, ResultCode::Throttled).and(require(
-                    self.writes.contains_key(&(bank_id, id)),
-                    ResultCode::NotFound,
-                ));
+                let verdict = require_condition(*actual != throttled, ResultCode::Throttled).and(
+                    require_condition(
+                        self.writes.contains_key(&(bank_id, id)),
+                        ResultCode::NotFound,
+                    ),
+                );
                 self.skipped_count = verdict.map_or(dependent_count, |()| 0);
                 verdict.map(|()| Detail::None)
             }
@@ -231,7 +233,7 @@ impl Model {
     ) -> Verdict<Option<&RecordedWrite>> {
         let write = self.writes.get(&(bank_id, id));
         let is_new = (self.horizons.get(&bank_id)).is_none_or(|&horizon| created_at > horizon);
-        require(write.is_some() || is_new, ResultCode::TooOld).map(|()| write)
+        require_condition(write.is_some() || is_new, ResultCode::TooOld).map(|()| write)
     }
 
     fn execute_write(&mut self, header: &RequestHeader, write: &Write<'_>) -> Outcome {
@@ -267,9 +269,9 @@ impl Model {
 
     fn execute_command(&mut self, header: &RequestHeader, write: &Write<'_>) -> Verdict {
         let bank_id = header.bank_id;
-        require(write.created_at <= header.expires_at, ResultCode::TooNew)?;
+        require_condition(write.created_at <= header.expires_at, ResultCode::TooNew)?;
         let is_governance = matches!(write.command, Command::Govern(_));
-        require(
+        require_condition(
             is_governance == (bank_id == BankId::OPERATORS),
             ResultCode::Unauthorized,
         )?;

@@ -166,7 +166,7 @@ impl PageEntries {
         // Most pages of a live feed have one or two entries, which then need one allocation.
         self.0
             .reserve(2 * (size_of::<u64>() + encoded_record.len()));
-        record_index.encode(&mut self.0);
+        record_index.encode_into(&mut self.0);
         self.0.extend_from_slice(encoded_record);
     }
 
@@ -188,16 +188,16 @@ impl PageEntries {
 }
 
 fn decode_entry<'a>(input: &mut &'a [u8]) -> Result<(u64, Record<'a>), FormatError> {
-    Ok((Compact::decode(input)?, Compact::decode(input)?))
+    Ok((Compact::decode_from(input)?, Compact::decode_from(input)?))
 }
 
 impl Compact<'_> for PageEntries {
-    fn encode(&self, output: &mut impl Output) {
-        (self.0.len() as u64).encode(output);
+    fn encode_into(&self, output: &mut impl Output) {
+        (self.0.len() as u64).encode_into(output);
         output.write_bytes(&self.0);
     }
 
-    fn decode(input: &mut &[u8]) -> Result<Self, FormatError> {
+    fn decode_from(input: &mut &[u8]) -> Result<Self, FormatError> {
         let length = decode_length(input, "page size", MAX_PAGE_BYTES)?;
         let bytes = take_bytes(input, length)?;
         let mut rest = bytes;

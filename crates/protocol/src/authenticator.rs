@@ -16,13 +16,13 @@ pub struct SessionKey(pub [u8; 32]);
 
 impl SessionKey {
     /// Derives the key from the bank's private key, so that a session needs no random source.
-    pub fn derive(
+    pub fn derive_from_bank_key(
         key: &SigningKey,
         cluster_id: ClusterId,
         session_id: SessionId,
         replica: ReplicaIndex,
     ) -> Self {
-        let material = crate::encode(&(key.expose_seed(), cluster_id, session_id, replica));
+        let material = crate::encode_value(&(key.expose_seed(), cluster_id, session_id, replica));
         Self(blake3::derive_key(
             "heronfield 2027-01-06 session key",
             &material,

@@ -52,7 +52,7 @@ pub type StableCertificate = Certificate<Checkpoint>;
 
 impl<S: Statement> Certificate<S> {
     /// Checks the signers and verifies every signature.
-    pub fn verify(&self, committee: &Committee) -> Result<(), CertificateError> {
+    pub fn verify_signatures(&self, committee: &Committee) -> Result<(), CertificateError> {
         let message = committee.build_message(&self.statement);
         let signatures = self.signatures.iter();
         verify_signatures(
@@ -86,12 +86,12 @@ impl Certificate<Prepare> {
         self.statement.0.get_slot()
     }
 
-    /// Like [`Self::verify`], but also accepts [`Self::for_genesis`].
+    /// Like [`Self::verify_signatures`], but also accepts [`Self::for_genesis`].
     pub fn verify_or_genesis(&self, committee: &Committee) -> Result<(), CertificateError> {
         if *self == Self::for_genesis(committee) {
             return Ok(());
         }
-        self.verify(committee)
+        self.verify_signatures(committee)
     }
 }
 

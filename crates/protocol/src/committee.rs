@@ -21,7 +21,7 @@ impl Committee {
     /// Creates a committee from the consensus keys in replica order.
     ///
     /// # Panics
-    /// If the number of keys is not 3f+1. [`crate::Genesis::validate`] checks that.
+    /// If the number of keys is not 3f+1. [`crate::Genesis::validate_fields`] checks that.
     pub fn new(cluster_id: ClusterId, keys: Vec<PublicKey>) -> Self {
         assert_eq!(keys.len() % 3, 1, "replica_count must be 3f+1");
         Self {

@@ -48,7 +48,7 @@ pub enum FormatError {
 }
 
 impl FormatError {
-    pub(crate) fn reject<T>(field: &'static str, value: u64) -> Result<T, Self> {
+    pub(crate) fn reject_value<T>(field: &'static str, value: u64) -> Result<T, Self> {
         Err(Self::Invalid { field, value })
     }
 }
@@ -56,22 +56,22 @@ impl FormatError {
 /// A value with a compact encoding, which may borrow from input that lives for `'a`.
 pub trait Compact<'a>: Sized {
     /// Appends the encoding to `output`.
-    fn encode(&self, output: &mut impl Output);
+    fn encode_into(&self, output: &mut impl Output);
 
     /// Decodes one value from the front of `input` and advances `input` past it.
-    fn decode(input: &mut &'a [u8]) -> Result<Self, FormatError>;
+    fn decode_from(input: &mut &'a [u8]) -> Result<Self, FormatError>;
 
     /// Returns the encoding.
     fn encode_to_vec(&self) -> Vec<u8> {
         let mut output = Vec::new();
-        self.encode(&mut output);
+        self.encode_into(&mut output);
         output
     }
 
     /// Decodes a value that occupies all of `input`.
     #[inline(always)]
     fn decode_exact(mut input: &'a [u8]) -> Result<Self, FormatError> {
-        let value = Self::decode(&mut input)?;
+        let value = Self::decode_from(&mut input)?;
         require_end(input)?;
         Ok(value)
     }
@@ -97,20 +97,20 @@ pub(crate) fn decode_length(
     field: &'static str,
     max_length: usize,
 ) -> Result<usize, FormatError> {
-    match u64::decode(input)? {
+    match u64::decode_from(input)? {
         length if length <= max_length as u64 => Ok(length as usize),
-        length => FormatError::reject(field, length),
+        length => FormatError::reject_value(field, length),
     }
 }
 
 impl Compact<'_> for u8 {
     #[inline(always)]
-    fn encode(&self, output: &mut impl Output) {
+    fn encode_into(&self, output: &mut impl Output) {
         output.write_bytes(&[*self]);
     }
 
     #[inline(always)]
-    fn decode(input: &mut &[u8]) -> Result<Self, FormatError> {
+    fn decode_from(input: &mut &[u8]) -> Result<Self, FormatError> {
         let byte = input.split_off_first().ok_or(FormatError::Truncated)?;
         Ok(*byte)
     }
@@ -118,27 +118,27 @@ impl Compact<'_> for u8 {
 
 impl Compact<'_> for bool {
     #[inline(always)]
-    fn encode(&self, output: &mut impl Output) {
+    fn encode_into(&self, output: &mut impl Output) {
         output.write_bytes(&[(*self).into()]);
     }
 
     #[inline(always)]
-    fn decode(input: &mut &[u8]) -> Result<Self, FormatError> {
-        match u8::decode(input)? {
+    fn decode_from(input: &mut &[u8]) -> Result<Self, FormatError> {
+        match u8::decode_from(input)? {
             byte @ 0..=1 => Ok(byte == 1),
-            byte => FormatError::reject("boolean", byte.into()),
+            byte => FormatError::reject_value("boolean", byte.into()),
         }
     }
 }
 
 impl<const LENGTH: usize> Compact<'_> for [u8; LENGTH] {
     #[inline(always)]
-    fn encode(&self, output: &mut impl Output) {
+    fn encode_into(&self, output: &mut impl Output) {
         output.write_bytes(self);
     }
 
     #[inline(always)]
-    fn decode(input: &mut &[u8]) -> Result<Self, FormatError> {
+    fn decode_from(input: &mut &[u8]) -> Result<Self, FormatError> {
         let (bytes, rest) = input.split_first_chunk().ok_or(FormatError::Truncated)?;
         *input = rest;
         Ok(*bytes)
@@ -147,26 +147,28 @@ impl<const LENGTH: usize> Compact<'_> for [u8; LENGTH] {
 
 impl<'a, T: Compact<'a>> Compact<'a> for Option<T> {
     #[inline(always)]
-    fn encode(&self, output: &mut impl Output) {
-        self.is_some().encode(output);
+    fn encode_into(&self, output: &mut impl Output) {
+        self.is_some().encode_into(output);
         if let Some(value) = self {
-            value.encode(output);
+            value.encode_into(output);
         }
     }
 
     #[inline(always)]
-    fn decode(input: &mut &'a [u8]) -> Result<Self, FormatError> {
-        bool::decode(input)?.then(|| T::decode(input)).transpose()
+    fn decode_from(input: &mut &'a [u8]) -> Result<Self, FormatError> {
+        bool::decode_from(input)?
+            .then(|| T::decode_from(input))
+            .transpose()
     }
 }
 
 impl<'a, T: Compact<'a>> Compact<'a> for Box<T> {
-    fn encode(&self, output: &mut impl Output) {
-        T::encode(self, output);
+    fn encode_into(&self, output: &mut impl Output) {
+        T::encode_into(self, output);
     }
 
-    fn decode(input: &mut &'a [u8]) -> Result<Self, FormatError> {
-        T::decode(input).map(Self::new)
+    fn decode_from(input: &mut &'a [u8]) -> Result<Self, FormatError> {
+        T::decode_from(input).map(Self::new)
     }
 }
 
@@ -175,13 +177,13 @@ macro_rules! implement_compact_newtypes {
     ($($name:ty),*) => {$(
         impl $crate::compact::Compact<'_> for $name {
             #[inline(always)]
-            fn encode(&self, output: &mut impl $crate::compact::Output) {
-                $crate::compact::Compact::encode(&self.0, output);
+            fn encode_into(&self, output: &mut impl $crate::compact::Output) {
+                $crate::compact::Compact::encode_into(&self.0, output);
             }
 
             #[inline(always)]
-            fn decode(input: &mut &[u8]) -> Result<Self, $crate::compact::FormatError> {
-                $crate::compact::Compact::decode(input).map(Self)
+            fn decode_from(input: &mut &[u8]) -> Result<Self, $crate::compact::FormatError> {
+                $crate::compact::Compact::decode_from(input).map(Self)
             }
         }
     )*};
@@ -192,13 +194,13 @@ macro_rules! implement_compact_struct {
     (<$input:lifetime> $name:ty { $($field:ident),* $(,)? }) => {
         impl<$input> $crate::compact::Compact<$input> for $name {
             #[inline(always)]
-            fn encode(&self, output: &mut impl $crate::compact::Output) {
-                $($crate::compact::Compact::encode(&self.$field, output);)*
+            fn encode_into(&self, output: &mut impl $crate::compact::Output) {
+                $($crate::compact::Compact::encode_into(&self.$field, output);)*
             }
 
             #[inline(always)]
-            fn decode(input: &mut &$input [u8]) -> Result<Self, $crate::compact::FormatError> {
-                Ok(Self { $($field: $crate::compact::Compact::decode(input)?),* })
+            fn decode_from(input: &mut &$input [u8]) -> Result<Self, $crate::compact::FormatError> {
+                Ok(Self { $($field: $crate::compact::Compact::decode_from(input)?),* })
             }
         }
     };
@@ -211,25 +213,25 @@ macro_rules! implement_compact_enum {
     }) => {
         impl<$input> $crate::compact::Compact<$input> for $name {
             #[inline(always)]
-            fn encode(&self, output: &mut impl $crate::compact::Output) {
+            fn encode_into(&self, output: &mut impl $crate::compact::Output) {
                 match self {$(
                     Self::$variant $(($value))? $({ $($field),* })? => {
                         output.write_bytes(&[$tag]);
-                        $($crate::compact::Compact::encode($value, output);)?
-                        $($($crate::compact::Compact::encode($field, output);)*)?
+                        $($crate::compact::Compact::encode_into($value, output);)?
+                        $($($crate::compact::Compact::encode_into($field, output);)*)?
                     }
                 )*}
             }
 
             #[inline(always)]
-            fn decode(input: &mut &$input [u8]) -> Result<Self, $crate::compact::FormatError> {
-                match <u8 as $crate::compact::Compact>::decode(input)? {
+            fn decode_from(input: &mut &$input [u8]) -> Result<Self, $crate::compact::FormatError> {
+                match <u8 as $crate::compact::Compact>::decode_from(input)? {
                     $($tag => {
-                        $(let $value = $crate::compact::Compact::decode(input)?;)?
-                        $($(let $field = $crate::compact::Compact::decode(input)?;)*)?
+                        $(let $value = $crate::compact::Compact::decode_from(input)?;)?
+                        $($(let $field = $crate::compact::Compact::decode_from(input)?;)*)?
                         Ok(Self::$variant $(($value))? $({ $($field),* })?)
                     })*
-                    tag => $crate::compact::FormatError::reject(
+                    tag => $crate::compact::FormatError::reject_value(
                         concat!("tag of ", stringify!($name)),
                         tag.into(),
                     ),

@@ -29,7 +29,7 @@ pub struct Digest(#[serde(with = "hex")] pub [u8; 32]);
 
 impl Digest {
     /// Hashes `bytes` in keyed mode. The key is `domain` (at most 32 bytes), padded with zeros.
-    pub fn compute(domain: &'static str, bytes: &[u8]) -> Self {
+    pub fn hash_bytes(domain: &'static str, bytes: &[u8]) -> Self {
         let mut key = [0; 32];
         key[..domain.len()].copy_from_slice(domain.as_bytes());
         Self(blake3::keyed_hash(&key, bytes).into())
@@ -37,7 +37,7 @@ impl Digest {
 
     /// Hashes the canonical encoding of `value`.
     pub fn compute_encoded(domain: &'static str, value: &impl BorshSerialize) -> Self {
-        Self::compute(domain, &crate::encode(value))
+        Self::hash_bytes(domain, &crate::encode_value(value))
     }
 }
 

@@ -80,13 +80,13 @@ impl From<Bic> for String {
 }
 
 impl Compact<'_> for Bic {
-    fn encode(&self, output: &mut impl Output) {
-        self.0.encode(output);
+    fn encode_into(&self, output: &mut impl Output) {
+        self.0.encode_into(output);
     }
 
-    fn decode(input: &mut &[u8]) -> Result<Self, FormatError> {
-        let bytes: [u8; 11] = Compact::decode(input)?;
-        Self::from_bytes(bytes).map_or(FormatError::reject("BIC", bytes[0].into()), Ok)
+    fn decode_from(input: &mut &[u8]) -> Result<Self, FormatError> {
+        let bytes: [u8; 11] = Compact::decode_from(input)?;
+        Self::from_bytes(bytes).map_or(FormatError::reject_value("BIC", bytes[0].into()), Ok)
     }
 }
 

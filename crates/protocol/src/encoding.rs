@@ -11,7 +11,7 @@ pub struct DecodeError {
 }
 
 /// Returns the canonical encoding of `value`.
-pub fn encode<T: BorshSerialize + ?Sized>(value: &T) -> Vec<u8> {
+pub fn encode_value<T: BorshSerialize + ?Sized>(value: &T) -> Vec<u8> {
     let mut buffer = Vec::with_capacity(256);
     encode_into(value, &mut buffer);
     buffer
@@ -25,7 +25,7 @@ pub fn encode_into<T: BorshSerialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) 
 }
 
 /// Decodes a value that occupies all of `bytes`.
-pub fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, DecodeError> {
+pub fn decode_value<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, DecodeError> {
     borsh::from_slice(bytes).map_err(|source| DecodeError {
         type_name: std::any::type_name::<T>(),
         source,

@@ -206,13 +206,13 @@ impl Genesis {
         }
         let genesis: Self =
             serde_json::from_slice(&bytes).map_err(|error| add_path(error.into()))?;
-        genesis.validate()?;
+        genesis.validate_fields()?;
         Ok(genesis)
     }
 
     /// Validates the content and writes it as JSON.
     pub fn write_file(&self, path: &Path) -> Result<(), GenesisError> {
-        self.validate()?;
+        self.validate_fields()?;
         serde_json::to_vec_pretty(self)
             .map_err(io::Error::from)
             .and_then(|bytes| std::fs::write(path, bytes))
@@ -223,7 +223,7 @@ impl Genesis {
     }
 
     /// Checks the version, the replica count, the parameters and that keys and ids are unique.
-    pub fn validate(&self) -> Result<(), GenesisError> {
+    pub fn validate_fields(&self) -> Result<(), GenesisError> {
         check_format_version(self.format_version)?;
         let replica_count = self.replicas.len();
         if replica_count % 3 != 1 || !(4..=MAX_REPLICA_COUNT).contains(&replica_count) {

@@ -62,7 +62,7 @@ pub struct SigningKey(ed25519::SigningKey);
 
 impl SigningKey {
     /// Generates a key from a cryptographically secure random source.
-    pub fn generate() -> Self {
+    pub fn generate_random() -> Self {
         Self::from_seed(rand::random())
     }
 
@@ -105,7 +105,7 @@ impl SigningKey {
     }
 
     /// Signs `message`. The same message always gives the same signature.
-    pub fn sign(&self, message: &Message) -> Signature {
+    pub fn sign_message(&self, message: &Message) -> Signature {
         let content = message.content.as_flattened();
         Signature(convert_to_array(
             &self.0.sign(message.domain.as_bytes(), content),
@@ -135,13 +135,13 @@ pub struct SignatureClaim {
 
 impl SignatureClaim {
     /// Returns whether the signature is valid.
-    pub fn verify(&self) -> bool {
-        let (public_key, signature) = self.parse();
+    pub fn verify_signature(&self) -> bool {
+        let (public_key, signature) = self.parse_key_and_signature();
         let Message { domain, content } = &self.message;
         public_key.verify(domain.as_bytes(), content.as_flattened(), &signature)
     }
 
-    fn parse(&self) -> (ed25519::VerifyingKey, ed25519::Signature) {
+    fn parse_key_and_signature(&self) -> (ed25519::VerifyingKey, ed25519::Signature) {
         (
             ed25519::VerifyingKey::decode(Copying(&self.public_key.0))
                 .expect("any 32 bytes decode"),
@@ -150,15 +150,18 @@ impl SignatureClaim {
     }
 }
 
-/// Returns whether every claim is valid, with the same verdict as [`SignatureClaim::verify`].
+/// Returns whether every claim is valid, with the same verdict as [`SignatureClaim::verify_signature`].
 pub fn verify_all(claims: &[SignatureClaim]) -> bool {
     if claims.len() < MIN_BATCH_SIZE {
-        return claims.iter().all(SignatureClaim::verify);
+        return claims.iter().all(SignatureClaim::verify_signature);
     }
     // The coefficients come from a hash of the whole batch (Fiat-Shamir), so whoever chooses the
     // batch cannot choose them, and verification needs no random source.
     let seed = Digest::compute_encoded("heronfield/batch", &claims);
-    let parsed: Vec<_> = claims.iter().map(SignatureClaim::parse).collect();
+    let parsed: Vec<_> = claims
+        .iter()
+        .map(SignatureClaim::parse_key_and_signature)
+        .collect();
     ed25519::VerifyingKey::verify_batch(
         &mut chacha20::ChaCha20Rng::from_seed(seed.0),
         &parsed,
@@ -177,7 +180,10 @@ pub fn verify_each(claims: &[SignatureClaim]) -> Vec<bool> {
     if claims.len() >= MIN_BATCH_SIZE && verify_all(claims) {
         return vec![true; claims.len()];
     }
-    claims.iter().map(SignatureClaim::verify).collect()
+    claims
+        .iter()
+        .map(SignatureClaim::verify_signature)
+        .collect()
 }
 
 impl fmt::Display for PublicKey {

@@ -45,7 +45,7 @@ pub use committee::Committee;
 pub use compact::{Compact, FormatError};
 pub use digest::Digest;
 pub use directory::{BankName, Bic, DirectoryEntry};
-pub use encoding::{DecodeError, decode, encode};
+pub use encoding::{DecodeError, decode_value, encode_value};
 pub use format_version::{FORMAT_VERSION, SupportedVersion};
 pub use genesis::{Genesis, GenesisBank, GenesisReplica, Parameters};
 pub use identifiers::{BankId, ClusterId, Height, ReplicaIndex, SessionId, View};

@@ -74,7 +74,13 @@ impl MerklePath {
     }
 
     /// Returns whether `node` has `index` in a level of `node_count` nodes under `root`.
-    pub fn verify(&self, node: Digest, index: u64, node_count: u64, root: Digest) -> bool {
+    pub fn verify_inclusion(
+        &self,
+        node: Digest,
+        index: u64,
+        node_count: u64,
+        root: Digest,
+    ) -> bool {
         index < node_count
             && self.siblings.len() == compute_height(node_count)
             && self.compute_ancestor(node, index) == root

@@ -121,13 +121,13 @@ impl<'de> Deserialize<'de> for Currency {
 
 impl Compact<'_> for Currency {
     #[inline(always)]
-    fn encode(&self, output: &mut impl Output) {
-        self.0.encode(output);
+    fn encode_into(&self, output: &mut impl Output) {
+        self.0.encode_into(output);
     }
 
     #[inline(always)]
-    fn decode(input: &mut &[u8]) -> Result<Self, FormatError> {
-        let bytes @ [first, second, third] = Compact::decode(input)?;
+    fn decode_from(input: &mut &[u8]) -> Result<Self, FormatError> {
+        let bytes @ [first, second, third] = Compact::decode_from(input)?;
         Self::from_bytes(bytes).ok_or(FormatError::Invalid {
             field: "currency",
             value: u32::from_be_bytes([0, first, second, third]).into(),

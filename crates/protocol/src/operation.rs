@@ -96,18 +96,20 @@ pub struct Write<'a> {
 
 impl<'a> Compact<'a> for Write<'a> {
     #[inline(always)]
-    fn encode(&self, output: &mut impl Output) {
-        self.id.encode(output);
-        output.convert_created_at(self.created_at).encode(output);
-        self.command.encode(output);
+    fn encode_into(&self, output: &mut impl Output) {
+        self.id.encode_into(output);
+        output
+            .convert_created_at(self.created_at)
+            .encode_into(output);
+        self.command.encode_into(output);
     }
 
     #[inline(always)]
-    fn decode(input: &mut &'a [u8]) -> Result<Self, FormatError> {
+    fn decode_from(input: &mut &'a [u8]) -> Result<Self, FormatError> {
         Ok(Self {
-            id: Compact::decode(input)?,
-            created_at: Compact::decode(input)?,
-            command: Compact::decode(input)?,
+            id: Compact::decode_from(input)?,
+            created_at: Compact::decode_from(input)?,
+            command: Compact::decode_from(input)?,
         })
     }
 }

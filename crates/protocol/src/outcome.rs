@@ -152,21 +152,21 @@ pub struct StoredWrite {
 }
 
 impl Compact<'_> for StoredWrite {
-    fn encode(&self, output: &mut impl Output) {
-        self.record_index.encode(output);
-        self.sequence.encode(output);
-        self.timestamp.encode(output);
-        self.transfer.encode(output);
-        self.held_transfer.encode(output);
+    fn encode_into(&self, output: &mut impl Output) {
+        self.record_index.encode_into(output);
+        self.sequence.encode_into(output);
+        self.timestamp.encode_into(output);
+        self.transfer.encode_into(output);
+        self.held_transfer.encode_into(output);
     }
 
-    fn decode(input: &mut &[u8]) -> Result<Self, FormatError> {
+    fn decode_from(input: &mut &[u8]) -> Result<Self, FormatError> {
         Ok(Self {
-            record_index: Compact::decode(input)?,
-            sequence: Compact::decode(input)?,
-            timestamp: Compact::decode(input)?,
-            transfer: Option::decode(input)?.map(Transfer::into_owned),
-            held_transfer: Option::decode(input)?.map(Transfer::into_owned),
+            record_index: Compact::decode_from(input)?,
+            sequence: Compact::decode_from(input)?,
+            timestamp: Compact::decode_from(input)?,
+            transfer: Option::decode_from(input)?.map(Transfer::into_owned),
+            held_transfer: Option::decode_from(input)?.map(Transfer::into_owned),
         })
     }
 }
@@ -191,9 +191,9 @@ impl<'a> OutcomeEncoder<'a> {
     pub fn push_outcome(&mut self, outcome: &Outcome) {
         let difference = outcome.sequence.wrapping_sub(self.previous_sequence);
         self.previous_sequence = outcome.sequence;
-        outcome.result.encode(self.output);
-        difference.cast_signed().encode(self.output);
-        outcome.detail.encode(self.output);
+        outcome.result.encode_into(self.output);
+        difference.cast_signed().encode_into(self.output);
+        outcome.detail.encode_into(self.output);
     }
 }
 
@@ -215,12 +215,12 @@ pub fn decode_outcomes(
     let mut outcomes = Vec::with_capacity(operation_count.min(payload.len()));
     let mut sequence = 0_u64;
     for _ in 0..operation_count {
-        let result = Compact::decode(&mut payload)?;
-        sequence = sequence.wrapping_add_signed(Compact::decode(&mut payload)?);
+        let result = Compact::decode_from(&mut payload)?;
+        sequence = sequence.wrapping_add_signed(Compact::decode_from(&mut payload)?);
         outcomes.push(Outcome {
             result,
             sequence,
-            detail: Compact::decode(&mut payload)?,
+            detail: Compact::decode_from(&mut payload)?,
         });
     }
     require_end(payload)?;

@@ -55,12 +55,12 @@ pub struct Receipt {
 
 impl Receipt {
     /// Checks the proof against the committee and parameters of a genesis file, and returns the record.
-    pub fn verify(
+    pub fn verify_proof(
         &self,
         committee: &Committee,
         parameters: &Parameters,
     ) -> Result<Record<'_>, ReceiptError> {
-        self.certificate.verify(committee)?;
+        self.certificate.verify_signatures(committee)?;
         let summary = &self.summary;
         if summary.compute_root() != self.certificate.statement.state_root {
             return Err(ReceiptError::Summary);
@@ -84,15 +84,15 @@ impl Receipt {
 
 /// `byte count ‖ borsh encoding`.
 impl Compact<'_> for Receipt {
-    fn encode(&self, output: &mut impl Output) {
-        let bytes = crate::encode(self);
-        (bytes.len() as u64).encode(output);
+    fn encode_into(&self, output: &mut impl Output) {
+        let bytes = crate::encode_value(self);
+        (bytes.len() as u64).encode_into(output);
         output.write_bytes(&bytes);
     }
 
-    fn decode(input: &mut &[u8]) -> Result<Self, FormatError> {
+    fn decode_from(input: &mut &[u8]) -> Result<Self, FormatError> {
         let length = decode_length(input, "receipt size", MAX_RECEIPT_BYTES)?;
-        let result = crate::decode(take_bytes(input, length)?);
-        result.or_else(|_| FormatError::reject("receipt of this size", length as u64))
+        let result = crate::decode_value(take_bytes(input, length)?);
+        result.or_else(|_| FormatError::reject_value("receipt of this size", length as u64))
     }
 }

@@ -146,14 +146,14 @@ impl WriteEvent<'_> {
 }
 
 impl<'a> Compact<'a> for Record<'a> {
-    fn encode(&self, output: &mut impl Output) {
+    fn encode_into(&self, output: &mut impl Output) {
         let mut buffer = [0; MAX_RECORD_BYTES];
         let length = self.write_encoding(&mut buffer);
         output.write_bytes(&buffer[..length]);
     }
 
     #[inline(always)]
-    fn decode(input: &mut &'a [u8]) -> Result<Self, FormatError> {
+    fn decode_from(input: &mut &'a [u8]) -> Result<Self, FormatError> {
         // Decoding from all of `input` keeps the last integers on their fast path.
         let length = decode_record_length(input)?;
         let expected_rest_length = input
@@ -161,12 +161,12 @@ impl<'a> Compact<'a> for Record<'a> {
             .checked_sub(length)
             .ok_or(FormatError::Truncated)?;
         let record = Self {
-            sequence: Compact::decode(input)?,
-            timestamp: Compact::decode(input)?,
-            event: Compact::decode(input)?,
+            sequence: Compact::decode_from(input)?,
+            timestamp: Compact::decode_from(input)?,
+            event: Compact::decode_from(input)?,
         };
         if input.len() != expected_rest_length {
-            return FormatError::reject("record length", length as u64);
+            return FormatError::reject_value("record length", length as u64);
         }
         Ok(record)
     }
@@ -193,15 +193,15 @@ impl RecordHeader {
         const WRITE_TAG: u8 = 0;
         let input = &mut encoded;
         decode_record_length(input)?;
-        let (_sequence, timestamp) = (u64::decode(input)?, Timestamp::decode(input)?);
-        if u8::decode(input)? != WRITE_TAG {
+        let (_sequence, timestamp) = (u64::decode_from(input)?, Timestamp::decode_from(input)?);
+        if u8::decode_from(input)? != WRITE_TAG {
             return Ok(Self {
                 timestamp,
                 write: None,
             });
         }
-        let (bank_id, id) = (Compact::decode(input)?, Compact::decode(input)?);
-        let created_at = subtract_age(timestamp, Compact::decode(input)?);
+        let (bank_id, id) = (Compact::decode_from(input)?, Compact::decode_from(input)?);
+        let created_at = subtract_age(timestamp, Compact::decode_from(input)?);
         Ok(Self {
             timestamp,
             write: Some((bank_id, id, created_at)),
@@ -215,12 +215,12 @@ impl Record<'_> {
     pub fn write_encoding(&self, buffer: &mut [u8; MAX_RECORD_BYTES]) -> usize {
         // Leave room for the one-byte length that most records need.
         let mut body = SliceOutput(&mut buffer[1..]);
-        self.sequence.encode(&mut body);
-        self.timestamp.encode(&mut body);
-        self.event.encode(&mut body);
+        self.sequence.encode_into(&mut body);
+        self.timestamp.encode_into(&mut body);
+        self.event.encode_into(&mut body);
         let body_length = MAX_RECORD_BYTES - 1 - body.0.len();
         let mut prefix = [0; 9];
-        (body_length as u64).encode(&mut SliceOutput(&mut prefix));
+        (body_length as u64).encode_into(&mut SliceOutput(&mut prefix));
         buffer[0] = prefix[0];
         if prefix[0] & 1 == 1 {
             return body_length + 1;
@@ -273,6 +273,6 @@ pub fn split_records(mut bytes: &[u8]) -> impl Iterator<Item = Result<&[u8], For
 #[inline]
 pub fn decode_records(mut bytes: &[u8]) -> impl Iterator<Item = Result<Record<'_>, FormatError>> {
     std::iter::from_fn(move || {
-        (!bytes.is_empty()).then(|| Record::decode(&mut bytes).inspect_err(|_| bytes = &[]))
+        (!bytes.is_empty()).then(|| Record::decode_from(&mut bytes).inspect_err(|_| bytes = &[]))
     })
 }

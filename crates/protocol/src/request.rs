@@ -87,7 +87,7 @@ struct Content {
 
 impl Request {
     /// Builds and signs a request whose route has no MACs.
-    pub fn sign(
+    pub fn build_signed(
         header: RequestHeader,
         payload: &[u8],
         cluster_id: ClusterId,
@@ -109,8 +109,11 @@ impl Request {
             Vec::with_capacity(HEADER_BYTES + payload.len() + header.get_trailer_bytes());
         crate::encoding::encode_into(&header, &mut bytes);
         bytes.extend_from_slice(payload);
-        let digest = Digest::compute(DOMAIN, &bytes);
-        bytes.extend_from_slice(&key.sign(&Message::new(DOMAIN, cluster_id, digest)).0);
+        let digest = Digest::hash_bytes(DOMAIN, &bytes);
+        bytes.extend_from_slice(
+            &key.sign_message(&Message::new(DOMAIN, cluster_id, digest))
+                .0,
+        );
         for index in 0..header.route.get_authenticator_count() {
             let authenticator = session_keys
                 .get(index)
@@ -125,12 +128,12 @@ impl Request {
     }
 
     /// Checks the size limits of `bytes` and computes the digest.
-    pub fn parse(bytes: impl Into<Box<[u8]>>) -> Result<Self, RequestError> {
+    pub fn parse_bytes(bytes: impl Into<Box<[u8]>>) -> Result<Self, RequestError> {
         let bytes = bytes.into();
         let header = Self::parse_header(&bytes)?;
         Ok(Self(Arc::new(Content {
             header,
-            digest: Digest::compute(DOMAIN, &bytes[..bytes.len() - header.get_trailer_bytes()]),
+            digest: Digest::hash_bytes(DOMAIN, &bytes[..bytes.len() - header.get_trailer_bytes()]),
             bytes,
         })))
     }
@@ -141,7 +144,7 @@ impl Request {
             return Err(RequestError::Size(bytes.len()));
         }
         let header: RequestHeader =
-            crate::decode(&bytes[..HEADER_BYTES]).expect("every bit pattern is a header");
+            crate::decode_value(&bytes[..HEADER_BYTES]).expect("every bit pattern is a header");
         if !(1..=MAX_REQUEST_OPERATIONS).contains(&header.operation_count.into()) {
             return Err(RequestError::OperationCount(header.operation_count));
         }
@@ -295,6 +298,6 @@ impl BorshSerialize for Request {
 
 impl BorshDeserialize for Request {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        Self::parse(Vec::<u8>::deserialize_reader(reader)?).map_err(io::Error::other)
+        Self::parse_bytes(Vec::<u8>::deserialize_reader(reader)?).map_err(io::Error::other)
     }
 }

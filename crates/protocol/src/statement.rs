@@ -110,7 +110,7 @@ pub struct Signed<S> {
 
 impl<S: Statement> Signed<S> {
     /// Signs `statement` as `signer`. In a replica, only the `safety` crate holds such a key.
-    pub fn sign(
+    pub fn sign_statement(
         statement: S,
         signer: ReplicaIndex,
         key: &SigningKey,
@@ -119,7 +119,7 @@ impl<S: Statement> Signed<S> {
         Self {
             statement,
             signer,
-            signature: key.sign(&committee.build_message(&statement)),
+            signature: key.sign_message(&committee.build_message(&statement)),
         }
     }
 
@@ -130,9 +130,9 @@ impl<S: Statement> Signed<S> {
     }
 
     /// Returns whether the signer is a member and the signature is valid.
-    pub fn verify(&self, committee: &Committee) -> bool {
+    pub fn verify_signature(&self, committee: &Committee) -> bool {
         self.get_claim(committee)
-            .is_some_and(|claim| claim.verify())
+            .is_some_and(|claim| claim.verify_signature())
     }
 
     /// Returns whether one signer made different statements for one position. Signatures are not

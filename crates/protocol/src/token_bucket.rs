@@ -42,7 +42,7 @@ impl TokenBucket {
     }
 
     /// Accounts for work that started at `now`. Its `cost` may exceed the burst.
-    pub fn charge(&mut self, cost: Duration, now: Duration) {
+    pub fn charge_cost(&mut self, cost: Duration, now: Duration) {
         self.paid_until = self.paid_until.max(now) + cost;
     }
 }
@@ -58,10 +58,10 @@ mod tests {
         for _ in 0..4 {
             assert!(bucket.has_capacity(now));
             assert_eq!(bucket.get_excess(now), None);
-            bucket.charge(cost, now);
+            bucket.charge_cost(cost, now);
         }
         assert!(!bucket.has_capacity(now));
-        bucket.charge(cost, now);
+        bucket.charge_cost(cost, now);
         assert_eq!(bucket.get_excess(now), Some(cost));
         assert!(!bucket.has_capacity(now + cost));
         assert!(bucket.has_capacity(now + 2 * cost));

@@ -48,7 +48,7 @@ impl Evidence {
     }
 
     /// Checks the signers and verifies every signature.
-    pub fn verify(&self, committee: &Committee) -> Result<(), CertificateError> {
+    pub fn verify_signatures(&self, committee: &Committee) -> Result<(), CertificateError> {
         let view = self.get_view();
         let leader = committee.get_leader(view);
         let is_valid = match self {
@@ -61,11 +61,15 @@ impl Evidence {
                     signatures.map(|&(signer, signature)| (signer, message, signature)),
                 );
             }
-            Self::Handover(suspect) => suspect.signer == leader && suspect.verify(committee),
+            Self::Handover(suspect) => {
+                suspect.signer == leader && suspect.verify_signature(committee)
+            }
             Self::Equivocation(proposals) => {
                 proposals[0].signer == leader
                     && proposals[0].conflicts_with(&proposals[1])
-                    && proposals.iter().all(|proposal| proposal.verify(committee))
+                    && proposals
+                        .iter()
+                        .all(|proposal| proposal.verify_signature(committee))
             }
         };
         if is_valid {
@@ -106,7 +110,7 @@ impl TimeoutCertificate {
     }
 
     /// Verifies the timeouts and the high certificate.
-    pub fn verify(&self, committee: &Committee) -> Result<(), CertificateError> {
+    pub fn verify_signatures(&self, committee: &Committee) -> Result<(), CertificateError> {
         let high_slot = self.timeouts.iter().map(|&(_, slot, _)| slot).max();
         let highest = Timeout {
             view: self.view,

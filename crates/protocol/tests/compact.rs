@@ -75,7 +75,9 @@ fn keep_the_record_format_stable() {
 fn split_and_decode_records_of_every_length() {
     let records: Vec<_> = (0..=MAX_REFERENCE_BYTES).map(build_record).collect();
     let mut bytes = Vec::new();
-    records.iter().for_each(|record| record.encode(&mut bytes));
+    records
+        .iter()
+        .for_each(|record| record.encode_into(&mut bytes));
     assert_eq!(
         decode_records(&bytes).collect::<Result<Vec<_>, _>>(),
         Ok(records.clone())

@@ -8,7 +8,7 @@ use rand::{RngExt as _, SeedableRng as _};
 fn compute_reference_leaf(bytes: &[u8]) -> Digest {
     let mut padded = bytes.to_vec();
     padded.resize(bytes.len().max(1).next_multiple_of(64), 0);
-    Digest::compute("heronfield/merkle/leaf", &padded)
+    Digest::hash_bytes("heronfield/merkle/leaf", &padded)
 }
 
 fn compute_reference_root(nodes: &[Digest]) -> Digest {
@@ -18,7 +18,7 @@ fn compute_reference_root(nodes: &[Digest]) -> Digest {
     let hash_children = |children: &[Digest]| {
         let mut bytes: Vec<u8> = children.iter().flat_map(|child| child.0).collect();
         bytes.resize(128, 0);
-        Digest::compute("heronfield/merkle/node", &bytes)
+        Digest::hash_bytes("heronfield/merkle/node", &bytes)
     };
     compute_reference_root(&nodes.chunks(4).map(hash_children).collect::<Vec<_>>())
 }
@@ -73,10 +73,10 @@ fn verify_paths_only_for_the_right_node_and_index() {
             for (index, &node) in level.iter().enumerate() {
                 let path = tree.build_path(height, index);
                 let index = index as u64;
-                assert!(path.verify(node, index, node_count, root));
-                assert!(!path.verify(node, index + 1, node_count, root));
-                assert!(!path.verify(node, index, node_count * 4 + 1, root));
-                assert!(!path.verify(Digest([1; 32]), index, node_count, root));
+                assert!(path.verify_inclusion(node, index, node_count, root));
+                assert!(!path.verify_inclusion(node, index + 1, node_count, root));
+                assert!(!path.verify_inclusion(node, index, node_count * 4 + 1, root));
+                assert!(!path.verify_inclusion(Digest([1; 32]), index, node_count, root));
             }
         }
     }

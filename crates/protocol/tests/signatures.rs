@@ -13,7 +13,7 @@ fn build_valid_claim(index: u8) -> SignatureClaim {
     SignatureClaim {
         public_key: key.get_public_key(),
         message,
-        signature: key.sign(&message),
+        signature: key.sign_message(&message),
     }
 }
 
@@ -33,7 +33,7 @@ fn list_small_order_points() -> Vec<[u8; 32]> {
 
 #[track_caller]
 fn assert_verdict_in_every_batch(claim: SignatureClaim, expected: bool) {
-    assert_eq!(claim.verify(), expected);
+    assert_eq!(claim.verify_signature(), expected);
     for batch_size in [1, 2, 3, 8, 33, 130] {
         let mut claims: Vec<_> = (1..batch_size).map(build_valid_claim).collect();
         let index = claims.len() / 2;
@@ -96,14 +96,14 @@ fn bind_request_signature_to_every_byte_and_to_cluster() {
         expires_at: Timestamp(4),
         operation_count: 2,
     };
-    let request = Request::sign(header, b"payload", cluster_id, &key).unwrap();
+    let request = Request::build_signed(header, b"payload", cluster_id, &key).unwrap();
     let is_valid = |request: Request, cluster_id| {
         VerifiedRequest::verify_batch(vec![request], cluster_id)
             .1
             .is_empty()
     };
     assert!(is_valid(
-        Request::parse(request.as_bytes()).unwrap(),
+        Request::parse_bytes(request.as_bytes()).unwrap(),
         cluster_id
     ));
     assert!(!is_valid(request.clone(), ClusterId(Digest([1; 32]))));
@@ -111,7 +111,7 @@ fn bind_request_signature_to_every_byte_and_to_cluster() {
     for index in 0..byte_count {
         let mut bytes = request.as_bytes().to_vec();
         bytes[index] ^= 1;
-        let Ok(changed) = Request::parse(bytes) else {
+        let Ok(changed) = Request::parse_bytes(bytes) else {
             continue;
         };
         assert_eq!(
@@ -129,8 +129,9 @@ fn accept_mac_only_for_own_index_key_and_content() {
         ClusterId::default(),
         SessionId(2),
     );
-    let session_keys = [0, 1, 2, 3]
-        .map(|index| SessionKey::derive(&key, cluster_id, session_id, ReplicaIndex(index)));
+    let session_keys = [0, 1, 2, 3].map(|index| {
+        SessionKey::derive_from_bank_key(&key, cluster_id, session_id, ReplicaIndex(index))
+    });
     let header = RequestHeader {
         bank_id: BankId(1),
         public_key: key.get_public_key(),
@@ -144,7 +145,9 @@ fn accept_mac_only_for_own_index_key_and_content() {
         Request::sign_and_authenticate(header, b"payload", cluster_id, &key, &session_keys)
             .unwrap();
     assert_eq!(
-        Request::parse(request.as_bytes()).unwrap().get_payload(),
+        Request::parse_bytes(request.as_bytes())
+            .unwrap()
+            .get_payload(),
         b"payload"
     );
     assert_eq!(
@@ -176,7 +179,7 @@ fn accept_mac_only_for_own_index_key_and_content() {
         let mut bytes = request.as_bytes().to_vec();
         bytes[index] ^= 0x80;
         assert!(
-            !Request::parse(bytes).is_ok_and(|changed| is_accepted(&changed, credential, 2)),
+            !Request::parse_bytes(bytes).is_ok_and(|changed| is_accepted(&changed, credential, 2)),
             "index={index}"
         );
     }

@@ -74,7 +74,7 @@ impl Handshake {
             .get(&peer)
             .is_some_and(|&answer| !self.is_usable(answer))
         {
-            outbox.send(peer, PeerMessage::HandshakeRequest(self.nonce));
+            outbox.send_message(peer, PeerMessage::HandshakeRequest(self.nonce));
         }
     }
 
@@ -85,7 +85,7 @@ impl Handshake {
     }
 
     /// Repeats unanswered requests. Returns `true` once, when the handshake completes.
-    pub(crate) fn advance(&mut self, outbox: &mut Outbox, now: Duration) -> bool {
+    pub(crate) fn advance_handshake(&mut self, outbox: &mut Outbox, now: Duration) -> bool {
         if now >= self.next_request_at {
             self.next_request_at = now + RETRY_INTERVAL;
             for &peer in self.answers.keys() {

@@ -156,8 +156,8 @@ impl OrderingStage {
         }
     }
 
-    /// Records `input`. Call [`Self::flush`] after each batch of inputs.
-    pub fn handle(&mut self, input: OrderingInput, now: Now) {
+    /// Records `input`. Call [`Self::flush_actions`] after each batch of inputs.
+    pub fn handle_input(&mut self, input: OrderingInput, now: Now) {
         match input {
             OrderingInput::Requests(requests) => self.consensus.handle_requests(requests, now),
             OrderingInput::Peer { sender, message } => self.handle_message(sender, message, now),
@@ -184,15 +184,15 @@ impl OrderingStage {
     }
 
     /// Runs the timers, votes, commits, and appends the resulting work to `actions`.
-    pub fn flush(&mut self, now: Now, actions: &mut Vec<OrderingAction>) {
+    pub fn flush_actions(&mut self, now: Now, actions: &mut Vec<OrderingAction>) {
         if self
             .handshake
-            .advance(&mut self.consensus.outbox, now.monotonic)
+            .advance_handshake(&mut self.consensus.outbox, now.monotonic)
         {
             self.complete_handshake();
         }
         self.update_readiness(now);
-        self.consensus.advance(now);
+        self.consensus.advance_protocol(now);
         self.feed_state(now, actions);
         self.request_view_change(now);
 
@@ -230,7 +230,7 @@ impl OrderingStage {
         }
     }
 
-    /// Returns the monotonic time at which [`Self::flush`] must run even without an input. It is at
+    /// Returns the monotonic time at which [`Self::flush_actions`] must run even without an input. It is at
     /// most a few tens of milliseconds away, which also drives the coarse timers of this stage.
     pub fn get_deadline(&self) -> Duration {
         self.consensus.get_deadline()
@@ -439,7 +439,7 @@ impl OrderingStage {
         {
             self.next_view_change_request_at = now.monotonic + VIEW_CHANGE_REQUEST_INTERVAL;
             let request = PeerMessage::ViewChangeRequest(self.consensus.get_view());
-            self.consensus.outbox.broadcast(request);
+            self.consensus.outbox.broadcast_message(request);
         }
     }
 

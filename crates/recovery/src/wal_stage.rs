@@ -8,7 +8,9 @@ use std::sync::Arc;
 
 use heronfield_consensus::LogEntry;
 use heronfield_protocol::encoding::encode_into;
-use heronfield_protocol::{Committee, DecodeError, Height, PeerMessage, decode, encode};
+use heronfield_protocol::{
+    Committee, DecodeError, Height, PeerMessage, decode_value, encode_value,
+};
 use heronfield_safety::{DurableLog, PendingRecord, VotingRecord};
 use heronfield_storage::{FileSystem, Wal, WalConfig, WalError, WalRecovery};
 
@@ -39,9 +41,9 @@ impl WalCommand {
         self.truncation_height
     }
 
-    fn merge(mut self, later: Self) -> Self {
-        self.record.merge(later.record);
-        self.entry.merge(later.entry);
+    fn merge_command(mut self, later: Self) -> Self {
+        self.record.merge_record(later.record);
+        self.entry.merge_entry(later.entry);
         self.byte_count += later.byte_count;
         self.truncation_height = self.truncation_height.max(later.truncation_height);
         self
@@ -85,8 +87,8 @@ pub fn create_voting_record(
     config: WalConfig,
     committee: &Committee,
 ) -> Result<(), WalError> {
-    let first_append = encode(&(VotingRecord::new_unused(committee), LogEntry::default()));
-    Wal::create(file_system, directory, config, &first_append).map(drop)
+    let first_append = encode_value(&(VotingRecord::new_unused(committee), LogEntry::default()));
+    Wal::create_log(file_system, directory, config, &first_append).map(drop)
 }
 
 /// The owner of the WAL.
@@ -98,7 +100,7 @@ pub struct WalStage {
 
 impl WalStage {
     /// Reads the WAL. If it is missing or damaged, replaces it with one that records the loss.
-    pub fn open(
+    pub fn open_log(
         file_system: Arc<dyn FileSystem>,
         directory: &Path,
         config: WalConfig,
@@ -109,24 +111,24 @@ impl WalStage {
             entry: LogEntry::default(),
             had_torn_tail: false,
         };
-        let wal = match Wal::open(Arc::clone(&file_system), directory)? {
+        let wal = match Wal::open_log(Arc::clone(&file_system), directory)? {
             WalRecovery::Intact {
                 wal,
                 appends,
                 had_torn_tail,
             } => {
                 for append in appends {
-                    let (record, entry) = decode(&append.bytes)?;
+                    let (record, entry) = decode_value(&append.bytes)?;
                     log.record = record;
-                    log.entry.merge(entry);
+                    log.entry.merge_entry(entry);
                 }
                 log.had_torn_tail = had_torn_tail;
                 *wal
             }
             WalRecovery::Lost(loss) => {
                 tracing::warn!(%loss, "the voting record is lost");
-                let first_append = encode(&(&log.record, &log.entry));
-                Wal::create(file_system, directory, config, &first_append)?
+                let first_append = encode_value(&(&log.record, &log.entry));
+                Wal::create_log(file_system, directory, config, &first_append)?
             }
         };
         let buffer = Vec::new();
@@ -134,14 +136,19 @@ impl WalStage {
     }
 
     /// Writes `commands` as one append with one sync. An error is fatal.
-    pub fn handle(&mut self, commands: Vec<WalCommand>) -> Result<Persisted, WalStageError> {
-        let Some(command) = commands.into_iter().reduce(WalCommand::merge) else {
+    pub fn handle_commands(
+        &mut self,
+        commands: Vec<WalCommand>,
+    ) -> Result<Persisted, WalStageError> {
+        let Some(command) = commands.into_iter().reduce(WalCommand::merge_command) else {
             return Ok(Persisted::default());
         };
         if let Some(height) = command.truncation_height {
-            self.wal.truncate(height.0);
+            self.wal.truncate_through(height.0);
         }
-        let messages = command.record.persist(self.build_append(&command.entry))?;
+        let messages = command
+            .record
+            .persist_and_sign(self.build_append(&command.entry))?;
         Ok(Persisted {
             messages,
             byte_count: command.byte_count,
@@ -174,6 +181,6 @@ impl DurableLog for Append<'_> {
         let WalStage { wal, buffer } = self.stage;
         buffer.clear();
         encode_into(&(record, self.entry), buffer);
-        wal.append(&[buffer], self.entry.get_max_height().0)
+        wal.append_parts(&[buffer], self.entry.get_max_height().0)
     }
 }

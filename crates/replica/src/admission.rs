@@ -43,7 +43,7 @@ impl AdmissionStage {
         session_id: SessionId,
         frame: &[u8],
     ) -> Result<(), RequestError> {
-        let request = Request::parse(frame)?;
+        let request = Request::parse_bytes(frame)?;
         if request.get_header().bank_id == bank_id {
             self.pending_requests.push(request);
         } else {
@@ -58,7 +58,7 @@ impl AdmissionStage {
     }
 
     /// Verifies the batch.
-    pub fn flush(&mut self) -> AdmissionOutput {
+    pub fn flush_batch(&mut self) -> AdmissionOutput {
         let pending_requests = std::mem::take(&mut self.pending_requests);
         let (requests, forged_requests) =
             VerifiedRequest::verify_batch(pending_requests, self.cluster_id);
@@ -109,7 +109,7 @@ mod tests {
             expires_at: Timestamp(1),
             operation_count: 1,
         };
-        Request::sign(header, b"payload", cluster_id, &key).unwrap()
+        Request::build_signed(header, b"payload", cluster_id, &key).unwrap()
     }
 
     #[test]
@@ -134,7 +134,7 @@ mod tests {
                 .is_err()
         );
 
-        let output = stage.flush();
+        let output = stage.flush_batch();
         let actual_requests: Vec<_> = output
             .requests
             .into_iter()

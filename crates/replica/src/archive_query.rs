@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use heronfield_protocol::{DecodeError, Genesis, ReplicaIndex, SigningKey, decode, encode};
+use heronfield_protocol::{
+    DecodeError, Genesis, ReplicaIndex, SigningKey, decode_value, encode_value,
+};
 use heronfield_transport::{
     ConnectionKind, ConnectionLimits, DialOptions, Hello, Identity, QueryConnection, QueryError,
     TransportError,
@@ -62,8 +64,10 @@ impl PeerArchive {
         let mut contents = Vec::new();
         while contents.len() as u64 <= MAX_SEGMENT_BYTES {
             let request: ChunkRequest = (number, contents.len() as u64);
-            let answer = self.0.send_question(encode(&request), ANSWER_TIMEOUT)?;
-            let Some(chunk): Option<Vec<u8>> = decode(&answer)? else {
+            let answer = self
+                .0
+                .send_question(encode_value(&request), ANSWER_TIMEOUT)?;
+            let Some(chunk): Option<Vec<u8>> = decode_value(&answer)? else {
                 return Ok(None);
             };
             contents.extend_from_slice(&chunk);

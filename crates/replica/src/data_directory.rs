@@ -15,7 +15,8 @@ pub fn initialize_data_directory(
     genesis: &Genesis,
 ) -> Result<DataDirectory, ReplicaError> {
     let (file_system, identity) = (Arc::new(OsFileSystem), build_identity(config, genesis));
-    let directory = DataDirectory::create(&*file_system, &config.data_directory, identity)?;
+    let directory =
+        DataDirectory::create_for_replica(&*file_system, &config.data_directory, identity)?;
     let (wal_config, committee) = (config.wal.build_config(), genesis.build_committee());
     create_voting_record(
         file_system,
@@ -34,7 +35,7 @@ pub fn open_data_directory(
     genesis: &Genesis,
 ) -> Result<DataDirectory, ReplicaError> {
     let identity = build_identity(config, genesis);
-    Ok(DataDirectory::open(
+    Ok(DataDirectory::open_for_replica(
         file_system,
         &config.data_directory,
         identity,

@@ -25,8 +25,8 @@ pub fn run_replica(config: &ReplicaConfig, environment: Environment) -> Result<(
             .map_err(ReplicaError::System)?;
     }
     configure_background_pool();
-    let replica = Replica::start(config, environment)?;
-    let _pid_file = PidFile::create(&config.pid_file)?;
+    let replica = Replica::start_threads(config, environment)?;
+    let _pid_file = PidFile::create_file(&config.pid_file)?;
     let mut reported_phase = None;
     while !is_stop_requested.load(Ordering::Relaxed) {
         replica.check_for_failure(SUPERVISION_INTERVAL)?;
@@ -83,7 +83,7 @@ fn notify_systemd(states: &[NotifyState<'_>]) {
 struct PidFile<'a>(&'a Path);
 
 impl<'a> PidFile<'a> {
-    fn create(path: &'a Path) -> Result<Self, ReplicaError> {
+    fn create_file(path: &'a Path) -> Result<Self, ReplicaError> {
         let temporary_path = path.with_added_extension("tmp");
         std::fs::write(&temporary_path, format!("{}\n", std::process::id()))
             .and_then(|()| std::fs::rename(&temporary_path, path))

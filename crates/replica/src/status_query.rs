@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use heronfield_protocol::{DecodeError, Genesis, ReplicaStatus, SigningKey, decode};
+use heronfield_protocol::{DecodeError, Genesis, ReplicaStatus, SigningKey, decode_value};
 use heronfield_transport::{
     ConnectionKind, ConnectionLimits, DialOptions, Hello, Identity, QueryError, TransportError,
     query_each,
@@ -51,6 +51,6 @@ pub fn query_statuses(
     let answers = query_each(targets.collect(), &[0], timeout)?;
     Ok(answers
         .into_iter()
-        .map(|answer| Ok(decode(&answer?)?))
+        .map(|answer| Ok(decode_value(&answer?)?))
         .collect())
 }

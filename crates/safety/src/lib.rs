@@ -2,7 +2,7 @@
 //!
 //! [`Signer`] owns the consensus key of a running replica. It checks each statement against the rules,
 //! updates the [`VotingRecord`] and *withholds* the statement. The signature does not exist yet: it
-//! is computed inside [`PendingRecord::persist`], after the log has synced the record. No other
+//! is computed inside [`PendingRecord::persist_and_sign`], after the log has synced the record. No other
 //! function returns a signature, so none can leave the process before its record is durable.
 //!
 //! Ed25519 is deterministic, so a statement that is signed again after a restart gives the same

@@ -56,7 +56,7 @@ impl PendingRecord {
     ///
     /// # Panics
     /// If `later` was not taken directly after `self`.
-    pub fn merge(&mut self, mut later: Self) {
+    pub fn merge_record(&mut self, mut later: Self) {
         assert_eq!(later.sequence, self.sequence + 1, "snapshots out of order");
         self.sequence = later.sequence;
         self.record = later.record;
@@ -64,7 +64,7 @@ impl PendingRecord {
     }
 
     /// Makes the record durable, and only then signs the withheld statements.
-    pub fn persist<L: DurableLog>(self, log: L) -> Result<Vec<PeerMessage>, L::Error> {
+    pub fn persist_and_sign<L: DurableLog>(self, log: L) -> Result<Vec<PeerMessage>, L::Error> {
         log.append_and_sync(&self.record)?;
         let withheld = self.withheld.into_iter();
         Ok(withheld
@@ -82,27 +82,29 @@ impl Identity {
         }
     }
 
-    pub(crate) fn sign<S: Statement>(&self, statement: S) -> Signed<S> {
-        Signed::sign(statement, self.index, &self.key, &self.committee)
+    pub(crate) fn sign_statement<S: Statement>(&self, statement: S) -> Signed<S> {
+        Signed::sign_statement(statement, self.index, &self.key, &self.committee)
     }
 
     fn build_message(&self, withheld: Withheld) -> PeerMessage {
         match withheld {
-            Withheld::Prepare(prepare) => PeerMessage::Prepare(self.sign(prepare)),
-            Withheld::Commit(commit) => PeerMessage::Commit(self.sign(commit)),
-            Withheld::Suspect(suspect) => PeerMessage::Suspect(self.sign(suspect)),
+            Withheld::Prepare(prepare) => PeerMessage::Prepare(self.sign_statement(prepare)),
+            Withheld::Commit(commit) => PeerMessage::Commit(self.sign_statement(commit)),
+            Withheld::Suspect(suspect) => PeerMessage::Suspect(self.sign_statement(suspect)),
             Withheld::Timeout {
                 timeout,
                 evidence,
                 high_certificate,
                 view_proof,
             } => PeerMessage::Timeout(Box::new(TimeoutMessage {
-                timeout: self.sign(timeout),
+                timeout: self.sign_statement(timeout),
                 evidence,
                 high_certificate,
                 view_proof,
             })),
-            Withheld::Checkpoint(checkpoint) => PeerMessage::Checkpoint(self.sign(checkpoint)),
+            Withheld::Checkpoint(checkpoint) => {
+                PeerMessage::Checkpoint(self.sign_statement(checkpoint))
+            }
         }
     }
 }

@@ -112,7 +112,7 @@ impl VotingRecord {
     }
 
     /// Returns whether `statement` is a vote or timeout that the record should hold but does not.
-    pub fn contradicts(&self, statement: &SignedStatement) -> bool {
+    pub fn contradicts_statement(&self, statement: &SignedStatement) -> bool {
         match statement {
             SignedStatement::Prepare(vote) => self.is_unrecorded(vote.statement, self.last_prepare),
             SignedStatement::Commit(vote) => self.is_unrecorded(vote.statement, self.last_commit),

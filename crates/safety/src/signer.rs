@@ -134,14 +134,16 @@ impl Signer {
     /// Returns whether `statement` names this replica and the record does not cover it. It is then
     /// either forgotten or forged.
     pub fn is_unrecorded(&self, statement: &SignedStatement) -> bool {
-        statement.get_signer() == self.identity.index && self.record.contradicts(statement)
+        statement.get_signer() == self.identity.index
+            && self.record.contradicts_statement(statement)
     }
 
     /// Checks a statement that a peer holds. If this key signed it and the record does not cover
     /// it, marks the record as lost, requires a new handshake and returns `true`.
     pub fn detect_loss(&mut self, statement: &SignedStatement) -> bool {
         let claim = || statement.get_claim(&self.identity.committee);
-        let is_loss = self.is_unrecorded(statement) && claim().is_some_and(|claim| claim.verify());
+        let is_loss =
+            self.is_unrecorded(statement) && claim().is_some_and(|claim| claim.verify_signature());
         if is_loss {
             self.record.coverage = Coverage::Lost;
             self.start_fence = None;
@@ -167,7 +169,11 @@ impl Signer {
     }
 
     /// Records the leader's prepare vote for `block`, which it may then propose.
-    pub fn propose(&mut self, block: &Block, anchor: Anchor<'_>) -> Result<(), RuleViolation> {
+    pub fn propose_block(
+        &mut self,
+        block: &Block,
+        anchor: Anchor<'_>,
+    ) -> Result<(), RuleViolation> {
         self.check_proposer()?;
         self.vote_prepare(std::slice::from_ref(block), anchor)
     }
@@ -181,7 +187,7 @@ impl Signer {
         anchor: Anchor<'_>,
     ) -> Result<(), RuleViolation> {
         let prepare = self.record_prepare(chain, anchor)?;
-        self.withhold(Withheld::Prepare(prepare));
+        self.withhold_statement(Withheld::Prepare(prepare));
         Ok(())
     }
 
@@ -195,7 +201,7 @@ impl Signer {
         check_above(commit, self.record.last_commit)?;
         self.raise_high_certificate(certificate);
         self.record.last_commit = Some(commit);
-        self.withhold(Withheld::Commit(commit));
+        self.withhold_statement(Withheld::Commit(commit));
         Ok(())
     }
 
@@ -205,7 +211,7 @@ impl Signer {
         self.check_voting(suspect.0)?;
         check_above(suspect, self.record.last_suspect)?;
         self.record.last_suspect = Some(suspect);
-        self.withhold(Withheld::Suspect(suspect));
+        self.withhold_statement(Withheld::Suspect(suspect));
         Ok(())
     }
 
@@ -227,7 +233,7 @@ impl Signer {
         self.check_coverage(checkpoint.block.view)?;
         check_above(checkpoint, self.record.last_checkpoint)?;
         self.record.last_checkpoint = Some(checkpoint);
-        self.withhold(Withheld::Checkpoint(checkpoint));
+        self.withhold_statement(Withheld::Checkpoint(checkpoint));
         Ok(())
     }
 
@@ -332,7 +338,7 @@ impl Signer {
         })
     }
 
-    fn withhold(&mut self, statement: Withheld) {
+    fn withhold_statement(&mut self, statement: Withheld) {
         self.withheld.push(statement);
         self.has_unsaved_changes = true;
     }

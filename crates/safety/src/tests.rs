@@ -13,8 +13,8 @@ fn build_committee() -> Committee {
     Committee::new(ClusterId(Digest([7; 32])), keys.collect())
 }
 
-fn sign<S: Statement>(statement: S, index: u16) -> Signed<S> {
-    Signed::sign(
+fn sign_statement<S: Statement>(statement: S, index: u16) -> Signed<S> {
+    Signed::sign_statement(
         statement,
         ReplicaIndex(index),
         &build_key(index),
@@ -42,9 +42,14 @@ fn build_chain(length: usize, branch: u64) -> Vec<Block> {
     children.take(length).collect()
 }
 
-fn certify(block: &Block) -> Verified<Certificate<Prepare>> {
+fn certify_block(block: &Block) -> Verified<Certificate<Prepare>> {
     let statement = Prepare(block.get_ref());
-    let signatures = [0, 2, 3].map(|index| (ReplicaIndex(index), sign(statement, index).signature));
+    let signatures = [0, 2, 3].map(|index| {
+        (
+            ReplicaIndex(index),
+            sign_statement(statement, index).signature,
+        )
+    });
     let certificate = Certificate {
         statement,
         signatures: signatures.into(),
@@ -55,14 +60,14 @@ fn certify(block: &Block) -> Verified<Certificate<Prepare>> {
 fn build_view_proof(view: u64, high_block: Option<&Block>) -> Verified<TimeoutCertificate> {
     let high_certificate = high_block
         .map_or(Certificate::for_genesis(&build_committee()), |block| {
-            (*certify(block)).clone()
+            (*certify_block(block)).clone()
         });
     let (view, high_slot) = (View(view - 1), high_certificate.get_slot());
     let timeouts = [0, 2, 3].map(|index| {
         (
             ReplicaIndex(index),
             high_slot,
-            sign(Timeout { view, high_slot }, index).signature,
+            sign_statement(Timeout { view, high_slot }, index).signature,
         )
     });
     let proof = TimeoutCertificate {
@@ -74,7 +79,7 @@ fn build_view_proof(view: u64, high_block: Option<&Block>) -> Verified<TimeoutCe
 }
 
 fn build_handover(view: u64) -> Verified<Evidence> {
-    let evidence = Evidence::Handover(sign(Suspect(View(view)), view as u16 % 4));
+    let evidence = Evidence::Handover(sign_statement(Suspect(View(view)), view as u16 % 4));
     Verified::new(evidence, &build_committee()).unwrap()
 }
 
@@ -101,19 +106,19 @@ impl DurableLog for Option<&mut Vec<u8>> {
     type Error = &'static str;
 
     fn append_and_sync(self, record: &VotingRecord) -> Result<(), Self::Error> {
-        *self.ok_or("sync failed")? = encode(record);
+        *self.ok_or("sync failed")? = encode_value(record);
         Ok(())
     }
 }
 
 /// Returns the released messages and the record as a restart would read it.
-fn persist(signer: &mut Signer) -> (Vec<PeerMessage>, VotingRecord) {
+fn persist_record(signer: &mut Signer) -> (Vec<PeerMessage>, VotingRecord) {
     let mut bytes = Vec::new();
     let messages = signer
         .take_pending_record()
-        .persist(Some(&mut bytes))
+        .persist_and_sign(Some(&mut bytes))
         .unwrap();
-    (messages, decode(&bytes).unwrap())
+    (messages, decode_value(&bytes).unwrap())
 }
 
 #[test]
@@ -126,14 +131,14 @@ fn sign_nothing_before_handshake() {
         signer.vote_prepare(&chain, Anchor::ViewStart(None)),
         expected
     );
-    assert_eq!(signer.vote_commit(&certify(&chain[0])), expected);
+    assert_eq!(signer.vote_commit(&certify_block(&chain[0])), expected);
     assert_eq!(signer.suspect_leader(), expected);
     assert_eq!(signer.time_out(&build_handover(0)), expected);
     assert_eq!(
         signer.sign_checkpoint(build_checkpoint(1, &chain[0], 0)),
         expected
     );
-    assert_eq!(persist(&mut signer).0, []);
+    assert_eq!(persist_record(&mut signer).0, []);
 }
 
 #[test]
@@ -143,7 +148,7 @@ fn release_no_signature_after_failed_sync() {
         .vote_prepare(&build_chain(1, 0), Anchor::ViewStart(None))
         .unwrap();
     assert_eq!(
-        signer.take_pending_record().persist(None),
+        signer.take_pending_record().persist_and_sign(None),
         Err("sync failed")
     );
 }
@@ -155,17 +160,17 @@ fn repeat_identical_messages_after_restart() {
     signer
         .vote_prepare(&chain, Anchor::ViewStart(None))
         .unwrap();
-    signer.vote_commit(&certify(&chain[0])).unwrap();
+    signer.vote_commit(&certify_block(&chain[0])).unwrap();
     signer.suspect_leader().unwrap();
     signer.time_out(&build_handover(0)).unwrap();
     signer
         .sign_checkpoint(build_checkpoint(1, &chain[0], 0))
         .unwrap();
-    let (expected, record) = persist(&mut signer);
+    let (expected, record) = persist_record(&mut signer);
     assert_eq!(expected.len(), 5);
     assert_eq!(
-        encode(&persist(&mut start_signer(record, 0)).0),
-        encode(&expected)
+        encode_value(&persist_record(&mut start_signer(record, 0)).0),
+        encode_value(&expected)
     );
 }
 
@@ -176,17 +181,17 @@ fn refuse_conflicting_statements_after_restart() {
     signer
         .vote_prepare(&chain, Anchor::ViewStart(None))
         .unwrap();
-    signer.vote_commit(&certify(&chain[0])).unwrap();
+    signer.vote_commit(&certify_block(&chain[0])).unwrap();
     signer
         .sign_checkpoint(build_checkpoint(1, &chain[0], 0))
         .unwrap();
-    let mut signer = start_signer(persist(&mut signer).1, 0);
+    let mut signer = start_signer(persist_record(&mut signer).1, 0);
     let expected = Err(RuleViolation::NotAboveLast((0, 1)));
     assert_eq!(
         signer.vote_prepare(&rival[..1], Anchor::ViewStart(None)),
         expected
     );
-    assert_eq!(signer.vote_commit(&certify(&rival[0])), expected);
+    assert_eq!(signer.vote_commit(&certify_block(&rival[0])), expected);
     assert_eq!(
         signer.vote_prepare(&rival, Anchor::ViewStart(None)),
         Err(RuleViolation::Unanchored)
@@ -207,11 +212,11 @@ fn change_branch_only_at_certificate_as_high_as_last_vote() {
     let expected = Err(RuleViolation::Unanchored);
     assert_eq!(signer.vote_prepare(&rival[2..], Anchor::LastVote), expected);
     assert_eq!(
-        signer.vote_prepare(&rival[1..], Anchor::Prepared(&certify(&rival[0]))),
+        signer.vote_prepare(&rival[1..], Anchor::Prepared(&certify_block(&rival[0]))),
         expected
     );
     assert_eq!(
-        signer.vote_prepare(&rival[2..], Anchor::Prepared(&certify(&rival[1]))),
+        signer.vote_prepare(&rival[2..], Anchor::Prepared(&certify_block(&rival[1]))),
         Ok(())
     );
 }
@@ -234,7 +239,7 @@ fn extend_only_high_certificate_of_view_proof() {
     signer.enter_view(&proof);
     let on_lower_block = [build_child(&chain[0].get_ref(), 2, 0)];
     let older_proof = build_view_proof(1, Some(&chain[0]));
-    let older_certificate = certify(&chain[0]);
+    let older_certificate = certify_block(&chain[0]);
     for anchor in [
         Anchor::ViewStart(Some(&proof)),
         Anchor::ViewStart(Some(&older_proof)),
@@ -256,9 +261,9 @@ fn extend_only_high_certificate_of_view_proof() {
 fn report_high_certificate_and_stop_voting_at_timeout() {
     let mut signer = start_unused_signer();
     let chain = build_chain(2, 0);
-    signer.vote_commit(&certify(&chain[0])).unwrap();
+    signer.vote_commit(&certify_block(&chain[0])).unwrap();
     signer.time_out(&build_handover(0)).unwrap();
-    let (messages, record) = persist(&mut signer);
+    let (messages, record) = persist_record(&mut signer);
     let Some(PeerMessage::Timeout(message)) = messages.last() else {
         panic!("no timeout in {messages:?}")
     };
@@ -272,7 +277,7 @@ fn report_high_certificate_and_stop_voting_at_timeout() {
         signer.vote_prepare(&chain, Anchor::ViewStart(None)),
         expected
     );
-    assert_eq!(signer.vote_commit(&certify(&chain[1])), expected);
+    assert_eq!(signer.vote_commit(&certify_block(&chain[1])), expected);
     assert_eq!(signer.time_out(&build_handover(0)), expected);
     assert_eq!(
         signer.time_out(&build_handover(1)),
@@ -285,7 +290,7 @@ fn propose_only_above_start_fence() {
     let mut signer = start_unused_signer();
     signer.enter_view(&build_view_proof(1, None));
     assert!(signer.can_propose());
-    let mut signer = start_signer(persist(&mut signer).1, 0);
+    let mut signer = start_signer(persist_record(&mut signer).1, 0);
     assert!(!signer.can_propose());
     signer.enter_view(&build_view_proof(2, None));
     assert!(!signer.can_propose());
@@ -298,7 +303,7 @@ fn sign_only_above_fence_after_loss() {
     let mut signer = start_signer(VotingRecord::new_lost(&build_committee()), 2);
     signer.enter_view(&build_view_proof(2, None));
     // The fence survives a restart whose handshake shows less.
-    let mut signer = start_signer(persist(&mut signer).1, 0);
+    let mut signer = start_signer(persist_record(&mut signer).1, 0);
     assert_eq!(signer.suspect_leader(), Err(RuleViolation::Fenced(View(2))));
     let old_block = &build_chain(1, 0)[0];
     signer.enter_view(&build_view_proof(3, Some(old_block)));
@@ -307,7 +312,7 @@ fn sign_only_above_fence_after_loss() {
         Err(RuleViolation::Fenced(View(0)))
     );
     signer.time_out(&build_handover(3)).unwrap();
-    let messages = persist(&mut signer).0;
+    let messages = persist_record(&mut signer).0;
     let [PeerMessage::Timeout(message)] = &messages[..] else {
         panic!("expected one timeout: {messages:?}")
     };
@@ -324,25 +329,25 @@ fn detect_loss_only_from_own_signature_above_record() {
     let [older, _, newer] = [0, 1, 2].map(|index| Prepare(chain[index].get_ref()));
     let forged = Signed {
         signer: OWN_INDEX,
-        ..sign(newer, 0)
+        ..sign_statement(newer, 0)
     };
-    for vote in [sign(older, 1), sign(newer, 0), forged] {
+    for vote in [sign_statement(older, 1), sign_statement(newer, 0), forged] {
         assert!(!signer.detect_loss(&vote.into()));
     }
-    assert!(signer.detect_loss(&sign(newer, 1).into()));
-    let (messages, record) = persist(&mut signer);
+    assert!(signer.detect_loss(&sign_statement(newer, 1).into()));
+    let (messages, record) = persist_record(&mut signer);
     assert_eq!(messages, []);
     assert!(record.is_lost());
-    assert!(!start_signer(record, 0).detect_loss(&sign(newer, 1).into()));
+    assert!(!start_signer(record, 0).detect_loss(&sign_statement(newer, 1).into()));
 }
 
 #[test]
 fn reject_certificates_without_distinct_quorum() {
-    let certificate = (*certify(&build_chain(1, 0)[0])).clone();
+    let certificate = (*certify_block(&build_chain(1, 0)[0])).clone();
     let verify_changed = |change: fn(&mut Certificate<Prepare>)| {
         let mut changed = certificate.clone();
         change(&mut changed);
-        changed.verify(&build_committee()).unwrap_err()
+        changed.verify_signatures(&build_committee()).unwrap_err()
     };
     assert!(matches!(
         verify_changed(|changed| changed.signatures.truncate(2)),
@@ -365,7 +370,7 @@ fn reject_certificates_without_distinct_quorum() {
         signatures: certificate.signatures,
     };
     assert_eq!(
-        as_commit.verify(&build_committee()),
+        as_commit.verify_signatures(&build_committee()),
         Err(CertificateError::Signature)
     );
 }
@@ -374,14 +379,14 @@ fn reject_certificates_without_distinct_quorum() {
 fn reject_view_proof_that_hides_highest_certificate() {
     let chain = build_chain(2, 0);
     let mut proof = (*build_view_proof(1, Some(&chain[1]))).clone();
-    proof.high_certificate = (*certify(&chain[0])).clone();
+    proof.high_certificate = (*certify_block(&chain[0])).clone();
     assert!(matches!(
-        proof.verify(&build_committee()),
+        proof.verify_signatures(&build_committee()),
         Err(CertificateError::HighCertificate { .. })
     ));
-    let follower_handover = Evidence::Handover(sign(Suspect(View(0)), 2));
+    let follower_handover = Evidence::Handover(sign_statement(Suspect(View(0)), 2));
     assert_eq!(
-        follower_handover.verify(&build_committee()),
+        follower_handover.verify_signatures(&build_committee()),
         Err(CertificateError::Evidence(View(0)))
     );
 }

@@ -23,10 +23,10 @@ macro_rules! implement_proof {
 
 implement_proof!(
     Certificate<Prepare> => verify_or_genesis,
-    Certificate<Commit> => verify,
-    Certificate<Checkpoint> => verify,
-    TimeoutCertificate => verify,
-    Evidence => verify,
+    Certificate<Commit> => verify_signatures,
+    Certificate<Checkpoint> => verify_signatures,
+    TimeoutCertificate => verify_signatures,
+    Evidence => verify_signatures,
 );
 
 /// A valid proof. The voting rules accept no other kind.

@@ -138,8 +138,8 @@ impl ResetSigner {
         Ok(ResetApproval {
             signer: self.identity.index,
             block,
-            prepare_signature: self.identity.sign(Prepare(block)).signature,
-            timeout_signature: self.identity.sign(timeout).signature,
+            prepare_signature: self.identity.sign_statement(Prepare(block)).signature,
+            timeout_signature: self.identity.sign_statement(timeout).signature,
         })
     }
 

@@ -9,9 +9,9 @@
 //! use heronfield_storage::{read_file, replace_file};
 //!
 //! let disk = SimulatedDisk::new(1);
-//! replace_file(&*disk.mount(), Path::new("/file"), b"contents")?;
+//! replace_file(&*disk.mount_file_system(), Path::new("/file"), b"contents")?;
 //! disk.lose_power();
-//! assert_eq!(read_file(&*disk.mount(), Path::new("/file"))?.unwrap(), b"contents");
+//! assert_eq!(read_file(&*disk.mount_file_system(), Path::new("/file"))?.unwrap(), b"contents");
 //! # Ok::<(), heronfield_storage::IoError>(())
 //! ```
 
@@ -83,7 +83,7 @@ impl SimulatedDisk {
     }
 
     /// Returns a file system that works until the next crash, kill or power loss.
-    pub fn mount(&self) -> Arc<dyn FileSystem> {
+    pub fn mount_file_system(&self) -> Arc<dyn FileSystem> {
         Arc::new(mount::Mount::new(Arc::clone(&self.state)))
     }
 

@@ -251,7 +251,7 @@ impl File for OpenFile {
         })
     }
 
-    fn sync(&self) -> Result<(), IoError> {
+    fn sync_data(&self) -> Result<(), IoError> {
         let sync_file = |state: &mut DiskState| {
             let result = state.begin_sync();
             let contents = &mut state.tree.get_file(self.file_id).contents;

@@ -36,10 +36,14 @@ pub struct CertifiedState {
 
 impl ClaimedState {
     /// Verifies the certificate and that it covers the summary.
-    pub fn verify(self, committee: &Committee, opening: &Checkpoint) -> Option<CertifiedState> {
+    pub fn verify_certificate(
+        self,
+        committee: &Committee,
+        opening: &Checkpoint,
+    ) -> Option<CertifiedState> {
         let checkpoint = match &self.certificate {
             Some(certificate) => {
-                certificate.verify(committee).ok()?;
+                certificate.verify_signatures(committee).ok()?;
                 certificate.statement
             }
             None => *opening,
@@ -112,11 +116,11 @@ impl CheckpointWriter {
             Some(_) if roots.is_empty() => {}
             Some(file) => {
                 file.write_at((self.root_count * size_of::<Digest>()) as u64, &bytes)?;
-                file.sync()?;
+                file.sync_data()?;
             }
             None => {
                 self.roots_file = Some(directory.replace_file(StateFile::SegmentRoots, &bytes)?);
-                directory.sync()?;
+                directory.sync_entries()?;
             }
         }
         self.root_count += roots.len();

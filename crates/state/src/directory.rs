@@ -30,7 +30,7 @@ use crate::StateError;
 const MIN_BULK_READ_BYTES: usize = 64 << 10;
 /// One call for a whole segment would fill the device's queue ahead of every WAL sync.
 const MAX_IO_BYTES: usize = 1 << 20;
-/// [`Directory::prepare`] removes the files with this extension.
+/// [`Directory::prepare_directory`] removes the files with this extension.
 pub const TEMPORARY_EXTENSION: &str = "tmp";
 
 /// A file of the state directory.
@@ -114,7 +114,7 @@ impl Directory {
     }
 
     /// Creates the directory if it is missing, and removes temporary files that a crash left.
-    pub fn prepare(&self) -> Result<(), IoError> {
+    pub fn prepare_directory(&self) -> Result<(), IoError> {
         create_directory_durably(&*self.file_system, &self.path)?;
         for name in self.file_system.list_directory(&self.path)? {
             let path = self.path.join(name);
@@ -197,7 +197,7 @@ impl Directory {
 
     /// Replaces `file` with synced `contents` and returns the new file, open for writing.
     ///
-    /// The new directory entry is durable after [`Self::sync`].
+    /// The new directory entry is durable after [`Self::sync_entries`].
     pub fn replace_file(&self, file: StateFile, contents: &[u8]) -> Result<Arc<dyn File>, IoError> {
         let path = self.get_path(file);
         let temporary_path = path.with_added_extension(TEMPORARY_EXTENSION);
@@ -212,7 +212,7 @@ impl Directory {
             handle.write_bulk_at(offset, piece)?;
         }
         handle.write_at(sectors.len() as u64, rest)?;
-        handle.sync()?;
+        handle.sync_data()?;
         file_system.rename_file(&temporary_path, &path)?;
         file_system.open_file(&path, OpenMode::ReadWrite)
     }
@@ -233,7 +233,7 @@ impl Directory {
 
     /// Hard-links `file` into `destination` as `name`, or copies it if that is on another device.
     ///
-    /// The new directory entry is durable after [`Self::sync`] on `destination`.
+    /// The new directory entry is durable after [`Self::sync_entries`] on `destination`.
     pub fn share_file(
         &self,
         file: StateFile,
@@ -255,7 +255,7 @@ impl Directory {
     }
 
     /// Makes all earlier changes to the directory's entries durable.
-    pub fn sync(&self) -> Result<(), IoError> {
+    pub fn sync_entries(&self) -> Result<(), IoError> {
         self.file_system.sync_directory(&self.path)
     }
 }

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use heronfield_ledger::{
     HashSeed, ImageImporter, ImageManifest, MAX_CHUNK_HEIGHT, Snapshot, Tables,
 };
-use heronfield_protocol::{Digest, ImageRef, decode, encode};
+use heronfield_protocol::{Digest, ImageRef, decode_value, encode_value};
 use heronfield_storage::{File, IoError};
 
 use crate::MAX_TRANSFER_MESSAGE_BYTES;
@@ -43,7 +43,7 @@ impl ImageLayout {
             record_count: manifest.get_record_count(),
             tables_root: manifest.compute_root()?,
         };
-        let mut offsets = vec![size_of::<u32>() + encode(&manifest).len()];
+        let mut offsets = vec![size_of::<u32>() + encode_value(&manifest).len()];
         for index in 0..manifest.get_chunk_digests().len() {
             offsets.push(offsets[index] + manifest.get_chunk_length(index));
         }
@@ -56,7 +56,7 @@ impl ImageLayout {
 
     /// Decodes an untrusted manifest. The caller compares [`Self::image`] with a certified one.
     pub fn decode_manifest(bytes: &[u8], geometry: Geometry) -> Option<Self> {
-        let manifest: ImageManifest = decode(bytes).ok()?;
+        let manifest: ImageManifest = decode_value(bytes).ok()?;
         (manifest.get_chunk_height() == get_chunk_height(geometry)).then(|| Self::new(manifest))?
     }
 
@@ -71,7 +71,7 @@ impl ImageLayout {
 
     /// Returns the encoding of the manifest.
     pub fn encode_manifest(&self) -> Bytes {
-        encode(&self.manifest).into()
+        encode_value(&self.manifest).into()
     }
 
     /// Returns the digest of each chunk.
@@ -127,7 +127,7 @@ pub fn import_tables(layout: &ImageLayout, file: &dyn File, seed: HashSeed) -> O
         let bytes = read_file_range(file, layout.get_chunk_range(index)).ok()?;
         importer.add_chunk(index, &bytes).ok()?;
     }
-    importer.finish(seed).ok()
+    importer.finish_import(seed).ok()
 }
 
 /// An image file that is being filled.
@@ -141,10 +141,10 @@ pub struct PartialImage {
 
 impl PartialImage {
     /// Creates the partial file and writes the manifest.
-    pub fn create(directory: &Directory, layout: ImageLayout) -> Result<Self, IoError> {
+    pub fn create_file(directory: &Directory, layout: ImageLayout) -> Result<Self, IoError> {
         let file = directory.create_file(StateFile::PartialImage(layout.image.record_count))?;
-        file.write_at(0, &encode(&layout.encode_manifest()))?;
-        directory.sync()?;
+        file.write_at(0, &encode_value(&layout.encode_manifest()))?;
+        directory.sync_entries()?;
         Ok(Self {
             layout,
             file,
@@ -158,7 +158,7 @@ impl PartialImage {
         self.file.write_bulk_at(offset as u64, bytes)?;
         self.written_count += 1;
         if self.written_count.is_multiple_of(SYNC_CHUNK_COUNT) {
-            self.file.sync()?;
+            self.file.sync_data()?;
         }
         Ok(())
     }
@@ -169,11 +169,11 @@ impl PartialImage {
     }
 
     /// Syncs the complete file and gives it its final name.
-    pub fn finish(self, directory: &Directory) -> Result<ImageLayout, IoError> {
+    pub fn finish_file(self, directory: &Directory) -> Result<ImageLayout, IoError> {
         let count = self.layout.image.record_count;
-        self.file.sync()?;
+        self.file.sync_data()?;
         directory.rename_file(StateFile::PartialImage(count), StateFile::Image(count))?;
-        directory.sync()?;
+        directory.sync_entries()?;
         Ok(self.layout)
     }
 }
@@ -187,7 +187,10 @@ pub struct NewImage {
 
 impl NewImage {
     /// Calls `take_snapshot` with the chunk height of `geometry`. The tables may then change.
-    pub fn take(take_snapshot: impl FnOnce(u8) -> Snapshot, geometry: Geometry) -> Self {
+    pub fn capture_snapshot(
+        take_snapshot: impl FnOnce(u8) -> Snapshot,
+        geometry: Geometry,
+    ) -> Self {
         let snapshot = take_snapshot(get_chunk_height(geometry));
         let manifest = snapshot.get_manifest();
         let image = ImageRef {
@@ -207,12 +210,12 @@ pub struct ImageWriter {
 
 impl ImageWriter {
     /// Creates the partial file.
-    pub fn start(directory: &Directory, new_image: NewImage) -> Result<Self, IoError> {
+    pub fn start_image(directory: &Directory, new_image: NewImage) -> Result<Self, IoError> {
         let manifest = new_image.snapshot.get_manifest().clone();
         let layout = ImageLayout::new(manifest).expect("a snapshot's manifest is consistent");
         Ok(Self {
             snapshot: new_image.snapshot,
-            partial: PartialImage::create(directory, layout)?,
+            partial: PartialImage::create_file(directory, layout)?,
             buffer: Vec::new(),
         })
     }
@@ -230,8 +233,8 @@ impl ImageWriter {
     }
 
     /// Writes the remaining chunks and completes the file.
-    pub fn finish(mut self, directory: &Directory) -> Result<ImageLayout, IoError> {
+    pub fn finish_image(mut self, directory: &Directory) -> Result<ImageLayout, IoError> {
         while self.write_next_chunk()?.is_some() {}
-        self.partial.finish(directory)
+        self.partial.finish_file(directory)
     }
 }

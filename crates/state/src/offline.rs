@@ -59,7 +59,7 @@ pub struct StoredState {
 
 impl StoredState {
     /// Verifies the checkpoint in `state_path`. Segments are also looked for in `archive_paths`.
-    pub fn open(
+    pub fn open_directory(
         file_system: &Arc<dyn FileSystem>,
         genesis: &Genesis,
         state_path: &Path,
@@ -70,7 +70,8 @@ impl StoredState {
         let path = directory.get_path(StateFile::Checkpoint);
         let claim =
             ClaimedState::read_file(&directory)?.ok_or(OfflineError::BadFile(path.clone()))?;
-        let certified = claim.verify(&genesis.build_committee(), &genesis.build_checkpoint());
+        let certified =
+            claim.verify_certificate(&genesis.build_committee(), &genesis.build_checkpoint());
         let certified = certified.ok_or(StateError::ForeignState(path))?;
         let geometry = Geometry::new(&genesis.parameters);
         let sealed_count = geometry.get_segment_number(certified.summary.record_count);
@@ -115,7 +116,7 @@ impl StoredState {
     /// Returns whether `contents` are exactly the sealed segment `number`.
     pub fn verify_segment(&self, number: u64, contents: &[u8]) -> bool {
         let size = self.geometry.get_segment_size();
-        let index = SegmentIndex::scan(self.geometry, contents, size);
+        let index = SegmentIndex::scan_records(self.geometry, contents, size);
         index.get_byte_count() == contents.len()
             && self.sealed_roots.get(number as usize) == Some(&index.compute_root())
     }
@@ -142,7 +143,7 @@ impl StoredState {
         let mut result = Ok(None);
         for directory in [&self.directory].into_iter().chain(&self.archives) {
             let segment = Segment::read_file(directory, self.geometry, target)?;
-            if segment.matches(target) {
+            if segment.matches_target(target) {
                 return Ok(Some(segment));
             }
             if directory.open_file(file)?.is_some() {

@@ -72,12 +72,19 @@ impl OpeningWriter {
     ) -> Result<Self, OpeningWriteError> {
         let geometry = Geometry::new(parameters);
         let directory = Directory::new(file_system, path);
-        directory.prepare()?;
+        directory.prepare_directory()?;
         let history = Arc::new(HistoryStore::new(geometry, directory.clone()));
         let store = Arc::clone(&history);
         Ok(Self {
             geometry,
-            writer: HistoryWriter::open(geometry, directory.clone(), store, Vec::new(), &[], 0)?,
+            writer: HistoryWriter::open_history(
+                geometry,
+                directory.clone(),
+                store,
+                Vec::new(),
+                &[],
+                0,
+            )?,
             directory,
             history,
             executor: create_executor(tables, parameters, 0),
@@ -165,12 +172,13 @@ impl OpeningWriter {
     }
 
     /// Writes the base image and the checkpoint file, and syncs everything.
-    pub fn finish(self) -> Result<OpeningState, OpeningWriteError> {
+    pub fn finish_state(self) -> Result<OpeningState, OpeningWriteError> {
         let (mut tables, _) = self.executor.into_parts();
         let mut summary = summarize_tables(&mut tables);
         self.writer.fill_summary(&mut summary);
-        let image = NewImage::take(|height| tables.take_snapshot(height), self.geometry);
-        ImageWriter::start(&self.directory, image)?.finish(&self.directory)?;
+        let image =
+            NewImage::capture_snapshot(|height| tables.take_snapshot(height), self.geometry);
+        ImageWriter::start_image(&self.directory, image)?.finish_image(&self.directory)?;
         let state = ClaimedState {
             certificate: None,
             summary,
@@ -255,9 +263,9 @@ pub fn share_state_directory(
 ) -> Result<(), IoError> {
     let source = Directory::new(Arc::clone(file_system), source);
     let destination = Directory::new(Arc::clone(file_system), destination);
-    destination.prepare()?;
+    destination.prepare_directory()?;
     for file in source.list_files()? {
         source.share_file(file, &destination, file)?;
     }
-    destination.sync()
+    destination.sync_entries()
 }

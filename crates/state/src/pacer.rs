@@ -29,8 +29,8 @@ impl Pacer {
     }
 
     /// Accounts for work of `size` that started at `now`. `rate` is the size allowed per second.
-    pub fn charge(&mut self, size: usize, rate: u64, now: Duration) {
+    pub fn charge_work(&mut self, size: usize, rate: u64, now: Duration) {
         let cost = Duration::from_secs_f64(size as f64 / rate.max(1) as f64);
-        self.0.charge(cost, now);
+        self.0.charge_cost(cost, now);
     }
 }

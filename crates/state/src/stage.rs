@@ -114,7 +114,7 @@ pub trait StateStage: Send {
     ///
     /// # Errors
     /// Every error is fatal: the process must report it and exit, without another call.
-    fn handle(
+    fn handle_input(
         &mut self,
         input: StateInput,
         now: Now,
@@ -139,7 +139,7 @@ pub fn route_command(command: StateCommand) -> (StageId, StateInput) {
 
 /// Decodes a frame from a peer's transfer connection. Returns `None` if it is malformed.
 pub fn route_peer_message(sender: ReplicaIndex, frame: &[u8]) -> Option<(StageId, StateInput)> {
-    let message = heronfield_protocol::decode(frame).ok()?;
+    let message = heronfield_protocol::decode_value(frame).ok()?;
     let stage_id = match message {
         TransferMessage::Request { .. } => StageId::Server,
         TransferMessage::Response { .. } => StageId::Recovery,

@@ -78,7 +78,7 @@ pub fn replace_file(
     let temporary_path = path.with_added_extension("tmp");
     let file = file_system.open_file(&temporary_path, OpenMode::Create)?;
     file.write_at(0, contents)?;
-    file.sync()?;
+    file.sync_data()?;
     file_system.rename_file(&temporary_path, path)?;
     file_system.sync_directory(get_parent(path))
 }

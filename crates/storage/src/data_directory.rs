@@ -82,7 +82,7 @@ impl DataDirectory {
     ///
     /// Refuses a directory that has an identity file or a WAL, since creating a WAL there would
     /// erase a voting record.
-    pub fn create(
+    pub fn create_for_replica(
         file_system: &dyn FileSystem,
         path: &Path,
         identity: Identity,
@@ -102,9 +102,9 @@ impl DataDirectory {
     /// Opens the directory `path` of the replica `identity`.
     ///
     /// A directory that is missing, or whose identity file is missing or damaged, is adopted as a
-    /// lost disk. A WAL in it may be another replica's, so [`Wal::open`](crate::Wal::open) then
+    /// lost disk. A WAL in it may be another replica's, so [`Wal::open_log`](crate::Wal::open_log) then
     /// reports a loss. The state is kept, because it is verified against a certificate before use.
-    pub fn open(
+    pub fn open_for_replica(
         file_system: &dyn FileSystem,
         path: &Path,
         identity: Identity,
@@ -133,7 +133,7 @@ impl DataDirectory {
         Ok(directory)
     }
 
-    /// Returns whether [`DataDirectory::open`] adopted the directory as a lost disk.
+    /// Returns whether [`DataDirectory::open_for_replica`] adopted the directory as a lost disk.
     pub fn was_adopted(&self) -> bool {
         self.was_adopted
     }

@@ -1,7 +1,7 @@
 //! The blocking file-system interface and its durability contract.
 //!
 //! After a power loss:
-//! - the contents and length of a file are guaranteed only as of its last [`File::sync`]. Each
+//! - the contents and length of a file are guaranteed only as of its last [`File::sync_data`]. Each
 //!   sector written since may hold the old data, the new data or a mixture of both;
 //! - the entries of a directory are guaranteed only as of its last
 //!   [`FileSystem::sync_directory`]. Any subset of the later changes may have survived, but a rename
@@ -66,7 +66,7 @@ pub trait File: Debug + Send + Sync {
     /// Like [`File::write_at`], but accumulates no dirty pages that would stall other files' syncs.
     ///
     /// The write is direct under the conditions of [`File::read_bulk_at`]. Otherwise it is buffered
-    /// and waits for write-back after each MiB. In both cases durability needs [`File::sync`].
+    /// and waits for write-back after each MiB. In both cases durability needs [`File::sync_data`].
     fn write_bulk_at(&self, offset: u64, data: &[u8]) -> Result<(), IoError> {
         self.write_at(offset, data)
     }
@@ -75,7 +75,7 @@ pub trait File: Debug + Send + Sync {
     ///
     /// After a failure, any unsynced write may be lost even if a later sync succeeds, so the caller
     /// must stop. Reads after the failure return what is on the device, not what was cached.
-    fn sync(&self) -> Result<(), IoError>;
+    fn sync_data(&self) -> Result<(), IoError>;
 
     /// Returns the length in bytes.
     fn get_length(&self) -> Result<u64, IoError>;

@@ -182,7 +182,7 @@ impl File for OsFile {
         add_context(IoOperation::Write, &self.path, result)
     }
 
-    fn sync(&self) -> Result<(), IoError> {
+    fn sync_data(&self) -> Result<(), IoError> {
         let result = self.buffered.sync_data();
         if result.is_err() {
             platform::evict_cache(&self.buffered);

@@ -22,7 +22,7 @@ const WAL_CONFIG: WalConfig = WalConfig {
 
 fn run_on_both_file_systems(check: impl Fn(Arc<dyn FileSystem>, &Path)) {
     check(Arc::new(OsFileSystem), tempfile::tempdir().unwrap().path());
-    check(SimulatedDisk::new(0).mount(), Path::new("/"));
+    check(SimulatedDisk::new(0).mount_file_system(), Path::new("/"));
 }
 
 #[test]
@@ -32,7 +32,7 @@ fn read_and_write_at_offsets() {
         let file = file_system.open_file(&path, OpenMode::Create).unwrap();
         file.write_at(2, b"abc").unwrap();
         file.set_length(4).unwrap();
-        file.sync().unwrap();
+        file.sync_data().unwrap();
         assert_eq!(read_file(&*file_system, &path).unwrap().unwrap(), b"\0\0ab");
         let error = file.read_at(2, &mut [0; 3]).unwrap_err();
         assert!(error.is_end_of_file());
@@ -99,9 +99,9 @@ fn rename_link_and_remove_entries() {
 fn recover_append_larger_than_a_segment() {
     run_on_both_file_systems(|file_system, root| {
         let payload: Vec<u8> = (0..5_000_000).map(|index| (index % 251) as u8).collect();
-        let mut wal = Wal::create(file_system.clone(), root, WAL_CONFIG, b"first").unwrap();
-        wal.append(&[&payload], 1).unwrap();
-        let WalRecovery::Intact { appends, .. } = Wal::open(file_system, root).unwrap() else {
+        let mut wal = Wal::create_log(file_system.clone(), root, WAL_CONFIG, b"first").unwrap();
+        wal.append_parts(&[&payload], 1).unwrap();
+        let WalRecovery::Intact { appends, .. } = Wal::open_log(file_system, root).unwrap() else {
             panic!("expected an intact WAL");
         };
         assert!(
@@ -116,8 +116,9 @@ fn recover_append_larger_than_a_segment() {
 #[test]
 fn refuse_locked_foreign_or_initialized_data_directory() {
     run_on_both_file_systems(|file_system, root| {
-        let open_directory = |identity| DataDirectory::open(&*file_system, root, identity);
-        let directory = DataDirectory::create(&*file_system, root, IDENTITY).unwrap();
+        let open_directory =
+            |identity| DataDirectory::open_for_replica(&*file_system, root, identity);
+        let directory = DataDirectory::create_for_replica(&*file_system, root, IDENTITY).unwrap();
         assert!(matches!(
             open_directory(IDENTITY),
             Err(DataDirectoryError::Locked { .. })
@@ -133,7 +134,7 @@ fn refuse_locked_foreign_or_initialized_data_directory() {
                 Err(DataDirectoryError::ForeignIdentity { .. })
             ));
         }
-        let result = DataDirectory::create(&*file_system, root, IDENTITY);
+        let result = DataDirectory::create_for_replica(&*file_system, root, IDENTITY);
         assert!(matches!(result, Err(DataDirectoryError::NotEmpty { .. })));
         assert!(!open_directory(IDENTITY).unwrap().was_adopted());
     });
@@ -145,12 +146,13 @@ fn adopt_directory_without_identity_as_lost_disk() {
         let path = root.join("data");
         // First a missing directory, then one with a WAL and a damaged identity file.
         for _ in 0..2 {
-            let directory = DataDirectory::open(&*file_system, &path, IDENTITY).unwrap();
+            let directory =
+                DataDirectory::open_for_replica(&*file_system, &path, IDENTITY).unwrap();
             assert!(directory.was_adopted());
             let wal_path = directory.get_wal_path();
-            let recovery = Wal::open(file_system.clone(), &wal_path).unwrap();
+            let recovery = Wal::open_log(file_system.clone(), &wal_path).unwrap();
             assert!(matches!(recovery, WalRecovery::Lost(WalLoss::Missing)));
-            Wal::create(file_system.clone(), &wal_path, WAL_CONFIG, b"").unwrap();
+            Wal::create_log(file_system.clone(), &wal_path, WAL_CONFIG, b"").unwrap();
             replace_file(&*file_system, &path.join("identity"), b"damaged").unwrap();
         }
     });
@@ -162,12 +164,14 @@ fn replace_file_atomically_under_power_loss() {
     for seed in 0..100 {
         for operation_count in 0..=5 {
             let disk = SimulatedDisk::new(seed);
-            replace_file(&*disk.mount(), path, b"old").unwrap();
+            replace_file(&*disk.mount_file_system(), path, b"old").unwrap();
             disk.crash_after_operations(operation_count);
-            let is_complete = replace_file(&*disk.mount(), path, &[1; 2_000]).is_ok();
+            let is_complete = replace_file(&*disk.mount_file_system(), path, &[1; 2_000]).is_ok();
             assert_eq!(is_complete, operation_count == 5);
             disk.lose_power();
-            let contents = read_file(&*disk.mount(), path).unwrap().unwrap();
+            let contents = read_file(&*disk.mount_file_system(), path)
+                .unwrap()
+                .unwrap();
             assert!(contents == [1; 2_000] || (!is_complete && contents == b"old"));
         }
     }
@@ -176,7 +180,7 @@ fn replace_file_atomically_under_power_loss() {
 #[test]
 fn lose_unsynced_data_and_entries_on_simulated_disk() {
     let disk = SimulatedDisk::new(0);
-    let file_system = disk.mount();
+    let file_system = disk.mount_file_system();
     let unsynced_file = file_system
         .open_file(Path::new("/a"), OpenMode::Create)
         .unwrap();
@@ -185,8 +189,8 @@ fn lose_unsynced_data_and_entries_on_simulated_disk() {
     let unlisted_file = file_system
         .open_file(Path::new("/b"), OpenMode::Create)
         .unwrap();
-    unlisted_file.sync().unwrap();
+    unlisted_file.sync_data().unwrap();
     disk.lose_power_with(PowerLoss::DropAll);
     assert_eq!(disk.list_files(Path::new("/")), [("/a".into(), 0)]);
-    unsynced_file.sync().unwrap_err();
+    unsynced_file.sync_data().unwrap_err();
 }

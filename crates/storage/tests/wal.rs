@@ -24,8 +24,8 @@ fn make_append(height: u64, length: usize) -> WalAppend {
 
 fn create_wal(disk: &SimulatedDisk) -> Result<Wal, WalError> {
     let first_append = make_append(0, 10);
-    Wal::create(
-        disk.mount(),
+    Wal::create_log(
+        disk.mount_file_system(),
         DIRECTORY.as_ref(),
         CONFIG,
         &first_append.bytes,
@@ -34,7 +34,7 @@ fn create_wal(disk: &SimulatedDisk) -> Result<Wal, WalError> {
 
 fn write_append(wal: &mut Wal, append: &WalAppend) -> Result<(), WalError> {
     let (head, tail) = append.bytes.split_at(append.bytes.len() / 3);
-    wal.append(&[head, &[], tail], append.height)
+    wal.append_parts(&[head, &[], tail], append.height)
 }
 
 /// Creates a WAL with one further append for each of `lengths`, and returns all of its appends.
@@ -49,7 +49,7 @@ fn create_filled_wal(disk: &SimulatedDisk, lengths: &[usize]) -> (Wal, Vec<WalAp
 }
 
 fn open_wal(disk: &SimulatedDisk) -> Result<WalRecovery, WalError> {
-    Wal::open(disk.mount(), DIRECTORY.as_ref())
+    Wal::open_log(disk.mount_file_system(), DIRECTORY.as_ref())
 }
 
 fn open_intact_wal(disk: &SimulatedDisk) -> (Wal, Vec<WalAppend>) {
@@ -100,7 +100,7 @@ impl Model {
             self.synced_count += 1;
             if random.random_bool(0.4) {
                 let truncated_height = height.saturating_sub(random.random_range(0..3));
-                wal.truncate(truncated_height);
+                wal.truncate_through(truncated_height);
                 self.truncated_height = self.truncated_height.max(Some(truncated_height));
             }
         }
@@ -205,7 +205,7 @@ fn never_combine_two_torn_appends() {
     for (byte, power_loss) in tears {
         let (mut wal, _) = open_intact_wal(&disk);
         disk.crash_after_operations(1);
-        wal.append(&[&[byte; 6_000]], 1).unwrap_err();
+        wal.append_parts(&[&[byte; 6_000]], 1).unwrap_err();
         disk.lose_power_with(power_loss);
     }
     assert_eq!(open_intact_wal(&disk).1, synced_appends);
@@ -215,7 +215,7 @@ fn never_combine_two_torn_appends() {
 fn ignore_valid_sectors_inside_a_payload() {
     let other_disk = SimulatedDisk::new(0);
     create_filled_wal(&other_disk, &[1, 1, 1]);
-    let sectors = read_file(&*other_disk.mount(), &get_segment_path(0));
+    let sectors = read_file(&*other_disk.mount_file_system(), &get_segment_path(0));
     let sectors = sectors.unwrap().unwrap();
     for padding_length in 0..SECTOR_SIZE {
         let disk = SimulatedDisk::new(0);
@@ -225,7 +225,7 @@ fn ignore_valid_sectors_inside_a_payload() {
             &vec![0; padding_length],
             &sectors[2 * SECTOR_SIZE..][..SECTOR_SIZE],
         ];
-        wal.append(&parts, 1).unwrap_err();
+        wal.append_parts(&parts, 1).unwrap_err();
         disk.lose_power_with(PowerLoss::DropPrefix(SECTOR_SIZE));
         assert_eq!(open_intact_wal(&disk).1, synced_appends);
     }
@@ -259,12 +259,15 @@ fn report_any_missing_or_truncated_file() {
     assert_eq!(files.len(), 4);
     for (path, length) in files {
         disk.restore_snapshot(&snapshot);
-        let file = disk.mount().open_file(&path, OpenMode::ReadWrite).unwrap();
+        let file = disk
+            .mount_file_system()
+            .open_file(&path, OpenMode::ReadWrite)
+            .unwrap();
         for new_length in [length - 1, length / 2, 0] {
             file.set_length(new_length).unwrap();
             open_lost_wal(&disk);
         }
-        disk.mount().remove_file(&path).unwrap();
+        disk.mount_file_system().remove_file(&path).unwrap();
         open_lost_wal(&disk);
     }
 }
@@ -315,7 +318,10 @@ fn refuse_appends_after_failed_sync_or_full_disk() {
         let error = write_append(&mut wal, &make_append(2, 20_000)).unwrap_err();
         assert!(error.to_string().contains("segment-000001"), "{error}");
         disk.clear_faults();
-        assert!(matches!(wal.append(&[], 2), Err(WalError::Failed { .. })));
+        assert!(matches!(
+            wal.append_parts(&[], 2),
+            Err(WalError::Failed { .. })
+        ));
         assert_eq!(open_intact_wal(&disk).1, appends);
     }
 }
@@ -325,12 +331,12 @@ fn truncate_only_a_prefix_and_never_the_newest_append() {
     let disk = SimulatedDisk::new(0);
     let mut wal = create_wal(&disk).unwrap();
     for height in [1, 5, 2] {
-        wal.append(&[], height).unwrap();
+        wal.append_parts(&[], height).unwrap();
     }
-    wal.truncate(4);
+    wal.truncate_through(4);
     assert_eq!(wal.get_retained_size(), 2 * SECTOR_SIZE as u64);
-    wal.truncate(u64::MAX);
-    wal.append(&[], 3).unwrap();
+    wal.truncate_through(u64::MAX);
+    wal.append_parts(&[], 3).unwrap();
     let (_, appends) = open_intact_wal(&disk);
     assert_eq!(appends, [make_append(2, 0), make_append(3, 0)]);
 }
@@ -342,7 +348,7 @@ fn use_one_write_and_one_sync_per_append_in_steady_state() {
     let mut append_range = |heights: std::ops::Range<u64>| {
         for height in heights {
             write_append(&mut wal, &make_append(height, 100)).unwrap();
-            wal.truncate(height.saturating_sub(10));
+            wal.truncate_through(height.saturating_sub(10));
         }
         (disk.get_statistics().operation_count, wal.get_total_size())
     };
@@ -358,7 +364,7 @@ fn refuse_unknown_format_version() {
     let disk = SimulatedDisk::new(0);
     create_wal(&disk).unwrap();
     let path = Path::new(DIRECTORY).join("manifest");
-    replace_checksummed_file(&*disk.mount(), &path, 99, &()).unwrap();
+    replace_checksummed_file(&*disk.mount_file_system(), &path, 99, &()).unwrap();
     let error = open_wal(&disk).unwrap_err();
     assert!(error.to_string().contains("format version 99"), "{error}");
 }

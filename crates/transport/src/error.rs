@@ -42,7 +42,7 @@ pub enum CloseReason {
     /// The remote end closed the connection.
     #[error("closed by the remote end")]
     ClosedByRemote,
-    /// The local handler called [`crate::Connections::disconnect`].
+    /// The local handler called [`crate::Connections::close_connection`].
     #[error("closed by the local end")]
     ClosedLocally,
     /// The listener closed the connection without answering the hello, as it does for an unknown key.

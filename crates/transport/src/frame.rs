@@ -31,7 +31,7 @@ impl FrameDecoder {
     }
 
     /// Calls `deliver` for every frame that `input` completes, except heartbeats.
-    pub fn decode(
+    pub fn decode_frames(
         &mut self,
         mut input: &[u8],
         mut deliver: impl FnMut(&[u8]),
@@ -102,7 +102,7 @@ mod tests {
             let (mut decoder, mut actual) = (FrameDecoder::new(40), Vec::new());
             for chunk in stream.chunks(chunk_size) {
                 decoder
-                    .decode(chunk, |frame| actual.push(frame.to_vec()))
+                    .decode_frames(chunk, |frame| actual.push(frame.to_vec()))
                     .unwrap();
             }
             assert_eq!(actual, expected, "chunk_size={chunk_size}");
@@ -116,7 +116,7 @@ mod tests {
             let header = 41u32.to_le_bytes();
             let result = header
                 .chunks(chunk_size)
-                .try_for_each(|chunk| decoder.decode(chunk, |_| ()));
+                .try_for_each(|chunk| decoder.decode_frames(chunk, |_| ()));
             assert!(matches!(
                 result,
                 Err(CloseReason::FrameTooLarge { frame_size: 41, .. })

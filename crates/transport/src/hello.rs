@@ -118,12 +118,12 @@ impl Hello {
         Duration::from_micros(self.injected_delay_us.into())
     }
 
-    pub(crate) fn encode(&self) -> Vec<u8> {
+    pub(crate) fn encode_frame(&self) -> Vec<u8> {
         borsh::to_vec(&(FORMAT_VERSION, self)).expect("writing to a Vec does not fail")
     }
 
     /// Decodes `frame` and checks its version, its delay and that it names `cluster_id`.
-    pub(crate) fn decode(mut frame: &[u8], cluster_id: &[u8; 32]) -> Result<Self, Refusal> {
+    pub(crate) fn decode_frame(mut frame: &[u8], cluster_id: &[u8; 32]) -> Result<Self, Refusal> {
         let offered = u16::deserialize(&mut frame).map_err(|_| Refusal::MalformedHello)?;
         if offered != FORMAT_VERSION {
             return Err(Refusal::UnsupportedVersion {
@@ -152,7 +152,7 @@ mod tests {
             offered: 9,
             supported: FORMAT_VERSION,
         };
-        assert_eq!(Hello::decode(&[9, 0, 0xff], &[1; 32]), Err(expected));
+        assert_eq!(Hello::decode_frame(&[9, 0, 0xff], &[1; 32]), Err(expected));
     }
 
     /// Every version must read these bytes, so that any two can refuse each other.
@@ -168,17 +168,19 @@ mod tests {
     #[test]
     fn refuse_truncated_hello_and_excessive_delay() {
         let hello = Hello::new([1; 32], ConnectionKind::Status);
-        let frame = hello.encode();
-        assert_eq!(Hello::decode(&frame, &[1; 32]), Ok(hello));
+        let frame = hello.encode_frame();
+        assert_eq!(Hello::decode_frame(&frame, &[1; 32]), Ok(hello));
         for size in 0..frame.len() {
             assert_eq!(
-                Hello::decode(&frame[..size], &[1; 32]),
+                Hello::decode_frame(&frame[..size], &[1; 32]),
                 Err(Refusal::MalformedHello)
             );
         }
-        let frame = hello.with_injected_delay(2 * MAX_INJECTED_DELAY).encode();
+        let frame = hello
+            .with_injected_delay(2 * MAX_INJECTED_DELAY)
+            .encode_frame();
         assert_eq!(
-            Hello::decode(&frame, &[1; 32]),
+            Hello::decode_frame(&frame, &[1; 32]),
             Err(Refusal::MalformedHello)
         );
     }

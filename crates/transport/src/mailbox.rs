@@ -44,7 +44,7 @@ impl<T> Mailbox<T> {
     }
 
     /// Appends `messages`. Returns `false`, and drops them, if the mailbox is closed.
-    pub fn send(&self, messages: impl IntoIterator<Item = T>) -> bool {
+    pub fn send_messages(&self, messages: impl IntoIterator<Item = T>) -> bool {
         let mut state = self.state.lock();
         if state.is_closed {
             return false;
@@ -68,7 +68,7 @@ impl<T> Mailbox<T> {
     }
 
     /// Makes the receiver stop after the messages that were already sent.
-    pub fn close(&self) {
+    pub fn close_queue(&self) {
         self.state.lock().is_closed = true;
         self.drained.notify_all();
         self.wake_receiver();
@@ -91,7 +91,7 @@ impl<T> Mailbox<T> {
     }
 
     /// Swaps the pending messages with the empty `messages`. Returns whether the mailbox is open.
-    pub fn receive(&self, messages: &mut Vec<T>) -> bool {
+    pub fn receive_messages(&self, messages: &mut Vec<T>) -> bool {
         let mut state = self.state.lock();
         state.is_receiver_sleeping = false;
         std::mem::swap(&mut state.messages, messages);
@@ -132,7 +132,7 @@ struct Closer<T>(Arc<Mailbox<T>>);
 
 impl<T> Drop for Closer<T> {
     fn drop(&mut self) {
-        self.0.close();
+        self.0.close_queue();
     }
 }
 

@@ -31,7 +31,7 @@ pub fn query_each(
 ) -> Result<Vec<Answer>, TransportError> {
     let (deadline, target_count) = (Instant::now() + timeout, targets.len());
     let query_loop = QueryLoop::start_loop(targets)?;
-    query_loop.handle.send(question.to_vec());
+    query_loop.handle.send_command(question.to_vec());
     let mut answers = BTreeMap::new();
     while answers.len() < target_count
         && let Ok((index, answer)) =
@@ -58,7 +58,7 @@ impl QueryConnection {
 
     /// Sends `question` and returns the next frame. It blocks for at most `timeout`.
     pub fn send_question(&self, question: Vec<u8>, timeout: Duration) -> Answer {
-        self.0.handle.send(question);
+        self.0.handle.send_command(question);
         match self.0.answers.recv_timeout(timeout) {
             Ok((_, answer)) => answer,
             Err(_) => Err(QueryError::Timeout(timeout)),
@@ -76,7 +76,7 @@ struct QueryLoop {
 impl QueryLoop {
     fn start_loop(targets: Vec<DialOptions>) -> Result<Self, TransportError> {
         let (answer_sender, answers) = mpsc::channel();
-        let event_loop = EventLoop::new(&Dialer::start(1)?)?;
+        let event_loop = EventLoop::new(&Dialer::start_threads(1)?)?;
         let handler = QueryHandler {
             targets,
             is_answer_due: BTreeMap::new(),
@@ -86,7 +86,7 @@ impl QueryLoop {
         Ok(Self {
             handle: event_loop.get_handle(),
             answers,
-            _thread: event_loop.spawn("query", handler)?,
+            _thread: event_loop.spawn_thread("query", handler)?,
         })
     }
 }
@@ -112,18 +112,18 @@ impl Handler for QueryHandler {
 
     fn handle_command(&mut self, connections: &mut Connections, question: Vec<u8>) {
         for (options, tag) in self.targets.drain(..).zip(0..) {
-            connections.dial(DialOptions { tag, ..options });
+            connections.dial_destination(DialOptions { tag, ..options });
         }
         for (&id, is_answer_due) in &mut self.is_answer_due {
             *is_answer_due = true;
-            connections.send(id, &question);
+            connections.send_frame(id, &question);
         }
         self.question = question;
     }
 
     fn handle_connected(&mut self, connections: &mut Connections, id: ConnectionId, _: &Peer) {
         self.is_answer_due.insert(id, true);
-        connections.send(id, &self.question);
+        connections.send_frame(id, &self.question);
     }
 
     fn handle_frame(&mut self, _: &mut Connections, id: ConnectionId, frame: &[u8]) {
@@ -139,7 +139,7 @@ impl Handler for QueryHandler {
         id: ConnectionId,
         reason: &CloseReason,
     ) {
-        connections.remove(id);
+        connections.remove_connection(id);
         self.is_answer_due.remove(&id);
         self.report_answer(id, Err(QueryError::Closed(reason.clone())));
     }

@@ -20,11 +20,11 @@ use rayon::prelude::*;
 use crate::progress::start_byte_progress;
 
 const COLUMNS: [Column; 5] = [
-    Column::required("account_id"),
-    Column::required("bank_id"),
-    Column::required("currency"),
-    Column::required("balance"),
-    Column::required("credit_limit"),
+    Column::new_required("account_id"),
+    Column::new_required("bank_id"),
+    Column::new_required("currency"),
+    Column::new_required("balance"),
+    Column::new_required("credit_limit"),
 ];
 /// 1,000,000,000.00: a benchmark's busiest account does not run out of funds.
 const GENERATED_BALANCE: Amount = Amount(100_000_000_000);

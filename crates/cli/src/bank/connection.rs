@@ -29,7 +29,7 @@ impl ConnectionOptions {
             timeout: self.timeout,
             ..Limits::default()
         };
-        let client = Client::connect_with_limits(&BankConfig::load(&self.config)?, limits)?;
+        let client = Client::connect_with_limits(&BankConfig::load_file(&self.config)?, limits)?;
         Ok(BankConnection { client })
     }
 }
@@ -44,7 +44,7 @@ impl BankConnection {
     /// Executes `operation`. An error wraps a [`ClientError`] and names the unreachable replicas.
     pub fn execute_operation(&self, operation: Operation<'_>) -> Result<Outcome> {
         let _spinner = start_spinner("Waiting for matching replies");
-        pollster::block_on(self.client.execute(operation))
+        pollster::block_on(self.client.execute_operation(operation))
             .map_err(|error| self.explain_error(error))
     }
 

@@ -12,11 +12,11 @@ use super::write::{ReferenceOption, WriteOptions};
 use crate::Output;
 
 const COLUMNS: [Column; 5] = [
-    Column::required("debit_account"),
-    Column::required("credit_account"),
-    Column::required("amount"),
-    Column::required("currency"),
-    Column::optional("hold_id"),
+    Column::new_required("debit_account"),
+    Column::new_required("credit_account"),
+    Column::new_required("amount"),
+    Column::new_required("currency"),
+    Column::new_optional("hold_id"),
 ];
 
 /// The arguments of `transfer-group`.
@@ -45,7 +45,7 @@ pub fn run_transfer_group(arguments: &GroupArguments, output: &Output) -> Result
 
 pub(super) fn read_group<'a>(path: &Path, reference: Reference<'a>) -> Result<Group<'a>> {
     let read_legs = || {
-        let (mut reader, mut legs) = (TableReader::open(path, COLUMNS)?, Vec::new());
+        let (mut reader, mut legs) = (TableReader::open_file(path, COLUMNS)?, Vec::new());
         while let Some(cells) = reader.read_row()? {
             anyhow::ensure!(
                 legs.len() < MAX_GROUP_LEGS,

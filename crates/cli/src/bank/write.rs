@@ -30,7 +30,7 @@ impl WriteOptions {
     pub fn prepare_write(&self) -> Result<(BankConnection, WriteId)> {
         let write_id = match self.id {
             Some(id) => WriteId::from_parts(id, self.created_at).context("missing --created-at")?,
-            None => WriteId::generate(),
+            None => WriteId::generate_unique(),
         };
         Ok((self.connection.open_connection()?, write_id))
     }

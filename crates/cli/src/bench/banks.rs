@@ -57,7 +57,7 @@ pub(super) struct Banks {
 
 impl Banks {
     /// Connects every bank to every replica that is up. Transfers carry `reference`.
-    pub(super) fn connect(
+    pub(super) fn connect_all(
         directory: &ClusterDirectory,
         bank_ids: &[u32],
         thread_count: usize,
@@ -67,10 +67,10 @@ impl Banks {
         let genesis = Genesis::read_file(&directory.get_genesis_path())?;
         let replica_count = genesis.replicas.len();
         raise_file_limit((bank_ids.len() * replica_count + SPARE_FILE_COUNT) as u64)?;
-        let pool = ClientPool::start(genesis, thread_count)?;
+        let pool = ClientPool::start_threads(genesis, thread_count)?;
         let connect_bank = |&bank_id| {
-            pool.connect(
-                &BankConfig::load(directory.get_bank_config_path(bank_id))?,
+            pool.connect_bank(
+                &BankConfig::load_file(directory.get_bank_config_path(bank_id))?,
                 limits,
             )
         };
@@ -143,7 +143,7 @@ impl Banks {
         let operations: SmallVec<[Operation<'_>; 1]> =
             arrival.calls.iter().map(build_operation).collect();
         let (sender, invoke_us) = (sender.clone(), clock.read_offset_us());
-        self.clients[arrival.bank_index].submit(&operations, move |results| {
+        self.clients[arrival.bank_index].submit_operations(&operations, move |results| {
             let (complete_us, answers) = (
                 clock.read_offset_us() + 1,
                 results.iter().map(Answer::from).collect(),

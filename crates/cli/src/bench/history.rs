@@ -25,7 +25,7 @@ impl<T: Display> Display for Field<T> {
 pub(super) struct HistoryWriter(BufWriter<File>);
 
 impl HistoryWriter {
-    pub(super) fn create(path: &Path) -> io::Result<Self> {
+    pub(super) fn create_file(path: &Path) -> io::Result<Self> {
         let mut output = BufWriter::with_capacity(1 << 20, File::create(path)?);
         writeln!(output, "{HEADER}")?;
         Ok(Self(output))
@@ -91,7 +91,7 @@ impl HistoryWriter {
         }
     }
 
-    pub(super) fn flush(&mut self) -> io::Result<()> {
+    pub(super) fn flush_calls(&mut self) -> io::Result<()> {
         self.0.flush()
     }
 }

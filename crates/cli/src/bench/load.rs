@@ -50,7 +50,8 @@ impl Workload {
         stream_count: usize,
         end_us: u64,
     ) -> Result<Self> {
-        let reader = TraceReader::open(path, table).with_context(|| describe_trace_error(path))?;
+        let reader =
+            TraceReader::open_file(path, table).with_context(|| describe_trace_error(path))?;
         Ok(Self::Trace {
             path: path.to_owned(),
             streams: TraceStreams::start_reader(reader, stream_count, end_us)?,

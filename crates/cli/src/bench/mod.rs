@@ -102,7 +102,8 @@ pub fn run_bench(
     let workload = build_workload(options, &table, end_us)?;
     let accounts = BankAccounts::group_accounts(&table);
     let history = options.history.as_deref().map(|path| {
-        HistoryWriter::create(path).with_context(|| format!("cannot create {}", path.display()))
+        HistoryWriter::create_file(path)
+            .with_context(|| format!("cannot create {}", path.display()))
     });
     let mut recorder = Recorder::new(table.clone(), history.transpose()?);
 
@@ -144,7 +145,7 @@ pub fn run_bench(
     } else {
         end_us
     };
-    Ok(BenchReport::build(
+    Ok(BenchReport::build_from_run(
         &statistics,
         duration_us,
         request_count,
@@ -163,7 +164,7 @@ fn build_workload(
         let stream_count = get_core_count().div_ceil(16);
         return Workload::open_trace(path, table.clone(), stream_count, end_us);
     }
-    let population = Population::build(options.profile, table);
+    let population = Population::build_for_profile(options.profile, table);
     let rate = options.rate.get() as f64 * population.traffic_share;
     let stream_count = (rate / options.profile.get_stream_capacity())
         .ceil()
@@ -201,7 +202,7 @@ fn connect_banks(
         timeout: options.call_timeout,
         ..Limits::default()
     };
-    Banks::connect(
+    Banks::connect_all(
         directory,
         table.get_bank_ids(),
         thread_count.min(table.get_bank_ids().len()),

@@ -110,7 +110,7 @@ pub(super) struct Population {
 }
 
 impl Population {
-    pub(super) fn build(profile: Profile, table: &AccountTable) -> Self {
+    pub(super) fn build_for_profile(profile: Profile, table: &AccountTable) -> Self {
         let create_samplers = |count| Vec::from_iter((0..count).map(|_| AccountSampler::default()));
         let mut debit_accounts = create_samplers(table.get_bank_ids().len());
         let mut credit_accounts = create_samplers(table.get_currency_count());

@@ -106,7 +106,7 @@ impl Recorder {
     pub(super) fn flush_history(&mut self) -> Result<()> {
         self.history
             .as_mut()
-            .map_or(Ok(()), HistoryWriter::flush)
+            .map_or(Ok(()), HistoryWriter::flush_calls)
             .context("cannot write the history file")
     }
 }

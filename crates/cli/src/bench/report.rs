@@ -55,7 +55,7 @@ pub struct BenchReport {
 
 impl BenchReport {
     /// `verification` holds the number of compared balances.
-    pub(super) fn build(
+    pub(super) fn build_from_run(
         statistics: &Statistics,
         duration_us: u64,
         request_count: u64,

@@ -21,12 +21,12 @@ use super::accounts::{AccountReference, AccountTable};
 use super::call::{Arrival, Call, Transfer};
 
 const COLUMNS: [Column; 6] = [
-    Column::required("offset_us"),
-    Column::required("operation"),
-    Column::required("id"),
-    Column::required("debit_account"),
-    Column::required("credit_account"),
-    Column::required("amount"),
+    Column::new_required("offset_us"),
+    Column::new_required("operation"),
+    Column::new_required("id"),
+    Column::new_required("debit_account"),
+    Column::new_required("credit_account"),
+    Column::new_required("amount"),
 ];
 /// Ids are spread over this many maps, so that growing one does not delay the reader noticeably.
 const ID_SHARD_COUNT: usize = 251;
@@ -51,7 +51,7 @@ struct RowParser {
 }
 
 impl TraceReader {
-    pub(super) fn open(path: &Path, table: Arc<AccountTable>) -> Result<Self, TableError> {
+    pub(super) fn open_file(path: &Path, table: Arc<AccountTable>) -> Result<Self, TableError> {
         let parser = RowParser {
             resolver: AccountResolver::new(&table),
             table,
@@ -61,7 +61,7 @@ impl TraceReader {
             externally_credited_accounts: HashSet::new(),
         };
         Ok(Self {
-            rows: TableReader::open(path, COLUMNS)?,
+            rows: TableReader::open_file(path, COLUMNS)?,
             parser,
         })
     }

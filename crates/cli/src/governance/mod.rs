@@ -104,7 +104,7 @@ impl GovernanceCommand {
                 valid_for,
                 action,
             } => {
-                let WriteId { id, created_at } = WriteId::generate();
+                let WriteId { id, created_at } = WriteId::generate_unique();
                 let [created_at, expires_at] = [created_at, created_at.saturating_add(valid_for)]
                     .map(|time| format_time(time).to_string());
                 let file = ProposalFile {
@@ -159,7 +159,7 @@ impl GovernanceCommand {
 }
 
 fn sign_approval(proposal: &Proposal, config_path: &Path) -> Result<Approval> {
-    let config = BankConfig::load(config_path)?;
+    let config = BankConfig::load_file(config_path)?;
     let (genesis, key) = (
         Genesis::read_file(&config.genesis_file)?,
         SigningKey::read_file(&config.key_file)?,

@@ -153,7 +153,7 @@ pub fn assemble_genesis(
         bank.settlement_accounts.extend(declared);
     }
     let genesis = Genesis::new(Timestamp::read_clock(), parameters, replicas, banks);
-    genesis.validate()?;
+    genesis.validate_fields()?;
     Ok(genesis)
 }
 

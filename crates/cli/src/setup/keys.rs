@@ -124,7 +124,7 @@ fn generate_key(directory: &Path, file_name: &str) -> Result<PublicKey> {
         .mode(0o700)
         .create(directory))
     .with_context(|| format!("cannot create directory {}", directory.display()))?;
-    let key = SigningKey::generate();
+    let key = SigningKey::generate_random();
     key.write_file(&directory.join(file_name))?;
     Ok(key.get_public_key())
 }

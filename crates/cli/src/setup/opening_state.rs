@@ -64,7 +64,7 @@ pub fn write_opening_state(
         writer.prefill_history(history_bytes, end, rand::random(), report_progress)?;
     }
     let _spinner = start_spinner("Writing the opening state");
-    let state = writer.finish()?;
+    let state = writer.finish_state()?;
     accounts.par_iter_mut().for_each(|account| {
         let (_, current) = state
             .tables

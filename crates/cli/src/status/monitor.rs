@@ -39,7 +39,7 @@ impl ClusterMonitor {
         if !table.contains_key("bank_id") {
             return Self::open_replica(&ReplicaConfig::read_file(path)?);
         }
-        let config = BankConfig::load(path)?;
+        let config = BankConfig::load_file(path)?;
         let addresses = config.replicas.into_iter().map(|replica| replica.address);
         Self::read_files(&config.genesis_file, &config.key_file, addresses.collect())
     }

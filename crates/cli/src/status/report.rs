@@ -5,7 +5,7 @@ use std::fmt::Display;
 
 use heronfield_protocol::statement::Equivocation;
 use heronfield_protocol::status::{PeerStatus, RecoveryProgress};
-use heronfield_protocol::{Committee, Digest, ReplicaIndex, ReplicaStatus, encode};
+use heronfield_protocol::{Committee, Digest, ReplicaIndex, ReplicaStatus, encode_value};
 use serde::Serialize;
 
 /// The status of every replica, in index order.
@@ -168,12 +168,14 @@ fn verify_evidence(proof: &Equivocation, committee: &Committee) -> Option<Eviden
     let (first_claim, second_claim) = (first.get_claim(committee)?, second.get_claim(committee)?);
     let is_conflict = second.get_signer() == signer
         && second.get_kind_and_position() == (kind, position)
-        && encode(&first_claim.message) != encode(&second_claim.message);
-    (is_conflict && first_claim.verify() && second_claim.verify()).then(|| EvidenceReport {
-        signer,
-        kind,
-        position,
-        proof: hex::encode(encode(proof)),
+        && encode_value(&first_claim.message) != encode_value(&second_claim.message);
+    (is_conflict && first_claim.verify_signature() && second_claim.verify_signature()).then(|| {
+        EvidenceReport {
+            signer,
+            kind,
+            position,
+            proof: hex::encode(encode_value(proof)),
+        }
     })
 }
 
@@ -196,7 +198,7 @@ mod tests {
                 height: Height(height),
                 digest: Digest([digest_byte; 32]),
             };
-            Signed::sign(
+            Signed::sign_statement(
                 Prepare(block),
                 ReplicaIndex(2),
                 &keys[key_index],

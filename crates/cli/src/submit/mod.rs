@@ -73,7 +73,7 @@ pub fn run_submit(arguments: SubmitArguments, output: &Output) -> Result<()> {
         Content::Iso20022(_) => "pacs.002.xml",
     };
     let default_path = || arguments.file.with_added_extension(suffix);
-    let result_file = ResultFile::create(
+    let result_file = ResultFile::create_for_input(
         arguments.results.clone().unwrap_or_else(default_path),
         &arguments.file,
     )?;

@@ -14,7 +14,7 @@ pub(super) struct ResultFile {
 }
 
 impl ResultFile {
-    pub(super) fn create(path: PathBuf, input_path: &Path) -> Result<Self> {
+    pub(super) fn create_for_input(path: PathBuf, input_path: &Path) -> Result<Self> {
         let resolved_path = path.canonicalize().ok();
         ensure!(
             resolved_path.is_none() || resolved_path != input_path.canonicalize().ok(),

@@ -10,7 +10,7 @@ use heronfield_protocol::operation::encode_operations;
 use heronfield_protocol::outcome::decode_outcomes;
 use heronfield_protocol::{
     AccountId, Amount, BankId, BankMessage, Command, Genesis, Reference, RefusalReason, Request,
-    RequestHeader, ResultCode, Route, SessionId, SigningKey, Timestamp, Transfer, decode,
+    RequestHeader, ResultCode, Route, SessionId, SigningKey, Timestamp, Transfer, decode_value,
 };
 use heronfield_transport::{
     ConnectionKind, ConnectionLimits, DialOptions, Hello, Identity, query_each,
@@ -61,9 +61,10 @@ impl RawClient {
             expires_at: Timestamp::read_clock().saturating_add(Duration::from_secs(120)),
             operation_count: 1,
         };
-        let payload =
-            encode_operations(&[WriteId::generate().build_write(Command::Transfer(transfer))]);
-        Request::sign(
+        let payload = encode_operations(&[
+            WriteId::generate_unique().build_write(Command::Transfer(transfer))
+        ]);
+        Request::build_signed(
             header,
             &payload,
             self.genesis.compute_cluster_id(),
@@ -92,7 +93,7 @@ impl RawClient {
             });
         let answers = query_each(targets.collect(), frame, Duration::from_secs(5)).unwrap();
         Vec::from_iter(answers.into_iter().map(|answer| {
-            match answer.map(|bytes| decode(&bytes).unwrap()) {
+            match answer.map(|bytes| decode_value(&bytes).unwrap()) {
                 Ok(BankMessage::Reply(reply)) => {
                     Answer::Executed(decode_outcomes(&reply.payload, 1).unwrap()[0].result)
                 }
@@ -197,7 +198,7 @@ fn answer_nothing_to_unknown_key() {
     let (own_key, other_key, unknown_key) = (
         read_bank_key(&cluster, 1),
         read_bank_key(&cluster, 2),
-        SigningKey::generate(),
+        SigningKey::generate_random(),
     );
     let valid_request = client.sign_request(&own_key, &own_key);
     for (tls_key, kind) in [

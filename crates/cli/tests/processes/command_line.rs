@@ -140,7 +140,7 @@ fn write_private_keys_and_injected_delays() {
         .replicas
         .remove(1);
     assert_eq!((peer.address, peer.injected_delay_us), expected);
-    let endpoint = BankConfig::load(cluster.directory.get_bank_config_path(2))
+    let endpoint = BankConfig::load_file(cluster.directory.get_bank_config_path(2))
         .unwrap()
         .replicas
         .remove(1);

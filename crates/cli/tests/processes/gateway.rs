@@ -139,7 +139,7 @@ fn parse_response(mut response: ureq::http::Response<ureq::Body>) -> (u16, Value
 }
 
 fn generate_id() -> Value {
-    json!(WriteId::generate().id)
+    json!(WriteId::generate_unique().id)
 }
 
 fn build_terms(debit_account: u64, credit_account: u64, amount: &str) -> Value {
@@ -341,7 +341,7 @@ fn page_and_export_a_statement() {
     let receipt: Receipt = serde_json::from_value(receipt).unwrap();
     let genesis = Genesis::read_file(&cluster.directory.get_genesis_path()).unwrap();
     let record = receipt
-        .verify(&genesis.build_committee(), &genesis.parameters)
+        .verify_proof(&genesis.build_committee(), &genesis.parameters)
         .unwrap();
     assert_eq!(json!(record.get_movement().unwrap().id), transfers[7]["id"]);
     assert_eq!(first.get_json("/v1/accounts/2/statement").0, 403);

@@ -68,18 +68,19 @@ fn connect_added_key_and_disconnect_retired_key() {
         .build()
         .unwrap();
     let execute_command = |client: &Client, command| {
-        let outcome = runtime.block_on(client.execute(WriteId::generate().build_write(command)));
+        let outcome = runtime
+            .block_on(client.execute_operation(WriteId::generate_unique().build_write(command)));
         assert_eq!(outcome.unwrap().result, ResultCode::Ok);
     };
-    let old_config = BankConfig::load(cluster.directory.get_bank_config_path(1)).unwrap();
+    let old_config = BankConfig::load_file(cluster.directory.get_bank_config_path(1)).unwrap();
     let new_config = BankConfig {
         key_file: old_config.key_file.with_file_name("new.key"),
         ..old_config.clone()
     };
-    let new_key = SigningKey::generate();
+    let new_key = SigningKey::generate_random();
     new_key.write_file(&new_config.key_file).unwrap();
     let [old_client, new_client] =
-        [&old_config, &new_config].map(|config| Client::connect(config).unwrap());
+        [&old_config, &new_config].map(|config| Client::connect_bank(config).unwrap());
 
     execute_command(&old_client, Command::AddKey(new_key.get_public_key()));
     let get_connected_counts = || [&old_client, &new_client].map(Client::get_connected_count);

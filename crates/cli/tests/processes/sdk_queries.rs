@@ -20,7 +20,7 @@ fn send_transfers(client: &Client, credit_account: u64, transfer_count: usize) -
         currency: None,
         reference: Reference::new("rent").unwrap(),
     };
-    let ids = Vec::from_iter((0..transfer_count).map(|_| WriteId::generate()));
+    let ids = Vec::from_iter((0..transfer_count).map(|_| WriteId::generate_unique()));
     let writes = Vec::from_iter(
         ids.iter()
             .map(|id| id.build_write(Command::Transfer(transfer.clone()))),
@@ -136,7 +136,8 @@ fn give_receipts_to_the_parties_only() {
     let [payer, payee, third_bank] = [1, 2, 3].map(|bank_id| cluster.connect_bank(bank_id));
     let id = send_transfers(&payer, 2, 1)[0];
     let lookup =
-        block_on(payer.execute(WriteId::from_parts(id, None).unwrap().build_lookup())).unwrap();
+        block_on(payer.execute_operation(WriteId::from_parts(id, None).unwrap().build_lookup()))
+            .unwrap();
     let Detail::StoredWrite(stored) = lookup.detail else {
         panic!("lookup={lookup:?}")
     };
@@ -146,7 +147,7 @@ fn give_receipts_to_the_parties_only() {
             client.get_genesis(),
         );
         let record = receipt
-            .verify(&genesis.build_committee(), &genesis.parameters)
+            .verify_proof(&genesis.build_committee(), &genesis.parameters)
             .unwrap();
         assert!(
             matches!(&record.event, Event::Write(write) if write.id == id),

@@ -6,7 +6,7 @@ use std::thread;
 use std::time::Duration;
 
 use bytes::Bytes;
-use heronfield_protocol::{PeerMessage, decode};
+use heronfield_protocol::{PeerMessage, decode_value};
 use heronfield_replica::{Endpoint, Environment, Replica, ReplicaConfig, TrafficFilter};
 
 use crate::support::{Load, TestCluster, list_entries, wait_until};
@@ -66,7 +66,7 @@ impl CheckpointVoteFilter {
     fn is_dropped(&self, endpoint: Endpoint, frame: &[u8]) -> bool {
         self.is_active.load(Ordering::SeqCst)
             && matches!(
-                (endpoint, decode(frame)),
+                (endpoint, decode_value(frame)),
                 (Endpoint::Consensus(_), Ok(PeerMessage::Checkpoint(_)))
             )
     }
@@ -106,7 +106,7 @@ fn keep_wal_while_four_replicas_sign_checkpoints() {
             traffic_filter: Some(filter.clone()),
             ..Environment::default()
         };
-        Replica::start(&config, environment).unwrap()
+        Replica::start_threads(&config, environment).unwrap()
     });
     cluster.restart_replicas(0..4);
     cluster.wait_for_new_checkpoint();

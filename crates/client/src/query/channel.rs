@@ -62,7 +62,7 @@ pub(super) struct QueryReceiver {
 
 impl QueryReceiver {
     /// Registers a query. All feeds of a client share one subscription.
-    pub(super) fn open(client: &Client, is_feed: bool) -> Self {
+    pub(super) fn register_query(client: &Client, is_feed: bool) -> Self {
         let (query_id, buffered_bytes) = (rand::random(), Arc::<AtomicUsize>::default());
         let (sender, events) = mpsc::unbounded();
         let sender = QuerySender {

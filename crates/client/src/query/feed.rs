@@ -53,7 +53,7 @@ impl Client {
     /// client share a subscription.
     pub fn open_feed(&self, cursor: Option<u64>) -> Feed {
         Feed {
-            receiver: QueryReceiver::open(self, true),
+            receiver: QueryReceiver::register_query(self, true),
             cursor,
             gap: None,
             renewal_at: Instant::now(),

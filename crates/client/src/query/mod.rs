@@ -118,7 +118,7 @@ impl Client {
     ) -> Result<Detail, QueryError> {
         let timeout = self.get_limits().timeout;
         let deadline = Instant::now() + timeout;
-        let mut receiver = QueryReceiver::open(self, false);
+        let mut receiver = QueryReceiver::register_query(self, false);
         let (mut send_at, mut retry_timeout) = (Instant::now(), INITIAL_RETRY_TIMEOUT);
         let mut error = QueryError::Timeout(timeout);
         while Instant::now() < deadline {
@@ -130,7 +130,7 @@ impl Client {
             match receiver.receive_until(send_at.min(deadline)).await {
                 Some(QueryEvent::Agreed(payload)) => match decode_detail(&payload) {
                     Err(throttled @ QueryError::Refused(ResultCode::Throttled)) => {
-                        (error, receiver) = (throttled, QueryReceiver::open(self, false));
+                        (error, receiver) = (throttled, QueryReceiver::register_query(self, false));
                         (send_at, retry_timeout) =
                             (Instant::now() + THROTTLE_DELAY, INITIAL_RETRY_TIMEOUT);
                     }

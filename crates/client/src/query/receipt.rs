@@ -14,7 +14,9 @@ impl Client {
         let committee = genesis.build_committee();
         let is_valid = |receipt: &Receipt| {
             receipt.record_index == record_index
-                && receipt.verify(&committee, &genesis.parameters).is_ok()
+                && receipt
+                    .verify_proof(&committee, &genesis.parameters)
+                    .is_ok()
         };
         let verify_payload = |payload: &[u8]| {
             decode_detail(payload)

@@ -43,7 +43,7 @@ impl Tally {
     /// its quorum starts a new round.
     pub(super) fn add_reply(&mut self, replica: ReplicaIndex, payload: &[u8]) -> bool {
         let quorum_size = (self.recent_digests.len() / 3 + 1) as u32;
-        let votes = self.remember_digest(replica, Digest::compute("heronfield/reply", payload));
+        let votes = self.remember_digest(replica, Digest::hash_bytes("heronfield/reply", payload));
         let replica_bit = 1 << replica.0;
         if votes.replica_mask & replica_bit != 0 && votes.replica_mask.count_ones() >= quorum_size {
             votes.replica_mask = 0;

@@ -49,7 +49,7 @@ impl From<&Genesis> for ClusterParameters {
     }
 }
 
-/// An event for [`Session::handle`].
+/// An event for [`Session::handle_input`].
 #[derive(Clone, Debug)]
 pub enum Input {
     /// The connection to a replica opened. It gets every broadcast request in flight.

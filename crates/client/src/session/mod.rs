@@ -81,7 +81,9 @@ impl<Token> Session<Token> {
         let replicas = (0..).map(ReplicaIndex).take(cluster.replica_count);
         Self {
             session_keys: replicas
-                .map(|replica| SessionKey::derive(&key, cluster.cluster_id, session_id, replica))
+                .map(|replica| {
+                    SessionKey::derive_from_bank_key(&key, cluster.cluster_id, session_id, replica)
+                })
                 .collect(),
             cluster,
             bank_id,
@@ -100,7 +102,7 @@ impl<Token> Session<Token> {
 
     /// Queues `operations`, which stay together and in order in one request, or returns `token`
     /// with the reason why not. `now` is monotonic time. A later [`Input::Tick`] sends them.
-    pub fn submit<'a>(
+    pub fn submit_operations<'a>(
         &mut self,
         operations: &[impl Compact<'a>],
         token: Token,
@@ -118,7 +120,7 @@ impl<Token> Session<Token> {
     }
 
     /// Applies `input`, performs all work that is due at `now`, and appends to `actions`.
-    pub fn handle(&mut self, input: Input, now: Now, actions: &mut Vec<Action<Token>>) {
+    pub fn handle_input(&mut self, input: Input, now: Now, actions: &mut Vec<Action<Token>>) {
         match input {
             Input::Connected(replica) => {
                 self.record_connection_change(replica, true);

@@ -87,7 +87,7 @@ impl<Token> BatchQueue<Token> {
             PayloadEncoder::with_capacity(128 * operation_count.min(MAX_REQUEST_OPERATIONS));
         operations
             .iter()
-            .for_each(|operation| operation.encode(&mut payload));
+            .for_each(|operation| operation.encode_into(&mut payload));
         if !(1..=MAX_REQUEST_OPERATIONS).contains(&operation_count)
             || payload.as_bytes().len() > MAX_PAYLOAD_BYTES
         {

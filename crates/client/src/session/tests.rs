@@ -48,7 +48,7 @@ impl Harness {
             monotonic: self.time,
             wall: Timestamp(0).saturating_add(self.time),
         };
-        self.session.handle(input, now, &mut actions);
+        self.session.handle_input(input, now, &mut actions);
         for action in actions {
             match action {
                 Action::Send(replica, request) => self.sent.push((replica, request)),
@@ -73,7 +73,7 @@ impl Harness {
 
     fn submit_operation(&mut self, operation: u64) {
         self.session
-            .submit(&[operation], operation, self.time)
+            .submit_operations(&[operation], operation, self.time)
             .unwrap();
         self.advance_time(Duration::ZERO);
     }
@@ -272,7 +272,7 @@ fn bound_window_and_queue_and_complete_each_submission_once() {
     let refusal = loop {
         match harness
             .session
-            .submit(&operations, accepted_count, harness.time)
+            .submit_operations(&operations, accepted_count, harness.time)
         {
             Ok(()) => accepted_count += 1,
             Err((_, refusal)) => break refusal,
@@ -322,7 +322,7 @@ fn drain_backlog_after_outage_longer_than_the_timeout() {
         let operations = [[0_u8; 100]; 500];
         harness
             .session
-            .submit(&operations, step as u64, harness.time)
+            .submit_operations(&operations, step as u64, harness.time)
             .unwrap();
         harness.advance_time(30 * MILLISECOND);
         requests_by_step.push(harness.take_requests());
@@ -345,11 +345,13 @@ fn drain_backlog_after_outage_longer_than_the_timeout() {
 fn refuse_submissions_outside_request_limits_and_keep_the_open_batch() {
     let mut harness = Harness::connect_session(Limits::default());
     let session = &mut harness.session;
-    session.submit(&[7_u8], 0, Duration::ZERO).unwrap();
+    session
+        .submit_operations(&[7_u8], 0, Duration::ZERO)
+        .unwrap();
     for result in [
-        session.submit(&[0_u8; 0], 1, Duration::ZERO),
-        session.submit(&[0_u8; MAX_REQUEST_OPERATIONS + 1], 2, Duration::ZERO),
-        session.submit(
+        session.submit_operations(&[0_u8; 0], 1, Duration::ZERO),
+        session.submit_operations(&[0_u8; MAX_REQUEST_OPERATIONS + 1], 2, Duration::ZERO),
+        session.submit_operations(
             &vec![[0_u8; 1024]; MAX_REQUEST_BYTES / 1024],
             3,
             Duration::ZERO,
@@ -419,7 +421,7 @@ fn send_small_request_to_leader_and_name_fastest_repliers() {
     );
     harness
         .session
-        .submit(&[[0_u8; 100]; 100], 9, harness.time)
+        .submit_operations(&[[0_u8; 100]; 100], 9, harness.time)
         .unwrap();
     harness.advance_time(20 * MILLISECOND);
     assert_eq!(harness.sent.len(), 7);
@@ -483,7 +485,7 @@ fn shrink_window_when_replicas_are_busy() {
         for token in 0..20 {
             harness
                 .session
-                .submit(&[[0_u8; 100]; 1000], token, harness.time)
+                .submit_operations(&[[0_u8; 100]; 1000], token, harness.time)
                 .unwrap();
         }
         harness.advance_time(Duration::ZERO);

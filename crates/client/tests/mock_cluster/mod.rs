@@ -10,7 +10,7 @@ use heronfield_protocol::outcome::encode_outcomes;
 use heronfield_protocol::request::{BANK_WINDOW_BYTES, MAX_REQUEST_BYTES};
 use heronfield_protocol::{
     AccountId, ActivityQuery, BankId, BankMessage, Detail, Genesis, GenesisReplica, Operation,
-    Outcome, Parameters, Reply, Request, ResultCode, SigningKey, Timestamp, encode,
+    Outcome, Parameters, Reply, Request, ResultCode, SigningKey, Timestamp, encode_value,
 };
 use heronfield_transport::{
     Admission, Authorizer, CloseReason, ConnectionId, ConnectionLimits, Connections, Dialer,
@@ -100,7 +100,7 @@ impl Handler for MockReplica {
     }
 
     fn handle_frame(&mut self, connections: &mut Connections, id: ConnectionId, frame: &[u8]) {
-        let request = Request::parse(frame).unwrap();
+        let request = Request::parse_bytes(frame).unwrap();
         let mut operations = Vec::new();
         decode_operations(
             request.get_payload(),
@@ -118,15 +118,15 @@ impl Handler for MockReplica {
             request_digest: request.get_digest(),
             payload: encode_outcomes(&outcomes).into(),
         };
-        let reply = encode(&BankMessage::Reply(reply));
+        let reply = encode_value(&BankMessage::Reply(reply));
         match self.behavior {
-            Behavior::SendsGarbage => _ = connections.send(id, &[0xff; 9]),
-            Behavior::Lies => (0..3).for_each(|_| _ = connections.send(id, &reply)),
+            Behavior::SendsGarbage => _ = connections.send_frame(id, &[0xff; 9]),
+            Behavior::Lies => (0..3).for_each(|_| _ = connections.send_frame(id, &reply)),
             Behavior::DropsFirstConnection => {
                 self.behavior = Behavior::Honest;
-                connections.disconnect(id);
+                connections.close_connection(id);
             }
-            _ => _ = connections.send(id, &reply),
+            _ => _ = connections.send_frame(id, &reply),
         }
     }
 }
@@ -159,13 +159,13 @@ pub struct MockCluster {
 }
 
 impl MockCluster {
-    pub fn start(behaviors: [Behavior; 7]) -> Self {
+    pub fn start_replicas(behaviors: [Behavior; 7]) -> Self {
         let directory = tempfile::tempdir().unwrap();
-        let tls_keys = behaviors.map(|_| SigningKey::generate());
+        let tls_keys = behaviors.map(|_| SigningKey::generate_random());
         let describe_replica = |tls_key: &SigningKey| GenesisReplica {
-            consensus_key: SigningKey::generate().get_public_key(),
+            consensus_key: SigningKey::generate_random().get_public_key(),
             tls_key: tls_key.get_public_key(),
-            operator_key: SigningKey::generate().get_public_key(),
+            operator_key: SigningKey::generate_random().get_public_key(),
         };
         let genesis = Genesis::new(
             Timestamp(0),
@@ -189,7 +189,9 @@ impl MockCluster {
             genesis_file: directory.path().join("genesis.json"),
             replicas: replicas.iter().map(describe_endpoint).collect(),
         };
-        SigningKey::generate().write_file(&config.key_file).unwrap();
+        SigningKey::generate_random()
+            .write_file(&config.key_file)
+            .unwrap();
         genesis.write_file(&config.genesis_file).unwrap();
         Self {
             config,
@@ -204,7 +206,7 @@ fn start_replica(
     behavior: Behavior,
     tls_key: &SigningKey,
 ) -> (Listener, ThreadGuard) {
-    let event_loop = EventLoop::new(&Dialer::start(1).unwrap()).unwrap();
+    let event_loop = EventLoop::new(&Dialer::start_threads(1).unwrap()).unwrap();
     let authorizer = Arc::new(MockAuthorizer(
         event_loop.get_handle().get_address(),
         behavior,
@@ -222,7 +224,7 @@ fn start_replica(
         seen_accounts: HashSet::new(),
     };
     (
-        Listener::start(options, authorizer).unwrap(),
-        event_loop.spawn("mock-replica", replica).unwrap(),
+        Listener::bind_address(options, authorizer).unwrap(),
+        event_loop.spawn_thread("mock-replica", replica).unwrap(),
     )
 }

@@ -47,7 +47,7 @@ impl Consensus {
         let stable_height = self.get_stable_height();
         let tail_bytes = self.config.tail_bytes;
         self.tail
-            .evict(stable_height.min(executed_height), tail_bytes);
+            .evict_blocks(stable_height.min(executed_height), tail_bytes);
         // After a restart, a signer of the stable checkpoint reproduces it from these blocks. If all
         // signers have restarted, there is no peer to transfer it from.
         let signed_checkpoint = self.get_record().get_last_checkpoint();
@@ -58,7 +58,7 @@ impl Consensus {
                 self.config.catch_up_bytes
             };
             self.tail
-                .evict(stable_height, catch_up_bytes.max(3 * tail_bytes));
+                .evict_blocks(stable_height, catch_up_bytes.max(3 * tail_bytes));
         }
     }
 
@@ -72,10 +72,11 @@ impl Consensus {
     /// Continues after `checkpoint`, which is stable, if that is above the tip.
     pub fn skip_to_checkpoint(&mut self, checkpoint: &Checkpoint) {
         if checkpoint.block.height > self.tail.get_tip().height {
-            self.tail.reset(checkpoint.block, checkpoint.timestamp);
+            self.tail
+                .reset_to_tip(checkpoint.block, checkpoint.timestamp);
             self.tree.raise_floor(checkpoint.block.height);
             // The skipped blocks may have committed any waiting request.
-            self.pool.clear();
+            self.pool.clear_requests();
             self.stalled_since = None;
         }
     }
@@ -177,7 +178,7 @@ impl Consensus {
         let is_logged = node.is_logged;
         self.tree.raise_floor(key.0);
         for digest in &full.block.request_digests {
-            self.pool.remove(digest);
+            self.pool.remove_request(digest);
         }
         self.recent_requests.insert_block(&full);
         self.committed_operation_count += full.count_operations() as u64;
@@ -189,7 +190,7 @@ impl Consensus {
         self.view
             .commit_backlog
             .record_progress(key.0, self.round_trip, now.monotonic);
-        self.tail.push(full, is_logged);
+        self.tail.push_block(full, is_logged);
         Some(())
     }
 

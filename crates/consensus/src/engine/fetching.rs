@@ -96,7 +96,7 @@ impl Consensus {
                     block_digest: key.1,
                     indexes: node.list_missing(&mut self.pool),
                 };
-                self.outbox.send(peer, request);
+                self.outbox.send_message(peer, request);
             }
             true
         });
@@ -105,7 +105,7 @@ impl Consensus {
     fn run_header_fetches(&mut self, now: Now) {
         let next_height = self.tail.get_tip().height.get_next();
         self.fetcher.headers.retain(|_, header| {
-            header.key.0 >= next_height && self.tree.get(&header.key).is_none()
+            header.key.0 >= next_height && self.tree.get_node(&header.key).is_none()
         });
         if let Some((oldest, newest)) = self.tree.get_unlinked_range() {
             self.fetcher
@@ -127,7 +127,7 @@ impl Consensus {
             {
                 let min_height = header.min_height.max(next_height);
                 self.outbox
-                    .send(peer, PeerMessage::GetBlocks { digest, min_height });
+                    .send_message(peer, PeerMessage::GetBlocks { digest, min_height });
             }
         }
     }
@@ -158,7 +158,7 @@ impl Consensus {
         }
         // A peer that sends a few blocks at a time would make the catch-up arbitrarily slow.
         if expected_key.0 >= min_height && byte_count < MAX_HEADER_RESPONSE_BYTES {
-            self.peers[sender].avoid(now.monotonic);
+            self.peers[sender].avoid_as_source(now.monotonic);
         }
     }
 
@@ -177,7 +177,7 @@ impl Consensus {
         };
         // The certificate of a block stands in for the signatures of its requests.
         if !self.tree.is_decided(&key)
-            && let Some(node) = self.tree.get(&key).filter(|node| !node.is_certified)
+            && let Some(node) = self.tree.get_node(&key).filter(|node| !node.is_certified)
         {
             if !fetch.was_sent_to(sender) {
                 return;
@@ -194,7 +194,7 @@ impl Consensus {
             node.add_requests(requests);
         }
         if node.complete_from_pool(&mut self.pool).is_none() {
-            self.peers[sender].avoid(now.monotonic);
+            self.peers[sender].avoid_as_source(now.monotonic);
         }
     }
 }

@@ -15,9 +15,9 @@ impl Consensus {
     pub fn handle_connection(&mut self, peer: ReplicaIndex, now: Now) {
         self.peers[peer].set_connected(true, now.monotonic);
         self.send_view_proof(peer);
-        self.outbox.send(peer, self.build_heartbeat(now));
+        self.outbox.send_message(peer, self.build_heartbeat(now));
         for message in self.list_repeated_messages() {
-            self.outbox.send(peer, message);
+            self.outbox.send_message(peer, message);
         }
         if peer == self.get_leader() {
             // Forwarded requests may have been lost with the old connection. Their timeouts keep
@@ -44,7 +44,7 @@ impl Consensus {
         self.handle_certificates(sender, heartbeat.certificates, now);
         if self.reserve_small_response(sender, now) {
             self.outbox
-                .send(sender, PeerMessage::HeartbeatEcho(heartbeat.sent_at_us));
+                .send_message(sender, PeerMessage::HeartbeatEcho(heartbeat.sent_at_us));
             if heartbeat.view < self.get_view() {
                 self.send_view_proof(sender);
             }
@@ -109,13 +109,13 @@ impl Consensus {
         }
         self.next_heartbeat_at = now.monotonic + HEARTBEAT_INTERVAL;
         self.certify_commit(now);
-        self.outbox.broadcast(self.build_heartbeat(now));
+        self.outbox.broadcast_message(self.build_heartbeat(now));
         let last_commit_at = self.view.last_commit_at.unwrap_or_default();
         let is_stalled = now.monotonic >= last_commit_at + RESEND_INTERVAL;
         if is_stalled && now.monotonic >= self.next_resend_at {
             self.next_resend_at = now.monotonic + RESEND_INTERVAL;
             for message in self.list_repeated_messages() {
-                self.outbox.broadcast(message);
+                self.outbox.broadcast_message(message);
             }
         }
     }
@@ -146,7 +146,7 @@ impl Consensus {
     fn send_view_proof(&mut self, peer: ReplicaIndex) {
         if let Some(proof) = self.get_record().get_view_proof() {
             self.outbox
-                .send(peer, PeerMessage::NewView(Box::new(proof.clone())));
+                .send_message(peer, PeerMessage::NewView(Box::new(proof.clone())));
         }
     }
 }

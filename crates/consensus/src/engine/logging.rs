@@ -93,16 +93,20 @@ impl Consensus {
                 ancestors.push(full);
             }
             for full in ancestors.into_iter().rev() {
-                self.tail.push(full, true);
+                self.tail.push_block(full, true);
             }
         }
         for full in blocks.into_values() {
             self.tree.insert_full_block(full, true);
         }
         for witnessed in log.witnessed {
-            witnessed.prepare.map(|vote| self.prepares.insert(vote));
-            witnessed.commit.map(|vote| self.commits.insert(vote));
-            witnessed.timeout.map(|vote| self.timeouts.insert(vote));
+            witnessed
+                .prepare
+                .map(|vote| self.prepares.insert_vote(vote));
+            witnessed.commit.map(|vote| self.commits.insert_vote(vote));
+            witnessed
+                .timeout
+                .map(|vote| self.timeouts.insert_vote(vote));
         }
         let evidence = self.get_record().get_timeout_evidence().cloned();
         self.view.evidence =

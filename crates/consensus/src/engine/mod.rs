@@ -1,6 +1,6 @@
 //! The protocol's state and its entry points. Each submodule implements one part of the protocol.
 //!
-//! The `handle_*` functions only record what arrived. [`Consensus::advance`] then does everything
+//! The `handle_*` functions only record what arrived. [`Consensus::advance_protocol`] then does everything
 //! that has become possible, once for a whole batch of inputs.
 
 mod checkpoints;
@@ -83,12 +83,12 @@ pub struct Outbox {
 
 impl Outbox {
     /// Queues `message` for `peer`.
-    pub fn send(&mut self, peer: ReplicaIndex, message: PeerMessage) {
+    pub fn send_message(&mut self, peer: ReplicaIndex, message: PeerMessage) {
         self.messages.push((Some(peer), message));
     }
 
     /// Queues `message` for all peers.
-    pub fn broadcast(&mut self, message: PeerMessage) {
+    pub fn broadcast_message(&mut self, message: PeerMessage) {
         self.messages.push((None, message));
     }
 }
@@ -283,7 +283,7 @@ impl Consensus {
     pub fn set_participation(&mut self, participation: Participation, now: Now) {
         let previous = std::mem::replace(&mut self.participation, participation);
         if (previous == Participation::Following) != (participation == Participation::Following) {
-            self.pool.clear();
+            self.pool.clear_requests();
             self.view.started_at = now.monotonic;
             self.view.monitor = LeaderMonitor::default();
             self.next_heartbeat_at = now.monotonic;
@@ -300,7 +300,7 @@ impl Consensus {
             PeerMessage::Proposal(proposal) => self.handle_proposal(sender, *proposal, now),
             PeerMessage::Prepare(vote) => self.handle_prepare(vote, now),
             PeerMessage::Commit(vote) => self.handle_commit(vote, now),
-            PeerMessage::Suspect(suspect) => drop(self.suspects.insert(suspect)),
+            PeerMessage::Suspect(suspect) => drop(self.suspects.insert_vote(suspect)),
             PeerMessage::Timeout(timeout) => self.handle_timeout(*timeout, now),
             PeerMessage::Checkpoint(vote) => self.handle_checkpoint_vote(vote, now),
             PeerMessage::NewView(proof) => self.handle_view_proof(sender, *proof, now),
@@ -340,7 +340,7 @@ impl Consensus {
     }
 
     /// Does everything that the inputs so far and the time allow.
-    pub fn advance(&mut self, now: Now) {
+    pub fn advance_protocol(&mut self, now: Now) {
         self.certify_checkpoints(now);
         self.commit_decided_blocks(now);
         self.run_view_change(now);
@@ -353,7 +353,7 @@ impl Consensus {
         self.send_periodic_messages(now);
     }
 
-    /// Returns the time at which [`Self::advance`] must run even without an input.
+    /// Returns the time at which [`Self::advance_protocol`] must run even without an input.
     pub fn get_deadline(&self) -> Duration {
         [self.next_proposal_at, self.fetcher.get_deadline()]
             .into_iter()

@@ -12,7 +12,7 @@ use crate::vote_log::VoteLog;
 impl Consensus {
     pub(super) fn mute_peer(&mut self, peer: ReplicaIndex, now: Now) {
         tracing::warn!(%peer, "ignoring a peer that sent an invalid signature or proof");
-        self.peers[peer].mute(now.monotonic);
+        self.peers[peer].mute_messages(now.monotonic);
     }
 
     /// Verifies a proof from `sender`, and mutes the sender if it is invalid.
@@ -40,11 +40,11 @@ impl Consensus {
     where
         Signed<S>: Into<SignedStatement>,
     {
-        let Some(earlier) = select_log(self).insert(vote) else {
+        let Some(earlier) = select_log(self).insert_vote(vote) else {
             return Ok(());
         };
         self.mute_peer(vote.signer, now);
-        if vote.verify(&self.committee) && earlier.verify(&self.committee) {
+        if vote.verify_signature(&self.committee) && earlier.verify_signature(&self.committee) {
             let (signer, position) = (vote.signer, vote.statement.get_position());
             tracing::error!(%signer, kind = S::DOMAIN, ?position, "conflicting signatures");
             let equivocation = Equivocation(earlier.into(), vote.into());

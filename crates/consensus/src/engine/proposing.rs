@@ -90,7 +90,7 @@ impl Consensus {
             Some(_) => Anchor::LastVote,
             None => Anchor::ViewStart(self.view.leader_proof.as_ref()),
         };
-        if let Err(violation) = self.signer.propose(&block, anchor) {
+        if let Err(violation) = self.signer.propose_block(&block, anchor) {
             tracing::error!(%view, %violation, "the signer refused this leader's own proposal");
             return None;
         }
@@ -148,9 +148,9 @@ impl Consensus {
             return None;
         };
         let mut key = get_key(&parent);
-        while let Some(node) = self.tree.get(&key) {
+        while let Some(node) = self.tree.get_node(&key) {
             for digest in &node.block.request_digests {
-                self.pool.claim(digest, view);
+                self.pool.claim_request(digest, view);
             }
             key = get_parent_key(&node.block);
         }
@@ -162,7 +162,7 @@ impl Consensus {
         let view_proof = self.get_record().get_view_proof();
         let view_proof = view_proof.filter(|_| self.view.prepared.is_none()).cloned();
         let proposal = PeerMessage::Proposal(Box::new(Proposal { block, view_proof }));
-        self.outbox.broadcast(proposal.clone());
+        self.outbox.broadcast_message(proposal.clone());
         self.view.last_proposal = Some(proposal);
     }
 
@@ -186,7 +186,7 @@ impl Consensus {
             let requests = Vec::from_iter(requests.map(|(request, _)| request.clone()));
             if !requests.is_empty() {
                 let message = PeerMessage::InlineRequests(InlineRequests { receiver, requests });
-                self.outbox.send(receiver, message);
+                self.outbox.send_message(receiver, message);
             }
         }
     }

@@ -37,7 +37,7 @@ impl Consensus {
 
     /// Stores the MAC key that a bank has shared on its own connection.
     pub fn handle_bank_session(&mut self, credential: SessionCredential) {
-        self.session_keys.insert(credential);
+        self.session_keys.insert_credential(credential);
     }
 
     fn admit_request(
@@ -66,7 +66,7 @@ impl Consensus {
         }
         let source = Source::Bank(request.get_header().bank_id);
         self.pool
-            .insert(source, request, now.monotonic)
+            .insert_request(source, request, now.monotonic)
             .map_err(|request| (request, RefusalReason::Busy))
     }
 
@@ -87,16 +87,17 @@ impl Consensus {
                 if !budget.has_capacity(now.monotonic) {
                     return false;
                 }
-                budget.charge(FORWARD_COST, now.monotonic);
+                budget.charge_cost(FORWARD_COST, now.monotonic);
             }
             let digest = request.get_digest();
-            if self.is_just_committed(&digest) || self.pool.promote(sender, &digest, now.monotonic)
+            if self.is_just_committed(&digest)
+                || self.pool.promote_request(sender, &digest, now.monotonic)
             {
                 return false;
             }
             // A leader proposes only what it can prove to every follower.
             let authenticated =
-                (!is_leader).then(|| self.session_keys.authenticate(request, self.index));
+                (!is_leader).then(|| self.session_keys.authenticate_request(request, self.index));
             let Some(authenticated) = authenticated.flatten() else {
                 return true;
             };
@@ -141,7 +142,7 @@ impl Consensus {
                 // A full queue drops the request, like a full verification backlog.
                 let _ = self
                     .pool
-                    .insert(Source::Peer(sender), request, now.monotonic);
+                    .insert_request(Source::Peer(sender), request, now.monotonic);
             }
         }
     }
@@ -212,11 +213,11 @@ impl Consensus {
         };
         let mut requests = self.pool.take_overdue(view, now.monotonic - delay, admit);
         for request in requests.extract_if(.., |request| !is_valid(request)) {
-            self.pool.remove(&request.get_digest());
+            self.pool.remove_request(&request.get_digest());
         }
         if !requests.is_empty() {
             self.outbox
-                .send(self.get_leader(), PeerMessage::Requests(requests));
+                .send_message(self.get_leader(), PeerMessage::Requests(requests));
         }
     }
 }

@@ -39,7 +39,7 @@ impl Consensus {
         }
         self.peers[peer].charge_served_bytes(byte_count, now.monotonic);
         self.outbox
-            .send(peer, PeerMessage::Blocks { digest, blocks });
+            .send_message(peer, PeerMessage::Blocks { digest, blocks });
     }
 
     pub(super) fn serve_bodies(
@@ -56,7 +56,7 @@ impl Consensus {
         let pending = self
             .tree
             .find_key(block_digest)
-            .and_then(|key| self.tree.get(&key));
+            .and_then(|key| self.tree.get_node(&key));
         let mut byte_count = 0;
         let requests: Vec<Request> = indexes
             .iter()
@@ -84,7 +84,7 @@ impl Consensus {
             block_digest,
             requests,
         };
-        self.outbox.send(peer, response);
+        self.outbox.send_message(peer, response);
     }
 
     pub(super) fn serve_handshake(&mut self, peer: ReplicaIndex, nonce: u64, now: Now) {
@@ -98,7 +98,7 @@ impl Consensus {
                 certificates: self.get_latest_certificates(),
             };
             self.outbox
-                .send(peer, PeerMessage::HandshakeResponse(Box::new(response)));
+                .send_message(peer, PeerMessage::HandshakeResponse(Box::new(response)));
         }
     }
 
@@ -121,7 +121,7 @@ impl Consensus {
 
     fn find_header(&self, digest: Digest) -> Option<&Block> {
         match self.tree.find_key(digest) {
-            Some(key) => Some(&self.tree.get(&key)?.block),
+            Some(key) => Some(&self.tree.get_node(&key)?.block),
             None => Some(&self.tail.find_block(&digest)?.block),
         }
     }

@@ -79,7 +79,7 @@ impl Consensus {
         }
         self.handle_evidence(sender, evidence, now);
         if check_high_slot(&timeout.statement, &high_certificate).is_err()
-            || !timeout.verify(&self.committee)
+            || !timeout.verify_signature(&self.committee)
         {
             return self.mute_peer(sender, now);
         }
@@ -140,7 +140,7 @@ impl Consensus {
         if !self.is_leader() {
             // The leader may have missed a timeout that a faulty replica sent only to some.
             let message = PeerMessage::NewView(Box::new((**proof).clone()));
-            self.outbox.send(self.get_leader(), message);
+            self.outbox.send_message(self.get_leader(), message);
         }
     }
 
@@ -165,7 +165,7 @@ impl Consensus {
             tracing::info!(%view, peer = %sender, "ending the view for a peer that lost its record");
             self.peers[sender]
                 .view_change_budget
-                .charge(VIEW_CHANGE_COST, now.monotonic);
+                .charge_cost(VIEW_CHANGE_COST, now.monotonic);
         }
     }
 
@@ -244,7 +244,7 @@ impl Consensus {
             .list_matching(suspect)
             .find(|signed| signed.signer == leader);
         if let Some(handover) = handover {
-            self.suspects.remove(&handover);
+            self.suspects.remove_vote(&handover);
             return self.verify_from(leader, Evidence::Handover(handover), now);
         }
         let signature_count = self.committee.get_fault_limit() + 1;

@@ -152,7 +152,11 @@ impl Consensus {
         let mut chain: Vec<Block> = Vec::new();
         let mut key = key;
         // Walk down until the signer accepts an anchor at the lowest block or at its parent.
-        while let Some(node) = self.tree.get(&key).filter(|node| node.block.view == view) {
+        while let Some(node) = self
+            .tree
+            .get_node(&key)
+            .filter(|node| node.block.view == view)
+        {
             chain.insert(0, node.block.clone());
             let digests = [node.block.parent_digest, key.1];
             let matching = anchors
@@ -214,7 +218,11 @@ impl Consensus {
         now: Now,
     ) -> Result<Option<ChainPosition>, InvalidBlock> {
         let run_ahead = self.compute_run_ahead(parent);
-        let Some(full) = self.tree.get(key).and_then(|node| node.get_full_block()) else {
+        let Some(full) = self
+            .tree
+            .get_node(key)
+            .and_then(|node| node.get_full_block())
+        else {
             return Ok(None);
         };
         validate_block(
@@ -259,7 +267,7 @@ impl Consensus {
         if *key == get_key(&self.tail.get_tip()) {
             return Some(self.get_tip_position());
         }
-        let node = self.tree.get(key)?;
+        let node = self.tree.get_node(key)?;
         Some(ChainPosition {
             block: node.block.get_ref(),
             timestamp: node.block.timestamp,

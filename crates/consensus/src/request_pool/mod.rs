@@ -117,7 +117,7 @@ impl Batch {
             && self.byte_count + request.as_bytes().len() <= MAX_BLOCK_BYTES / divisor
     }
 
-    fn push(&mut self, request: Request) {
+    fn push_request(&mut self, request: Request) {
         self.operation_count += request.get_operation_count();
         self.byte_count += request.as_bytes().len();
         self.weight += compute_weight(&request);
@@ -152,7 +152,7 @@ impl RequestPool {
         }
     }
 
-    pub(crate) fn clear(&mut self) {
+    pub(crate) fn clear_requests(&mut self) {
         *self = Self::new(self.capacity_bytes);
     }
 
@@ -169,13 +169,13 @@ impl RequestPool {
     }
 
     /// Adds `request` to the queue of `source`, or returns it if there is no room.
-    pub(crate) fn insert(
+    pub(crate) fn insert_request(
         &mut self,
         source: Source,
         request: VerifiedRequest,
         now: Duration,
     ) -> Result<(), Request> {
-        self.enqueue(source, request.into_request(), true, now)
+        self.enqueue_request(source, request.into_request(), true, now)
     }
 
     /// Adds a body that the leader `peer` has sent ahead of its proposal, unless there is no room.
@@ -185,12 +185,17 @@ impl RequestPool {
         request: AuthenticatedRequest,
         now: Duration,
     ) {
-        let _ = self.enqueue(Source::Peer(peer), request.into_request(), false, now);
+        let _ = self.enqueue_request(Source::Peer(peer), request.into_request(), false, now);
     }
 
     /// Adds a request that the pool already holds to the queue of `peer` too. Returns `false` if the
     /// pool does not hold it with a valid signature.
-    pub(crate) fn promote(&mut self, peer: ReplicaIndex, digest: &Digest, now: Duration) -> bool {
+    pub(crate) fn promote_request(
+        &mut self,
+        peer: ReplicaIndex,
+        digest: &Digest,
+        now: Duration,
+    ) -> bool {
         let Some(request) = self
             .entries
             .get(digest)
@@ -200,11 +205,11 @@ impl RequestPool {
             return false;
         };
         // A full peer queue leaves the request where it is.
-        let _ = self.enqueue(Source::Peer(peer), request, true, now);
+        let _ = self.enqueue_request(Source::Peer(peer), request, true, now);
         true
     }
 
-    fn enqueue(
+    fn enqueue_request(
         &mut self,
         source: Source,
         request: Request,
@@ -259,7 +264,7 @@ impl RequestPool {
     }
 
     /// Returns the request, and notes that a block of `view` names it.
-    pub(crate) fn claim(&mut self, digest: &Digest, view: View) -> Option<Request> {
+    pub(crate) fn claim_request(&mut self, digest: &Digest, view: View) -> Option<Request> {
         let entry = self.entries.get_mut(digest)?;
         entry.proposed_in = entry.proposed_in.max(Some(view));
         Some(entry.request.clone())
@@ -280,7 +285,7 @@ impl RequestPool {
         }
     }
 
-    pub(crate) fn remove(&mut self, digest: &Digest) {
+    pub(crate) fn remove_request(&mut self, digest: &Digest) {
         let Some(entry) = self.entries.remove(digest) else {
             return;
         };
@@ -378,7 +383,7 @@ impl RequestPool {
                     }
                     Some(entry) => {
                         entry.proposed_in = Some(view);
-                        batch.push(entry.request.clone());
+                        batch.push_request(entry.request.clone());
                     }
                     None => {}
                 }
@@ -430,7 +435,7 @@ impl RequestPool {
                             }
                             break;
                         }
-                        batch.push(entry.request.clone());
+                        batch.push_request(entry.request.clone());
                     }
                     queue.handled_count += 1;
                 }

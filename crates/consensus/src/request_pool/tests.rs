@@ -28,7 +28,7 @@ fn build_sized_request(
         operation_count,
     };
     let payload = vec![0; payload_bytes];
-    let request = Request::sign(header, &payload, ClusterId::default(), &key).unwrap();
+    let request = Request::build_signed(header, &payload, ClusterId::default(), &key).unwrap();
     VerifiedRequest::verify_batch(vec![request], ClusterId::default())
         .0
         .remove(0)
@@ -36,7 +36,8 @@ fn build_sized_request(
 
 fn insert_from_bank(pool: &mut RequestPool, request: &VerifiedRequest) -> bool {
     let source = Source::Bank(request.get_header().bank_id);
-    pool.insert(source, request.clone(), Duration::ZERO).is_ok()
+    pool.insert_request(source, request.clone(), Duration::ZERO)
+        .is_ok()
 }
 
 fn take_bank_ids(pool: &mut RequestPool, view: View) -> Vec<u32> {
@@ -55,7 +56,7 @@ fn serve_forwards_first_and_banks_in_turn() {
         assert!(insert_from_bank(&mut pool, &build_request(1, nonce, 2000)));
     }
     assert!(insert_from_bank(&mut pool, &build_request(2, 0, 1)));
-    pool.insert(PEER, build_request(3, 0, 1), Duration::ZERO)
+    pool.insert_request(PEER, build_request(3, 0, 1), Duration::ZERO)
         .unwrap();
     assert_eq!(take_bank_ids(&mut pool, VIEW), [3, 1, 2, 1, 1, 1]);
 }
@@ -97,12 +98,12 @@ fn propose_once_per_view_until_committed() {
     let request = build_request(1, 0, 1);
     insert_from_bank(&mut pool, &request);
     insert_from_bank(&mut pool, &request);
-    assert!(pool.promote(ReplicaIndex(2), &request.get_digest(), Duration::ZERO));
+    assert!(pool.promote_request(ReplicaIndex(2), &request.get_digest(), Duration::ZERO));
     assert_eq!(take_bank_ids(&mut pool, VIEW), [1]);
     assert_eq!(take_bank_ids(&mut pool, VIEW), [0; 0]);
     pool.reschedule_all();
     assert_eq!(take_bank_ids(&mut pool, View(2)), [1]);
-    pool.remove(&request.get_digest());
+    pool.remove_request(&request.get_digest());
     pool.reschedule_all();
     assert_eq!(take_bank_ids(&mut pool, View(3)), [0; 0]);
     assert_eq!(pool.get_memory_bytes(), 0);
@@ -112,8 +113,10 @@ fn propose_once_per_view_until_committed() {
 fn forward_bank_request_that_leader_sent_first() {
     let mut pool = RequestPool::new(1 << 20);
     let (request, unsolicited) = (build_request(1, 0, 1), build_request(2, 0, 1));
-    pool.insert(PEER, request.clone(), Duration::ZERO).unwrap();
-    pool.insert(PEER, unsolicited, Duration::ZERO).unwrap();
+    pool.insert_request(PEER, request.clone(), Duration::ZERO)
+        .unwrap();
+    pool.insert_request(PEER, unsolicited, Duration::ZERO)
+        .unwrap();
     insert_from_bank(&mut pool, &request);
     let later = 2 * PEER_REQUEST_LIFETIME;
     pool.drop_stale(Timestamp(0), later);
@@ -151,8 +154,11 @@ fn propose_authenticated_request_only_after_signature_is_verified() {
             .unwrap();
     let mut pool = RequestPool::new(1 << 20);
     pool.insert_authenticated(ReplicaIndex(2), authenticated, Duration::ZERO);
-    assert_eq!(pool.claim(&valid.get_digest(), View(0)), Some(badly_signed));
-    assert!(!pool.promote(ReplicaIndex(3), &valid.get_digest(), Duration::ZERO));
+    assert_eq!(
+        pool.claim_request(&valid.get_digest(), View(0)),
+        Some(badly_signed)
+    );
+    assert!(!pool.promote_request(ReplicaIndex(3), &valid.get_digest(), Duration::ZERO));
     assert_eq!(pool.take_batch(VIEW, |_| true).requests, []);
     insert_from_bank(
         &mut pool,

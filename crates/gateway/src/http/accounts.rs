@@ -57,7 +57,7 @@ pub(super) async fn get_account(
 ) -> Result<Json<Account>, Problem> {
     let outcome = gateway
         .client
-        .execute(Operation::GetAccount(account_id))
+        .execute_operation(Operation::GetAccount(account_id))
         .await?;
     match outcome.detail {
         Detail::Account(state) => Ok(Json(Account::new(state, outcome.sequence))),
@@ -167,7 +167,7 @@ pub(super) async fn get_position(
 ) -> Result<Json<Position>, Problem> {
     let outcome = gateway
         .client
-        .execute(Operation::GetPosition(currency))
+        .execute_operation(Operation::GetPosition(currency))
         .await?;
     let Detail::Position(minor_units) = outcome.detail else {
         return Err(Problem::from_failed_read(

@@ -37,12 +37,17 @@ pub struct TokenError;
 
 impl Token {
     /// Accepts `text` without its surrounding white space.
-    pub fn parse(text: &str) -> Result<Self, TokenError> {
+    pub fn parse_text(text: &str) -> Result<Self, TokenError> {
         let text = text.trim();
         let is_valid =
             text.len() >= MIN_TOKEN_LENGTH && text.bytes().all(|byte| byte.is_ascii_graphic());
         is_valid
-            .then(|| Self(Digest::compute("heronfield/gateway-token", text.as_bytes())))
+            .then(|| {
+                Self(Digest::hash_bytes(
+                    "heronfield/gateway-token",
+                    text.as_bytes(),
+                ))
+            })
             .ok_or(TokenError)
     }
 
@@ -52,7 +57,7 @@ impl Token {
             .to_str()
             .ok()?
             .split_once(' ')?;
-        Self::parse(text)
+        Self::parse_text(text)
             .ok()
             .filter(|_| scheme.eq_ignore_ascii_case("bearer"))
     }

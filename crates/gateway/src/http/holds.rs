@@ -140,7 +140,10 @@ pub(super) async fn get_hold(
     State(gateway): SharedGateway,
     Path(Id(hold_id)): Path<Id>,
 ) -> Result<Json<Hold>, Problem> {
-    let outcome = gateway.client.execute(Operation::GetHold(hold_id)).await?;
+    let outcome = gateway
+        .client
+        .execute_operation(Operation::GetHold(hold_id))
+        .await?;
     match outcome.detail {
         Detail::Hold(hold) => Ok(Json(Hold::from(&*hold))),
         _ => Err(Problem::from_failed_read(
@@ -207,7 +210,7 @@ async fn parse_partial_amount(
     let amount = amount.to_amount(currency)?;
     match gateway
         .client
-        .execute(Operation::GetHold(hold_id))
+        .execute_operation(Operation::GetHold(hold_id))
         .await?
         .detail
     {

@@ -40,7 +40,7 @@ pub(super) async fn find_bank(
     let (MemberName(name), CurrencyCode(currency)) = path;
     let outcome = gateway
         .client
-        .execute(Operation::FindBank { name, currency })
+        .execute_operation(Operation::FindBank { name, currency })
         .await?;
     match outcome.detail {
         Detail::Bank(entry) => Ok(Json(Member {

@@ -64,7 +64,7 @@ pub struct Server {
 
 impl Server {
     /// Binds `address`. Without `tls_files` it must be a loopback address.
-    pub async fn bind(
+    pub async fn bind_address(
         address: SocketAddr,
         tls_files: Option<TlsFiles>,
     ) -> Result<Self, ServerError> {
@@ -107,7 +107,7 @@ impl Server {
 
     /// Serves the API of the bank of `client` until `shutdown` completes and the requests in
     /// progress have ended. With `can_change_keys`, `token` may also add and retire the bank's keys.
-    pub async fn serve(
+    pub async fn serve_api(
         self,
         client: Client,
         token: Token,

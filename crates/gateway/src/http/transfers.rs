@@ -190,7 +190,10 @@ pub(super) async fn get_transfer(
     Query(query): Query<LookupQuery>,
 ) -> Result<Json<RecordedWrite>, Problem> {
     let write_id = query.build_write_id(id);
-    let answer = gateway.client.execute(write_id.build_lookup()).await;
+    let answer = gateway
+        .client
+        .execute_operation(write_id.build_lookup())
+        .await;
     let write = WriteResult::from_answer(write_id.id, &answer);
     let outcome = answer?;
     let Detail::StoredWrite(stored) = outcome.detail else {

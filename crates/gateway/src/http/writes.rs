@@ -71,7 +71,9 @@ pub(super) async fn execute_write(
     write_id: WriteId,
     command: Command<'_>,
 ) -> WriteResponse {
-    let answer = client.execute(write_id.build_write(command)).await;
+    let answer = client
+        .execute_operation(write_id.build_write(command))
+        .await;
     let write = WriteResult::from_answer(write_id.id, &answer);
     let problem = match answer {
         Ok(_) if write.status == WriteStatus::Applied => return Ok(Json(write)),

@@ -151,7 +151,7 @@ impl BankDirectory {
             (None, Some(entry)) if entry.bank_id == self.own_bank_id => {
                 require_settlement_account(entry, currency)
             }
-            _ => Err(TransactionStatus::reject(
+            _ => Err(TransactionStatus::reject_payment(
                 "DNOR",
                 format!(
                     "the instructing agent is not this bank (member id {})",
@@ -169,7 +169,7 @@ impl BankDirectory {
         match (payee.ledger_account, self.find_bank(payee, currency)) {
             (Some(account_id), _) => Ok(account_id),
             (None, Some(entry)) => require_settlement_account(entry, currency),
-            (None, None) => Err(TransactionStatus::reject(
+            (None, None) => Err(TransactionStatus::reject_payment(
                 "CNOR",
                 "the BIC or member id of the instructed agent does not identify one member".into(),
             )),
@@ -194,6 +194,6 @@ fn require_settlement_account(
             "member {} has no {currency} settlement account",
             entry.bank_id
         );
-        TransactionStatus::reject("AM03", description)
+        TransactionStatus::reject_payment("AM03", description)
     })
 }

@@ -120,9 +120,9 @@ fn read_payments(
         transaction_number: None,
     };
     let message = Arc::new(MessageIdentity {
-        id: header.require("MsgId", header.find_owned_text("MsgId")?)?,
+        id: header.require_element("MsgId", header.find_owned_text("MsgId")?)?,
         name: message_name.into(),
-        created_at: Some(header.require("CreDtTm", header.find_time("CreDtTm")?)?),
+        created_at: Some(header.require_element("CreDtTm", header.find_time("CreDtTm")?)?),
     });
     let first_index = document.transactions.len();
     let mut block = Block::default();
@@ -162,7 +162,7 @@ fn parse_payment(
         uetr: fields.find_uetr("PmtId/UETR")?,
     };
     let (amount, currency) =
-        fields.require("IntrBkSttlmAmt", fields.find_amount("IntrBkSttlmAmt")?)?;
+        fields.require_element("IntrBkSttlmAmt", fields.find_amount("IntrBkSttlmAmt")?)?;
     // The banks that settle are the two adjacent ones in the payment chain.
     let find_agent = |adjacent: &str, others: &[&str]| -> Result<_, IsoError> {
         let agent = fields
@@ -186,7 +186,7 @@ fn parse_payment(
             ledger_account: fields.find_ledger_account(&["CdtrAgtAcct", "CdtrAcct"])?,
         },
     };
-    let id = fields.require("PmtId/EndToEndId", references.derive_id())?;
+    let id = fields.require_element("PmtId/EndToEndId", references.derive_id())?;
     Ok(references.into_transaction(id, Instruction::Payment(payment)))
 }
 
@@ -284,7 +284,7 @@ fn parse_original_message(
     let name_path = format!("{prefix}OrgnlMsgNmId");
     Ok(Some(Arc::new(MessageIdentity {
         id,
-        name: fields.require(&name_path, fields.find_owned_text(&name_path)?)?,
+        name: fields.require_element(&name_path, fields.find_owned_text(&name_path)?)?,
         created_at: fields.find_time(&format!("{prefix}OrgnlCreDtTm"))?,
     })))
 }

@@ -34,7 +34,7 @@ impl<'a> Fields<'a> {
         }
     }
 
-    pub(super) fn require<T>(self, path: &str, value: Option<T>) -> Result<T, IsoError> {
+    pub(super) fn require_element<T>(self, path: &str, value: Option<T>) -> Result<T, IsoError> {
         value.ok_or_else(|| self.create_error(path, "a value is required"))
     }
 

@@ -29,7 +29,7 @@ pub struct TransactionStatus {
 
 impl TransactionStatus {
     /// Builds the status of a payment that is refused before it reaches the ledger.
-    pub(super) fn reject(reason_code: &'static str, description: String) -> Self {
+    pub(super) fn reject_payment(reason_code: &'static str, description: String) -> Self {
         Self {
             status: WriteStatus::Rejected,
             reason_code: Some(reason_code),
@@ -143,7 +143,10 @@ pub(super) fn build_operation<'a>(
     };
     if payment.settlement_date > Some(now.saturating_add(MAX_UTC_OFFSET)) {
         let description = "IntrBkSttlmDt is in the future, and the ledger settles immediately";
-        return Err(TransactionStatus::reject("DT01", description.into()));
+        return Err(TransactionStatus::reject_payment(
+            "DT01",
+            description.into(),
+        ));
     }
     Ok(Operation::build_write(
         id,

@@ -18,7 +18,7 @@ pub(super) struct Header<const N: usize> {
 impl<const N: usize> Header<N> {
     /// Returns the first row of `text` that names every required column. If there is none, the
     /// error describes the row that names the most columns.
-    pub(super) fn find(text: &[u8], columns: &[Column; N]) -> Result<Self, TableError> {
+    pub(super) fn find_in_text(text: &[u8], columns: &[Column; N]) -> Result<Self, TableError> {
         let candidate = SEPARATORS
             .into_iter()
             .flat_map(|separator| Self::list_candidates(text, separator, columns))

@@ -8,7 +8,7 @@
 //! ```
 //! use heronfield_gateway::table::{Column, TableOptions, TableReader};
 //!
-//! const COLUMNS: [Column; 2] = [Column::required("account_id"), Column::optional("note")];
+//! const COLUMNS: [Column; 2] = [Column::new_required("account_id"), Column::new_optional("note")];
 //! let text = "Accounts, January\n\nNote;Account ID\nfirst;7\n";
 //! let mut reader = TableReader::new(text.as_bytes(), COLUMNS, TableOptions::default())?;
 //! while let Some([account_id, note]) = reader.read_row()? {
@@ -53,7 +53,7 @@ pub struct Column {
 
 impl Column {
     /// A column that the header must name.
-    pub const fn required(name: &'static str) -> Self {
+    pub const fn new_required(name: &'static str) -> Self {
         Self {
             name,
             is_required: true,
@@ -61,7 +61,7 @@ impl Column {
     }
 
     /// A column whose cells are empty if the header does not name it.
-    pub const fn optional(name: &'static str) -> Self {
+    pub const fn new_optional(name: &'static str) -> Self {
         Self {
             name,
             is_required: false,
@@ -92,7 +92,7 @@ pub struct TableReader<R, const N: usize> {
 
 impl<const N: usize> TableReader<File, N> {
     /// Opens `path` with the default options. Errors do not name the path; the caller adds it.
-    pub fn open(path: &Path, columns: [Column; N]) -> Result<Self, TableError> {
+    pub fn open_file(path: &Path, columns: [Column; N]) -> Result<Self, TableError> {
         Self::new(File::open(path)?, columns, TableOptions::default())
     }
 }
@@ -105,7 +105,7 @@ impl<R: Read, const N: usize> TableReader<R, N> {
         (&mut decoder)
             .take(HEADER_SEARCH_BYTES)
             .read_to_end(&mut prefix)?;
-        let header = Header::find(&prefix, &columns)?;
+        let header = Header::find_in_text(&prefix, &columns)?;
 
         let text = BufReader::with_capacity(READ_BUFFER_BYTES, Cursor::new(prefix).chain(decoder));
         let mut records = RecordReader::new(text, header.separator);

@@ -4,9 +4,9 @@ use super::*;
 use crate::time::{TimeError, format_time, parse_time};
 
 const COLUMNS: [Column; 3] = [
-    Column::required("account_id"),
-    Column::required("amount"),
-    Column::optional("note"),
+    Column::new_required("account_id"),
+    Column::new_required("amount"),
+    Column::new_optional("note"),
 ];
 
 fn read_rows_with(bytes: &[u8], options: TableOptions) -> Result<Vec<String>, TableError> {

@@ -19,13 +19,13 @@ pub const MAX_TRANSFER_COUNT: usize = 10_000_000;
 const MAX_LISTED_ERRORS: usize = 20;
 
 const COLUMNS: [Column; 7] = [
-    Column::required("id"),
-    Column::optional("created_at"),
-    Column::required("debit_account"),
-    Column::required("credit_account"),
-    Column::required("amount"),
-    Column::optional("currency"),
-    Column::optional("reference"),
+    Column::new_required("id"),
+    Column::new_optional("created_at"),
+    Column::new_required("debit_account"),
+    Column::new_required("credit_account"),
+    Column::new_required("amount"),
+    Column::new_optional("currency"),
+    Column::new_optional("reference"),
 ];
 
 /// One validated row.

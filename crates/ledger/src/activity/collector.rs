@@ -57,7 +57,7 @@ impl ActivityCollector {
     /// Moves records from `input` into the collector until the segment is complete or none is left.
     pub fn append_records(&mut self, input: &mut &[u8]) -> Result<(), FormatError> {
         while !input.is_empty() && !self.is_complete() {
-            self.add_mentions(&Record::decode(input)?);
+            self.add_mentions(&Record::decode_from(input)?);
             self.record_count += 1;
         }
         Ok(())
@@ -125,7 +125,7 @@ fn unpack_banks(banks: &[u64]) -> impl Iterator<Item = Mention> {
 fn write_entries(writer: &mut IndexWriter, is_bank: bool, sorted: impl Iterator<Item = Mention>) {
     let (mut mentions, mut activity) = (sorted.peekable(), Activity::default());
     while let Some(&Mention { id, .. }) = mentions.peek() {
-        activity.clear();
+        activity.clear_entries();
         while let Some(mention) = mentions.next_if(|mention| mention.id == id) {
             activity.add_change(mention.run_number, mention.change);
         }

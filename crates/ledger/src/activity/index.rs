@@ -52,7 +52,7 @@ impl Activity {
         }
     }
 
-    pub(super) fn clear(&mut self) {
+    pub(super) fn clear_entries(&mut self) {
         self.runs.clear();
         (self.net_amount, self.child_mask) = (0, 0);
     }
@@ -60,7 +60,7 @@ impl Activity {
     fn encode_entry(&self, level: u32, is_bank: bool, output: &mut Vec<u8>) {
         let encode_amount = |amount: i64, output: &mut Vec<u8>| {
             if !is_bank {
-                amount.encode(output);
+                amount.encode_into(output);
             }
         };
         if level > 0 {
@@ -70,7 +70,7 @@ impl Activity {
         let mut previous_number = 0;
         for (index, &(run_number, amount)) in self.runs.iter().enumerate() {
             let has_next = index + 1 < self.runs.len();
-            ((run_number - previous_number) << 1 | u32::from(has_next)).encode(output);
+            ((run_number - previous_number) << 1 | u32::from(has_next)).encode_into(output);
             encode_amount(amount, output);
             previous_number = run_number;
         }
@@ -83,16 +83,22 @@ impl Activity {
         is_bank: bool,
         input: &mut &[u8],
     ) -> Result<(), FormatError> {
-        let decode_amount = |input: &mut &[u8]| if is_bank { Ok(0) } else { i64::decode(input) };
-        self.clear();
+        let decode_amount = |input: &mut &[u8]| {
+            if is_bank {
+                Ok(0)
+            } else {
+                i64::decode_from(input)
+            }
+        };
+        self.clear_entries();
         if level > 0 {
-            self.child_mask = u16::from_le_bytes(Compact::decode(input)?);
+            self.child_mask = u16::from_le_bytes(Compact::decode_from(input)?);
             self.net_amount = decode_amount(input)?;
             return Ok(());
         }
         let mut run_number = 0_u32;
         loop {
-            let word = u32::decode(input)?;
+            let word = u32::decode_from(input)?;
             run_number = run_number.wrapping_add(word >> 1);
             self.add_change(run_number, decode_amount(input)?);
             if word & 1 == 0 {
@@ -165,7 +171,7 @@ impl IndexWriter {
             self.fences.extend(key.id.to_le_bytes());
             self.previous_key = key;
         }
-        (key.id - self.previous_key.id).encode(&mut self.blocks);
+        (key.id - self.previous_key.id).encode_into(&mut self.blocks);
         activity.encode_entry(self.span.level, key.is_bank, &mut self.blocks);
         self.previous_key = key;
     }
@@ -206,7 +212,7 @@ pub(super) struct IndexCursor<'a, S> {
 
 impl<'a, S: IndexSource> IndexCursor<'a, S> {
     /// Reads the fences. The cursor is before the first entry.
-    pub fn open(source: &'a S, span: Span) -> Option<Self> {
+    pub fn open_span(source: &'a S, span: Span) -> Option<Self> {
         let prefix = source.read_activity_index(span, 0..FIRST_READ_BYTES)?;
         let read_fences = || {
             let block_count = u32::from_le_bytes(*prefix.first_chunk()?) as usize;
@@ -260,7 +266,7 @@ impl<'a, S: IndexSource> IndexCursor<'a, S> {
             self.read_next_block()?;
         }
         let input = &mut &self.block[self.offset_in_block..];
-        self.key.id = self.key.id.wrapping_add(u64::decode(input).ok()?);
+        self.key.id = self.key.id.wrapping_add(u64::decode_from(input).ok()?);
         (self.activity)
             .decode_entry(self.span.level, self.key.is_bank, input)
             .ok()?;

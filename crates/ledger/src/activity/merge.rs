@@ -9,14 +9,14 @@ use super::{IndexSource, Span};
 pub fn merge_activity_indexes(source: &impl IndexSource, span: Span) -> Option<Vec<u8>> {
     let mut cursors = Vec::new();
     for child_index in 0..FAN_OUT {
-        let mut cursor = IndexCursor::open(source, span.get_child(child_index))?;
+        let mut cursor = IndexCursor::open_span(source, span.get_child(child_index))?;
         if cursor.read_entry()? {
             cursors.push((1_u16 << child_index, cursor));
         }
     }
     let (mut writer, mut activity) = (IndexWriter::new(span), Activity::default());
     while let Some(key) = cursors.iter().map(|(_, cursor)| cursor.key).min() {
-        activity.clear();
+        activity.clear_entries();
         for index in (0..cursors.len()).rev() {
             let (child_bit, cursor) = &mut cursors[index];
             if cursor.key == key {

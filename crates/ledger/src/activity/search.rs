@@ -63,7 +63,8 @@ impl Search {
         {
             span = child;
         }
-        let find_activity = || IndexCursor::open(source, span)?.find_activity(self.subject.into());
+        let find_activity =
+            || IndexCursor::open_span(source, span)?.find_activity(self.subject.into());
         if span.level > 0 {
             return Some(self.expand_children(span, find_activity()));
         }

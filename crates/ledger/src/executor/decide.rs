@@ -75,9 +75,9 @@ impl<'a> Decider<'a> {
     #[inline(always)]
     pub fn check_write(&self, created_at: Timestamp, is_governance: bool) -> Verdict<()> {
         let header = self.sender.header;
-        require(created_at <= header.expires_at, ResultCode::TooNew)?;
+        require_condition(created_at <= header.expires_at, ResultCode::TooNew)?;
         // The operators share one space of ids, so none of them may use an id without a quorum.
-        require(
+        require_condition(
             is_governance == (header.bank_id == BankId::OPERATORS),
             ResultCode::Unauthorized,
         )
@@ -179,7 +179,7 @@ impl<'a> Decider<'a> {
 
     #[inline(always)]
     fn check_owner(&self, account: &'a AccountRow) -> Verdict<&'a AccountRow> {
-        require(
+        require_condition(
             account.bank_index == self.sender.bank_index,
             ResultCode::Unauthorized,
         )?;
@@ -221,6 +221,6 @@ fn is_same_transfer(first: &Transfer<'_>, second: &Transfer<'_>) -> bool {
 }
 
 #[inline]
-fn require(condition: bool, rejection: ResultCode) -> Verdict<()> {
+fn require_condition(condition: bool, rejection: ResultCode) -> Verdict<()> {
     if condition { Ok(()) } else { Err(rejection) }
 }

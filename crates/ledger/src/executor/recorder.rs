@@ -54,7 +54,7 @@ impl BlockRecords {
 
     pub fn get_record(&self, record_index: u64) -> Record<'_> {
         let offset = self.offsets[(record_index - self.first_record_index) as usize];
-        Record::decode(&mut &self.bytes[offset..]).expect("this block encoded the record")
+        Record::decode_from(&mut &self.bytes[offset..]).expect("this block encoded the record")
     }
 }
 

@@ -403,7 +403,7 @@ impl Runner<'_, '_> {
                 record_index,
                 offset,
             } => {
-                let original = (Record::decode(&mut &self.found_records[offset..]).ok())
+                let original = (Record::decode_from(&mut &self.found_records[offset..]).ok())
                     .and_then(|record| Original::match_record(record_index, record, bank_id, id));
                 return ControlFlow::Break(answer(
                     original.expect("the plan confirmed the record"),

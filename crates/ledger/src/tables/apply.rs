@@ -76,7 +76,7 @@ impl Tables {
         while !bytes.is_empty() {
             batch.clear();
             while !bytes.is_empty() && batch.len() < PREFETCH_BURST_SIZE {
-                batch.push(Record::decode(&mut bytes)?);
+                batch.push(Record::decode_from(&mut bytes)?);
             }
             hints.clear();
             self.append_row_hints(&batch, get_accounts, &mut hints);

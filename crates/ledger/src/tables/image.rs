@@ -267,7 +267,7 @@ impl ImageImporter {
     }
 
     /// Builds the look-ups and returns the tables.
-    pub fn finish(self, seed: HashSeed) -> Result<Tables, ImageError> {
+    pub fn finish_import(self, seed: HashSeed) -> Result<Tables, ImageError> {
         if let Some(chunk_index) = self
             .is_chunk_present
             .iter()

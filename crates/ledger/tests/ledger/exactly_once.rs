@@ -138,7 +138,12 @@ fn refuse_an_index_that_lacks_or_repeats_records() {
         let mut index = HistoryIndex::new(&ledger.parameters, HashSeed([1; 16]), 0..1);
         let pieces = vec![(0, &ledger.history.records[0][..]); copy_count];
         index.add_records(&pieces, true).unwrap();
-        let result = Executor::new(ledger.follower.fork(), index, ledger.parameters, CLUSTER_ID);
+        let result = Executor::new(
+            ledger.follower.fork_tables(),
+            index,
+            ledger.parameters,
+            CLUSTER_ID,
+        );
         assert_eq!(result.is_ok(), is_accepted, "copy_count={copy_count}");
     }
 }

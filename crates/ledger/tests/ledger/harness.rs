@@ -86,7 +86,7 @@ pub fn build_transfer_command(
 
 /// Copies `snapshot` through its chunks, last chunk first.
 pub fn import_snapshot(snapshot: &Snapshot, root: Digest, seed: HashSeed) -> Tables {
-    let manifest: ImageManifest = decode(&encode(snapshot.get_manifest())).unwrap();
+    let manifest: ImageManifest = decode_value(&encode_value(snapshot.get_manifest())).unwrap();
     let chunk_count = manifest.get_chunk_digests().len();
     let mut importer = ImageImporter::new(manifest, root).unwrap();
     for chunk_index in (0..chunk_count).rev() {
@@ -94,7 +94,7 @@ pub fn import_snapshot(snapshot: &Snapshot, root: Digest, seed: HashSeed) -> Tab
         snapshot.read_chunk(chunk_index, &mut chunk);
         importer.add_chunk(chunk_index, &chunk).unwrap();
     }
-    importer.finish(seed).unwrap()
+    importer.finish_import(seed).unwrap()
 }
 
 #[derive(Default)]
@@ -161,7 +161,7 @@ impl TestLedger {
     ) -> Self {
         let mut follower = build_tables(&parameters, accounts).unwrap();
         let index = HistoryIndex::new(&parameters, HashSeed([0; 16]), 0..0);
-        let mut tables = follower.fork();
+        let mut tables = follower.fork_tables();
         Self {
             parameters,
             mirror: tables.split_mirror(),
@@ -190,7 +190,7 @@ impl TestLedger {
                 )
                 .unwrap();
         }
-        let mut tables = self.follower.fork();
+        let mut tables = self.follower.fork_tables();
         self.mirror = tables.split_mirror();
         self.executor = Executor::new(tables, index, self.parameters, CLUSTER_ID).unwrap();
     }
@@ -233,7 +233,7 @@ impl TestLedger {
         let contents: Vec<_> = (requests.iter())
             .map(|TestRequest { header, payload }| RequestContent {
                 header,
-                digest: Digest::compute("test", payload),
+                digest: Digest::hash_bytes("test", payload),
                 payload,
                 should_reply: true,
             })

@@ -58,7 +58,7 @@ fn keep_a_snapshot_unchanged_while_the_tables_change() {
         assert_ne!(ledger.follower.compute_root(), root);
         assert_eq!(
             ledger.follower.compute_root(),
-            ledger.follower.fork().compute_root()
+            ledger.follower.fork_tables().compute_root()
         );
 
         let mut imported = import_snapshot(&old_snapshot, root, SEED);
@@ -94,7 +94,7 @@ fn refuse_wrong_and_missing_chunks() {
     chunk[9] ^= 1;
     assert_eq!(importer.add_chunk(0, &chunk), Err(ImageError::Chunk(0)));
     assert_eq!(
-        importer.finish(SEED).err(),
+        importer.finish_import(SEED).err(),
         Some(ImageError::MissingChunk(1))
     );
 }
@@ -106,10 +106,10 @@ fn refuse_every_damaged_manifest() {
     let (root, snapshot) = (tables.compute_root(), tables.take_snapshot(1));
     let mut random = StdRng::seed_from_u64(1);
     for _ in 0..5000 {
-        let mut bytes = encode(snapshot.get_manifest());
+        let mut bytes = encode_value(snapshot.get_manifest());
         let index = random.random_range(0..bytes.len());
         bytes[index] ^= random.random_range(1..=255);
-        if let Ok(manifest) = decode::<ImageManifest>(&bytes) {
+        if let Ok(manifest) = decode_value::<ImageManifest>(&bytes) {
             assert!(
                 manifest
                     .verify_chunk(random.random_range(0..20), &[1; 1024])

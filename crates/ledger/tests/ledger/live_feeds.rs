@@ -106,7 +106,7 @@ fn list_receivers(
     requests: &[TestRequest],
 ) -> Vec<u64> {
     let sign_request = |request: &TestRequest| {
-        Request::sign(
+        Request::build_signed(
             request.header,
             &request.payload,
             CLUSTER_ID,

@@ -139,10 +139,13 @@ fn conserve_money_or_fail_without_a_panic_on_damaged_records() {
     let (mut ledger, mut workload) = (TestLedger::new(build_parameters(0)), Workload::new(0));
     let mut verdicts = BTreeSet::new();
     for _ in 0..300 {
-        let (mut tables, requests) = (ledger.follower.fork(), workload.generate_block(&ledger));
+        let (mut tables, requests) = (
+            ledger.follower.fork_tables(),
+            workload.generate_block(&ledger),
+        );
         let records = ledger.try_execute_block(&requests).unwrap().records;
         for _ in 0..if records.is_empty() { 0 } else { 100 } {
-            let (mut tables, mut bytes) = (tables.fork(), records.clone());
+            let (mut tables, mut bytes) = (tables.fork_tables(), records.clone());
             let offset = workload.random.random_range(0..bytes.len());
             bytes[offset] = workload.random.random::<u8>() >> workload.random.random_range(0..8);
             let is_accepted = tables.apply_records(&bytes).is_ok();

@@ -7,7 +7,7 @@ const MIN_LONG_VALUE: u64 = 1 << 56;
 
 impl Compact<'_> for u64 {
     #[inline(always)]
-    fn encode(&self, output: &mut impl Output) {
+    fn encode_into(&self, output: &mut impl Output) {
         if *self >= MIN_LONG_VALUE {
             return encode_long(*self, output);
         }
@@ -18,7 +18,7 @@ impl Compact<'_> for u64 {
     }
 
     #[inline(always)]
-    fn decode(input: &mut &[u8]) -> Result<Self, FormatError> {
+    fn decode_from(input: &mut &[u8]) -> Result<Self, FormatError> {
         let (value, length) = (input.first_chunk())
             .and_then(|bytes| decode_short(Self::from_le_bytes(*bytes)))
             .or_else(|| decode_rare_form(input))
@@ -58,36 +58,36 @@ fn decode_rare_form(input: &[u8]) -> Option<(u64, usize)> {
 
 impl Compact<'_> for i64 {
     #[inline(always)]
-    fn encode(&self, output: &mut impl Output) {
-        (self << 1 ^ self >> 63).cast_unsigned().encode(output);
+    fn encode_into(&self, output: &mut impl Output) {
+        (self << 1 ^ self >> 63).cast_unsigned().encode_into(output);
     }
 
     #[inline(always)]
-    fn decode(input: &mut &[u8]) -> Result<Self, FormatError> {
-        let zigzag = u64::decode(input)?;
+    fn decode_from(input: &mut &[u8]) -> Result<Self, FormatError> {
+        let zigzag = u64::decode_from(input)?;
         Ok((zigzag >> 1).cast_signed() ^ -(zigzag & 1).cast_signed())
     }
 }
 
 impl Compact<'_> for i128 {
-    fn encode(&self, output: &mut impl Output) {
-        self.to_le_bytes().encode(output);
+    fn encode_into(&self, output: &mut impl Output) {
+        self.to_le_bytes().encode_into(output);
     }
 
-    fn decode(input: &mut &[u8]) -> Result<Self, FormatError> {
-        Compact::decode(input).map(Self::from_le_bytes)
+    fn decode_from(input: &mut &[u8]) -> Result<Self, FormatError> {
+        Compact::decode_from(input).map(Self::from_le_bytes)
     }
 }
 
 impl Compact<'_> for u32 {
     #[inline(always)]
-    fn encode(&self, output: &mut impl Output) {
-        u64::from(*self).encode(output);
+    fn encode_into(&self, output: &mut impl Output) {
+        u64::from(*self).encode_into(output);
     }
 
     #[inline(always)]
-    fn decode(input: &mut &[u8]) -> Result<Self, FormatError> {
-        let value = u64::decode(input)?;
-        Self::try_from(value).or(FormatError::reject("32-bit integer", value))
+    fn decode_from(input: &mut &[u8]) -> Result<Self, FormatError> {
+        let value = u64::decode_from(input)?;
+        Self::try_from(value).or(FormatError::reject_value("32-bit integer", value))
     }
 }

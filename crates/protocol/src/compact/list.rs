@@ -37,16 +37,16 @@ impl<T, const MAX_LENGTH: usize> std::ops::Deref for BoundedList<T, MAX_LENGTH> 
 }
 
 impl<'a, T: Compact<'a>, const MAX_LENGTH: usize> Compact<'a> for BoundedList<T, MAX_LENGTH> {
-    fn encode(&self, output: &mut impl Output) {
-        (self.len() as u64).encode(output);
-        self.iter().for_each(|element| element.encode(output));
+    fn encode_into(&self, output: &mut impl Output) {
+        (self.len() as u64).encode_into(output);
+        self.iter().for_each(|element| element.encode_into(output));
     }
 
-    fn decode(input: &mut &'a [u8]) -> Result<Self, FormatError> {
+    fn decode_from(input: &mut &'a [u8]) -> Result<Self, FormatError> {
         let length = decode_length(input, "list length", MAX_LENGTH)?;
         let elements: Vec<T> = (0..length)
-            .map(|_| T::decode(input))
+            .map(|_| T::decode_from(input))
             .collect::<Result<_, _>>()?;
-        Self::try_from(elements).or(FormatError::reject("list length", 0))
+        Self::try_from(elements).or(FormatError::reject_value("list length", 0))
     }
 }

@@ -151,7 +151,7 @@ implement_compact_struct!(<'a> Group<'a> { legs, reference });
 impl Group<'_> {
     /// Hashes the legs, which is what a bank consents to.
     pub fn compute_digest(&self) -> Digest {
-        Digest::compute("heronfield/group", &self.legs.encode_to_vec())
+        Digest::hash_bytes("heronfield/group", &self.legs.encode_to_vec())
     }
 }
 

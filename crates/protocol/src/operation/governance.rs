@@ -116,7 +116,7 @@ impl Proposal {
     pub fn sign_approval(&self, cluster_id: ClusterId, operator_key: &SigningKey) -> Approval {
         Approval {
             public_key: operator_key.get_public_key(),
-            signature: operator_key.sign(&self.build_message(cluster_id)),
+            signature: operator_key.sign_message(&self.build_message(cluster_id)),
         }
     }
 
@@ -127,7 +127,7 @@ impl Proposal {
             message: self.build_message(cluster_id),
             signature: approval.signature,
         };
-        claim.verify()
+        claim.verify_signature()
     }
 
     /// Builds the write that enacts the proposal.
@@ -148,7 +148,7 @@ impl Proposal {
         Message::new(
             DOMAIN,
             cluster_id,
-            Digest::compute(DOMAIN, &self.encode_to_vec()),
+            Digest::hash_bytes(DOMAIN, &self.encode_to_vec()),
         )
     }
 }

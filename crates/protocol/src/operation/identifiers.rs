@@ -139,13 +139,13 @@ impl<'a> Reference<'a> {
 
 impl<'a> Compact<'a> for Reference<'a> {
     #[inline(always)]
-    fn encode(&self, output: &mut impl Output) {
-        (self.0.len() as u64).encode(output);
+    fn encode_into(&self, output: &mut impl Output) {
+        (self.0.len() as u64).encode_into(output);
         output.write_bytes(self.0.as_bytes());
     }
 
     #[inline(always)]
-    fn decode(input: &mut &'a [u8]) -> Result<Self, FormatError> {
+    fn decode_from(input: &mut &'a [u8]) -> Result<Self, FormatError> {
         let length = decode_length(input, "reference length", MAX_REFERENCE_BYTES)?;
         let bytes = take_bytes(input, length)?;
         if bytes.is_ascii() {
@@ -156,7 +156,7 @@ impl<'a> Compact<'a> for Reference<'a> {
         }
         match str::from_utf8(bytes) {
             Ok(text) => Ok(Self(Cow::Borrowed(text))),
-            Err(error) => FormatError::reject("UTF-8 at offset", error.valid_up_to() as u64),
+            Err(error) => FormatError::reject_value("UTF-8 at offset", error.valid_up_to() as u64),
         }
     }
 }

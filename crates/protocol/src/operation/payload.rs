@@ -32,7 +32,7 @@ impl PayloadEncoder {
         let (length, previous_created_at) = (self.bytes.len(), self.previous_created_at);
         operations
             .iter()
-            .for_each(|operation| operation.encode(self));
+            .for_each(|operation| operation.encode_into(self));
         let has_room = self.bytes.len() <= max_bytes;
         if !has_room {
             self.bytes.truncate(length);
@@ -74,7 +74,7 @@ pub fn encode_operations(operations: &[Operation<'_>]) -> Vec<u8> {
     let mut encoder = PayloadEncoder::default();
     operations
         .iter()
-        .for_each(|operation| operation.encode(&mut encoder));
+        .for_each(|operation| operation.encode_into(&mut encoder));
     encoder.into_bytes()
 }
 
@@ -94,10 +94,10 @@ pub fn decode_operations<'a>(
             let output = operations.as_ptr_range().end.cast::<u8>();
             prefetch_address(output.wrapping_add(PREFETCH_BYTES));
             prefetch_address(output.wrapping_add(PREFETCH_BYTES + LINE_BYTES));
-            let mut operation = Operation::decode(&mut payload)?;
+            let mut operation = Operation::decode_from(&mut payload)?;
             match &mut operation {
                 Operation::Query(_) if operation_count > 1 => {
-                    return FormatError::reject(
+                    return FormatError::reject_value(
                         "operation_count of a query",
                         operation_count as u64,
                     );

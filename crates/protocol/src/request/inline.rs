@@ -57,7 +57,7 @@ impl BorshDeserialize for InlineRequests {
                     "inline requests exceed {MAX_PEER_MESSAGE_BYTES} bytes with their MACs"
                 )));
             }
-            requests.push(Request::parse(bytes).map_err(io::Error::other)?);
+            requests.push(Request::parse_bytes(bytes).map_err(io::Error::other)?);
         }
         Ok(Self { receiver, requests })
     }
@@ -68,7 +68,8 @@ mod tests {
     use super::*;
     use crate::authenticator::SessionKey;
     use crate::{
-        BankId, ClusterId, RequestHeader, Route, SessionId, SigningKey, Timestamp, decode, encode,
+        BankId, ClusterId, RequestHeader, Route, SessionId, SigningKey, Timestamp, decode_value,
+        encode_value,
     };
 
     fn sign_request(route: Route) -> Request {
@@ -88,7 +89,7 @@ mod tests {
     }
 
     fn encode_for_replica_2(requests: &[Request]) -> Vec<u8> {
-        encode(&InlineRequests {
+        encode_value(&InlineRequests {
             receiver: ReplicaIndex(2),
             requests: requests.to_vec(),
         })
@@ -98,7 +99,7 @@ mod tests {
     fn keep_digest_signature_and_only_the_authenticator_of_the_receiver() {
         let routes = [4, 0, 2].map(|replica_count| Route::build_direct([], replica_count));
         let requests = routes.map(sign_request);
-        let decoded: InlineRequests = decode(&encode_for_replica_2(&requests)).unwrap();
+        let decoded: InlineRequests = decode_value(&encode_for_replica_2(&requests)).unwrap();
         assert_eq!(decoded.requests.len(), requests.len());
         for (decoded, original) in decoded.requests.iter().zip(&requests) {
             let (signature, authenticators) = original.split_trailer();
@@ -124,9 +125,11 @@ mod tests {
         let request = sign_request(Route::build_direct([], 255));
         let max_count = MAX_PEER_MESSAGE_BYTES / request.as_bytes().len();
         let requests = vec![request; max_count + 1];
-        assert!(decode::<InlineRequests>(&encode_for_replica_2(&requests)).is_err());
-        assert!(decode::<InlineRequests>(&encode_for_replica_2(&requests[1..])).is_ok());
+        assert!(decode_value::<InlineRequests>(&encode_for_replica_2(&requests)).is_err());
+        assert!(decode_value::<InlineRequests>(&encode_for_replica_2(&requests[1..])).is_ok());
         let bytes = encode_for_replica_2(&requests[..1]);
-        assert!((0..bytes.len()).all(|size| decode::<InlineRequests>(&bytes[..size]).is_err()));
+        assert!(
+            (0..bytes.len()).all(|size| decode_value::<InlineRequests>(&bytes[..size]).is_err())
+        );
     }
 }

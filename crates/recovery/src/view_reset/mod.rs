@@ -59,7 +59,7 @@ pub struct StoppedReplica {
 }
 
 impl StoppedReplica {
-    /// Takes over the result of [`WalStage::open`].
+    /// Takes over the result of [`WalStage::open_log`].
     pub fn new(
         genesis: &Genesis,
         index: ReplicaIndex,

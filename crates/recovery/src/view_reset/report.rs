@@ -6,8 +6,8 @@ use heronfield_protocol::keys::{Message, SignatureClaim};
 use heronfield_protocol::peer_message::LatestCertificates;
 use heronfield_protocol::{
     Certificate, CertificateError, Committee, Digest, FORMAT_VERSION, Genesis, Prepare,
-    ReplicaIndex, Signature, SigningKey, StableCertificate, TimeoutCertificate, Timestamp, decode,
-    encode,
+    ReplicaIndex, Signature, SigningKey, StableCertificate, TimeoutCertificate, Timestamp,
+    decode_value, encode_value,
 };
 
 const DOMAIN: &str = "heronfield/reset-report";
@@ -48,10 +48,10 @@ pub enum ReportError {
 impl Report {
     /// Returns the contents of the report's file.
     pub fn sign_report(&self, genesis: &Genesis, tls_key: &SigningKey) -> Vec<u8> {
-        let signature = tls_key.sign(&self.build_message(genesis));
+        let signature = tls_key.sign_message(&self.build_message(genesis));
         [
             DOMAIN.as_bytes(),
-            &encode(&(FORMAT_VERSION, signature, self)),
+            &encode_value(&(FORMAT_VERSION, signature, self)),
         ]
         .concat()
     }
@@ -66,14 +66,14 @@ impl Report {
             return Err(ReportError::FormatVersion(version));
         }
         let (signature, report): (Signature, Self) =
-            decode(body).map_err(|_| ReportError::Malformed)?;
+            decode_value(body).map_err(|_| ReportError::Malformed)?;
         let signer = genesis.replicas.get(usize::from(report.index));
         let claim = signer.map(|signer| SignatureClaim {
             public_key: signer.tls_key,
             message: report.build_message(genesis),
             signature,
         });
-        if !claim.is_some_and(|claim| claim.verify()) {
+        if !claim.is_some_and(|claim| claim.verify_signature()) {
             return Err(ReportError::Signature(report.index));
         }
         report.verify_certificates(&genesis.build_committee())?;
@@ -87,9 +87,10 @@ impl Report {
 
     fn verify_certificates(&self, committee: &Committee) -> Result<(), CertificateError> {
         self.high_certificate.verify_or_genesis(committee)?;
-        (self.view_proof.iter()).try_for_each(|proof| proof.verify(committee))?;
-        (self.certificates.commit.iter()).try_for_each(|commit| commit.verify(committee))?;
-        (self.list_stable_certificates()).try_for_each(|stable| stable.verify(committee))
+        (self.view_proof.iter()).try_for_each(|proof| proof.verify_signatures(committee))?;
+        (self.certificates.commit.iter())
+            .try_for_each(|commit| commit.verify_signatures(committee))?;
+        (self.list_stable_certificates()).try_for_each(|stable| stable.verify_signatures(committee))
     }
 
     fn build_message(&self, genesis: &Genesis) -> Message {

@@ -25,7 +25,7 @@ fn restart_under_load(cluster: &mut Cluster) {
 
 #[test]
 fn catch_up_although_a_transfer_outlasts_the_tail() {
-    let mut cluster = Cluster::start();
+    let mut cluster = Cluster::start_replicas();
     restart_under_load(&mut cluster);
     let status = cluster.get_status(REPLICA_INDEX);
     assert!(status.is_ready);
@@ -34,7 +34,7 @@ fn catch_up_although_a_transfer_outlasts_the_tail() {
 
 #[test]
 fn raise_an_alarm_while_transfers_outlast_catch_up_bytes() {
-    let mut cluster = Cluster::start();
+    let mut cluster = Cluster::start_replicas();
     cluster.catch_up_bytes = 0;
     restart_under_load(&mut cluster);
     let status = cluster.get_status(REPLICA_INDEX);

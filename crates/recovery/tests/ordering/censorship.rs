@@ -28,7 +28,10 @@ fn measure_censored_latency(
     mut disguise: impl FnMut(&mut Cluster, usize, Digest),
 ) -> Duration {
     let receivers = Vec::from_iter(ALL.into_iter().filter(|index| !censors.contains(index)));
-    let (digest, sent_at) = (cluster.submit(CENSORED_BANK_ID, &receivers), cluster.time);
+    let (digest, sent_at) = (
+        cluster.submit_request(CENSORED_BANK_ID, &receivers),
+        cluster.time,
+    );
     while cluster.time < sent_at + 8 * SECOND {
         if let Some(&commit_time) = cluster.commit_times.get(&digest) {
             return commit_time - sent_at;
@@ -42,7 +45,7 @@ fn measure_censored_latency(
 /// Checks that a request commits in time although the leader drops every forward.
 #[track_caller]
 fn assert_censored_request_commits(disguise: impl FnMut(&mut Cluster, usize, Digest)) {
-    let mut cluster = Cluster::start();
+    let mut cluster = Cluster::start_replicas();
     let leader = cluster.get_leader();
     cluster.link_filter = Box::new(move |_, receiver, message| {
         (receiver != leader || !matches!(message, PeerMessage::Requests(_)))
@@ -69,7 +72,7 @@ fn send_decoy_proposal(cluster: &mut Cluster, leader: usize, digest: Digest, del
     }));
     for follower in list_all_except(leader) {
         let message = message.clone();
-        cluster.schedule(delay, follower, OrderingInput::Peer { sender, message });
+        cluster.schedule_input(delay, follower, OrderingInput::Peer { sender, message });
     }
 }
 
@@ -90,7 +93,7 @@ fn replace_leader_that_names_request_in_block_that_never_commits() {
 /// 600 ms. The second also withholds its first block for most of the progress timeout.
 #[test]
 fn replace_two_leaders_that_combine_every_excuse() {
-    let mut cluster = Cluster::start();
+    let mut cluster = Cluster::start_replicas();
     let censors = [cluster.get_leader(), get_follower(&cluster, 1)];
     cluster.link_filter = Box::new(move |sender, receiver, message| match message {
         PeerMessage::Checkpoint(_) => Some(12 * STEP),
@@ -120,7 +123,7 @@ fn replace_two_leaders_that_combine_every_excuse() {
 /// The accomplice's requests fill the followers' forwards, and the leader orders each just in time.
 #[test]
 fn replace_leader_whose_accomplice_occupies_the_forwards() {
-    let mut cluster = Cluster::start();
+    let mut cluster = Cluster::start_replicas();
     let leader = cluster.get_leader();
     cluster.link_filter = Box::new(move |_, receiver, message| match message {
         _ if receiver == leader && is_censored_forward(message) => None,
@@ -155,14 +158,14 @@ fn replace_leader_that_keeps_replacing_its_connections() {
     assert_censored_request_commits(|cluster, leader, _| {
         for follower in list_all_except(leader) {
             let input = OrderingInput::PeerConnected(ReplicaIndex(leader as u16));
-            cluster.schedule(Duration::ZERO, follower, input);
+            cluster.schedule_input(Duration::ZERO, follower, input);
         }
     });
 }
 
 #[test]
 fn keep_leader_when_withheld_requests_declare_many_operations() {
-    let mut cluster = Cluster::start();
+    let mut cluster = Cluster::start_replicas();
     let view = cluster.get_view();
     for follower in list_all_except(cluster.get_leader()) {
         for _ in 0..300 {

@@ -52,11 +52,11 @@ fn build_key(number: usize) -> SigningKey {
 
 impl Cluster {
     /// Starts all replicas and runs until they commit.
-    pub fn start() -> Self {
+    pub fn start_replicas() -> Self {
         Self::start_with_window(32)
     }
 
-    /// Like [`Self::start`], with `window_block_count` blocks in flight.
+    /// Like [`Self::start_replicas`], with `window_block_count` blocks in flight.
     pub fn start_with_window(window_block_count: u64) -> Self {
         let replicas = (0..REPLICA_COUNT).map(|index| GenesisReplica {
             consensus_key: build_key(index).get_public_key(),
@@ -94,7 +94,7 @@ impl Cluster {
         for index in 0..REPLICA_COUNT {
             let committee = cluster.genesis.build_committee();
             create_voting_record(
-                cluster.disks[index].mount(),
+                cluster.disks[index].mount_file_system(),
                 Path::new("/wal"),
                 WAL_CONFIG,
                 &committee,
@@ -107,8 +107,11 @@ impl Cluster {
     }
 
     fn open_wal(&self, index: usize) -> (WalStage, RecoveredLog) {
-        let (disk, committee) = (self.disks[index].mount(), self.genesis.build_committee());
-        WalStage::open(disk, Path::new("/wal"), WAL_CONFIG, &committee).unwrap()
+        let (disk, committee) = (
+            self.disks[index].mount_file_system(),
+            self.genesis.build_committee(),
+        );
+        WalStage::open_log(disk, Path::new("/wal"), WAL_CONFIG, &committee).unwrap()
     }
 
     pub fn open_stopped(&self, index: usize) -> StoppedReplica {
@@ -167,12 +170,12 @@ impl Cluster {
             .into_iter()
             .filter(|&peer| peer != index)
         {
-            self.schedule(
+            self.schedule_input(
                 ONE_WAY_DELAY,
                 peer,
                 OrderingInput::PeerConnected(ReplicaIndex(index as u16)),
             );
-            self.schedule(
+            self.schedule_input(
                 ONE_WAY_DELAY,
                 index,
                 OrderingInput::PeerConnected(ReplicaIndex(peer as u16)),
@@ -185,7 +188,7 @@ impl Cluster {
         self.disks[index].lose_power();
         self.events.retain(|_, (receiver, _)| *receiver != index);
         for peer in self.list_running() {
-            self.schedule(
+            self.schedule_input(
                 ONE_WAY_DELAY,
                 peer,
                 OrderingInput::PeerDisconnected(ReplicaIndex(index as u16)),
@@ -194,7 +197,7 @@ impl Cluster {
     }
 
     pub fn stop_replica(&mut self, index: usize) {
-        self.schedule(Duration::ZERO, index, OrderingInput::Shutdown);
+        self.schedule_input(Duration::ZERO, index, OrderingInput::Shutdown);
     }
 
     pub fn list_running(&self) -> Vec<usize> {
@@ -228,11 +231,11 @@ impl Cluster {
     }
 
     /// Sends a new request of `bank_id` to `receivers`.
-    pub fn submit(&mut self, bank_id: u32, receivers: &[usize]) -> Digest {
+    pub fn submit_request(&mut self, bank_id: u32, receivers: &[usize]) -> Digest {
         self.submit_sized(bank_id, 1, 100, receivers)
     }
 
-    /// Like [`Self::submit`], with a payload of `payload_bytes` that declares `operation_count`.
+    /// Like [`Self::submit_request`], with a payload of `payload_bytes` that declares `operation_count`.
     pub fn submit_sized(
         &mut self,
         bank_id: u32,
@@ -250,10 +253,11 @@ impl Cluster {
             expires_at: self.get_now().wall.saturating_add(Duration::from_secs(60)),
             operation_count,
         };
-        let request = Request::sign(header, &vec![0; payload_bytes], cluster_id, &key).unwrap();
+        let request =
+            Request::build_signed(header, &vec![0; payload_bytes], cluster_id, &key).unwrap();
         let (verified, _) = VerifiedRequest::verify_batch(vec![request.clone()], cluster_id);
         for &receiver in receivers {
-            self.schedule(
+            self.schedule_input(
                 ONE_WAY_DELAY,
                 receiver,
                 OrderingInput::Requests(verified.clone()),
@@ -266,7 +270,7 @@ impl Cluster {
     pub fn run_load(&mut self, duration: Duration, receivers: &[usize]) -> Vec<Duration> {
         let mut submissions = Vec::new();
         for _ in 0..duration.as_millis() / 20 {
-            submissions.push((self.submit(1, receivers), self.time));
+            submissions.push((self.submit_request(1, receivers), self.time));
             self.run_for(Duration::from_millis(20));
         }
         self.run_for(Duration::from_secs(1));
@@ -290,7 +294,7 @@ impl Cluster {
             {
                 let (receiver, input) = event.remove();
                 if let Some((ordering, _)) = &mut self.processes[receiver] {
-                    ordering.handle(input, now);
+                    ordering.handle_input(input, now);
                 }
             }
             for index in self.list_running() {
@@ -299,7 +303,7 @@ impl Cluster {
                     .as_mut()
                     .unwrap()
                     .0
-                    .flush(now, &mut actions);
+                    .flush_actions(now, &mut actions);
                 for action in actions {
                     self.perform_action(index, action);
                 }
@@ -315,28 +319,32 @@ impl Cluster {
     }
 
     /// Delivers `input` to `receiver` after `delay`, without the link filter.
-    pub fn schedule(&mut self, delay: Duration, receiver: usize, input: OrderingInput) {
+    pub fn schedule_input(&mut self, delay: Duration, receiver: usize, input: OrderingInput) {
         self.event_count += 1;
         self.events
             .insert((self.time + delay, self.event_count), (receiver, input));
     }
 
-    fn send(&mut self, sender: usize, receivers: &[usize], message: &PeerMessage) {
+    fn send_message(&mut self, sender: usize, receivers: &[usize], message: &PeerMessage) {
         for &receiver in receivers.iter().filter(|&&receiver| receiver != sender) {
             if let Some(delay) = (self.link_filter)(sender, receiver, message) {
                 let input = OrderingInput::Peer {
                     sender: ReplicaIndex(sender as u16),
                     message: message.clone(),
                 };
-                self.schedule(ONE_WAY_DELAY + delay, receiver, input);
+                self.schedule_input(ONE_WAY_DELAY + delay, receiver, input);
             }
         }
     }
 
     fn perform_action(&mut self, index: usize, action: OrderingAction) {
         match action {
-            OrderingAction::Send { peer, message } => self.send(index, &[peer.into()], &message),
-            OrderingAction::Broadcast(message) => self.send(index, &self.list_running(), &message),
+            OrderingAction::Send { peer, message } => {
+                self.send_message(index, &[peer.into()], &message)
+            }
+            OrderingAction::Broadcast(message) => {
+                self.send_message(index, &self.list_running(), &message)
+            }
             OrderingAction::Refuse(refusals) => {
                 self.refusals
                     .extend(refusals.iter().filter_map(|refusal| match refusal.message {
@@ -349,7 +357,7 @@ impl Cluster {
                     .as_mut()
                     .unwrap()
                     .1
-                    .handle(vec![*command])
+                    .handle_commands(vec![*command])
                     .unwrap();
                 for message in persisted.get_messages() {
                     let statement = message.get_statement().unwrap();
@@ -358,13 +366,15 @@ impl Cluster {
                         .entry((index, statement.get_kind_and_position()))
                         .or_insert(statement);
                     assert_eq!(*first, statement, "replica {index} signed twice");
-                    self.send(index, &self.list_running(), message);
+                    self.send_message(index, &self.list_running(), message);
                 }
-                self.schedule(Duration::ZERO, index, OrderingInput::Persisted(persisted));
+                self.schedule_input(Duration::ZERO, index, OrderingInput::Persisted(persisted));
             }
-            OrderingAction::Verify(job) => {
-                self.schedule(Duration::ZERO, index, OrderingInput::Verified(job.run()))
-            }
+            OrderingAction::Verify(job) => self.schedule_input(
+                Duration::ZERO,
+                index,
+                OrderingInput::Verified(job.verify_signatures()),
+            ),
             OrderingAction::State(command) => self.run_state_command(index, command),
             OrderingAction::Exit => self.cut_power(index),
         }
@@ -426,10 +436,10 @@ impl Cluster {
             checkpoint,
             certificate,
         };
-        self.schedule(delay, index, OrderingInput::State(event));
+        self.schedule_input(delay, index, OrderingInput::State(event));
     }
 
     fn report_state(&mut self, index: usize, event: StateEvent) {
-        self.schedule(Duration::ZERO, index, OrderingInput::State(event));
+        self.schedule_input(Duration::ZERO, index, OrderingInput::State(event));
     }
 }

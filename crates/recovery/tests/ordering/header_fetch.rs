@@ -24,7 +24,7 @@ struct Traffic {
 /// The faulty peer answers its own fetches late, with one header per candidate server so that the
 /// rotation selects it again. With `is_unsolicited` it also answers the others' fetches first.
 fn measure_catch_up(faulty_index: usize, is_unsolicited: bool) -> Duration {
-    let mut cluster = Cluster::start();
+    let mut cluster = Cluster::start_replicas();
     let lagging = get_follower(&cluster, 1);
     let faulty = list_all_except(lagging)[faulty_index];
     let traffic = Rc::new(RefCell::new(Traffic::default()));
@@ -44,7 +44,7 @@ fn measure_catch_up(faulty_index: usize, is_unsolicited: bool) -> Duration {
     });
     traffic.borrow_mut().is_partitioned = true;
     for _ in 0..40 {
-        cluster.submit(1, &ALL);
+        cluster.submit_request(1, &ALL);
         cluster.run_for(Duration::from_millis(10));
     }
     cluster.run_for(SECOND / 10);
@@ -70,7 +70,7 @@ fn measure_catch_up(faulty_index: usize, is_unsolicited: bool) -> Duration {
                 sender: ReplicaIndex(faulty as u16),
                 message: PeerMessage::Blocks { digest, blocks },
             };
-            cluster.schedule(Duration::from_millis(delay_ms), lagging, input);
+            cluster.schedule_input(Duration::from_millis(delay_ms), lagging, input);
         }
     }
     cluster.time - started_at

@@ -15,7 +15,7 @@ const INVALID_SIGNATURE: Signature = Signature([1; 64]);
 
 #[test]
 fn mute_peer_that_shows_invalid_signature_as_forgotten_vote() {
-    let mut cluster = Cluster::start();
+    let mut cluster = Cluster::start_replicas();
     let [receiver, sender] = [1, 2].map(|distance| get_follower(&cluster, distance));
     let vote = Signed {
         statement: Prepare(BlockRef {
@@ -41,7 +41,7 @@ fn mute_peer_that_shows_invalid_signature_as_forgotten_vote() {
         sender: ReplicaIndex(sender as u16),
         message: PeerMessage::HandshakeResponse(Box::new(response)),
     };
-    cluster.schedule(Duration::ZERO, receiver, input);
+    cluster.schedule_input(Duration::ZERO, receiver, input);
     let echo_count = Rc::new(Cell::new(0));
     let counter = Rc::clone(&echo_count);
     cluster.link_filter = Box::new(move |from, to, message| {
@@ -58,7 +58,7 @@ fn mute_peer_that_shows_invalid_signature_as_forgotten_vote() {
 /// Three honest commit votes and two invalid signatures commit blocks that have no certificate.
 #[test]
 fn keep_blocks_committed_without_certificate_across_power_loss() {
-    let mut cluster = Cluster::start();
+    let mut cluster = Cluster::start_replicas();
     let faulty = [1, 2].map(|distance| get_follower(&cluster, distance));
     let excluded = [3, 4].map(|distance| get_follower(&cluster, distance));
     cluster.checkpoint_withholders = faulty.to_vec();
@@ -73,14 +73,14 @@ fn keep_blocks_committed_without_certificate_across_power_loss() {
         PeerMessage::Heartbeat(_) if faulty.contains(&sender) => None,
         _ => Some(Duration::ZERO),
     });
-    let digest = cluster.submit(1, &ALL);
+    let digest = cluster.submit_request(1, &ALL);
     while !cluster.commit_times.contains_key(&digest) {
         assert!(cluster.time < 2 * SECOND, "the request did not commit");
         cluster.run_for(Duration::from_millis(1));
         for (receiver, mut vote) in intercepted.take() {
             vote.signature = INVALID_SIGNATURE;
             let (sender, message) = (vote.signer, PeerMessage::Commit(vote));
-            cluster.schedule(
+            cluster.schedule_input(
                 Duration::ZERO,
                 receiver,
                 OrderingInput::Peer { sender, message },

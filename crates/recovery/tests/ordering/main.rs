@@ -36,7 +36,7 @@ fn get_follower(cluster: &Cluster, distance: usize) -> usize {
 
 #[test]
 fn commit_in_four_message_delays() {
-    let mut cluster = Cluster::start();
+    let mut cluster = Cluster::start_replicas();
     let view = cluster.get_view();
     assert_max_latency(&cluster.run_load(2 * SECOND, &ALL), 42);
     assert_eq!(cluster.get_view(), view);
@@ -44,7 +44,7 @@ fn commit_in_four_message_delays() {
 
 #[test]
 fn skip_two_crashed_leaders_without_timeout() {
-    let mut cluster = Cluster::start();
+    let mut cluster = Cluster::start_replicas();
     let next_leader = get_follower(&cluster, 1);
     cluster.cut_power(cluster.get_leader());
     cluster.cut_power(next_leader);
@@ -53,7 +53,7 @@ fn skip_two_crashed_leaders_without_timeout() {
 
 #[test]
 fn replace_two_leaders_that_withhold_proposals() {
-    let mut cluster = Cluster::start();
+    let mut cluster = Cluster::start_replicas();
     let faulty = [cluster.get_leader(), get_follower(&cluster, 1)];
     cluster.link_filter = Box::new(move |sender, _, message| {
         (!faulty.contains(&sender) || !matches!(message, PeerMessage::Proposal(_)))
@@ -64,7 +64,7 @@ fn replace_two_leaders_that_withhold_proposals() {
 
 #[test]
 fn hand_over_before_planned_stop() {
-    let mut cluster = Cluster::start();
+    let mut cluster = Cluster::start_replicas();
     let leader = cluster.get_leader();
     cluster.stop_replica(leader);
     assert_max_latency(&cluster.run_load(SECOND, &ALL), 90);
@@ -73,7 +73,7 @@ fn hand_over_before_planned_stop() {
 
 #[test]
 fn keep_leader_when_bank_withholds_requests_from_it() {
-    let mut cluster = Cluster::start();
+    let mut cluster = Cluster::start_replicas();
     let view = cluster.get_view();
     let followers = list_all_except(cluster.get_leader());
     assert_max_latency(&cluster.run_load(4 * SECOND, &followers), 170);
@@ -83,7 +83,7 @@ fn keep_leader_when_bank_withholds_requests_from_it() {
 
 #[test]
 fn send_bodies_inline_after_one_fetch() {
-    let mut cluster = Cluster::start();
+    let mut cluster = Cluster::start_replicas();
     let latencies = cluster.run_load(SECOND, &[cluster.get_leader()]);
     assert_max_latency(&latencies, 90);
     assert_max_latency(&latencies[5..], 42);
@@ -101,7 +101,7 @@ fn fetch_bodies_of_a_full_window_in_parallel() {
     let (leader, started_at) = (cluster.get_leader(), cluster.time);
     let mut digest = None;
     for _ in 0..60 {
-        digest = Some(cluster.submit(1, &[leader]));
+        digest = Some(cluster.submit_request(1, &[leader]));
         cluster.run_for(Duration::from_millis(2));
     }
     cluster.run_for(5 * SECOND);
@@ -110,7 +110,7 @@ fn fetch_bodies_of_a_full_window_in_parallel() {
 
 #[test]
 fn replace_censoring_leader() {
-    let mut cluster = Cluster::start();
+    let mut cluster = Cluster::start_replicas();
     let leader = cluster.get_leader();
     cluster.link_filter = Box::new(move |_, receiver, message| {
         (receiver != leader || !matches!(message, PeerMessage::Requests(_)))
@@ -124,7 +124,7 @@ fn replace_censoring_leader() {
 
 #[test]
 fn replace_slow_leader() {
-    let mut cluster = Cluster::start();
+    let mut cluster = Cluster::start_replicas();
     let leader = cluster.get_leader();
     cluster.link_filter = Box::new(move |sender, _, _| {
         Some(Duration::from_millis(if sender == leader {
@@ -139,7 +139,7 @@ fn replace_slow_leader() {
 
 #[test]
 fn follow_chain_without_proposals() {
-    let mut cluster = Cluster::start();
+    let mut cluster = Cluster::start_replicas();
     let follower = get_follower(&cluster, 3);
     cluster.link_filter = Box::new(move |_, receiver, message| {
         (receiver != follower || !matches!(message, PeerMessage::Proposal(_)))
@@ -156,7 +156,7 @@ fn follow_chain_without_proposals() {
 #[test]
 fn rejoin_view_after_restart() {
     for downtime in [SECOND / 5, 6 * SECOND] {
-        let mut cluster = Cluster::start();
+        let mut cluster = Cluster::start_replicas();
         let view = cluster.get_view();
         let [restarted, second, third] = [2, 3, 4].map(|distance| get_follower(&cluster, distance));
         cluster.cut_power(restarted);
@@ -174,8 +174,8 @@ fn rejoin_view_after_restart() {
 #[test]
 fn resume_with_five_after_power_loss_at_any_phase() {
     for delay_ms in (5..50).step_by(10) {
-        let mut cluster = Cluster::start();
-        cluster.submit(1, &ALL);
+        let mut cluster = Cluster::start_replicas();
+        cluster.submit_request(1, &ALL);
         cluster.run_for(Duration::from_millis(delay_ms));
         ALL.into_iter().for_each(|index| cluster.cut_power(index));
         (2..REPLICA_COUNT).for_each(|index| cluster.start_replica(index));
@@ -187,7 +187,7 @@ fn resume_with_five_after_power_loss_at_any_phase() {
 #[test]
 fn vote_only_in_later_view_after_wipe_or_rollback() {
     for is_rollback in [false, true] {
-        let mut cluster = Cluster::start();
+        let mut cluster = Cluster::start_replicas();
         let (view, follower) = (cluster.get_view(), get_follower(&cluster, 3));
         let snapshot = cluster.disks[follower].take_snapshot();
         cluster.run_load(SECOND / 5, &ALL);
@@ -212,7 +212,7 @@ fn vote_only_in_later_view_after_wipe_or_rollback() {
 
 #[test]
 fn bound_wal_without_truncation_while_checkpoints_lack_quorum() {
-    let mut cluster = Cluster::start();
+    let mut cluster = Cluster::start_replicas();
     let view = cluster.get_view();
     cluster.run_load(2 * SECOND, &ALL);
     assert!(cluster.get_wal_bytes(0) < 256 << 10);

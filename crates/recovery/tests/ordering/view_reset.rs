@@ -44,9 +44,9 @@ fn complete_reset(cluster: &mut Cluster, plan: &Plan, indexes: &[usize]) {
 #[test]
 fn keep_executed_blocks_at_any_phase_of_a_commit() {
     for (lost_count, delay_ms) in (3..7).flat_map(|count| [15, 25, 35, 45].map(|ms| (count, ms))) {
-        let mut cluster = Cluster::start();
+        let mut cluster = Cluster::start_replicas();
         cluster.run_load(SECOND / 5, &ALL);
-        cluster.submit(1, &ALL);
+        cluster.submit_request(1, &ALL);
         cluster.run_for(Duration::from_millis(delay_ms));
         let reports = lose_disks(&mut cluster, lost_count);
         let plan = cluster.derive_plan(&reports, None).unwrap();
@@ -58,11 +58,11 @@ fn keep_executed_blocks_at_any_phase_of_a_commit() {
 
 #[test]
 fn keep_committed_block_whose_certificates_are_all_lost() {
-    let mut cluster = Cluster::start();
+    let mut cluster = Cluster::start_replicas();
     cluster.link_filter = Box::new(|_, receiver, message| {
         (receiver != 6 || matches!(message, PeerMessage::Proposal(_))).then_some(Duration::ZERO)
     });
-    let digest = cluster.submit(1, &ALL);
+    let digest = cluster.submit_request(1, &ALL);
     cluster.run_for(Duration::from_millis(60));
     assert!(cluster.commit_times.contains_key(&digest));
     let executed_height = cluster.get_status(0).executed_height;
@@ -75,8 +75,8 @@ fn keep_committed_block_whose_certificates_are_all_lost() {
 
 #[test]
 fn drop_forged_request_that_a_report_appends() {
-    let mut cluster = Cluster::start();
-    let digest = cluster.submit(1, &ALL);
+    let mut cluster = Cluster::start_replicas();
+    let digest = cluster.submit_request(1, &ALL);
     cluster.run_for(Duration::from_millis(60));
     let mut reports = lose_disks(&mut cluster, 3);
     let expected_plan = cluster.derive_plan(&reports, None).unwrap();
@@ -88,7 +88,8 @@ fn drop_forged_request_that_a_report_appends() {
         .clone();
     let other_key = SigningKey::from_seed([1; 32]);
     let forged =
-        Request::sign(*genuine.get_header(), &[], ClusterId::default(), &other_key).unwrap();
+        Request::build_signed(*genuine.get_header(), &[], ClusterId::default(), &other_key)
+            .unwrap();
     for (request, expected_extra_count) in [(forged, 0), (genuine, 1)] {
         let parent = expected_plan.last_block;
         let block = Block::new(BlockHeader {
@@ -111,7 +112,7 @@ fn drop_forged_request_that_a_report_appends() {
 
 #[test]
 fn admit_replicas_that_took_no_part() {
-    let mut cluster = Cluster::start();
+    let mut cluster = Cluster::start_replicas();
     let reports = lose_disks(&mut cluster, 3);
     let plan = cluster.derive_plan(&reports[1..6], None).unwrap();
     complete_reset(&mut cluster, &plan, &ALL[1..6]);
@@ -126,7 +127,7 @@ fn admit_replicas_that_took_no_part() {
 
 #[test]
 fn ignore_certificates_of_dropped_blocks() {
-    let mut cluster = Cluster::start();
+    let mut cluster = Cluster::start_replicas();
     cluster.cut_power(6);
     cluster.run_load(3 * SECOND, &ALL);
     let certificates = Rc::new(RefCell::new(LatestCertificates::default()));
@@ -156,7 +157,7 @@ fn ignore_certificates_of_dropped_blocks() {
             certificates: certificates.clone(),
         }));
         let sender = ReplicaIndex(0);
-        cluster.schedule(
+        cluster.schedule_input(
             Duration::ZERO,
             receiver,
             OrderingInput::Peer { sender, message },
@@ -169,8 +170,8 @@ fn ignore_certificates_of_dropped_blocks() {
 
 #[test]
 fn name_committed_height_that_is_dropped() {
-    let mut cluster = Cluster::start();
-    cluster.submit(1, &ALL);
+    let mut cluster = Cluster::start_replicas();
+    cluster.submit_request(1, &ALL);
     cluster.run_for(SECOND / 5);
     let mut reports = lose_disks(&mut cluster, 3);
     reports.iter_mut().for_each(|report| report.blocks.clear());
@@ -180,8 +181,8 @@ fn name_committed_height_that_is_dropped() {
 
 #[test]
 fn claim_no_losslessness_without_the_highest_certified_block() {
-    let mut cluster = Cluster::start();
-    let digest = cluster.submit(1, &ALL);
+    let mut cluster = Cluster::start_replicas();
+    let digest = cluster.submit_request(1, &ALL);
     while !cluster.commit_times.contains_key(&digest) {
         cluster.run_for(Duration::from_millis(1));
     }
@@ -196,7 +197,7 @@ fn claim_no_losslessness_without_the_highest_certified_block() {
 
 #[test]
 fn refuse_unusable_reports() {
-    let mut cluster = Cluster::start();
+    let mut cluster = Cluster::start_replicas();
     let old_reports = lose_disks(&mut cluster, 0);
     ALL.into_iter()
         .for_each(|index| cluster.start_replica(index));
@@ -222,7 +223,7 @@ fn refuse_unusable_reports() {
 
 #[test]
 fn approve_one_plan_per_reset_number() {
-    let mut cluster = Cluster::start();
+    let mut cluster = Cluster::start_replicas();
     let mut reports = lose_disks(&mut cluster, 3);
     let plan = cluster.derive_plan(&reports, None).unwrap();
     let approvals = approve_plan(&cluster, &plan, &ALL[..4]);
@@ -243,7 +244,7 @@ fn approve_one_plan_per_reset_number() {
 
 #[test]
 fn refuse_repeated_approval_after_second_loss() {
-    let mut cluster = Cluster::start();
+    let mut cluster = Cluster::start_replicas();
     let reports = lose_disks(&mut cluster, 3);
     let plan = cluster.derive_plan(&reports, None).unwrap();
     complete_reset(&mut cluster, &plan, &ALL);

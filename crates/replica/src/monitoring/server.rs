@@ -60,7 +60,7 @@ pub(crate) struct MonitoringServer {
 
 impl MonitoringServer {
     /// Starts the server, unless the configuration has no `monitoring_address`.
-    pub fn start(sources: MonitoringSources) -> Result<Option<Self>, ReplicaError> {
+    pub fn start_server(sources: MonitoringSources) -> Result<Option<Self>, ReplicaError> {
         let Some(address) = sources.config.monitoring_address.clone() else {
             return Ok(None);
         };

@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use heronfield_protocol::{decode, encode};
+use heronfield_protocol::{decode_value, encode_value};
 use heronfield_state::format_segment_name;
 use heronfield_storage::{DataDirectory, FileSystem, IoError, OpenMode};
 use heronfield_transport::{CloseReason, ConnectionId, Connections, Handler, Peer};
@@ -62,7 +62,7 @@ impl Handler for ArchiveLoop {
 
     fn handle_connected(&mut self, connections: &mut Connections, id: ConnectionId, _: &Peer) {
         if let Some(earlier_id) = self.ids.insert(id.get_tag(), id) {
-            connections.remove(earlier_id);
+            connections.remove_connection(earlier_id);
         }
     }
 
@@ -71,14 +71,14 @@ impl Handler for ArchiveLoop {
         let is_waiting = connections
             .get_queued_size(id)
             .is_some_and(|size| size < CHUNK_SIZE);
-        let Some(request) = decode(frame).ok().filter(|_| is_waiting) else {
-            return connections.disconnect(id);
+        let Some(request) = decode_value(frame).ok().filter(|_| is_waiting) else {
+            return connections.close_connection(id);
         };
         let chunk = self.read_chunk(request).unwrap_or_else(|error| {
             tracing::warn!(%error, "cannot serve an archived segment");
             None
         });
-        connections.send(id, &encode(&chunk));
+        connections.send_frame(id, &encode_value(&chunk));
         self.pauses
             .pause_connection(connections, id, REQUEST_INTERVAL);
     }

@@ -134,7 +134,7 @@ impl BankLoop {
                 .get_peer(id)
                 .is_some_and(|peer| !directory.is_bank_key(bank_id, &PublicKey(peer.public_key)))
             {
-                connections.disconnect(id);
+                connections.close_connection(id);
             }
         }
     }
@@ -142,7 +142,7 @@ impl BankLoop {
     fn forward_requests(&mut self, connections: &mut Connections) {
         let AdmissionOutput { requests, refusals } = match self.ordering_budget.is_exhausted() {
             true => self.admission.refuse_all(RefusalReason::Busy),
-            false => self.admission.flush(),
+            false => self.admission.flush_batch(),
         };
         if let Some(first_request) = requests.first() {
             let started_at = connections.get_time();
@@ -155,10 +155,12 @@ impl BankLoop {
                     .map(|request| request.get_memory_bytes())
                     .sum(),
             );
-            self.router.ordering_loop.send(OrderingCommand::Requests(
-                requests,
-                self.ordering_budget.charge_bytes(size),
-            ));
+            self.router
+                .ordering_loop
+                .send_command(OrderingCommand::Requests(
+                    requests,
+                    self.ordering_budget.charge_bytes(size),
+                ));
             self.router
                 .metrics
                 .admitted_requests
@@ -207,7 +209,7 @@ impl Handler for BankLoop {
     fn handle_connected(&mut self, connections: &mut Connections, id: ConnectionId, peer: &Peer) {
         self.router.metrics.bank_connections.inc();
         let Some((bank_id, session_id)) = self.identify_session(Some(peer)) else {
-            return connections.disconnect(id);
+            return connections.close_connection(id);
         };
         let Bank { sessions, limiter } = self.banks.entry(bank_id).or_default();
         if let Some(duration) = limiter.get_required_pause(connections.get_time()) {
@@ -217,13 +219,13 @@ impl Handler for BankLoop {
         if let Some(index) =
             replaced_index.or((sessions.len() >= MAX_BANK_SESSION_COUNT).then_some(0))
         {
-            connections.disconnect(sessions.remove(index).1);
+            connections.close_connection(sessions.remove(index).1);
         }
         sessions.push((session_id, id));
         if let Some(secret) = peer.hello.secret {
             self.router
                 .ordering_loop
-                .send(OrderingCommand::BankSession(SessionCredential {
+                .send_command(OrderingCommand::BankSession(SessionCredential {
                     bank_id,
                     session_id,
                     public_key: PublicKey(peer.public_key),
@@ -245,7 +247,7 @@ impl Handler for BankLoop {
             && let Err(error) = self.admission.handle_frame(bank_id, session_id, frame)
         {
             tracing::debug!(%bank_id, %error, "malformed request");
-            connections.disconnect(id);
+            connections.close_connection(id);
         }
     }
 

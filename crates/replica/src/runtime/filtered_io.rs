@@ -36,14 +36,14 @@ impl FilteredIo {
         frame: &[u8],
     ) {
         let Some(filter) = &self.filter else {
-            connections.send(id, frame);
+            connections.send_frame(id, frame);
             return;
         };
         let mut output = Vec::new();
         filter.filter_outbound(receiver, Bytes::copy_from_slice(frame), &mut output);
         for (delay, frame) in output {
             if delay.is_zero() && !self.delayed_frames.contains_key(&id) {
-                connections.send(id, &frame);
+                connections.send_frame(id, &frame);
             } else {
                 self.delayed_frames
                     .entry(id)
@@ -62,7 +62,7 @@ impl FilteredIo {
         let now = connections.get_time();
         self.delayed_frames.retain(|id, frames| {
             while let Some((_, frame)) = frames.pop_front_if(|(due_at, _)| *due_at <= now) {
-                connections.send(*id, &frame);
+                connections.send_frame(*id, &frame);
             }
             !frames.is_empty()
         });

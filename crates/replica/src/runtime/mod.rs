@@ -72,7 +72,10 @@ pub struct Replica {
 impl Replica {
     /// Locks the data directory, reads the WAL and starts every thread. Recovery continues in the
     /// background until [`Self::get_status`] reports that the replica is ready.
-    pub fn start(config: &ReplicaConfig, environment: Environment) -> Result<Self, ReplicaError> {
+    pub fn start_threads(
+        config: &ReplicaConfig,
+        environment: Environment,
+    ) -> Result<Self, ReplicaError> {
         startup::start_replica(config, environment)
     }
 
@@ -108,7 +111,9 @@ impl Replica {
     /// Prepares a planned stop: a leader lets its blocks commit and asks for the next view. The
     /// caller drops the replica afterwards.
     pub fn hand_over(&self) -> Result<(), ReplicaError> {
-        self.router.ordering_loop.send(OrderingCommand::Shutdown);
+        self.router
+            .ordering_loop
+            .send_command(OrderingCommand::Shutdown);
         self.check_for_failure(HANDOVER_TIMEOUT)
     }
 }

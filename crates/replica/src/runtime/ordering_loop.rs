@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use heronfield_protocol::authenticator::SessionCredential;
 use heronfield_protocol::encoding::encode_into;
-use heronfield_protocol::{PeerMessage, ReplicaIndex, StateEvent, VerifiedRequest, decode};
+use heronfield_protocol::{PeerMessage, ReplicaIndex, StateEvent, VerifiedRequest, decode_value};
 use heronfield_recovery::{
     OrderingAction, OrderingInput, OrderingStage, Persisted, VerificationResult,
 };
@@ -66,7 +66,7 @@ impl OrderingLoop {
     }
 
     fn handle_input(&mut self, input: OrderingInput) {
-        self.stage.handle(input, self.router.read_clocks());
+        self.stage.handle_input(input, self.router.read_clocks());
     }
 
     /// Encodes `message` once and sends it to those of `peers` that are connected.
@@ -158,11 +158,11 @@ impl Handler for OrderingLoop {
         if !self.io.accept_frame(Endpoint::Consensus(sender), frame) {
             return;
         }
-        match decode(frame) {
+        match decode_value(frame) {
             Ok(message) => self.handle_input(OrderingInput::Peer { sender, message }),
             Err(error) => {
                 tracing::warn!(%sender, %error, "malformed consensus message");
-                connections.disconnect(id);
+                connections.close_connection(id);
             }
         }
     }
@@ -179,7 +179,8 @@ impl Handler for OrderingLoop {
     fn finish_iteration(&mut self, connections: &mut Connections) -> Option<Instant> {
         self.links.start_dials(connections);
         let mut actions = std::mem::take(&mut self.actions);
-        self.stage.flush(self.router.read_clocks(), &mut actions);
+        self.stage
+            .flush_actions(self.router.read_clocks(), &mut actions);
         for action in actions.drain(..) {
             self.perform_action(connections, action);
         }

@@ -61,7 +61,7 @@ impl PeerLinks {
 
     pub fn start_dials(&mut self, connections: &mut Connections) {
         for options in self.pending_dials.drain(..) {
-            connections.dial(options);
+            connections.dial_destination(options);
         }
     }
 
@@ -75,7 +75,7 @@ impl PeerLinks {
         tracing::info!(%peer, kind = ?self.kind, "peer connected");
         let old_link = std::mem::take(&mut self.links[usize::from(peer)]);
         if let Some(old_id) = old_link.id.filter(|old_id| *old_id != id) {
-            connections.remove(old_id);
+            connections.remove_connection(old_id);
         }
         self.links[usize::from(peer)].id = Some(id);
     }

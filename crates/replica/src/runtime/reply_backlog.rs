@@ -26,7 +26,7 @@ impl ReplyBacklog {
         if self.0.iter().map(get_size).sum::<usize>() > MAX_TOTAL_SIZE
             && let Some(longest_id) = self.0.iter().copied().max_by_key(get_size)
         {
-            connections.disconnect(longest_id);
+            connections.close_connection(longest_id);
         }
     }
 }

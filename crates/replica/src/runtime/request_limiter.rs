@@ -29,7 +29,7 @@ impl Default for RequestLimiter {
 impl RequestLimiter {
     pub fn record_request(&mut self, now: Instant) {
         self.bucket
-            .charge(REQUEST_INTERVAL, now.saturating_duration_since(self.origin));
+            .charge_cost(REQUEST_INTERVAL, now.saturating_duration_since(self.origin));
     }
 
     /// Returns how long the bank's connections must not be read.

@@ -80,7 +80,7 @@ impl Router {
         }
         for (bank_loop, batch) in self.bank_loops.iter().zip(batches) {
             if !batch.is_empty() {
-                bank_loop.send(BankCommand::Send(batch));
+                bank_loop.send_command(BankCommand::Send(batch));
             }
         }
     }
@@ -91,7 +91,7 @@ impl Router {
             let bank_id = update.bank_id;
             if self.bank_keys.write().replace_keys(update) {
                 self.bank_loops[self.get_bank_loop_index(bank_id)]
-                    .send(BankCommand::CheckKeys(bank_id));
+                    .send_command(BankCommand::CheckKeys(bank_id));
             }
         }
     }

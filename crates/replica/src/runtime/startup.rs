@@ -45,7 +45,7 @@ pub(super) fn start_replica(
     let file_system = environment.file_system;
     let directory = open_data_directory(&*file_system, config, &genesis)?;
 
-    let monitoring_server = MonitoringServer::start(MonitoringSources {
+    let monitoring_server = MonitoringServer::start_server(MonitoringSources {
         metrics: router.metrics.clone(),
         status: router.status.clone(),
         file_system: file_system.clone(),
@@ -58,9 +58,9 @@ pub(super) fn start_replica(
         event_loops: vec![
             inputs
                 .status_loop
-                .spawn("status", StatusLoop::new(router.clone()))?,
+                .spawn_thread("status", StatusLoop::new(router.clone()))?,
             (inputs.archive_loop)
-                .spawn("archive", ArchiveLoop::new(file_system.clone(), &directory))?,
+                .spawn_thread("archive", ArchiveLoop::new(file_system.clone(), &directory))?,
         ],
         listener,
         monitoring_server,
@@ -83,16 +83,20 @@ pub(super) fn start_replica(
         build_links(ConnectionKind::Consensus),
         router.clone(),
     );
-    replica
-        .event_loops
-        .push(inputs.ordering_loop.spawn("ordering", ordering_loop)?);
+    replica.event_loops.push(
+        inputs
+            .ordering_loop
+            .spawn_thread("ordering", ordering_loop)?,
+    );
     let transfer_loop =
         TransferLoop::new(build_links(ConnectionKind::StateTransfer), router.clone());
-    replica
-        .event_loops
-        .push(inputs.transfer_loop.spawn("transfer", transfer_loop)?);
+    replica.event_loops.push(
+        inputs
+            .transfer_loop
+            .spawn_thread("transfer", transfer_loop)?,
+    );
     for (index, bank_loop) in inputs.bank_loops.into_iter().enumerate() {
-        replica.event_loops.push(bank_loop.spawn(
+        replica.event_loops.push(bank_loop.spawn_thread(
             &format!("bank-{index}"),
             BankLoop::new(config, router.clone()),
         )?);
@@ -120,7 +124,7 @@ fn build_router(
     genesis: &Genesis,
     environment: &Environment,
 ) -> Result<(Arc<Router>, Inputs), ReplicaError> {
-    let dialer = Dialer::start(1)?;
+    let dialer = Dialer::start_threads(1)?;
     let core_count = get_core_count();
     let default_thread_count = (core_count / 2).clamp(1, 4).max(core_count / 5).min(8);
     let bank_thread_count = config
@@ -192,7 +196,7 @@ fn start_listener(
         max_handshake_count: MAX_HANDSHAKE_COUNT.min(file_limit as usize / 8),
         gate: router.get_link_gate(),
     };
-    Ok(Listener::start(options, router.clone())?)
+    Ok(Listener::bind_address(options, router.clone())?)
 }
 
 impl Replica {
@@ -206,7 +210,7 @@ impl Replica {
         queue: Receiver<WorkerMessage<WalCommand>>,
     ) -> Result<OrderingStage, ReplicaError> {
         let (router, wal_path) = (&self.router, self.data_directory.get_wal_path());
-        let (wal_stage, recovered_log) = WalStage::open(
+        let (wal_stage, recovered_log) = WalStage::open_log(
             file_system,
             &wal_path,
             config.wal.build_config(),
@@ -217,8 +221,12 @@ impl Replica {
             return Err(ReplicaError::UnappliedReset(block.view.get_reset_number()));
         }
         let run = move |router: &Router| run_wal_stage(wal_stage, &queue, router);
-        self.workers
-            .push(Worker::spawn("wal", router, router.wal_queue.clone(), run)?);
+        self.workers.push(Worker::spawn_thread(
+            "wal",
+            router,
+            router.wal_queue.clone(),
+            run,
+        )?);
         let setup = OrderingSetup {
             genesis,
             index: router.index,
@@ -242,7 +250,7 @@ impl Replica {
                 run_verifier(&receiver, router);
                 Ok(())
             };
-            self.workers.push(Worker::spawn(
+            self.workers.push(Worker::spawn_thread(
                 "verifier",
                 &self.router,
                 queue.sender.clone(),
@@ -272,7 +280,7 @@ impl Replica {
         for ((stage_id, stage), queue) in StageId::ALL.into_iter().zip(stages).zip(queues) {
             let sender = self.router.state_queues[stage_id as usize].clone();
             let run = move |router: &Router| run_state_stage(stage_id, stage, &queue, router);
-            self.workers.push(Worker::spawn(
+            self.workers.push(Worker::spawn_thread(
                 stage_id.get_name(),
                 &self.router,
                 sender,

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use heronfield_protocol::{PublicKey, encode};
+use heronfield_protocol::{PublicKey, encode_value};
 use heronfield_transport::{CloseReason, ConnectionId, Connections, Handler, Peer};
 
 use super::filtered_io::FilteredIo;
@@ -46,7 +46,7 @@ impl Handler for StatusLoop {
         if self.ids.len() >= MAX_CONNECTION_COUNT
             && let Some(oldest_id) = self.ids.pop_front()
         {
-            connections.remove(oldest_id);
+            connections.remove_connection(oldest_id);
         }
         self.ids.push_back(id);
     }
@@ -56,14 +56,14 @@ impl Handler for StatusLoop {
             .get_peer(id)
             .is_some_and(|peer| self.router.is_known_key(&PublicKey(peer.public_key)))
         {
-            return connections.disconnect(id);
+            return connections.close_connection(id);
         }
         if self.io.accept_frame(Endpoint::Status, frame) {
             self.io.send_frame(
                 connections,
                 id,
                 Endpoint::Status,
-                &encode(&*self.router.status.get_status()),
+                &encode_value(&*self.router.status.get_status()),
             );
             self.pauses
                 .pause_connection(connections, id, QUERY_INTERVAL);

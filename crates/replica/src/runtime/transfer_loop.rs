@@ -83,7 +83,7 @@ impl Handler for TransferLoop {
         }
         let Some(routed_input) = heronfield_state::route_peer_message(sender, frame) else {
             tracing::warn!(%sender, frame_size = frame.len(), "malformed state-transfer message");
-            return connections.disconnect(id);
+            return connections.close_connection(id);
         };
         let budget = &self.budgets[usize::from(sender)];
         // Frames that were read before the pause still arrive, up to a margin; then they are dropped.

@@ -52,7 +52,7 @@ pub(super) fn run_verifier(queue: &Receiver<WorkerMessage<CountedJob>>, router: 
         let started_at = Instant::now();
         router
             .ordering_loop
-            .send(OrderingCommand::Verified(job.run()));
+            .send_command(OrderingCommand::Verified(job.verify_signatures()));
         job_seconds.observe(started_at.elapsed().as_secs_f64());
     }
 }

@@ -5,7 +5,7 @@ use std::thread::JoinHandle;
 use std::time::Instant;
 
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
-use heronfield_protocol::encode;
+use heronfield_protocol::encode_value;
 use heronfield_recovery::{WalCommand, WalStage};
 use heronfield_state::{StageId, StateAction, StateInput, StateStage};
 
@@ -41,7 +41,7 @@ pub(super) struct Worker {
 
 impl Worker {
     /// Runs `run` on a new thread and reports its error as the replica's outcome.
-    pub fn spawn<T: Send + 'static>(
+    pub fn spawn_thread<T: Send + 'static>(
         thread_name: &str,
         router: &Arc<Router>,
         queue: Sender<WorkerMessage<T>>,
@@ -88,10 +88,10 @@ pub(super) fn run_wal_stage(
             break;
         };
         let started_at = Instant::now();
-        let persisted = stage.handle(commands).map_err(ReplicaError::Wal)?;
+        let persisted = stage.handle_commands(commands).map_err(ReplicaError::Wal)?;
         router
             .ordering_loop
-            .send(OrderingCommand::Persisted(persisted));
+            .send_command(OrderingCommand::Persisted(persisted));
         sync_seconds.observe(started_at.elapsed().as_secs_f64());
         router
             .metrics
@@ -114,7 +114,7 @@ pub(super) fn run_state_stage(
     let mut handle_input = |stage: &mut dyn StateStage, input| {
         let now = router.read_clocks();
         stage
-            .handle(input, now, &mut actions)
+            .handle_input(input, now, &mut actions)
             .map_err(|cause| ReplicaError::State { stage_name, cause })?;
         actions
             .drain(..)
@@ -151,7 +151,11 @@ pub(super) fn run_state_stage(
 fn perform_state_action(router: &Router, action: StateAction) {
     match action {
         StateAction::Stage(stage_id, input) => router.send_to_state((stage_id, input), None),
-        StateAction::Event(event) => drop(router.ordering_loop.send(OrderingCommand::State(event))),
+        StateAction::Event(event) => drop(
+            router
+                .ordering_loop
+                .send_command(OrderingCommand::State(event)),
+        ),
         StateAction::Replies(replies) => {
             router.send_to_banks(replies);
             for bank_loop in &router.bank_loops {
@@ -162,9 +166,9 @@ fn perform_state_action(router: &Router, action: StateAction) {
             router
                 .transfer_loop
                 .wait_for_capacity(MAX_TRANSFER_MESSAGE_COUNT);
-            router.transfer_loop.send(TransferCommand {
+            router.transfer_loop.send_command(TransferCommand {
                 receiver,
-                frame: encode(&message),
+                frame: encode_value(&message),
             });
         }
         StateAction::BankKeys(updates) => router.update_bank_keys(updates),

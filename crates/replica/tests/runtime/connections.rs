@@ -1,5 +1,6 @@
 use heronfield_protocol::{
-    BankMessage, PeerMessage, RefusalReason, ReplicaStatus, Request, SigningKey, decode, encode,
+    BankMessage, PeerMessage, RefusalReason, ReplicaStatus, Request, SigningKey, decode_value,
+    encode_value,
 };
 use heronfield_transport::{CloseReason, ConnectionKind, Refusal};
 
@@ -19,14 +20,14 @@ fn build_refusal(request: &Request, reason: RefusalReason) -> BankMessage {
 
 #[test]
 fn admit_each_key_only_to_its_own_connection_kinds() {
-    let single = SingleReplica::start();
+    let single = SingleReplica::start_replica();
     for kind in [
         ConnectionKind::Consensus,
         ConnectionKind::StateTransfer,
         BANK_1,
         ConnectionKind::Status,
     ] {
-        let result = single.connect(&SigningKey::generate(), kind);
+        let result = single.connect_as(&SigningKey::generate_random(), kind);
         assert!(
             matches!(result, Err(CloseReason::UnknownLocalKey)),
             "kind={kind:?}"
@@ -40,7 +41,7 @@ fn admit_each_key_only_to_its_own_connection_kinds() {
         (build_tls_key(0), BANK_1),
         (build_tls_key(INDEX), ConnectionKind::Consensus),
     ] {
-        let result = single.connect(&key, kind);
+        let result = single.connect_as(&key, kind);
         assert!(
             matches!(result, Err(CloseReason::Refused(Refusal::Forbidden(_)))),
             "kind={kind:?}"
@@ -50,11 +51,11 @@ fn admit_each_key_only_to_its_own_connection_kinds() {
 
 #[test]
 fn answer_status_to_banks_and_replicas_while_recovering() {
-    let single = SingleReplica::start();
+    let single = SingleReplica::start_replica();
     for key in [build_bank_key(1), build_tls_key(0), build_tls_key(INDEX)] {
-        let connection = single.connect(&key, ConnectionKind::Status).unwrap();
+        let connection = single.connect_as(&key, ConnectionKind::Status).unwrap();
         connection.send_frame(&[0]);
-        let status: ReplicaStatus = decode(&connection.receive_frame().unwrap()).unwrap();
+        let status: ReplicaStatus = decode_value(&connection.receive_frame().unwrap()).unwrap();
         assert_eq!(
             (status.index, status.is_ready),
             (single.config.index, false)
@@ -64,7 +65,7 @@ fn answer_status_to_banks_and_replicas_while_recovering() {
 
 #[test]
 fn route_answers_to_the_requesting_session() {
-    let single = SingleReplica::start();
+    let single = SingleReplica::start_replica();
     let sessions = [(1, 10), (1, 11), (2, 10)];
     let connections =
         sessions.map(|(bank_id, session_id)| single.connect_bank(bank_id, session_id));
@@ -79,7 +80,7 @@ fn route_answers_to_the_requesting_session() {
 
 #[test]
 fn refuse_forged_and_foreign_requests_and_disconnect_on_malformed_one() {
-    let single = SingleReplica::start();
+    let single = SingleReplica::start_replica();
     let connection = single.connect_bank(1, 10);
     for bank_id in [1, 2] {
         let request = single.sign_request(bank_id, 10, &build_bank_key(2));
@@ -97,7 +98,7 @@ fn refuse_forged_and_foreign_requests_and_disconnect_on_malformed_one() {
 
 #[test]
 fn replace_connection_of_same_session_or_oldest_of_sixteen() {
-    let single = SingleReplica::start();
+    let single = SingleReplica::start_replica();
     let connections: Vec<_> = (0..16)
         .map(|session_id| single.connect_bank(1, session_id))
         .collect();
@@ -116,10 +117,10 @@ fn replace_connection_of_same_session_or_oldest_of_sixteen() {
 
 #[test]
 fn close_link_on_malformed_peer_frame_or_newer_connection() {
-    let single = SingleReplica::start();
+    let single = SingleReplica::start_replica();
     for kind in [ConnectionKind::Consensus, ConnectionKind::StateTransfer] {
-        let old_connection = single.connect(&build_tls_key(0), kind).unwrap();
-        let connection = single.connect(&build_tls_key(0), kind).unwrap();
+        let old_connection = single.connect_as(&build_tls_key(0), kind).unwrap();
+        let connection = single.connect_as(&build_tls_key(0), kind).unwrap();
         old_connection.wait_for_close();
         connection.send_frame(&[0xff; 3]);
         connection.wait_for_close();
@@ -132,15 +133,15 @@ fn close_link_on_malformed_peer_frame_or_newer_connection() {
 
 #[test]
 fn serve_others_while_a_bank_and_a_peer_flood() {
-    let single = SingleReplica::start();
+    let single = SingleReplica::start_replica();
     let flooding_bank = single.connect_bank(1, 10);
     let flooding_peer = single
-        .connect(&build_tls_key(0), ConnectionKind::Consensus)
+        .connect_as(&build_tls_key(0), ConnectionKind::Consensus)
         .unwrap();
     let forged_request = single.sign_request(1, 10, &build_bank_key(2));
     for _ in 0..200_000 {
         flooding_bank.send_frame(forged_request.as_bytes());
-        flooding_peer.send_frame(&encode(&PeerMessage::HandshakeRequest(1)));
+        flooding_peer.send_frame(&encode_value(&PeerMessage::HandshakeRequest(1)));
     }
 
     let request = single.sign_request(2, 10, &build_bank_key(2));
@@ -149,10 +150,10 @@ fn serve_others_while_a_bank_and_a_peer_flood() {
         build_refusal(&request, RefusalReason::NotReady)
     );
     let peer = single
-        .connect(&build_tls_key(1), ConnectionKind::Consensus)
+        .connect_as(&build_tls_key(1), ConnectionKind::Consensus)
         .unwrap();
-    peer.send_frame(&encode(&PeerMessage::HandshakeRequest(2)));
-    let response = std::iter::repeat_with(|| decode(&peer.receive_frame().unwrap()).unwrap())
+    peer.send_frame(&encode_value(&PeerMessage::HandshakeRequest(2)));
+    let response = std::iter::repeat_with(|| decode_value(&peer.receive_frame().unwrap()).unwrap())
         .take(300)
         .find_map(|message| match message {
             PeerMessage::HandshakeResponse(response) => Some(response),

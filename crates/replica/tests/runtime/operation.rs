@@ -22,7 +22,7 @@ fn fetch_path(single: &SingleReplica, method: &str, path: &str) -> String {
 
 #[test]
 fn report_liveness_and_traffic_but_no_readiness_while_recovering() {
-    let single = SingleReplica::start();
+    let single = SingleReplica::start_replica();
     let connection = single.connect_bank(1, 10);
     connection.submit_request(&single.sign_request(1, 10, &build_bank_key(1)));
     for (method, path, expected_texts) in [
@@ -62,7 +62,7 @@ fn report_liveness_and_traffic_but_no_readiness_while_recovering() {
 
 #[test]
 fn name_the_cause_of_a_refused_start() {
-    let single = SingleReplica::start();
+    let single = SingleReplica::start_replica();
     let config = single.config.clone();
     for (config, expected_text) in [
         (config.clone(), "in use by another process"),
@@ -96,7 +96,7 @@ fn name_the_cause_of_a_refused_start() {
             "cannot listen on address=127.0.0.1:",
         ),
     ] {
-        let message = Replica::start(&config, Environment::default())
+        let message = Replica::start_threads(&config, Environment::default())
             .err()
             .unwrap()
             .to_string();
@@ -109,12 +109,12 @@ fn name_the_cause_of_a_refused_start() {
 
 #[test]
 fn release_directory_and_port_on_stop() {
-    let single = SingleReplica::start();
+    let single = SingleReplica::start_replica();
     let _connection = single.connect_bank(1, 10);
     let listen_address = single.replica.get_listen_address().to_string();
     single.replica.hand_over().unwrap();
     drop(single.replica);
-    Replica::start(
+    Replica::start_threads(
         &ReplicaConfig {
             listen_address,
             ..single.config
@@ -126,7 +126,7 @@ fn release_directory_and_port_on_stop() {
 
 #[test]
 fn serve_archived_segments_of_several_chunks() {
-    let single = SingleReplica::start();
+    let single = SingleReplica::start_replica();
     let (address, key) = (single.replica.get_listen_address(), build_tls_key(0));
     let archive = PeerArchive::connect_peer(
         &single.genesis,

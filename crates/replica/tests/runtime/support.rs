@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use heronfield_protocol::{
     BankId, BankMessage, Digest, FORMAT_VERSION, Genesis, GenesisBank, GenesisReplica, Parameters,
-    ReplicaIndex, Request, RequestHeader, Route, SessionId, SigningKey, Timestamp, decode,
+    ReplicaIndex, Request, RequestHeader, Route, SessionId, SigningKey, Timestamp, decode_value,
 };
 use heronfield_replica::{
     Environment, Replica, ReplicaAddress, ReplicaConfig, initialize_data_directory,
@@ -36,7 +36,7 @@ fn build_genesis() -> Genesis {
     let replicas = (0..=INDEX).map(|index| GenesisReplica {
         consensus_key: build_consensus_key(index).get_public_key(),
         tls_key: build_tls_key(index).get_public_key(),
-        operator_key: SigningKey::generate().get_public_key(),
+        operator_key: SigningKey::generate_random().get_public_key(),
     });
     let banks = (1..=2)
         .map(|bank_id| GenesisBank::new(BankId(bank_id), build_bank_key(bank_id).get_public_key()));
@@ -59,7 +59,7 @@ pub struct SingleReplica {
 }
 
 impl SingleReplica {
-    pub fn start() -> Self {
+    pub fn start_replica() -> Self {
         let (directory, genesis) = (tempfile::tempdir().unwrap(), build_genesis());
         // Port 0 binds a free port, and no connection to it can succeed.
         let address = "127.0.0.1:0".to_owned();
@@ -90,7 +90,7 @@ impl SingleReplica {
             .write_file(&config.tls_key_file)
             .unwrap();
         initialize_data_directory(&config, &genesis).unwrap();
-        let replica = Replica::start(&config, Environment::default()).unwrap();
+        let replica = Replica::start_threads(&config, Environment::default()).unwrap();
         Self {
             replica,
             config,
@@ -99,12 +99,12 @@ impl SingleReplica {
         }
     }
 
-    pub fn connect(
+    pub fn connect_as(
         &self,
         key: &SigningKey,
         kind: ConnectionKind,
     ) -> Result<RawConnection, CloseReason> {
-        RawConnection::open(DialOptions {
+        RawConnection::open_connection(DialOptions {
             address: self.replica.get_listen_address().to_string(),
             identity: Identity::from_seed(&key.expose_seed()).unwrap(),
             remote_key: build_tls_key(INDEX).get_public_key().0,
@@ -119,7 +119,7 @@ impl SingleReplica {
     }
 
     pub fn connect_bank(&self, bank_id: u32, session_id: u64) -> RawConnection {
-        self.connect(
+        self.connect_as(
             &build_bank_key(bank_id),
             ConnectionKind::Bank {
                 bank_id,
@@ -140,7 +140,7 @@ impl SingleReplica {
             expires_at: Timestamp::read_clock().saturating_add(2 * TIMEOUT),
             operation_count: 1,
         };
-        Request::sign(
+        Request::build_signed(
             header,
             b"payload",
             self.genesis.compute_cluster_id(),
@@ -161,8 +161,8 @@ pub struct RawConnection {
 }
 
 impl RawConnection {
-    fn open(options: DialOptions) -> Result<Self, CloseReason> {
-        let event_loop = EventLoop::new(&Dialer::start(1).unwrap()).unwrap();
+    fn open_connection(options: DialOptions) -> Result<Self, CloseReason> {
+        let event_loop = EventLoop::new(&Dialer::start_threads(1).unwrap()).unwrap();
         let (handle, (sender, events)) = (event_loop.get_handle(), channel());
         let handler = RawHandler {
             options,
@@ -170,7 +170,7 @@ impl RawConnection {
             events: sender,
         };
         let connection = Self {
-            _thread: event_loop.spawn("raw", handler).unwrap(),
+            _thread: event_loop.spawn_thread("raw", handler).unwrap(),
             handle,
             events,
         };
@@ -178,7 +178,7 @@ impl RawConnection {
     }
 
     pub fn send_frame(&self, frame: &[u8]) {
-        self.handle.send(frame.to_vec());
+        self.handle.send_command(frame.to_vec());
     }
 
     pub fn receive_frame(&self) -> Event {
@@ -187,7 +187,7 @@ impl RawConnection {
 
     pub fn submit_request(&self, request: &Request) -> BankMessage {
         self.send_frame(request.as_bytes());
-        decode(&self.receive_frame().unwrap()).unwrap()
+        decode_value(&self.receive_frame().unwrap()).unwrap()
     }
 
     pub fn wait_for_close(&self) -> CloseReason {
@@ -211,7 +211,7 @@ impl Handler for RawHandler {
     type Command = Vec<u8>;
 
     fn handle_command(&mut self, connections: &mut Connections, frame: Vec<u8>) {
-        connections.send(self.id.unwrap(), &frame);
+        connections.send_frame(self.id.unwrap(), &frame);
     }
 
     fn handle_connected(&mut self, _: &mut Connections, _: ConnectionId, _: &Peer) {
@@ -228,7 +228,7 @@ impl Handler for RawHandler {
         id: ConnectionId,
         reason: &CloseReason,
     ) {
-        connections.remove(id);
+        connections.remove_connection(id);
         self.events.send(Err(reason.clone())).unwrap();
     }
 
@@ -243,7 +243,7 @@ impl Handler for RawHandler {
 
     fn finish_iteration(&mut self, connections: &mut Connections) -> Option<std::time::Instant> {
         self.id
-            .get_or_insert_with(|| connections.dial(self.options.clone()));
+            .get_or_insert_with(|| connections.dial_destination(self.options.clone()));
         None
     }
 }

@@ -49,13 +49,13 @@ impl Segment {
 
     /// Indexes as many of the records of `target` as `bytes` hold, and drops the rest of `bytes`.
     pub fn scan_bytes(geometry: Geometry, target: SegmentTarget, mut bytes: AlignedBuffer) -> Self {
-        let index = SegmentIndex::scan(geometry, &bytes, target.record_count);
+        let index = SegmentIndex::scan_records(geometry, &bytes, target.record_count);
         bytes.set_length(index.get_byte_count());
         Self { bytes, index }
     }
 
     /// Returns whether these are exactly the records of `target`.
-    pub fn matches(&self, target: SegmentTarget) -> bool {
+    pub fn matches_target(&self, target: SegmentTarget) -> bool {
         self.index.get_record_count() == target.record_count
             && self.index.compute_root() == target.root
     }

@@ -36,7 +36,7 @@ impl SegmentIndex {
     }
 
     /// Indexes up to `max_record_count` records of untrusted `bytes`, or as many as parse.
-    pub fn scan(geometry: Geometry, mut bytes: &[u8], max_record_count: u64) -> Self {
+    pub fn scan_records(geometry: Geometry, mut bytes: &[u8], max_record_count: u64) -> Self {
         let mut index = Self::new(geometry);
         let page_count = max_record_count.div_ceil(geometry.get_page_size()) as usize;
         index.page_hashes.reserve_exact(page_count);

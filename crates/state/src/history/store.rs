@@ -105,7 +105,8 @@ impl HistoryStore {
         if tail_count > 0 {
             let end = number * geometry.get_segment_size() + record_count;
             let tail = self.read_records(end - tail_count..end)?;
-            hashes.extend(SegmentIndex::scan(geometry, &tail, tail_count).get_page_hashes());
+            hashes
+                .extend(SegmentIndex::scan_records(geometry, &tail, tail_count).get_page_hashes());
         }
         Ok(hashes)
     }
@@ -216,7 +217,7 @@ pub fn read_verified_records(
         )
         .inspect_err(|error| tracing::warn!(%error, "cannot read history"))
         .map_err(|_| ReadError::Damaged(number))?;
-    let scanned = SegmentIndex::scan(geometry, &bytes, pages.len() as u64 * page_size);
+    let scanned = SegmentIndex::scan_records(geometry, &bytes, pages.len() as u64 * page_size);
     if *scanned.get_page_hashes() != index.get_page_hashes()[pages.clone()] {
         return Err(ReadError::Damaged(number));
     }

@@ -33,7 +33,7 @@ impl HistoryWriter {
     /// Continues a history of `history_bytes` whose open segment holds `open_records`.
     ///
     /// Rewrites that segment, which drops whatever followed the records and unshares the file.
-    pub fn open(
+    pub fn open_history(
         geometry: Geometry,
         directory: Directory,
         store: Arc<HistoryStore>,
@@ -47,7 +47,11 @@ impl HistoryWriter {
             store,
             sealed_tree: MerkleTree::new(sealed_roots),
             history_bytes,
-            open_index: SegmentIndex::scan(geometry, open_records, geometry.get_segment_size()),
+            open_index: SegmentIndex::scan_records(
+                geometry,
+                open_records,
+                geometry.get_segment_size(),
+            ),
             open_file: None,
             buffer: AlignedBuffer::default(),
             has_unsynced_records: false,
@@ -55,7 +59,7 @@ impl HistoryWriter {
         if !open_records.is_empty() {
             let file = StateFile::Segment(writer.get_open_number());
             writer.open_file = Some(writer.directory.replace_file(file, open_records)?);
-            writer.directory.sync()?;
+            writer.directory.sync_entries()?;
             writer.publish_open_segment();
             let tail_length = open_records.len() % SECTOR_SIZE;
             writer.extend_buffer(&open_records[open_records.len() - tail_length..]);
@@ -99,9 +103,9 @@ impl HistoryWriter {
         if self.open_index.is_sealed() {
             file.set_length(file_length as u64)?;
         }
-        file.sync()?;
+        file.sync_data()?;
         if is_new_file {
-            self.directory.sync()?;
+            self.directory.sync_entries()?;
         }
         self.open_file = Some(file);
         let tail_length = length % SECTOR_SIZE;

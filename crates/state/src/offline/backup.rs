@@ -24,7 +24,7 @@ impl StoredState {
         mut report_progress: impl FnMut(u64, u64),
     ) -> Result<(), OfflineError> {
         let destination = Directory::new(Arc::clone(&self.directory.file_system), path);
-        destination.prepare()?;
+        destination.prepare_directory()?;
         if let Some(earlier) = ClaimedState::read_file(&destination)?
             && !self.is_extension_of(&earlier.summary)
         {
@@ -36,7 +36,7 @@ impl StoredState {
             self.copy_segment(number, &destination)?;
             report_progress(number + 1 - numbers.start, numbers.end - numbers.start);
         }
-        destination.sync()?;
+        destination.sync_entries()?;
         let get_roots = |start| self.sealed_roots[start..].to_vec();
         CheckpointWriter::default().write_state(
             &destination,
@@ -53,7 +53,7 @@ impl StoredState {
                 destination.remove_file(file)?;
             }
         }
-        Ok(destination.sync()?)
+        Ok(destination.sync_entries()?)
     }
 
     fn is_extension_of(&self, earlier: &StateSummary) -> bool {
@@ -70,7 +70,7 @@ impl StoredState {
                 continue;
             };
             let name = StateFile::Image(image.record_count);
-            let mut partial = PartialImage::create(destination, layout)?;
+            let mut partial = PartialImage::create_file(destination, layout)?;
             for index in 0..partial.layout.get_chunk_count() {
                 let bytes = read_file_range(&*file, partial.layout.get_chunk_range(index))?;
                 if !partial.layout.verify_chunk(index, &bytes) {
@@ -78,7 +78,7 @@ impl StoredState {
                 }
                 partial.write_chunk(index, &bytes)?;
             }
-            partial.finish(destination)?;
+            partial.finish_file(destination)?;
             return Ok(name);
         }
         Err(self.report_bad_file(StateFile::Image(images[0].record_count)))
@@ -86,7 +86,7 @@ impl StoredState {
 
     fn copy_segment(&self, number: u64, destination: &Directory) -> Result<(), OfflineError> {
         let (target, file) = (self.get_segment_target(number), StateFile::Segment(number));
-        if !Segment::read_file(destination, self.geometry, target)?.matches(target) {
+        if !Segment::read_file(destination, self.geometry, target)?.matches_target(target) {
             let segment = self
                 .read_segment(number)?
                 .ok_or_else(|| self.report_bad_file(file))?;

@@ -98,7 +98,8 @@ impl TransferGenerator {
                 reference: Reference::new(REFERENCE).expect("the reference is short"),
             };
             let id = OperationId(random.random::<u128>().to_le_bytes());
-            Operation::build_write(id, timestamp, Command::Transfer(transfer)).encode(&mut payload);
+            Operation::build_write(id, timestamp, Command::Transfer(transfer))
+                .encode_into(&mut payload);
         }
         let header = RequestHeader {
             bank_id: group.bank_id,

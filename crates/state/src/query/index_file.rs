@@ -85,7 +85,7 @@ impl IndexFiles {
         let Segment { bytes, index } =
             self.read_existing(StateFile::Segment(target.number), |directory| {
                 let segment = Segment::read_file(directory, self.geometry, target).ok();
-                segment.filter(|segment| segment.matches(target))
+                segment.filter(|segment| segment.matches_target(target))
             })?;
         let activity = build_activity_index(target.number, target.record_count, &bytes).ok()?;
         self.write_segment_index(target.number, &index, &activity);

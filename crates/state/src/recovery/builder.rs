@@ -32,7 +32,7 @@ const BATCH_SEGMENT_COUNT: usize = 6;
 /// The segments after the replayed ones that may be in memory.
 const WINDOW_SEGMENT_COUNT: u64 = 2 * BATCH_SEGMENT_COUNT as u64;
 
-/// The result of [`StateBuilder::advance`].
+/// The result of [`StateBuilder::advance_build`].
 pub enum Step {
     /// Nothing can be done until a peer answers.
     Blocked,
@@ -118,7 +118,7 @@ impl StateBuilder {
     }
 
     /// Does a bounded amount of work.
-    pub fn advance(
+    pub fn advance_build(
         &mut self,
         resources: &mut Resources,
         actions: &mut Vec<StateAction>,
@@ -260,7 +260,7 @@ impl StateBuilder {
             || {
                 context.run_both(
                     || replay.add_segments(&context, &self.target.summary, &batch),
-                    || context.map_all(tasks, |task| task.run(&context, synced_count)),
+                    || context.map_all(tasks, |task| task.run_task(&context, synced_count)),
                 )
             },
         );
@@ -364,11 +364,13 @@ impl StateBuilder {
         if let Some(image) = (replay.new_image).take_if(|_| !context.has_any_image(&summary.images))
         {
             let directory = &context.directory;
-            context.publish_image(ImageWriter::start(directory, image)?.finish(directory)?);
+            context.publish_image(
+                ImageWriter::start_image(directory, image)?.finish_image(directory)?,
+            );
             actions.push(StateAction::Count(StateCounter::ImageWritten));
         }
         let writer = open_writer(&context, &summary, self.open_segment.take())?;
-        context.directory.sync()?;
+        context.directory.sync_entries()?;
         resources.store_state(&self.target)?;
         Ok(Step::Finished(Box::new(writer)))
     }
@@ -390,7 +392,7 @@ fn open_writer(
     summary: &StateSummary,
     open_segment: Option<Segment>,
 ) -> Result<HistoryWriter, IoError> {
-    HistoryWriter::open(
+    HistoryWriter::open_history(
         context.geometry,
         context.directory.clone(),
         Arc::clone(&context.history),

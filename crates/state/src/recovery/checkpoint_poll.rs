@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use heronfield_protocol::{ReplicaIndex, decode};
+use heronfield_protocol::{ReplicaIndex, decode_value};
 
 use crate::certified::{CertifiedState, ClaimedState};
 use crate::context::Context;
@@ -52,11 +52,11 @@ impl CheckpointPoll {
         min_number: u64,
     ) -> Option<CertifiedState> {
         self.awaited_peers.take(&sender)?;
-        let claim: ClaimedState = decode(payload).ok()?;
+        let claim: ClaimedState = decode_value(payload).ok()?;
         let certificate = claim.certificate.as_ref();
         if certificate.map_or(0, |certificate| certificate.statement.number) < min_number {
             return None;
         }
-        claim.verify(&context.committee, &context.opening)
+        claim.verify_certificate(&context.committee, &context.opening)
     }
 }

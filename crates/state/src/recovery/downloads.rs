@@ -46,7 +46,7 @@ pub struct Downloads {
 impl Downloads {
     pub fn new(context: Arc<Context>) -> Self {
         // An answer to an earlier process must not be taken for a lie.
-        let random = Digest::compute("heronfield/request_id", &context.config.hash_seed);
+        let random = Digest::hash_bytes("heronfield/request_id", &context.config.hash_seed);
         let first_request_id = u64::from(u32::from_le_bytes(random.0.as_chunks().0[0])) + 1;
         let timeout = context.config.request_timeout;
         Self {
@@ -94,7 +94,7 @@ impl Downloads {
             return Ok(false);
         };
         self.image = None;
-        (self.context).publish_image(file.finish(&self.context.directory)?);
+        (self.context).publish_image(file.finish_file(&self.context.directory)?);
         Ok(true)
     }
 
@@ -185,7 +185,7 @@ impl Downloads {
                 TransferRequest::Records { record_count, .. } => record_count.into(),
                 _ => 0,
             };
-            let index = SegmentIndex::scan(geometry, &payload, record_count);
+            let index = SegmentIndex::scan_records(geometry, &payload, record_count);
             (answer, payload, index)
         };
         let answers = std::mem::take(&mut self.unverified);
@@ -253,7 +253,7 @@ impl Downloads {
             if let (TransferRequest::Records { record_count, .. }, Some(rate)) =
                 (request, self.records_per_second)
             {
-                self.pacer.charge(record_count as usize, rate, now);
+                self.pacer.charge_work(record_count as usize, rate, now);
             }
             self.fetcher.add_request(request);
         }

@@ -62,7 +62,7 @@ impl Expiry {
             for &file in &files {
                 archive_file(context, archive, &summary, file)?;
             }
-            archive.sync()?;
+            archive.sync_entries()?;
         }
         (context.images.write()).retain(|image, _| image.record_count >= first_image);
         for file in files {
@@ -112,7 +112,7 @@ fn archive_file(
         .expect("the segment is sealed");
     let index = context.history.get_segment(number);
     let is_intact = index.is_some_and(|index| index.compute_root() == target.root)
-        || Segment::read_file(&context.directory, context.geometry, target)?.matches(target);
+        || Segment::read_file(&context.directory, context.geometry, target)?.matches_target(target);
     let name = if is_intact {
         file
     } else {

@@ -47,7 +47,7 @@ impl ImageDownload {
             }
         }
         self.unrequested_chunks = (0..layout.get_chunk_count()).collect();
-        let mut partial = PartialImage::create(directory, layout)?;
+        let mut partial = PartialImage::create_file(directory, layout)?;
         for (name, source_layout, file) in sources.into_iter().rev() {
             if let Some(source_layout) = source_layout {
                 self.copy_chunks(&mut partial, &source_layout, &*file)?;

@@ -50,16 +50,16 @@ impl Loader {
     /// Starts from the stored checkpoint, if there is one.
     pub fn from_disk(resources: &mut Resources) -> Result<Self, StateError> {
         let context = &resources.context;
-        context.directory.prepare()?;
+        context.directory.prepare_directory()?;
         if let Some(archive) = &context.archive {
-            archive.prepare()?;
+            archive.prepare_directory()?;
         }
         let Some(claim) = ClaimedState::read_file(&context.directory)? else {
             tracing::warn!("the state has no intact checkpoint file; asking peers");
             return Ok(Self::default());
         };
         let path = context.directory.get_path(StateFile::Checkpoint);
-        let stored = claim.verify(&context.committee, &context.opening);
+        let stored = claim.verify_certificate(&context.committee, &context.opening);
         let stored = stored.ok_or(StateError::ForeignState(path))?;
         let record_count = stored.summary.record_count;
         resources.synced_segment_count = context.geometry.get_segment_number(record_count);
@@ -94,11 +94,11 @@ impl Loader {
     }
 
     /// Notes that a download has received an answer.
-    pub fn unblock(&mut self) {
+    pub fn unblock_downloads(&mut self) {
         self.is_blocked = false;
     }
 
-    /// Returns when [`Self::advance`] must next run, apart from the downloads' deadline.
+    /// Returns when [`Self::advance_load`] must next run, apart from the downloads' deadline.
     pub fn get_deadline(&self) -> Duration {
         if self.is_blocked {
             self.poll.get_deadline()
@@ -108,7 +108,7 @@ impl Loader {
     }
 
     /// Does a bounded amount of work. At the end, returns the state and an image left to write.
-    pub fn advance(
+    pub fn advance_load(
         &mut self,
         resources: &mut Resources,
         generation: u64,
@@ -128,7 +128,7 @@ impl Loader {
         }
         resources.downloads.verify_answers(now, actions)?;
         let step = match &mut self.builder {
-            Some(builder) => builder.advance(resources, actions)?,
+            Some(builder) => builder.advance_build(resources, actions)?,
             None => Step::Blocked,
         };
         self.is_blocked = matches!(step, Step::Blocked) && self.needs_peers;
@@ -139,7 +139,7 @@ impl Loader {
         if was_slow && self.move_to_candidate(resources, now)? {
             return Ok(None);
         }
-        Ok(Some(self.finish(*writer, generation, actions)))
+        Ok(Some(self.finish_load(*writer, generation, actions)))
     }
 
     fn update_target(
@@ -209,11 +209,11 @@ impl Loader {
         } else {
             Phase::Verifying
         };
-        let report = self.progress.update(phase, completed, total, now);
+        let report = self.progress.update_progress(phase, completed, total, now);
         actions.extend(report.map(|report| StateAction::Event(StateEvent::Progress(report))));
     }
 
-    fn finish(
+    fn finish_load(
         &mut self,
         writer: HistoryWriter,
         generation: u64,

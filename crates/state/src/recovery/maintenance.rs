@@ -78,7 +78,7 @@ impl Maintenance {
         self.repair.add_file(&self.context, file, actions);
     }
 
-    /// Returns when [`Self::advance`] must next run, apart from the downloads' deadline.
+    /// Returns when [`Self::advance_jobs`] must next run, apart from the downloads' deadline.
     pub fn get_deadline(&self) -> Duration {
         let deadlines = [
             self.get_image_deadline(),
@@ -91,7 +91,7 @@ impl Maintenance {
     }
 
     /// Does one step of each job that is due.
-    pub fn advance(
+    pub fn advance_jobs(
         &mut self,
         resources: &mut Resources,
         now: Duration,
@@ -115,7 +115,7 @@ impl Maintenance {
             self.add_damaged_file(file, actions);
         }
         resources.downloads.verify_answers(now, actions)?;
-        self.repair.advance(resources, &summary, actions)?;
+        self.repair.advance_repair(resources, &summary, actions)?;
         resources.downloads.send_requests(now, actions);
         (self.disk_monitor).check_space(&self.context, &summary, now, actions)
     }
@@ -142,15 +142,15 @@ impl Maintenance {
         let context = &self.context;
         let Some(mut writer) = self.image_writer.take() else {
             let image = self.next_image.take().expect("an image is due");
-            self.image_writer = Some(ImageWriter::start(&context.directory, image)?);
+            self.image_writer = Some(ImageWriter::start_image(&context.directory, image)?);
             self.image_pacer = Pacer::default();
             return Ok(());
         };
         if let Some(byte_count) = writer.write_next_chunk()? {
-            (self.image_pacer).charge(byte_count, context.config.image_bytes_per_second, now);
+            (self.image_pacer).charge_work(byte_count, context.config.image_bytes_per_second, now);
             self.image_writer = Some(writer);
         } else {
-            context.publish_image(writer.finish(&context.directory)?);
+            context.publish_image(writer.finish_image(&context.directory)?);
             actions.push(StateAction::Count(StateCounter::ImageWritten));
         }
         Ok(())

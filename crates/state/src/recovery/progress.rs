@@ -16,7 +16,7 @@ pub struct ProgressMeter {
 
 impl ProgressMeter {
     /// Returns a report if one is due. `completed` and `total` are in bytes.
-    pub fn update(
+    pub fn update_progress(
         &mut self,
         phase: Phase,
         completed: u64,

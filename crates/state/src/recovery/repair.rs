@@ -35,7 +35,7 @@ impl Repair {
     }
 
     /// Completes the current repair if it can, and starts the next. `summary` is the newest certified.
-    pub fn advance(
+    pub fn advance_repair(
         &mut self,
         resources: &mut Resources,
         summary: &StateSummary,
@@ -83,7 +83,7 @@ impl Repair {
             && let Some(target) = context.find_segment_target(summary, number)
         {
             let local = Segment::read_file(&context.directory, context.geometry, target)?;
-            if local.matches(target) {
+            if local.matches_target(target) {
                 self.damaged.remove(&file);
             } else {
                 downloads.start_segment(target, local);
@@ -118,7 +118,7 @@ fn finish_download(resources: &mut Resources) -> Result<bool, IoError> {
     let Some(download) = resources.downloads.take_segments().pop() else {
         return resources.downloads.finish_image();
     };
-    download.finish(&resources.context.directory, AlignedBuffer::default())?;
-    resources.context.directory.sync()?;
+    download.finish_download(&resources.context.directory, AlignedBuffer::default())?;
+    resources.context.directory.sync_entries()?;
     Ok(true)
 }

@@ -106,7 +106,8 @@ impl Replay {
         for segment in segments {
             let offset = context.geometry.get_record_offset(self.next_index);
             if let Some(root) = self.unverified_root.take()
-                && SegmentIndex::scan(context.geometry, &segment.bytes, offset).compute_root()
+                && SegmentIndex::scan_records(context.geometry, &segment.bytes, offset)
+                    .compute_root()
                     != root
             {
                 return Err(ReplayError::Prefix);
@@ -185,7 +186,7 @@ fn cut_image(context: &Context, tables: &mut Tables, image: ImageRef, slot: &mut
         && context.get_image(image).is_none()
         && slot.as_ref().is_none_or(|taken| taken.image != image)
     {
-        *slot = Some(NewImage::take(
+        *slot = Some(NewImage::capture_snapshot(
             |height| tables.take_snapshot(height),
             context.geometry,
         ))

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use heronfield_protocol::merkle::compute_subtree_root;
-use heronfield_protocol::{Digest, decode};
+use heronfield_protocol::{Digest, decode_value};
 
 use crate::TransferRequest;
 use crate::message::RootGroup;
@@ -44,14 +44,14 @@ impl RootsDownload {
 
     /// Keeps `payload` and returns true if it is the group with index `group`.
     pub fn add_group(&mut self, group: u64, payload: &[u8]) -> bool {
-        let Ok(RootGroup { roots, path }) = decode(payload) else {
+        let Ok(RootGroup { roots, path }) = decode_value(payload) else {
             return false;
         };
         let sealed_count = self.numbers.end;
         let (height, size) = RootGroup::get_dimensions(sealed_count);
         let node = compute_subtree_root(&roots, height);
         let is_valid = roots.len() as u64 == size.min(sealed_count - group * size)
-            && path.verify(node, group, sealed_count.div_ceil(size), self.sealed_root);
+            && path.verify_inclusion(node, group, sealed_count.div_ceil(size), self.sealed_root);
         if is_valid {
             self.groups.insert(group, roots);
         }

@@ -31,7 +31,7 @@ impl Scrubber {
     /// Starts with the oldest segment, after one step's delay.
     pub fn new(context: &Context, now: Duration) -> Self {
         let mut pacer = Pacer::default();
-        pacer.charge(
+        pacer.charge_work(
             MIN_STEP_COST_BYTES,
             context.config.scrub_bytes_per_second,
             now,
@@ -58,7 +58,7 @@ impl Scrubber {
             } => self.scrub_chunk(context, min_record_count, index),
         };
         let cost = MIN_STEP_COST_BYTES.max(result.unwrap_or(0));
-        (self.pacer).charge(cost, context.config.scrub_bytes_per_second, now);
+        (self.pacer).charge_work(cost, context.config.scrub_bytes_per_second, now);
         result.err()
     }
 

@@ -130,7 +130,7 @@ impl SegmentDownload {
     }
 
     /// Joins the pages in `bytes`. A sealed segment replaces its file; the open one is left to its writer.
-    pub fn finish(
+    pub fn finish_download(
         self,
         directory: &Directory,
         mut bytes: AlignedBuffer,
@@ -147,7 +147,7 @@ impl SegmentDownload {
             directory.replace_file(StateFile::Segment(self.target.number), &bytes)?;
             SegmentIndex::from_pages(self.geometry, self.page_hashes, page_ends)
         } else {
-            SegmentIndex::scan(self.geometry, &bytes, self.target.record_count)
+            SegmentIndex::scan_records(self.geometry, &bytes, self.target.record_count)
         };
         Ok(Segment { bytes, index })
     }

@@ -27,15 +27,16 @@ pub enum Verdict {
 
 impl SegmentTask {
     /// Runs the task. The files below `synced_count` are known to be durable.
-    pub fn run(self, context: &Context, synced_count: u64) -> Result<Verdict, IoError> {
+    pub fn run_task(self, context: &Context, synced_count: u64) -> Result<Verdict, IoError> {
         let directory = &context.directory;
         let (number, segment) = match self {
-            Self::Finish(download, buffer) => {
-                (download.target.number, download.finish(directory, buffer)?)
-            }
+            Self::Finish(download, buffer) => (
+                download.target.number,
+                download.finish_download(directory, buffer)?,
+            ),
             Self::Verify(target, bytes) => {
                 let segment = Segment::scan_bytes(context.geometry, target, bytes);
-                if !segment.matches(target) {
+                if !segment.matches_target(target) {
                     return Ok(Verdict::Incomplete(target, segment));
                 }
                 if target.number >= synced_count && segment.index.is_sealed() {
@@ -55,7 +56,7 @@ impl SegmentTask {
 fn complete_seal(directory: &Directory, number: u64, segment: &Segment) -> Result<(), IoError> {
     let name = StateFile::Segment(number);
     match directory.open_file(name)? {
-        Some(file) if file.get_length()? == segment.bytes.len() as u64 => file.sync(),
+        Some(file) if file.get_length()? == segment.bytes.len() as u64 => file.sync_data(),
         _ => directory.replace_file(name, &segment.bytes).map(drop),
     }
 }

@@ -97,8 +97,10 @@ impl CheckpointStage {
         checkpoint.summary.tables_root = mirror.compute_root(thread_count);
         checkpoint.summary.first_retained_index = mirror.get_first_retained_index();
         if is_image_due {
-            let image =
-                NewImage::take(|height| mirror.take_snapshot(height), self.context.geometry);
+            let image = NewImage::capture_snapshot(
+                |height| mirror.take_snapshot(height),
+                self.context.geometry,
+            );
             self.images = [image.image, self.images[0]];
             checkpoint.image = Some(image);
         }
@@ -114,7 +116,7 @@ fn compute_image_interval(parameters: &Parameters, account_count: u64) -> u64 {
 }
 
 impl StateStage for CheckpointStage {
-    fn handle(
+    fn handle_input(
         &mut self,
         input: StateInput,
         _now: Now,

@@ -68,7 +68,7 @@ impl ExecutionStage {
         }
     }
 
-    fn resume(&mut self, mut state: LoadedState, actions: &mut Vec<StateAction>) {
+    fn resume_execution(&mut self, mut state: LoadedState, actions: &mut Vec<StateAction>) {
         let (tables, index) = state.execution.take().expect("execution is first");
         let checkpoint = state.certified.checkpoint;
         let cluster_id = self.context.committee.get_cluster_id();
@@ -141,7 +141,7 @@ impl ExecutionStage {
 
     fn handle_message(&mut self, message: Message, actions: &mut Vec<StateAction>) {
         match message {
-            Message::Resume(state) => self.resume(state, actions),
+            Message::Resume(state) => self.resume_execution(state, actions),
             Message::Synced { generation, number } => {
                 if let Some(execution) = get_current(&mut self.loaded, generation) {
                     execution.synced_number = number;
@@ -258,7 +258,7 @@ impl Execution {
 }
 
 impl StateStage for ExecutionStage {
-    fn handle(
+    fn handle_input(
         &mut self,
         input: StateInput,
         _now: Now,

@@ -49,7 +49,7 @@ impl HistoryStage {
         }
     }
 
-    fn resume(&mut self, state: LoadedState, actions: &mut Vec<StateAction>) {
+    fn resume_writing(&mut self, state: LoadedState, actions: &mut Vec<StateAction>) {
         let certified = &state.certified;
         let mut unmatched = BTreeMap::new();
         if certified.certificate.is_none() {
@@ -125,7 +125,7 @@ impl HistoryStage {
         Ok(())
     }
 
-    fn suspend(
+    fn suspend_writing(
         &mut self,
         mut suspension: Suspension,
         actions: &mut Vec<StateAction>,
@@ -195,7 +195,7 @@ impl Loaded {
 }
 
 impl StateStage for HistoryStage {
-    fn handle(
+    fn handle_input(
         &mut self,
         input: StateInput,
         _now: Now,
@@ -207,9 +207,9 @@ impl StateStage for HistoryStage {
                 self.add_certificate(certificate, actions);
             }
             StateInput::Internal(message) => match *message.0 {
-                Message::Resume(state) => self.resume(state, actions),
+                Message::Resume(state) => self.resume_writing(state, actions),
                 Message::Batch(batch) => self.append_batch(batch, actions)?,
-                Message::Suspend(suspension) => self.suspend(suspension, actions)?,
+                Message::Suspend(suspension) => self.suspend_writing(suspension, actions)?,
                 _ => unreachable!("the message is not for the history stage"),
             },
             _ => {}

@@ -57,7 +57,7 @@ impl IndexStage {
 }
 
 impl Indexer {
-    fn advance(&mut self, context: &Context, now: Duration) -> Result<(), StateError> {
+    fn advance_indexing(&mut self, context: &Context, now: Duration) -> Result<(), StateError> {
         self.next_poll = now + POLL_INTERVAL;
         let Some(summary) = context.get_certified().map(|state| state.summary) else {
             return Ok(());
@@ -166,7 +166,7 @@ impl Indexer {
         let sealed_count = context.geometry.get_segment_number(summary.record_count);
         self.add_to_backlog(cost_bytes.and(span.get_parent()), sealed_count);
         let cost_bytes = MIN_COST_BYTES.max(cost_bytes.unwrap_or(0));
-        (self.pacer).charge(cost_bytes, context.config.index_bytes_per_second, now);
+        (self.pacer).charge_work(cost_bytes, context.config.index_bytes_per_second, now);
         if !self.backlog.is_empty() {
             self.next_poll = self.next_poll.min(self.pacer.get_next_start());
         }
@@ -185,14 +185,16 @@ fn append_records(context: &Context, indexes: std::ops::Range<u64>) -> Result<bo
 }
 
 impl StateStage for IndexStage {
-    fn handle(
+    fn handle_input(
         &mut self,
         input: StateInput,
         now: Now,
         _actions: &mut Vec<StateAction>,
     ) -> Result<(), StateError> {
         match (input, &mut self.indexer) {
-            (StateInput::Timer, Some(indexer)) => indexer.advance(&self.context, now.monotonic)?,
+            (StateInput::Timer, Some(indexer)) => {
+                indexer.advance_indexing(&self.context, now.monotonic)?
+            }
             (StateInput::Internal(message), _) => {
                 let Message::SetLoaded(is_loaded) = *message.0 else {
                     unreachable!("the message is not for the index stage");

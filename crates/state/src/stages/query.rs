@@ -95,7 +95,11 @@ impl QueryStage {
         }
     }
 
-    fn advance(&mut self, now: Duration, actions: &mut Vec<StateAction>) -> Result<(), StateError> {
+    fn advance_queries(
+        &mut self,
+        now: Duration,
+        actions: &mut Vec<StateAction>,
+    ) -> Result<(), StateError> {
         if self.next_poll <= now {
             self.next_poll = now + CERTIFICATE_POLL_INTERVAL;
             let jobs = std::mem::take(&mut self.waiting);
@@ -107,14 +111,14 @@ impl QueryStage {
 }
 
 impl StateStage for QueryStage {
-    fn handle(
+    fn handle_input(
         &mut self,
         input: StateInput,
         now: Now,
         actions: &mut Vec<StateAction>,
     ) -> Result<(), StateError> {
         match input {
-            StateInput::Timer => self.advance(now.monotonic, actions)?,
+            StateInput::Timer => self.advance_queries(now.monotonic, actions)?,
             StateInput::Internal(message) => match *message.0 {
                 Message::Queries(jobs) => self.add_jobs(jobs),
                 Message::SetLoaded(_) => {

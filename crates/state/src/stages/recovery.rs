@@ -34,13 +34,17 @@ impl RecoveryStage {
         }
     }
 
-    fn advance(&mut self, now: Duration, actions: &mut Vec<StateAction>) -> Result<(), StateError> {
+    fn advance_recovery(
+        &mut self,
+        now: Duration,
+        actions: &mut Vec<StateAction>,
+    ) -> Result<(), StateError> {
         let resources = &mut self.resources;
         match &mut self.mode {
             Mode::Starting => self.mode = Mode::Loading(Box::new(Loader::from_disk(resources)?)),
-            Mode::Maintaining(maintenance) => maintenance.advance(resources, now, actions)?,
+            Mode::Maintaining(maintenance) => maintenance.advance_jobs(resources, now, actions)?,
             Mode::Loading(loader) => {
-                let result = loader.advance(resources, self.next_generation, now, actions)?;
+                let result = loader.advance_load(resources, self.next_generation, now, actions)?;
                 if let Some((state, new_image)) = result {
                     resources.downloads.cancel_all();
                     let (context, stored) = (resources.context.clone(), state.certified.clone());
@@ -83,7 +87,7 @@ impl RecoveryStage {
         now: Duration,
     ) {
         if let Mode::Loading(loader) = &mut self.mode {
-            loader.unblock();
+            loader.unblock_downloads();
             if let (POLL_REQUEST_ID, Some(payload)) = (request_id, &payload) {
                 loader.handle_checkpoint(&self.resources.context, sender, payload);
             }
@@ -94,7 +98,7 @@ impl RecoveryStage {
 }
 
 impl StateStage for RecoveryStage {
-    fn handle(
+    fn handle_input(
         &mut self,
         input: StateInput,
         now: Now,
@@ -102,7 +106,7 @@ impl StateStage for RecoveryStage {
     ) -> Result<(), StateError> {
         let now = now.monotonic;
         match input {
-            StateInput::Timer => self.advance(now, actions)?,
+            StateInput::Timer => self.advance_recovery(now, actions)?,
             StateInput::Internal(message) => self.handle_message(*message.0, now, actions),
             StateInput::Peer {
                 sender,

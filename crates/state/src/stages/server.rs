@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use heronfield_protocol::{Now, ReplicaIndex, encode};
+use heronfield_protocol::{Now, ReplicaIndex, encode_value};
 
 use crate::context::Context;
 use crate::directory::StateFile;
@@ -73,7 +73,7 @@ impl ServerStage {
         });
         let cost = MIN_ANSWER_COST_BYTES.max(payload.as_ref().map_or(0, Bytes::len));
         let rate = self.update_rate(now);
-        self.pacer.charge(cost, rate, now);
+        self.pacer.charge_work(cost, rate, now);
         let message = TransferMessage::Response {
             request_id,
             payload,
@@ -101,7 +101,7 @@ impl ServerStage {
         let history_result = match request {
             TransferRequest::Checkpoint => {
                 let certified = context.get_certified();
-                return Ok(certified.map(|state| encode(&state.to_claim()).into()));
+                return Ok(certified.map(|state| encode_value(&state.to_claim()).into()));
             }
             TransferRequest::SegmentRoots {
                 sealed_count,
@@ -146,7 +146,7 @@ impl ServerStage {
             roots: groups.nth(group as usize)?.to_vec(),
             path: tree.build_path(height, group as usize),
         };
-        Some(encode(&answer).into())
+        Some(encode_value(&answer).into())
     }
 
     fn read_records(&self, first_index: u64, record_count: u64) -> Result<Bytes, ReadError> {
@@ -171,7 +171,7 @@ impl ServerStage {
 }
 
 impl StateStage for ServerStage {
-    fn handle(
+    fn handle_input(
         &mut self,
         input: StateInput,
         now: Now,

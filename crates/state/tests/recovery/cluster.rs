@@ -42,7 +42,7 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    pub fn start(replica_count: usize) -> Self {
+    pub fn start_replicas(replica_count: usize) -> Self {
         Self::start_with(replica_count, build_parameters(), 0)
     }
 
@@ -278,7 +278,7 @@ impl Cluster {
             }
         }
         self.message_count += 1;
-        let frame = encode(&message);
+        let frame = encode_value(&message);
         assert!(frame.len() <= MAX_TRANSFER_MESSAGE_BYTES);
         let key = (self.now.monotonic + delay, self.message_count);
         self.network
@@ -291,7 +291,7 @@ fn certify_checkpoint(committee: &Committee, statement: Checkpoint) -> StableCer
         let key = build_key(1, signer.into());
         (
             signer,
-            Signed::sign(statement, signer, &key, committee).signature,
+            Signed::sign_statement(statement, signer, &key, committee).signature,
         )
     };
     let signers = committee.list_replicas().take(committee.get_quorum_size());

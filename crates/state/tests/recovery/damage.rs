@@ -22,16 +22,19 @@ fn damage_file(disk: &SimulatedDisk, path: &Path, length: u64, damage: Damage) {
     match damage {
         Damage::FlipFirstBit => disk.flip_bit(path, 0),
         Damage::FlipMiddleBit => disk.flip_bit(path, length * 4),
-        Damage::Remove => disk.mount().remove_file(path).unwrap(),
+        Damage::Remove => disk.mount_file_system().remove_file(path).unwrap(),
         Damage::Truncate => {
-            let file = disk.mount().open_file(path, OpenMode::ReadWrite).unwrap();
+            let file = disk
+                .mount_file_system()
+                .open_file(path, OpenMode::ReadWrite)
+                .unwrap();
             file.set_length(length / 3).unwrap();
         }
     }
 }
 
 fn start_idle_cluster(replica_count: usize) -> Cluster {
-    let mut cluster = Cluster::start(replica_count);
+    let mut cluster = Cluster::start_replicas(replica_count);
     cluster.run_blocks(200);
     cluster.has_load = false;
     cluster.run_blocks(10);
@@ -153,7 +156,7 @@ fn scrub_and_repair_without_leaving_service() {
 
 #[test]
 fn never_answer_from_a_damaged_segment() {
-    let mut cluster = Cluster::start(4);
+    let mut cluster = Cluster::start_replicas(4);
     cluster.run_blocks(60);
     let replica = &cluster.replicas[1];
     for (path, length) in replica.list_files(STATE_PATH, "segment-0") {
@@ -169,7 +172,7 @@ fn never_answer_from_a_damaged_segment() {
 
 #[test]
 fn detect_and_repair_a_diverged_state() {
-    let mut cluster = Cluster::start(4);
+    let mut cluster = Cluster::start_replicas(4);
     for divergence_count in 1..=20 {
         cluster.replicas[1].corrupted_height = Some(cluster.chain.blocks.len() as u64 + 3);
         cluster.run_until(|cluster| {
@@ -186,7 +189,7 @@ fn detect_and_repair_a_diverged_state() {
 
 #[test]
 fn discard_a_divergence_that_no_certificate_has_exposed() {
-    let mut cluster = Cluster::start(4);
+    let mut cluster = Cluster::start_replicas(4);
     for _ in 0..20 {
         cluster.wait_until_caught_up(1);
         cluster.replicas[1].corrupted_height = Some(cluster.chain.blocks.len() as u64 + 2);

@@ -12,8 +12,8 @@ use crate::workload::{ARCHIVE_PATH, STATE_PATH, build_opening_tables};
 const SEED: HashSeed = HashSeed([1; 16]);
 
 fn open_state(cluster: &Cluster, path: &str, archive_paths: &[&Path]) -> StoredState {
-    let file_system = cluster.replicas[1].disk.mount();
-    StoredState::open(
+    let file_system = cluster.replicas[1].disk.mount_file_system();
+    StoredState::open_directory(
         &file_system,
         &cluster.genesis,
         Path::new(path),
@@ -24,7 +24,7 @@ fn open_state(cluster: &Cluster, path: &str, archive_paths: &[&Path]) -> StoredS
 
 #[test]
 fn load_a_backup_without_any_peer() {
-    let mut cluster = Cluster::start(4);
+    let mut cluster = Cluster::start_replicas(4);
     let backup_path = Path::new("/backup");
     for block_count in [3, 100, 20, 150] {
         cluster.run_blocks(block_count);
@@ -35,7 +35,7 @@ fn load_a_backup_without_any_peer() {
     let replica = &mut cluster.replicas[1];
     replica.lose_power();
     replica.durable_number = None;
-    let file_system = replica.disk.mount();
+    let file_system = replica.disk.mount_file_system();
     for (path, _) in replica.list_files(STATE_PATH, "") {
         file_system.remove_file(&path).unwrap();
     }
@@ -53,7 +53,7 @@ fn load_a_backup_without_any_peer() {
 
 #[test]
 fn replay_the_archive_from_genesis_and_name_a_damaged_segment() {
-    let mut cluster = Cluster::start(4);
+    let mut cluster = Cluster::start_replicas(4);
     cluster.run_blocks(300);
     let state = open_state(&cluster, STATE_PATH, &[Path::new(ARCHIVE_PATH)]);
     let tables = build_opening_tables(&cluster.genesis.parameters);

@@ -28,7 +28,7 @@ fn crash_after(
 
 /// Returns an idle cluster and replica 1's disk from `block_count` blocks earlier.
 fn prepare_old_disk(block_count: u64) -> (Cluster, DiskSnapshot) {
-    let mut cluster = Cluster::start(4);
+    let mut cluster = Cluster::start_replicas(4);
     cluster.run_blocks(150);
     cluster.replicas[1].lose_power();
     let snapshot = cluster.replicas[1].disk.take_snapshot();

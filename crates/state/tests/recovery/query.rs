@@ -68,7 +68,7 @@ fn prove_archived_stored_and_just_executed_records() {
             for record_index in [range.record_count + 1, range.record_count * step / 60] {
                 if let Some(receipt) = get_receipt(&mut cluster, record_index) {
                     assert_eq!(receipt.record_index, record_index);
-                    let record = receipt.verify(&committee, &parameters).unwrap();
+                    let record = receipt.verify_proof(&committee, &parameters).unwrap();
                     assert!(record.is_visible_to(BankId(1)));
                     receipt_count += 1;
                 }
@@ -81,7 +81,7 @@ fn prove_archived_stored_and_just_executed_records() {
 
 #[test]
 fn read_an_expired_segment_that_has_not_moved_to_the_archive() {
-    let mut cluster = Cluster::start(4);
+    let mut cluster = Cluster::start_replicas(4);
     cluster.replicas[1].config.removal_delay = Duration::from_secs(3600);
     for _ in 0..2 {
         cluster.replicas[1].kill_process();
@@ -96,32 +96,32 @@ fn read_an_expired_segment_that_has_not_moved_to_the_archive() {
 
 #[test]
 fn reject_a_receipt_with_any_bit_changed() {
-    let mut cluster = Cluster::start(4);
+    let mut cluster = Cluster::start_replicas(4);
     cluster.run_blocks(50);
     let receipt = get_receipt(&mut cluster, 1).unwrap();
     let (committee, parameters) = (
         cluster.genesis.build_committee(),
         cluster.genesis.parameters,
     );
-    receipt.verify(&committee, &parameters).unwrap();
-    let mut bytes = encode(&receipt);
+    receipt.verify_proof(&committee, &parameters).unwrap();
+    let mut bytes = encode_value(&receipt);
     for bit_index in 0..bytes.len() * 8 {
         bytes[bit_index / 8] ^= 1 << (bit_index % 8);
-        if let Ok(changed) = decode::<Receipt>(&bytes) {
+        if let Ok(changed) = decode_value::<Receipt>(&bytes) {
             assert!(
-                changed.verify(&committee, &parameters).is_err(),
+                changed.verify_proof(&committee, &parameters).is_err(),
                 "bit {bit_index}"
             );
         }
         bytes[bit_index / 8] ^= 1 << (bit_index % 8);
     }
-    let other_committee = Cluster::start(7).genesis.build_committee();
-    assert!(receipt.verify(&other_committee, &parameters).is_err());
+    let other_committee = Cluster::start_replicas(7).genesis.build_committee();
+    assert!(receipt.verify_proof(&other_committee, &parameters).is_err());
 }
 
 #[test]
 fn read_equal_pages_with_intact_damaged_and_missing_index_files() {
-    let mut cluster = Cluster::start(4);
+    let mut cluster = Cluster::start_replicas(4);
     cluster.replicas[1].config.index_bytes_per_second = 100_000_000;
     cluster.replicas[3].config.archive_directory = None;
     for index in [1, 3] {

@@ -85,8 +85,8 @@ impl Replica {
     }
 
     pub fn start_process(&mut self, genesis: &Genesis) {
-        self.config.hash_seed = Digest::compute("test", &self.config.hash_seed).0;
-        let stages = build_stages(self.config.clone(), genesis, self.disk.mount());
+        self.config.hash_seed = Digest::hash_bytes("test", &self.config.hash_seed).0;
+        let stages = build_stages(self.config.clone(), genesis, self.disk.mount_file_system());
         self.stages = stages
             .into_iter()
             .map(|stage| (stage, VecDeque::new()))
@@ -120,12 +120,12 @@ impl Replica {
     /// Gives each stage its queued inputs and a timer if it is due. A fatal error stops the replica.
     pub fn run_stages(&mut self, now: Now, actions: &mut Vec<StateAction>) {
         let result = self.stages.iter_mut().try_for_each(|(stage, queue)| {
-            (queue.drain(..)).try_for_each(|input| stage.handle(input, now, actions))?;
+            (queue.drain(..)).try_for_each(|input| stage.handle_input(input, now, actions))?;
             if stage
                 .get_deadline()
                 .is_some_and(|time| time <= now.monotonic)
             {
-                stage.handle(StateInput::Timer, now, actions)?;
+                stage.handle_input(StateInput::Timer, now, actions)?;
             }
             Ok(())
         });
@@ -154,6 +154,7 @@ impl Replica {
 
 /// Returns what `path` would hold after a power loss that drops every unsynced write.
 pub fn read_synced_file(disk: &SimulatedDisk, path: &Path) -> Vec<u8> {
-    let contents = heronfield_storage::read_file(&*disk.copy_synced_state().mount(), path);
+    let contents =
+        heronfield_storage::read_file(&*disk.copy_synced_state().mount_file_system(), path);
     contents.unwrap().expect("the file exists")
 }

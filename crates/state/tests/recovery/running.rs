@@ -11,7 +11,7 @@ use crate::workload::{ARCHIVE_PATH, STATE_PATH, build_parameters};
 
 #[test]
 fn keep_the_state_bounded_and_archive_every_expired_segment() {
-    let mut cluster = Cluster::start(4);
+    let mut cluster = Cluster::start_replicas(4);
     cluster.replicas[1].config.archive_directory = None;
     cluster.replicas[1].kill_process();
     cluster.start_replica(1);
@@ -79,7 +79,7 @@ fn restart_and_transfer_with_every_segment_size() {
 
 #[test]
 fn skip_roots_only_while_behind_and_reach_the_same_state() {
-    let mut cluster = Cluster::start(4);
+    let mut cluster = Cluster::start_replicas(4);
     cluster.wait_until_caught_up(1);
     cluster.replicas[1].is_connected = false;
     cluster.run_blocks(300);
@@ -107,7 +107,7 @@ fn leave_hard_linked_files_unchanged() {
     // Expired segments then become spare files, which new segments may overwrite.
     replica.config.archive_directory = None;
     let (source, copy) = (Path::new(STATE_PATH), Path::new("/copy"));
-    share_state_directory(&replica.disk.mount(), source, copy).unwrap();
+    share_state_directory(&replica.disk.mount_file_system(), source, copy).unwrap();
     let read_copy = |cluster: &Cluster| {
         let disk = &cluster.replicas[1].disk;
         let files = disk.list_files(copy).into_iter();
@@ -123,7 +123,7 @@ fn leave_hard_linked_files_unchanged() {
 
 #[test]
 fn refuse_the_state_of_another_cluster() {
-    let mut cluster = Cluster::start(4);
+    let mut cluster = Cluster::start_replicas(4);
     let other_cluster = Cluster::start_with(4, build_parameters(), 1_000);
     cluster.replicas[1].kill_process();
     let snapshot = other_cluster.replicas[1].disk.take_snapshot();
@@ -138,7 +138,7 @@ fn refuse_the_state_of_another_cluster() {
 
 #[test]
 fn warn_then_stop_on_a_full_disk_and_recover_with_space() {
-    let mut cluster = Cluster::start(4);
+    let mut cluster = Cluster::start_replicas(4);
     let replica = &mut cluster.replicas[1];
     replica.kill_process();
     replica.config.low_disk_bytes = 100_000;
@@ -162,7 +162,7 @@ fn warn_then_stop_on_a_full_disk_and_recover_with_space() {
 
 #[test]
 fn stop_on_a_failed_sync_and_keep_every_durable_checkpoint() {
-    let mut cluster = Cluster::start(4);
+    let mut cluster = Cluster::start_replicas(4);
     for step_count in 0..60 {
         (0..step_count).for_each(|_| cluster.run_step());
         cluster.replicas[1].disk.fail_next_sync();

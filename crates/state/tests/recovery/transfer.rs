@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use heronfield_protocol::{ImageRef, Parameters, ReplicaIndex, encode};
+use heronfield_protocol::{ImageRef, Parameters, ReplicaIndex, encode_value};
 use heronfield_state::{StateCounter, TransferMessage, TransferRequest, route_peer_message};
 
 use crate::cluster::Cluster;
@@ -28,7 +28,7 @@ fn advance_the_state_in_memory_without_reading_it_again() {
     // A reload would find these files missing and fetch them.
     let replica = &cluster.replicas[1];
     for (path, _) in &replica.list_files(STATE_PATH, "segment-0")[..100] {
-        replica.disk.mount().remove_file(path).unwrap();
+        replica.disk.mount_file_system().remove_file(path).unwrap();
     }
     for transfer_count in 1..=10 {
         cluster.replicas[1].is_connected = false;
@@ -52,7 +52,7 @@ fn advance_the_state_in_memory_without_reading_it_again() {
 
 #[test]
 fn catch_up_from_any_distance() {
-    let mut cluster = Cluster::start(4);
+    let mut cluster = Cluster::start_replicas(4);
     for block_count in (30..200).step_by(9) {
         cluster.replicas[1].is_connected = false;
         cluster.replicas[2].lose_power();
@@ -78,7 +78,7 @@ fn catch_up_from_any_distance() {
 fn refill_an_empty_disk_despite_two_faulty_peers() {
     use Behavior::*;
     let behaviors = [Silent, Corrupting, Truncating, Replaying, Refusing, Slow];
-    let mut cluster = Cluster::start(7);
+    let mut cluster = Cluster::start_replicas(7);
     cluster.run_blocks(150);
     for first in behaviors {
         for second in behaviors {
@@ -100,7 +100,7 @@ fn refill_an_empty_disk_despite_two_faulty_peers() {
 
 #[test]
 fn store_no_record_that_a_peer_has_altered() {
-    let mut cluster = Cluster::start(7);
+    let mut cluster = Cluster::start_replicas(7);
     cluster.run_blocks(150);
     cluster.has_load = false;
     for replica in &mut cluster.replicas[..2] {
@@ -215,7 +215,7 @@ fn keep_fetched_segments_across_a_crash() {
 
 #[test]
 fn reload_when_asked_to_synchronize_at_the_head() {
-    let mut cluster = Cluster::start(4);
+    let mut cluster = Cluster::start_replicas(4);
     cluster.run_blocks(21);
     cluster.has_load = false;
     cluster.wait_until_caught_up(1);
@@ -229,7 +229,7 @@ fn reload_when_asked_to_synchronize_at_the_head() {
 
 #[test]
 fn survive_requests_with_extreme_values() {
-    let mut cluster = Cluster::start(4);
+    let mut cluster = Cluster::start_replicas(4);
     cluster.run_blocks(100);
     let values = [
         0,
@@ -261,7 +261,7 @@ fn survive_requests_with_extreme_values() {
                 },
                 TransferRequest::ImageChunk(image, record_count),
             ] {
-                let frame = encode(&TransferMessage::Request {
+                let frame = encode_value(&TransferMessage::Request {
                     request_id: first,
                     request,
                 });

@@ -60,7 +60,7 @@ pub fn write_opening_state(
 ) -> Genesis {
     let path = Path::new(STATE_PATH);
     let mut writer = OpeningWriter::new(
-        disk.mount(),
+        disk.mount_file_system(),
         path,
         &parameters,
         build_opening_tables(&parameters),
@@ -79,7 +79,7 @@ pub fn write_opening_state(
     Genesis {
         format_version: FORMAT_VERSION,
         timestamp: GENESIS_TIME,
-        state_root: writer.finish().unwrap().state_root,
+        state_root: writer.finish_state().unwrap().state_root,
         parameters,
         replicas: (0..replica_count).map(build_replica).collect(),
         banks: build_banks(),
@@ -166,7 +166,7 @@ impl Chain {
             operation_count: operations.len() as u16,
         };
         let cluster_id = self.committee.get_cluster_id();
-        Request::sign(
+        Request::build_signed(
             header,
             &encode_operations(operations),
             cluster_id,

@@ -45,7 +45,7 @@ const BULK_TRANSFER_SIZE: u64 = 1 << 20;
 pub struct WalConfig {
     /// The length of a segment file in bytes, rounded up to a multiple of [`SECTOR_SIZE`].
     pub segment_size: u64,
-    /// The number of files that [`Wal::create`] fills with zeros. Files added later are sparse
+    /// The number of files that [`Wal::create_log`] fills with zeros. Files added later are sparse
     /// until their first use, since filling one would stall an append.
     pub prewritten_segment_count: u32,
 }
@@ -103,7 +103,7 @@ impl Wal {
     /// Call this only to initialize a replica or after [`WalRecovery::Lost`]. After a crash in this
     /// call the WAL is unchanged, lost or complete, but never empty, so `first_append` can record
     /// the loss.
-    pub fn create(
+    pub fn create_log(
         file_system: Arc<dyn FileSystem>,
         directory: &Path,
         config: WalConfig,
@@ -122,7 +122,7 @@ impl Wal {
         for _ in 0..config.prewritten_segment_count {
             let file = wal.create_segment_file()?;
             write_zeros(&*file, 0, manifest.get_segment_size())?;
-            file.sync()?;
+            file.sync_data()?;
             wal.free_files.push(file);
         }
         let header = wal.encode_append(&[first_append], 0);
@@ -133,7 +133,7 @@ impl Wal {
     }
 
     /// Opens the WAL in `directory`. Everything that it returns has been synced.
-    pub fn open(
+    pub fn open_log(
         file_system: Arc<dyn FileSystem>,
         directory: &Path,
     ) -> Result<WalRecovery, WalError> {
@@ -142,10 +142,10 @@ impl Wal {
 
     /// Appends the concatenation of `parts` atomically, and returns when it is durable.
     ///
-    /// `height` is the highest block height for which the append is needed; see [`Wal::truncate`].
+    /// `height` is the highest block height for which the append is needed; see [`Wal::truncate_through`].
     /// The append costs one write and one sync for each segment that it touches. After an error
     /// every later call fails.
-    pub fn append(&mut self, parts: &[&[u8]], height: u64) -> Result<(), WalError> {
+    pub fn append_parts(&mut self, parts: &[&[u8]], height: u64) -> Result<(), WalError> {
         if self.has_failed {
             let directory = self.directory.clone();
             return Err(WalError::Failed { directory });
@@ -166,8 +166,8 @@ impl Wal {
     /// newest append.
     ///
     /// Performs no I/O. The next append records the truncation and frees the unused segments; after
-    /// a crash before that, [`Wal::open`] returns the discarded appends again.
-    pub fn truncate(&mut self, height: u64) {
+    /// a crash before that, [`Wal::open_log`] returns the discarded appends again.
+    pub fn truncate_through(&mut self, height: u64) {
         while self.retained_appends.len() > 1 && self.retained_appends[0].height <= height {
             self.retained_appends.pop_front();
         }
@@ -224,7 +224,7 @@ impl Wal {
         while self.first_segment_number + (self.segment_files.len() as u64) < end_segment_number {
             if self.free_files.is_empty() {
                 let file = self.create_segment_file()?;
-                file.sync()?;
+                file.sync_data()?;
                 self.free_files.push(file);
             }
             self.segment_files.extend(self.free_files.pop());
@@ -256,7 +256,7 @@ impl Wal {
             let (chunk, rest) = unwritten.split_at(capacity.min(unwritten.len()));
             let file = &self.segment_files[segment_index as usize];
             file.write_bulk_at(offset, chunk)?;
-            file.sync()?;
+            file.sync_data()?;
             self.end_position += (chunk.len() / SECTOR_SIZE) as u64;
             unwritten = rest;
         }

@@ -10,7 +10,7 @@ use super::sector::{AppendHeader, SectorHeader, decode_sector};
 use super::{BULK_TRANSFER_SIZE, RetainedAppend, Wal, WalError, write_zeros};
 use crate::{AlignedBuffer, ChecksummedFile, File, FileSystem, IoError, OpenMode, SECTOR_SIZE};
 
-/// The result of [`Wal::open`].
+/// The result of [`Wal::open_log`].
 #[derive(Debug)]
 pub enum WalRecovery {
     /// Every append that is known to have been synced is present.
@@ -22,14 +22,14 @@ pub enum WalRecovery {
         /// Whether an incomplete append followed them and was erased.
         had_torn_tail: bool,
     },
-    /// Synced data is gone. The directory stays as it is until [`Wal::create`] replaces it.
+    /// Synced data is gone. The directory stays as it is until [`Wal::create_log`] replaces it.
     Lost(WalLoss),
 }
 
 /// One recovered append.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct WalAppend {
-    /// The height that was passed to [`Wal::append`].
+    /// The height that was passed to [`Wal::append_parts`].
     pub height: u64,
     /// The concatenation of the parts.
     pub bytes: Vec<u8>,
@@ -143,7 +143,7 @@ fn open_segment_file(wal: &Wal, file_index: u32) -> Result<Arc<dyn File>, Recove
             actual_length,
         }));
     }
-    file.sync()?;
+    file.sync_data()?;
     Ok(file)
 }
 
@@ -225,7 +225,7 @@ impl SectorReader {
             for (_, offset) in sectors {
                 write_zeros(file, *offset, offset + SECTOR_SIZE as u64)?;
             }
-            file.sync()?;
+            file.sync_data()?;
         }
         Ok(())
     }
@@ -299,7 +299,7 @@ impl SectorReader {
             let (start_offset, end_offset) =
                 (get_offset(positions.start), get_offset(positions.end));
             write_zeros(&**file, start_offset, end_offset)?;
-            file.sync()?;
+            file.sync_data()?;
         }
         Ok(())
     }

@@ -153,7 +153,7 @@ impl ChaosCluster {
                 format_args!("replica {index} did not exit within {timeout:?} of SIGTERM");
             self.observations
                 .violations
-                .add(ViolationKind::NotRecovered, message);
+                .add_violation(ViolationKind::NotRecovered, message);
             self.kill_replica(index)?;
         }
         Ok(())

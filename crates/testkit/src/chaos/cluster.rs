@@ -222,7 +222,7 @@ impl ChaosCluster {
             );
             self.observations
                 .violations
-                .add(ViolationKind::NotRecovered, message);
+                .add_violation(ViolationKind::NotRecovered, message);
         }
         ensure!(
             failed_indexes.is_empty(),
@@ -298,7 +298,7 @@ impl ChaosCluster {
             );
             self.observations
                 .violations
-                .add(ViolationKind::SignatureBeforeSync, message);
+                .add_violation(ViolationKind::SignatureBeforeSync, message);
         }
         if let Some(started_at) = replica.started_at.take_if(|_| status.is_ready) {
             replica.is_disk_damaged = false;
@@ -333,7 +333,7 @@ impl ChaosCluster {
         if !is_stopped && !is_disk_failure {
             self.observations
                 .violations
-                .add(ViolationKind::UnexpectedExit, description);
+                .add_violation(ViolationKind::UnexpectedExit, description);
         }
         self.set_process_state(index, ProcessState::Down);
         if is_crash_point {

@@ -104,9 +104,9 @@ pub fn run_scenario(
         outages: Some(outages_path),
     })?;
     if let Some(error) = &bench.verification_error {
-        violations.add(ViolationKind::LoadNotVerified, error);
+        violations.add_violation(ViolationKind::LoadNotVerified, error);
     }
-    check.history.violations.merge(violations);
+    check.history.violations.merge_violations(violations);
     Ok(ChaosReport {
         bench,
         check,

@@ -137,7 +137,7 @@ pub(super) struct Row {
 const _: () = assert!(size_of::<Row>() == 64);
 
 impl Row {
-    pub fn pack(call: &Call, mut intern_account: impl FnMut(u64) -> u32) -> Self {
+    pub fn pack_call(call: &Call, mut intern_account: impl FnMut(u64) -> u32) -> Self {
         let mut row = Self {
             id: 0,
             invoke_us: call.invoke_us,

@@ -80,7 +80,7 @@ pub fn check_records(options: &CheckOptions) -> Result<CheckReport> {
         liveness.outages_us = files::read_outages(path)?;
     }
     let check_history = || -> Result<_> {
-        Ok(files::read_history(&options.accounts_file, &options.history)?.finish(&liveness))
+        Ok(files::read_history(&options.accounts_file, &options.history)?.check_calls(&liveness))
     };
     let check_messages = || match &options.messages {
         Some(directory) => MessageLog::new(directory)
@@ -92,7 +92,7 @@ pub fn check_records(options: &CheckOptions) -> Result<CheckReport> {
     let (mut history, mut signatures) = (history?, signatures?);
     history
         .violations
-        .merge(std::mem::take(&mut signatures.violations));
+        .merge_violations(std::mem::take(&mut signatures.violations));
     Ok(CheckReport {
         history,
         signatures,

@@ -56,7 +56,7 @@ fn check_attempts(saved: &Row, attempts: &[Row], violations: &mut Violations) {
         } else {
             continue;
         };
-        violations.add(kind, format_args!("{attempt} contradicts {saved}"));
+        violations.add_violation(kind, format_args!("{attempt} contradicts {saved}"));
     }
 }
 
@@ -69,7 +69,7 @@ fn check_lookups_of_saved(saved: &Row, lookups: &[Row], violations: &mut Violati
             (false, true) => ViolationKind::WrongResult,
             _ => continue,
         };
-        violations.add(kind, format_args!("{lookup} contradicts {saved}"));
+        violations.add_violation(kind, format_args!("{lookup} contradicts {saved}"));
     }
 }
 
@@ -90,7 +90,7 @@ fn replace_attempts(mut saved: Row, attempts: &mut [Row], violations: &mut Viola
     }
     if saved.complete_us < saved.invoke_us {
         let message = format_args!("an id conflict revealed {saved} before it was invoked");
-        violations.add(ViolationKind::RealTimeOrder, message);
+        violations.add_violation(ViolationKind::RealTimeOrder, message);
     }
     attempts[0] = saved;
 }
@@ -126,7 +126,7 @@ fn check_calls_of_unsaved(attempts: &[Row], lookups: &[Row], violations: &mut Vi
     for row in attempts.iter().chain(lookups).filter(is_found) {
         if first_invoke_us.is_none_or(|invoke_us| row.complete_us < invoke_us) {
             let message = format_args!("{row} observed a transfer that was not submitted");
-            violations.add(ViolationKind::WrongResult, message);
+            violations.add_violation(ViolationKind::WrongResult, message);
         }
     }
     if let Some(first_found) = lookups

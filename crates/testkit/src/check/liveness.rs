@@ -46,7 +46,7 @@ pub(super) fn check_liveness(
         longest_stall_us = longest_stall_us.max(length_us);
         if length_us > options.max_stall_us {
             let message = format_args!("no transfer was saved for {length_us} us, in {stall_us:?}");
-            violations.add(ViolationKind::CommitStall, message);
+            violations.add_violation(ViolationKind::CommitStall, message);
         }
     };
     // Walks backwards in time, so the earliest invocation among later answers is a running minimum.
@@ -92,7 +92,7 @@ pub(super) fn check_bank_liveness(
                 "bank_id={} got no answer for {length_us} us, in {stall_us:?}",
                 row.bank_id
             );
-            violations.add(ViolationKind::CommitStall, message);
+            violations.add_violation(ViolationKind::CommitStall, message);
         }
     }
     longest_stall_us

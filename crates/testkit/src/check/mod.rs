@@ -44,7 +44,7 @@ pub struct HistoryChecker {
     rows: Vec<Row>,
 }
 
-/// What [`HistoryChecker::finish`] found.
+/// What [`HistoryChecker::check_calls`] found.
 #[derive(Debug, Serialize)]
 pub struct HistoryReport {
     /// Number of calls in the history.
@@ -73,12 +73,12 @@ impl HistoryChecker {
 
     /// Adds one call as the client saw it.
     pub fn add_call(&mut self, call: &Call) {
-        let row = Row::pack(call, |account_id| self.model.intern_account(account_id));
+        let row = Row::pack_call(call, |account_id| self.model.intern_account(account_id));
         self.rows.push(row);
     }
 
     /// Checks the calls added so far.
-    pub fn finish(self, liveness: &LivenessOptions) -> HistoryReport {
+    pub fn check_calls(self, liveness: &LivenessOptions) -> HistoryReport {
         let Self {
             mut model,
             mut rows,

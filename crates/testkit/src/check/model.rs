@@ -95,7 +95,7 @@ impl Model {
         if !is_transfer_result_possible(row, debit.as_ref(), credit.as_ref()) {
             let (debit, credit) = (describe_account(debit), describe_account(credit));
             let message = format_args!("{row} for amount={} from {debit} to {credit}", row.amount);
-            violations.add(ViolationKind::WrongResult, message);
+            violations.add_violation(ViolationKind::WrongResult, message);
         }
         if row.result == Some(CallResult::Ok) {
             let amount = i128::from(row.amount);
@@ -122,13 +122,13 @@ impl Model {
                 } else {
                     let expected = describe_account(Some(*account));
                     let message = format_args!("{row} read balance={balance} from {expected}");
-                    violations.add(ViolationKind::WrongBalance, message);
+                    violations.add_violation(ViolationKind::WrongBalance, message);
                 }
             }
             (Some(CallResult::UnknownAccount), None) => {}
             (_, account) => {
                 let expected = describe_account(account.copied());
-                violations.add(
+                violations.add_violation(
                     ViolationKind::WrongResult,
                     format_args!("{row} on {expected}"),
                 );

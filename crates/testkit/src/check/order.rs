@@ -32,7 +32,7 @@ fn check_real_time(rows: &[Row], violations: &mut Violations) {
                 .filter(|row| row.complete_us < earlier.invoke_us)
             {
                 let message = format_args!("{earlier} is ordered before {row}, which preceded it");
-                violations.add(ViolationKind::RealTimeOrder, message);
+                violations.add_violation(ViolationKind::RealTimeOrder, message);
             }
         }
         last_invoked = last_invoked
@@ -55,7 +55,7 @@ fn replay_rows(
         let is_write = row.kind == RowKind::Transfer;
         if let Some(previous) = index.checked_sub(1).map(|index| &rows[index]) {
             match (row.sequence - previous.sequence).checked_sub(u64::from(is_write)) {
-                None => violations.add(
+                None => violations.add_violation(
                     ViolationKind::SequenceReused,
                     format_args!("{previous} and {row}"),
                 ),
@@ -67,7 +67,7 @@ fn replay_rows(
                         let message = format_args!(
                             "no call explains the {gap_count} writes between {previous} and {row}"
                         );
-                        violations.add(ViolationKind::UnexplainedWrites, message);
+                        violations.add_violation(ViolationKind::UnexplainedWrites, message);
                     }
                 }
             }

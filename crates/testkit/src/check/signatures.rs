@@ -2,7 +2,7 @@
 
 use hashbrown::HashMap;
 use hashbrown::hash_map::Entry;
-use heronfield_protocol::{Committee, ReplicaIndex, SignedStatement, encode};
+use heronfield_protocol::{Committee, ReplicaIndex, SignedStatement, encode_value};
 
 use super::violation::{ViolationKind, Violations};
 
@@ -33,7 +33,7 @@ impl SignatureChecker {
         let is_valid = |statement: &SignedStatement| {
             statement
                 .get_claim(&self.committee)
-                .is_some_and(|claim| claim.verify())
+                .is_some_and(|claim| claim.verify_signature())
         };
         let first = match self.first_statements.entry(get_statement_key(&statement)) {
             Entry::Occupied(entry) => entry.into_mut(),
@@ -47,7 +47,7 @@ impl SignatureChecker {
         } else if encode_content(first) != encode_content(&statement) {
             let message = format_args!("{first:?} and {statement:?}");
             self.violations
-                .add(ViolationKind::ConflictingSignatures, message);
+                .add_violation(ViolationKind::ConflictingSignatures, message);
         }
     }
 
@@ -64,10 +64,10 @@ pub(super) fn get_statement_key(statement: &SignedStatement) -> StatementKey {
 /// Encodes what was signed, without the signature.
 pub(crate) fn encode_content(statement: &SignedStatement) -> Vec<u8> {
     match statement {
-        SignedStatement::Prepare(signed) => encode(&signed.statement),
-        SignedStatement::Commit(signed) => encode(&signed.statement),
-        SignedStatement::Suspect(signed) => encode(&signed.statement),
-        SignedStatement::Timeout(signed) => encode(&signed.statement),
-        SignedStatement::Checkpoint(signed) => encode(&signed.statement),
+        SignedStatement::Prepare(signed) => encode_value(&signed.statement),
+        SignedStatement::Commit(signed) => encode_value(&signed.statement),
+        SignedStatement::Suspect(signed) => encode_value(&signed.statement),
+        SignedStatement::Timeout(signed) => encode_value(&signed.statement),
+        SignedStatement::Checkpoint(signed) => encode_value(&signed.statement),
     }
 }

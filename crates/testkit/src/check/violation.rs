@@ -95,7 +95,7 @@ pub struct Violations {
 
 impl Violations {
     /// Counts a violation. `message` is formatted only if it is kept.
-    pub fn add(&mut self, kind: ViolationKind, message: impl fmt::Display) {
+    pub fn add_violation(&mut self, kind: ViolationKind, message: impl fmt::Display) {
         self.violation_count += 1;
         if self.iter().filter(|kept| kept.kind == kind).count() < MAX_MESSAGES_PER_KIND {
             let (promise, message) = (kind.get_promise(), message.to_string());
@@ -108,7 +108,7 @@ impl Violations {
     }
 
     /// Adds all of `other`.
-    pub fn merge(&mut self, other: Self) {
+    pub fn merge_violations(&mut self, other: Self) {
         self.violation_count += other.violation_count;
         self.violations.extend(other.violations);
     }
@@ -119,7 +119,7 @@ impl Violations {
     }
 
     /// Returns whether a check of `kind` failed.
-    pub fn contains(&self, kind: ViolationKind) -> bool {
+    pub fn contains_kind(&self, kind: ViolationKind) -> bool {
         self.iter().any(|violation| violation.kind == kind)
     }
 

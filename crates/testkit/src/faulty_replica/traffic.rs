@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use heronfield_protocol::{Committee, PeerMessage, ReplicaIndex, SigningKey, decode, encode};
+use heronfield_protocol::{
+    Committee, PeerMessage, ReplicaIndex, SigningKey, decode_value, encode_value,
+};
 use heronfield_replica::{Endpoint, TrafficFilter};
 use parking_lot::Mutex;
 
@@ -54,7 +56,7 @@ impl TrafficFilter for FaultyTraffic {
     fn filter_inbound(&self, sender: Endpoint, frame: &[u8]) -> bool {
         match sender {
             Endpoint::Consensus(peer) => {
-                decode(frame).map_or(true, |message| self.filter_peer_message(peer, message))
+                decode_value(frame).map_or(true, |message| self.filter_peer_message(peer, message))
             }
             Endpoint::Bank(bank_id, _) => self
                 .use_liar(|liar| liar.accepts_bank(bank_id))
@@ -71,20 +73,23 @@ impl TrafficFilter for FaultyTraffic {
     ) {
         let rewritten = self.use_liar(|liar| match receiver {
             Endpoint::Consensus(peer) => {
-                let messages = liar.rewrite_peer_message(peer, decode(&frame).expect(OWN_FRAME));
+                let messages =
+                    liar.rewrite_peer_message(peer, decode_value(&frame).expect(OWN_FRAME));
                 output.extend(
                     messages
                         .iter()
-                        .map(|(delay, message)| (*delay, encode(message).into())),
+                        .map(|(delay, message)| (*delay, encode_value(message).into())),
                 );
             }
             Endpoint::StateTransfer(_) => {
-                let message = liar.rewrite_transfer_message(decode(&frame).expect(OWN_FRAME));
-                output.extend(message.map(|(delay, message)| (delay, encode(&message).into())));
+                let message = liar.rewrite_transfer_message(decode_value(&frame).expect(OWN_FRAME));
+                output
+                    .extend(message.map(|(delay, message)| (delay, encode_value(&message).into())));
             }
             Endpoint::Bank(..) => {
-                let message = liar.rewrite_bank_message(decode(&frame).expect(OWN_FRAME));
-                output.extend(message.map(|message| (Duration::ZERO, encode(&message).into())));
+                let message = liar.rewrite_bank_message(decode_value(&frame).expect(OWN_FRAME));
+                output
+                    .extend(message.map(|message| (Duration::ZERO, encode_value(&message).into())));
             }
             Endpoint::Status | Endpoint::Archive(_) => output.push((Duration::ZERO, frame.clone())),
         });

@@ -44,7 +44,8 @@ impl RequestSigner {
             expires_at: Timestamp::read_clock().saturating_add(REQUEST_LIFETIME),
             operation_count: operation_count as u16,
         };
-        Request::sign(header, payload, self.cluster_id, &self.key).expect("the payload fits")
+        Request::build_signed(header, payload, self.cluster_id, &self.key)
+            .expect("the payload fits")
     }
 }
 
@@ -59,7 +60,7 @@ pub(super) struct FloodingBank {
 }
 
 impl FloodingBank {
-    pub fn load(directory: &ClusterDirectory, bank_id: u32) -> Result<Self> {
+    pub fn load_identity(directory: &ClusterDirectory, bank_id: u32) -> Result<Self> {
         #[derive(serde::Deserialize)]
         struct Owner {
             account_id: u64,
@@ -72,7 +73,7 @@ impl FloodingBank {
             Ok(())
         })?;
         Ok(Self {
-            config: BankConfig::load(directory.get_bank_config_path(bank_id))?,
+            config: BankConfig::load_file(directory.get_bank_config_path(bank_id))?,
             genesis: Genesis::read_file(&directory.get_genesis_path())?,
             account_id: AccountId(
                 account_id.with_context(|| format!("bank_id={bank_id} has no account"))?,

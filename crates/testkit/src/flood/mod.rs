@@ -50,8 +50,8 @@ impl FloodKind {
     /// Starts the flood, which ends when it is dropped. `source` is a bank id or the index of a
     /// replica that is down. A peer reaches only the replicas with a higher index.
     pub fn start_flood(self, directory: &ClusterDirectory, source: u32) -> Result<Flood> {
-        let load_bank = || FloodingBank::load(directory, source);
-        let load_peer = || FloodingPeer::load(directory, source as usize);
+        let load_bank = || FloodingBank::load_identity(directory, source);
+        let load_peer = || FloodingPeer::load_identity(directory, source as usize);
         match self {
             Self::Lookups => load_bank()?.send_lookups(),
             Self::Reads => load_bank()?.send_reads(),

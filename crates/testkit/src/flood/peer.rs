@@ -3,7 +3,7 @@
 use anyhow::Result;
 use heronfield::cluster::ClusterDirectory;
 use heronfield_protocol::peer_message::MAX_PEER_MESSAGE_BYTES;
-use heronfield_protocol::{BankId, Genesis, Height, PeerMessage, View, encode};
+use heronfield_protocol::{BankId, Genesis, Height, PeerMessage, View, encode_value};
 use heronfield_replica::{ReplicaConfig, ReplicaKeys};
 use heronfield_state::{TransferMessage, TransferRequest};
 use heronfield_transport::{ConnectionKind, Hello};
@@ -22,7 +22,7 @@ pub(super) struct FloodingPeer {
 }
 
 impl FloodingPeer {
-    pub fn load(directory: &ClusterDirectory, index: usize) -> Result<Self> {
+    pub fn load_identity(directory: &ClusterDirectory, index: usize) -> Result<Self> {
         let config = ReplicaConfig::read_file(&directory.get_replica_config_path(index))?;
         let genesis = Genesis::read_file(&config.genesis_file)?;
         let keys = config.load_keys(&genesis)?;
@@ -44,7 +44,7 @@ impl FloodingPeer {
             rand::random(),
         );
         send_frames(streams, false, move |_| {
-            encode(&liar.draw_flood_message(View(0), Height(0)))
+            encode_value(&liar.draw_flood_message(View(0), Height(0)))
         })
     }
 
@@ -58,7 +58,7 @@ impl FloodingPeer {
         send_frames(streams, true, move |_| {
             let requests = (0..MAX_PEER_MESSAGE_BYTES / SMALL_REQUEST_BYTES)
                 .map(|_| signer.sign_request(0, &[0], 1));
-            encode(&PeerMessage::Requests(requests.collect()))
+            encode_value(&PeerMessage::Requests(requests.collect()))
         })
     }
 
@@ -66,7 +66,7 @@ impl FloodingPeer {
         let streams = self.build_streams(ConnectionKind::StateTransfer)?;
         let segment_record_count = self.genesis.parameters.segment_record_count;
         send_frames(streams, false, move |_| {
-            encode(&TransferMessage::Request {
+            encode_value(&TransferMessage::Request {
                 request_id: rand::random(),
                 request: TransferRequest::Records {
                     first_index: rand::random_range(0..16) * segment_record_count,

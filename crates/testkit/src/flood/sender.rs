@@ -83,7 +83,7 @@ pub(super) fn send_frames(
         build_frame,
         counters: counters.clone(),
     };
-    let thread = EventLoop::new(&Dialer::start(1)?)?.spawn("flood", sender)?;
+    let thread = EventLoop::new(&Dialer::start_threads(1)?)?.spawn_thread("flood", sender)?;
     Ok(Flood {
         counters,
         _guard: Box::new(thread),
@@ -115,7 +115,9 @@ impl<F: FnMut(usize) -> Vec<u8> + Send + 'static> Handler for Sender<F> {
 
     fn finish_iteration(&mut self, connections: &mut Connections) -> Option<Instant> {
         for stream in self.undialled_streams.drain(..) {
-            let ids = stream.into_iter().map(|options| connections.dial(options));
+            let ids = stream
+                .into_iter()
+                .map(|options| connections.dial_destination(options));
             self.streams.push(ids.collect());
         }
         for (index, ids) in self.streams.iter().enumerate() {
@@ -130,7 +132,7 @@ impl<F: FnMut(usize) -> Vec<u8> + Send + 'static> Handler for Sender<F> {
                 let frame = (self.build_frame)(index);
                 let sent_count = ids
                     .iter()
-                    .filter(|&&id| connections.send(id, &frame))
+                    .filter(|&&id| connections.send_frame(id, &frame))
                     .count();
                 self.counters
                     .sent_bytes

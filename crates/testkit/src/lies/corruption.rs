@@ -9,7 +9,7 @@ use heronfield_protocol::peer_message::LatestCertificates;
 use heronfield_protocol::request::MAX_REQUEST_OPERATIONS;
 use heronfield_protocol::{
     Height, InlineRequests, PeerMessage, ReplicaIndex, Reply, Request, ResultCode, Signature,
-    decode, encode,
+    decode_value, encode_value,
 };
 use heronfield_state::TransferMessage;
 use rand::{Rng, RngExt};
@@ -38,9 +38,9 @@ pub fn corrupt_encoding<T: BorshSerialize + BorshDeserialize>(
     value: &T,
     random: &mut impl Rng,
 ) -> Option<T> {
-    let mut bytes = encode(value);
+    let mut bytes = encode_value(value);
     corrupt_bytes(&mut bytes, random);
-    decode(&bytes).ok()
+    decode_value(&bytes).ok()
 }
 
 /// Returns a reply with other outcomes. It depends only on `reply`, so that liars agree.
@@ -76,7 +76,7 @@ pub(super) fn invalidate_signature(
     if random.random_bool(mac_probability) {
         bytes[authenticators_offset..].fill(0);
     }
-    Request::parse(bytes).expect("the header and the size are unchanged")
+    Request::parse_bytes(bytes).expect("the header and the size are unchanged")
 }
 
 impl Liar {

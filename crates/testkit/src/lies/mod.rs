@@ -129,7 +129,7 @@ struct Signer {
 
 impl Signer {
     fn sign_statement<S: Statement>(&self, statement: S) -> Signed<S> {
-        Signed::sign(statement, self.index, &self.key, &self.committee)
+        Signed::sign_statement(statement, self.index, &self.key, &self.committee)
     }
 
     /// Returns whether `peer` is one of the `peer_count` replicas that follow this one.

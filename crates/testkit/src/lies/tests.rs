@@ -60,7 +60,7 @@ fn propose_two_validly_signed_chains() {
     assert_eq!(votes[0].statement.0, forked.block.get_ref());
     assert_eq!(votes[1].statement.0, unchanged.block.get_ref());
     assert!(votes[0].conflicts_with(&votes[1]));
-    assert!(votes.iter().all(|vote| vote.verify(&committee)));
+    assert!(votes.iter().all(|vote| vote.verify_signature(&committee)));
     let (_, forked_child) = propose_child(&mut liar, honest_block, 2);
     assert!(forked_child.block.is_child_of(&forked.block.get_ref()));
     assert!(forked_child.block.timestamp > forked.block.timestamp);

@@ -100,7 +100,7 @@ impl Bank {
         let call_index = self.calls.len();
         if self
             .session
-            .submit(&[build_operation(operation)], call_index, now)
+            .submit_operations(&[build_operation(operation)], call_index, now)
             .is_ok()
         {
             self.pending_call_count += 1;

@@ -87,7 +87,7 @@ impl Simulation {
         let mut actions = Vec::new();
         let bank = &mut self.banks[bank_index];
         bank.session
-            .handle(input, read_bank_clocks(self.now), &mut actions);
+            .handle_input(input, read_bank_clocks(self.now), &mut actions);
         if let Some(deadline) = bank.session.get_next_deadline()
             && deadline < bank.tick_time
         {

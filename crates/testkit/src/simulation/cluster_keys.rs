@@ -99,15 +99,15 @@ fn write_opening_state(
     genesis: &mut Genesis,
     settings: &Settings,
 ) -> anyhow::Result<()> {
-    genesis.validate()?;
+    genesis.validate_fields()?;
     let tables = build_opening_tables(genesis, settings);
     let writer = OpeningWriter::new(
-        disk.mount(),
+        disk.mount_file_system(),
         Path::new(STATE_PATH),
         &genesis.parameters,
         tables,
     )?;
-    genesis.state_root = writer.finish()?.state_root;
+    genesis.state_root = writer.finish_state()?.state_root;
     Ok(())
 }
 

@@ -121,7 +121,7 @@ impl Simulation {
 
     fn apply_damage(&self, machine: NodeId, path: &Path, damage: Damage, bit_index: u64) {
         let disk = &self.machines[machine].disk;
-        let file_system = disk.mount();
+        let file_system = disk.mount_file_system();
         let result = match damage {
             Damage::FlipBit => return disk.flip_bit(path, bit_index),
             Damage::Truncate => file_system

@@ -76,7 +76,8 @@ impl Simulation {
             self.keys.committee.get_cluster_id(),
             &self.keys.bank_keys[0],
         );
-        let altered_request = Request::sign(*request.get_header(), &payload, cluster_id, key);
+        let altered_request =
+            Request::build_signed(*request.get_header(), &payload, cluster_id, key);
         altered_request
             .ok()
             .filter(|altered| altered.get_digest() != request.get_digest())

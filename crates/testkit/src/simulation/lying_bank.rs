@@ -49,7 +49,12 @@ impl LyingBank {
             bank_id: self.bank_id,
             session_id: SESSION_ID,
             public_key: self.key.get_public_key(),
-            session_key: SessionKey::derive(&self.key, self.cluster_id, SESSION_ID, replica),
+            session_key: SessionKey::derive_from_bank_key(
+                &self.key,
+                self.cluster_id,
+                SESSION_ID,
+                replica,
+            ),
         }
     }
 

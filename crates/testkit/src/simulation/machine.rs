@@ -57,14 +57,14 @@ impl Machine {
     ) -> Self {
         let disk = SimulatedDisk::new(random.draw_seed());
         disk.restore_snapshot(opening_disk);
-        DataDirectory::create(
-            &*disk.mount(),
+        DataDirectory::create_for_replica(
+            &*disk.mount_file_system(),
             Path::new(DATA_PATH),
             keys.get_identity(index),
         )
         .expect("the disk has no faults yet");
         create_voting_record(
-            disk.mount(),
+            disk.mount_file_system(),
             WAL_PATH.as_ref(),
             settings.wal,
             &keys.committee,

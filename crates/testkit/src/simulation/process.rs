@@ -97,11 +97,12 @@ impl Process {
         random: &mut Random,
         coverage: &mut Coverage,
     ) -> Result<(Self, VotingRecord)> {
-        let (index, file_system) = (machine.index, machine.disk.mount());
+        let (index, file_system) = (machine.index, machine.disk.mount_file_system());
         let identity = keys.get_identity(index);
-        let directory = DataDirectory::open(&*file_system, Path::new(DATA_PATH), identity)?;
+        let directory =
+            DataDirectory::open_for_replica(&*file_system, Path::new(DATA_PATH), identity)?;
         let wal_path = directory.get_wal_path();
-        let (wal, log) = WalStage::open(
+        let (wal, log) = WalStage::open_log(
             file_system.clone(),
             &wal_path,
             settings.wal,
@@ -174,20 +175,21 @@ impl Process {
             Stage::Admission => vec![StageOutput::Admission(self.run_admission_step())],
             Stage::Ordering => {
                 for input in self.ordering_inputs.drain(..) {
-                    self.ordering.handle(input, now);
+                    self.ordering.handle_input(input, now);
                 }
                 let mut actions = Vec::new();
-                self.ordering.flush(now, &mut actions);
+                self.ordering.flush_actions(now, &mut actions);
                 actions.into_iter().map(StageOutput::Ordering).collect()
             }
             Stage::Wal => {
                 let commands = std::mem::take(&mut self.wal_commands);
-                vec![StageOutput::Wal(self.wal.handle(commands)?)]
+                vec![StageOutput::Wal(self.wal.handle_commands(commands)?)]
             }
             // The runtime has several verifier threads, so results can overtake each other.
             Stage::Verifier => {
                 let jobs = self.verification_jobs.drain(..).rev();
-                jobs.map(|job| StageOutput::Verifier(job.run())).collect()
+                jobs.map(|job| StageOutput::Verifier(job.verify_signatures()))
+                    .collect()
             }
             Stage::State(stage_id) => self.run_state_step(stage_id, now)?,
         })
@@ -199,7 +201,7 @@ impl Process {
             let _ = self.admission.handle_frame(bank_id, SESSION_ID, &frame);
         }
         match self.ordering.is_ready() {
-            true => self.admission.flush(),
+            true => self.admission.flush_batch(),
             false => self.admission.refuse_all(RefusalReason::NotReady),
         }
     }
@@ -208,13 +210,13 @@ impl Process {
         let stage = &mut self.state_stages[stage_id as usize];
         let mut actions = Vec::new();
         for input in self.state_inputs[stage_id as usize].drain(..) {
-            stage.handle(input, now, &mut actions)?;
+            stage.handle_input(input, now, &mut actions)?;
         }
         if stage
             .get_deadline()
             .is_some_and(|deadline| deadline <= now.monotonic)
         {
-            stage.handle(StateInput::Timer, now, &mut actions)?;
+            stage.handle_input(StateInput::Timer, now, &mut actions)?;
         }
         Ok(actions.into_iter().map(StageOutput::State).collect())
     }

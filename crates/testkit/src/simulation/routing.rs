@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use heronfield_protocol::bank_message::AddressedMessage;
 use heronfield_protocol::{
-    BankMessage, PeerMessage, RefusalReason, ReplicaIndex, StateCommand, StateEvent, decode, encode,
+    BankMessage, PeerMessage, RefusalReason, ReplicaIndex, StateCommand, StateEvent, decode_value,
+    encode_value,
 };
 use heronfield_recovery::{OrderingAction, OrderingInput, Persisted};
 use heronfield_state::{
@@ -146,7 +147,7 @@ impl Simulation {
                 continue;
             };
             tracing::debug!(?statement, "signed");
-            encode(&statement).hash(&mut self.trace);
+            encode_value(&statement).hash(&mut self.trace);
             self.last_signer = machine;
             let release = self.invariants.check_release(machine, statement, self.now);
             self.coverage
@@ -182,9 +183,8 @@ impl Simulation {
                 tracing::trace!(receiver, ?message);
                 // The only message that its encoding changes.
                 let frame = Frame::Peer(match message {
-                    PeerMessage::InlineRequests(_) => {
-                        decode(&encode(&message)).expect("the requests are those of one block")
-                    }
+                    PeerMessage::InlineRequests(_) => decode_value(&encode_value(&message))
+                        .expect("the requests are those of one block"),
                     _ => message,
                 });
                 self.network.send_frame(machine, receiver, frame, delay);
@@ -204,7 +204,7 @@ impl Simulation {
             None => Some((Duration::ZERO, message)),
         };
         if let Some((receiver, (delay, message))) = receiver.zip(message) {
-            let frame = Frame::Transfer(encode(&message));
+            let frame = Frame::Transfer(encode_value(&message));
             self.network.send_frame(machine, receiver, frame, delay);
         }
     }

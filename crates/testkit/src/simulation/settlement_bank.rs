@@ -92,7 +92,7 @@ impl SettlementBank {
             operation_count: operations.len() as u16,
         };
         let cluster_id = keys.committee.get_cluster_id();
-        Request::sign(header, &encode_operations(&operations), cluster_id, &key)
+        Request::build_signed(header, &encode_operations(&operations), cluster_id, &key)
             .expect("the request is well formed")
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use heronfield_client::session::Input;
-use heronfield_protocol::{PeerMessage, encode};
+use heronfield_protocol::{PeerMessage, encode_value};
 use heronfield_recovery::WalStage;
 
 use super::cluster_keys::list_opening_accounts;
@@ -126,11 +126,13 @@ impl Simulation {
             .chain(&self.settlement_bank.calls)
             .for_each(|call| checker.add_call(call));
         // `check_commits_resume` checks liveness, because it knows when the faults ended.
-        let report = checker.finish(&LivenessOptions {
+        let report = checker.check_calls(&LivenessOptions {
             max_stall_us: u64::MAX,
             outages_us: Vec::new(),
         });
-        self.invariants.violations.merge(report.violations);
+        self.invariants
+            .violations
+            .merge_violations(report.violations);
     }
 
     /// Sometimes checks P7 directly: the voting record that would survive a power loss now must
@@ -139,11 +141,14 @@ impl Simulation {
         if !self.random.draw_bool(PROBE_PROBABILITY) {
             return;
         }
-        let file_system = self.machines[machine].disk.copy_synced_state().mount();
+        let file_system = self.machines[machine]
+            .disk
+            .copy_synced_state()
+            .mount_file_system();
         let (config, committee) = (self.settings.wal, &self.keys.committee);
-        let (_, log) = WalStage::open(file_system, WAL_PATH.as_ref(), config, committee)
+        let (_, log) = WalStage::open_log(file_system, WAL_PATH.as_ref(), config, committee)
             .expect("the copy of the disk has no faults");
-        let record = encode(log.get_record());
+        let record = encode_value(log.get_record());
         let mut checked_kinds = BTreeSet::new();
         for statement in messages.iter().rev().filter_map(PeerMessage::get_statement) {
             let bytes = encode_content(&statement);
@@ -192,7 +197,7 @@ impl Simulation {
                 self.describe_machine(machine)
             );
         }
-        self.invariants.violations.add(kind, message);
+        self.invariants.violations.add_violation(kind, message);
     }
 
     fn describe_machine(&self, machine: NodeId) -> String {

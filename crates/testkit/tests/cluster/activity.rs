@@ -105,7 +105,7 @@ fn show_every_saved_transfer_once_in_feed_and_statement() {
     check_scenario(
         "--parameter min_retention_us=0 --parameter retention_bytes=1000000",
         |cluster, load| {
-            let client = Client::connect(&BankConfig::load(
+            let client = Client::connect_bank(&BankConfig::load_file(
                 cluster.get_directory().get_bank_config_path(BANK_ID),
             )?)?;
             let end_index = Arc::new(AtomicU64::new(u64::MAX));

@@ -49,7 +49,7 @@ fn keep_evidence_against_equivocating_leader() {
         assert!(
             log.check_signatures()?
                 .violations
-                .contains(ViolationKind::ConflictingSignatures)
+                .contains_kind(ViolationKind::ConflictingSignatures)
         );
         log.write_liars(&[leader, (leader + 1) % 7].map(|index| index as u16).into())
     });

@@ -9,7 +9,7 @@ use heronfield_protocol::operation::encode_operations;
 use heronfield_protocol::{
     AccountId, BankId, BankMessage, Genesis, Operation, Prepare, RefusalReason, Request,
     RequestHeader, Route, SessionId, Signed, SignedStatement, SigningKey, Statement, Timestamp,
-    decode,
+    decode_value,
 };
 use heronfield_recovery::WalStage;
 use heronfield_storage::{OsFileSystem, Wal, WalAppend, WalConfig, WalRecovery};
@@ -26,7 +26,7 @@ const NOT_READY: Option<RefusalReason> = Some(RefusalReason::NotReady);
 
 /// Sends bank 1's read to replica `index` alone, and returns the reason if it is refused.
 fn ask_replica(cluster: &ChaosCluster, index: usize) -> Result<Option<RefusalReason>> {
-    let config = BankConfig::load(cluster.get_directory().get_bank_config_path(1))?;
+    let config = BankConfig::load_file(cluster.get_directory().get_bank_config_path(1))?;
     let (genesis, key) = (
         Genesis::read_file(&config.genesis_file)?,
         SigningKey::read_file(&config.key_file)?,
@@ -41,7 +41,7 @@ fn ask_replica(cluster: &ChaosCluster, index: usize) -> Result<Option<RefusalRea
         expires_at: Timestamp::read_clock().saturating_add(TIMEOUT),
         operation_count: 1,
     };
-    let request = Request::sign(
+    let request = Request::build_signed(
         header,
         &encode_operations(&[Operation::GetAccount(AccountId(1))]),
         cluster_id,
@@ -66,7 +66,7 @@ fn ask_replica(cluster: &ChaosCluster, index: usize) -> Result<Option<RefusalRea
         gate: None,
     };
     Ok(
-        match decode(&query_each(vec![target], request.as_bytes(), TIMEOUT)?.remove(0)?)? {
+        match decode_value(&query_each(vec![target], request.as_bytes(), TIMEOUT)?.remove(0)?)? {
             BankMessage::Reply(_) => None,
             BankMessage::Refusal { reason, .. } => Some(reason),
         },
@@ -128,7 +128,7 @@ fn read_last_durable_prepare(cluster: &ChaosCluster, index: usize) -> Result<Opt
     let committee =
         Genesis::read_file(&cluster.get_directory().get_genesis_path())?.build_committee();
     let wal = copy_wal(cluster, index)?;
-    let (_, log) = WalStage::open(
+    let (_, log) = WalStage::open_log(
         Arc::new(OsFileSystem),
         wal.path(),
         WalConfig::default(),
@@ -143,7 +143,7 @@ fn read_last_durable_prepare(cluster: &ChaosCluster, index: usize) -> Result<Opt
 /// Restarts replica `index`, and returns the oldest append that its WAL held in between.
 fn read_oldest_append(cluster: &mut ChaosCluster, index: usize) -> Result<WalAppend> {
     cluster.inject_steps(&["kill"], &[index])?;
-    let recovery = Wal::open(Arc::new(OsFileSystem), copy_wal(cluster, index)?.path())?;
+    let recovery = Wal::open_log(Arc::new(OsFileSystem), copy_wal(cluster, index)?.path())?;
     cluster.inject_steps(&["start"], &[index])?;
     match recovery {
         WalRecovery::Intact { mut appends, .. } => Ok(appends.remove(0)),

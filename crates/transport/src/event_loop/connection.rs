@@ -96,7 +96,7 @@ impl Connection {
     }
 
     /// Encrypts and writes queued frames, in one system call if they are small.
-    pub fn flush(&mut self) -> Result<(), CloseReason> {
+    pub fn flush_frames(&mut self) -> Result<(), CloseReason> {
         let mut flushed_size = 0;
         while flushed_size < MAX_FLUSH_SIZE && self.needs_flush() {
             let size = self.session.writer().write(&self.send_queue)?;
@@ -136,7 +136,7 @@ impl Connection {
 
     /// Reads once. Returns the size read, which is zero at the end of input, and the time at which
     /// that input is due if a delay is injected.
-    pub fn read(
+    pub fn read_socket(
         &mut self,
         buffer: &mut [u8],
     ) -> Result<Option<(usize, Option<Instant>)>, CloseReason> {
@@ -185,7 +185,7 @@ impl Connection {
     }
 
     /// Decrypts `records` and appends all available plaintext to `plaintext`.
-    pub fn decrypt(
+    pub fn decrypt_records(
         &mut self,
         mut records: &[u8],
         plaintext: &mut Vec<u8>,

@@ -79,8 +79,8 @@ impl Connections {
         }
     }
 
-    /// Opens a connection, and reopens it after every failure until [`Self::remove`] is called.
-    pub fn dial(&mut self, options: DialOptions) -> ConnectionId {
+    /// Opens a connection, and reopens it after every failure until [`Self::remove_connection`] is called.
+    pub fn dial_destination(&mut self, options: DialOptions) -> ConnectionId {
         let id = self.insert_entry(options.tag, Some(Arc::new(options)));
         self.submit_dial(id);
         id
@@ -91,7 +91,7 @@ impl Connections {
     ///
     /// Returns `false`, and drops the frame, if the connection is down. Exceeding
     /// [`crate::ConnectionLimits::max_queued_size`] closes the connection.
-    pub fn send(&mut self, id: ConnectionId, frame: &[u8]) -> bool {
+    pub fn send_frame(&mut self, id: ConnectionId, frame: &[u8]) -> bool {
         let now = self.now;
         let Some(connection) = self.get_open_connection(id) else {
             return false;
@@ -126,12 +126,12 @@ impl Connections {
 
     /// Closes the connection and drops its queued frames. [`crate::Handler::handle_disconnected`]
     /// follows, and a dialled connection is redialled.
-    pub fn disconnect(&mut self, id: ConnectionId) {
+    pub fn close_connection(&mut self, id: ConnectionId) {
         self.finish_operation(id, Err(CloseReason::ClosedLocally));
     }
 
     /// Closes the connection permanently, with no further call to the handler.
-    pub fn remove(&mut self, id: ConnectionId) {
+    pub fn remove_connection(&mut self, id: ConnectionId) {
         if self.get_entry(id).is_some() {
             self.entries.remove(id.index);
         }
@@ -214,7 +214,7 @@ impl Connections {
             .get_entry(id)
             .and_then(|entry| entry.dial_options.clone())
         {
-            self.dialer.submit(DialRequest {
+            self.dialer.submit_request(DialRequest {
                 id,
                 options,
                 event_loop: self.address.clone(),
@@ -230,7 +230,7 @@ impl Connections {
             return;
         };
         let max_delay = match &entry.dial_options {
-            None => return self.remove(id),
+            None => return self.remove_connection(id),
             Some(options) if options.hello.kind.is_between_replicas() => MAX_REPLICA_REDIAL_DELAY,
             Some(_) => MAX_CLIENT_REDIAL_DELAY,
         };

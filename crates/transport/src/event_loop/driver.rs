@@ -61,7 +61,7 @@ impl<H: Handler> Driver<H> {
         })
     }
 
-    pub fn run(mut self) -> io::Result<()> {
+    pub fn run_loop(mut self) -> io::Result<()> {
         let (mut events, mut messages) = (Events::with_capacity(1024), Vec::new());
         let (mut handler_deadline, mut is_running) = (None, true);
         while is_running {
@@ -69,7 +69,7 @@ impl<H: Handler> Driver<H> {
             if is_input_due {
                 self.wait_for_events(&mut events, handler_deadline)?;
             }
-            is_running = self.mailbox.receive(&mut messages);
+            is_running = self.mailbox.receive_messages(&mut messages);
             for message in messages.drain(..) {
                 match message {
                     Message::Command(command) => {
@@ -208,7 +208,7 @@ impl<H: Handler> Driver<H> {
         for id in ids.drain(..) {
             if let Some(connection) = self.connections.get_open_connection(id) {
                 connection.is_flush_scheduled = false;
-                let result = connection.flush();
+                let result = connection.flush_frames();
                 self.connections.finish_operation(id, result);
             }
         }
@@ -245,7 +245,7 @@ impl<H: Handler> Driver<H> {
         if !connection.needs_read() {
             return Ok(0);
         }
-        let Some((size, due_at)) = connection.read(buffer)? else {
+        let Some((size, due_at)) = connection.read_socket(buffer)? else {
             return Ok(0);
         };
         connection.liveness.record_input(now);
@@ -275,9 +275,9 @@ impl<H: Handler> Driver<H> {
             return Ok(());
         };
         self.plaintext.clear();
-        let decrypt_result = connection.decrypt(records, &mut self.plaintext);
+        let decrypt_result = connection.decrypt_records(records, &mut self.plaintext);
         let mut decoder = connection.decoder.take().expect("deliveries do not nest");
-        let decode_result = decoder.decode(&self.plaintext, |frame| {
+        let decode_result = decoder.decode_frames(&self.plaintext, |frame| {
             if self.connections.get_open_connection(id).is_some() {
                 self.handler.handle_frame(&mut self.connections, id, frame);
             }
@@ -337,7 +337,7 @@ impl<H: Handler> Driver<H> {
                     self.connections
                         .finish_operation(id, Err(CloseReason::Silent(timeout)));
                 }
-                Verdict::HeartbeatDue => drop(self.connections.send(id, &[])),
+                Verdict::HeartbeatDue => drop(self.connections.send_frame(id, &[])),
                 // Resumes the traffic of a gate that has opened.
                 _ => self.connections.schedule_io(id),
             }

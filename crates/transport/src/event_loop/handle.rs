@@ -33,14 +33,15 @@ impl<C> Clone for LoopHandle<C> {
 
 impl<C: Send + 'static> LoopHandle<C> {
     /// Sends `command` without blocking. Returns `false` if the loop has stopped.
-    pub fn send(&self, command: C) -> bool {
+    pub fn send_command(&self, command: C) -> bool {
         self.send_batch([command])
     }
 
     /// Sends `commands` under one lock and wakes the loop at most once. Returns `false` if the loop
     /// has stopped.
     pub fn send_batch(&self, commands: impl IntoIterator<Item = C>) -> bool {
-        self.0.send(commands.into_iter().map(Message::Command))
+        self.0
+            .send_messages(commands.into_iter().map(Message::Command))
     }
 
     /// Blocks while `max_command_count` commands or more are waiting, which bounds the queue for a
@@ -79,6 +80,6 @@ trait ArrivalSink: Send + Sync {
 
 impl<C: Send> ArrivalSink for Mailbox<Message<C>> {
     fn send_arrival(&self, arrival: Arrival) {
-        self.send([Message::Arrival(arrival)]);
+        self.send_messages([Message::Arrival(arrival)]);
     }
 }

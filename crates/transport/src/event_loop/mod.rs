@@ -87,20 +87,23 @@ impl<C: Send + 'static> EventLoop<C> {
         })
     }
 
-    /// Returns a handle. Commands sent before [`Self::spawn`] are kept.
+    /// Returns a handle. Commands sent before [`Self::spawn_thread`] are kept.
     pub fn get_handle(&self) -> LoopHandle<C> {
         self.handle.clone()
     }
 
     /// Runs `handler` on a new thread. When the guard is dropped, the loop handles the commands
     /// already sent, writes what the sockets take without blocking, and closes its connections.
-    pub fn spawn(
+    pub fn spawn_thread(
         self,
         thread_name: &str,
         handler: impl Handler<Command = C>,
     ) -> Result<ThreadGuard, TransportError> {
         let connections = Connections::new(self.dialer, self.handle.get_address());
         let driver = driver::Driver::new(self.poll, self.handle.0.clone(), connections, handler)?;
-        Ok(self.handle.0.spawn_receiver(thread_name, || driver.run())?)
+        Ok(self
+            .handle
+            .0
+            .spawn_receiver(thread_name, || driver.run_loop())?)
     }
 }

@@ -41,7 +41,7 @@ impl Exchange {
         stream: &mut TcpStream,
     ) -> Result<Option<Vec<u8>>, CloseReason> {
         loop {
-            self.flush(stream)?;
+            self.flush_records(stream)?;
             if let Some(frame) = self.decode_frame()? {
                 return Ok(Some(frame));
             }
@@ -53,7 +53,7 @@ impl Exchange {
     }
 
     /// Writes pending TLS records until `stream` would block.
-    pub fn flush(&mut self, stream: &mut TcpStream) -> io::Result<()> {
+    pub fn flush_records(&mut self, stream: &mut TcpStream) -> io::Result<()> {
         while self.session.wants_write() {
             match self.session.write_tls(stream) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => break,
@@ -78,7 +78,7 @@ impl Exchange {
                 result => result?,
             };
             self.decoder
-                .decode(&buffer[..size], |payload| frame = Some(payload.to_vec()))?;
+                .decode_frames(&buffer[..size], |payload| frame = Some(payload.to_vec()))?;
         }
         Ok(frame)
     }

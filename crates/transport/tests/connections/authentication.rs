@@ -26,13 +26,13 @@ fn get_dial_failure(server: &Server, options: DialOptions) -> CloseReason {
 
 #[test]
 fn exchange_keys_and_hello_through_host_name() {
-    let (server, client) = (Server::start(), Node::start());
+    let (server, client) = (Server::start_listener(), Node::start_loop());
     let address = format!("localhost:{}", server.listener.get_local_address().port());
     let options = DialOptions {
         address,
         ..server.build_dial_options(BANK)
     };
-    client.dial(options.clone());
+    client.dial_destination(options.clone());
     let (client_id, server_peer) = client.wait_for_connection();
     let (server_id, client_peer) = server.node.wait_for_connection();
     assert_eq!((client_id.get_tag(), server_id.get_tag()), (3, 7));
@@ -43,7 +43,7 @@ fn exchange_keys_and_hello_through_host_name() {
 
 #[test]
 fn answer_no_hello_of_unknown_key() {
-    let server = Server::start();
+    let server = Server::start_listener();
     let options = DialOptions {
         identity: build_identity(99),
         hello: Hello::new([0; 32], BANK),
@@ -57,7 +57,7 @@ fn answer_no_hello_of_unknown_key() {
 
 #[test]
 fn reject_listener_with_other_key() {
-    let server = Server::start();
+    let server = Server::start_listener();
     let options = DialOptions {
         remote_key: build_identity(99).get_public_key(),
         ..server.build_dial_options(BANK)
@@ -71,7 +71,7 @@ fn reject_listener_with_other_key() {
 
 #[test]
 fn send_refusal_reason_to_known_key() {
-    let server = Server::start();
+    let server = Server::start_listener();
     let forbidden_kind = ConnectionKind::StateTransfer;
     for (hello, expected) in [
         (Hello::new([0; 32], BANK), Refusal::WrongCluster(CLUSTER_ID)),
@@ -96,7 +96,7 @@ fn send_refusal_reason_to_known_key() {
 
 #[test]
 fn send_no_bytes_to_plaintext_client() {
-    let server = Server::start();
+    let server = Server::start_listener();
     let mut stream = TcpStream::connect(server.listener.get_local_address()).unwrap();
     stream.set_read_timeout(Some(TIMEOUT)).unwrap();
     stream.write_all(b"GET / HTTP/1.1\r\n\r\n").unwrap();
@@ -105,7 +105,7 @@ fn send_no_bytes_to_plaintext_client() {
 
 #[test]
 fn close_half_open_connections_and_admit_others() {
-    let server = Server::start();
+    let server = Server::start_listener();
     let address = server.listener.get_local_address();
     let streams: Vec<_> = (0..3 * MAX_HANDSHAKE_COUNT)
         .map(|_| TcpStream::connect(address).unwrap())
@@ -119,10 +119,10 @@ fn close_half_open_connections_and_admit_others() {
 
 #[test]
 fn connect_more_dialers_than_handshake_slots() {
-    let (server, client) = (Server::start(), Node::start());
+    let (server, client) = (Server::start_listener(), Node::start_loop());
     let connection_count = 3 * MAX_HANDSHAKE_COUNT;
     for _ in 0..connection_count {
-        client.dial(server.build_dial_options(BANK));
+        client.dial_destination(server.build_dial_options(BANK));
     }
     let ids: std::collections::HashSet<_> = (0..connection_count)
         .map(|_| client.wait_for_connection().0)

@@ -7,7 +7,7 @@ use crate::support::{BANK, LIMITS, Node, Server};
 #[test]
 fn deliver_frames_of_every_size_in_order_in_both_directions() {
     for injected_delay in [Duration::ZERO, Duration::from_millis(3)] {
-        let server = Server::start();
+        let server = Server::start_listener();
         let mut options = server.build_dial_options(BANK);
         options.hello = options.hello.with_injected_delay(injected_delay);
         let (client, client_id, server_id) = server.connect_client(options);
@@ -44,7 +44,7 @@ fn deliver_frames_of_every_size_in_order_in_both_directions() {
 
 #[test]
 fn close_on_oversized_frame_and_reconnect_with_same_id() {
-    let server = Server::start();
+    let server = Server::start_listener();
     let (client, client_id, server_id) = server.connect_client(server.build_dial_options(BANK));
     client.send_frame(client_id, &vec![0; LIMITS.max_frame_size + 1]);
     assert!(matches!(
@@ -66,7 +66,7 @@ fn close_on_oversized_frame_and_reconnect_with_same_id() {
 
 #[test]
 fn disconnect_peer_that_stops_reading_and_serve_others() {
-    let server = Server::start();
+    let server = Server::start_listener();
     let (stalled_client, stalled_id, stalled_server_id) =
         server.connect_client(server.build_dial_options(BANK));
     let (client, _, server_id) = server.connect_client(server.build_dial_options(BANK));
@@ -83,7 +83,7 @@ fn disconnect_peer_that_stops_reading_and_serve_others() {
 
 #[test]
 fn keep_paused_and_idle_connections_past_silence_timeout() {
-    let server = Server::start();
+    let server = Server::start_listener();
     let (replica, ..) = server.connect_client(server.build_dial_options(ConnectionKind::Consensus));
     let (client, client_id, server_id) = server.connect_client(server.build_dial_options(BANK));
     server
@@ -103,7 +103,7 @@ fn keep_paused_and_idle_connections_past_silence_timeout() {
 #[test]
 fn close_and_redial_silent_link_once_it_carries_traffic() {
     for kind in [ConnectionKind::Consensus, BANK] {
-        let server = Server::start();
+        let server = Server::start_listener();
         let (client, client_id, _) = server.connect_client(server.build_dial_options(kind));
         server.gate.set_blocked(true);
         client.send_frame(client_id, b"unanswered");
@@ -125,7 +125,7 @@ fn close_and_redial_silent_link_once_it_carries_traffic() {
 fn delay_both_directions_and_the_close() {
     let injected_delay = Duration::from_millis(40);
     let min_delay = injected_delay - Duration::from_micros(100);
-    let server = Server::start();
+    let server = Server::start_listener();
     let mut options = server.build_dial_options(BANK);
     options.hello = options.hello.with_injected_delay(injected_delay);
     let (client, client_id, server_id) = server.connect_client(options);
@@ -161,10 +161,10 @@ fn delay_both_directions_and_the_close() {
 fn space_reads_by_input_interval_without_loss() {
     let (input_interval, frame_count) = (Duration::from_millis(50), 5);
     let (server, client) = (
-        Server::start(),
+        Server::start_listener(),
         Node::start_with_input_interval(input_interval),
     );
-    let client_id = client.dial(server.build_dial_options(BANK));
+    let client_id = client.dial_destination(server.build_dial_options(BANK));
     client.wait_for_connection();
     let (server_id, started_at) = (server.node.wait_for_connection().0, Instant::now());
     for frame in (0..frame_count).map(|index| [index]) {

@@ -84,16 +84,16 @@ pub struct Node {
 }
 
 impl Node {
-    pub fn start() -> Self {
+    pub fn start_loop() -> Self {
         Self::start_with_input_interval(Duration::ZERO)
     }
 
     pub fn start_with_input_interval(input_interval: Duration) -> Self {
-        let event_loop = EventLoop::new(&Dialer::start(1).unwrap()).unwrap();
+        let event_loop = EventLoop::new(&Dialer::start_threads(1).unwrap()).unwrap();
         let (handle, (sender, events)) = (event_loop.get_handle(), channel());
         Self {
             _thread: event_loop
-                .spawn(
+                .spawn_thread(
                     "test-loop",
                     Reporter {
                         events: sender,
@@ -111,19 +111,19 @@ impl Node {
         command: impl FnOnce(&mut Connections) -> T + Send + 'static,
     ) -> T {
         let (sender, receiver) = channel();
-        self.handle.send(Box::new(move |connections| {
+        self.handle.send_command(Box::new(move |connections| {
             sender.send(command(connections)).unwrap()
         }));
         receiver.recv_timeout(TIMEOUT).unwrap()
     }
 
-    pub fn dial(&self, options: DialOptions) -> ConnectionId {
-        self.run_command(|connections| connections.dial(options))
+    pub fn dial_destination(&self, options: DialOptions) -> ConnectionId {
+        self.run_command(|connections| connections.dial_destination(options))
     }
 
     pub fn send_frame(&self, id: ConnectionId, frame: &[u8]) -> bool {
         let frame = frame.to_vec();
-        self.run_command(move |connections| connections.send(id, &frame))
+        self.run_command(move |connections| connections.send_frame(id, &frame))
     }
 
     /// Skips failed attempts.
@@ -199,8 +199,8 @@ pub struct Server {
 }
 
 impl Server {
-    pub fn start() -> Self {
-        let (node, gate) = (Node::start(), Arc::new(Gate::default()));
+    pub fn start_listener() -> Self {
+        let (node, gate) = (Node::start_loop(), Arc::new(Gate::default()));
         let options = ListenerOptions {
             address: "127.0.0.1:0".into(),
             identity: build_identity(LISTENER_SEED),
@@ -211,7 +211,7 @@ impl Server {
         };
         let authorizer = Arc::new(SingleKeyAuthorizer(node.handle.get_address()));
         Self {
-            listener: Listener::start(options, authorizer).unwrap(),
+            listener: Listener::bind_address(options, authorizer).unwrap(),
             node,
             gate,
         }
@@ -231,8 +231,8 @@ impl Server {
 
     /// Returns the dialling node, its id of the connection, and the server's.
     pub fn connect_client(&self, options: DialOptions) -> (Node, ConnectionId, ConnectionId) {
-        let client = Node::start();
-        client.dial(options);
+        let client = Node::start_loop();
+        client.dial_destination(options);
         let (client_id, server_id) = (
             client.wait_for_connection().0,
             self.node.wait_for_connection().0,

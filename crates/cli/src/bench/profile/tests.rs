@@ -2,7 +2,7 @@ use super::*;
 use crate::bench::BankRange;
 
 fn generate_arrivals(profile: Profile, table: &AccountTable, arrival_count: usize) -> Vec<Arrival> {
-    ProfileStream::new(&Population::build(profile, table), 70_000.0, 1)
+    ProfileStream::new(&Population::build_for_profile(profile, table), 70_000.0, 1)
         .take(arrival_count)
         .collect()
 }
@@ -99,7 +99,7 @@ fn generate_bulk_groups_at_the_rate() {
 fn keep_transfers_inside_bank_range_and_currency() {
     let table = AccountTable::generate_table(8, 800, Some(BankRange { first: 3, last: 4 }));
     assert_close(
-        Population::build(Profile::Uniform, &table).traffic_share,
+        Population::build_for_profile(Profile::Uniform, &table).traffic_share,
         0.25,
     );
     for (bank_index, Transfer { debit, credit, .. }) in

@@ -10,7 +10,7 @@ fn open_trace(rows: &str, bank_range: Option<BankRange>) -> Result<TraceReader, 
         format!("offset_us,operation,id,debit_account,credit_account,amount\n{rows}"),
     )
     .unwrap();
-    TraceReader::open(
+    TraceReader::open_file(
         file.path(),
         Arc::new(AccountTable::generate_table(2, 6, bank_range)),
     )

@@ -124,7 +124,8 @@ fn copy_replica_files(source: &Path, destination: &Path) {
 fn write_expected_results(destination: &Path) {
     let file_system: Arc<dyn FileSystem> = Arc::new(OsFileSystem);
     let genesis = Genesis::read_file(&destination.join("genesis.json")).unwrap();
-    let state = StoredState::open(&file_system, &genesis, &destination.join("data/state"), &[]);
+    let state =
+        StoredState::open_directory(&file_system, &genesis, &destination.join("data/state"), &[]);
     let checkpoint_height = state.unwrap().get_checkpoint().block.height.0;
     let status = Fixture::copy_files().load_replica();
     assert!(

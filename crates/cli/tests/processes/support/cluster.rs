@@ -113,8 +113,10 @@ impl TestCluster {
     }
 
     pub fn connect_bank(&self, bank_id: u32) -> Client {
-        Client::connect(&BankConfig::load(self.directory.get_bank_config_path(bank_id)).unwrap())
-            .unwrap()
+        Client::connect_bank(
+            &BankConfig::load_file(self.directory.get_bank_config_path(bank_id)).unwrap(),
+        )
+        .unwrap()
     }
 
     /// Returns the balance that `account get` prints.

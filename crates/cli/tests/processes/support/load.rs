@@ -123,7 +123,7 @@ fn send_transfers(client: &Client, shared: &SharedState) -> Vec<SavedTransfer> {
     while !shared.is_stopped.load(Ordering::Relaxed) {
         let batch: [_; BATCH_SIZE] = std::array::from_fn(|_| {
             (
-                WriteId::generate(),
+                WriteId::generate_unique(),
                 draw_transfer(&own_accounts, &mut random),
             )
         });

@@ -2,22 +2,22 @@
 
 use heronfield_protocol::{AccountId, Currency, ResultCode};
 
-use super::{Decider, Verdict, require};
+use super::{Decider, Verdict, require_condition};
 use crate::tables::rows::AccountRow;
 
 impl<'a> Decider<'a> {
     pub(super) fn decide_opening(&self, account_id: AccountId, currency: Currency) -> Verdict<()> {
         let bank = self.get_own_bank();
-        require(bank.is_suspended == 0, ResultCode::BankSuspended)?;
-        require(
+        require_condition(bank.is_suspended == 0, ResultCode::BankSuspended)?;
+        require_condition(
             self.find_account(account_id).is_err(),
             ResultCode::AccountExists,
         )?;
-        require(
+        require_condition(
             self.tables.find_issuance(currency).is_some(),
             ResultCode::UnknownCurrency,
         )?;
-        require(
+        require_condition(
             bank.account_count < bank.account_quota,
             ResultCode::QuotaExceeded,
         )
@@ -25,7 +25,7 @@ impl<'a> Decider<'a> {
 
     pub(super) fn decide_closing(&self, account_id: AccountId) -> Verdict<()> {
         let account = self.find_open_account(account_id)?;
-        require(
+        require_condition(
             account.balance == 0 && account.held == 0,
             ResultCode::AccountNotEmpty,
         )
@@ -34,7 +34,7 @@ impl<'a> Decider<'a> {
     /// Returns an account of the sender that is not closed.
     pub(super) fn find_open_account(&self, account_id: AccountId) -> Verdict<&'a AccountRow> {
         let account = self.find_own_account(account_id)?;
-        require(account.is_closed == 0, ResultCode::AccountClosed)?;
+        require_condition(account.is_closed == 0, ResultCode::AccountClosed)?;
         Ok(account)
     }
 }

@@ -5,7 +5,7 @@ use heronfield_protocol::{
     AccountAmount, Approval, BankId, DirectoryEntry, GovernanceAction, Proposal, ResultCode,
 };
 
-use super::{Acceptance, Decider, Verdict, require};
+use super::{Acceptance, Decider, Verdict, require_condition};
 use crate::tables::rows::AccountRow;
 
 impl<'a> Decider<'a> {
@@ -14,11 +14,11 @@ impl<'a> Decider<'a> {
         proposal: &Proposal,
         approvals: &[Approval],
     ) -> Verdict<Acceptance<'static>> {
-        require(
+        require_condition(
             self.is_approved(proposal, approvals),
             ResultCode::NotApproved,
         )?;
-        require(
+        require_condition(
             self.timestamp <= proposal.expires_at,
             ResultCode::ProposalExpired,
         )?;
@@ -27,7 +27,7 @@ impl<'a> Decider<'a> {
                 bank_id,
                 public_key,
             } => {
-                require(
+                require_condition(
                     self.tables.find_bank(bank_id).is_none(),
                     ResultCode::BankExists,
                 )?;
@@ -58,7 +58,7 @@ impl<'a> Decider<'a> {
             }
             GovernanceAction::Fund(funding) => {
                 let account = self.find_governed_account(funding, 1)?;
-                require(
+                require_condition(
                     account.balance.checked_add(funding.amount.0).is_some(),
                     ResultCode::BalanceOverflow,
                 )?;
@@ -67,7 +67,7 @@ impl<'a> Decider<'a> {
             GovernanceAction::Defund(funding) => {
                 let account = self.find_governed_account(funding, 1)?;
                 let own_funds = account.balance.saturating_sub(account.held);
-                require(own_funds >= funding.amount.0, ResultCode::InsufficientFunds)?;
+                require_condition(own_funds >= funding.amount.0, ResultCode::InsufficientFunds)?;
                 BankId(account.bank_id)
             }
             GovernanceAction::SetDirectoryEntry(entry) => self.decide_directory_entry(entry)?,
@@ -78,17 +78,17 @@ impl<'a> Decider<'a> {
     fn decide_directory_entry(&self, entry: DirectoryEntry) -> Verdict<BankId> {
         self.check_member(entry.bank_id)?;
         let owner_id = entry.bic.and_then(|bic| self.tables.find_bic_owner(bic));
-        require(
+        require_condition(
             owner_id.is_none_or(|id| id == entry.bank_id),
             ResultCode::BicInUse,
         )?;
         if let Some(account_id) = entry.settlement_account {
             let account = self.find_account(account_id)?;
-            require(
+            require_condition(
                 account.bank_id == entry.bank_id.0,
                 ResultCode::UnknownAccount,
             )?;
-            require(account.is_closed == 0, ResultCode::AccountClosed)?;
+            require_condition(account.is_closed == 0, ResultCode::AccountClosed)?;
         }
         Ok(entry.bank_id)
     }
@@ -117,7 +117,7 @@ impl<'a> Decider<'a> {
 
     fn check_member(&self, bank_id: BankId) -> Verdict<()> {
         let is_member = bank_id != BankId::OPERATORS && self.tables.find_bank(bank_id).is_some();
-        require(is_member, ResultCode::UnknownBank)
+        require_condition(is_member, ResultCode::UnknownBank)
     }
 
     /// Blocks and suspensions do not bind the operators.
@@ -127,12 +127,12 @@ impl<'a> Decider<'a> {
         min_amount: i64,
     ) -> Verdict<&'a AccountRow> {
         let account = self.find_account(terms.account_id)?;
-        require(terms.amount.0 >= min_amount, ResultCode::InvalidAmount)?;
-        require(
+        require_condition(terms.amount.0 >= min_amount, ResultCode::InvalidAmount)?;
+        require_condition(
             account.currency == terms.currency.to_bytes(),
             ResultCode::CurrencyMismatch,
         )?;
-        require(account.is_closed == 0, ResultCode::AccountClosed)?;
+        require_condition(account.is_closed == 0, ResultCode::AccountClosed)?;
         Ok(account)
     }
 }

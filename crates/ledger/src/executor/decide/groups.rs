@@ -9,7 +9,7 @@ use heronfield_protocol::{
 
 use super::holds::build_release;
 use super::transfers::{check_funds, check_overflow};
-use super::{Decider, Verdict, require};
+use super::{Decider, Verdict, require_condition};
 use crate::tables::rows::AccountRow;
 
 impl Decider<'_> {
@@ -54,7 +54,7 @@ impl Decider<'_> {
         let mut holds = Vec::with_capacity(group.legs.len());
         for leg in group.legs.iter() {
             let hold = self.find_consent(leg, group_digest)?;
-            require(
+            require_condition(
                 hold.is_none() || !holds.contains(&hold),
                 ResultCode::ConsentMissing,
             )?;
@@ -66,7 +66,7 @@ impl Decider<'_> {
     fn find_consent(&self, leg: &GroupLeg, group_digest: Digest) -> Verdict<Option<HoldState>> {
         let bank_id = BankId(self.find_account(leg.debit_account)?.bank_id);
         let Some(hold_id) = leg.hold_id else {
-            require(
+            require_condition(
                 bank_id == self.sender.header.bank_id,
                 ResultCode::ConsentMissing,
             )?;
@@ -78,7 +78,7 @@ impl Decider<'_> {
         let is_matching = hold.group_digest == Some(group_digest)
             && (hold.debit_account, hold.credit_account, hold.amount)
                 == (leg.debit_account, leg.credit_account, leg.amount);
-        require(is_matching, ResultCode::ConsentMissing)?;
+        require_condition(is_matching, ResultCode::ConsentMissing)?;
         Ok(Some(hold))
     }
 }

@@ -7,29 +7,29 @@ use heronfield_protocol::{
 };
 
 use super::transfers::check_overflow;
-use super::{Decider, Verdict, require};
+use super::{Decider, Verdict, require_condition};
 
 impl Decider<'_> {
     /// Returns the bank that a posting would credit.
     pub(super) fn decide_hold(&self, id: OperationId, hold: &mut Hold<'_>) -> Verdict<BankId> {
         let parties = self.find_parties(&hold.transfer);
         let (debit, credit) = self.check_own_transfer(&mut hold.transfer, parties)?;
-        require(
+        require_condition(
             debit.held.checked_add(hold.transfer.amount.0).is_some(),
             ResultCode::BalanceOverflow,
         )?;
-        require(
+        require_condition(
             (1..=MAX_HOLD_TIMEOUT_US).contains(&hold.timeout_us),
             ResultCode::InvalidTimeout,
         )?;
-        require(
+        require_condition(
             self.tables
                 .find_hold(self.sender.header.bank_id, id)
                 .is_none(),
             ResultCode::HoldExists,
         )?;
         let bank = self.get_own_bank();
-        require(bank.hold_count < bank.hold_quota, ResultCode::QuotaExceeded)?;
+        require_condition(bank.hold_count < bank.hold_quota, ResultCode::QuotaExceeded)?;
         Ok(BankId(credit.bank_id))
     }
 
@@ -49,7 +49,7 @@ impl Decider<'_> {
             currency: Some(hold.currency),
             reference: reference.clone(),
         };
-        require(transfer.amount <= hold.amount, ResultCode::InvalidAmount)?;
+        require_condition(transfer.amount <= hold.amount, ResultCode::InvalidAmount)?;
         let (debit, credit) = self.check_parties(&transfer, self.find_parties(&transfer))?;
         check_overflow(debit, credit, transfer.amount.0)?;
         let posting = Posting {

@@ -3,7 +3,7 @@
 use heronfield_protocol::operation::MAX_BANK_KEYS;
 use heronfield_protocol::{PublicKey, ResultCode};
 
-use super::{Decider, Verdict, require};
+use super::{Decider, Verdict, require_condition};
 
 impl Decider<'_> {
     pub(super) fn decide_new_key(&self, public_key: PublicKey) -> Verdict<()> {
@@ -12,22 +12,22 @@ impl Decider<'_> {
             .tables
             .iterate_valid_keys(self.sender.bank_index)
             .count();
-        require(key_count < MAX_BANK_KEYS, ResultCode::QuotaExceeded)
+        require_condition(key_count < MAX_BANK_KEYS, ResultCode::QuotaExceeded)
     }
 
     pub(super) fn decide_retirement(&self, public_key: PublicKey) -> Verdict<()> {
         let iterate_keys = || self.tables.iterate_valid_keys(self.sender.bank_index);
-        require(
+        require_condition(
             iterate_keys().any(|key| key.public_key == public_key.0),
             ResultCode::UnknownKey,
         )?;
         let has_successor =
             iterate_keys().any(|key| key.public_key != public_key.0 && !key.is_retiring());
-        require(has_successor, ResultCode::LastKey)
+        require_condition(has_successor, ResultCode::LastKey)
     }
 
     pub(super) fn check_unused_key(&self, public_key: PublicKey) -> Verdict<()> {
-        require(
+        require_condition(
             self.tables.find_key(public_key).is_none(),
             ResultCode::KeyInUse,
         )

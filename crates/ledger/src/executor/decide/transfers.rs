@@ -2,7 +2,7 @@
 
 use heronfield_protocol::{BankId, ResultCode, Transfer};
 
-use super::{Decider, Verdict, require};
+use super::{Decider, Verdict, require_condition};
 use crate::tables::rows::AccountRow;
 
 /// The results of looking up the debit and the credit account.
@@ -48,27 +48,27 @@ impl<'a> Decider<'a> {
         [debit, credit]: Parties<'a>,
     ) -> Verdict<(&'a AccountRow, &'a AccountRow)> {
         let debit = debit?;
-        require(transfer.amount.0 > 0, ResultCode::InvalidAmount)?;
-        require(
+        require_condition(transfer.amount.0 > 0, ResultCode::InvalidAmount)?;
+        require_condition(
             transfer.debit_account != transfer.credit_account,
             ResultCode::SameAccount,
         )?;
         let credit = credit?;
         let currency = transfer.currency.map(|currency| currency.to_bytes());
-        require(
+        require_condition(
             currency == Some(debit.currency) && currency == Some(credit.currency),
             ResultCode::CurrencyMismatch,
         )?;
-        require(
+        require_condition(
             debit.is_closed | credit.is_closed == 0,
             ResultCode::AccountClosed,
         )?;
-        require(
+        require_condition(
             debit.is_debit_blocked | credit.is_credit_blocked == 0,
             ResultCode::AccountBlocked,
         )?;
         let is_active = |account: &AccountRow| !self.tables.is_suspended(account.bank_index);
-        require(
+        require_condition(
             is_active(debit) && is_active(credit),
             ResultCode::BankSuspended,
         )?;
@@ -78,7 +78,7 @@ impl<'a> Decider<'a> {
 
 #[inline]
 pub(super) fn check_funds(debit: &AccountRow, amount: i64) -> Verdict<()> {
-    require(
+    require_condition(
         debit.compute_available() >= amount.into(),
         ResultCode::InsufficientFunds,
     )
@@ -88,5 +88,5 @@ pub(super) fn check_funds(debit: &AccountRow, amount: i64) -> Verdict<()> {
 pub(super) fn check_overflow(debit: &AccountRow, credit: &AccountRow, amount: i64) -> Verdict<()> {
     let is_in_range =
         debit.balance.checked_sub(amount).is_some() && credit.balance.checked_add(amount).is_some();
-    require(is_in_range, ResultCode::BalanceOverflow)
+    require_condition(is_in_range, ResultCode::BalanceOverflow)
 }

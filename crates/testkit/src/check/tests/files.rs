@@ -14,7 +14,7 @@ fn read_rows(rows: &str) -> anyhow::Result<HistoryReport> {
     let [accounts_path, history_path] = ["a.csv", "h.csv"].map(|name| directory.path().join(name));
     fs::write(&accounts_path, ACCOUNTS)?;
     fs::write(&history_path, format!("{HEADER}\n{rows}"))?;
-    Ok(read_history(&accounts_path, &history_path)?.finish(&LivenessOptions::default()))
+    Ok(read_history(&accounts_path, &history_path)?.check_calls(&LivenessOptions::default()))
 }
 
 #[test]

@@ -21,5 +21,5 @@ fn create_accounts() -> [OpeningAccount; 4] {
 fn check_calls(calls: &[Call], options: &LivenessOptions) -> HistoryReport {
     let mut checker = HistoryChecker::new(create_accounts());
     calls.iter().for_each(|call| checker.add_call(call));
-    checker.finish(options)
+    checker.check_calls(options)
 }

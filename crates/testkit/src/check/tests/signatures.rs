@@ -38,7 +38,7 @@ fn create_block(height: u64, digest_byte: u8) -> BlockRef {
 
 /// Signs in the name of [`SIGNER`], whose key has `key_seed` 1.
 fn sign_statement<S: Statement>(statement: S, key_seed: u8) -> Signed<S> {
-    Signed::sign(
+    Signed::sign_statement(
         statement,
         SIGNER,
         &create_key(key_seed),
@@ -74,7 +74,7 @@ fn has_conflict(messages: &[PeerMessage], liars: &[u16]) -> bool {
     assert_eq!(report.signed_messages_checked, messages.len() as u64);
     report
         .violations
-        .contains(ViolationKind::ConflictingSignatures)
+        .contains_kind(ViolationKind::ConflictingSignatures)
 }
 
 #[test]

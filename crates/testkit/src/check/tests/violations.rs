@@ -284,7 +284,7 @@ fn detect_stall_of_one_bank_while_another_is_served() {
         calls.push(create_transfer(0..end_s * SECOND_US, 0, 5, OK, end_s));
         let report = check_calls(&calls, &LivenessOptions::default());
         assert_eq!(report.longest_bank_stall_us, end_s * SECOND_US);
-        assert_eq!(report.violations.contains(CommitStall), is_violated);
+        assert_eq!(report.violations.contains_kind(CommitStall), is_violated);
     }
 }
 
@@ -304,6 +304,6 @@ fn measure_stall_from_end_of_outage() {
             },
         );
         assert_eq!(report.longest_stall_us, (20 - outage_end_s) * SECOND_US);
-        assert_eq!(report.violations.contains(CommitStall), is_violated);
+        assert_eq!(report.violations.contains_kind(CommitStall), is_violated);
     }
 }

@@ -205,10 +205,10 @@ impl File for FaultyFile {
         self.inner.write_bulk_at(offset, data)
     }
 
-    fn sync(&self) -> Result<(), IoError> {
+    fn sync_data(&self) -> Result<(), IoError> {
         let mark = self.journal.mark_changes();
         self.injector.inject_fault(IoOperation::Sync, &self.path)?;
-        self.inner.sync()?;
+        self.inner.sync_data()?;
         convert_error(
             IoOperation::Sync,
             &self.path,

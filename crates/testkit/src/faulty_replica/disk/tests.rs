@@ -54,14 +54,14 @@ fn keep_synced_and_drop_unsynced_changes_of_all_earlier_processes() {
     first
         .open_file(&disk.get_path("created"), OpenMode::Create)
         .unwrap()
-        .sync()
+        .sync_data()
         .unwrap();
     drop(first);
     let second = disk.start_process();
     second
         .open_file(&disk.get_path("synced later"), OpenMode::Read)
         .unwrap()
-        .sync()
+        .sync_data()
         .unwrap();
     disk.lose_power(1.0, 0);
     for name in ["overwritten", "truncated", "removed"] {

@@ -130,7 +130,7 @@ impl Invariants {
                 .or_default();
             facts.expected_payloads.push(payload);
             facts.is_query = matches!(
-                Operation::decode(&mut request.get_payload()),
+                Operation::decode_from(&mut request.get_payload()),
                 Ok(Operation::Query(_))
             );
         }

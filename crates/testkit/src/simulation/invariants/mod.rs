@@ -170,7 +170,7 @@ impl Invariants {
     pub fn add_violation(&mut self, kind: ViolationKind, machine: NodeId, message: impl Display) {
         tracing::error!(?kind, %message);
         let message = format_args!("machine {machine}: {message}");
-        self.violations.add(kind, message);
+        self.violations.add_violation(kind, message);
     }
 
     pub fn get_highest_view(&self) -> View {

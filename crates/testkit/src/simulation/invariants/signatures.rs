@@ -55,10 +55,11 @@ impl Invariants {
         let process = &mut self.machines[machine].process;
         let reveals_loss = !process.has_been_ready
             && process.fence.is_none()
-            && process
-                .initial_record
-                .as_ref()
-                .is_some_and(|record| witnessed.list_votes().any(|vote| record.contradicts(&vote)));
+            && process.initial_record.as_ref().is_some_and(|record| {
+                witnessed
+                    .list_votes()
+                    .any(|vote| record.contradicts_statement(&vote))
+            });
         if reveals_loss {
             process.fence = process.earlier_position.map(|(view, _)| View(view));
         }

@@ -27,7 +27,7 @@ pub(super) struct Attempt {
 
 impl Attempt {
     /// Returns whether the listener has accepted the hello.
-    pub(super) fn advance(&mut self) -> Result<bool, CloseReason> {
+    pub(super) fn advance_handshake(&mut self) -> Result<bool, CloseReason> {
         let options = &self.request.options;
         if !options.build_link().is_open() {
             return Ok(false);
@@ -84,7 +84,7 @@ fn start_exchange(options: &DialOptions) -> Result<Exchange, CloseReason> {
         Arc::new(config),
         server_name,
     )?);
-    exchange.queue_frame(&options.hello.encode())?;
+    exchange.queue_frame(&options.hello.encode_frame())?;
     Ok(exchange)
 }
 

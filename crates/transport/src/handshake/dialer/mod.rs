@@ -82,7 +82,7 @@ enum Message {
 
 impl Dialer {
     /// Starts `thread_count` threads (at least one).
-    pub fn start(thread_count: usize) -> Result<Self, TransportError> {
+    pub fn start_threads(thread_count: usize) -> Result<Self, TransportError> {
         let start_thread = |index| {
             let poll = Poll::new()?;
             let mailbox = Mailbox::new(&poll)?;
@@ -92,7 +92,7 @@ impl Dialer {
                 destinations: HashMap::new(),
                 attempts: Slab::new(),
             };
-            let guard = mailbox.spawn_receiver(&format!("dial-{index}"), || worker.run())?;
+            let guard = mailbox.spawn_receiver(&format!("dial-{index}"), || worker.run_loop())?;
             Ok((mailbox, guard))
         };
         let threads = (0..thread_count.max(1))
@@ -104,9 +104,11 @@ impl Dialer {
         })))
     }
 
-    pub(crate) fn submit(&self, request: DialRequest) {
+    pub(crate) fn submit_request(&self, request: DialRequest) {
         let index = self.0.request_count.fetch_add(1, Ordering::Relaxed) % self.0.threads.len();
-        self.0.threads[index].0.send([Message::Dial(request)]);
+        self.0.threads[index]
+            .0
+            .send_messages([Message::Dial(request)]);
     }
 }
 
@@ -118,7 +120,7 @@ struct DialWorker {
 }
 
 impl DialWorker {
-    fn run(mut self) -> io::Result<()> {
+    fn run_loop(mut self) -> io::Result<()> {
         let (mut events, mut messages) = (Events::with_capacity(256), Vec::new());
         loop {
             let timeout = match self.mailbox.prepare_sleep() {
@@ -128,7 +130,7 @@ impl DialWorker {
             crate::event_loop::poll_events(&mut self.poll, &mut events, timeout)?;
             // Attempts expire against the time of the poll, so a stalled thread causes no timeout.
             let polled_at = Instant::now();
-            if !self.mailbox.receive(&mut messages) {
+            if !self.mailbox.receive_messages(&mut messages) {
                 return Ok(());
             }
             for event in &events {
@@ -183,7 +185,7 @@ impl DialWorker {
             .name("resolve".into())
             .spawn(move || {
                 let result = host_address.to_socket_addrs().map(Iterator::collect);
-                mailbox.send([Message::Resolved {
+                mailbox.send_messages([Message::Resolved {
                     address: host_address,
                     result,
                 }]);
@@ -231,7 +233,7 @@ impl DialWorker {
     }
 
     fn advance_attempt(&mut self, index: usize) {
-        match self.attempts.get_mut(index).map(Attempt::advance) {
+        match self.attempts.get_mut(index).map(Attempt::advance_handshake) {
             None | Some(Ok(false)) => {}
             Some(result) => self.finish_attempt(index, result.map(drop)),
         }

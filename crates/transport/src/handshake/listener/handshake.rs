@@ -75,7 +75,7 @@ impl Handshake {
     }
 
     /// Performs the public-key operations that the received bytes allow, and answers the hello.
-    pub(super) fn advance(
+    pub(super) fn advance_handshake(
         &mut self,
         policy: &Policy,
     ) -> Result<Option<(rustls::Connection, Link, Admission)>, CloseReason> {
@@ -97,10 +97,10 @@ impl Handshake {
         let public_key = tls::get_remote_key(&exchange.session)?;
         if !policy.authorizer.is_known_key(&public_key) {
             exchange.session.send_close_notify();
-            exchange.flush(&mut self.stream)?;
+            exchange.flush_records(&mut self.stream)?;
             return Err(CloseReason::UnknownRemoteKey(public_key));
         }
-        let verdict = Hello::decode(&frame, &policy.cluster_id).and_then(|hello| {
+        let verdict = Hello::decode_frame(&frame, &policy.cluster_id).and_then(|hello| {
             let peer = Peer { public_key, hello };
             let admission = policy.authorizer.admit_peer(&peer)?;
             Ok((
@@ -118,7 +118,7 @@ impl Handshake {
         exchange.queue_frame(&borsh::to_vec(&verdict.as_ref().map(drop))?)?;
         if verdict.is_err() {
             // An acceptance is written by the event loop, after its handler knows the connection.
-            exchange.flush(&mut self.stream)?;
+            exchange.flush_records(&mut self.stream)?;
         }
         let (link, admission) = verdict?;
         Ok(Some((exchange.session, link, admission)))

@@ -62,7 +62,7 @@ pub struct Listener {
 
 impl Listener {
     /// Binds `options.address` and starts accepting connections.
-    pub fn start(
+    pub fn bind_address(
         options: ListenerOptions,
         authorizer: Arc<dyn Authorizer>,
     ) -> Result<Self, TransportError> {

@@ -55,14 +55,14 @@ impl AcceptWorker {
         };
         let worker_mailbox = mailbox.clone();
         mailbox.spawn_receiver(&format!("accept-{index}"), move || {
-            worker.run(&worker_mailbox)
+            worker.run_loop(&worker_mailbox)
         })
     }
 
-    fn run(mut self, mailbox: &Mailbox<()>) -> io::Result<()> {
+    fn run_loop(mut self, mailbox: &Mailbox<()>) -> io::Result<()> {
         let mut events = Events::with_capacity(1024);
         let mut has_backlog = false;
-        while mailbox.receive(&mut Vec::new()) {
+        while mailbox.receive_messages(&mut Vec::new()) {
             let is_busy = has_backlog || !self.ready_tokens.is_empty();
             let timeout = if is_busy {
                 Duration::ZERO
@@ -145,7 +145,7 @@ impl AcceptWorker {
             return;
         };
         handshake.is_queued = false;
-        match handshake.advance(&self.policy) {
+        match handshake.advance_handshake(&self.policy) {
             Ok(None) => drop(handshakes.insert(token, handshake)),
             Ok(Some((session, link, admission))) => {
                 let mut stream = handshake.stream;

@@ -103,7 +103,8 @@ impl<B: FromBytes> BucketArray<B> for InterleavedArray<B> {
         );
         self.length = length;
         // The rest is still zero. Not touching it lets a load fault its pages in from many threads.
-        (0..length.min(self.peak_length)).for_each(|index| self[index].zero());
+        // The first run is always touched, or the first block of a new ledger would fault 32 MB in.
+        (0..length.min(self.peak_length.max(1))).for_each(|index| self[index].zero());
         self.peak_length = self.peak_length.max(length);
     }
 }

@@ -64,6 +64,9 @@ pub enum ViewResetCommand {
         /// The approvals
         #[arg(value_name = "APPROVAL", required = true)]
         approval_files: Vec<PathBuf>,
+        /// Apply even though fewer than f+1 replicas with an intact voting record approved a lossless plan
+        #[arg(long)]
+        accept_loss: bool,
         /// The replica's replica.toml
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
@@ -100,12 +103,13 @@ impl ViewResetCommand {
             } => approve_plan(&arguments, accept_loss, &approval_file)?,
             Self::Apply {
                 approval_files,
+                accept_loss,
                 config,
             } => {
                 let approvals = approval_files.iter().map(|path| read_json_file(path));
                 let approvals = approvals.collect::<Result<_>>()?;
                 let locked = LockedReplica::open_replica(&config)?;
-                json!({ "view": locked.replica.apply_approvals(approvals)? })
+                json!({ "view": locked.replica.apply_approvals(approvals, accept_loss)? })
             }
         })
     }

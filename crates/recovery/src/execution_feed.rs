@@ -3,13 +3,17 @@
 use std::collections::VecDeque;
 
 use heronfield_consensus::Consensus;
-use heronfield_protocol::{Checkpoint, CommittedBlock, Height, ReplicaIndex, StateCommand};
+use heronfield_protocol::{Checkpoint, CommittedBlock, Digest, Height, ReplicaIndex, StateCommand};
 
 /// The position of execution in one generation of the state.
 #[derive(Debug)]
 pub(crate) struct ExecutionFeed {
     generation: u64,
     next_height: Height,
+    /// The digest of the block before `next_height`, as the state knows it.
+    parent_digest: Digest,
+    /// Whether the committed block at `next_height` has another parent.
+    is_forked: bool,
     executed_height: Height,
     /// The newest stable checkpoint that this generation has matched.
     matched: Option<Checkpoint>,
@@ -23,6 +27,8 @@ impl ExecutionFeed {
         Self {
             generation,
             next_height: checkpoint.block.height.get_next(),
+            parent_digest: checkpoint.block.digest,
+            is_forked: false,
             executed_height: checkpoint.block.height,
             matched: is_certified.then_some(checkpoint),
             in_flight: VecDeque::new(),
@@ -36,6 +42,11 @@ impl ExecutionFeed {
 
     pub(crate) fn get_next_height(&self) -> Height {
         self.next_height
+    }
+
+    /// Returns whether the state is off the committed chain, as is one that a view reset has dropped.
+    pub(crate) fn is_forked(&self) -> bool {
+        self.is_forked
     }
 
     pub(crate) fn get_executed_height(&self) -> Height {
@@ -77,6 +88,11 @@ impl ExecutionFeed {
             return None;
         }
         let full = consensus.take_for_execution(self.next_height)?;
+        if full.block.parent_digest != self.parent_digest {
+            self.is_forked = true;
+            return None;
+        }
+        self.parent_digest = full.block.get_digest();
         let byte_count = full.get_memory_bytes();
         self.in_flight.push_back(byte_count);
         self.in_flight_bytes += byte_count;

@@ -383,7 +383,15 @@ impl OrderingStage {
                 actions.push(OrderingAction::State(command));
             }
             fed_height = feed.get_executed_height();
-            if feed.get_next_height() < self.consensus.get_tail_start_height() {
+            if feed.is_forked() {
+                let text = format!(
+                    "the state at height {fed_height} is not on the committed chain; \
+                     if a view reset dropped it, restart with an empty data directory"
+                );
+                tracing::error!("{text}");
+                self.alarms.insert("fork", text);
+                self.close_feed(now);
+            } else if feed.get_next_height() < self.consensus.get_tail_start_height() {
                 let generation = feed.get_generation();
                 tracing::info!(height = %feed.get_next_height(), "the next block is gone; transferring state");
                 actions.push(OrderingAction::State(StateCommand::Synchronize {

@@ -23,7 +23,7 @@ pub trait DurableLog {
 pub(crate) struct Identity {
     pub(crate) index: ReplicaIndex,
     pub(crate) committee: Committee,
-    key: SigningKey,
+    pub(crate) key: SigningKey,
 }
 
 /// A recorded statement with the rest of its message, but no signature.

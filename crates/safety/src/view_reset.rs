@@ -4,6 +4,7 @@
 //! forgotten. In it each replica prepares one empty block and times out with that block as its high
 //! slot. q such approvals form an ordinary timeout certificate, so the next view extends that block.
 
+use heronfield_protocol::keys::{Message, SignatureClaim};
 use heronfield_protocol::{
     BlockRef, Certificate, Committee, Prepare, ReplicaIndex, Signature, SigningKey, Timeout,
     TimeoutCertificate, View,
@@ -24,9 +25,34 @@ pub struct ResetApproval {
     pub block: BlockRef,
     prepare_signature: Signature,
     timeout_signature: Signature,
+    /// Present if the signer's record is intact and the plan keeps all that it may have committed.
+    /// A report cannot show that, because the replica may have run since.
+    lossless_signature: Option<Signature>,
+}
+
+fn build_lossless_message(committee: &Committee, block: BlockRef) -> Message {
+    Message::new(
+        "heronfield/reset-lossless",
+        committee.get_cluster_id(),
+        block.digest,
+    )
 }
 
 impl ResetApproval {
+    /// Returns whether the approval has a valid `lossless_signature`.
+    pub fn confirms_lossless_plan(&self, committee: &Committee) -> bool {
+        let key_and_signature = committee.get_key(self.signer).zip(self.lossless_signature);
+        key_and_signature.is_some_and(|(public_key, signature)| {
+            let message = build_lossless_message(committee, self.block);
+            SignatureClaim {
+                public_key,
+                message,
+                signature,
+            }
+            .verify_signature()
+        })
+    }
+
     /// Combines approvals of `block`. They form a valid certificate if there are exactly q, in
     /// increasing order of signer.
     pub fn build_view_proof(block: BlockRef, approvals: &[Self]) -> TimeoutCertificate {
@@ -115,6 +141,7 @@ impl ResetSigner {
         &mut self,
         block: BlockRef,
         report_nonce: u64,
+        is_plan_lossless: bool,
         log: L,
     ) -> Result<ResetApproval, ResetRefusal<L::Error>> {
         let record = &mut self.record;
@@ -135,11 +162,14 @@ impl ResetSigner {
         record.last_prepare = Some(Prepare(block));
         record.last_timeout = Some(timeout);
         log.append_and_sync(record)?;
+        let lossless_message = build_lossless_message(&self.identity.committee, block);
         Ok(ResetApproval {
             signer: self.identity.index,
             block,
             prepare_signature: self.identity.sign_statement(Prepare(block)).signature,
             timeout_signature: self.identity.sign_statement(timeout).signature,
+            lossless_signature: (is_plan_lossless && !record.is_fenced())
+                .then(|| self.identity.key.sign_message(&lossless_message)),
         })
     }
 

@@ -83,8 +83,13 @@ fn keep_every_saved_transfer_after_four_lost_disks() {
         .expect_failure("run `heronfield view-reset apply`");
     assert_eq!(approve_reset(&cluster, 4, &reports), plan);
     let apply = format!("apply {}", list_names("approval-N", 0..5));
-    run_step(&cluster, 5, &apply).expect_failure("has not approved");
-    for index in 0..5 {
+    run_step(&cluster, 5, &format!("{apply} --accept-loss")).expect_failure("has not approved");
+    run_step(&cluster, 0, &apply).expect_failure("may drop saved transfers: 1 of the approvals");
+    for index in 5..7 {
+        assert_eq!(approve_reset(&cluster, index, &reports), plan);
+    }
+    let apply = format!("apply {}", list_names("approval-N", 0..7));
+    for index in 0..7 {
         run_step(&cluster, index, &apply).expect_success();
     }
 
@@ -143,7 +148,7 @@ fn resume_from_one_backup_after_every_disk_is_lost() {
         run_step(
             &cluster,
             index,
-            &format!("apply {}", list_names("approval-N", 0..7)),
+            &format!("apply {} --accept-loss", list_names("approval-N", 0..7)),
         )
         .expect_success();
     }

@@ -114,6 +114,7 @@ impl Consensus {
             .record_vote(|consensus| &mut consensus.commits, vote, now)
             .is_ok()
             && self.is_new_commit(&vote.statement)
+            && !self.precedes_reset(&block)
             && self.has_quorum(&self.commits, vote.statement)
         {
             self.commit_quorums.insert(block.height, vote.statement);
@@ -132,6 +133,11 @@ impl Consensus {
                 self.commit_certificate = Some(certificate);
             }
         }
+    }
+
+    /// Returns whether `block` is from before the last view reset, which may have dropped it.
+    pub(super) fn precedes_reset(&self, block: &BlockRef) -> bool {
+        block.view.get_reset_number() < self.get_view().get_reset_number()
     }
 
     pub(super) fn is_new_commit(&self, commit: &Commit) -> bool {

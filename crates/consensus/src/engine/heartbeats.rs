@@ -83,9 +83,7 @@ impl Consensus {
         now: Now,
     ) {
         if sender != self.index {
-            // A certificate from before a view reset may be for a block that the reset has dropped.
-            let reset_number = self.get_view().get_reset_number();
-            certificates.retain_blocks(|block| block.view.get_reset_number() >= reset_number);
+            certificates.retain_blocks(|block| !self.precedes_reset(block));
         }
         if let Some(commit) = certificates.commit.filter(|commit| {
             self.is_new_commit(&commit.statement)

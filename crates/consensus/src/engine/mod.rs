@@ -105,6 +105,9 @@ struct ViewState {
     leader_proof: Option<Verified<TimeoutCertificate>>,
     /// The proposals that await this replica's vote.
     proposals: BTreeMap<Height, Digest>,
+    /// The highest proposal that has left `proposals`. Nothing signed stops a leader from sending
+    /// rivals of it, each of which would be stored.
+    settled_height: Height,
     /// The highest prepare certificate of this view.
     prepared: Option<Verified<Certificate<Prepare>>>,
     evidence: Option<Verified<Evidence>>,

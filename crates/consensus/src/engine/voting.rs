@@ -53,7 +53,9 @@ impl Consensus {
         }
         let max_height = self.get_certified_height().0 + 2 * self.config.window_block_count + 1;
         let last_vote = self.get_last_vote_in_view().unwrap_or(self.tail.get_tip());
-        if block.height.0 > max_height || block.height <= last_vote.height {
+        if block.height.0 > max_height
+            || block.height <= last_vote.height.max(self.view.settled_height)
+        {
             return;
         }
         let key = get_key(&block.get_ref());
@@ -118,6 +120,7 @@ impl Consensus {
                 break;
             }
             self.view.proposals.pop_first();
+            self.view.settled_height = height;
         }
     }
 

@@ -40,6 +40,15 @@ pub enum ResetError {
         approval_count: usize,
         quorum_size: usize,
     },
+    #[error(
+        "the reset may drop saved transfers: {confirmation_count} of the approvals are of a lossless \
+         plan by a replica with an intact voting record, {required_count} are required; add such \
+         approvals, or pass --accept-loss"
+    )]
+    PossibleLoss {
+        confirmation_count: usize,
+        required_count: usize,
+    },
     #[error("the approvals are invalid: {0}")]
     InvalidApproval(#[from] CertificateError),
     #[error(transparent)]
@@ -111,12 +120,32 @@ impl StoppedReplica {
         let mut append = plan.entry.clone();
         (append.blocks).retain(|full| !logged.contains(&full.block.get_digest()));
         let log = self.wal.build_append(&append);
-        Ok(self.signer.approve_reset(plan.reset_block, *nonce, log)?)
+        Ok(self
+            .signer
+            .approve_reset(plan.reset_block, *nonce, plan.is_lossless, log)?)
     }
 
     /// Enters the view that `approvals` open, and returns it.
-    pub fn apply_approvals(mut self, approvals: Vec<ResetApproval>) -> Result<View, ResetError> {
+    ///
+    /// Unless `accepts_loss`, f+1 of them must confirm a lossless plan. Only an approval proves that
+    /// a replica has not voted since its report.
+    pub fn apply_approvals(
+        mut self,
+        approvals: Vec<ResetApproval>,
+        accepts_loss: bool,
+    ) -> Result<View, ResetError> {
+        let confirmers: HashSet<_> = (approvals.iter())
+            .filter(|approval| approval.confirms_lossless_plan(&self.committee))
+            .map(|approval| approval.signer)
+            .collect();
         let (block, approvals) = select_quorum(approvals, self.committee.get_quorum_size())?;
+        let required_count = self.committee.get_fault_limit() + 1;
+        if !accepts_loss && confirmers.len() < required_count {
+            return Err(ResetError::PossibleLoss {
+                confirmation_count: confirmers.len(),
+                required_count,
+            });
+        }
         let proof = ResetApproval::build_view_proof(block, &approvals);
         let proof = Verified::new(proof, &self.committee)?;
         let append = self.build_empty_entry();

@@ -52,7 +52,7 @@ pub struct Plan {
     pub intact_record_count: usize,
     /// The highest block that a certificate proves committed, if the chain does not include it.
     pub dropped_height: Option<Height>,
-    /// Whether the chain provably includes every committed block, if the reports are truthful.
+    /// Whether the chain provably includes every committed block, if the reports are truthful and current.
     pub is_lossless: bool,
     pub(super) report_nonces: BTreeMap<ReplicaIndex, u64>,
     /// The blocks after the checkpoint up to the reset block, and their newest certificates.

@@ -143,6 +143,12 @@ impl Cluster {
         self.stable[index] = None;
     }
 
+    /// Makes a running replica load the state that `certificate` certifies.
+    pub fn replace_state(&mut self, index: usize, certificate: StableCertificate) {
+        self.stable[index] = Some(certificate);
+        self.load_state(index, Duration::ZERO);
+    }
+
     /// Allows other blocks above `height` than those that were executed.
     pub fn forget_blocks_above(&mut self, height: Height) {
         self.chain.retain(|other, _| *other <= height);

@@ -6,6 +6,7 @@ mod censorship;
 mod cluster;
 mod header_fetch;
 mod invalid_signatures;
+mod rival_proposals;
 mod view_reset;
 
 use std::time::Duration;

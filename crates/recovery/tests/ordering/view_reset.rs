@@ -32,9 +32,16 @@ fn approve_plan(cluster: &Cluster, plan: &Plan, indexes: &[usize]) -> Vec<ResetA
 #[track_caller]
 fn complete_reset(cluster: &mut Cluster, plan: &Plan, indexes: &[usize]) {
     let approvals = approve_plan(cluster, plan, indexes);
+    apply_reset(cluster, plan, &approvals, indexes);
+}
+
+#[track_caller]
+fn apply_reset(cluster: &mut Cluster, plan: &Plan, approvals: &[ResetApproval], indexes: &[usize]) {
     for &index in indexes {
         let replica = cluster.open_stopped(index);
-        replica.apply_approvals(approvals.clone()).unwrap();
+        replica
+            .apply_approvals(approvals.to_vec(), !plan.is_lossless)
+            .unwrap();
         cluster.start_replica(index);
     }
     cluster.run_for(3 * SECOND);
@@ -51,8 +58,9 @@ fn keep_executed_blocks_at_any_phase_of_a_commit() {
         let reports = lose_disks(&mut cluster, lost_count);
         let plan = cluster.derive_plan(&reports, None).unwrap();
         assert_eq!(plan.is_lossless, lost_count < 5, "lost_count={lost_count}");
-        // The approvers are mostly those that lost everything.
-        complete_reset(&mut cluster, &plan, &ALL[..5]);
+        let approvals = approve_plan(&cluster, &plan, &ALL);
+        // The replicas that start are mostly those that lost everything.
+        apply_reset(&mut cluster, &plan, &approvals, &ALL[..5]);
     }
 }
 
@@ -125,8 +133,10 @@ fn admit_replicas_that_took_no_part() {
     assert_max_latency(&cluster.run_load(SECOND / 5, &ALL), 42);
 }
 
-#[test]
-fn ignore_certificates_of_dropped_blocks() {
+/// Runs a reset that drops over 100 blocks, and returns the last certificates from before it.
+fn run_lossy_reset(
+    schedule_inputs: fn(&mut Cluster, &LatestCertificates),
+) -> (Cluster, LatestCertificates) {
     let mut cluster = Cluster::start_replicas();
     cluster.cut_power(6);
     cluster.run_load(3 * SECOND, &ALL);
@@ -145,8 +155,54 @@ fn ignore_certificates_of_dropped_blocks() {
     let dropped = certificates.stable.as_ref().unwrap().statement;
     assert!(!plan.is_lossless && dropped.block.height.0 > plan.last_block.height.0 + 100);
     cluster.forget_blocks_above(plan.last_block.height);
+    schedule_inputs(&mut cluster, &certificates);
     complete_reset(&mut cluster, &plan, &ALL);
+    let heights = ALL.map(|index| cluster.get_status(index).executed_height.0);
+    assert!(
+        heights
+            .iter()
+            .all(|height| height.abs_diff(heights[0]) <= 1),
+        "{heights:?}"
+    );
+    (cluster, certificates)
+}
 
+/// A faulty peer can serve the dropped state, and an operator can restore it from a backup.
+#[test]
+fn execute_no_block_on_a_dropped_state() {
+    let (mut cluster, certificates) = run_lossy_reset(|_, _| {});
+    let dropped = certificates.stable.unwrap();
+    let dropped_height = dropped.statement.block.height;
+    while cluster.get_status(0).height <= dropped_height {
+        cluster.run_for(SECOND / 100);
+    }
+    cluster.replace_state(0, dropped);
+    cluster.run_for(SECOND / 2);
+    let status = cluster.get_status(0);
+    assert!(
+        status.executed_height <= dropped_height && !status.is_ready,
+        "{status:?}"
+    );
+    assert!(status.alarms.contains_key("fork"));
+}
+
+/// A surviving WAL holds the peers' last commit votes, and a replica repeats its own at start.
+#[test]
+fn ignore_commit_votes_for_dropped_blocks() {
+    run_lossy_reset(|cluster, certificates| {
+        for vote in certificates.commit.as_ref().unwrap().list_votes() {
+            for receiver in ALL {
+                let (sender, message) = (vote.signer, PeerMessage::Commit(vote));
+                cluster.schedule_input(SECOND, receiver, OrderingInput::Peer { sender, message });
+            }
+        }
+    });
+}
+
+#[test]
+fn ignore_certificates_of_dropped_blocks() {
+    let (mut cluster, certificates) = run_lossy_reset(|_, _| {});
+    let dropped = certificates.stable.as_ref().unwrap().statement;
     assert!(cluster.get_status(0).height < dropped.block.height);
     for receiver in 1..7 {
         let message = PeerMessage::Heartbeat(Box::new(Heartbeat {
@@ -228,7 +284,7 @@ fn approve_one_plan_per_reset_number() {
     let plan = cluster.derive_plan(&reports, None).unwrap();
     let approvals = approve_plan(&cluster, &plan, &ALL[..4]);
     assert_eq!(approve_plan(&cluster, &plan, &[0]), approvals[..1]);
-    let error = cluster.open_stopped(0).apply_approvals(approvals);
+    let error = cluster.open_stopped(0).apply_approvals(approvals, false);
     assert!(error.unwrap_err().to_string().contains("5 are required"));
 
     let intact_reports = reports.clone();
@@ -255,4 +311,28 @@ fn refuse_repeated_approval_after_second_loss() {
     let plan = cluster.derive_plan(&reports, None).unwrap();
     complete_reset(&mut cluster, &plan, &ALL);
     assert_eq!(cluster.get_view().get_reset_number(), 2);
+}
+
+/// Replicas 5 and 6 report, run again and commit. Their reports are then used after four lost disks.
+#[test]
+fn refuse_lossless_reset_from_replayed_reports() {
+    let mut cluster = Cluster::start_replicas();
+    let old_reports = lose_disks(&mut cluster, 0);
+    [0, 1, 2, 3, 5, 6]
+        .into_iter()
+        .for_each(|index| cluster.start_replica(index));
+    cluster.run_for(12 * SECOND);
+    let executed_height = cluster.get_status(5).executed_height;
+    let reports = lose_disks(&mut cluster, 4);
+    let reports = [&reports[..5], &old_reports[5..]].concat();
+    let plan = cluster.derive_plan(&reports, None).unwrap();
+    assert!(plan.is_lossless && plan.last_block.height < executed_height);
+    let approvals = approve_plan(&cluster, &plan, &ALL[..5]);
+    let error = cluster.open_stopped(0).apply_approvals(approvals, false);
+    assert!(
+        error
+            .unwrap_err()
+            .to_string()
+            .contains("1 of the approvals")
+    );
 }

@@ -214,12 +214,25 @@ mod tests {
         let is_matching = [0, 1, 2, 3]
             .map(|number| corrupt.raw.fold_sample(0, number) == mirror.fold_sample(0, number));
         assert_eq!(is_matching, [false, true, true, false]);
-        let [expected_root, actual_root] =
-            [intact, (corrupt, mirror)].map(|(mut table, mut mirror)| {
-                table.get_row_mut(0).balance += 1;
-                mirror.apply_changes(&table.raw.take_changes());
-                mirror.update_tree(1).get_root()
-            });
+        let compute_root = |(mut table, mut mirror): (Table<AccountRow>, RawTable),
+                            write: fn(&mut Table<AccountRow>)| {
+            write(&mut table);
+            mirror.apply_changes(&table.raw.take_changes());
+            mirror.update_tree(1).get_root()
+        };
+        let [expected_root, actual_root] = [intact, (corrupt, mirror)]
+            .map(|pair| compute_root(pair, |table| table.get_row_mut(0).balance += 1));
+        assert_ne!(actual_root, expected_root);
+
+        // A transfer logs only the balance, so it reveals no corruption of the other fields.
+        const BALANCE_OFFSET: usize = std::mem::offset_of!(AccountRow, balance);
+        let mut pairs = [build_pair(), build_pair()];
+        pairs[1].0.raw.pages.get_leaf_mut(0)[BALANCE_OFFSET + 1] ^= 4;
+        let [expected_root, actual_root] = pairs.map(|pair| {
+            compute_root(pair, |table| {
+                table.set_field(0, BALANCE_OFFSET, table.get_row(0).balance + 1)
+            })
+        });
         assert_ne!(actual_root, expected_root);
     }
 }

@@ -101,11 +101,15 @@ fn skip_roots_only_while_behind_and_reach_the_same_state() {
 
 #[test]
 fn leave_hard_linked_files_unchanged() {
+    [true, false].into_iter().for_each(check_hard_linked_files);
+}
+
+fn check_hard_linked_files(has_archive: bool) {
     let mut cluster = Cluster::start_with(4, build_parameters(), 20_500);
     let replica = &mut cluster.replicas[1];
     replica.kill_process();
-    // Expired segments then become spare files, which new segments may overwrite.
-    replica.config.archive_directory = None;
+    // Without an archive, expired segments become spare files, which new segments may overwrite.
+    replica.config.archive_directory.take_if(|_| !has_archive);
     let (source, copy) = (Path::new(STATE_PATH), Path::new("/copy"));
     share_state_directory(&replica.disk.mount_file_system(), source, copy).unwrap();
     let read_copy = |cluster: &Cluster| {

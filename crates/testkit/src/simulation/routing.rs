@@ -129,6 +129,10 @@ impl Simulation {
     /// Observes a message that ordering sends without waiting for the WAL.
     fn observe_unreleased_message(&mut self, machine: NodeId, message: &PeerMessage) {
         self.observe_block(message);
+        if let PeerMessage::Proposal(proposal) = message {
+            self.invariants
+                .check_proposal(machine, proposal.block.get_ref());
+        }
         match message.get_statement() {
             Some(statement) => self.invariants.check_resend(machine, &statement),
             None => self.coverage.count_message(message),

@@ -12,19 +12,19 @@ use crate::harness::{ScenarioSteps, check_scenario, check_scenario_with_banks};
 const FLOODING_BANK_ID: u32 = 8;
 const MEASURED_INDEX: usize = 6;
 
-/// Returns the peak resident memory of the measured replica.
-fn read_peak_mib(cluster: &ChaosCluster) -> u64 {
+/// Returns the memory size that `field` names in the measured replica's `/proc` status.
+fn read_memory_mib(cluster: &ChaosCluster, field: &str) -> u64 {
     let process_id = cluster.get_process_id(MEASURED_INDEX).unwrap();
     let status = std::fs::read_to_string(format!("/proc/{process_id}/status")).unwrap();
-    let line = status.lines().find(|line| line.starts_with("VmHWM:"));
-    let peak_kib: u64 = line
+    let line = status.lines().find(|line| line.starts_with(field));
+    let size_kib: u64 = line
         .unwrap()
         .split_whitespace()
         .nth(1)
         .unwrap()
         .parse()
         .unwrap();
-    peak_kib >> 10
+    size_kib >> 10
 }
 
 /// Runs `scenario` under a load that leaves out the flooding bank, and asserts that every call of
@@ -35,9 +35,9 @@ fn check_flood(max_growth_mib: u64, scenario: impl FnOnce(&mut ChaosCluster) -> 
         last: FLOODING_BANK_ID - 1,
     };
     let report = check_scenario_with_banks("", Some(bank_range), |cluster, _| {
-        let peak_mib = read_peak_mib(cluster);
+        let peak_mib = read_memory_mib(cluster, "VmHWM");
         scenario(cluster)?;
-        let growth_mib = read_peak_mib(cluster) - peak_mib;
+        let growth_mib = read_memory_mib(cluster, "VmHWM") - peak_mib;
         assert!(growth_mib < max_growth_mib, "growth_mib={growth_mib}");
         Ok(())
     });
@@ -58,11 +58,13 @@ fn run_floods(cluster: &mut ChaosCluster, kinds: &[FloodKind], source: u32) -> R
 #[test]
 fn bound_memory_under_flood_of_future_views() {
     check_scenario("", |cluster, _| {
-        let peak_mib = read_peak_mib(cluster);
+        let sizes = ["VmHWM", "VmRSS"].map(|field| (field, read_memory_mib(cluster, field)));
         cluster.inject_steps(&["lie flood"], &[3, 4])?;
         cluster.wait_for_checkpoints(20)?;
-        let growth_mib = read_peak_mib(cluster) - peak_mib;
-        assert!(growth_mib < 64, "growth_mib={growth_mib}");
+        for (field, size_mib) in sizes {
+            let growth_mib = read_memory_mib(cluster, field).saturating_sub(size_mib);
+            assert!(growth_mib < 64, "field={field}, growth_mib={growth_mib}");
+        }
         Ok(())
     });
 }

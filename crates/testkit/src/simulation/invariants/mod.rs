@@ -75,6 +75,8 @@ struct MachineFacts {
     index: ReplicaIndex,
     is_byzantine: bool,
     statements: BTreeMap<(&'static str, Position), SignedStatement>,
+    /// The unsigned proposals since the last disk fault.
+    proposals: BTreeMap<Slot, Digest>,
     /// The highest position of any vote. A timeout is above every slot of its view.
     highest_position: Option<Position>,
     last_votes: LastVotes,

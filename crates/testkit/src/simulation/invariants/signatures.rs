@@ -47,6 +47,7 @@ impl Invariants {
         facts.erased_position = Some(facts.highest_position.unwrap_or_default());
         facts.fence = None;
         facts.last_votes = Default::default();
+        facts.proposals.clear();
     }
 
     /// Notes an honest handshake response to `machine`. Returns whether it is the first to show the
@@ -99,6 +100,16 @@ impl Invariants {
             self.add_violation(ViolationKind::ConflictingSignatures, machine, message);
         }
         self.record_vote(machine, &statement, now)
+    }
+
+    /// Checks that a leader proposes one block per slot, although a proposal precedes its sync.
+    pub fn check_proposal(&mut self, machine: NodeId, block: BlockRef) {
+        let facts = &mut self.machines[machine];
+        let earlier = facts.proposals.insert(block.get_slot(), block.digest);
+        if !facts.is_byzantine && earlier.is_some_and(|digest| digest != block.digest) {
+            let message = format!("proposed {block:?} after another block for that slot");
+            self.add_violation(ViolationKind::ConflictingSignatures, machine, message);
+        }
     }
 
     /// Checks P7 for a signed message that ordering sends: the WAL must have released it before.

@@ -75,3 +75,51 @@ also look in the state directory, 24 of 24 runs passed.
 
 The four targets in `fuzz/` ran for 15 minutes each without a finding: 48 million inputs for messages,
 5.7 million for the WAL, 330,000 for transfer files and 300,000 for the ledger.
+
+## Second review
+
+A language model that had not written the code read the commits `d8e3324..fb401d7`: the unsigned proposal, the view reset,
+the mirror of the tables, spare segment files, the pipelined load, the id index and `archive fetch --peers`. Each test
+below failed before its fix.
+
+| # | Defect | Before | Fix | Test |
+|---|---|---|---|---|
+| 14 | A report's nonce is checked only if its own replica approves. Two reports of an earlier incident, and a third intact replica that had been down since, made a plan look lossless | The commits of a 12 s run were dropped without `--accept-loss` | `apply` needs f+1 approvals that are signed as intact and lossless, or `--accept-loss` | `refuse_lossless_reset_from_replayed_reports` |
+| 15 | Execution took blocks by height alone. After a lossy reset, a replica that loaded the dropped state executed the new chain on it | Ready and executing on a wrong state, where a stall was documented | The parent digest must match; alarm `fork` | `execute_no_block_on_a_dropped_state` |
+| 16 | Certificates from before a reset were ignored, but q commit votes were not | A dropped block became the commit target, and the replica fell behind | Ignored too | `ignore_commit_votes_for_dropped_blocks` |
+| 17 | A second signed proposal for a slot used to mute the leader. Without the signature, a follower stored every rival of a proposal that it had refused | 20 headers logged one 100 kB request 20 times | One proposal per slot | `log_one_proposal_per_slot` |
+
+For 14, counting only reports that must be current does not work: any q approvers can leave out f intact reporters.
+
+### Read without a finding
+
+- **A leader that loses power before its sync** may forget that it entered its view. But q timeouts opened that view, each
+  synced with its evidence. Either one is the leader's own, or f+1 are of honest peers, of which any 2f answers include one.
+  So its fence covers the view and it never proposes there again. Evidence takes two signed prepares, which follow the sync.
+- **A reset** cannot be forged by fewer than q consensus keys, because it ends in an ordinary timeout certificate.
+- **The id index.** Buckets fill from the front and nothing is deleted in place, so an id inserted after a probe is in the
+  probe's last bucket unless that is full or the shard was rebuilt. Both cases take the full look-up.
+- **Spare files, the load and the archive fetch.** Every reader checks records against certified hashes, and a spare with
+  a second link is unlinked before a new file is created.
+
+### Left as it is
+
+- The mirror gets only the balance from a transfer. Corruption of another field of execution's row is found by the rotating
+  sample, or when it changes an outcome, and no longer at the row's next transfer.
+- If every disk that knew of a reset is lost, the default reset number repeats it. The runbook says to pass a higher one.
+- A faulty peer can make `archive fetch --peers` buffer 2 GiB, at up to 10 s per chunk, before the next peer is asked.
+
+### The changed tests
+
+| Test or check | Verdict |
+|---|---|
+| The simulator's P3 check | Weaker: it saw only signed statements, and so no longer rival proposals. Restored |
+| `leave_hard_linked_files_unchanged` | Weaker: it had lost the case with an archive. Runs both now |
+| `bound_memory_under_flood_of_future_views` | Weaker: growth of the peak hides growth up to an earlier peak. Bounds both now |
+| The flipped bit in a table | Weaker, as the product is. It also missed the path that transfers take, which is now added |
+| `send_fewer_requests_while_nothing_is_answered` | Up to 59 requests instead of 34. Necessary: an idle session now sends at once, and the 40 of the first round trip are exact |
+| `report_pending_without_a_quorum` | Necessary and as exact: the directory is in the ledger, so no rejection is possible without a quorum |
+| The simulator's divergence, the `diverge` action | They alter less, but what they leave out did not diverge the state. The assertions are the same |
+| Liveness in whole microseconds, coverage paths, `damage.rs`, `recent_requests`, `refuse_conflicting_statements_after_restart` | As strict |
+| `propose_two_validly_signed_chains`, `batch_more_as_latency_rises`, the censorship limit, the ledger harness, `update_in_parts_like_a_rebuild`, the model's and the simulator's comparison of replies | Stricter |
+| The `format-1` fixture | Regenerated under the same format version, so it shows no compatibility with earlier commits |

@@ -53,10 +53,12 @@ view of the checkpoint's block.
 - *Certificates of dropped blocks.* They stay valid and are higher than the new chain, so one heartbeat from a faulty
   replica would have sent everyone to fetch a state that nobody has. Certificates from before the current reset are ignored.
 - *A report from an earlier incident* claims an intact record without the recent votes. A report older than the
-  newest certified block is refused.
+  newest certified block is refused. That was not enough: see the [second review](protocol-review.md#second-review). Applying
+  a reset as lossless now takes the approvals of f+1 replicas with an intact record.
 
 Left as a limit: after a reset that drops blocks, the state transfer of a starting replica still accepts the dropped
-checkpoint from a peer that holds that whole state. The replica then stalls, and answers nothing because it executes nothing.
+checkpoint from a peer that holds that whole state. The replica then stalls, and answers nothing: it executes no block
+whose parent is not its state's last one.
 
 ## Tests
 

@@ -3,15 +3,14 @@
 use std::collections::{BTreeMap, HashSet};
 use std::io;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
 
 use crate::merkle::FAN_OUT;
 use crate::{
     AccountId, BankId, Checkpoint, ClusterId, Committee, Currency, Digest, FORMAT_VERSION,
-    PublicKey, Timestamp,
+    Parameters, PublicKey, Timestamp,
 };
 
 /// The largest supported number of replicas.
@@ -56,67 +55,6 @@ impl GenesisBank {
             bic: None,
             settlement_accounts: BTreeMap::new(),
         }
-    }
-}
-
-/// Settings that affect replicated state, and so must be equal on all replicas.
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
-)]
-#[serde(deny_unknown_fields)]
-pub struct Parameters {
-    /// A checkpoint follows the first block that completes this many operations since the last.
-    pub checkpoint_operation_count: u64,
-    /// A checkpoint also follows this much block time.
-    pub checkpoint_interval_us: u64,
-    /// A checkpoint also follows this many blocks.
-    pub checkpoint_block_count: u64,
-    /// How far a request's `expires_at` may be ahead of the block that contains it.
-    pub max_request_lifetime_us: u64,
-    /// The size of the history that stays in the state.
-    pub retention_bytes: u64,
-    /// History younger than this stays in the state whatever its size.
-    pub min_retention_us: u64,
-    /// The number of records in one history segment, the unit of retention.
-    pub segment_record_count: u64,
-    /// This many of the newest records count as recent, and are cheap to read.
-    pub recent_record_count: u64,
-    /// What a duplicate or look-up of a recent record takes from its bank's read budget.
-    pub recent_read_cost_us: u64,
-    /// What a duplicate or look-up of an older record takes from its bank's read budget.
-    pub old_read_cost_us: u64,
-    /// The size of each bank's read budget, which refills at the speed of block time.
-    pub read_budget_us: u64,
-    /// How many accounts a bank may open, on top of its opening ones, until governance changes it.
-    pub account_quota: u32,
-    /// How many open holds a bank may have, until governance changes it.
-    pub hold_quota: u32,
-}
-
-impl Default for Parameters {
-    fn default() -> Self {
-        Self {
-            checkpoint_operation_count: 4096,
-            checkpoint_interval_us: 1_000_000,
-            checkpoint_block_count: 1024,
-            max_request_lifetime_us: 300_000_000,
-            retention_bytes: 60_000_000_000,
-            min_retention_us: 3_600_000_000,
-            segment_record_count: 1 << 18,
-            recent_record_count: 1 << 21,
-            recent_read_cost_us: 20,
-            old_read_cost_us: 200,
-            read_budget_us: 500_000,
-            account_quota: 10_000,
-            hold_quota: 10_000,
-        }
-    }
-}
-
-impl Parameters {
-    /// Returns how far a request's `expires_at` may be ahead of its block.
-    pub fn get_max_request_lifetime(&self) -> Duration {
-        Duration::from_micros(self.max_request_lifetime_us)
     }
 }
 

@@ -23,6 +23,7 @@ pub mod merkle;
 pub mod money;
 pub mod operation;
 pub mod outcome;
+pub mod parameters;
 pub mod peer_message;
 pub mod pipeline;
 pub mod prefetch;
@@ -47,7 +48,7 @@ pub use digest::Digest;
 pub use directory::{BankName, Bic, DirectoryEntry};
 pub use encoding::{DecodeError, decode_value, encode_value};
 pub use format_version::{FORMAT_VERSION, SupportedVersion};
-pub use genesis::{Genesis, GenesisBank, GenesisReplica, Parameters};
+pub use genesis::{Genesis, GenesisBank, GenesisReplica};
 pub use identifiers::{BankId, ClusterId, Height, ReplicaIndex, SessionId, View};
 pub use keys::{PublicKey, Signature, SigningKey};
 pub use money::{Amount, Currency};
@@ -56,6 +57,7 @@ pub use operation::{
     Hold, Operation, OperationId, Proposal, Reference, Transfer, Write,
 };
 pub use outcome::{AccountState, Detail, HoldState, Outcome, ResultCode, StoredWrite};
+pub use parameters::Parameters;
 pub use peer_message::PeerMessage;
 pub use pipeline::{CommittedBlock, StateCommand, StateEvent};
 pub use receipt::{Receipt, ReceiptError};

@@ -6,12 +6,14 @@
 
 mod execution_feed;
 mod handshake;
+mod ordering_interface;
 mod ordering_stage;
 pub mod view_reset;
 mod wal_stage;
 
 pub use heronfield_consensus::{ConsensusConfig, VerificationJob, VerificationResult};
-pub use ordering_stage::{OrderingAction, OrderingInput, OrderingSetup, OrderingStage};
+pub use ordering_interface::{OrderingAction, OrderingInput, OrderingSetup};
+pub use ordering_stage::OrderingStage;
 pub use wal_stage::{
     Persisted, RecoveredLog, WalCommand, WalStage, WalStageError, create_voting_record,
 };

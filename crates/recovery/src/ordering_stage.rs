@@ -8,93 +8,21 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use heronfield_consensus::{
-    Consensus, ConsensusConfig, ConsensusSetup, Participation, VerificationJob, VerificationResult,
-};
-use heronfield_protocol::authenticator::SessionCredential;
-use heronfield_protocol::bank_message::AddressedMessage;
+use heronfield_consensus::{Consensus, ConsensusConfig, ConsensusSetup, Participation};
 use heronfield_protocol::status::{Phase, RecoveryProgress};
 use heronfield_protocol::{
-    Genesis, Height, Now, PeerMessage, ReplicaIndex, ReplicaStatus, SigningKey, StateCommand,
-    StateEvent, VerifiedRequest,
+    Height, Now, PeerMessage, ReplicaIndex, ReplicaStatus, StateCommand, StateEvent,
 };
 
 use crate::execution_feed::ExecutionFeed;
 use crate::handshake::Handshake;
-use crate::{Persisted, RecoveredLog, WalCommand};
+use crate::{OrderingAction, OrderingInput, OrderingSetup, RecoveredLog, WalCommand};
 
 /// A stopping leader exits after this long even if its handover has not finished.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(2);
 const VIEW_CHANGE_REQUEST_INTERVAL: Duration = Duration::from_millis(250);
 /// A recovery normally needs one state transfer. This many without becoming ready raise an alarm.
 const STALLED_TRANSFER_COUNT: u32 = 4;
-
-/// The identity and settings of one replica.
-#[derive(Debug)]
-pub struct OrderingSetup<'a> {
-    /// The genesis file.
-    pub genesis: &'a Genesis,
-    /// This replica's index in it.
-    pub index: ReplicaIndex,
-    /// This replica's consensus key.
-    pub consensus_key: SigningKey,
-    /// The local limits.
-    pub config: ConsensusConfig,
-    /// A random number, new at every start.
-    pub nonce: u64,
-}
-
-/// An event for the ordering stage.
-#[derive(Debug)]
-pub enum OrderingInput {
-    /// Requests that arrived on their banks' own connections.
-    Requests(Vec<VerifiedRequest>),
-    /// A bank has opened an authenticated connection and shared a MAC key on it.
-    BankSession(SessionCredential),
-    /// A message from another replica.
-    Peer {
-        /// The authenticated sender.
-        sender: ReplicaIndex,
-        /// The message.
-        message: PeerMessage,
-    },
-    /// A consensus connection has opened, or replaced an earlier one.
-    PeerConnected(ReplicaIndex),
-    /// A consensus connection has closed.
-    PeerDisconnected(ReplicaIndex),
-    /// The WAL stage has synced earlier commands.
-    Persisted(Persisted),
-    /// The result of an [`OrderingAction::Verify`].
-    Verified(VerificationResult),
-    /// An event from the state stages.
-    State(StateEvent),
-    /// The operator has asked the replica to stop.
-    Shutdown,
-}
-
-/// Something that the runtime must do, in order.
-#[derive(Debug)]
-pub enum OrderingAction {
-    /// Send a message to one peer, or drop it if the peer is disconnected.
-    Send {
-        /// The receiver.
-        peer: ReplicaIndex,
-        /// The message.
-        message: PeerMessage,
-    },
-    /// Send a message to every connected peer.
-    Broadcast(PeerMessage),
-    /// Send refusals to banks.
-    Refuse(Vec<AddressedMessage>),
-    /// Run a job on another thread, and return its result as [`OrderingInput::Verified`].
-    Verify(VerificationJob),
-    /// Queue a command for the WAL stage.
-    Wal(Box<WalCommand>),
-    /// Queue a command for the state stages.
-    State(StateCommand),
-    /// The planned stop is complete.
-    Exit,
-}
 
 /// The stage that orders requests. See the module documentation.
 #[derive(Debug)]

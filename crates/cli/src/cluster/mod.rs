@@ -4,6 +4,7 @@ mod directory;
 mod init;
 mod ports;
 mod processes;
+mod spawner;
 mod topology;
 mod up;
 

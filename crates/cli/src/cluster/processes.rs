@@ -5,11 +5,9 @@
 
 use std::ffi::OsString;
 use std::fs::{self, OpenOptions};
-use std::io;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus, Stdio};
-use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -18,6 +16,7 @@ pub use rustix::process::Signal;
 use rustix::process::{Pid, kill_process};
 
 use super::ClusterDirectory;
+use super::spawner::Spawner;
 
 const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
@@ -212,44 +211,5 @@ impl ReplicaProcesses {
 impl Drop for ReplicaProcesses {
     fn drop(&mut self) {
         self.kill_all_replicas();
-    }
-}
-
-type SpawnRequest = (Command, mpsc::Sender<io::Result<Child>>);
-
-/// A thread that is the parent of every child.
-///
-/// Linux sends the parent-death signal when the spawning *thread* exits, so the callers' threads,
-/// which may be short-lived, cannot spawn.
-#[derive(Debug)]
-struct Spawner(mpsc::Sender<SpawnRequest>);
-
-impl Spawner {
-    fn start_thread() -> Self {
-        let (sender, requests) = mpsc::channel::<SpawnRequest>();
-        thread::spawn(move || {
-            for (mut command, reply) in requests {
-                #[cfg(target_os = "linux")]
-                // SAFETY: the closure makes one async-signal-safe system call and does not allocate.
-                unsafe {
-                    command.pre_exec(|| {
-                        Ok(rustix::process::set_parent_process_death_signal(Some(
-                            Signal::KILL,
-                        ))?)
-                    });
-                }
-                let _ = reply.send(command.spawn());
-            }
-        });
-        Self(sender)
-    }
-
-    fn spawn_child(&self, command: Command) -> Result<Child> {
-        let (reply, result) = mpsc::channel();
-        self.0
-            .send((command, reply))
-            .ok()
-            .context("the spawner thread has exited")?;
-        Ok(result.recv()??)
     }
 }

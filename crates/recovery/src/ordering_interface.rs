@@ -1,0 +1,77 @@
+//! What the runtime and the simulator exchange with the [`OrderingStage`](crate::OrderingStage).
+
+use heronfield_consensus::{ConsensusConfig, VerificationJob, VerificationResult};
+use heronfield_protocol::authenticator::SessionCredential;
+use heronfield_protocol::bank_message::AddressedMessage;
+use heronfield_protocol::{
+    Genesis, PeerMessage, ReplicaIndex, SigningKey, StateCommand, StateEvent, VerifiedRequest,
+};
+
+use crate::{Persisted, WalCommand};
+
+/// The identity and settings of one replica.
+#[derive(Debug)]
+pub struct OrderingSetup<'a> {
+    /// The genesis file.
+    pub genesis: &'a Genesis,
+    /// This replica's index in it.
+    pub index: ReplicaIndex,
+    /// This replica's consensus key.
+    pub consensus_key: SigningKey,
+    /// The local limits.
+    pub config: ConsensusConfig,
+    /// A random number, new at every start.
+    pub nonce: u64,
+}
+
+/// An event for the ordering stage.
+#[derive(Debug)]
+pub enum OrderingInput {
+    /// Requests that arrived on their banks' own connections.
+    Requests(Vec<VerifiedRequest>),
+    /// A bank has opened an authenticated connection and shared a MAC key on it.
+    BankSession(SessionCredential),
+    /// A message from another replica.
+    Peer {
+        /// The authenticated sender.
+        sender: ReplicaIndex,
+        /// The message.
+        message: PeerMessage,
+    },
+    /// A consensus connection has opened, or replaced an earlier one.
+    PeerConnected(ReplicaIndex),
+    /// A consensus connection has closed.
+    PeerDisconnected(ReplicaIndex),
+    /// The WAL stage has synced earlier commands.
+    Persisted(Persisted),
+    /// The result of an [`OrderingAction::Verify`].
+    Verified(VerificationResult),
+    /// An event from the state stages.
+    State(StateEvent),
+    /// The operator has asked the replica to stop.
+    Shutdown,
+}
+
+/// Something that the runtime must do, in order.
+#[derive(Debug)]
+pub enum OrderingAction {
+    /// Send a message to one peer, or drop it if the peer is disconnected.
+    Send {
+        /// The receiver.
+        peer: ReplicaIndex,
+        /// The message.
+        message: PeerMessage,
+    },
+    /// Send a message to every connected peer.
+    Broadcast(PeerMessage),
+    /// Send refusals to banks.
+    Refuse(Vec<AddressedMessage>),
+    /// Run a job on another thread, and return its result as [`OrderingInput::Verified`].
+    Verify(VerificationJob),
+    /// Queue a command for the WAL stage.
+    Wal(Box<WalCommand>),
+    /// Queue a command for the state stages.
+    State(StateCommand),
+    /// The planned stop is complete.
+    Exit,
+}

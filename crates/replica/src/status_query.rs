@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use heronfield_protocol::{DecodeError, Genesis, ReplicaStatus, SigningKey, decode_value};
 use heronfield_transport::{
-    ConnectionKind, ConnectionLimits, DialOptions, Hello, Identity, QueryError, TransportError,
-    query_each,
+    ConnectionKind, ConnectionLimits, Hello, QueryError, TransportError, query_each,
 };
+
+use crate::list_dial_options;
 
 const LIMITS: ConnectionLimits = ConnectionLimits {
     max_frame_size: 1 << 20,
@@ -34,21 +35,9 @@ pub fn query_statuses(
     key: &SigningKey,
     timeout: Duration,
 ) -> Result<Vec<Result<ReplicaStatus, StatusQueryError>>, TransportError> {
-    let identity = Identity::from_seed(&key.expose_seed())?;
     let hello = Hello::new(genesis.compute_cluster_id().0.0, ConnectionKind::Status);
-    let targets = addresses
-        .into_iter()
-        .zip(&genesis.replicas)
-        .map(|(address, replica)| DialOptions {
-            address: address.into(),
-            identity: identity.clone(),
-            remote_key: replica.tls_key.0,
-            hello,
-            limits: LIMITS,
-            tag: 0,
-            gate: None,
-        });
-    let answers = query_each(targets.collect(), &[0], timeout)?;
+    let targets = list_dial_options(genesis, addresses, key, hello, LIMITS)?;
+    let answers = query_each(targets, &[0], timeout)?;
     Ok(answers
         .into_iter()
         .map(|answer| Ok(decode_value(&answer?)?))

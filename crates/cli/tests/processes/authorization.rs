@@ -12,9 +12,8 @@ use heronfield_protocol::{
     AccountId, Amount, BankId, BankMessage, Command, Genesis, Reference, RefusalReason, Request,
     RequestHeader, ResultCode, Route, SessionId, SigningKey, Timestamp, Transfer, decode_value,
 };
-use heronfield_transport::{
-    ConnectionKind, ConnectionLimits, DialOptions, Hello, Identity, query_each,
-};
+use heronfield_replica::list_dial_options;
+use heronfield_transport::{ConnectionKind, ConnectionLimits, Hello, query_each};
 
 use crate::support::{TIMEOUT, TestCluster};
 
@@ -77,21 +76,14 @@ impl RawClient {
 
     /// Sends `frame` to every replica, on connections of `kind` that are authenticated by `tls_key`.
     fn send_frame(&self, tls_key: &SigningKey, kind: ConnectionKind, frame: &[u8]) -> Vec<Answer> {
-        let targets = (self.base_port..)
-            .zip(&self.genesis.replicas)
-            .map(|(port, replica)| DialOptions {
-                address: format!("127.0.0.1:{port}"),
-                identity: Identity::from_seed(&tls_key.expose_seed()).unwrap(),
-                remote_key: replica.tls_key.0,
-                hello: Hello::new(self.genesis.compute_cluster_id().0.0, kind),
-                limits: ConnectionLimits {
-                    max_frame_size: 1 << 20,
-                    max_queued_size: 1 << 20,
-                },
-                tag: 0,
-                gate: None,
-            });
-        let answers = query_each(targets.collect(), frame, Duration::from_secs(5)).unwrap();
+        let addresses = (self.base_port..).map(|port| format!("127.0.0.1:{port}"));
+        let hello = Hello::new(self.genesis.compute_cluster_id().0.0, kind);
+        let limits = ConnectionLimits {
+            max_frame_size: 1 << 20,
+            max_queued_size: 1 << 20,
+        };
+        let targets = list_dial_options(&self.genesis, addresses, tls_key, hello, limits).unwrap();
+        let answers = query_each(targets, frame, Duration::from_secs(5)).unwrap();
         Vec::from_iter(answers.into_iter().map(|answer| {
             match answer.map(|bytes| decode_value(&bytes).unwrap()) {
                 Ok(BankMessage::Reply(reply)) => {

@@ -27,13 +27,7 @@ fn take_a_new_bank_from_its_key_to_a_verified_receipt() {
     let genesis = cluster
         .run_command("genesis show genesis.json")
         .expect_success();
-    let addresses = Vec::from_iter(
-        cluster
-            .fetch_report()
-            .replicas
-            .into_iter()
-            .map(|replica| replica.address),
-    );
+    let addresses = cluster.fetch_addresses();
     let program_directory = Path::new(PROGRAM).parent().unwrap().display();
     let run_script = |script: &str| {
         let result = BackgroundCommand::start_command(
@@ -45,7 +39,7 @@ fn take_a_new_bank_from_its_key_to_a_verified_receipt() {
                     format!("{program_directory}:{}", env::var("PATH").unwrap()),
                 )
                 .env("FINGERPRINT", genesis["fingerprint"].as_str().unwrap())
-                .env("ADDRESSES", addresses.join(",")),
+                .env("ADDRESSES", &addresses),
         )
         .wait_for_exit();
         assert_eq!(result.exit_code, Some(0), "{result:#?}");

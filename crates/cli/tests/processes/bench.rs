@@ -19,10 +19,6 @@ const TRACE: &str = "offset_us,operation,id,debit_account,credit_account,amount
 5000,get_account,,3,,
 ";
 
-fn read_file(cluster: &TestCluster, name: &str) -> String {
-    fs::read_to_string(cluster.directory.get_root().join(name)).unwrap()
-}
-
 #[test]
 fn verify_every_profile_in_turn_under_one_seed() {
     let cluster = TestCluster::start_cluster("");
@@ -40,14 +36,15 @@ fn verify_every_profile_in_turn_under_one_seed() {
             ),
             (Some(true), Some(ACCOUNT_COUNT))
         );
-        let transfer_count = read_file(&cluster, "history.csv")
+        let transfer_count = cluster
+            .read_file("history.csv")
             .matches(",transfer,")
             .count() as u64;
         assert!(
             (1..=transfer_count).contains(&report["saved_count"].as_u64().unwrap()),
             "{report}"
         );
-        assert!(read_file(&cluster, "plot.svg").contains(profile));
+        assert!(cluster.read_file("plot.svg").contains(profile));
     }
 }
 
@@ -57,7 +54,7 @@ fn report_every_applied_transfer_in_a_feed() {
     let report = cluster
         .run_command("bench --cluster . --rate 2000 --duration 1 --feeds --history history.csv")
         .expect_success();
-    let history = read_file(&cluster, "history.csv");
+    let history = cluster.read_file("history.csv");
     let rows = history
         .lines()
         .filter(|row| row.contains(",transfer,") && row.contains(",ok,"));
@@ -75,7 +72,7 @@ fn apply_a_trace_once_however_often_it_runs() {
             .run_command("bench --cluster . --trace trace.csv --history history.csv")
             .expect_success();
         assert_eq!(cluster.read_balance(2), "1000000012.50");
-        let history = read_file(&cluster, "history.csv");
+        let history = cluster.read_file("history.csv");
         for (text, expected_count) in [
             (",1,2,12.50,ok,", 2),
             (",unknown_account,", 1),

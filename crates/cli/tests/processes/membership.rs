@@ -186,14 +186,7 @@ fn admit_bank_that_then_rotates_its_key() {
             .expect_success(),
         "fingerprint",
     );
-    let addresses = Vec::from_iter(
-        cluster
-            .fetch_report()
-            .replicas
-            .into_iter()
-            .map(|replica| replica.address),
-    )
-    .join(",");
+    let addresses = cluster.fetch_addresses();
     for directory in ["bank-9", "next"] {
         let options = format!(
             "--bank-id 9 --genesis genesis.json --fingerprint {fingerprint} --addresses {addresses}"

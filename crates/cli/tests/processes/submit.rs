@@ -17,10 +17,6 @@ fn write_file(cluster: &TestCluster, name: &str, content: &str) {
     fs::write(cluster.directory.get_root().join(name), content).unwrap();
 }
 
-fn read_file(cluster: &TestCluster, name: &str) -> String {
-    fs::read_to_string(cluster.directory.get_root().join(name)).unwrap()
-}
-
 fn format_balance(change: i64) -> String {
     Amount(OPENING_BALANCE + change).format_decimal(Currency::EUR)
 }
@@ -91,7 +87,7 @@ fn keep_the_order_of_rows_across_requests_in_flight() {
         }
         write_file(&cluster, "chain.csv", &text);
         (cluster.run_command(&format!("submit chain.csv {config}"))).expect_success();
-        let results = read_file(&cluster, "chain.csv.results.csv");
+        let results = cluster.read_file("chain.csv.results.csv");
         let new_rows =
             (results.lines().skip(1)).filter(|row| row.contains(&format!("-{revision},")));
         let sequences = new_rows.map(|row| row.rsplit(',').next().unwrap().parse::<u64>().unwrap());
@@ -122,7 +118,7 @@ fn pay_once_after_an_interruption() {
             ROW_COUNT
         );
         assert_eq!(cluster.read_balance(2), format_balance(ROW_COUNT));
-        result_files.push(read_file(&cluster, "large.csv.results.csv"));
+        result_files.push(cluster.read_file("large.csv.results.csv"));
     }
     assert_eq!(result_files[0], result_files[1]);
     let sequences = result_files[0]
@@ -143,7 +139,7 @@ fn answer_payments_and_status_requests() {
         cluster
             .run_command("submit payments.xml --config bank-1/bank.toml")
             .expect_failure("2 of 4 transfers were rejected");
-        let report = read_file(&cluster, "payments.xml.pacs.002.xml");
+        let report = cluster.read_file("payments.xml.pacs.002.xml");
         assert_eq!(
             list_values(&report, "TxSts"),
             ["ACSC", "ACSC", "RJCT", "RJCT"]
@@ -159,7 +155,7 @@ fn answer_payments_and_status_requests() {
         .run_command("submit request.xml --config bank-1/bank.toml --results report.xml")
         .expect_failure("is unknown");
     assert_eq!(
-        list_values(&read_file(&cluster, "report.xml"), "TxSts"),
+        list_values(&cluster.read_file("report.xml"), "TxSts"),
         ["ACSC", "ACSC", "RJCT", "PDNG"]
     );
 }
@@ -171,7 +167,7 @@ fn report_pending_without_a_quorum() {
     cluster
         .run_command("submit payments.xml --config bank-1/bank.toml --timeout 0.2")
         .expect_failure("4 of 4 transfers is unknown");
-    let report = read_file(&cluster, "payments.xml.pacs.002.xml");
+    let report = cluster.read_file("payments.xml.pacs.002.xml");
     // Without the directory, even the payment to a bank that is no member cannot be rejected.
     assert_eq!(list_values(&report, "TxSts"), ["PDNG"; 4]);
 }

@@ -7,9 +7,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use heronfield_protocol::{Genesis, SigningKey};
+use heronfield_replica::list_dial_options;
 use heronfield_transport::{
     CloseReason, ConnectionId, ConnectionLimits, Connections, DialOptions, Dialer, EventLoop,
-    Handler, Hello, Identity, Peer,
+    Handler, Hello, Peer,
 };
 
 const LIMITS: ConnectionLimits = ConnectionLimits {
@@ -54,19 +55,7 @@ pub(super) fn build_stream(
     key: &SigningKey,
     hello: Hello,
 ) -> Result<Stream> {
-    let identity = Identity::from_seed(&key.expose_seed())?;
-    let replicas = addresses.into_iter().zip(&genesis.replicas);
-    Ok(Vec::from_iter(replicas.map(|(address, replica)| {
-        DialOptions {
-            address,
-            identity: identity.clone(),
-            remote_key: replica.tls_key.0,
-            hello,
-            limits: LIMITS,
-            tag: 0,
-            gate: None,
-        }
-    })))
+    Ok(list_dial_options(genesis, addresses, key, hello, LIMITS)?)
 }
 
 /// Sends each of `streams` the frames that `build_frame` returns for its index.

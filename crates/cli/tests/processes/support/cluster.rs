@@ -234,6 +234,17 @@ impl TestCluster {
                     .all(|replica| replica.stable_checkpoint >= minimum)
         });
     }
+
+    /// Returns the replicas' addresses as the value of `--addresses`.
+    pub fn fetch_addresses(&self) -> String {
+        let replicas = self.fetch_report().replicas.into_iter();
+        Vec::from_iter(replicas.map(|replica| replica.address)).join(",")
+    }
+
+    /// Reads the file `name` in the cluster's directory.
+    pub fn read_file(&self, name: &str) -> String {
+        fs::read_to_string(self.directory.get_root().join(name)).unwrap()
+    }
 }
 
 impl Drop for TestCluster {

@@ -1,0 +1,26 @@
+//! Connections from a command to every replica of a network.
+
+use heronfield_protocol::{Genesis, SigningKey};
+use heronfield_transport::{ConnectionLimits, DialOptions, Hello, Identity, TransportError};
+
+/// Returns one connection, authenticated by `key`, to each of `addresses`, which are in index order.
+pub fn list_dial_options(
+    genesis: &Genesis,
+    addresses: impl IntoIterator<Item = impl Into<String>>,
+    key: &SigningKey,
+    hello: Hello,
+    limits: ConnectionLimits,
+) -> Result<Vec<DialOptions>, TransportError> {
+    let identity = Identity::from_seed(&key.expose_seed())?;
+    let replicas = addresses.into_iter().zip(&genesis.replicas);
+    let options = replicas.map(|(address, replica)| DialOptions {
+        address: address.into(),
+        identity: identity.clone(),
+        remote_key: replica.tls_key.0,
+        hello,
+        limits,
+        tag: 0,
+        gate: None,
+    });
+    Ok(options.collect())
+}

@@ -1,5 +1,6 @@
 //! Test networks: a directory with every replica's and bank's files, and its processes.
 
+mod delay_matrix;
 mod directory;
 mod init;
 mod ports;

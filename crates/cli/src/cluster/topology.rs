@@ -1,6 +1,5 @@
 //! Where the replicas of a test network listen, and the delay injected between its members.
 
-use std::fs;
 use std::net::IpAddr;
 use std::path::PathBuf;
 
@@ -8,7 +7,8 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use heronfield_client::ReplicaEndpoint;
 use heronfield_replica::ReplicaAddress;
-use heronfield_transport::MAX_INJECTED_DELAY;
+
+use super::delay_matrix::{parse_one_way_delay, read_delay_matrix};
 
 /// The network options of `cluster init`.
 #[derive(Clone, Debug, Args)]
@@ -47,8 +47,7 @@ impl<'a> Topology<'a> {
             "--hosts lists {host_count} hosts for {replica_count} replicas"
         );
         let delays_us = match &options.rtt_file {
-            Some(path) => (fs::read_to_string(path).map_err(anyhow::Error::from))
-                .and_then(|text| parse_delay_matrix(&text, replica_count))
+            Some(path) => read_delay_matrix(path, replica_count)
                 .with_context(|| format!("--rtt-file {}", path.display()))?,
             None => vec![vec![options.one_way_delay_us.unwrap_or(0); replica_count]; replica_count],
         };
@@ -111,84 +110,4 @@ fn parse_host(text: &str) -> Result<String> {
         "expected a host name or an IP address, without a port"
     );
     Ok(host.to_owned())
-}
-
-/// Converts a round trip in milliseconds to a one-way delay in microseconds.
-fn parse_one_way_delay(text: &str) -> Result<u64> {
-    let max_round_trip_ms = 2000.0 * MAX_INJECTED_DELAY.as_secs_f64();
-    let round_trip_ms = (text
-        .parse::<f64>()
-        .ok()
-        .filter(|value| (0.0..=max_round_trip_ms).contains(value)))
-    .with_context(|| {
-        format!("round trip {text:?} is not a number of milliseconds from 0 to {max_round_trip_ms}")
-    })?;
-    Ok((round_trip_ms * 500.0).round() as u64)
-}
-
-/// Parses rows of round trips, separated by commas, semicolons or white space. `#` starts a comment.
-fn parse_delay_matrix(text: &str, replica_count: usize) -> Result<Vec<Vec<u64>>> {
-    let mut rows = Vec::new();
-    for (line_number, line) in (1..).zip(text.trim_start_matches('\u{feff}').lines()) {
-        let values = line
-            .split('#')
-            .next()
-            .unwrap_or_default()
-            .split([',', ';', ' ', '\t']);
-        let row = Result::<Vec<_>>::from_iter(
-            values
-                .filter(|value| !value.is_empty())
-                .map(parse_one_way_delay),
-        )
-        .with_context(|| format!("line {line_number}"))?;
-        if !row.is_empty() {
-            ensure!(
-                row.len() == replica_count,
-                "line {line_number} has {} values, expected {replica_count}",
-                row.len()
-            );
-            rows.push(row);
-        }
-    }
-    ensure!(
-        rows.len() == replica_count,
-        "the matrix has {} rows, expected {replica_count}",
-        rows.len()
-    );
-    for (first, second) in
-        (0..replica_count).flat_map(|second| (0..second).map(move |first| (first, second)))
-    {
-        ensure!(
-            rows[first][second] == rows[second][first],
-            "the round trip between replicas {first} and {second} differs between their rows"
-        );
-    }
-    Ok(rows)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn convert_round_trips_to_one_way_delays() {
-        let matrix = parse_delay_matrix("# two sites\r\n0.2, 20\r\n\r\n20\t1\r\n", 2).unwrap();
-        assert_eq!(matrix, [[100, 10_000], [10_000, 500]]);
-    }
-
-    #[test]
-    fn name_cause_of_invalid_matrix() {
-        for (text, expected_message) in [
-            ("0,1\n2,0\n", "between replicas 0 and 1 differs"),
-            ("0;1,5\n1,5;0\n", "line 1 has 3 values, expected 2"),
-            ("0,1\n", "has 1 rows, expected 2"),
-            ("0,1\n-1,0\n", "line 2: round trip \"-1\""),
-        ] {
-            let message = format!("{:#}", parse_delay_matrix(text, 2).unwrap_err());
-            assert!(
-                message.contains(expected_message),
-                "text={text:?}, message={message:?}"
-            );
-        }
-    }
 }

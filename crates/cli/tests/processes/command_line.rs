@@ -38,7 +38,7 @@ fn refuse_invalid_init_options_and_leave_nothing() {
         ("--base-port 65530", "--base-port 65530"),
         ("--hosts localhost:80", "without a port"),
         ("--rtt-ms nan", "not a number of milliseconds"),
-        ("--rtt-file bank-9.csv", "line 1"),
+        ("--rtt-file bank-9.csv", "line 2"),
         ("--history-size much", "--history-size"),
         ("--parameter colour=1", "unknown field `colour`"),
         ("--replica-setting colour=1", "unknown field `colour`"),

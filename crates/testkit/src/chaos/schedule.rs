@@ -5,12 +5,18 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use serde::Deserialize;
+use heronfield_gateway::table::{Cell, Column, TableError, TableReader};
 
 use super::damage::Damage;
-use crate::check::files::read_records;
 use crate::faulty_replica::DiskFault;
 use crate::lies::Lie;
+
+const COLUMNS: [Column; 4] = [
+    Column::new_required("offset_ms"),
+    Column::new_required("action"),
+    Column::new_required("target"),
+    Column::new_optional("argument"),
+];
 
 /// One row of a schedule.
 #[derive(Clone, Debug, PartialEq)]
@@ -162,36 +168,15 @@ pub fn read_schedule(
     replica_count: usize,
     is_shipped_binary: bool,
 ) -> Result<Vec<Fault>> {
-    #[derive(Deserialize)]
-    struct FaultRecord<'a> {
-        offset_ms: u64,
-        action: &'a str,
-        target: &'a str,
-        argument: Option<&'a str>,
-    }
-    let mut faults: Vec<Fault> = Vec::new();
-    read_records(path, |record, header| {
-        let record: FaultRecord = record.deserialize(Some(header))?;
-        let action = Action::parse_columns(record.action, record.argument.unwrap_or_default())?;
-        ensure!(
-            !(is_shipped_binary && action.needs_wrapped_replica()),
-            "action={:?} is not possible with --shipped-binary",
-            record.action
-        );
-        let target = record.target.parse()?;
-        if let Target::Index(index) = target {
-            ensure!(
-                index < replica_count,
-                "target={index} is not below replica_count={replica_count}"
-            );
+    let read_rows = || -> Result<Vec<Fault>> {
+        let mut reader = TableReader::open_file(path, COLUMNS)?;
+        let mut faults = Vec::new();
+        while let Some(cells) = reader.read_row()? {
+            faults.push(parse_fault(cells, replica_count, is_shipped_binary)?);
         }
-        faults.push(Fault {
-            offset: Duration::from_millis(record.offset_ms),
-            action,
-            target,
-        });
-        Ok(())
-    })?;
+        Ok(faults)
+    };
+    let mut faults = read_rows().with_context(|| path.display().to_string())?;
     faults.sort_by_key(|fault| fault.offset);
     let first_target = faults.first().map(|fault| fault.target);
     ensure!(
@@ -200,4 +185,31 @@ pub fn read_schedule(
         path.display()
     );
     Ok(faults)
+}
+
+fn parse_fault(
+    [offset, action_cell, target_cell, argument]: [Cell<'_>; 4],
+    replica_count: usize,
+    is_shipped_binary: bool,
+) -> Result<Fault, TableError> {
+    // File names in a data directory, which an argument may match, are in lower case too.
+    let to_lowercase = |cell: Cell<'_>| cell.text.to_ascii_lowercase();
+    let action = Action::parse_columns(&to_lowercase(action_cell), &to_lowercase(argument))
+        .map_err(|error| action_cell.create_bare_error(error.to_string()))?;
+    if is_shipped_binary && action.needs_wrapped_replica() {
+        return Err(action_cell.create_error("is not possible with --shipped-binary"));
+    }
+    let target = Target::from_str(&to_lowercase(target_cell))
+        .map_err(|error| target_cell.create_bare_error(error.to_string()))?;
+    if let Target::Index(index) = target
+        && index >= replica_count
+    {
+        let reason = format!("target={index} is not below replica_count={replica_count}");
+        return Err(target_cell.create_bare_error(reason));
+    }
+    Ok(Fault {
+        offset: Duration::from_millis(offset.parse_u64()?),
+        action,
+        target,
+    })
 }

@@ -30,9 +30,22 @@ fn draw_valid_and_repeatable_schedules() {
 }
 
 #[test]
+fn read_schedule_as_spreadsheets_save_it() {
+    let expected = parse_schedule(
+        &format!("{HEADER}10,power_loss,leader,tear\n20,start,2,"),
+        false,
+    );
+    let text = "Faults\r\n\r\nAction;Offset ms;Target;Argument\r\nPower_loss; 10;Leader;TEAR\r\n;;;\r\nStart;20;2";
+    assert_eq!(parse_schedule(text, false).unwrap(), expected.unwrap());
+}
+
+#[test]
 fn name_cause_of_invalid_row() {
     for (row, expected) in [
-        ("0,reboot,1,", "line 2: there is no action=\"reboot\""),
+        (
+            "0,reboot,1,",
+            "row 2, column action: there is no action=\"reboot\"",
+        ),
         ("0,kill,7,", "target=7 is not below replica_count=7"),
         ("0,kill,primary,", "target=\"primary\" is not"),
         ("0,kill,previous,", "the first target cannot be previous"),

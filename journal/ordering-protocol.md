@@ -10,7 +10,7 @@ mechanisms around them, where the design left room or where I departed from it.
 
 ## Decisions
 
-**Inputs only record; one `advance` does the work.** Votes, requests and timers that arrive together
+**Inputs only record; one `advance_protocol` does the work.** Votes, requests and timers that arrive together
 give one WAL append and one certificate verification for the highest commit quorum.
 
 **Votes are verified at the quorum, not on arrival.** The TLS link already names the sender. A

@@ -13,7 +13,7 @@ and a record and a block store that disagree after a power cut.
 |---|---|
 | Sign, then hand the signature to a queue that waits for the sync | The signature exists before it is safe; only discipline keeps it from another path |
 | Wrap the signature in a type that the sync acknowledgement unwraps | Better, but the acknowledgement is a token that other code must be unable to make |
-| **Record the unsigned statement and sign inside `persist`, after the sync** | Chosen. There is nothing to leak. Ed25519 is deterministic, so a restart repeats the same bytes without storing signatures. Signing also moves off the ordering thread |
+| **Record the unsigned statement and sign inside `persist_and_sign`, after the sync** | Chosen. There is nothing to leak. Ed25519 is deterministic, so a restart repeats the same bytes without storing signatures. Signing also moves off the ordering thread |
 
 | What to write | Verdict |
 |---|---|

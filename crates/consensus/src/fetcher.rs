@@ -26,7 +26,7 @@ pub(crate) struct Fetch {
     attempt_count: u64,
     /// The peer whose answer is awaited.
     server: Option<ReplicaIndex>,
-    /// The peers that owe an answer, including those that have timed out.
+    /// The peers with an outstanding request, including those that have timed out.
     asked_peers: Vec<ReplicaIndex>,
     /// The peer to ask first.
     first_server: Option<ReplicaIndex>,

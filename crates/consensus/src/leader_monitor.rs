@@ -1,6 +1,6 @@
 //! Detects a leader that censors requests or is steadily slow.
 //!
-//! Both are judged only on requests that this follower has forwarded. A bank can withhold a request
+//! Both are evaluated only on requests that this follower has forwarded. A bank can withhold a request
 //! from the leader, but it cannot delay a forwarded one, and an honest leader orders those first. So
 //! neither a lying bank nor a long backlog makes an honest leader look faulty. Only a commit ends a
 //! forward: a leader can fill blocks itself, and can name a request in a block that never commits.
@@ -19,7 +19,7 @@ const FORWARD_DELAY: Duration = Duration::from_millis(60);
 /// No request is forwarded while this weight of forwards awaits its commit.
 const MAX_FORWARDED_WEIGHT: usize = 256 << 10;
 /// A bank counts toward that weight with at most this much, and gets no further forward beyond it.
-/// Otherwise one accomplice of the leader could keep another bank's request from being forwarded.
+/// Otherwise a bank colluding with the leader could keep another bank's request from being forwarded.
 /// Only one request of more than this weight is outstanding, so all forwards fit into a few blocks.
 const MAX_BANK_WEIGHT: usize = MAX_FORWARDED_WEIGHT / 4;
 /// A forwarded request must commit within this time plus three round trips. An honest leader's

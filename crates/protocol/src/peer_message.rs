@@ -20,7 +20,7 @@ pub enum PeerMessage {
     Prepare(Signed<Prepare>),
     /// A commit vote.
     Commit(Signed<Commit>),
-    /// A wish to end a view.
+    /// A vote to end a view.
     Suspect(Signed<Suspect>),
     /// The sender has stopped voting in a view.
     Timeout(Box<TimeoutMessage>),

@@ -248,8 +248,8 @@ impl std::ops::Deref for VerifiedRequest {
     }
 }
 
-/// A request whose MAC convinces this replica that the key in its header made it. Its signature may
-/// be invalid, so it convinces no other replica.
+/// A request whose MAC proves to this replica that the key in its header made it. Its signature may
+/// be invalid, so other replicas cannot rely on it.
 #[derive(Clone, Debug)]
 pub struct AuthenticatedRequest(Request);
 

@@ -41,7 +41,7 @@ pub fn run_replica(config: &ReplicaConfig, environment: Environment) -> Result<(
 }
 
 /// Limits the threads that verify and hash state in parallel to a share of the cores, at a lower
-/// priority. They still outrun a disk, and leave the other cores to ordering.
+/// priority. They are still faster than a disk, and leave the other cores to ordering.
 fn configure_background_pool() {
     let result = rayon::ThreadPoolBuilder::new()
         .num_threads((crate::runtime::get_core_count() * 3 / 8).clamp(2, 16))

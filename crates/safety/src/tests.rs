@@ -177,7 +177,7 @@ fn repeat_identical_messages_after_restart() {
 #[test]
 fn refuse_conflicting_statements_after_restart() {
     let mut signer = start_unused_signer();
-    let (chain, rival) = (build_chain(1, 0), build_chain(2, 1));
+    let (chain, fork) = (build_chain(1, 0), build_chain(2, 1));
     signer
         .vote_prepare(&chain, Anchor::ViewStart(None))
         .unwrap();
@@ -188,12 +188,12 @@ fn refuse_conflicting_statements_after_restart() {
     let mut signer = start_signer(persist_record(&mut signer).1, 0);
     let expected = Err(RuleViolation::NotAboveLast((0, 1)));
     assert_eq!(
-        signer.vote_prepare(&rival[..1], Anchor::ViewStart(None)),
+        signer.vote_prepare(&fork[..1], Anchor::ViewStart(None)),
         expected
     );
-    assert_eq!(signer.vote_commit(&certify_block(&rival[0])), expected);
+    assert_eq!(signer.vote_commit(&certify_block(&fork[0])), expected);
     assert_eq!(
-        signer.vote_prepare(&rival, Anchor::ViewStart(None)),
+        signer.vote_prepare(&fork, Anchor::ViewStart(None)),
         Err(RuleViolation::Unanchored)
     );
     assert_eq!(
@@ -205,18 +205,18 @@ fn refuse_conflicting_statements_after_restart() {
 #[test]
 fn change_branch_only_at_certificate_as_high_as_last_vote() {
     let mut signer = start_unused_signer();
-    let (chain, rival) = (build_chain(2, 0), build_chain(3, 1));
+    let (chain, fork) = (build_chain(2, 0), build_chain(3, 1));
     signer
         .vote_prepare(&chain, Anchor::ViewStart(None))
         .unwrap();
     let expected = Err(RuleViolation::Unanchored);
-    assert_eq!(signer.vote_prepare(&rival[2..], Anchor::LastVote), expected);
+    assert_eq!(signer.vote_prepare(&fork[2..], Anchor::LastVote), expected);
     assert_eq!(
-        signer.vote_prepare(&rival[1..], Anchor::Prepared(&certify_block(&rival[0]))),
+        signer.vote_prepare(&fork[1..], Anchor::Prepared(&certify_block(&fork[0]))),
         expected
     );
     assert_eq!(
-        signer.vote_prepare(&rival[2..], Anchor::Prepared(&certify_block(&rival[1]))),
+        signer.vote_prepare(&fork[2..], Anchor::Prepared(&certify_block(&fork[1]))),
         Ok(())
     );
 }

@@ -34,7 +34,7 @@ enum Command {
     #[command(after_help = "Example:\n  heronfield-testkit check \
         --accounts-file network/accounts.csv --history history.csv")]
     Check(CheckOptions),
-    /// Flood the replicas of a running test network as a bank, a peer or a stranger
+    /// Flood the replicas of a running test network as a bank, a peer or an unauthenticated host
     #[command(
         after_help = "Example:\n  heronfield-testkit flood lookups --cluster network --sources 48,49,50"
     )]

@@ -2,7 +2,7 @@
 
 use super::latency::Latencies;
 
-/// When a run outgrows this count, neighbouring intervals are merged.
+/// When a run exceeds this count, neighbouring intervals are merged.
 const MAXIMUM_INTERVAL_COUNT: usize = 1024;
 const INITIAL_INTERVAL_US: u64 = 100_000;
 

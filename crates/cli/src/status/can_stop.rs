@@ -38,15 +38,15 @@ struct Verdict {
 pub fn run_can_stop(arguments: &CanStopArguments, output: &Output) -> Result<()> {
     let config = ReplicaConfig::read_file(&arguments.config)?;
     let index = config.index.into();
-    let judge_report =
+    let evaluate_report =
         |report: &StatusReport| compute_verdict(report, index, arguments.spare.into());
     let monitor = ClusterMonitor::open_replica(&config)?;
-    let report = monitor.poll_until(arguments.wait, |report| judge_report(report).can_stop)?;
+    let report = monitor.poll_until(arguments.wait, |report| evaluate_report(report).can_stop)?;
     let verdict @ Verdict {
         can_stop,
         healthy_count,
         required_count,
-    } = judge_report(&report);
+    } = evaluate_report(&report);
     let answer = if can_stop { "yes" } else { "no" };
     output.print_result(
         &verdict,

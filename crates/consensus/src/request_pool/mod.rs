@@ -24,7 +24,7 @@ const GUARANTEED_BANK_BYTES: usize = 16 << 10;
 const PEER_QUEUE_BYTES: usize = 16 << 20;
 /// A request known only from a peer is dropped after this long.
 const PEER_REQUEST_LIFETIME: Duration = Duration::from_secs(5);
-/// A queue's turn ends with the request that reaches this weight. Later turns repay the excess.
+/// A queue's turn ends with the request that reaches this weight. Later turns deduct the excess.
 const TURN_WEIGHT: usize = 16 << 10;
 /// About the size of a transfer.
 const OPERATION_WEIGHT: usize = 64;
@@ -365,8 +365,8 @@ impl RequestPool {
                 .queues
                 .get_mut(&source)
                 .expect("queues are never removed");
-            let repaid_weight = queue.excess_weight.min(TURN_WEIGHT);
-            let turn_end = batch.weight + TURN_WEIGHT - repaid_weight;
+            let deducted_weight = queue.excess_weight.min(TURN_WEIGHT);
+            let turn_end = batch.weight + TURN_WEIGHT - deducted_weight;
             while let Some(item) = queue.items.get(queue.handled_count)
                 && batch.weight < turn_end
             {
@@ -390,7 +390,7 @@ impl RequestPool {
                 queue.handled_count += 1;
             }
             queue.excess_weight += batch.weight.saturating_sub(turn_end);
-            queue.excess_weight -= repaid_weight;
+            queue.excess_weight -= deducted_weight;
             queue.is_scheduled = queue.handled_count < queue.items.len();
             if queue.is_scheduled {
                 schedule.push_back(source);

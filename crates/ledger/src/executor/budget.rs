@@ -8,7 +8,7 @@
 //! share pages, so a bank can resend its traffic much faster than it can probe scattered ids.
 //!
 //! The bucket is one timestamp in the bank's row, changed by a record like any other state. A
-//! block's charge of at most one old read is waived, so ordinary traffic adds few such records.
+//! block's charge of at most one old read is not applied, so ordinary traffic adds few such records.
 //!
 //! The operators share a bank id but do not trust each other, so they have no common budget that
 //! one of them could exhaust. Instead, each operator key gets a few operations per block.

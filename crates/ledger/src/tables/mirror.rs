@@ -1,7 +1,7 @@
 //! A second copy of the rows, which follows the executor's tables on another thread and holds
 //! their Merkle trees.
 //!
-//! It receives the values that execution wrote, so a certified root also vouches for those values in
+//! It receives the values that execution wrote, so a certified root also authenticates those values in
 //! the executor's copy. The checksum covers the rest, one sample at a time.
 
 use heronfield_protocol::Digest;

@@ -52,7 +52,7 @@ fn create_money_only_with_a_quorum_and_only_once() {
         assert_eq!(ledger.submit_write(0, &write), Outcome::new(NotApproved, 0));
     }
     let write = proposal.build_write(vec![first, second, third].try_into().unwrap());
-    let squatter = Write {
+    let colliding_write = Write {
         command: build_transfer_command(99, 1, 1),
         ..write.clone()
     };
@@ -60,7 +60,10 @@ fn create_money_only_with_a_quorum_and_only_once() {
         id: OperationId::from_u128(1),
         ..write.clone()
     };
-    assert_eq!(ledger.submit_write(0, &squatter).result, Unauthorized);
+    assert_eq!(
+        ledger.submit_write(0, &colliding_write).result,
+        Unauthorized
+    );
     assert_eq!(ledger.submit_write(1, &write).result, Unauthorized);
     assert_eq!(ledger.submit_write(0, &write), Outcome::new(Ok, 1));
     assert_eq!(ledger.submit_write(0, &write), Outcome::new(Ok, 1));

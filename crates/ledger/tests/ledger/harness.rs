@@ -44,7 +44,7 @@ pub fn build_opening_account(number: u64) -> OpeningAccount {
 }
 
 /// Returns the operators' keys and the banks of the opening state.
-pub fn list_founders() -> ([PublicKey; 4], Vec<GenesisBank>) {
+pub fn list_genesis_members() -> ([PublicKey; 4], Vec<GenesisBank>) {
     let build_bank = |bank_id| GenesisBank::new(BankId(bank_id), get_bank_key(bank_id));
     (
         OPERATOR_KEYS.each_ref().map(SigningKey::get_public_key),
@@ -56,7 +56,7 @@ pub fn build_tables(
     parameters: &Parameters,
     accounts: impl IntoIterator<Item = OpeningAccount>,
 ) -> Result<Tables, OpeningError> {
-    let (operator_keys, banks) = list_founders();
+    let (operator_keys, banks) = list_genesis_members();
     Tables::build_opening(
         parameters,
         &operator_keys,

@@ -24,7 +24,7 @@ fn build_parameters(seed: u64) -> Parameters {
 fn agree_with_the_model_through_expiry_and_restarts() {
     let mut results = BTreeSet::new();
     let mut consented_group_count = 0;
-    let (operator_keys, banks) = list_founders();
+    let (operator_keys, banks) = list_genesis_members();
     for seed in 0..40 {
         let parameters = build_parameters(seed);
         let (mut ledger, mut workload) = (TestLedger::new(parameters), Workload::new(seed));

@@ -51,7 +51,7 @@ pub enum GovernanceAction {
     },
     /// Ends a bank's key at once.
     RevokeKey(PublicKey),
-    /// Ends all keys of a bank at once, those that a thief added included, and gives it a new one.
+    /// Ends all keys of a bank at once, those that an attacker added included, and gives it a new one.
     ReplaceKeys {
         /// The bank.
         bank_id: BankId,

@@ -1,4 +1,4 @@
-//! A censoring leader is replaced however it disguises the omission, and an honest one is not.
+//! A censoring leader is replaced however it conceals the omission, and an honest one is not.
 
 use std::time::Duration;
 
@@ -20,12 +20,12 @@ fn is_censored_forward(message: &PeerMessage) -> bool {
     matches!(message, PeerMessage::Requests(requests) if requests.iter().any(is_censored))
 }
 
-/// Sends one request to all replicas except `censors`, calls `disguise` with the leader and the digest
+/// Sends one request to all replicas except `censors`, calls `conceal_omission` with the leader and the digest
 /// before every step, and returns the request's latency.
 fn measure_censored_latency(
     cluster: &mut Cluster,
     censors: &[usize],
-    mut disguise: impl FnMut(&mut Cluster, usize, Digest),
+    mut conceal_omission: impl FnMut(&mut Cluster, usize, Digest),
 ) -> Duration {
     let receivers = Vec::from_iter(ALL.into_iter().filter(|index| !censors.contains(index)));
     let (digest, sent_at) = (
@@ -36,7 +36,7 @@ fn measure_censored_latency(
         if let Some(&commit_time) = cluster.commit_times.get(&digest) {
             return commit_time - sent_at;
         }
-        disguise(cluster, cluster.get_leader(), digest);
+        conceal_omission(cluster, cluster.get_leader(), digest);
         cluster.run_for(STEP);
     }
     Duration::MAX
@@ -44,19 +44,19 @@ fn measure_censored_latency(
 
 /// Checks that a request commits in time although the leader drops every forward.
 #[track_caller]
-fn assert_censored_request_commits(disguise: impl FnMut(&mut Cluster, usize, Digest)) {
+fn assert_censored_request_commits(conceal_omission: impl FnMut(&mut Cluster, usize, Digest)) {
     let mut cluster = Cluster::start_replicas();
     let leader = cluster.get_leader();
     cluster.link_filter = Box::new(move |_, receiver, message| {
         (receiver != leader || !matches!(message, PeerMessage::Requests(_)))
             .then_some(Duration::ZERO)
     });
-    let latency = measure_censored_latency(&mut cluster, &[leader], disguise);
+    let latency = measure_censored_latency(&mut cluster, &[leader], conceal_omission);
     assert_max_latency(&[latency], MAX_CENSORED_LATENCY_MS);
 }
 
 /// Makes `leader` name `digest`, after `delay`, in a block whose parent does not exist.
-fn send_decoy_proposal(cluster: &mut Cluster, leader: usize, digest: Digest, delay: Duration) {
+fn send_spurious_proposal(cluster: &mut Cluster, leader: usize, digest: Digest, delay: Duration) {
     let sender = ReplicaIndex(leader as u16);
     let block = Block::new(BlockHeader {
         epoch: committee::EPOCH,
@@ -83,16 +83,16 @@ fn replace_leader_that_names_request_in_block_that_never_commits() {
         let mut is_sent = false;
         assert_censored_request_commits(|cluster, leader, digest| {
             if !std::mem::replace(&mut is_sent, true) {
-                send_decoy_proposal(cluster, leader, digest, delay);
+                send_spurious_proposal(cluster, leader, digest, delay);
             }
         });
     }
 }
 
-/// Each leader names the request in a decoy, and gets near the run-ahead bound while checkpoints take
+/// Each leader names the request in a spurious proposal, and gets near the run-ahead bound while checkpoints take
 /// 600 ms. The second also withholds its first block for most of the progress timeout.
 #[test]
-fn replace_two_leaders_that_combine_every_excuse() {
+fn replace_two_leaders_that_combine_every_timer_exemption() {
     let mut cluster = Cluster::start_replicas();
     let censors = [cluster.get_leader(), get_follower(&cluster, 1)];
     cluster.link_filter = Box::new(move |sender, receiver, message| match message {
@@ -112,7 +112,7 @@ fn replace_two_leaders_that_combine_every_excuse() {
         };
         step_counts[position] += 1;
         match step_counts[position] {
-            1 => send_decoy_proposal(cluster, leader, digest, STEP / 2),
+            1 => send_spurious_proposal(cluster, leader, digest, STEP / 2),
             12..=16 => drop(cluster.submit_sized(2, 1, 450 << 10, &ALL)),
             _ => {}
         }
@@ -120,9 +120,9 @@ fn replace_two_leaders_that_combine_every_excuse() {
     assert_max_latency(&[latency], 4500);
 }
 
-/// The accomplice's requests fill the followers' forwards, and the leader orders each just in time.
+/// A colluding bank's requests fill the followers' forwards, and the leader orders each just in time.
 #[test]
-fn replace_leader_whose_accomplice_occupies_the_forwards() {
+fn replace_leader_whose_colluding_bank_occupies_the_forwards() {
     let mut cluster = Cluster::start_replicas();
     let leader = cluster.get_leader();
     cluster.link_filter = Box::new(move |_, receiver, message| match message {

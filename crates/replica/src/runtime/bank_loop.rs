@@ -29,7 +29,7 @@ use crate::{AdmissionOutput, AdmissionStage, Endpoint, ReplicaConfig};
 /// The most memory in requests that one loop may have queued for ordering.
 const ORDERING_BUDGET_SIZE: usize = 32 << 20;
 const BUSY_PAUSE: Duration = Duration::from_millis(20);
-/// An invalid signature fails the batch for everyone in it, so it earns a long pause.
+/// An invalid signature fails the batch for every bank in it, so it causes a long pause.
 const UNAUTHORIZED_PAUSE: Duration = Duration::from_secs(1);
 
 pub(super) enum BankCommand {

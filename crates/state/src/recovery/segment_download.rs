@@ -1,7 +1,7 @@
 //! Fetches the pages of a segment that are missing or wrong.
 //!
 //! A segment is assembled in memory and replaces its file as a whole, so a file never holds a
-//! mixture that a crash would have to untangle.
+//! mixture that recovery from a crash would have to resolve.
 
 use std::ops::Range;
 

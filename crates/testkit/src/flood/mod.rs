@@ -1,4 +1,4 @@
-//! Floods from banks, peers and strangers, against the replicas of a test network.
+//! Floods from banks, peers and unauthenticated hosts, against the replicas of a test network.
 //!
 //! The addresses and keys come from the network's directory, so nothing else can be a target.
 
@@ -36,7 +36,7 @@ pub enum FloodKind {
     LargeRequests,
     /// A bank sends frames above the maximum size and reconnects
     OversizedFrames,
-    /// A stranger keeps opening connections and never completes a TLS record
+    /// An unauthenticated host keeps opening connections and never completes a TLS record
     HalfOpen,
     /// A peer sends signed messages for ever higher views and never reads
     FutureViews,

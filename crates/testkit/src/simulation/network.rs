@@ -79,7 +79,7 @@ struct RouteState {
     base_delay: Duration,
     /// The number of the established connection. Equal in both directions.
     connection: Option<u64>,
-    /// The connection that the receiver believes to be open.
+    /// The connection that the receiver considers open.
     receiver_connection: Option<u64>,
     last_arrival: Duration,
     /// Packets that a cut holds back, with their connection numbers.

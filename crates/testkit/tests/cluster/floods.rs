@@ -1,4 +1,4 @@
-//! Floods from banks, peers and strangers leave memory bounded, and other banks are still served.
+//! Floods from banks, peers and unauthenticated hosts leave memory bounded, and other banks are still served.
 
 use std::time::Duration;
 
@@ -82,7 +82,7 @@ fn disconnect_bank_that_reads_no_replies_on_any_session() {
 }
 
 #[test]
-fn serve_other_banks_during_floods_of_a_bank_and_a_stranger() {
+fn serve_other_banks_during_floods_of_a_bank_and_an_unauthenticated_host() {
     use FloodKind::*;
     let kinds = [
         HalfOpen,

@@ -243,7 +243,7 @@ impl Drop for FileJournal {
         if !is_reopened && self.log.get_mut().is_empty() {
             open_files.remove(&self.inode);
             for extension in [CONTENTS_EXTENSION, FILE_EXTENSION] {
-                // A leftover only wastes space until the next power loss.
+                // An orphaned file only wastes space until the next power loss.
                 let _ = fs::remove_file(self.journal.get_path(self.inode, extension));
             }
         }

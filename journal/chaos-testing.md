@@ -1,6 +1,6 @@
 # Checking the promises on real processes
 
-The checker and the harness were written by a helper that wrote none of the product. "Node" below is
+The checker and the harness were written independently of the product. "Node" below is
 a virtual machine with 8 cores that runs all seven replicas and the load, unless it says otherwise.
 
 ## The checker
@@ -42,7 +42,7 @@ had been partly reused. The action now changes only rows with plausible values a
 | Symptom | Cause | Fix |
 |---|---|---|
 | After a restart of all seven, every replica waited for a state transfer forever (3 of the first 82 runs) | The stored states were older than the stable checkpoint, and the blocks between were evicted during loading | The simulator had found it minutes earlier |
-| The live feed delivered almost nothing | Selecting replies by route dropped the pages of subscriptions | Fixed in parallel by its author |
+| The live feed delivered almost nothing | Selecting replies by route dropped the pages of subscriptions | Fixed separately |
 | After an outage, throughput fell from 70,000/s to about 2,000/s and stayed there | The SDK leaked window space at each fall-back to a broadcast | The simulator found it in parallel; the same schedule then recovered fully |
 | A slow leader stayed for about 3 s | Probably that followers saw a direct request only after the SDK's fall-back | New timers: 1.5 s |
 | Five healthy leaders in a row were replaced after a total restart with a backlog, on starved CPUs; stalls reached 4.7 s | Probably that a view's small first block reset the back-off | New back-off. The longest stall in 33 later small runs was 1.7 s |
@@ -70,7 +70,7 @@ No run showed a wrong answer, a lost transfer or a conflicting signature of an h
 
 ## Runs
 
-Before the last round, about 310 random runs of 90 to 240 s, mostly with tiny checkpoints, segments and
+Before the runs below, about 310 random runs of 90 to 240 s, mostly with tiny checkpoints, segments and
 log tails and three at a time on a node, gave the findings above.
 
 **An hour at 70,000 transfers/s.** Twelve runs of 300 s, one per node: `chaos --banks 20 --accounts
@@ -132,6 +132,6 @@ Signed messages are not recorded with the shipped binary, so this run did not ch
 
 ## Check of two changed probes
 
-The two probes of "Remove two races from the probes" were read by an author who did not change them. The
+The two probes of "Remove two races from the probes" had an independent model review. The
 first now compares received votes with the WAL's last durable vote, which is the exact bound; the second
 only waits for a further checkpoint. Both are as strict as before.

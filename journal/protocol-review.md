@@ -1,6 +1,6 @@
 # Review of the ordering protocol
 
-A reviewer who had not written the code read `safety`, `consensus`, `recovery`, the request and
+A model that had not written the code read `safety`, `consensus`, `recovery`, the request and
 certificate formats and the SDK's session against P1 to P8, assuming f faulty replicas and any number
 of faulty banks. The suspects were the two newest changes: MACs on direct requests, and commits on
 unverified votes. That guess was wrong. No safety defect was found, in them or elsewhere. Every defect

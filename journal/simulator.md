@@ -48,7 +48,7 @@ Each of these was traced to its cause before the simulator was changed.
 
 ## Independent review of the changed checks
 
-A reviewer who wrote none of these changes read their diffs and the product code. Nothing was run and no
+A model that wrote none of these changes read their diffs and the product code. Nothing was run and no
 failed seed was replayed. No change was found to hide a wrong answer or a loss of data, but **2 to 5 were
 less strict than they needed to be**. The table and the list describe the checks as reviewed;
 [the stricter checks](#the-stricter-checks) have replaced them.

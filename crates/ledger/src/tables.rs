@@ -2,7 +2,7 @@
 //!
 //! Invariants:
 //! - After the opening, only applying a record changes a row, so equal histories give equal
-//!   bytes, whatever the [`HashSeed`].
+//!   bytes, whatever the [`HashSeed`](crate::HashSeed).
 //! - In each currency, the balances and the issuance account sum to zero.
 //! - The root is the hash of the counters and of each table's size and Merkle root.
 

@@ -30,12 +30,25 @@ pub(super) fn parse_one_way_delay(text: &str) -> Result<u64> {
                 "round trip {text:?} is not a number of milliseconds from 0 to {max_round_trip_ms}"
             )
         })?;
-    let number = remove_unit(text);
-    ensure!(
-        !(number.starts_with("1,") && number.len() == 5 || number == "2,000"),
-        "round trip {text:?} is ambiguous; use a decimal point and no thousands separator"
-    );
+    refuse_thousands_separator(text, ',')?;
     Ok((round_trip_ms * 500.0).round() as u64)
+}
+
+/// Refuses a value such as `1,250`, which is a valid round trip in both readings of `separator`.
+fn refuse_thousands_separator(text: &str, separator: char) -> Result<()> {
+    let is_ambiguous =
+        remove_unit(text)
+            .split_once(separator)
+            .is_some_and(|(integer, fraction)| {
+                matches!(integer.parse(), Ok(1_u32..))
+                    && fraction.len() == 3
+                    && parse_one_way_delay(&[integer, fraction].concat()).is_ok()
+            });
+    ensure!(
+        !is_ambiguous,
+        "round trip {text:?} is ambiguous: {separator:?} may separate thousands or decimals; remove it or append a zero"
+    );
+    Ok(())
 }
 
 fn parse_milliseconds(text: &str) -> Option<f64> {
@@ -56,7 +69,14 @@ fn parse_delay_matrix(text: &str, replica_count: usize) -> Result<Vec<Vec<u64>>>
         }
         let has_name = cells.len() > replica_count && !is_number(&cells[0]);
         let values = cells.iter().skip(has_name.into());
-        let row = Result::<Vec<_>>::from_iter(values.map(|value| parse_one_way_delay(value)))
+        let parse_value = |value: &String| {
+            // Spreadsheets that separate cells with semicolons group thousands with a point.
+            if line.contains(';') {
+                refuse_thousands_separator(value, '.')?;
+            }
+            parse_one_way_delay(value)
+        };
+        let row = Result::<Vec<_>>::from_iter(values.map(parse_value))
             .with_context(|| format!("line {line_number}"))?;
         ensure!(
             row.len() == replica_count,
@@ -118,6 +138,7 @@ mod tests {
             ("0,1\n2,0\n", "between replicas 0 and 1 differs"),
             ("0,1,5\n1,5,0\n", "line 1 has 3 values, expected 2"),
             ("0;1,250\n1,250;0\n", "\"1,250\" is ambiguous"),
+            ("0;1.250\n1.250;0\n", "\"1.250\" is ambiguous"),
             ("0,1\n", "has 1 rows, expected 2"),
             ("0,1\n-1,0\n", "line 2: round trip \"-1\""),
         ] {

@@ -57,3 +57,32 @@ block interval. That accounts for the 3.1 ms.
 **The commit gap in a new ledger's first second.** Most first loads had one gap of 110 to 180 ms. I suspected the WAL's
 files. The stage histograms showed one slow step of execution on every replica instead: the first block touches all
 8,192 shards of the empty id index, which is 16 huge pages. They are now touched at start-up.
+
+Blocks 2 ms apart (p50 55.0 to 56.1 ms with 20 ms round trips) or four bank threads (55.1) did no better there than
+the defaults (55.2 to 55.6), in three alternating runs each.
+
+## Routing and batching, one change at a time
+
+The commit "Add SDK variants for comparing routing and batching designs" selects each alternative at run time; the
+next commit removes them. The Zen 5 guest, 1,800 banks, 200,000 accounts, 20 ms round trips, three alternating runs of
+4 s on one cluster. Cores are those of the whole machine. Steal time was 0 to 3 cores, and decides a p50 by up to 3 ms.
+
+| `month-end` at 70,000/s | p50 ms | p99 ms | Transfers per request | Cores |
+|---|---|---|---|---|
+| **To the leader, MACs, four repliers, adaptive interval** | 54.8, 57.8, 56.6 | 67, 68, 64 | 2.0 to 2.4 | 14.2 to 16.7 |
+| Broadcast, seven verifications, seven replies | 56.7, 62.4, 61.0 | 67, 90, 95 | 2.3 to 2.9 | 20.6 to 22.2 |
+| Followers verify signatures instead of MACs | 56.7, 57.2, 58.3 | 71, 68, 67 | 2.3 to 2.4 | 17.5 to 19.0 |
+| Seven repliers | 55.2, 56.1, 56.7 | 66, 62, 63 | 2.1 to 2.3 | 16.7 to 17.4 |
+| Three repliers | 55.7, 56.2, 56.2 | 70, 86, 64 | 2.2 | 15.1 to 16.3 |
+| No interval between requests | 56.6, 57.6, 55.9 | 74, 75, 68 | 1.4 | 17.2 to 17.8 |
+| An interval even without a queue | 58.8, 56.5, 55.9 | 69, 64, 62 | 2.5 to 2.7 | 14.1 to 16.5 |
+
+| `uniform` at 300,000/s | p50 ms | p99 ms | Transfers per request | Cores |
+|---|---|---|---|---|
+| **Adaptive interval** | 82, 81, 80 | 219, 125, 117 | 3.7 to 4.0 | 23.7 to 24.5 |
+| Without the gain for a standing queue | 89, 91, 90 | 135, 136, 137 | 3.0 to 3.2 | 25.0 to 25.6 |
+| No interval | 126, 129, 122 | 205, 215, 194 | 1.9 to 2.0 | 25.9 to 26.2 |
+
+With AVX-512, MACs save about three cores and no latency that these runs can show; routing to the leader saves three
+more. Seven repliers tie with four on latency for one or two more cores. The interval matters only near saturation.
+The p99 of 219 ms belongs to a run with one commit gap of 123 ms, whose cause I did not establish.

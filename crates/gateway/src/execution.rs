@@ -8,7 +8,7 @@ use heronfield_protocol::operation::PayloadEncoder;
 use heronfield_protocol::request::{
     MAX_REQUEST_BYTES, MAX_REQUEST_OPERATIONS, REQUEST_OVERHEAD_BYTES,
 };
-use heronfield_protocol::{Command, Compact, Operation, OperationId, ResultCode};
+use heronfield_protocol::{Command, Compact, Detail, Operation, OperationId, ResultCode};
 use serde::Serialize;
 use tokio::sync::oneshot;
 
@@ -61,7 +61,11 @@ pub fn get_result_name(answer: &CallResult) -> &'static str {
 /// Returns the position of the write in the total order; for `id_conflict`, that of the original.
 pub fn get_sequence(answer: &CallResult) -> Option<u64> {
     let outcome = answer.as_ref().ok()?;
-    (outcome.result != ResultCode::NotFound).then_some(outcome.sequence)
+    match &outcome.detail {
+        // The outcome of a look-up has the position of the read.
+        Detail::StoredWrite(write) => Some(write.sequence),
+        _ => (outcome.result != ResultCode::NotFound).then_some(outcome.sequence),
+    }
 }
 
 /// Executes `operations` and returns one answer each. `report_progress` receives the number of

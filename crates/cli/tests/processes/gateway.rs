@@ -175,10 +175,8 @@ fn apply_once_through_two_gateways() {
     );
     assert_eq!(second.read_account(1, "balance"), "999999987.50");
 
-    let (_, record) = first.get_json(&format!(
-        "/v1/transfers/{}",
-        transfer["id"].as_str().unwrap()
-    ));
+    let lookup_path = format!("/v1/transfers/{}", transfer["id"].as_str().unwrap());
+    let (_, record) = first.get_json(&lookup_path);
     assert_eq!(
         (&record["write"], &record["transfer"]["amount"]),
         (&expected, &transfer["amount"])
@@ -203,6 +201,8 @@ fn apply_once_through_two_gateways() {
         results.map(|result| result["sequence"].as_u64().unwrap()),
         [2, 3, 1]
     );
+    // The sequence is that of the write, not that of the last write before the look-up.
+    assert_eq!(first.get_json(&lookup_path).1, record);
     assert_eq!(
         first.get_json("/v1/positions/EUR").1["balance"],
         "49999999986.50"

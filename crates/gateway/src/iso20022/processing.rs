@@ -98,25 +98,33 @@ pub async fn process_document(
         )
         .unzip();
     let answers = execute_in_order(client, &operations, report_progress).await;
-    let build_status = |(answer, rejection): (CallResult, Option<_>)| match (answer, rejection) {
+    Ok((answers.into_iter().zip(rejections))
+        .map(|(answer, rejection)| build_status(answer, rejection))
+        .collect())
+}
+
+/// `rejection` is the status of an unresolved payment whose id turns out to be unused.
+pub(super) fn build_status(
+    answer: CallResult,
+    rejection: Option<TransactionStatus>,
+) -> TransactionStatus {
+    match (answer, rejection) {
         (Ok(outcome), Some(rejection)) if outcome.result == ResultCode::NotFound => rejection,
+        // A hold with the payment's id is `ok` too, but has settled nothing.
         (
             Ok(Outcome {
                 detail: Detail::StoredWrite(write),
                 ..
             }),
-            Some(_),
-        ) => TransactionStatus::from_answer(&Ok(Outcome::new(
-            ResultCode::IdConflict,
-            write.sequence,
-        ))),
+            rejection,
+        ) if rejection.is_some() || write.held_transfer.is_some() => {
+            TransactionStatus::from_answer(&Ok(Outcome::new(
+                ResultCode::IdConflict,
+                write.sequence,
+            )))
+        }
         (answer, _) => TransactionStatus::from_answer(&answer),
-    };
-    Ok(answers
-        .into_iter()
-        .zip(rejections)
-        .map(build_status)
-        .collect())
+    }
 }
 
 fn build_lookup(&Transaction { id, created_at, .. }: &Transaction) -> Operation<'static> {

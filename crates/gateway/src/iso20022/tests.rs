@@ -1,10 +1,10 @@
 use heronfield_client::{NotSent, OutcomeUnknown};
 use heronfield_protocol::{
-    AccountId, Amount, BankId, BankName, Command, Currency, DirectoryEntry, Operation, Outcome,
-    ResultCode,
+    AccountId, Amount, BankId, BankName, Command, Currency, Detail, DirectoryEntry, Operation,
+    Outcome, ResultCode, StoredWrite, Transfer,
 };
 
-use super::processing::build_operation;
+use super::processing::{build_operation, build_status};
 use super::*;
 use crate::execution::WriteStatus;
 use crate::time::parse_time;
@@ -245,4 +245,41 @@ fn write_escaped_status_report() {
     ] {
         assert!(report.contains(expected), "expected {expected} in {report}");
     }
+}
+
+#[test]
+fn report_no_settlement_for_id_of_hold() {
+    let transfer = Transfer {
+        debit_account: AccountId(100),
+        credit_account: AccountId(200),
+        amount: Amount(1),
+        currency: None,
+        reference: Default::default(),
+    };
+    let look_up_status = |transfer, held_transfer| {
+        let write = StoredWrite {
+            record_index: 0,
+            sequence: 1,
+            timestamp: Default::default(),
+            transfer,
+            held_transfer,
+        };
+        let detail = Detail::StoredWrite(Box::new(write));
+        let status = build_status(
+            Ok(Outcome {
+                detail,
+                ..Outcome::new(ResultCode::Ok, 9)
+            }),
+            None,
+        );
+        (status.status, status.reason_code, status.sequence)
+    };
+    assert_eq!(
+        look_up_status(Some(transfer.clone()), None),
+        (WriteStatus::Applied, None, Some(1))
+    );
+    assert_eq!(
+        look_up_status(None, Some(transfer)),
+        (WriteStatus::Rejected, Some("AM05"), Some(1))
+    );
 }

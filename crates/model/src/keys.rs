@@ -1,6 +1,6 @@
 //! The keys of banks.
 
-use heronfield_protocol::ResultCode::{KeyInUse, LastKey, QuotaExceeded, UnknownKey};
+use heronfield_protocol::ResultCode::{KeyInUse, LastKey, QuotaExceeded, UnknownKey, WeakKey};
 use heronfield_protocol::operation::MAX_BANK_KEYS;
 use heronfield_protocol::{BankId, PublicKey, Timestamp};
 
@@ -44,6 +44,7 @@ impl Books {
     }
 
     pub fn add_key(&mut self, bank_id: BankId, public_key: PublicKey) -> Verdict {
+        require_condition(!public_key.has_small_order(), WeakKey)?;
         let mut all_keys = self.banks.values().flat_map(|bank| &bank.keys);
         require_condition(all_keys.all(|key| key.public_key != public_key), KeyInUse)?;
         let keys = &mut self.get_bank_mut(bank_id).keys;

@@ -367,6 +367,7 @@ fn refuse_requests_under_an_ended_key() {
     };
     scenario.check_write(1, retirement.clone(), LastKey);
     scenario.check_write(1, Command::AddKey(second_key), KeyInUse);
+    scenario.check_write(1, Command::AddKey(PublicKey([0; 32])), WeakKey);
     scenario.check_write(1, Command::AddKey(spare_key), Ok);
     scenario.check_write(1, retirement, Ok);
     scenario.advance_time(4);

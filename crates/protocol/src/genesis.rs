@@ -98,6 +98,9 @@ pub enum GenesisError {
     /// One key has two roles or two owners.
     #[error("public key {0} appears twice in the genesis file")]
     DuplicateKey(PublicKey),
+    /// Anyone can sign for a key.
+    #[error("public key {0} in the genesis file has small order, so anyone can sign for it")]
+    WeakKey(PublicKey),
     /// A bank id is reserved or repeated.
     #[error("bank_id {0} is reserved or appears twice in the genesis file")]
     BankId(BankId),
@@ -204,8 +207,12 @@ impl Genesis {
             .iter()
             .flat_map(|replica| [replica.consensus_key, replica.tls_key, replica.operator_key])
             .chain(self.banks.iter().map(|bank| bank.public_key))
-            .find(|&key| !keys.insert(key))
-            .map_or(Ok(()), |key| Err(GenesisError::DuplicateKey(key)))
+            .try_for_each(|key| {
+                if key.has_small_order() {
+                    return Err(GenesisError::WeakKey(key));
+                }
+                (keys.insert(key).then_some(())).ok_or(GenesisError::DuplicateKey(key))
+            })
     }
 
     /// Hashes the content. The result is the fingerprint that members compare.

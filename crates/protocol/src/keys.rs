@@ -19,6 +19,17 @@ use crate::{ClusterId, Digest};
 /// Below this size, separate verification is faster than a batch.
 const MIN_BATCH_SIZE: usize = 7;
 
+/// Little-endian: 0, 1, the two of order 8, p - 1, and the non-canonical p and p + 1.
+const SMALL_ORDER_Y_COORDINATES: [&str; 7] = [
+    "0000000000000000000000000000000000000000000000000000000000000000",
+    "0100000000000000000000000000000000000000000000000000000000000000",
+    "26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc05",
+    "c7176a703d4dd84fba3c0b760d10670f2a2053fa2c39ccc64ec7fd7792ac037a",
+    "ecffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+    "edffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+    "eeffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+];
+
 /// An Ed25519 public key.
 #[derive(
     Clone,
@@ -34,6 +45,16 @@ const MIN_BATCH_SIZE: usize = 7;
     Deserialize,
 )]
 pub struct PublicKey(#[serde(with = "hex")] pub [u8; 32]);
+
+impl PublicKey {
+    /// Returns whether the point has order 1, 2, 4 or 8, as the all-zero key has. Under ZIP-215
+    /// anyone can sign for such a key, so it must never be registered.
+    pub fn has_small_order(mut self) -> bool {
+        // The top bit is the sign of x.
+        self.0[31] &= 0x7f;
+        SMALL_ORDER_Y_COORDINATES.contains(&hex::encode(self.0).as_str())
+    }
+}
 
 /// An Ed25519 signature.
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]

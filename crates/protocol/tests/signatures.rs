@@ -17,14 +17,16 @@ fn build_valid_claim(index: u8) -> SignatureClaim {
     }
 }
 
-/// Returns encodings of points of order 1, 2, 4 and 8. The last two are not canonical.
+/// Returns encodings of points of order 1, 2, 4 and 8. The last three are not canonical.
 fn list_small_order_points() -> Vec<[u8; 32]> {
     [
         "0100000000000000000000000000000000000000000000000000000000000000",
         "ecffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
         "0000000000000000000000000000000000000000000000000000000000000000",
+        "26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc85",
         "c7176a703d4dd84fba3c0b760d10670f2a2053fa2c39ccc64ec7fd7792ac037a",
         "0100000000000000000000000000000000000000000000000000000000000080",
+        "edffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
         "eeffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
     ]
     .map(|text| hex::FromHex::from_hex(text).unwrap())
@@ -58,6 +60,28 @@ fn accept_small_order_signatures_alone_and_in_batches() {
             };
             assert_verdict_in_every_batch(claim, true);
         }
+    }
+}
+
+#[test]
+fn refuse_small_order_keys_in_genesis() {
+    let build_key = |seed| SigningKey::from_seed([seed; 32]).get_public_key();
+    let replicas = [0, 3, 6, 9].map(|seed| GenesisReplica {
+        consensus_key: build_key(seed),
+        tls_key: build_key(seed + 1),
+        operator_key: build_key(seed + 2),
+    });
+    let mut genesis = Genesis::new(
+        Timestamp(1),
+        Parameters::default(),
+        replicas.into(),
+        Vec::new(),
+    );
+    genesis.validate_fields().unwrap();
+    for point in list_small_order_points() {
+        genesis.replicas[0].operator_key = PublicKey(point);
+        let message = genesis.validate_fields().unwrap_err().to_string();
+        assert!(message.contains("has small order"), "message={message:?}");
     }
 }
 

@@ -200,6 +200,7 @@ fn rotate_a_key_with_an_overlap() {
     ledger.expect_results([
         (1, retire_key(old_key), LastKey),
         (1, Command::AddKey(get_bank_key(2)), KeyInUse),
+        (1, Command::AddKey(PublicKey([0; 32])), WeakKey),
         (1, Command::AddKey(new_key), Ok),
         (2, retire_key(new_key), UnknownKey),
         (1, retire_key(old_key), Ok),

@@ -82,6 +82,8 @@ define_result_codes! {
     ProposalExpired = 23 "proposal_expired",
     /// Another bank has this BIC.
     BicInUse = 24 "bic_in_use",
+    /// The key is a point of small order, for which anyone can sign.
+    WeakKey = 25 "weak_key",
 
     /// The id belongs to an earlier write with other terms. That write stands; this one is ignored.
     IdConflict = 64 "id_conflict",

@@ -31,7 +31,7 @@ impl<'a> Decider<'a> {
                     self.tables.find_bank(bank_id).is_none(),
                     ResultCode::BankExists,
                 )?;
-                self.check_unused_key(public_key)?;
+                self.check_new_key(public_key)?;
                 bank_id
             }
             GovernanceAction::SetSuspended { bank_id, .. }
@@ -49,7 +49,7 @@ impl<'a> Decider<'a> {
                 public_key,
             } => {
                 self.check_member(bank_id)?;
-                self.check_unused_key(public_key)?;
+                self.check_new_key(public_key)?;
                 bank_id
             }
             GovernanceAction::AddCurrency(_) => return Ok(Acceptance::default()),

@@ -7,7 +7,7 @@ use super::{Decider, Verdict, require_condition};
 
 impl Decider<'_> {
     pub(super) fn decide_new_key(&self, public_key: PublicKey) -> Verdict<()> {
-        self.check_unused_key(public_key)?;
+        self.check_new_key(public_key)?;
         let key_count = self
             .tables
             .iterate_valid_keys(self.sender.bank_index)
@@ -26,7 +26,8 @@ impl Decider<'_> {
         require_condition(has_successor, ResultCode::LastKey)
     }
 
-    pub(super) fn check_unused_key(&self, public_key: PublicKey) -> Verdict<()> {
+    pub(super) fn check_new_key(&self, public_key: PublicKey) -> Verdict<()> {
+        require_condition(!public_key.has_small_order(), ResultCode::WeakKey)?;
         require_condition(
             self.tables.find_key(public_key).is_none(),
             ResultCode::KeyInUse,

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use heronfield_protocol::{
-    DecodeError, Genesis, ReplicaIndex, SigningKey, decode_value, encode_value,
+    DecodeError, Digest, Genesis, ReplicaIndex, SigningKey, decode_value, encode_value,
 };
 use heronfield_transport::{
     ConnectionKind, ConnectionLimits, DialOptions, Hello, Identity, QueryConnection, QueryError,
@@ -12,16 +13,33 @@ use heronfield_transport::{
 
 /// The size of every chunk but the last of a segment.
 pub(crate) const CHUNK_SIZE: usize = 2 << 20;
-/// The size of a segment of 2^18 records of the largest size.
-pub const MAX_SEGMENT_BYTES: u64 = 2 << 30;
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
 const LIMITS: ConnectionLimits = ConnectionLimits {
     max_frame_size: CHUNK_SIZE + 16,
     max_queued_size: 1 << 10,
 };
 
-/// A segment number and a byte offset. The answer is an `Option<Vec<u8>>`.
-pub(crate) type ChunkRequest = (u64, u64);
+/// A question about segment `number`. The answer is empty if the peer lacks that segment.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) enum ArchiveRequest {
+    /// The answer is a `Vec<Digest>`.
+    PageHashes { number: u64 },
+    /// The answer is a `Vec<u8>`.
+    Chunk { number: u64, offset: u64 },
+}
+
+/// Calls `read_chunk` with consecutive byte offsets, up to the first short chunk or error.
+pub(crate) fn iterate_chunks<E>(
+    mut read_chunk: impl FnMut(u64) -> Result<Vec<u8>, E>,
+) -> impl Iterator<Item = Result<Vec<u8>, E>> {
+    let mut next_offset = Some(0);
+    std::iter::from_fn(move || {
+        let offset = next_offset.take()?;
+        Some(read_chunk(offset).inspect(|chunk| {
+            next_offset = (chunk.len() == CHUNK_SIZE).then_some(offset + CHUNK_SIZE as u64);
+        }))
+    })
+}
 
 /// Why an archive connection has failed.
 #[derive(Debug, thiserror::Error)]
@@ -33,8 +51,6 @@ pub enum ArchiveQueryError {
     Unreachable(#[from] QueryError),
     #[error(transparent)]
     Malformed(#[from] DecodeError),
-    #[error("segment {0} exceeds {MAX_SEGMENT_BYTES} bytes")]
-    Oversized(u64),
 }
 
 /// A connection to one peer's archive. It must be dropped after an error.
@@ -59,22 +75,25 @@ impl PeerArchive {
         })?))
     }
 
-    /// Returns the unverified contents of segment `number`, or `None` if the peer lacks it.
-    pub fn read_segment(&self, number: u64) -> Result<Option<Vec<u8>>, ArchiveQueryError> {
-        let mut contents = Vec::new();
-        while contents.len() as u64 <= MAX_SEGMENT_BYTES {
-            let request: ChunkRequest = (number, contents.len() as u64);
-            let answer = self
-                .0
-                .send_question(encode_value(&request), ANSWER_TIMEOUT)?;
-            let Some(chunk): Option<Vec<u8>> = decode_value(&answer)? else {
-                return Ok(None);
-            };
-            contents.extend_from_slice(&chunk);
-            if chunk.len() < CHUNK_SIZE {
-                return Ok(Some(contents));
-            }
-        }
-        Err(ArchiveQueryError::Oversized(number))
+    /// Returns the unverified page hashes of segment `number`, or none if the peer lacks it.
+    pub fn read_page_hashes(&self, number: u64) -> Result<Vec<Digest>, ArchiveQueryError> {
+        self.send_request(ArchiveRequest::PageHashes { number })
+    }
+
+    /// Requests the unverified chunks of segment `number`, each when it is consumed. Those of a
+    /// faulty peer may never end.
+    pub fn read_chunks(
+        &self,
+        number: u64,
+    ) -> impl Iterator<Item = Result<Vec<u8>, ArchiveQueryError>> {
+        iterate_chunks(move |offset| self.send_request(ArchiveRequest::Chunk { number, offset }))
+    }
+
+    fn send_request<T: BorshDeserialize>(
+        &self,
+        request: ArchiveRequest,
+    ) -> Result<T, ArchiveQueryError> {
+        let answer = (self.0).send_question(encode_value(&request), ANSWER_TIMEOUT)?;
+        Ok(decode_value(&answer)?)
     }
 }

@@ -34,7 +34,7 @@ mod traffic;
 mod tuning;
 
 pub use admission::{AdmissionOutput, AdmissionStage};
-pub use archive_query::{ArchiveQueryError, MAX_SEGMENT_BYTES, PeerArchive};
+pub use archive_query::{ArchiveQueryError, PeerArchive};
 pub use config::{ArchivePolicy, ConfigError, ReplicaAddress, ReplicaConfig, ReplicaKeys};
 pub use data_directory::{initialize_data_directory, open_data_directory};
 pub use dial_options::list_dial_options;

@@ -41,7 +41,7 @@ pub use history::ReadError;
 pub use internal::InternalMessage;
 pub use message::{MAX_TRANSFER_MESSAGE_BYTES, TransferMessage, TransferRequest};
 pub use offline::{
-    AuditReport, OfflineError, StoredState, format_index_name, format_segment_name,
+    AuditReport, OfflineError, PageHasher, StoredState, format_index_name, format_segment_name,
     parse_segment_name,
 };
 pub use opening::{

@@ -5,6 +5,7 @@
 
 mod audit;
 mod backup;
+mod segment_stream;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -13,6 +14,7 @@ use heronfield_protocol::{Checkpoint, Digest, Genesis, StableCertificate, StateS
 use heronfield_storage::{FileSystem, IoError};
 
 pub use audit::AuditReport;
+pub use segment_stream::PageHasher;
 
 use crate::StateError;
 use crate::certified::{CertifiedState, ClaimedState, read_segment_roots};

@@ -1,11 +1,15 @@
 //! The archives of the other replicas, as a source of segments.
 
 use std::collections::VecDeque;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use heronfield_protocol::{Genesis, ReplicaIndex};
-use heronfield_replica::{PeerArchive, ReplicaConfig};
+use heronfield_replica::{ArchiveQueryError, PeerArchive, ReplicaConfig};
 use heronfield_state::StoredState;
+
+/// A peer that takes longer for a segment is asked last for the next one.
+const SLOW_SEGMENT_TIME: Duration = Duration::from_secs(5);
 
 /// The peers whose connections have not failed, the most useful first.
 pub struct PeerSources(VecDeque<(ReplicaIndex, PeerArchive)>);
@@ -31,16 +35,15 @@ impl PeerSources {
     pub fn read_intact_segment(&mut self, state: &StoredState, number: u64) -> Option<Vec<u8>> {
         for _ in 0..self.0.len() {
             let (index, archive) = self.0.front()?;
-            match archive.read_segment(number) {
-                Ok(Some(contents)) if state.verify_segment(number, &contents) => {
+            let started_at = Instant::now();
+            match fetch_segment(*index, archive, state, number) {
+                Ok(Some(contents)) => {
+                    if started_at.elapsed() > SLOW_SEGMENT_TIME {
+                        self.0.rotate_left(1);
+                    }
                     return Some(contents);
                 }
-                Ok(contents) => {
-                    if contents.is_some() {
-                        tracing::warn!(peer = %index, number, "a peer's segment does not match the certified history");
-                    }
-                    self.0.rotate_left(1);
-                }
+                Ok(None) => self.0.rotate_left(1),
                 Err(error) => {
                     tracing::warn!(peer = %index, %error, "cannot fetch from a peer");
                     self.0.pop_front();
@@ -49,4 +52,19 @@ impl PeerSources {
         }
         None
     }
+}
+
+/// Returns `None` if peer `index` has no intact copy of segment `number`.
+fn fetch_segment(
+    index: ReplicaIndex,
+    archive: &PeerArchive,
+    state: &StoredState,
+    number: u64,
+) -> Result<Option<Vec<u8>>, ArchiveQueryError> {
+    let page_hashes = archive.read_page_hashes(number)?;
+    let contents = state.collect_segment(number, &page_hashes, archive.read_chunks(number))?;
+    if contents.is_none() && !page_hashes.is_empty() {
+        tracing::warn!(peer = %index, number, "a peer's segment does not match the certified history");
+    }
+    Ok(contents)
 }

@@ -5,7 +5,6 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use heronfield_replica::MAX_SEGMENT_BYTES;
 use rusty_s3::actions::ListObjectsV2;
 use rusty_s3::{Bucket, Credentials, S3Action, UrlStyle};
 use ureq::http::{Response, StatusCode};
@@ -15,6 +14,8 @@ use url::Url;
 
 use super::store::Store;
 
+/// The size of a segment of 2^18 records of the largest size.
+const MAX_SEGMENT_BYTES: u64 = 2 << 30;
 /// Both the validity of a signature and the time limit of its request.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(600);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);

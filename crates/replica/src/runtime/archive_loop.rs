@@ -1,23 +1,23 @@
 //! Serves sealed history segments to other operators' `archive fetch`.
 //!
 //! The loop has a thread of its own, so its disk reads delay nothing else. It sends the bytes as
-//! they are on disk: the receiver verifies the whole segment against its own certified state.
+//! they are on disk: the receiver verifies each page against its own certified state.
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use heronfield_protocol::{decode_value, encode_value};
-use heronfield_state::format_segment_name;
+use heronfield_protocol::{Parameters, decode_value, encode_value};
+use heronfield_state::{PageHasher, format_segment_name};
 use heronfield_storage::{DataDirectory, FileSystem, IoError, OpenMode};
 use heronfield_transport::{CloseReason, ConnectionId, Connections, Handler, Peer};
 
 use super::pause_schedule::PauseSchedule;
-use crate::archive_query::{CHUNK_SIZE, ChunkRequest};
+use crate::archive_query::{ArchiveRequest, CHUNK_SIZE, iterate_chunks};
 
-/// The shortest time between two requests of one peer, which limits it to 100 MiB/s.
-const REQUEST_INTERVAL: Duration = Duration::from_millis(20);
+/// A peer's pause per chunk that is read for it, which limits it to 100 MiB/s of disk reads.
+const CHUNK_INTERVAL: Duration = Duration::from_millis(20);
 
 pub(super) struct ArchiveLoop {
     file_system: Arc<dyn FileSystem>,
@@ -26,20 +26,51 @@ pub(super) struct ArchiveLoop {
     /// By the index of the peer. A further connection closes the earlier one.
     ids: BTreeMap<u64, ConnectionId>,
     pauses: PauseSchedule,
+    parameters: Parameters,
 }
 
 impl ArchiveLoop {
-    pub fn new(file_system: Arc<dyn FileSystem>, directory: &DataDirectory) -> Self {
+    pub fn new(
+        file_system: Arc<dyn FileSystem>,
+        directory: &DataDirectory,
+        parameters: Parameters,
+    ) -> Self {
         Self {
             file_system,
             directories: [directory.get_state_path(), directory.get_archive_path()],
             ids: BTreeMap::new(),
             pauses: PauseSchedule::default(),
+            parameters,
         }
     }
 
-    /// Returns `None` if no directory has the segment.
-    fn read_chunk(&self, (number, offset): ChunkRequest) -> Result<Option<Vec<u8>>, IoError> {
+    /// Returns the encoded answer, and the number of chunks that were read for it.
+    fn answer_request(&self, request: ArchiveRequest) -> (Vec<u8>, u32) {
+        let read_chunk = |number, offset| {
+            self.read_chunk(number, offset)
+                .inspect_err(|error| tracing::warn!(%error, "cannot serve an archived segment"))
+        };
+        match request {
+            ArchiveRequest::Chunk { number, offset } => (
+                encode_value(&read_chunk(number, offset).unwrap_or_default()),
+                1,
+            ),
+            ArchiveRequest::PageHashes { number } => {
+                let mut hasher = PageHasher::new(&self.parameters);
+                let chunk_count = iterate_chunks(|offset| read_chunk(number, offset))
+                    .flatten()
+                    .take_while(|chunk| hasher.append_chunk(chunk))
+                    .count();
+                (
+                    encode_value(&hasher.get_page_hashes()),
+                    chunk_count.max(1) as u32,
+                )
+            }
+        }
+    }
+
+    /// Returns no bytes if no directory has the segment.
+    fn read_chunk(&self, number: u64, offset: u64) -> Result<Vec<u8>, IoError> {
         for directory in &self.directories {
             let path = directory.join(format_segment_name(number));
             let file = match self.file_system.open_file(&path, OpenMode::Read) {
@@ -49,9 +80,9 @@ impl ArchiveLoop {
             let remaining_size = file.get_length()?.saturating_sub(offset);
             let mut chunk = vec![0; remaining_size.min(CHUNK_SIZE as u64) as usize];
             file.read_at(offset, &mut chunk)?;
-            return Ok(Some(chunk));
+            return Ok(chunk);
         }
-        Ok(None)
+        Ok(Vec::new())
     }
 }
 
@@ -74,13 +105,10 @@ impl Handler for ArchiveLoop {
         let Some(request) = decode_value(frame).ok().filter(|_| is_waiting) else {
             return connections.close_connection(id);
         };
-        let chunk = self.read_chunk(request).unwrap_or_else(|error| {
-            tracing::warn!(%error, "cannot serve an archived segment");
-            None
-        });
-        connections.send_frame(id, &encode_value(&chunk));
+        let (answer, chunk_count) = self.answer_request(request);
+        connections.send_frame(id, &answer);
         self.pauses
-            .pause_connection(connections, id, REQUEST_INTERVAL);
+            .pause_connection(connections, id, CHUNK_INTERVAL * chunk_count);
     }
 
     fn handle_disconnected(&mut self, _: &mut Connections, id: ConnectionId, _: &CloseReason) {

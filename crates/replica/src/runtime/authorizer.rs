@@ -21,7 +21,7 @@ pub(super) fn get_limits(kind: ConnectionKind) -> ConnectionLimits {
         ConnectionKind::StateTransfer => (MAX_TRANSFER_MESSAGE_BYTES, 32 << 20),
         ConnectionKind::Bank { .. } => (MAX_REQUEST_BYTES, 16 << 20),
         ConnectionKind::Status => (16, 256 << 10),
-        ConnectionKind::Archive => (16, 3 * CHUNK_SIZE),
+        ConnectionKind::Archive => (32, 3 * CHUNK_SIZE),
     };
     ConnectionLimits {
         max_frame_size,

@@ -135,15 +135,14 @@ fn serve_archived_segments_of_several_chunks() {
         &key,
     );
     let archive = archive.unwrap();
+    let read_segment =
+        |number| Vec::from_iter(archive.read_chunks(number).flat_map(Result::unwrap));
     // The second size is a multiple of the chunk size.
     for (number, size) in [(0, (5 << 20) + 1), (1, 4 << 20)] {
         let contents = Vec::from_iter((0..size).map(|offset| (offset % 251) as u8));
         let directory = single.config.data_directory.join("archive");
         std::fs::write(directory.join(format_segment_name(number)), &contents).unwrap();
-        assert!(
-            archive.read_segment(number).unwrap() == Some(contents),
-            "size={size}"
-        );
+        assert!(read_segment(number) == contents, "size={size}");
     }
-    assert_eq!(archive.read_segment(2).unwrap(), None);
+    assert!(read_segment(2).is_empty() && archive.read_page_hashes(2).unwrap().is_empty());
 }

@@ -1,9 +1,13 @@
 //! Backup and audit of a running replica's directory.
 
+use std::convert::Infallible;
 use std::path::Path;
 
 use heronfield_ledger::HashSeed;
-use heronfield_state::{OfflineError, StoredState, parse_segment_name, share_state_directory};
+use heronfield_protocol::record::MAX_RECORD_BYTES;
+use heronfield_state::{
+    OfflineError, PageHasher, StoredState, parse_segment_name, share_state_directory,
+};
 
 use crate::cluster::Cluster;
 use crate::replica::read_synced_file;
@@ -87,4 +91,54 @@ fn replay_the_archive_from_genesis_and_name_a_damaged_segment() {
     assert!(!verify_file());
     let result = state.audit_history(None, SEED, |_, _| {});
     assert!(matches!(result, Err(OfflineError::BadFile(bad_path)) if bad_path == *path));
+}
+
+#[test]
+fn stop_reading_segment_at_first_wrong_page() {
+    const CHUNK_BYTES: usize = 7;
+    let mut cluster = Cluster::start_replicas(4);
+    cluster.run_blocks(300);
+    let (state, replica) = (open_state(&cluster, STATE_PATH, &[]), &cluster.replicas[1]);
+    let files = replica.list_files(ARCHIVE_PATH, "segment-");
+    let [intact, other] = [0, 1].map(|number| read_synced_file(&replica.disk, &files[number].0));
+    // Offers `sent_bytes` as segment 0. Also returns how many of them were consumed.
+    let collect_segment = |hashed_bytes: &[u8], sent_bytes: &[u8]| {
+        let mut hasher = PageHasher::new(&cluster.genesis.parameters);
+        assert!(hasher.append_chunk(hashed_bytes));
+        let mut byte_count = 0;
+        let chunks = sent_bytes.chunks(CHUNK_BYTES).map(|chunk| {
+            byte_count += chunk.len();
+            Ok::<_, Infallible>(chunk.to_vec())
+        });
+        let Ok(contents) = state.collect_segment(0, hasher.get_page_hashes(), chunks);
+        (contents, byte_count)
+    };
+    let size = intact.len();
+    assert_eq!(
+        collect_segment(&intact, &intact),
+        (Some(intact.clone()), size)
+    );
+    for (name, hashed_bytes, sent_bytes, max_byte_count) in [
+        ("wrong hashes", &other, other.clone(), 0),
+        ("wrong records", &intact, other.repeat(100), size / 2),
+        (
+            "trailing bytes",
+            &intact,
+            intact.repeat(100),
+            size + CHUNK_BYTES,
+        ),
+        ("truncated", &intact, intact[..size - 1].to_vec(), size),
+        (
+            "oversized record",
+            &intact,
+            vec![0x80; 1 << 20],
+            MAX_RECORD_BYTES + CHUNK_BYTES,
+        ),
+    ] {
+        let (contents, byte_count) = collect_segment(hashed_bytes, &sent_bytes);
+        assert!(
+            contents.is_none() && byte_count <= max_byte_count,
+            "name={name}, byte_count={byte_count}"
+        );
+    }
 }

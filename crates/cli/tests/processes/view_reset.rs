@@ -107,6 +107,37 @@ fn keep_every_saved_transfer_after_four_lost_disks() {
         .expect_success();
 }
 
+/// Replica 0 has lost its disk and replica 6 has not. Neither approves nor applies the reset.
+#[test]
+fn admit_non_approving_replicas_after_reset() {
+    let mut cluster = TestCluster::start_cluster("");
+    let load = Load::start_load(&cluster);
+    load.wait_for_transfers(5000);
+    cluster.processes.kill_all_replicas();
+    remove_data(&cluster, 0..3);
+    let reports = write_reports(&cluster);
+    for index in 1..6 {
+        assert_eq!(
+            approve_reset(&cluster, index, &reports)["is_lossless"],
+            true
+        );
+    }
+    let apply = format!("apply {}", list_names("approval-N", 1..6));
+    for index in 1..6 {
+        run_step(&cluster, index, &apply).expect_success();
+    }
+
+    cluster.restart_replicas(1..6);
+    load.wait_for_transfers(2000);
+    cluster.restart_replicas([0, 6]);
+    // The quorum now needs both of them.
+    cluster.kill_replicas(3..5);
+    load.wait_for_transfers(2000);
+    cluster.restart_replicas(3..5);
+    cluster.wait_for_new_checkpoint();
+    load.verify_ledger();
+}
+
 #[test]
 fn resume_from_one_backup_after_every_disk_is_lost() {
     let mut cluster = TestCluster::start_cluster("");

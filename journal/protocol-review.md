@@ -107,7 +107,6 @@ For 14, counting only reports that must be current does not work: any q approver
 - The mirror gets only the balance from a transfer. Corruption of another field of execution's row is found by the rotating
   sample, or when it changes an outcome, and no longer at the row's next transfer.
 - If every disk that knew of a reset is lost, the default reset number repeats it. The runbook says to pass a higher one.
-- A faulty peer can make `archive fetch --peers` buffer 2 GiB, at up to 10 s per chunk, before the next peer is asked.
 
 ### The changed tests
 
@@ -123,3 +122,45 @@ For 14, counting only reports that must be current does not work: any q approver
 | Liveness in whole microseconds, coverage paths, `damage.rs`, `recent_requests`, `refuse_conflicting_statements_after_restart` | As strict |
 | `propose_two_validly_signed_chains`, `batch_more_as_latency_rises`, the censorship limit, the ledger harness, `update_in_parts_like_a_rebuild`, the model's and the simulator's comparison of replies | Stricter |
 | The `format-1` fixture | Regenerated under the same format version, so it shows no compatibility with earlier commits |
+
+## Third review
+
+Another language model read the fixes for 14 to 17, the relative `created_at`, the activity indexes, `RequireWrite`, the
+directory, key rotation, `submit` and the SDK's errors. It found no double payment, creation of money, leak or panic.
+
+| # | Defect | Fix | Test |
+|---|---|---|---|
+| 18 | `GET /v1/transfers/{id}` and pacs.028 reported the sequence of the look-up as that of the write. The only test looked up the newest write, where the two are equal | The stored sequence is used | `apply_once_through_two_gateways` |
+| 19 | A pacs.028 for the id of a hold answered `ACSC`, although no money had moved | `RJCT AM05`, as a pacs.008 with that id gets | `report_no_settlement_for_id_of_hold` |
+| 20 | A key of small order, such as all zeros, could be registered. Under ZIP-215 anyone can sign for it, so one faulty leader could then debit that bank | `weak_key`; the genesis file refuses it too | `rotate_a_key_with_an_overlap`, `refuse_small_order_keys_in_genesis` |
+| 21 | A faulty peer could make `archive fetch --peers` buffer 2 GiB, at up to 10 s per chunk | The page hashes come first, and the fetch stops at the first wrong page. A slow peer is asked last | `stop_reading_segment_at_first_wrong_page` |
+
+Only the test of 18 was run before its fix. For 21, a lower size limit does not work: a valid segment can have 2 GiB,
+and no certificate states a segment's size.
+
+### Read without a finding
+
+- **One proposal per slot** only drops messages. A vote still follows `accept_chain`, which logs the block in the same
+  append. The height resets with the view, and a restarted leader never proposes in its old view, so nothing stalls.
+- **`submit`.** The read budget only falls within a request, so a marker is recorded only if no write before it was
+  throttled. Whatever is sent again keeps its id and `created_at`.
+- **The SDK** reports `NotSent` only for a batch that it has never signed, and `too_old` always as unknown.
+
+### Left as it is
+
+- `DNOR`, `CNOR`, `DT01` and `AM03` for a missing settlement account are not recorded. A bank that replaces such a payment
+  under a new id, and sends the original again after the cause is gone, makes both payments.
+- A settled ISO 20022 payment that is sent again after a change of the directory gets `RJCT AM05`.
+- The fix for 17 does not cover ancestors: each new height lets a faulty leader make a follower log one more rival chain,
+  up to the run-ahead bound.
+- `AddKey` needs no proof of possession, so a bank that learns another's next public key can register it first.
+- An operator's own S3 store can still make `archive fetch` buffer 2 GiB.
+
+### The changed tests
+
+| Test | Verdict |
+|---|---|
+| `keep_every_saved_transfer_after_four_lost_disks` | Weaker: all seven now approve. `admit_non_approving_replicas_after_reset` restores the case, and adds an empty disk |
+| `keep_executed_blocks_at_any_phase_of_a_commit` | As strict: seven approve, but the same five start |
+| `resume_from_one_backup_after_every_disk_is_lost`, `approve_one_plan_per_reset_number`, `refuse_invalid_init_options_and_leave_nothing` | As strict |
+| `name_cause_of_invalid_matrix`, `convert_round_trips_to_one_way_delays`, `name_cause_of_invalid_row`, `ignore_certificates_of_dropped_blocks`, the four checks that the second review restored | Stricter |

@@ -5,16 +5,10 @@ use std::io::Write;
 use std::path::Path;
 
 use anyhow::{Context, Result};
+use heronfield_gateway::versioned_file::VersionedFile;
 use heronfield_protocol::SupportedVersion;
+use serde::Serialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
-use serde::{Deserialize, Serialize};
-
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-struct VersionedFile<T> {
-    format_version: SupportedVersion,
-    content: T,
-}
 
 /// Reads the content of the file at `path`.
 pub fn read_json_file<T: DeserializeOwned>(path: &Path) -> Result<T> {

@@ -1,11 +1,11 @@
 //! Value parsers for command-line options.
 
-use std::num::NonZeroU32;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use heronfield_protocol::{BankId, OperationId, PublicKey, Timestamp};
+pub use heronfield_gateway::identity::{parse_bank_id, parse_public_key};
+use heronfield_protocol::{OperationId, Timestamp};
 
 /// Parses a non-negative decimal number of seconds.
 pub fn parse_seconds(text: &str) -> Result<Duration> {
@@ -37,17 +37,4 @@ pub fn parse_arguments<'a, T: Args>(arguments: impl IntoIterator<Item = &'a str>
     Ok(T::from_arg_matches(
         &command.try_get_matches_from(arguments)?,
     )?)
-}
-
-/// Parses the id of a member bank.
-pub fn parse_bank_id(text: &str) -> Result<BankId> {
-    let id: NonZeroU32 = text.parse().context("expected a bank id from 1")?;
-    Ok(BankId(id.get()))
-}
-
-/// Parses a public key in hexadecimal.
-pub fn parse_public_key(text: &str) -> Result<PublicKey> {
-    hex::FromHex::from_hex(text)
-        .map(PublicKey)
-        .context("expected 64 hexadecimal digits")
 }

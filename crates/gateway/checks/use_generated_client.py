@@ -1,12 +1,15 @@
-"""Calls the gateway at $URL through a client generated from its OpenAPI document."""
+"""Calls $URL and $OPERATOR_URL through a client generated from the OpenAPI document."""
 
+import json
 import os
 from datetime import UTC, datetime
 from decimal import Decimal
+from pathlib import Path
 from uuid import uuid4
 
 from gateway_client import AuthenticatedClient, models
 from gateway_client.api.accounts import get_account
+from gateway_client.api.governance import submit_proposal
 from gateway_client.api.transfers import (
     create_transfer,
     create_transfer_batch,
@@ -51,3 +54,10 @@ batch_result = create_transfer_batch.sync(client=client, body=batch)
 assert isinstance(batch_result, models.BatchResult), batch_result
 assert batch_result.results[0] == result, batch_result
 assert read_balance() == opening_balance - Decimal("3.25")
+
+files = [Path("fund.json"), *Path().glob("approval-*.json")]
+proposal, *approvals = (json.loads(file.read_text()) for file in files)
+body = models.GovernanceRequest.from_dict(dict(proposal=proposal, approvals=approvals))
+operator = AuthenticatedClient(os.environ["OPERATOR_URL"], os.environ["OPERATOR_TOKEN"])
+enactment = submit_proposal.sync(client=operator, body=body)
+assert isinstance(enactment, models.WriteResult), enactment

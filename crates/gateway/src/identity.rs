@@ -1,8 +1,10 @@
-//! Maps the identifiers of other systems to operation ids.
+//! Parses bank ids and keys, and maps the identifiers of other systems to operation ids.
 //!
 //! The mapping is part of the format: after a change to it, an old file would pay a second time.
 
-use heronfield_protocol::{Digest, OperationId};
+use std::num::NonZeroU32;
+
+use heronfield_protocol::{BankId, Digest, OperationId, PublicKey};
 
 /// Returns the UUID that `text` spells, or else the hash of `text`.
 pub fn derive_id(text: &str) -> OperationId {
@@ -23,6 +25,19 @@ pub(crate) fn derive_end_to_end_id(message_id: &str, end_to_end_id: &str) -> Ope
 fn convert_to_id(digest: Digest) -> OperationId {
     let bytes = digest.0.first_chunk().expect("a digest has 32 bytes");
     uuid::Builder::from_custom_bytes(*bytes).into_uuid().into()
+}
+
+/// Parses the id of a member bank.
+pub fn parse_bank_id(text: &str) -> Result<BankId, &'static str> {
+    let id: NonZeroU32 = text.parse().or(Err("expected a bank id from 1"))?;
+    Ok(BankId(id.get()))
+}
+
+/// Parses a public key in hexadecimal.
+pub fn parse_public_key(text: &str) -> Result<PublicKey, &'static str> {
+    hex::FromHex::from_hex(text)
+        .map(PublicKey)
+        .or(Err("expected 64 hexadecimal digits"))
 }
 
 #[cfg(test)]

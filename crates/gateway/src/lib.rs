@@ -5,6 +5,7 @@
 //! at most once, and nothing here needs to keep state.
 
 pub mod execution;
+pub mod governance;
 pub mod http;
 pub mod identity;
 pub mod iso20022;
@@ -13,3 +14,4 @@ pub mod table;
 pub mod text;
 pub mod time;
 pub mod transfer_file;
+pub mod versioned_file;

@@ -9,7 +9,10 @@ use heronfield_client::WriteId;
 use heronfield_protocol::{Genesis, Receipt};
 use serde_json::{Value, json};
 
+use crate::membership::approve_action;
 use crate::support::{PROGRAM, TIMEOUT, TestCluster};
+
+const FUNDING: &str = "fund --account 1 --amount 5 --currency EUR";
 
 /// A running gateway, which is killed when dropped.
 struct Gateway {
@@ -21,9 +24,12 @@ struct Gateway {
 
 impl Gateway {
     fn start_gateway(cluster: &TestCluster, bank_id: u32, extra_options: &str) -> Self {
-        let arguments = format!(
-            "gateway --json --config bank-{bank_id}/bank.toml --listen 127.0.0.1:0 {extra_options}"
-        );
+        Self::start_with_config(cluster, &format!("bank-{bank_id}/bank.toml"), extra_options)
+    }
+
+    fn start_with_config(cluster: &TestCluster, config_path: &str, extra_options: &str) -> Self {
+        let arguments =
+            format!("gateway --json --config {config_path} --listen 127.0.0.1:0 {extra_options}");
         let mut process = Command::new(PROGRAM)
             .current_dir(cluster.directory.get_root())
             .args(arguments.split_whitespace())
@@ -465,4 +471,110 @@ fn find_members_and_change_keys_only_if_allowed() {
         [add_key(&gateway), add_key(&gateway), retire_key()],
         ["ok", "key_in_use", "ok"]
     );
+}
+
+/// Returns a proposal of `action` with five approvals, as the command line writes them.
+fn build_governance_request(cluster: &TestCluster, name: &str, action: &str) -> Value {
+    approve_action(cluster, name, action);
+    let read_file = |extension: &str| -> Value {
+        let path = cluster
+            .directory
+            .get_root()
+            .join(format!("{name}.{extension}"));
+        serde_json::from_slice(&fs::read(path).unwrap()).unwrap()
+    };
+    let approvals = ["0", "1", "2", "3", "4"].map(read_file);
+    json!({ "proposal": read_file("json"), "approvals": approvals })
+}
+
+#[test]
+fn enact_proposal_once_through_operator_gateway() {
+    let cluster = TestCluster::start_cluster("");
+    let gateway = Gateway::start_with_config(&cluster, "replica-6/operator.toml", "");
+    let request = build_governance_request(&cluster, "fund", FUNDING);
+    let id = &request["proposal"]["content"]["id"];
+    let expected = json!({ "id": id, "status": "applied", "result": "ok", "sequence": 1 });
+    for _ in 0..2 {
+        assert_eq!(
+            gateway.post_json("/v1/governance", &request),
+            (200, expected.clone())
+        );
+    }
+    assert_eq!(cluster.read_balance(1), "1000000005.00");
+
+    let request =
+        build_governance_request(&cluster, "expired", &format!("--valid-for 0 {FUNDING}"));
+    let (status, problem) = gateway.post_json("/v1/governance", &request);
+    assert_eq!(
+        (status, &problem["code"]),
+        (409, &json!("proposal_expired"))
+    );
+    assert_eq!(
+        gateway.post_write("/v1/transfers", build_transfer("1")),
+        "unauthorized"
+    );
+}
+
+#[test]
+fn refuse_proposal_without_quorum_or_operator_key() {
+    let cluster = TestCluster::init_cluster("");
+    let request = build_governance_request(&cluster, "fund", FUNDING);
+    let (status, problem) =
+        Gateway::start_gateway(&cluster, 1, "").post_json("/v1/governance", &request);
+    assert_eq!((status, &problem["code"]), (403, &json!("not_an_operator")));
+
+    let gateway = Gateway::start_with_config(&cluster, "replica-6/operator.toml", "");
+    let first_approval = &request["approvals"][0];
+    let other_approval = &build_governance_request(&cluster, "other", FUNDING)["approvals"][4];
+    let amount_pointer = "/proposal/content/action/fund/amount";
+    for (pointer, value, expected_code, expected_detail) in [
+        (
+            "/approvals/4",
+            json!(first_approval),
+            "not_approved",
+            "4 different operators",
+        ),
+        (
+            "/approvals/4",
+            json!(other_approval),
+            "not_approved",
+            "approvals[4] is not",
+        ),
+        (
+            amount_pointer,
+            json!("6"),
+            "not_approved",
+            "approvals[0] is not",
+        ),
+        (
+            amount_pointer,
+            json!("5.001"),
+            "invalid_request",
+            "proposal: ",
+        ),
+        (
+            "/approvals",
+            json!(vec![first_approval; 101]),
+            "invalid_request",
+            "at most 100",
+        ),
+        (
+            "/proposal/format_version",
+            json!(99),
+            "invalid_request",
+            "format_version",
+        ),
+    ] {
+        let mut request = request.clone();
+        *request.pointer_mut(pointer).unwrap() = value;
+        let (status, problem) = gateway.post_json("/v1/governance", &request);
+        assert_eq!((status, &problem["code"]), (422, &json!(expected_code)));
+        assert!(
+            problem["detail"]
+                .as_str()
+                .unwrap()
+                .contains(expected_detail),
+            "{problem}"
+        );
+    }
 }

@@ -14,7 +14,7 @@ fn run_as_bank(cluster: &TestCluster, bank_id: u32, arguments: &str) -> CommandR
 }
 
 /// Writes the proposal `name` and five operators' approvals, and returns the command that submits them.
-fn approve_action(cluster: &TestCluster, name: &str, action: &str) -> String {
+pub fn approve_action(cluster: &TestCluster, name: &str, action: &str) -> String {
     cluster
         .run_command(&format!("governance propose {name}.json {action}"))
         .expect_success();

@@ -7,6 +7,7 @@ mod accounts;
 mod admission;
 mod feed;
 mod feed_event;
+mod governance;
 mod groups;
 mod holds;
 mod iso20022;
@@ -106,6 +107,7 @@ fn list_routes() -> OpenApiRouter<Arc<Gateway>> {
         .routes(routes!(membership::find_bank))
         .routes(routes!(membership::add_key))
         .routes(routes!(membership::retire_key))
+        .routes(routes!(governance::submit_proposal))
         .routes(routes!(feed::follow_feed))
         .routes(routes!(iso20022::submit_iso20022))
 }

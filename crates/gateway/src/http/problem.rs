@@ -23,7 +23,8 @@ pub(super) struct Problem {
     status: u16,
     /// The reason phrase of `status`.
     title: &'static str,
-    /// A result of the ledger, or `invalid_request`, `invalid_token`, `busy` or `no_reply`.
+    /// A result of the ledger, or `invalid_request`, `invalid_token`, `key_changes_disabled`,
+    /// `not_an_operator`, `busy` or `no_reply`.
     #[schema(examples("insufficient_funds"))]
     code: &'static str,
     /// The cause, for people.
@@ -155,7 +156,7 @@ pub(super) fn add_problem_responses(document: &mut OpenApi) {
         (401, "The token is missing or wrong."),
         (
             403,
-            "The ledger answered `unauthorized`. The outcome of a write is unknown.",
+            "This gateway may not send the write, or the ledger answered `unauthorized`. The outcome of a write is unknown.",
         ),
         (404, "The ledger does not have what was requested."),
         (408, "The body did not arrive in time."),

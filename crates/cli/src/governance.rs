@@ -1,9 +1,4 @@
 //! `governance`: one operator proposes, 2f+1 approve offline, and any of them submits.
-//!
-//! An approval signs the values in the readable proposal file, so what an operator reads is what
-//! takes effect.
-
-mod action;
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -11,19 +6,15 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use clap::Subcommand;
 use heronfield_client::{BankConfig, WriteId};
+use heronfield_gateway::governance::{Action, ProposalFile, build_approved_write, is_operator};
 use heronfield_gateway::time::format_time;
-use heronfield_protocol::operation::compute_approval_quorum;
-use heronfield_protocol::{
-    Approval, BankId, Genesis, OperationId, Proposal, PublicKey, SigningKey,
-};
-use serde::{Deserialize, Serialize};
+use heronfield_protocol::{Approval, BankId, Genesis, Proposal, SigningKey};
 use serde_json::json;
 
-use self::action::Action;
 use crate::Output;
 use crate::bank::{ConnectionOptions, execute_write};
 use crate::json_file::{create_json_file, read_json_file};
-use crate::parsers::{parse_seconds, parse_timestamp};
+use crate::parsers::parse_seconds;
 
 /// The subcommands of `governance`.
 #[derive(Debug, Subcommand)]
@@ -75,26 +66,6 @@ pub enum GovernanceCommand {
     },
 }
 
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-struct ProposalFile {
-    id: OperationId,
-    created_at: String,
-    expires_at: String,
-    action: Action,
-}
-
-impl ProposalFile {
-    fn parse_proposal(&self) -> Result<Proposal> {
-        Ok(Proposal {
-            id: self.id,
-            created_at: parse_timestamp(&self.created_at)?,
-            expires_at: parse_timestamp(&self.expires_at)?,
-            action: self.action.to_governance_action()?,
-        })
-    }
-}
-
 impl GovernanceCommand {
     /// Runs the subcommand and prints its result to `output`.
     pub fn run_command(self, output: &Output) -> Result<()> {
@@ -140,10 +111,9 @@ impl GovernanceCommand {
                     connection.client.get_bank_id() == BankId::OPERATORS,
                     "--config must be an operator.toml"
                 );
-                // The ledger would record a rejection under the id, and so use up the proposal.
-                let approvals =
-                    read_approvals(&proposal, &approval_files, connection.client.get_genesis())?;
-                let write = proposal.build_write(approvals.try_into()?);
+                let approvals = read_approvals(&approval_files)?;
+                let write =
+                    build_approved_write(&proposal, approvals, connection.client.get_genesis())?;
                 execute_write(
                     &connection,
                     WriteId {
@@ -172,41 +142,10 @@ fn sign_approval(proposal: &Proposal, config_path: &Path) -> Result<Approval> {
     Ok(proposal.sign_approval(genesis.compute_cluster_id(), &key))
 }
 
-/// Returns exactly a quorum of valid approvals from different operators.
-fn read_approvals(
-    proposal: &Proposal,
-    paths: &[PathBuf],
-    genesis: &Genesis,
-) -> Result<Vec<Approval>> {
-    let cluster_id = genesis.compute_cluster_id();
-    let mut approvals = Vec::new();
-    for path in paths {
-        let approval: Approval = read_json_file(path)?;
-        ensure!(
-            is_operator(genesis, approval.public_key)
-                && proposal.verify_approval(cluster_id, &approval),
-            "{} is not an operator's approval of this proposal",
-            path.display()
-        );
-        approvals.push(approval);
-    }
-    approvals.sort_by_key(|approval| approval.public_key);
-    approvals.dedup_by_key(|approval| approval.public_key);
-    let (approval_count, quorum_size) = (
-        approvals.len(),
-        compute_approval_quorum(genesis.replicas.len()),
-    );
-    ensure!(
-        approval_count >= quorum_size,
-        "{approval_count} different operators have approved, {quorum_size} are required"
-    );
-    approvals.truncate(quorum_size);
-    Ok(approvals)
-}
-
-fn is_operator(genesis: &Genesis, public_key: PublicKey) -> bool {
-    genesis
-        .replicas
+/// Returns each approval with its path.
+fn read_approvals(paths: &[PathBuf]) -> Result<Vec<(String, Approval)>> {
+    paths
         .iter()
-        .any(|replica| replica.operator_key == public_key)
+        .map(|path| Ok((path.display().to_string(), read_json_file(path)?)))
+        .collect()
 }

@@ -1,17 +1,18 @@
 //! Governance actions as operators type and read them, with amounts in major units.
 
-use anyhow::Result;
 use clap::{ArgAction, Args, Subcommand};
+use heronfield_protocol::money::MoneyError;
 use heronfield_protocol::{
     AccountAmount, AccountId, Amount, BankId, Bic, Currency, DirectoryEntry, GovernanceAction,
     PublicKey,
 };
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
-use crate::parsers::{parse_bank_id, parse_public_key};
+use crate::identity::{parse_bank_id, parse_public_key};
 
 /// Both the subcommands of `governance propose` and the `action` of a proposal file.
-#[derive(Clone, Debug, Subcommand, Serialize, Deserialize)]
+#[derive(Clone, Debug, Subcommand, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 pub enum Action {
     /// Admit a member bank
@@ -26,6 +27,7 @@ pub enum Action {
     SetSuspended {
         /// The bank
         #[arg(long, value_name = "ID", value_parser = parse_bank_id)]
+        #[schema(value_type = u32)]
         bank_id: BankId,
         /// Whether no transfer may touch its accounts
         #[arg(long = "suspended", value_name = "BOOL", action = ArgAction::Set, required = true)]
@@ -38,6 +40,7 @@ pub enum Action {
     SetQuotas {
         /// The bank
         #[arg(long, value_name = "ID", value_parser = parse_bank_id)]
+        #[schema(value_type = u32)]
         bank_id: BankId,
         /// The largest number of its accounts, closed ones included
         #[arg(long, value_name = "COUNT")]
@@ -53,6 +56,7 @@ pub enum Action {
     RevokeKey {
         /// The key to end
         #[arg(long, value_name = "HEX", value_parser = parse_public_key)]
+        #[schema(value_type = String)]
         public_key: PublicKey,
     },
     /// End all keys of a bank at once, and give it a new one
@@ -67,6 +71,7 @@ pub enum Action {
     AddCurrency {
         /// The ISO 4217 code
         #[arg(long, value_name = "CODE")]
+        #[schema(value_type = String)]
         currency: Currency,
     },
     /// Set the credit limit of an account
@@ -91,46 +96,53 @@ pub enum Action {
     SetDirectoryEntry {
         /// The bank
         #[arg(long, value_name = "ID", value_parser = parse_bank_id)]
+        #[schema(value_type = u32)]
         bank_id: BankId,
         /// Its ISO 9362 code [default: unchanged]
         #[arg(long, required_unless_present = "settlement_account")]
+        #[schema(value_type = Option<String>)]
         bic: Option<Bic>,
         /// One of its accounts, which replaces the one in the same currency [default: unchanged]
         #[arg(long, value_name = "ID")]
+        #[schema(value_type = Option<u64>)]
         settlement_account: Option<AccountId>,
     },
 }
 
 /// A bank with its new key.
-#[derive(Clone, Debug, Args, Serialize, Deserialize)]
+#[derive(Clone, Debug, Args, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct BankKey {
     /// The bank
     #[arg(long, value_name = "ID", value_parser = parse_bank_id)]
+    #[schema(value_type = u32)]
     bank_id: BankId,
     /// Its new key, as `keys show` prints it
     #[arg(long, value_name = "HEX", value_parser = parse_public_key)]
+    #[schema(value_type = String)]
     public_key: PublicKey,
 }
 
 /// An amount for one account.
-#[derive(Clone, Debug, Args, Serialize, Deserialize)]
+#[derive(Clone, Debug, Args, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct DecimalAmount {
     /// The account
     #[arg(long = "account", value_name = "ID")]
+    #[schema(value_type = u64)]
     account_id: AccountId,
     /// The amount in major units
     #[arg(long)]
     amount: String,
     /// The ISO 4217 code of the account's currency
     #[arg(long, value_name = "CODE")]
+    #[schema(value_type = String)]
     currency: Currency,
 }
 
 impl Action {
     /// Converts to the action that operators sign.
-    pub fn to_governance_action(&self) -> Result<GovernanceAction> {
+    pub fn to_governance_action(&self) -> Result<GovernanceAction, MoneyError> {
         Ok(match *self {
             Self::AdmitBank(BankKey {
                 bank_id,
@@ -183,7 +195,7 @@ impl Action {
 }
 
 impl DecimalAmount {
-    fn parse_amount(&self) -> Result<AccountAmount> {
+    fn parse_amount(&self) -> Result<AccountAmount, MoneyError> {
         let amount = Amount::parse_decimal(&self.amount, self.currency)?;
         Ok(AccountAmount {
             account_id: self.account_id,

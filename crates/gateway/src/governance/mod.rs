@@ -1,0 +1,113 @@
+//! Proposal files and their approvals, as `heronfield governance` and the HTTP API take them.
+//!
+//! An approval signs the values in the readable proposal file, so what an operator reads is what
+//! takes effect.
+
+mod action;
+
+use heronfield_protocol::money::MoneyError;
+use heronfield_protocol::operation::compute_approval_quorum;
+use heronfield_protocol::{Approval, Genesis, OperationId, Proposal, PublicKey, Write};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+pub use self::action::Action;
+use crate::time::{TimeError, parse_time};
+
+/// The content of the file that `heronfield governance propose` writes.
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ProposalFile {
+    /// The id of the write.
+    #[schema(value_type = String, format = "uuid")]
+    pub id: OperationId,
+    /// The `created_at` of the write.
+    pub created_at: String,
+    /// The last block time at which the action may take effect.
+    pub expires_at: String,
+    /// What the operators are to do.
+    pub action: Action,
+}
+
+/// An invalid value in a [`ProposalFile`].
+#[derive(Debug, thiserror::Error)]
+pub enum ProposalError {
+    /// The named field is not a time.
+    #[error("{0}: {1}")]
+    Time(&'static str, TimeError),
+    /// The amount of the action does not fit its currency.
+    #[error(transparent)]
+    Amount(#[from] MoneyError),
+}
+
+/// Why approvals do not enact a proposal.
+#[derive(Debug, thiserror::Error)]
+pub enum ApprovalError {
+    /// The named approval has an invalid signature, or a key that is not an operator's.
+    #[error("{0} is not an operator's approval of this proposal")]
+    Invalid(String),
+    /// Fewer than 2f+1 operators have approved.
+    #[error("{approval_count} different operators have approved, {quorum_size} are required")]
+    NoQuorum {
+        /// The number of different operators that have approved.
+        approval_count: usize,
+        /// 2f+1.
+        quorum_size: usize,
+    },
+}
+
+impl ProposalFile {
+    /// Converts to the proposal that operators sign.
+    pub fn parse_proposal(&self) -> Result<Proposal, ProposalError> {
+        let parse_field =
+            |name, text| parse_time(text, None).map_err(|error| ProposalError::Time(name, error));
+        Ok(Proposal {
+            id: self.id,
+            created_at: parse_field("created_at", &self.created_at)?,
+            expires_at: parse_field("expires_at", &self.expires_at)?,
+            action: self.action.to_governance_action()?,
+        })
+    }
+}
+
+/// Verifies every approval, and builds the write that enacts `proposal` with exactly a quorum of
+/// them. Each approval comes with the name by which an error refers to it.
+pub fn build_approved_write(
+    proposal: &Proposal,
+    named_approvals: impl IntoIterator<Item = (String, Approval)>,
+    genesis: &Genesis,
+) -> Result<Write<'static>, ApprovalError> {
+    let cluster_id = genesis.compute_cluster_id();
+    let mut approvals = Vec::new();
+    for (name, approval) in named_approvals {
+        if !is_operator(genesis, approval.public_key)
+            || !proposal.verify_approval(cluster_id, &approval)
+        {
+            return Err(ApprovalError::Invalid(name));
+        }
+        approvals.push(approval);
+    }
+    approvals.sort_by_key(|approval| approval.public_key);
+    approvals.dedup_by_key(|approval| approval.public_key);
+    let quorum_size = compute_approval_quorum(genesis.replicas.len());
+    if approvals.len() < quorum_size {
+        return Err(ApprovalError::NoQuorum {
+            approval_count: approvals.len(),
+            quorum_size,
+        });
+    }
+    approvals.truncate(quorum_size);
+    Ok(proposal.build_write(
+        approvals
+            .try_into()
+            .expect("a quorum is at most MAX_APPROVALS"),
+    ))
+}
+
+/// Returns whether `public_key` is an operator key of `genesis`.
+pub fn is_operator(genesis: &Genesis, public_key: PublicKey) -> bool {
+    genesis
+        .replicas
+        .iter()
+        .any(|replica| replica.operator_key == public_key)
+}

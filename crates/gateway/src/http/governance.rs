@@ -1,0 +1,79 @@
+//! Governance, on an operator's gateway. The gateway relays approvals and never signs one.
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::StatusCode;
+use heronfield_client::WriteId;
+use heronfield_protocol::genesis::MAX_REPLICA_COUNT;
+use heronfield_protocol::{Approval, BankId, Signature};
+use serde::Deserialize;
+use utoipa::ToSchema;
+
+use super::SharedGateway;
+use super::problem::Problem;
+use super::values::KeyText;
+use super::writes::{WriteResponse, WriteResult, execute_write};
+use crate::governance::{ProposalFile, build_approved_write};
+use crate::versioned_file::VersionedFile;
+
+/// The files that `heronfield governance propose` and `approve` write, unchanged.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct GovernanceRequest {
+    proposal: VersionedFile<ProposalFile>,
+    /// From at least 2f+1 different operators.
+    approvals: Vec<VersionedFile<ApprovalFile>>,
+}
+
+/// One operator's signature of a proposal.
+#[derive(Deserialize, ToSchema)]
+struct ApprovalFile {
+    public_key: KeyText,
+    /// An Ed25519 signature in hexadecimal.
+    #[schema(value_type = String, pattern = "^[0-9A-Fa-f]{128}$")]
+    signature: Signature,
+}
+
+/// Enact a proposal that 2f+1 operators have approved.
+///
+/// The gateway must run with an `operator.toml`; a bank's gateway answers `not_an_operator`.
+#[utoipa::path(post, path = "/v1/governance", tag = "governance",
+    responses((status = OK, description = "The action has taken effect.", body = WriteResult)))]
+pub(super) async fn submit_proposal(
+    State(gateway): SharedGateway,
+    Json(request): Json<GovernanceRequest>,
+) -> WriteResponse {
+    let (client, bank_id) = (&gateway.client, gateway.client.get_bank_id());
+    if bank_id != BankId::OPERATORS {
+        let detail =
+            format!("this gateway acts for bank {bank_id}; its --config must be an operator.toml");
+        return Err(Problem::new(
+            StatusCode::FORBIDDEN,
+            "not_an_operator",
+            detail,
+        ));
+    }
+    if request.approvals.len() > MAX_REPLICA_COUNT {
+        let reason = format!(
+            "expected at most {MAX_REPLICA_COUNT}, got {}",
+            request.approvals.len()
+        );
+        return Err(Problem::from_field("approvals", reason));
+    }
+    let proposal = (request.proposal.content.parse_proposal())
+        .map_err(|error| Problem::from_field("proposal", error))?;
+    let named_approvals = request.approvals.iter().enumerate().map(|(index, file)| {
+        let approval = Approval {
+            public_key: file.content.public_key.0,
+            signature: file.content.signature,
+        };
+        (format!("approvals[{index}]"), approval)
+    });
+    let write = build_approved_write(&proposal, named_approvals, client.get_genesis())
+        .map_err(|error| Problem::new(StatusCode::UNPROCESSABLE_ENTITY, "not_approved", error))?;
+    let write_id = WriteId {
+        id: write.id,
+        created_at: write.created_at,
+    };
+    execute_write(client, write_id, write.command).await
+}

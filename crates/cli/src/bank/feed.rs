@@ -40,9 +40,7 @@ pub async fn run_feed(arguments: &FeedArguments, output: &Output) -> Result<()> 
 }
 
 async fn print_past_events(client: &Client, cursor: Option<u64>) -> Result<u64> {
-    let range = client.find_range(None, None, None).await?;
-    let mut reader =
-        client.open_page_reader(None, cursor.unwrap_or(range.start_index)..range.end_index);
+    let mut reader = client.open_page_reader(None, client.find_feed_range(cursor).await?);
     while let Some(page) = (reader.read_page().await)
         .with_context(|| format!("feed at cursor {}", reader.get_next_index()))?
     {

@@ -578,3 +578,22 @@ fn refuse_proposal_without_quorum_or_operator_key() {
         );
     }
 }
+
+#[test]
+fn refuse_inverted_period_and_cursor_beyond_history() {
+    let cluster = TestCluster::start_cluster("");
+    let gateway = Gateway::start_gateway(&cluster, 1, "");
+    let period = "from=2026-01-02T00:00:00Z&to=2026-01-01T00:00:00Z";
+    for extension in ["", ".csv", ".xml"] {
+        let path = format!("/v1/accounts/1/statement{extension}?{period}");
+        assert_eq!(gateway.get_json(&path).0, 422);
+    }
+    assert_eq!(gateway.get_json("/v1/feed?cursor=999999").0, 422);
+    for option in ["", "--follow"] {
+        cluster
+            .run_command(&format!(
+                "feed --cursor 999999 --config bank-1/bank.toml {option}"
+            ))
+            .expect_failure("cursor=999999 is beyond the end");
+    }
+}

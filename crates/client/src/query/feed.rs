@@ -5,6 +5,7 @@
 //! history. Both kinds of page need f+1 matching replies, so f replicas can neither forge nor hide
 //! an entry.
 
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use heronfield_protocol::activity::{HEARTBEAT_INTERVAL_US, Page};
@@ -43,18 +44,34 @@ const SUBSCRIPTION: ActivityQuery = ActivityQuery::Subscribe {
 pub struct Feed {
     receiver: QueryReceiver,
     cursor: Option<u64>,
+    /// Whether `cursor` is known to be within the history.
+    is_cursor_checked: bool,
     /// The reader of missed records, and the live page that follows them.
     gap: Option<(PageReader, Page)>,
     renewal_at: Instant,
 }
 
 impl Client {
+    /// Returns the record indexes from `cursor`, or from the oldest retained record, to the present.
+    pub async fn find_feed_range(&self, cursor: Option<u64>) -> Result<Range<u64>, QueryError> {
+        let range = self.find_range(None, None, None).await?;
+        let (cursor, record_count) = (cursor.unwrap_or(range.start_index), range.record_count);
+        if cursor > record_count {
+            return Err(QueryError::InvalidCursor {
+                cursor,
+                record_count,
+            });
+        }
+        Ok(cursor..record_count)
+    }
+
     /// Opens the feed at the record index `cursor`, or without one at the present. The feeds of one
     /// client share a subscription.
     pub fn open_feed(&self, cursor: Option<u64>) -> Feed {
         Feed {
             receiver: QueryReceiver::register_query(self, true),
             cursor,
+            is_cursor_checked: false,
             gap: None,
             renewal_at: Instant::now(),
         }
@@ -78,6 +95,14 @@ impl Feed {
             }
             let live_page = self.receive_live_page().await?;
             let cursor = self.cursor.unwrap_or(live_page.start_index);
+            // The page may be older than a valid cursor, which only a new query can tell.
+            if !self.is_cursor_checked && cursor > live_page.end_index {
+                self.receiver
+                    .get_client()
+                    .find_feed_range(Some(cursor))
+                    .await?;
+            }
+            self.is_cursor_checked = true;
             if cursor >= live_page.start_index {
                 break skip_records_before(live_page, cursor);
             }

@@ -43,6 +43,14 @@ pub enum QueryError {
     /// The replicas agree on a reply that does not answer the query.
     #[error("the reply does not match the query; the SDK and the replicas may differ in version")]
     MalformedReply,
+    /// The cursor of a feed is not from this ledger. Accepting it would hide the records before it.
+    #[error("cursor={cursor} is beyond the end of the history (record_count={record_count})")]
+    InvalidCursor {
+        /// The cursor.
+        cursor: u64,
+        /// The number of records in the history.
+        record_count: u64,
+    },
 }
 
 /// Returns the detail of a reply that holds one successful outcome.

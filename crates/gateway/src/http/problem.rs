@@ -105,6 +105,9 @@ impl From<QueryError> for Problem {
         match error {
             QueryError::Refused(result) => Self::from_result(result, error),
             QueryError::Timeout(_) => Self::new(StatusCode::GATEWAY_TIMEOUT, "no_reply", error),
+            QueryError::InvalidCursor { .. } => {
+                Self::new(StatusCode::UNPROCESSABLE_ENTITY, "invalid_request", error)
+            }
             QueryError::MalformedReply => Self::new(StatusCode::BAD_GATEWAY, "no_reply", error),
         }
     }

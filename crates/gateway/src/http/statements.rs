@@ -29,8 +29,14 @@ pub(super) struct PeriodQuery {
 }
 
 impl PeriodQuery {
-    fn to_timestamps(&self) -> [Option<Timestamp>; 2] {
-        [&self.from, &self.to].map(|time| time.as_ref().map(|time| time.0))
+    fn to_timestamps(&self) -> Result<[Option<Timestamp>; 2], Problem> {
+        match [&self.from, &self.to].map(|time| time.as_ref().map(|time| time.0)) {
+            [Some(from), Some(to)] if from > to => Err(Problem::from_field(
+                "from",
+                "expected a time no later than `to`",
+            )),
+            period => Ok(period),
+        }
     }
 }
 
@@ -178,7 +184,7 @@ pub(super) async fn get_statement(
     Path(AccountNumber(account_id)): Path<AccountNumber>,
     Query(period): Query<PeriodQuery>,
 ) -> Result<Json<Statement>, Problem> {
-    let [from, to] = period.to_timestamps();
+    let [from, to] = period.to_timestamps()?;
     let mut statement = gateway.client.open_statement(account_id, from, to).await?;
     let currency = statement.currency;
     let entries = statement.read_entries().await?.into_iter().flatten();
@@ -247,7 +253,7 @@ async fn stream_statement(
     format: StatementFormat,
 ) -> Result<Body, Problem> {
     let permit = gateway.acquire_stream_permit()?;
-    let [from, to] = period.to_timestamps();
+    let [from, to] = period.to_timestamps()?;
     let export = StatementExport::new(
         gateway.client.open_statement(account_id, from, to).await?,
         from,

@@ -96,6 +96,11 @@ impl Model {
         self.block_keys = self.books.list_usable_keys().collect();
     }
 
+    /// Sets the sequence of the last write, for a caller that omits the writes of unrelated accounts.
+    pub fn set_sequence(&mut self, sequence: u64) {
+        self.sequence = sequence;
+    }
+
     /// Forgets the writes up to `sequence`, as retention does.
     pub fn expire_writes(&mut self, sequence: u64) {
         let writes = &mut self.writes;

@@ -65,6 +65,11 @@ impl Movements {
 }
 
 impl Model {
+    /// Returns by account every change of its balance, with the block time, oldest first.
+    pub fn get_movements(&self) -> &BTreeMap<AccountId, Vec<(Timestamp, i64)>> {
+        &self.movements.0
+    }
+
     pub(crate) fn check_lookup(
         &self,
         bank_id: BankId,

@@ -7,4 +7,5 @@ pub mod check;
 pub mod faulty_replica;
 pub mod flood;
 pub mod lies;
+pub mod settlement;
 pub mod simulation;

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use heronfield_protocol::activity::PageEntries;
 use heronfield_protocol::authenticator::AUTHENTICATOR_BYTES;
 use heronfield_protocol::outcome::{Detail, decode_outcomes, encode_outcomes};
 use heronfield_protocol::peer_message::LatestCertificates;
@@ -53,6 +54,10 @@ pub fn falsify_reply(reply: Reply) -> Reply {
     for outcome in &mut outcomes {
         match (&mut outcome.detail, outcome.result) {
             (Detail::Account(account), _) => account.balance.0 ^= 1 << 20,
+            (Detail::Page(page), _) if !page.entries.is_empty() => {
+                page.entries = PageEntries::default()
+            }
+            (Detail::Statement(start), _) => start.opening_balance.0 ^= 1 << 20,
             (_, ResultCode::Ok) => outcome.result = ResultCode::InsufficientFunds,
             _ => outcome.result = ResultCode::Ok,
         }

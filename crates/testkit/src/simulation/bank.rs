@@ -61,7 +61,7 @@ pub fn build_operation(call: CallOperation) -> Operation<'static> {
 
 /// Returns a new id that was created at the simulated time `now`.
 pub fn draw_id(now: Duration, random: &mut Random) -> u128 {
-    u128::from(read_bank_clocks(now).wall.0) << 64 | u128::from(random.draw_seed())
+    random.draw_id(read_bank_clocks(now).wall)
 }
 
 pub struct Bank {

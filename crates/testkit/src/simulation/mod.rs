@@ -48,7 +48,7 @@ use self::machine::Machine;
 pub use self::network::NodeId;
 use self::network::{Channel, Network};
 use self::process::{Stage, StageOutput};
-use self::random::Random;
+pub(crate) use self::random::Random;
 pub use self::settings::Settings;
 use self::settlement_bank::SettlementBank;
 use crate::check::Violations;

@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use heronfield_protocol::Timestamp;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -17,6 +18,11 @@ impl Random {
 
     pub fn draw_seed(&mut self) -> u64 {
         self.0.random()
+    }
+
+    /// Returns a new id whose upper half is `created_at`.
+    pub fn draw_id(&mut self, created_at: Timestamp) -> u128 {
+        u128::from(created_at.0) << 64 | u128::from(self.draw_seed())
     }
 
     pub fn draw_bytes(&mut self) -> [u8; 32] {

@@ -1,86 +1,72 @@
-//! Traffic beyond plain transfers: accounts, holds, groups, keys, governance and history queries.
+//! The bank that sends [`SettlementTraffic`].
 //!
-//! This bank ignores its replies: the model checks them all as the blocks execute. Its partner in
-//! groups is the lying bank, whose accounts no honest bank uses.
+//! It ignores its replies: the model checks them all as the blocks execute. Its partner in groups
+//! is the lying bank, whose accounts no honest bank uses.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use heronfield_protocol::activity::ActivityQuery;
-use heronfield_protocol::operation::{
-    AccountAmount, GovernanceAction, Group, GroupLeg, Hold, Proposal, encode_operations,
-};
-use heronfield_protocol::{
-    AccountId, Amount, BankId, BankName, Bic, Command, Currency, DirectoryEntry, Operation,
-    OperationId, Reference, Request, RequestHeader, Route, SigningKey, Timestamp, Transfer,
-};
+use heronfield_protocol::operation::encode_operations;
+use heronfield_protocol::{BankId, Operation, OperationId, Request, RequestHeader, Route};
 
-use super::bank::{SESSION_ID, draw_id, get_bank_id, read_bank_clocks};
-use super::cluster_keys::ClusterKeys;
+use super::bank::{SESSION_ID, get_bank_id, read_bank_clocks};
+use super::cluster_keys::{ClusterKeys, GENESIS_TIME};
 use super::random::Random;
 use super::settings::Settings;
 use crate::check::{Call, CallOperation};
+use crate::settlement::traffic::{OperatorKeys, Sender, SettlementTraffic};
 
-/// The ids of the accounts that this bank opens start here.
-const FIRST_NEW_ACCOUNT_ID: u64 = 1 << 40;
-/// The last has no issuance account until the operators add it.
-const CURRENCIES: [&str; 3] = ["EUR", "USD", "CHF"];
-const BICS: [&str; 3] = ["AAAADEFF", "AAAADEFF001", "BBBBFRPP"];
 const REQUEST_LIFETIME: Duration = Duration::from_secs(30);
 
 pub struct SettlementBank {
-    bank_id: BankId,
-    key: SigningKey,
+    bank_index: usize,
+    partner_index: usize,
     first_account_id: u64,
-    partner_account_id: u64,
-    /// The last group to which the partner has consented.
-    consented_group: Option<Group<'static>>,
-    write_ids: Vec<(OperationId, Timestamp)>,
-    hold_ids: Vec<OperationId>,
+    traffic: SettlementTraffic,
+    write_ids: BTreeSet<OperationId>,
     /// One unanswered call for each write, which explains its position in the total order.
     pub calls: Vec<Call>,
 }
 
 impl SettlementBank {
     pub fn new(settings: &Settings, keys: &ClusterKeys) -> Self {
-        let bank_index = settings.bank_count + 1;
+        let (partner_index, bank_index) = (settings.bank_count, settings.bank_count + 1);
+        let first_account_id = settings.get_account_id(bank_index, 0);
+        let operator_keys = OperatorKeys {
+            cluster_id: keys.committee.get_cluster_id(),
+            keys: keys.operator_keys.clone(),
+        };
         Self {
-            bank_id: get_bank_id(bank_index),
-            key: keys.bank_keys[bank_index].clone(),
-            first_account_id: settings.get_account_id(bank_index, 0),
-            partner_account_id: settings.get_account_id(settings.bank_count, 0),
-            consented_group: None,
-            write_ids: Vec::new(),
-            hold_ids: vec![OperationId::from_u128(0)],
+            bank_index,
+            partner_index,
+            first_account_id,
+            traffic: SettlementTraffic::new(
+                get_bank_id(bank_index),
+                first_account_id,
+                settings.get_account_id(partner_index, 0),
+                GENESIS_TIME,
+                operator_keys,
+            ),
+            write_ids: BTreeSet::new(),
             calls: Vec::new(),
         }
     }
 
-    /// Draws a request of this bank, or one of its partner or the operators that concerns it.
+    /// Draws the next request and signs it with the key of its sender.
     pub fn draw_request(
         &mut self,
         keys: &ClusterKeys,
         now: Duration,
         random: &mut Random,
     ) -> Request {
-        let (mut bank_id, mut key) = (self.bank_id, self.key.clone());
-        let operations = match random.draw_index(9) {
-            0 => {
-                (bank_id, key) = (BankId::OPERATORS, random.draw_item(&keys.operator_keys));
-                let read = Operation::GetPosition(draw_currency(random));
-                vec![self.draw_governance(keys, now, random), read]
-            }
-            2 => {
-                let partner_index = keys.bank_keys.len() - 2;
-                (bank_id, key) = (
-                    get_bank_id(partner_index),
-                    keys.bank_keys[partner_index].clone(),
-                );
-                vec![self.draw_consent(now, random)]
-            }
-            1 => vec![Operation::Query(self.draw_query(now, random))],
-            _ => (0..=random.draw_index(5))
-                .map(|_| self.draw_operation(now, random))
-                .collect(),
+        let wall_time = read_bank_clocks(now).wall;
+        let (sender, operations) = self.traffic.draw_request(wall_time, random);
+        self.record_new_writes(&operations, now);
+        let get_member = |index: usize| (get_bank_id(index), &keys.bank_keys[index]);
+        let (bank_id, key) = match sender {
+            Sender::Bank => get_member(self.bank_index),
+            Sender::Partner => get_member(self.partner_index),
+            Sender::Operator(index) => (BankId::OPERATORS, &keys.operator_keys[index]),
         };
         let header = RequestHeader {
             bank_id,
@@ -88,294 +74,31 @@ impl SettlementBank {
             session_id: SESSION_ID,
             route: Route::BROADCAST,
             nonce: random.draw_seed(),
-            expires_at: read_bank_clocks(now).wall.saturating_add(REQUEST_LIFETIME),
+            expires_at: wall_time.saturating_add(REQUEST_LIFETIME),
             operation_count: operations.len() as u16,
         };
         let cluster_id = keys.committee.get_cluster_id();
-        Request::build_signed(header, &encode_operations(&operations), cluster_id, &key)
+        Request::build_signed(header, &encode_operations(&operations), cluster_id, key)
             .expect("the request is well formed")
     }
 
-    fn draw_operation(&mut self, now: Duration, random: &mut Random) -> Operation<'static> {
-        let has_written = !self.write_ids.is_empty();
-        match random.draw_index(14) {
-            0 => Operation::GetAccount(self.draw_account(random)),
-            1 => Operation::GetHold(self.draw_hold_id(random)),
-            2 => Operation::GetPosition(draw_currency(random)),
-            4 => {
-                let names = [
-                    BankName::Id(self.draw_bank_id(random)),
-                    BankName::Bic(draw_bic(random)),
-                ];
-                Operation::FindBank {
-                    name: random.draw_item(&names),
-                    currency: draw_currency(random),
-                }
-            }
-            5 if has_written => {
-                let ids = [
-                    random.draw_item(&self.write_ids).0,
-                    OperationId::from_u128(0),
-                ];
-                Operation::RequireWrite {
-                    id: random.draw_item(&ids),
-                    dependent_count: random.draw_number(0..4) as u32,
-                }
-            }
-            3 if has_written => {
-                let (id, created_at) = random.draw_item(&self.write_ids);
-                Operation::GetTransfer { id, created_at }
-            }
-            _ => {
-                let (id, created_at) = match has_written && random.draw_bool(0.1) {
-                    true => random.draw_item(&self.write_ids),
-                    false => self.create_write_id(now, random),
-                };
-                self.write_ids.push((id, created_at));
-                Operation::build_write(id, created_at, self.draw_command(id, random))
+    fn record_new_writes(&mut self, operations: &[Operation<'_>], now: Duration) {
+        for operation in operations {
+            if let Operation::Write(write) = operation
+                && self.write_ids.insert(write.id)
+            {
+                self.calls.push(Call {
+                    invoke_us: now.as_micros() as u64,
+                    bank_id: get_bank_id(self.bank_index).0,
+                    operation: CallOperation::Transfer {
+                        id: u128::from_be_bytes(write.id.0),
+                        debit_account: self.first_account_id,
+                        credit_account: self.first_account_id + 1,
+                        amount: 1,
+                    },
+                    answer: None,
+                });
             }
         }
-    }
-
-    fn draw_command(&mut self, id: OperationId, random: &mut Random) -> Command<'static> {
-        let account_id = self.draw_account(random);
-        match random.draw_index(17) {
-            0 | 1 => Command::OpenAccount {
-                account_id,
-                currency: draw_currency(random),
-            },
-            2 => Command::SetAccountBlocks {
-                account_id,
-                is_debit_blocked: random.draw_bool(0.2),
-                is_credit_blocked: random.draw_bool(0.2),
-            },
-            3 => Command::CloseAccount(account_id),
-            4..=6 => {
-                self.hold_ids.push(id);
-                Command::CreateHold(Box::new(Hold {
-                    transfer: self.draw_transfer(random),
-                    timeout_us: random.draw_number(1..3_000_000),
-                    group_digest: None,
-                }))
-            }
-            7 => Command::PostHold {
-                hold_id: self.draw_hold_id(random),
-                amount: random.draw_item(&[None, Some(Amount(1))]),
-                reference: Reference::default(),
-            },
-            8 => Command::VoidHold(self.draw_hold_id(random)),
-            9 => Command::TransferGroup(self.draw_group(random)),
-            14 => Command::Marker,
-            10 => Command::AddKey(draw_spare_key(random)),
-            11 => Command::RetireKey {
-                public_key: draw_spare_key(random),
-                overlap_us: random.draw_number(0..1_000_000),
-            },
-            12 | 13 => Command::TransferGroup(
-                self.consented_group
-                    .clone()
-                    .unwrap_or_else(|| self.draw_group(random)),
-            ),
-            _ => Command::Transfer(self.draw_transfer(random)),
-        }
-    }
-
-    /// Draws the partner's hold for an exchange of its dollars for this bank's euros.
-    fn draw_consent(&mut self, now: Duration, random: &mut Random) -> Operation<'static> {
-        let (id, created_at) = self.create_write_id(now, random);
-        let (own_id, partner_id) = (self.first_account_id, self.partner_account_id);
-        let terms = [
-            (own_id, partner_id, Currency::EUR, None),
-            (partner_id + 2, own_id + 2, Currency::USD, Some(id)),
-        ];
-        let legs = terms.map(|(debit_id, credit_id, currency, hold_id)| GroupLeg {
-            debit_account: AccountId(debit_id),
-            credit_account: AccountId(credit_id),
-            amount: Amount(random.draw_number(1..30) as i64),
-            currency,
-            hold_id,
-        });
-        let group = self.consented_group.insert(build_group(legs));
-        let hold = Hold {
-            transfer: legs[1].build_transfer(Reference::default()),
-            timeout_us: random.draw_number(1..3_000_000),
-            group_digest: Some(group.compute_digest()).filter(|_| random.draw_bool(0.9)),
-        };
-        Operation::build_write(id, created_at, Command::CreateHold(Box::new(hold)))
-    }
-
-    fn draw_governance(
-        &mut self,
-        keys: &ClusterKeys,
-        now: Duration,
-        random: &mut Random,
-    ) -> Operation<'static> {
-        let (id, created_at) = self.create_write_id(now, random);
-        let proposal = Proposal {
-            id,
-            created_at,
-            expires_at: created_at.saturating_add(REQUEST_LIFETIME),
-            action: self.draw_governance_action(random),
-        };
-        let signers = keys
-            .operator_keys
-            .iter()
-            .take(keys.committee.get_quorum_size() - usize::from(random.draw_bool(0.1)));
-        let approvals =
-            signers.map(|key| proposal.sign_approval(keys.committee.get_cluster_id(), key));
-        let approvals = Vec::from_iter(approvals).try_into();
-        Operation::Write(proposal.build_write(approvals.expect("a quorum fits into the list")))
-    }
-
-    fn draw_governance_action(&self, random: &mut Random) -> GovernanceAction {
-        let bank_id = self.bank_id;
-        let amount = AccountAmount {
-            account_id: self.draw_account(random),
-            amount: Amount(random.draw_number(1..500) as i64),
-            currency: draw_currency(random),
-        };
-        match random.draw_index(11) {
-            0 => GovernanceAction::AdmitBank {
-                bank_id: self.draw_bank_id(random),
-                public_key: draw_spare_key(random),
-            },
-            1 => GovernanceAction::SetSuspended {
-                bank_id,
-                is_suspended: random.draw_bool(0.1),
-            },
-            2 => GovernanceAction::SetQuotas {
-                bank_id,
-                account_quota: random.draw_number(0..2_000) as u32,
-                hold_quota: random.draw_number(0..40) as u32,
-            },
-            3 => GovernanceAction::RevokeKey(draw_spare_key(random)),
-            4 => GovernanceAction::SetCreditLimit(amount),
-            5 => GovernanceAction::Fund(amount),
-            6 => GovernanceAction::Defund(amount),
-            7 => GovernanceAction::AddCurrency(draw_currency(random)),
-            8 => GovernanceAction::ReplaceKeys {
-                bank_id: draw_new_bank_id(random),
-                public_key: draw_spare_key(random),
-            },
-            _ => GovernanceAction::SetDirectoryEntry(DirectoryEntry {
-                bank_id: self.draw_bank_id(random),
-                bic: Some(draw_bic(random)).filter(|_| random.draw_bool(0.8)),
-                settlement_account: Some(amount.account_id).filter(|_| random.draw_bool(0.5)),
-            }),
-        }
-    }
-
-    fn draw_query(&self, now: Duration, random: &mut Random) -> ActivityQuery {
-        let account_id = Some(self.draw_account(random)).filter(|_| random.draw_bool(0.5));
-        let [from, to] = [(); 2].map(|()| {
-            Some(read_bank_clocks(random.draw_duration(now)).wall).filter(|_| random.draw_bool(0.6))
-        });
-        let max_entry_count = random.draw_item(&[0, 5, 1_000]);
-        match (random.draw_bool(0.5), account_id) {
-            (true, Some(account_id)) => {
-                return ActivityQuery::OpenStatement {
-                    account_id,
-                    from,
-                    to,
-                    max_entry_count,
-                };
-            }
-            (true, None) => {
-                return ActivityQuery::FindRange {
-                    account_id,
-                    from,
-                    to,
-                };
-            }
-            (false, _) => {}
-        }
-        let index_limit = random.draw_item(&[20, 300, 3_000]);
-        ActivityQuery::ReadPage {
-            account_id,
-            start_index: random.draw_number(0..index_limit),
-            end_index: u64::MAX,
-            max_entry_count,
-        }
-    }
-
-    fn draw_group(&self, random: &mut Random) -> Group<'static> {
-        let legs = (0..=random.draw_index(3)).map(|_| {
-            let transfer = self.draw_transfer(random);
-            GroupLeg {
-                debit_account: transfer.debit_account,
-                credit_account: transfer.credit_account,
-                amount: transfer.amount,
-                currency: Currency::EUR,
-                hold_id: None,
-            }
-        });
-        build_group(legs)
-    }
-
-    fn draw_transfer(&self, random: &mut Random) -> Transfer<'static> {
-        Transfer {
-            debit_account: self.draw_account(random),
-            credit_account: self.draw_account(random),
-            amount: Amount(random.draw_number(1..100) as i64),
-            currency: None,
-            reference: Reference::default(),
-        }
-    }
-
-    fn draw_account(&self, random: &mut Random) -> AccountId {
-        match random.draw_bool(0.7) {
-            true => AccountId(self.first_account_id + random.draw_item(&[0, 0, 1, 1, 2])),
-            false => AccountId(FIRST_NEW_ACCOUNT_ID + random.draw_number(0..12)),
-        }
-    }
-
-    fn draw_bank_id(&self, random: &mut Random) -> BankId {
-        let bank_ids = [self.bank_id, get_bank_id(0), draw_new_bank_id(random)];
-        random.draw_item(&bank_ids)
-    }
-
-    fn draw_hold_id(&self, random: &mut Random) -> OperationId {
-        random.draw_item(&self.hold_ids[self.hold_ids.len().saturating_sub(6)..])
-    }
-
-    fn create_write_id(&mut self, now: Duration, random: &mut Random) -> (OperationId, Timestamp) {
-        let id = draw_id(now, random);
-        self.calls.push(Call {
-            invoke_us: now.as_micros() as u64,
-            bank_id: self.bank_id.0,
-            operation: CallOperation::Transfer {
-                id,
-                debit_account: self.first_account_id,
-                credit_account: self.first_account_id + 1,
-                amount: 1,
-            },
-            answer: None,
-        });
-        (OperationId::from_u128(id), read_bank_clocks(now).wall)
-    }
-}
-
-/// Draws one of a few keys that sign no request.
-fn draw_spare_key(random: &mut Random) -> heronfield_protocol::PublicKey {
-    SigningKey::from_seed([random.draw_number(0..8) as u8; 32]).get_public_key()
-}
-
-fn draw_new_bank_id(random: &mut Random) -> BankId {
-    BankId(random.draw_number(100..103) as u32)
-}
-
-fn draw_currency(random: &mut Random) -> Currency {
-    let index = random.draw_item(&[0, 0, 0, 1, 2]);
-    CURRENCIES[index].parse().expect("the code is in ISO 4217")
-}
-
-fn draw_bic(random: &mut Random) -> Bic {
-    random.draw_item(&BICS).parse().expect("the code is valid")
-}
-
-fn build_group(legs: impl IntoIterator<Item = GroupLeg>) -> Group<'static> {
-    Group {
-        legs: Vec::from_iter(legs).try_into().expect("three legs fit"),
-        reference: Reference::default(),
     }
 }

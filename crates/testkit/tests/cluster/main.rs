@@ -16,3 +16,4 @@ mod power_loss;
 mod probes;
 mod reads;
 mod restarts;
+mod settlement;

@@ -14,11 +14,9 @@ use heronfield_ledger::{
 use heronfield_model::{Mismatch, Model};
 use heronfield_protocol::outcome::decode_outcomes;
 use heronfield_protocol::record::split_records;
-use heronfield_protocol::{
-    BankMessage, Command, CommittedBlock, Compact, Digest, Event, Genesis, Record, ReleaseReason,
-    ResultCode,
-};
+use heronfield_protocol::{BankMessage, CommittedBlock, Compact, Digest, Genesis, Record};
 
+use crate::settlement::traffic::classify_event;
 use crate::simulation::coverage::Coverage;
 
 /// Every record since genesis, without an index.
@@ -123,7 +121,9 @@ impl OutcomeChecker {
             ..
         } = output.expect("the history is intact");
         for encoded in split_records(&records).flatten() {
-            count_rare_event(&decode_record(encoded).event, coverage);
+            if let Some(kind) = classify_event(&decode_record(encoded).event) {
+                coverage.count_path(kind);
+            }
             self.history.0.push(encoded.to_vec());
         }
         for mut job in page_jobs {
@@ -149,22 +149,4 @@ impl OutcomeChecker {
 
 fn decode_record(encoded: &[u8]) -> Record<'_> {
     Record::decode_exact(encoded).expect("the executor writes valid records")
-}
-
-fn count_rare_event(event: &Event<'_>, coverage: &mut Coverage) {
-    coverage.count_path(match event {
-        Event::HoldReleased {
-            reason: ReleaseReason::Expired,
-            ..
-        } => "hold_expired",
-        Event::Write(write) if write.result == ResultCode::Ok => match &write.command {
-            Command::TransferGroup(group) if group.legs.iter().any(|leg| leg.hold_id.is_some()) => {
-                "consented_group"
-            }
-            Command::PostHold { .. } => "hold_posted",
-            Command::Govern(_) => "proposal_enacted",
-            _ => return,
-        },
-        _ => return,
-    });
 }

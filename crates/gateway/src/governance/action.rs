@@ -19,7 +19,7 @@ pub enum Action {
     #[command(
         after_help = "Example:\n  heronfield governance propose p.json admit-bank --bank-id 1801 --public-key 3d4f..."
     )]
-    AdmitBank(BankKey),
+    AdmitBank(#[schema(inline)] BankKey),
     /// Suspend or reinstate a bank
     #[command(
         after_help = "Example:\n  heronfield governance propose p.json set-suspended --bank-id 17 --suspended true"
@@ -63,7 +63,7 @@ pub enum Action {
     #[command(
         after_help = "Example:\n  heronfield governance propose p.json replace-keys --bank-id 17 --public-key 3d4f..."
     )]
-    ReplaceKeys(BankKey),
+    ReplaceKeys(#[schema(inline)] BankKey),
     /// Create the issuance account of a currency
     #[command(
         after_help = "Example:\n  heronfield governance propose p.json add-currency --currency CHF"
@@ -78,17 +78,17 @@ pub enum Action {
     #[command(
         after_help = "Example:\n  heronfield governance propose p.json set-credit-limit --account 1 --amount 5000 --currency EUR"
     )]
-    SetCreditLimit(DecimalAmount),
+    SetCreditLimit(#[schema(inline)] DecimalAmount),
     /// Move money from the issuance account to an account
     #[command(
         after_help = "Example:\n  heronfield governance propose p.json fund --account 1 --amount 5000 --currency EUR"
     )]
-    Fund(DecimalAmount),
+    Fund(#[schema(inline)] DecimalAmount),
     /// Move money from an account to the issuance account
     #[command(
         after_help = "Example:\n  heronfield governance propose p.json defund --account 1 --amount 5000 --currency EUR"
     )]
-    Defund(DecimalAmount),
+    Defund(#[schema(inline)] DecimalAmount),
     /// Set the BIC and the settlement account by which ISO 20022 payments reach a bank
     #[command(
         after_help = "Example:\n  heronfield governance propose p.json set-directory-entry --bank-id 17 --bic DEUTDEFF --settlement-account 1700"

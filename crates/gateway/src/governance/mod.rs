@@ -26,6 +26,8 @@ pub struct ProposalFile {
     /// The last block time at which the action may take effect.
     pub expires_at: String,
     /// What the operators are to do.
+    // openapi-python-client generates duplicate models for a named union of nested objects.
+    #[schema(inline)]
     pub action: Action,
 }
 

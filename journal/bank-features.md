@@ -78,3 +78,17 @@ when a hold expires. The simulator knows every committed block. The ledger's tes
 sizes, so the simulator runs a fault-free executor to learn which operations are throttled and where retention
 starts; the model checks that executor's outcomes, and every replica's reply must equal them. A thousand seeds found
 no difference, and caught both mutations that were planted in all replicas alike.
+
+## The same model on real processes
+
+Clients see no blocks, but a look-up returns the block time of a write, rejections included. So the settlement test
+looks up each write, sorts all answers by sequence and replays them on the model. Its banks are admitted during the
+run and never touch the transfer load's accounts, which lets the model skip those writes. A read has no block time;
+it must match the model before or after one of the hold expiries between two writes. Reading the blocks from a replica's
+disk would have been exact, but would trust a replica.
+
+The traffic is the simulator's generator, moved to a shared module; four seeds kept their trace hashes. The first run
+closed only 2 accounts, so the test now waits until the feeds have shown each kind of event instead of asserting on counts.
+
+Five runs checked 5,588 to 7,139 answers each, in 22 to 25 s on 32 shared cores and 31 s on two, and found no difference.
+The mutations `accept-any-consent` and `accept-two-pages` each failed three runs of three.

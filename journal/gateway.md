@@ -82,3 +82,15 @@ now 4,096, but the collapse came back, so that gain is unproven. Fewer worker th
 and neither did replacing the generator's unbounded connections with a pool. The cause was the set-up:
 the kernel's autogroup scheduler gave the replicas, the gateway and the generators one share of the
 oversubscribed machine between them. With a session each (`setsid`), the collapse was gone.
+
+## Governance
+
+| Option | Verdict |
+|---|---|
+| Let any bank submit `Govern`, since the approvals carry the authority | No. Ids are unique per bank, so each bank could enact one proposal again |
+| Give a bank's gateway an operator key | No. That key also signs approvals |
+| **An operator runs the same gateway with `operator.toml`** | Chosen. No rule of the ledger changes, and no endpoint signs an approval |
+
+Using each feature as a bank would found two wrong answers to bad input. A feed accepted a cursor beyond the
+end of the history and then showed only heartbeats, which would hide incoming money. A statement with `from`
+after `to` had status 200, with the balance at `to` as its opening balance. Both are now refused.

@@ -224,7 +224,7 @@ impl Connections {
 
     /// Schedules the next attempt of a dialled connection with exponential back-off, or removes an
     /// accepted one.
-    pub(super) fn schedule_redial(&mut self, id: ConnectionId) {
+    pub(super) fn schedule_redial(&mut self, id: ConnectionId, reason: &CloseReason) {
         let (now, jitter) = (self.now, self.compute_jitter(id));
         let Some(entry) = self.get_entry(id) else {
             return;
@@ -238,7 +238,9 @@ impl Connections {
             .connected_at
             .take()
             .is_some_and(|connected_at| now >= connected_at + max_delay);
-        entry.failure_count = if was_stable {
+        // An attempt that has timed out has already taken longer than `max_delay`.
+        let has_timed_out = matches!(reason, CloseReason::HandshakeTimeout(_));
+        entry.failure_count = if was_stable || has_timed_out {
             0
         } else {
             (entry.failure_count + 1).min(16)

@@ -160,7 +160,7 @@ impl<H: Handler> Driver<H> {
         if let Err(reason) =
             result.and_then(|established| self.add_connection(id, *established, is_dialled))
         {
-            self.connections.schedule_redial(id);
+            self.connections.schedule_redial(id, &reason);
             if is_dialled {
                 self.handler
                     .handle_dial_failed(&mut self.connections, id, &reason);
@@ -351,7 +351,7 @@ impl<H: Handler> Driver<H> {
                 .get_entry(id)
                 .and_then(|entry| entry.connection.take());
             if let Some(reason) = connection.and_then(|connection| connection.close_reason) {
-                self.connections.schedule_redial(id);
+                self.connections.schedule_redial(id, &reason);
                 self.handler
                     .handle_disconnected(&mut self.connections, id, &reason);
             }

@@ -27,6 +27,10 @@ impl Exchange {
         }
     }
 
+    pub fn get_received_size(&self) -> usize {
+        self.received_size
+    }
+
     /// Queues a frame. TLS holds it back until the remote end is authenticated.
     pub fn queue_frame(&mut self, payload: &[u8]) -> io::Result<()> {
         self.session

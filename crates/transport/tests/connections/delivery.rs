@@ -122,6 +122,26 @@ fn close_and_redial_silent_link_once_it_carries_traffic() {
 }
 
 #[test]
+fn reconnect_soon_after_outage_that_leaves_handshake_unanswered() {
+    let server = Server::start_listener();
+    let (client, client_id, _) = server.connect_client(server.build_dial_options(BANK));
+    server.gate.set_blocked(true);
+    client.send_frame(client_id, b"unanswered");
+    client.wait_for_close();
+    // The next attempt has sent its hello by then.
+    std::thread::sleep(Duration::from_millis(300));
+    server.gate.set_blocked(false);
+    let healed_at = Instant::now();
+    assert!(matches!(
+        client.wait_for_close(),
+        CloseReason::HandshakeTimeout(_)
+    ));
+    client.wait_for_connection();
+    let elapsed = healed_at.elapsed();
+    assert!(elapsed < Duration::from_secs(2), "elapsed={elapsed:?}");
+}
+
+#[test]
 fn delay_both_directions_and_the_close() {
     let injected_delay = Duration::from_millis(40);
     let min_delay = injected_delay - Duration::from_micros(100);

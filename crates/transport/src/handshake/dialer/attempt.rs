@@ -13,8 +13,9 @@ use crate::handshake::exchange::Exchange;
 use crate::handshake::{CLIENT_SERVER_NAME, HANDSHAKE_TIMEOUT, REPLICA_SERVER_NAME};
 use crate::{CloseReason, Refusal};
 
-/// The time limit for the TCP connect. A new attempt avoids the kernel's exponential back-off.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+/// The time limit for the TCP connect and for each answer of the listener. A new attempt avoids the
+/// kernel's exponential back-off, so this bounds the time from the end of an outage to a connection.
+const STEP_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(super) struct Attempt {
     pub(super) request: DialRequest,
@@ -23,6 +24,8 @@ pub(super) struct Attempt {
     /// `None` until TCP is connected, so a refused connect costs no key generation.
     pub(super) exchange: Option<Exchange>,
     pub(super) started_at: Instant,
+    /// When the attempt started, TCP connected or bytes last arrived.
+    pub(super) progress_at: Instant,
 }
 
 impl Attempt {
@@ -34,10 +37,18 @@ impl Attempt {
         }
         let exchange = match &mut self.exchange {
             Some(exchange) => exchange,
-            None if is_connected(&self.stream)? => self.exchange.insert(start_exchange(options)?),
+            None if is_connected(&self.stream)? => {
+                self.progress_at = Instant::now();
+                self.exchange.insert(start_exchange(options)?)
+            }
             None => return Ok(false),
         };
-        match exchange.receive_frame(&mut self.stream) {
+        let received_size = exchange.get_received_size();
+        let result = exchange.receive_frame(&mut self.stream);
+        if exchange.get_received_size() > received_size {
+            self.progress_at = Instant::now();
+        }
+        match result {
             Ok(Some(answer)) => {
                 borsh::from_slice::<Result<(), Refusal>>(&answer)??;
                 Ok(true)
@@ -50,12 +61,12 @@ impl Attempt {
         }
     }
 
-    pub(super) fn get_timeout(&self) -> Duration {
-        if self.exchange.is_some() {
-            HANDSHAKE_TIMEOUT
-        } else {
-            CONNECT_TIMEOUT
+    /// Returns the time limit that has passed at `now`, if any.
+    pub(super) fn find_expired_timeout(&self, now: Instant) -> Option<Duration> {
+        if now >= self.progress_at + STEP_TIMEOUT {
+            return Some(STEP_TIMEOUT);
         }
+        (now >= self.started_at + HANDSHAKE_TIMEOUT).then_some(HANDSHAKE_TIMEOUT)
     }
 }
 

@@ -219,6 +219,7 @@ impl DialWorker {
                             stream,
                             exchange: None,
                             started_at,
+                            progress_at: started_at,
                         });
                     }
                     Err(error) => {
@@ -243,8 +244,7 @@ impl DialWorker {
         let expired_attempts: Vec<_> = self
             .attempts
             .iter()
-            .filter(|(_, attempt)| now >= attempt.started_at + attempt.get_timeout())
-            .map(|(index, attempt)| (index, attempt.get_timeout()))
+            .filter_map(|(index, attempt)| Some((index, attempt.find_expired_timeout(now)?)))
             .collect();
         for (index, timeout) in expired_attempts {
             self.finish_attempt(index, Err(CloseReason::HandshakeTimeout(timeout)));

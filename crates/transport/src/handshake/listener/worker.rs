@@ -4,8 +4,11 @@
 //! server name is that of a replica, the handshake advances at once. Any other waits in a queue, of
 //! which one entry is served per poll, so thousands of reconnecting banks delay a replica by one
 //! handshake step. Each class has a size limit and evicts its own oldest entry.
+//!
+//! The newest entry is served first. Under a backlog the dialer of the oldest is about to time out, so
+//! in order of arrival no handshake would complete.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::time::Duration;
@@ -30,7 +33,7 @@ pub(super) struct AcceptWorker {
     client_handshakes: BTreeMap<usize, Handshake>,
     replica_handshakes: BTreeMap<usize, Handshake>,
     /// Client handshakes that have input and wait for their turn.
-    ready_tokens: VecDeque<usize>,
+    ready_tokens: Vec<usize>,
     next_token: usize,
 }
 
@@ -50,7 +53,7 @@ impl AcceptWorker {
             policy,
             client_handshakes: BTreeMap::new(),
             replica_handshakes: BTreeMap::new(),
-            ready_tokens: VecDeque::new(),
+            ready_tokens: Vec::new(),
             next_token: 0,
         };
         let worker_mailbox = mailbox.clone();
@@ -74,7 +77,7 @@ impl AcceptWorker {
                 self.handle_readiness(event.token().0);
             }
             has_backlog = self.accept_connections();
-            if let Some(token) = self.ready_tokens.pop_front() {
+            if let Some(token) = self.ready_tokens.pop() {
                 self.advance_handshake(token);
             }
             self.remove_excess_handshakes();
@@ -126,7 +129,7 @@ impl AcceptWorker {
             Ok(false) => {
                 let has_work = handshake.has_client_hello();
                 if has_work && !std::mem::replace(&mut handshake.is_queued, true) {
-                    self.ready_tokens.push_back(token);
+                    self.ready_tokens.push(token);
                 }
                 self.client_handshakes.insert(token, handshake);
             }

@@ -6,6 +6,7 @@ use heronfield_protocol::{Digest, RefusalReason, ReplicaIndex, Request};
 
 use super::queue::Submissions;
 use super::reply_quorum::ReplyQuorum;
+use super::routing::Router;
 
 /// Replies to this many earlier requests of a batch still count.
 const MAX_EARLIER_ATTEMPTS: usize = 7;
@@ -15,6 +16,10 @@ const RESEND_DELAY: Duration = Duration::from_millis(200);
 /// A broadcast with no sign of loss is most likely queued, and executing it twice would add to the
 /// overload. It is signed again only after this many timeouts.
 const QUEUED_TIMEOUT_FACTOR: u32 = 4;
+/// A replica replies once, when it executes a request. If more than f were unreachable meanwhile, the
+/// reply quorum may be lost, so the batch is signed again this long after one of them has reconnected.
+/// The time is fixed, because the measured latency then includes the outage.
+pub(super) const RECONNECT_TIMEOUT: Duration = Duration::from_millis(300);
 
 /// The times without progress after which a batch is signed again.
 #[derive(Clone, Copy)]
@@ -30,6 +35,10 @@ pub(super) struct InFlightBatch<Token> {
     pub leader: Option<ReplicaIndex>,
     /// Whether the request or its replies may have been lost to a refusal or a closed connection.
     is_disturbed: bool,
+    /// The replicas that have connected or disconnected since the request was signed.
+    interrupted_replicas: Vec<ReplicaIndex>,
+    /// When a reply quorum was first connected again, after more than f were interrupted.
+    reconnected_at: Option<Duration>,
     /// Whether a direct request waits for the outcome of an earlier batch's fall-back.
     is_postponed: bool,
     /// The size of the first request, which the window has counted. A later one lacks the MACs.
@@ -63,6 +72,8 @@ impl<Token> InFlightBatch<Token> {
             request,
             leader,
             is_disturbed: false,
+            interrupted_replicas: Vec::new(),
+            reconnected_at: None,
             is_postponed: false,
             first_signed_at: now,
             signed_at: now,
@@ -95,6 +106,8 @@ impl<Token> InFlightBatch<Token> {
         (self.request, self.signed_at, self.progress_at) = (request, now, now);
         self.leader = None;
         self.is_disturbed = false;
+        self.interrupted_replicas.clear();
+        self.reconnected_at = None;
         self.take_refusing_replicas();
     }
 
@@ -107,7 +120,10 @@ impl<Token> InFlightBatch<Token> {
             None if self.is_disturbed => timeouts.broadcast,
             None => QUEUED_TIMEOUT_FACTOR * timeouts.broadcast,
         };
-        let retry_at = self.progress_at + timeout;
+        let mut retry_at = self.progress_at + timeout;
+        if let Some(reconnected_at) = self.reconnected_at {
+            retry_at = retry_at.min(reconnected_at.max(self.progress_at) + RECONNECT_TIMEOUT);
+        }
         match self.leader {
             // Otherwise a leader that answers one request per timeout could hide a long queue.
             Some(_) => retry_at.min(self.signed_at + timeouts.broadcast),
@@ -138,10 +154,21 @@ impl<Token> InFlightBatch<Token> {
     pub(super) fn record_connection_change(
         &mut self,
         replica: ReplicaIndex,
-        has_reply_quorum: bool,
+        router: &Router,
+        now: Duration,
     ) {
+        let has_reply_quorum = router.has_reply_quorum(self.request.get_header().route);
         self.is_disturbed |=
             self.leader.is_none_or(|leader| leader == replica) || !has_reply_quorum;
+        if !self.interrupted_replicas.contains(&replica) {
+            self.interrupted_replicas.push(replica);
+        }
+        if router.is_connected(replica)
+            && has_reply_quorum
+            && !router.has_quorum_without(&self.interrupted_replicas)
+        {
+            self.reconnected_at.get_or_insert(now);
+        }
     }
 
     pub(super) fn record_refusal(

@@ -123,12 +123,14 @@ impl<Token> Session<Token> {
     pub fn handle_input(&mut self, input: Input, now: Now, actions: &mut Vec<Action<Token>>) {
         match input {
             Input::Connected(replica) => {
-                self.record_connection_change(replica, true);
+                self.record_connection_change(replica, true, now.monotonic);
                 let broadcasts = self.in_flight.iter().filter(|batch| batch.leader.is_none());
                 actions
                     .extend(broadcasts.map(|batch| Action::Send(replica, batch.request.clone())));
             }
-            Input::Disconnected(replica) => self.record_connection_change(replica, false),
+            Input::Disconnected(replica) => {
+                self.record_connection_change(replica, false, now.monotonic)
+            }
             Input::Message(replica, BankMessage::Reply(reply)) => {
                 self.count_reply(replica, reply, now.monotonic, actions)
             }
@@ -214,13 +216,15 @@ impl<Token> Session<Token> {
         self.request_count
     }
 
-    fn record_connection_change(&mut self, replica: ReplicaIndex, is_connected: bool) {
+    fn record_connection_change(
+        &mut self,
+        replica: ReplicaIndex,
+        is_connected: bool,
+        now: Duration,
+    ) {
         self.router.set_connected(replica, is_connected);
         for batch in &mut self.in_flight {
-            let has_reply_quorum = self
-                .router
-                .has_reply_quorum(batch.request.get_header().route);
-            batch.record_connection_change(replica, has_reply_quorum);
+            batch.record_connection_change(replica, &self.router, now);
         }
     }
 

@@ -116,6 +116,14 @@ impl Router {
             > self.replicas.len() / 3
     }
 
+    /// Returns whether 2f+1 replicas other than `excluded` are connected.
+    pub(super) fn has_quorum_without(&self, excluded: &[ReplicaIndex]) -> bool {
+        self.list_connected()
+            .filter(|replica| !excluded.contains(replica))
+            .count()
+            > 2 * (self.replicas.len() / 3)
+    }
+
     /// Returns to broadcasts until one is answered.
     pub(super) fn forget_route(&mut self) {
         self.direct_route = None;

@@ -598,3 +598,42 @@ fn broadcast_when_second_replier_disconnects() {
         );
     }
 }
+
+/// Replicas that executed a request while the bank was disconnected never reply to the same bytes.
+#[test]
+fn sign_again_soon_after_reconnect_whatever_the_outage_and_the_latency() {
+    for (latency_ms, outage_ms) in [(50, 2_400), (3_500, 100), (3_500, 2_400), (3_500, 45_000)] {
+        let mut harness = Harness::connect_session(Limits {
+            timeout: Duration::from_secs(60),
+            ..Limits::default()
+        });
+        harness.complete_round_trip(latency_ms * MILLISECOND);
+        (0..6).for_each(|index| harness.apply_input(Input::Disconnected(ReplicaIndex(index))));
+        harness.submit_operation(7);
+        harness.advance_time(outage_ms * MILLISECOND);
+        (0..4).for_each(|index| harness.apply_input(Input::Connected(ReplicaIndex(index))));
+        let request_count = harness.session.get_request_count();
+        for duration in [in_flight::RECONNECT_TIMEOUT, 3 * MIN_RETRY_TIMEOUT] {
+            harness.advance_time(duration);
+            assert_eq!(
+                harness.session.get_request_count(),
+                request_count + 1,
+                "latency_ms={latency_ms}, outage_ms={outage_ms}, duration={duration:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn sign_nothing_again_under_overload_when_two_replicas_keep_reconnecting() {
+    let mut harness = Harness::connect_session(Limits::default());
+    harness.complete_round_trip(3 * MIN_RETRY_TIMEOUT);
+    harness.apply_input(Input::Disconnected(ReplicaIndex(0)));
+    harness.submit_operation(7);
+    for replica in (0..30).map(|index| ReplicaIndex(index % 2)) {
+        harness.apply_input(Input::Disconnected(replica));
+        harness.apply_input(Input::Connected(replica));
+        harness.advance_time(100 * MILLISECOND);
+    }
+    assert_eq!(harness.session.get_request_count(), 2);
+}

@@ -63,8 +63,46 @@ Under `large_requests` the leader's send queue to a slow follower reached 64 MiB
 dropped above 16 MiB. View changes went from two in six runs to one in nine, too few to tell apart, and peak memory in
 15 s from 886-1,074 to 912-979 MB.
 
+## Large requests again
+
+Under `large_requests` the view still changed. A timeout that grows with the request was rejected, because a colluding bank
+could use it to bring two faulty leaders above 5 s. Logging each forward from follower to commit showed three causes.
+
+- Forwards got half a block, 1 MiB, so behind any small one only one of 512 KiB fitted, and six followers needed six blocks.
+  Unused halves now accumulate, up to two blocks.
+- "Steadily slow" fired at about 20 MB/s, probably because the empty blocks of a leader with a full backlog count as spare room. A full block
+  with a request above 256 KiB now exempts the forwards behind it.
+- I expected those two to suffice, but 20 MiB still committed ahead of each forward. The leader proposed it within a block or two, behind
+  16 MiB in flight. That limit had grown at 140 MB/s, and the rate then fell to a sixth. Each replica admits a different part
+  of a flood, so the leader sends those bodies six times. It now has at most 4 MiB of such bodies in flight, plus one block.
+
+Six runs on each of four machines per row, and twelve on each of the two slowest for the last:
+
+| Version | Runs with a view change | Others' p99, ms | p99 of a large forward by machine, ms | Peak memory, MB |
+|---|---|---|---|---|
+| Before | 10 of 24 | 494 to 3,437 | 740 to 975 | 866 to 1,078 |
+| The first two changes | 4 of 24 | | 653 to 988 | |
+| All three | 2 of 24 | 265 to 748 | 263 to 361 | 552 to 638 |
+| The same again | 0 of 24 | 288 to 496 | | 542 to 671 |
+
+The limit may cost a little under overload. With `bulk` offered at 3.2 million/s, the means of five to seven alternating runs were 971,000/s
+with it and 1,003,000/s without on one machine, and 1,080,000/s and 1,096,000/s on another. Single runs differ by 25%.
+
+## Two censoring leaders again
+
+4.30 s plus the SDK's 0.5 s left too little slack. Each figure is the worst over the moments at which the two leaders throttle
+themselves: 45 combinations, and 180 for the last row.
+
+| Version | Latency |
+|---|---|
+| Before | 4.30 s |
+| The next leader gets the old forwards first, with 500 ms instead of 900 ms | 4.00 s |
+| Also, throttling counts only if it starts within 200 ms of the forward | 3.83 s |
+
+The test's original timing now gives 2.93 s, which would have overstated the gain. In the new worst case the first leader
+throttles itself shortly before its view ends, so that the second can be exempt.
+
 ## Left open
 
-Under `large_requests` the 8-core machine still changes the view in some runs: its rate swings threefold within a
-second, and a 512 KiB forward then misses the timeout. A timeout that grows with the request would cure that, but a
-colluding bank could use it to bring two faulty leaders above 5 s.
+The two view changes with all three changes had another cause: the leader was silent or committed nothing for about 600 ms, 2 s after the
+cluster's start. Both were in the first run after a build on that machine. Why it stalled is not known.

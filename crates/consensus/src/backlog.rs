@@ -43,6 +43,10 @@ impl Backlog {
         }
     }
 
+    pub(crate) fn get_weight(&self) -> usize {
+        self.weight
+    }
+
     pub(crate) fn is_full(&self) -> bool {
         self.weight > MIN_WEIGHT_LIMIT + self.recent_weight as usize
     }

@@ -10,8 +10,10 @@ use std::ops::Range;
 use std::time::Duration;
 
 use hashbrown::HashMap;
+use heronfield_protocol::request::MAX_REQUEST_BYTES;
 use heronfield_protocol::{BankId, Digest, Height, Request, Timestamp};
 
+use crate::FullBlock;
 use crate::request_pool::{ForwardLimit, PROPOSED_GRACE_PERIOD, RequestState, compute_weight};
 
 /// A request is forwarded after waiting this long plus a round trip.
@@ -25,8 +27,14 @@ const MAX_BANK_WEIGHT: usize = MAX_FORWARDED_WEIGHT / 4;
 /// A forwarded request must commit within this time plus three round trips. An honest leader's
 /// [`crate::backlog::Backlog`] keeps its pipeline well below that under any load.
 const COMMIT_TIMEOUT: Duration = Duration::from_millis(900);
+/// A forward that is this old when its view ends gets only this long in the next. It is sent ahead of
+/// all others, while the new leader's backlog is still at its minimum.
+const INHERITED_TIMEOUT: Duration = Duration::from_millis(500);
 /// The block time since the stable checkpoint from which a throttled leader is not to blame.
 const OVERDUE_CHECKPOINT_AGE: Duration = Duration::from_millis(500);
+/// Throttling that starts later than this after a forward does not extend its timeout. A follower sees
+/// throttling at half the run-ahead bound, so the leader got the forward while it could still order.
+const MAX_THROTTLE_DELAY: Duration = Duration::from_millis(200);
 /// The duration of a sync from which this follower blames the disks, not the leader.
 const STALLED_SYNC_TIME: Duration = Duration::from_millis(100);
 /// The most that remains of an extended commit timeout after a stall.
@@ -38,6 +46,8 @@ const SLOW_PERIOD: Duration = Duration::from_secs(1);
 const MIN_SLOW_COUNT: u32 = 3;
 /// A leader that commits this much in such a period is busy. It is about twice the peak load.
 const BUSY_PERIOD_BYTES: usize = 32 << 20;
+/// Blocks of requests above this size can saturate a leader below that rate.
+const SLOW_REQUEST_BYTES: usize = MAX_REQUEST_BYTES / 2;
 /// A request this close to its expiry may be dropped by an honest leader.
 const EXPIRY_MARGIN: Duration = Duration::from_secs(1);
 
@@ -48,15 +58,39 @@ pub(crate) enum LeaderFault {
     Slow,
 }
 
+/// How a request has waited before its forward, which decides its commit timeout.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum ForwardKind {
+    /// No block of the view names it.
+    Waiting,
+    /// It has waited out a grace period in the leader's pipeline.
+    Proposed,
+    /// It was forwarded to the previous leader.
+    Inherited,
+}
+
+impl ForwardKind {
+    fn get_timeout(self) -> Duration {
+        match self {
+            Self::Waiting => COMMIT_TIMEOUT,
+            Self::Proposed => COMMIT_TIMEOUT - PROPOSED_GRACE_PERIOD,
+            Self::Inherited => INHERITED_TIMEOUT,
+        }
+    }
+}
+
 #[derive(Debug)]
 struct Forward {
     digest: Digest,
+    kind: ForwardKind,
     bank_id: BankId,
     weight: usize,
     expires_at: Timestamp,
     sent_at: Duration,
     /// The end of the commit timeout, without the round trips.
     due_at: Duration,
+    /// Whether the leader was throttled within [`MAX_THROTTLE_DELAY`] after `sent_at`.
+    was_throttled: bool,
     /// [`LeaderMonitor::stalled_time`] and [`LeaderMonitor::committed_bytes`] at `sent_at`.
     stalled_time: Duration,
     committed_bytes: usize,
@@ -75,6 +109,8 @@ struct SlowPeriod {
 #[derive(Debug, Default)]
 pub(crate) struct LeaderMonitor {
     forwards: VecDeque<Forward>,
+    /// The forwards of the previous view that have yet to be sent again.
+    inherited_digests: Vec<Digest>,
     /// The number of leading forwards that a block names.
     proposed_count: usize,
     /// The weight of each bank's forwards.
@@ -84,6 +120,8 @@ pub(crate) struct LeaderMonitor {
     has_large_forward: bool,
     /// When the last block committed that could have held any further request.
     last_spare_room_at: Duration,
+    /// When the last full block committed that held a request above [`SLOW_REQUEST_BYTES`].
+    last_large_block_at: Duration,
     /// When a checkpoint was last overdue, and lagged so far that the leader could order no request,
     /// or this follower's own sync was.
     last_stalled_at: Duration,
@@ -98,16 +136,34 @@ pub(crate) struct LeaderMonitor {
 }
 
 impl LeaderMonitor {
+    /// Returns the monitor of the next view. It inherits nothing while an inherited forward is
+    /// outstanding, so the shorter timeout cannot end one view after another under overload.
+    pub(crate) fn build_successor(&self, now: Duration) -> Self {
+        let oldest_kind = self.forwards.front().map(|forward| forward.kind);
+        let inherited = self.forwards.iter().filter(|forward| {
+            oldest_kind != Some(ForwardKind::Inherited)
+                && forward.weight <= MAX_BANK_WEIGHT
+                && now + COMMIT_TIMEOUT >= forward.due_at + INHERITED_TIMEOUT
+        });
+        Self {
+            inherited_digests: inherited.map(|forward| forward.digest).collect(),
+            ..Self::default()
+        }
+    }
+
+    pub(crate) fn take_inherited_digests(&mut self) -> Vec<Digest> {
+        std::mem::take(&mut self.inherited_digests)
+    }
+
     pub(crate) fn get_forward_delay(round_trip: Duration) -> Duration {
         FORWARD_DELAY + round_trip
     }
 
     /// Starts the timeout of `request`, unless too many forwards await their commit.
-    /// A request that `is_proposed` has already waited out a grace period in the leader's pipeline.
     pub(crate) fn admit_forward(
         &mut self,
         request: &Request,
-        is_proposed: bool,
+        kind: ForwardKind,
         now: Duration,
     ) -> Result<(), ForwardLimit> {
         let (header, weight) = (request.get_header(), compute_weight(request));
@@ -123,11 +179,13 @@ impl LeaderMonitor {
         self.update_bank_weight(header.bank_id, |bank_weight| bank_weight + weight);
         self.forwards.push_back(Forward {
             digest: request.get_digest(),
+            kind,
             bank_id: header.bank_id,
             weight,
             expires_at: header.expires_at,
             sent_at: now,
-            due_at: now + COMMIT_TIMEOUT - PROPOSED_GRACE_PERIOD * u32::from(is_proposed),
+            due_at: now + kind.get_timeout(),
+            was_throttled: false,
             stalled_time: self.stalled_time,
             committed_bytes: self.committed_bytes,
         });
@@ -141,16 +199,19 @@ impl LeaderMonitor {
         self.forwarded_weight += MAX_BANK_WEIGHT.min(*bank_weight);
     }
 
-    pub(crate) fn record_commit(&mut self, has_spare_room: bool, byte_count: usize, now: Duration) {
-        self.committed_bytes += byte_count;
+    pub(crate) fn record_commit(&mut self, full: &FullBlock, has_spare_room: bool, now: Duration) {
+        let is_slow_to_send = |request: &Request| request.as_bytes().len() > SLOW_REQUEST_BYTES;
+        self.committed_bytes += full.get_memory_bytes();
         if has_spare_room {
             self.last_spare_room_at = now;
+        } else if full.requests.iter().any(is_slow_to_send) {
+            self.last_large_block_at = now;
         }
     }
 
     /// Suspends the timeout of every forward during a long `sync_time`, and while the leader
     /// `is_throttled`. A leader can throttle itself with large blocks, so that counts only if the
-    /// stable checkpoint is also old.
+    /// stable checkpoint is also old, and the leader could not have ordered the oldest forward before.
     pub(crate) fn record_stall(
         &mut self,
         is_throttled: bool,
@@ -161,8 +222,20 @@ impl LeaderMonitor {
         if self.is_stalled {
             self.stalled_time += now - self.last_stalled_at;
         }
+        if is_throttled {
+            let forwards = self.forwards.iter_mut().rev();
+            forwards
+                .take_while(|forward| {
+                    !forward.was_throttled && now <= forward.sent_at + MAX_THROTTLE_DELAY
+                })
+                .for_each(|forward| forward.was_throttled = true);
+        }
+        let is_exempt = self
+            .forwards
+            .front()
+            .is_some_and(|oldest| oldest.was_throttled);
         let was_stalled = self.is_stalled;
-        self.is_stalled = is_throttled && checkpoint_age >= OVERDUE_CHECKPOINT_AGE
+        self.is_stalled = is_throttled && is_exempt && checkpoint_age >= OVERDUE_CHECKPOINT_AGE
             || sync_time >= STALLED_SYNC_TIME;
         if was_stalled || self.is_stalled {
             self.last_stalled_at = now;
@@ -191,8 +264,10 @@ impl LeaderMonitor {
         {
             self.proposed_count += 1;
             // Full blocks excuse a delay only if all were full: a slow leader creates some itself.
+            // One large block does, because a saturated leader proposes empty ones while it commits.
             let is_slow = now > forward.sent_at + 2 * round_trip + SLOW_MARGIN
-                && self.last_spare_room_at + SLOW_PERIOD / 2 > forward.sent_at;
+                && self.last_spare_room_at + SLOW_PERIOD / 2 > forward.sent_at
+                && self.last_large_block_at < forward.sent_at;
             self.record_turnaround(is_slow, now);
         }
         while self.proposed_count > 0

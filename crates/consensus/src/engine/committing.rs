@@ -189,13 +189,12 @@ impl Consensus {
         self.recent_requests.insert_block(&full);
         self.committed_operation_count += full.count_operations() as u64;
         let could_order_more = !self.detect_throttling(now) && has_spare_room(&full);
-        let byte_count = full.get_memory_bytes();
         self.view
             .monitor
-            .record_commit(could_order_more, byte_count, now.monotonic);
-        self.view
-            .commit_backlog
-            .record_progress(key.0, self.round_trip, now.monotonic);
+            .record_commit(&full, could_order_more, now.monotonic);
+        for backlog in [&mut self.view.commit_backlog, &mut self.view.relay_backlog] {
+            backlog.record_progress(key.0, self.round_trip, now.monotonic);
+        }
         self.tail.push_block(full, is_logged);
         Some(())
     }

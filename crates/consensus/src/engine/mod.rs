@@ -120,6 +120,8 @@ struct ViewState {
     /// How many of the leader's own prepare votes await their sync.
     unsynced_proposal_count: usize,
     commit_backlog: Backlog,
+    /// The broadcast requests of uncommitted blocks that were sent inline, in bytes per follower.
+    relay_backlog: Backlog,
     execution_backlog: Backlog,
     monitor: LeaderMonitor,
     inline_policy: InlinePolicy,

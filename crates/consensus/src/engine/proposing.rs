@@ -24,6 +24,9 @@ const MAX_BLOCK_INTERVAL: Duration = Duration::from_millis(10);
 const BACKLOG_BLOCK_INTERVAL: Duration = Duration::from_millis(25);
 /// With this many proposals waiting for their sync, a further one would only wait too.
 const MAX_UNSYNCED_PROPOSAL_COUNT: usize = 2;
+/// The most bytes in flight, per follower, of broadcasts that the leader has to relay. They cost it a
+/// copy per follower, so their rate can collapse, and every forward waits behind them.
+const MAX_RELAYED_BYTES: usize = 4 << 20;
 
 impl Consensus {
     pub(super) fn propose_blocks(&mut self, now: Now) {
@@ -53,6 +56,7 @@ impl Consensus {
         let uncommitted_bytes = parent.offset.saturating_sub(self.tail.get_end_offset()) as usize;
         let can_order = is_window_open
             && !self.view.commit_backlog.is_full()
+            && self.view.relay_backlog.get_weight() < MAX_RELAYED_BYTES
             && uncommitted_bytes <= self.config.in_flight_bytes / 2
             && run_ahead < self.config.run_ahead_bytes;
         // The first block is exempt from both bounds, or a window of uncommitted blocks from the
@@ -102,7 +106,10 @@ impl Consensus {
         ] {
             backlog.record_proposal(block.height, batch.weight);
         }
-        self.send_inline_bodies(&batch, now);
+        let relayed_bytes = self.send_inline_bodies(&batch, now);
+        self.view
+            .relay_backlog
+            .record_proposal(block.height, relayed_bytes);
         self.send_proposal(block.clone());
         let key = get_key(&block.get_ref());
         let requests = batch.requests.into();
@@ -166,8 +173,9 @@ impl Consensus {
         self.view.last_proposal = Some(proposal);
     }
 
-    /// Sends the bodies that followers cannot have, ahead of the proposal.
-    fn send_inline_bodies(&mut self, batch: &Batch, now: Now) {
+    /// Sends the bodies that followers cannot have, ahead of the proposal. Returns the bytes of
+    /// broadcast requests among them, averaged over the followers.
+    fn send_inline_bodies(&mut self, batch: &Batch, now: Now) -> usize {
         // Overdue requests that the leader also has from their bank are a sign of congestion, which
         // sending them to every follower would add to.
         let is_needed_by_all = |request: &Request| {
@@ -175,6 +183,7 @@ impl Consensus {
         };
         let needs = Vec::from_iter(batch.requests.iter().map(is_needed_by_all));
         let policy = &self.view.inline_policy;
+        let mut relayed_bytes = 0;
         for receiver in self
             .committee
             .list_replicas()
@@ -184,10 +193,17 @@ impl Consensus {
                 is_needed || policy.should_inline(receiver, request, now.monotonic)
             });
             let requests = Vec::from_iter(requests.map(|(request, _)| request.clone()));
+            let broadcasts = requests
+                .iter()
+                .filter(|request| !request.get_header().route.is_direct());
+            relayed_bytes += broadcasts
+                .map(|request| request.as_bytes().len())
+                .sum::<usize>();
             if !requests.is_empty() {
                 let message = PeerMessage::InlineRequests(InlineRequests { receiver, requests });
                 self.outbox.send_message(receiver, message);
             }
         }
+        relayed_bytes / (3 * self.committee.get_fault_limit()).max(1)
     }
 }

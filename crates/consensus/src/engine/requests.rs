@@ -10,7 +10,7 @@ use heronfield_protocol::{
 
 use super::{Consensus, Participation};
 use crate::config::POOL_SCAN_INTERVAL;
-use crate::leader_monitor::{LeaderFault, LeaderMonitor};
+use crate::leader_monitor::{ForwardKind, LeaderFault, LeaderMonitor};
 use crate::peers::FORWARD_COST;
 use crate::request_pool::{ForwardLimit, Source};
 use crate::validation::is_valid_at;
@@ -186,11 +186,28 @@ impl Consensus {
         self.forward_overdue_requests(now);
     }
 
+    fn forward_inherited_requests(&mut self, now: Now) {
+        let (monitor, block_time) = (&mut self.view.monitor, self.tail.get_tip_timestamp());
+        let digests = monitor.take_inherited_digests();
+        let waiting = digests
+            .iter()
+            .filter_map(|digest| self.pool.get_bank_request(digest));
+        let mut requests = Vec::from_iter(waiting.cloned());
+        requests.retain(|request| {
+            is_valid_at(request, block_time, self.max_request_lifetime)
+                && monitor
+                    .admit_forward(request, ForwardKind::Inherited, now.monotonic)
+                    .is_ok()
+        });
+        self.send_forwards(requests);
+    }
+
     fn forward_overdue_requests(&mut self, now: Now) {
         // Until the view commits, its leader may not have entered it, and would drop the requests.
         let Some(first_commit_at) = self.view.first_commit_at else {
             return;
         };
+        self.forward_inherited_requests(now);
         let delay = LeaderMonitor::get_forward_delay(self.round_trip);
         if now.monotonic < first_commit_at + delay {
             return;
@@ -204,9 +221,13 @@ impl Consensus {
                 return Err(ForwardLimit::Shared);
             }
             if is_valid(request) {
+                let kind = match is_proposed {
+                    true => ForwardKind::Proposed,
+                    false => ForwardKind::Waiting,
+                };
                 self.view
                     .monitor
-                    .admit_forward(request, is_proposed, now.monotonic)?;
+                    .admit_forward(request, kind, now.monotonic)?;
                 forward_count += 1;
             }
             Ok(())
@@ -215,6 +236,10 @@ impl Consensus {
         for request in requests.extract_if(.., |request| !is_valid(request)) {
             self.pool.remove_request(&request.get_digest());
         }
+        self.send_forwards(requests);
+    }
+
+    fn send_forwards(&mut self, requests: Vec<Request>) {
         if !requests.is_empty() {
             self.outbox
                 .send_message(self.get_leader(), PeerMessage::Requests(requests));

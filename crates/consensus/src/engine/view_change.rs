@@ -132,6 +132,7 @@ impl Consensus {
         self.view = ViewState {
             started_at: now.monotonic,
             leader_proof: self.is_leader().then(|| proof.clone()),
+            monitor: self.view.monitor.build_successor(now.monotonic),
             ..ViewState::default()
         };
         self.pool.reschedule_all();

@@ -26,6 +26,9 @@ const PEER_QUEUE_BYTES: usize = 16 << 20;
 const PEER_REQUEST_LIFETIME: Duration = Duration::from_secs(5);
 /// A queue's turn ends with the request that reaches this weight. Later turns deduct the excess.
 const TURN_WEIGHT: usize = 16 << 10;
+/// Forwards earn half of each block's bytes, and may save up this much. Honest followers' largest
+/// forwards then fit into two blocks, while faulty followers still leave the banks half on average.
+const MAX_FORWARD_CREDIT_BYTES: usize = 2 * MAX_BLOCK_BYTES;
 /// About the size of a transfer.
 const OPERATION_WEIGHT: usize = 64;
 /// A request that a block names is overdue this much later than one that no block names.
@@ -112,9 +115,9 @@ pub(crate) struct Batch {
 }
 
 impl Batch {
-    fn has_room_for(&self, request: &Request, divisor: usize) -> bool {
-        self.operation_count + request.get_operation_count() <= MAX_BLOCK_OPERATIONS / divisor
-            && self.byte_count + request.as_bytes().len() <= MAX_BLOCK_BYTES / divisor
+    fn has_room_for(&self, request: &Request, max_operations: usize, max_bytes: usize) -> bool {
+        self.operation_count + request.get_operation_count() <= max_operations
+            && self.byte_count + request.as_bytes().len() <= max_bytes
     }
 
     fn push_request(&mut self, request: Request) {
@@ -133,6 +136,8 @@ pub(crate) struct RequestPool {
     schedules: [VecDeque<Source>; 2],
     /// The bank at which the next search for overdue requests starts.
     overdue_cursor: BankId,
+    /// The bytes that forwards may take in the next block.
+    forward_credit_bytes: usize,
     memory_bytes: usize,
     capacity_bytes: usize,
     /// An upper bound on the operations that no block of this view names.
@@ -146,6 +151,7 @@ impl RequestPool {
             queues: BTreeMap::new(),
             schedules: Default::default(),
             overdue_cursor: BankId::default(),
+            forward_credit_bytes: MAX_FORWARD_CREDIT_BYTES,
             memory_bytes: 0,
             capacity_bytes,
             waiting_operation_count: 0,
@@ -272,9 +278,13 @@ impl RequestPool {
 
     /// Returns whether the request has arrived on its bank's own connection.
     pub(crate) fn is_from_bank(&self, digest: &Digest) -> bool {
-        self.entries
-            .get(digest)
-            .is_some_and(|entry| entry.is_from_bank)
+        self.get_bank_request(digest).is_some()
+    }
+
+    /// Returns the request if it has arrived on its bank's own connection.
+    pub(crate) fn get_bank_request(&self, digest: &Digest) -> Option<&Request> {
+        let entry = self.entries.get(digest)?;
+        entry.is_from_bank.then_some(&entry.request)
     }
 
     pub(crate) fn get_state(&self, digest: &Digest, view: View) -> RequestState {
@@ -336,11 +346,13 @@ impl RequestPool {
         self.waiting_operation_count = requests.map(Request::get_operation_count).sum();
     }
 
-    /// Fills a block of `view`: forwarded requests first, up to half of it, then banks in turn.
+    /// Fills a block of `view`: forwarded requests first, within their share, then banks in turn.
     /// Requests that fail `is_valid` leave the pool.
     pub(crate) fn take_batch(&mut self, view: View, is_valid: impl Fn(&Request) -> bool) -> Batch {
         let mut batch = Batch::default();
         self.fill_batch(&mut batch, false, view, &is_valid);
+        self.forward_credit_bytes = MAX_FORWARD_CREDIT_BYTES
+            .min(self.forward_credit_bytes - batch.byte_count + MAX_BLOCK_BYTES / 2);
         self.fill_batch(&mut batch, true, view, &is_valid);
         self.waiting_operation_count = if self.has_waiting_requests() {
             self.waiting_operation_count
@@ -359,7 +371,13 @@ impl RequestPool {
         is_valid: &impl Fn(&Request) -> bool,
     ) {
         let schedule = &mut self.schedules[usize::from(is_from_bank)];
-        let divisor = if is_from_bank { 1 } else { 2 };
+        let (max_operations, max_bytes) = match is_from_bank {
+            true => (MAX_BLOCK_OPERATIONS, MAX_BLOCK_BYTES),
+            false => (
+                MAX_BLOCK_OPERATIONS / 2,
+                MAX_BLOCK_BYTES.min(self.forward_credit_bytes),
+            ),
+        };
         while let Some(source) = schedule.pop_front() {
             let queue = self
                 .queues
@@ -377,7 +395,9 @@ impl RequestPool {
                         self.memory_bytes -= entry.request.get_memory_bytes();
                         self.entries.remove(&item.digest);
                     }
-                    Some(entry) if !batch.has_room_for(&entry.request, divisor) => {
+                    Some(entry)
+                        if !batch.has_room_for(&entry.request, max_operations, max_bytes) =>
+                    {
                         schedule.push_front(source);
                         return;
                     }

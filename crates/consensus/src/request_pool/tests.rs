@@ -1,4 +1,5 @@
 use heronfield_protocol::authenticator::{SessionCredential, SessionKey};
+use heronfield_protocol::request::{MAX_REQUEST_BYTES, REQUEST_OVERHEAD_BYTES};
 use heronfield_protocol::{ClusterId, RequestHeader, Route, SessionId, SigningKey};
 
 use super::*;
@@ -59,6 +60,27 @@ fn serve_forwards_first_and_banks_in_turn() {
     pool.insert_request(PEER, build_request(3, 0, 1), Duration::ZERO)
         .unwrap();
     assert_eq!(take_bank_ids(&mut pool, VIEW), [3, 1, 2, 1, 1, 1]);
+}
+
+#[test]
+fn order_six_largest_forwards_in_two_blocks_and_leave_banks_half_of_later_ones() {
+    let mut pool = RequestPool::new(64 << 20);
+    let payload_bytes = MAX_REQUEST_BYTES - REQUEST_OVERHEAD_BYTES;
+    let build_largest = |bank_id, nonce| build_sized_request(bank_id, nonce, 1, payload_bytes);
+    pool.insert_request(PEER, build_request(3, 0, 1), Duration::ZERO)
+        .unwrap();
+    for nonce in 0..30 {
+        insert_from_bank(&mut pool, &build_largest(1, nonce));
+        pool.insert_request(PEER, build_largest(2, nonce), Duration::ZERO)
+            .unwrap();
+    }
+    assert_eq!(take_bank_ids(&mut pool, VIEW), [3, 2, 2, 2]);
+    for _ in 0..2 {
+        assert_eq!(take_bank_ids(&mut pool, VIEW), [2, 2, 2, 2]);
+    }
+    for _ in 0..5 {
+        assert_eq!(take_bank_ids(&mut pool, VIEW), [2, 2, 1, 1]);
+    }
 }
 
 #[test]

@@ -1,5 +1,7 @@
 //! A censoring leader is replaced however it conceals the omission, and an honest one is not.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use heronfield_protocol::peer_message::Proposal;
@@ -91,8 +93,8 @@ fn replace_leader_that_names_request_in_block_that_never_commits() {
 
 /// Each leader names the request in a spurious proposal, and gets near the run-ahead bound while checkpoints take
 /// 600 ms. The second also withholds its first block for most of the progress timeout.
-#[test]
-fn replace_two_leaders_that_combine_every_timer_exemption() {
+/// `throttle_steps` holds the step of each leader's view at which its large blocks start.
+fn measure_latency_under_two_censors(throttle_steps: [u32; 2]) -> Duration {
     let mut cluster = Cluster::start_replicas();
     let censors = [cluster.get_leader(), get_follower(&cluster, 1)];
     cluster.link_filter = Box::new(move |sender, receiver, message| match message {
@@ -106,18 +108,26 @@ fn replace_two_leaders_that_combine_every_timer_exemption() {
         _ => Some(Duration::ZERO),
     });
     let mut step_counts = [0; 2];
-    let latency = measure_censored_latency(&mut cluster, &censors, |cluster, leader, digest| {
+    measure_censored_latency(&mut cluster, &censors, |cluster, leader, digest| {
         let Some(position) = censors.iter().position(|&censor| censor == leader) else {
             return;
         };
         step_counts[position] += 1;
-        match step_counts[position] {
-            1 => send_spurious_proposal(cluster, leader, digest, STEP / 2),
-            12..=16 => drop(cluster.submit_sized(2, 1, 450 << 10, &ALL)),
-            _ => {}
+        let (step, throttle_step) = (step_counts[position], throttle_steps[position]);
+        if step == 1 {
+            send_spurious_proposal(cluster, leader, digest, STEP / 2);
         }
-    });
-    assert_max_latency(&[latency], 4500);
+        if (throttle_step..throttle_step + 5).contains(&step) {
+            cluster.submit_sized(2, 1, 450 << 10, &ALL);
+        }
+    })
+}
+
+/// `[13, 18]` was the slowest of 153 combinations.
+#[test]
+fn replace_two_leaders_that_combine_every_timer_exemption() {
+    let throttle_steps = [[2, 2], [12, 12], [12, 15], [13, 18]];
+    assert_max_latency(&throttle_steps.map(measure_latency_under_two_censors), 3900);
 }
 
 /// A colluding bank's requests fill the followers' forwards, and the leader orders each just in time.
@@ -175,4 +185,40 @@ fn keep_leader_when_withheld_requests_declare_many_operations() {
     let latencies = cluster.run_load(2 * SECOND, &ALL);
     assert_eq!(cluster.get_view(), view);
     assert_max_latency(&latencies, 100);
+}
+
+/// The leader's backlog limit has grown to the rate of a flood when its commits stop.
+#[test]
+fn bound_relayed_bodies_ahead_of_forwards_when_commit_rate_collapses() {
+    let mut cluster = Cluster::start_replicas();
+    cluster.run_ahead_bytes = 256 << 20;
+    for index in ALL {
+        cluster.cut_power(index);
+        cluster.start_replica(index);
+    }
+    cluster.run_for(2 * SECOND);
+    let leader = cluster.get_leader();
+    let flood_leader = |cluster: &mut Cluster, step_count| {
+        for _ in 0..step_count {
+            for bank_id in 2..16 {
+                cluster.submit_sized(bank_id, 1, 450 << 10, &[leader]);
+            }
+            cluster.run_for(STEP);
+        }
+    };
+    flood_leader(&mut cluster, 8);
+    let (follower, body_count) = (get_follower(&cluster, 1), Rc::new(Cell::new(0)));
+    let counter = body_count.clone();
+    cluster.link_filter = Box::new(move |_, receiver, message| {
+        if let PeerMessage::InlineRequests(inline) = message
+            && receiver == follower
+        {
+            counter.set(counter.get() + inline.requests.len());
+        }
+        (!matches!(message, PeerMessage::Proposal(_) | PeerMessage::Prepare(_)))
+            .then_some(Duration::ZERO)
+    });
+    flood_leader(&mut cluster, 4);
+    let body_count = body_count.get();
+    assert!((1..=13).contains(&body_count), "body_count={body_count}");
 }

@@ -36,6 +36,8 @@ pub struct Cluster {
     pub transfer_duration: Duration,
     /// The setting of replicas that start from now on.
     pub catch_up_bytes: usize,
+    /// The run-ahead bound of replicas that start later; 0 for the minimum.
+    pub run_ahead_bytes: usize,
     genesis: Genesis,
     processes: Vec<Option<(OrderingStage, WalStage)>>,
     events: BTreeMap<(Duration, u64), (usize, OrderingInput)>,
@@ -82,6 +84,7 @@ impl Cluster {
             window_block_count,
             transfer_duration: Duration::ZERO,
             catch_up_bytes: ConsensusConfig::default().catch_up_bytes,
+            run_ahead_bytes: 0,
             genesis,
             processes: (0..REPLICA_COUNT).map(|_| None).collect(),
             events: BTreeMap::new(),
@@ -162,7 +165,7 @@ impl Cluster {
             consensus_key: build_key(index),
             config: ConsensusConfig {
                 window_block_count: self.window_block_count,
-                run_ahead_bytes: 0,
+                run_ahead_bytes: self.run_ahead_bytes,
                 tail_bytes: 64 << 10,
                 catch_up_bytes: self.catch_up_bytes,
                 ..ConsensusConfig::default()

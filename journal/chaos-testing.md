@@ -91,8 +91,7 @@ view changes. Ten had no unanswered call, and one had 23,105 that were never sen
 1.4 s for the cluster. For one bank it was 1.5 s, except in seed 1001, where a bank waited **5.5 s**. Four more runs
 of that seed gave 1.7, 2.7, 5.1 and 5.4 s, with no violation. In the last, six replicas had been cut off, paused or stopped
 for 2.4 s, and afterwards ten banks got their first answer 2.7 to 5.4 s after the quorum was back, while others were served
-within a second. The cause is not confirmed. The suspect is the SDK, which waits up to four timeouts before it signs a
-broadcast again.
+within a second. The cause was [found later](reconnect-after-outage.md).
 
 **Faulty leaders**, before the commit timeout changed. `--banks 50 --accounts 200000 --rate 70000 --rtt-ms 20`, the schedules in
 `benchmarks/faults`, the wrapped replica, three runs each:

@@ -15,7 +15,7 @@ use super::violation::{ViolationKind, Violations};
 /// When and how soon commits are required.
 #[derive(Clone, Debug)]
 pub struct LivenessOptions {
-    /// The longest stall allowed. One bank may wait twice as long, because its client backs off.
+    /// The longest stall allowed, for the cluster and for each bank.
     pub max_stall_us: u64,
     /// Times, sorted by start, in which more than f replicas were faulty or still recovering.
     /// A stall is measured anew from the end of each.
@@ -87,7 +87,7 @@ pub(super) fn check_bank_liveness(
         let stall_us = find_longest_stall(gap_us, &options.outages_us);
         let length_us = stall_us.end - stall_us.start;
         longest_stall_us = longest_stall_us.max(length_us);
-        if length_us / 2 > options.max_stall_us {
+        if length_us > options.max_stall_us {
             let message = format_args!(
                 "bank_id={} got no answer for {length_us} us, in {stall_us:?}",
                 row.bank_id

@@ -255,7 +255,8 @@ fn bound_balances_by_unresolved_transfers() {
 fn detect_commit_stall() {
     let first = create_transfer(0..1, 1, 5, OK, 1);
     let create_second = |time_us| create_transfer(time_us, 2, 5, OK, 2);
-    assert_violations(&[first, create_second(2..6 * SECOND_US)], &[CommitStall]);
+    // Both the cluster and the bank have stalled.
+    assert_violations(&[first, create_second(2..6 * SECOND_US)], &[CommitStall; 2]);
     assert_violations(&[first, create_second(2 * SECOND_US..6 * SECOND_US)], &[]);
     let late = create_second(9 * SECOND_US..9 * SECOND_US);
     assert_violations(&[first, late], &[]);
@@ -269,7 +270,7 @@ fn detect_commit_stall() {
 
 #[test]
 fn detect_stall_of_one_bank_while_another_is_served() {
-    for (end_s, is_violated) in [(10, false), (11, true)] {
+    for (end_s, is_violated) in [(5, false), (6, true)] {
         let create_served = |second: u64| Call {
             bank_id: 2,
             ..create_transfer(

@@ -41,7 +41,8 @@ neither can a cluster that is only slow, because both leave q connections open.
 ## Checks
 
 Five random runs of 330 s with seed 1001 had no violation and no unanswered call, and a bank's longest stall was 1.1 to
-1.2 s. The checker's limit for one bank is now 5 s instead of 10 s.
+1.2 s. Five other seeds gave 1.0 to 2.0 s, also with neither, and 4,000 simulator seeds passed.
+The checker's limit for one bank is now 5 s instead of 10 s.
 
 Overload, 50 banks for 15 s, in alternating runs. No run changed the view. The last column includes all
 [changes for floods](floods.md#large-requests-again), and was measured on other machines.

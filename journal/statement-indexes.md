@@ -37,6 +37,19 @@ The changes were measured only together.
 page cache evicted before each statement: first pages took 8 to 21 ms in the median and 23 ms at most,
 over hot and cold accounts and four kinds of period. The host's cache below the virtual disk cannot be evicted.
 
+At 60 GB the host no longer cached the data, and the goal was missed. The same method on a 32-vCPU Zen 3 guest, seven
+samples per case, for the first page of the whole history (median, maximum; the worse of the hot and cold account):
+
+| Reads per page | Threads | ms | Entries |
+|---|---|---|---|
+| 768 | 8 | 121, 125 | 290 |
+| 768 | 32 | 140, 191 | 290 |
+| 256 | 32 | 68, 81 | 100 |
+| **256** | **8** | 58, 72 | 100 |
+
+I expected more threads to help. They hurt: seven replicas read from one device, which seems to be at its limit of
+operations. So pages of a sparse account are now a third as long, at about the same cost per entry, and a step looks less far ahead.
+
 ## What is left
 
 Indexing pauses above 32 MB/s of history, because execution needs the cores at such rates, and a refilled

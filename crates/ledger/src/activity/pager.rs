@@ -13,16 +13,18 @@ use super::{PageError, PageSource, Span, Subject};
 
 /// A page ends once its entries need this many disk reads, which bounds its latency: one per run,
 /// and [`SEGMENT_READ_COUNT`] per segment.
-const MAX_PAGE_READ_COUNT: u64 = 768;
+const MAX_PAGE_READ_COUNT: u64 = 256;
 /// The reads of a look-up in the index of a segment.
 const SEGMENT_READ_COUNT: u64 = 2;
 /// The most records in one read.
 const MAX_READ_RECORDS: u64 = 16 * RUN_RECORD_COUNT;
 /// The most runs that one step reads.
 const MAX_STEP_RUN_COUNT: u64 = 256;
+/// A step near the end of a page may still cover this many runs, so that the page needs few steps.
+const MIN_STEP_RUN_COUNT: u64 = 32;
 /// The look-ups per step start here and double, so that a busy account needs few.
-const MIN_STEP_SPAN_COUNT: usize = 4;
-const MAX_STEP_SPAN_COUNT: usize = 128;
+const MIN_STEP_SPAN_COUNT: usize = 8;
+const MAX_STEP_SPAN_COUNT: usize = 64;
 /// The most missing indexes that one step builds, each with a segment in memory.
 const MAX_STEP_BUILD_COUNT: usize = 4;
 
@@ -101,11 +103,13 @@ impl Pager {
 
     /// Returns how many candidates the next step covers, and the spans among them.
     fn select_candidates(&self) -> (usize, Vec<Span>) {
+        // Each run may lie in a segment of its own.
+        let free_run_count = self.free_read_count.div_ceil(1 + SEGMENT_READ_COUNT);
         let max_run_count = match self.search.is_sum {
             true => MAX_STEP_RUN_COUNT,
             false => MAX_STEP_RUN_COUNT
                 .min(self.free_entry_count.into())
-                .min(self.free_read_count),
+                .min(free_run_count.max(MIN_STEP_RUN_COUNT)),
         };
         let (mut candidate_count, mut run_count, mut spans) = (0, 0, Vec::new());
         for candidate in &self.candidates {

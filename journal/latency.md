@@ -58,6 +58,12 @@ block interval. That accounts for the 3.1 ms.
 files. The stage histograms showed one slow step of execution on every replica instead: the first block touches all
 8,192 shards of the empty id index, which is 16 huge pages. They are now touched at start-up.
 
+**Half a second at the first transfers after any start.** With 2 million accounts the first 3 s had a p99 of 473 to 561 ms
+in six runs, and no long commit gap. I suspected the SDK's interval after the opening reads, but all banks were
+delayed alike. A profile in steps of 140 ms showed every execution thread in page faults: its tables shared their pages with the
+mirror, and the first blocks copied all 128 MB. The copy is now made before the replica is ready. The same stall probably
+explains the p99 of seconds once seen at [20 million accounts](recovery-measurements.md).
+
 Blocks 2 ms apart (p50 55.0 to 56.1 ms with 20 ms round trips) or four bank threads (55.1) did no better there than
 the defaults (55.2 to 55.6), in three alternating runs each.
 

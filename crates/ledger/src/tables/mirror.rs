@@ -23,7 +23,7 @@ pub struct Mirror {
 }
 
 impl Tables {
-    /// Returns a mirror, which takes over the Merkle trees and shares the rows copy-on-write.
+    /// Returns a mirror, which takes over the Merkle trees and has its own copy of the rows.
     /// From now on the tables collect their changes until those are taken.
     pub fn split_mirror(&mut self) -> Mirror {
         Mirror {

@@ -67,6 +67,11 @@ impl Pages {
         Self(self.0.iter_mut().map(PageSlot::share_page).collect())
     }
 
+    /// Copies every shared page now instead of at its first write.
+    pub fn unshare_pages(&mut self) {
+        self.0.iter_mut().for_each(PageSlot::unshare_page);
+    }
+
     #[inline(always)]
     pub fn get_leaf(&self, leaf_index: usize) -> &Leaf {
         let page = match &self.0[leaf_index / PAGE_LEAF_COUNT] {

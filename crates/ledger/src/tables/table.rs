@@ -51,13 +51,16 @@ impl RawTable {
         }
     }
 
-    /// Returns a copy-on-write copy that takes over the tree, and starts to log changes for it.
+    /// Returns a copy that takes over the tree, and starts to log changes for it.
     pub fn split_mirror(&mut self) -> Self {
         self.log = Some(ChangeLog::default());
-        Self {
+        let mirror = Self {
             tree: self.tree.take(),
             ..self.fork_table()
-        }
+        };
+        // The first blocks write to every page, so execution would stall on copying the whole table.
+        self.pages.unshare_pages();
+        mirror
     }
 
     /// Returns the changes that the mirror lacks.

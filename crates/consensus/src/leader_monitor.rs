@@ -4,6 +4,9 @@
 //! from the leader, but it cannot delay a forwarded one, and an honest leader orders those first. So
 //! neither a lying bank nor a long backlog makes an honest leader look faulty. Only a commit ends a
 //! forward: a leader can fill blocks itself, and can name a request in a block that never commits.
+//!
+//! Forwards cannot carry the peak load, however. A leader that orders nothing else, as one that is cut
+//! off from the banks does, shows in a backlog of many banks behind blocks that all have spare room.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -50,6 +53,11 @@ const BUSY_PERIOD_BYTES: usize = 32 << 20;
 const SLOW_REQUEST_BYTES: usize = MAX_REQUEST_BYTES / 2;
 /// A request this close to its expiry may be dropped by an honest leader.
 const EXPIRY_MARGIN: Duration = Duration::from_secs(1);
+
+/// A bank is backlogged once a request has waited this long for its forward.
+const BACKLOG_AGE: Duration = Duration::from_secs(1);
+/// Fewer banks cannot end a view by withholding their requests from the leader.
+const MIN_BACKLOGGED_BANK_COUNT: usize = 16;
 
 /// How the leader fails.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -120,6 +128,8 @@ pub(crate) struct LeaderMonitor {
     has_large_forward: bool,
     /// When the last block committed that could have held any further request.
     last_spare_room_at: Duration,
+    /// When the last other block committed.
+    last_full_block_at: Duration,
     /// When the last full block committed that held a request above [`SLOW_REQUEST_BYTES`].
     last_large_block_at: Duration,
     /// When a checkpoint was last overdue, and lagged so far that the leader could order no request,
@@ -204,7 +214,10 @@ impl LeaderMonitor {
         self.committed_bytes += full.get_memory_bytes();
         if has_spare_room {
             self.last_spare_room_at = now;
-        } else if full.requests.iter().any(is_slow_to_send) {
+            return;
+        }
+        self.last_full_block_at = now;
+        if full.requests.iter().any(is_slow_to_send) {
             self.last_large_block_at = now;
         }
     }
@@ -291,6 +304,21 @@ impl LeaderMonitor {
         let is_busy = self.committed_bytes - period.committed_bytes >= BUSY_PERIOD_BYTES;
         (!is_busy && period.slow_count >= MIN_SLOW_COUNT && period.slow_count > period.fast_count)
             .then_some(LeaderFault::Slow)
+    }
+
+    /// Returns whether the leader leaves more requests to forwards than those can carry.
+    /// `count_banks` counts the banks with an unforwarded request that arrived before the given time.
+    pub(crate) fn is_ignoring_banks(
+        &self,
+        count_banks: impl FnOnce(Duration) -> usize,
+        first_commit_at: Duration,
+        now: Duration,
+    ) -> bool {
+        let idle_since = first_commit_at
+            .max(self.last_full_block_at)
+            .max(self.last_stalled_at);
+        now > idle_since + BACKLOG_AGE
+            && count_banks(now - BACKLOG_AGE) >= MIN_BACKLOGGED_BANK_COUNT
     }
 
     fn record_turnaround(&mut self, is_slow: bool, now: Duration) {

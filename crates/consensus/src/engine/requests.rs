@@ -53,7 +53,9 @@ impl Consensus {
         {
             return Err((request.into_request(), RefusalReason::NotLeader));
         }
-        if !is_valid_at(&request, now.wall, self.max_request_lifetime) {
+        // The next block is never older than the tip, even if the local clock has been set back.
+        let block_time = now.wall.max(self.tail.get_tip_timestamp());
+        if !is_valid_at(&request, block_time, self.max_request_lifetime) {
             return Err((request.into_request(), RefusalReason::InvalidExpiry));
         }
         // Execution replies whether or not the request has arrived here.
@@ -237,6 +239,10 @@ impl Consensus {
             self.pool.remove_request(&request.get_digest());
         }
         self.send_forwards(requests);
+        let count_banks = |arrived_before| self.pool.count_backlogged_banks(view, arrived_before);
+        if (self.view.monitor).is_ignoring_banks(count_banks, first_commit_at, now.monotonic) {
+            self.suspect_leader("it orders only forwarded requests");
+        }
     }
 
     fn send_forwards(&mut self, requests: Vec<Request>) {

@@ -136,6 +136,8 @@ pub(crate) struct RequestPool {
     schedules: [VecDeque<Source>; 2],
     /// The bank at which the next search for overdue requests starts.
     overdue_cursor: BankId,
+    /// Whether the last such search met [`ForwardLimit::Shared`].
+    is_forwarding_saturated: bool,
     /// The bytes that forwards may take in the next block.
     forward_credit_bytes: usize,
     memory_bytes: usize,
@@ -151,6 +153,7 @@ impl RequestPool {
             queues: BTreeMap::new(),
             schedules: Default::default(),
             overdue_cursor: BankId::default(),
+            is_forwarding_saturated: false,
             forward_credit_bytes: MAX_FORWARD_CREDIT_BYTES,
             memory_bytes: 0,
             capacity_bytes,
@@ -418,6 +421,17 @@ impl RequestPool {
         }
     }
 
+    /// Counts the banks whose next request to forward arrived before `arrived_before`, and is named by
+    /// no block of `view`.
+    pub(crate) fn count_backlogged_banks(&self, view: View, arrived_before: Duration) -> usize {
+        let queues = self.queues.range(Source::Bank(BankId::default())..);
+        queues
+            .filter_map(|(_, queue)| queue.items.get(queue.handled_count))
+            .filter(|item| item.arrived_at < arrived_before)
+            .filter(|item| self.get_state(&item.digest, view) == RequestState::Waiting)
+            .count()
+    }
+
     /// Returns banks' requests that arrived before `arrived_before`, or a grace period earlier if a
     /// block of `view` names them: one turn per bank, which ends with the first request that
     /// `admit` refuses. `admit` also gets whether a block names it. Each is returned once per view.
@@ -431,12 +445,17 @@ impl RequestPool {
         let cursor = Source::Bank(self.overdue_cursor);
         let first_bank = Source::Bank(BankId::default());
         let mut next_cursor = None;
+        // One request per turn keeps a round of all banks short, however many each has waiting.
+        let turn_weight = match self.is_forwarding_saturated {
+            true => 1,
+            false => TURN_WEIGHT,
+        };
         for range in [
             (Bound::Included(cursor), Bound::Unbounded),
             (Bound::Included(first_bank), Bound::Excluded(cursor)),
         ] {
             for (_, queue) in self.queues.range_mut(range) {
-                let turn_end = batch.weight + TURN_WEIGHT;
+                let turn_end = batch.weight + turn_weight;
                 while let Some(item) = queue.items.get(queue.handled_count)
                     && item.arrived_at < arrived_before
                     && batch.weight < turn_end
@@ -461,6 +480,7 @@ impl RequestPool {
                 }
             }
         }
+        self.is_forwarding_saturated = next_cursor.is_some();
         self.overdue_cursor = next_cursor.unwrap_or(self.overdue_cursor);
         batch.requests
     }

@@ -31,6 +31,10 @@ pub struct Cluster {
     pub commit_times: BTreeMap<Digest, Duration>,
     pub refusals: Vec<RefusalReason>,
     pub time: Duration,
+    /// Added to every wall clock.
+    pub wall_offset: Duration,
+    /// How far each replica's wall clock is behind.
+    pub clock_lags: [Duration; REPLICA_COUNT],
     window_block_count: u64,
     /// The time from choosing the target of a state transfer to its end.
     pub transfer_duration: Duration,
@@ -81,6 +85,8 @@ impl Cluster {
             commit_times: BTreeMap::new(),
             refusals: Vec::new(),
             time: Duration::ZERO,
+            wall_offset: Duration::ZERO,
+            clock_lags: Default::default(),
             window_block_count,
             transfer_duration: Duration::ZERO,
             catch_up_bytes: ConsensusConfig::default().catch_up_bytes,
@@ -296,6 +302,10 @@ impl Cluster {
         while self.time < end {
             self.time += Duration::from_millis(1);
             let now = self.get_now();
+            let clocks = self.clock_lags.map(|lag| Now {
+                wall: now.wall.saturating_sub(lag),
+                ..now
+            });
             while let Some(event) = self
                 .events
                 .first_entry()
@@ -303,7 +313,7 @@ impl Cluster {
             {
                 let (receiver, input) = event.remove();
                 if let Some((ordering, _)) = &mut self.processes[receiver] {
-                    ordering.handle_input(input, now);
+                    ordering.handle_input(input, clocks[receiver]);
                 }
             }
             for index in self.list_running() {
@@ -312,7 +322,7 @@ impl Cluster {
                     .as_mut()
                     .unwrap()
                     .0
-                    .flush_actions(now, &mut actions);
+                    .flush_actions(clocks[index], &mut actions);
                 for action in actions {
                     self.perform_action(index, action);
                 }
@@ -323,7 +333,7 @@ impl Cluster {
     fn get_now(&self) -> Now {
         Now {
             monotonic: self.time,
-            wall: Timestamp(1).saturating_add(self.time),
+            wall: Timestamp(1).saturating_add(self.wall_offset + self.time),
         }
     }
 

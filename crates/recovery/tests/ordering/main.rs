@@ -4,6 +4,7 @@
 mod catch_up;
 mod censorship;
 mod cluster;
+mod forward_saturation;
 mod header_fetch;
 mod invalid_signatures;
 mod rival_proposals;

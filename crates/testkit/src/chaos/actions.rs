@@ -250,6 +250,7 @@ fn is_signed_lie(lie: Lie) -> bool {
         WrongReply
         | BadState
         | Censor
+        | IgnoreBanks
         | SlowLeader
         | Silent
         | WithholdCheckpoints

@@ -46,6 +46,8 @@ pub enum Lie {
     BadState,
     /// Ignores the requests of the banks for which [`is_censored`] holds, even when forwarded.
     Censor,
+    /// Ignores the requests of all banks, unless a follower forwards them.
+    IgnoreBanks,
     /// Delays each proposal by 400 ms.
     SlowLeader,
     /// Keeps its connections open and sends nothing.
@@ -182,7 +184,10 @@ impl Liar {
 
     /// Returns whether the stages receive the requests of `bank_id`.
     pub fn accepts_bank(&self, bank_id: BankId) -> bool {
-        self.lie != Lie::Censor || !is_censored(bank_id)
+        match self.lie {
+            Lie::Censor => !is_censored(bank_id),
+            lie => lie != Lie::IgnoreBanks,
+        }
     }
 
     /// Observes a message from `sender`, and returns what the stages receive instead.

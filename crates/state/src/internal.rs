@@ -84,6 +84,8 @@ pub struct PendingCheckpoint {
     pub tables_checksum: u64,
     /// Set if their mirror has another checksum.
     pub is_corrupt: bool,
+    /// Whether the replica was ready. Until then, it may need to match exactly this checkpoint.
+    pub is_skippable: bool,
     /// Present if a base image is cut at this checkpoint.
     pub image: Option<NewImage>,
 }

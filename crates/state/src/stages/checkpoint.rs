@@ -3,7 +3,7 @@
 //! The stage has a mirror of the tables and applies exactly the changes up to a checkpoint, so the
 //! root always describes one consistent state while execution runs ahead.
 //!
-//! With a backlog, after a restart or in overload, it skips the roots of some checkpoints. Every
+//! With a backlog in overload, a ready replica skips the roots of some checkpoints. Every
 //! replica still computes each [`MANDATORY_STRIDE`]th one and the last ones before ordering stalls,
 //! so certificates keep forming.
 
@@ -86,7 +86,8 @@ impl CheckpointStage {
         let interval = compute_image_interval(&self.context.parameters, mirror.get_account_count());
         let is_image_due = mirror.get_record_count() - self.images[0].record_count >= interval;
         let has_backlog = self.queue.len() >= MAX_BACKLOG_COUNT;
-        if has_backlog && !is_image_due && !checkpoint.number.is_multiple_of(MANDATORY_STRIDE) {
+        let is_mandatory = is_image_due || checkpoint.number.is_multiple_of(MANDATORY_STRIDE);
+        if has_backlog && checkpoint.is_skippable && !is_mandatory {
             batch.checkpoint = None;
             return actions.push(StateAction::Count(StateCounter::CheckpointSkipped));
         }

@@ -227,6 +227,7 @@ impl Execution {
                 summary: StateSummary::default(),
                 tables_checksum: self.executor.get_tables().compute_checksum(finished.number),
                 is_corrupt: false,
+                is_skippable: committed.replier.is_some(),
                 image: None,
             }),
         };

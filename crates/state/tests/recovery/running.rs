@@ -79,24 +79,36 @@ fn restart_and_transfer_with_every_segment_size() {
 
 #[test]
 fn skip_roots_only_while_behind_and_reach_the_same_state() {
+    assert!(count_skipped_roots(Some(heronfield_protocol::ReplicaIndex(0))) > 80);
+}
+
+/// The newest certificate may be for any checkpoint, and no later one may form until this replica votes.
+#[test]
+fn skip_no_root_before_becoming_ready() {
+    assert_eq!(count_skipped_roots(None), 0);
+}
+
+/// Makes one replica execute 300 blocks at once. A ready replica names itself as their `replier`.
+fn count_skipped_roots(replier: Option<heronfield_protocol::ReplicaIndex>) -> u64 {
     let mut cluster = Cluster::start_replicas(4);
     cluster.wait_until_caught_up(1);
     cluster.replicas[1].is_connected = false;
     cluster.run_blocks(300);
     let replica = &mut cluster.replicas[1];
     let (generation, height) = replica.feed.unwrap();
-    for block in cluster.chain.blocks[height as usize - 1..].iter().cloned() {
+    for mut block in cluster.chain.blocks[height as usize - 1..].iter().cloned() {
+        block.replier = replier;
         replica.queue_input(route_command(StateCommand::Execute { generation, block }));
     }
     replica.feed = Some((generation, cluster.chain.blocks.len() as u64 + 1));
     replica.is_connected = true;
     cluster.wait_until_caught_up(1);
-    assert!(cluster.replicas[1].get_count(StateCounter::CheckpointSkipped) > 80);
     assert_eq!(
         cluster.replicas[0].get_count(StateCounter::CheckpointSkipped),
         0
     );
     assert_eq!(cluster.replicas[1].received_bytes, 0);
+    cluster.replicas[1].get_count(StateCounter::CheckpointSkipped)
 }
 
 #[test]

@@ -13,6 +13,7 @@ use super::image_download::ImageDownload;
 use super::roots_download::RootsDownload;
 use super::segment_download::SegmentDownload;
 use crate::context::Context;
+use crate::directory::SyncMode;
 use crate::history::{Segment, SegmentIndex, SegmentTarget};
 use crate::pacer::Pacer;
 use crate::{StateAction, StateCounter, TransferRequest};
@@ -107,7 +108,11 @@ impl Downloads {
 
     /// Starts fetching what the `local` file lacks of `target`.
     pub(super) fn start_segment(&mut self, target: SegmentTarget, local: Segment) {
-        let download = SegmentDownload::new(self.context.geometry, target, local);
+        let sync_mode = match self.records_per_second {
+            Some(_) => SyncMode::EachPiece,
+            None => SyncMode::AtEnd,
+        };
+        let download = SegmentDownload::new(self.context.geometry, target, local, sync_mode);
         self.add_request(download.get_first_request());
         self.segments.insert(target.number, download);
     }

@@ -61,8 +61,49 @@ with a p99 of 463 and 666 ms and no view change: the banks send 10,500 requests/
 
 Not built: relaying bodies through followers. It would make the leader's uplink independent of the replica count, for a sixth delay.
 
+## Results with those changes
+
+These leave out the first load on each cluster. The last two rows of the first table are of still earlier commits.
+
+| Load | Runs | Saved/s | p50 ms | p99 ms | Goal |
+|---|---|---|---|---|---|
+| `month-end` at 70,000/s | Three of 40 s | 69,800 to 69,900 | 88 to 89 | 130.8 to 132.5 | 1.3 times the floor, 132.6: met with no margin |
+| The same beside 4,000 UDP probes/s to the leader | Three of 40 s | 69,800 to 69,900 | 88 to 89 | 130.6 to 133.1 | One run missed it |
+| `bulk` at 1,000,000/s | Three of 20 s | 985,000 to 996,000 | 86 to 88 | 116 to 122 | 700,000/s: met |
+| `month-end` at 70,000/s, 300 Mbit/s each | Two of 15 s | 69,500 | 110 to 116 | 236 to 248 | |
+| `month-end` at 70,000/s, all banks on one machine | One of 15 s | 69,200 | 116 | 365 | |
+
+| Replicas | Banks | p50 ms | p99 ms | Leader's cores | Median follower's cores | Leader's uplink, Mbit/s |
+|---|---|---|---|---|---|---|
+| 4, in the four nearest sites | 1,800 | 38 to 44 | 85 to 95 | 1.8 to 2.0 | 1.0 to 1.1 | 210 to 260 |
+| 7 (the runs above) | 1,800 | 88 to 89 | 131 to 133 | 1.9 to 2.0 | 1.0 to 1.1 | 390 to 420 |
+| 13 | 1,800 | 84 to 87 | 133 to 148 | 1.7 | 0.8 | 680 to 730 |
+| 31 | 1,800 | 109 to 115 | 168 to 191 | 1.5 | 0.7 to 0.8 | 1,210 to 1,370 |
+| 31 at 1 Gbit/s, two runs | 1,800 | 149 to 170 | 463 to 666 | 1.2 to 1.3 | 0.7 | The limit |
+| 7 | 18,000 | 84 to 90 | 129 to 142 | 1.9 to 2.0 | 1.0 to 1.1 | 370 to 420 |
+
+The first load on every new cluster met one commit gap of about 300 ms, with one execution step above 130 ms. The first block touched
+every shard of the empty id index, in virtual machines whose memory is backed on demand. A replica now faults those pages in at start-up.
+
+## Measured again at b0c5666
+
+[Performance](../docs/performance.md#separate-machines) has the totals. The first load's longest commit gap was 160 ms, against 150 and
+109 ms in the next two runs, but its p99 was still the highest at every site.
+
+| Site | 0 | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|---|
+| p99 of the first load, ms | 130 | 111 | 122 | 127 | 121 | 155 | 154 |
+| p99 of the next two, ms | 110 to 119 | 106 to 108 | 109 to 110 | 106 to 108 | 110 to 116 | 135 to 143 | 138 to 141 |
+
+Two runs are left out because generators missed the start time: 18,000 banks with 11 of 14 machines (68,200/s, p99 148 ms), and
+31 replicas with 12 of 13 (67,200/s, p99 154 ms). With 13 replicas, and with 31 at 1 Gbit/s, banks 901 to 1,350 were in site 1.
+
 ## Open
 
-The first load on every new cluster met one commit gap of about 300 ms, and the metrics of the three replicas that I checked showed one execution step above 130 ms.
-It does not happen on the 32-core machine. My guess is the first touch of the empty id index, whose shards all grow at once, in virtual
-machines whose memory is backed on demand. I did not verify it.
+- **A saturated uplink replaces honest leaders.** With 31 replicas at 1 Gbit/s, two of three runs changed the view seven times in 20 s, with
+  the reason "it is steadily slow". So the changes above do not reliably prevent that.
+- **The uplink of a machine of banks can cause the same.** `bulk` at 1,000,000/s with the bank ranges of `month-end` makes site 4 send 667,000/s,
+  which I estimate at 1.1 Gbit/s to seven replicas. Replica 1, the leader at the start of both runs, sent 750 to 890 Mbit/s instead of 40, probably the bodies
+  that followers lacked, and the view changed 16 times. The balances were correct.
+- In one run with 31 replicas and no bandwidth limit, the machine with banks 601 to 1,200 had a p50 of 2.1 s and a p99 of 15 s. Another
+  with as many connections in the same site had 118 and 196 ms. I did not find the cause.

@@ -1,7 +1,66 @@
-# Independent check
+# Independent check of the promises
 
-## Second round, in progress
+Two models that wrote none of the product checked [the promises](../docs/promises.md) from outside: the first on commit
+0a1c071, the second on 0c7b6d6, which was meant to fix what the first found. Neither saw a lost, duplicated or reordered
+transfer or a wrong read. **Both found violations of P5.** This entry describes those commits, not later fixes.
 
-`heronfield-testkit simulate --seed 846236954` violates P5. After a total power loss, a replica skips the root of
-checkpoint 41 during its replay (`CheckpointStage::apply_batch`). That is the newest stable one, which `is_caught_up`
-requires it to match. It never becomes ready, another replica is fenced, and no later certificate forms.
+"Separate machines" means the shipped binary on seven virtual machines with 8 cores, 1,800 banks on further machines, 2 million
+accounts, 70,000 transfers/s and `--rtt-ms 20`. A user-space tunnel joins them, and their speeds differ. The first model
+wrote its own history checker, which caught a deliberately altered history. The second ran it and `heronfield-testkit check` on every such history.
+
+| | 0a1c071 | 0c7b6d6 |
+|---|---|---|
+| Separate machines: power loss of one, the leader, two and all; pause, partitions, packet loss, empty and old disk | 32.7 million transfers | 26.6 million; 27,157 calls never sent, 735 timed out |
+| Separate machines: faults of the leader alone | 6.6 million | 48.3 million |
+| Probes that a recovering replica answered | 0 of 98 | 0 of 60 |
+| First commit after a total power loss, from the start of five replicas, which verify their state | 7.5 s | 5.6 s |
+| Seven audits agree; records beyond the banks' writes, presumably charges for reads (not verified) | 34,999 | 20,009 |
+| `chaos`, eleven runs of 330 s at 70,000/s | 254 million transfers, no violation; 361,990 calls never sent | Seeds from 846200: 254 million, no violation; 254,692 never sent |
+| Simulator | 66,000 seeds from 731900000, none failed | 44,000 from 846200000, **one failed** |
+
+## First round: a leader with a wrong clock
+
+With its clock set back an hour, the leader refused banks with `invalid_expiry`, ordered only forwards and was not replaced in time.
+Banks stalled for up to 7.1 s.
+
+## Second round
+
+**A deadlock.** `heronfield-testkit simulate --seed 846236954` has four replicas and no liar. After a total power loss, one
+loads checkpoint 39 and skips the root of 41 during its replay (`CheckpointStage::apply_batch`). That is the newest stable
+checkpoint, which `is_caught_up` requires it to match, so it never becomes ready. Another is fenced after a rollback. No
+later certificate forms, and the two that are ready cannot change the view. The skipping and the readiness rule are the same in both commits.
+
+**A leader that ignores banks can stay.** `benchmarks/faults/leader-ignoring-banks.csv` with `--banks 50 --accounts 200000 --rate 70000
+--rtt-ms 20`, each seed on its own 8-core machine. The slowest call, with no view change and no unanswered call unless stated:
+
+| Seed | No fault | The lie for 10 s | The lie for 90 s |
+|---|---|---|---|
+| 1 | 0.2 s | 1.1 s | 1.1 s |
+| 2 | 0.3 s | 4.5 s | **19.6 s, and 269,869 calls never sent** |
+| 3 | 0.4 s | 1.3 s | 8.9 s; replaced after 11.1 s |
+
+Only the largest bank waited over 5 s, and the new rule needs 16 backlogged banks. `check` passes these runs, because that bank keeps getting late answers.
+
+**The fix holds while the banks' links have capacity.** The first run had 1,650 banks on one of three machines, as in the first round. That
+machine's tunnel dropped about 880,000 packets, so the faults were repeated with the banks on seven machines, which dropped at most two each.
+
+| Fault of the leader, for 15 s | Banks on three machines | On seven |
+|---|---|---|
+| Clock -3600 s, three times | A bank stalls for 3.2, **11.7** and 2.7 s | Slowest call 1.1 s |
+| Clock -30 s, -280 s, +3600 s | 4.9, **7.2** and **7.7** s | 1.1 s |
+| Cut off from all banks, three times | Under 2, 3.3 and **10.8** s; replaced after 1.7 to 7.3 s | 1.7 s; replaced after 1.8 s |
+| Cut off from the eight largest banks, for 20 s | Not replaced; slowest call 0.9 s | Not run |
+| `check` | **207 violations** | None |
+
+A leader whose clock is set back now serves for 10 s and is then replaced. The stalls began after that view change. Presumably
+the SDK's broadcasts saturate the shared link, as [seen before](request-routing.md#overload), and the link may have contributed in the first round too.
+
+The run with the other faults also used three machines. With a quorum present, banks stalled for up to 9.4 s after a partition healed and 7.2 s under
+packet loss, both while that tunnel dropped packets. After each of its two losses of the quorum, **the new rule replaced two healthy leaders in a row**.
+
+## Not covered
+
+- P3 and P7 on separate machines, where signed messages are not recorded. P6 was checked only by the simulator.
+- Holds, groups, governance, feeds, statements and the gateway on real processes; 60 GB of state; an outage of ten minutes.
+- The other faults with the banks on seven machines, which would show whether their stalls also come from the link.
+- From reading the code only: a lying leader evades the new rule by filling one block per second.

@@ -31,3 +31,15 @@ The delay came from a TCP proxy that holds every read for 10 ms, on all links be
   it reached 1,310,000/s twice, with a growing queue. Offered 1,900,000/s it reached 1,470,000/s.
 - **BFT-SMaRt is faster here than in the earlier figures**: 510,000 to 546,000/s against about 340,000/s. The
   processor differs, and so does the limit on a batch's bytes, which I raised from 1 MB to 16 MB.
+
+## On a second machine
+
+`docs/performance.md` has the figures from a Zen 5 guest. There, Autobahn's first timeout is 2 s longer, BFT-SMaRt runs 10 s of
+warm-up and 8 s on huge pages, and latency starts at the scheduled send time. The first ones, on the Xeon:
+
+| Case | Autobahn | BFT-SMaRt |
+|---|---|---|
+| 70,000/s: p50, p99 in ms | 6.9 to 8.3, 11.5 to 13.5 | 3.0 to 3.7, 180 to 267 |
+| With 20 ms round trips | 72 to 74, 92 to 93 | 74 to 76, 103 to 140 |
+| Commit gap after a kill, ms | 224 to 250 | 2,340 to 2,580 |
+| Highest rate | 1,100,000/s | 510,000 to 546,000/s |

@@ -90,3 +90,14 @@ slowest call stands in for the time until it is replaced.
 | `leader-slow` | 418 ms | 1,098 ms | 1 | 2 s |
 | `leader-censoring` | 55 ms | 1,056 ms | 1 | 2 s |
 | `two-bad-leaders` | 756 ms | 2,052 ms | 2 | 2.5 s |
+
+## After the id index moved to one mapping
+
+`docs/performance.md` has the current figures. Memory at 60 GB fell from 9.0 to 7.7 GB, because the allocator had rounded
+each shard up by an eighth. A pipeline of reading, verifying and replaying, together with loading the index by partition, took the
+restart from 43 to 32 s.
+
+Over 65 minutes at 70,000/s, the mean resident memory of three consecutive 18-minute windows rose by 13 to 46 MB per replica,
+or 1 to 3%. A run of this length cannot tell fragmentation that levels off from a slow leak.
+
+A refill beside a lying peer ran at 466 to 488 MB/s in three runs on the Zen 3 guest.

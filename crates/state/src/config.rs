@@ -61,7 +61,7 @@ impl StateConfig {
             hashing_thread_count: 4,
             image_bytes_per_second: 100_000_000,
             serve_bytes_per_second: 200_000_000,
-            catch_up_bytes_per_second: 280_000_000,
+            catch_up_bytes_per_second: 350_000_000,
             scrub_bytes_per_second: 4_000_000,
             index_bytes_per_second: 32_000_000,
             history_cache_bytes: 128 << 20,

@@ -33,15 +33,6 @@ const MAX_IO_BYTES: usize = 1 << 20;
 /// [`Directory::prepare_directory`] removes the files with this extension.
 pub const TEMPORARY_EXTENSION: &str = "tmp";
 
-/// When a large write is synced.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum SyncMode {
-    /// Once, which is fastest.
-    AtEnd,
-    /// After each MiB, so that a WAL sync on the same device has little else to flush.
-    EachPiece,
-}
-
 /// A file of the state directory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum StateFile {
@@ -208,16 +199,6 @@ impl Directory {
     ///
     /// The new directory entry is durable after [`Self::sync_entries`].
     pub fn replace_file(&self, file: StateFile, contents: &[u8]) -> Result<Arc<dyn File>, IoError> {
-        self.replace_file_with(file, contents, SyncMode::AtEnd)
-    }
-
-    /// Like [`Self::replace_file`], with a choice of when the contents are synced.
-    pub fn replace_file_with(
-        &self,
-        file: StateFile,
-        contents: &[u8],
-        sync_mode: SyncMode,
-    ) -> Result<Arc<dyn File>, IoError> {
         let path = self.get_path(file);
         let temporary_path = path.with_added_extension(TEMPORARY_EXTENSION);
         let file_system = &self.file_system;
@@ -229,9 +210,6 @@ impl Directory {
         {
             let _guard = lock_bulk_io(piece.len());
             handle.write_bulk_at(offset, piece)?;
-            if sync_mode == SyncMode::EachPiece && piece.len() == MAX_IO_BYTES {
-                handle.sync_data()?;
-            }
         }
         handle.write_at(sectors.len() as u64, rest)?;
         handle.sync_data()?;

@@ -13,7 +13,6 @@ use super::image_download::ImageDownload;
 use super::roots_download::RootsDownload;
 use super::segment_download::SegmentDownload;
 use crate::context::Context;
-use crate::directory::SyncMode;
 use crate::history::{Segment, SegmentIndex, SegmentTarget};
 use crate::pacer::Pacer;
 use crate::{StateAction, StateCounter, TransferRequest};
@@ -108,11 +107,7 @@ impl Downloads {
 
     /// Starts fetching what the `local` file lacks of `target`.
     pub(super) fn start_segment(&mut self, target: SegmentTarget, local: Segment) {
-        let sync_mode = match self.records_per_second {
-            Some(_) => SyncMode::EachPiece,
-            None => SyncMode::AtEnd,
-        };
-        let download = SegmentDownload::new(self.context.geometry, target, local, sync_mode);
+        let download = SegmentDownload::new(self.context.geometry, target, local);
         self.add_request(download.get_first_request());
         self.segments.insert(target.number, download);
     }

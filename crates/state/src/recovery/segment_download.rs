@@ -10,7 +10,7 @@ use heronfield_protocol::Digest;
 use heronfield_storage::{AlignedBuffer, IoError};
 
 use crate::TransferRequest;
-use crate::directory::{Directory, StateFile, SyncMode};
+use crate::directory::{Directory, StateFile};
 use crate::history::{Geometry, Segment, SegmentIndex, SegmentTarget, compute_segment_root};
 use crate::message::{FULL_ANSWER_BYTES, MAX_REQUEST_PAGES};
 
@@ -30,17 +30,11 @@ pub struct SegmentDownload {
     /// Every missing page before this one has been requested.
     next_page: usize,
     byte_count: usize,
-    sync_mode: SyncMode,
 }
 
 impl SegmentDownload {
     /// Starts from the `local` file, which does not match `target`.
-    pub fn new(
-        geometry: Geometry,
-        target: SegmentTarget,
-        local: Segment,
-        sync_mode: SyncMode,
-    ) -> Self {
+    pub fn new(geometry: Geometry, target: SegmentTarget, local: Segment) -> Self {
         Self {
             geometry,
             target,
@@ -50,7 +44,6 @@ impl SegmentDownload {
             missing_count: target.record_count.div_ceil(geometry.get_page_size()) as usize,
             next_page: 0,
             byte_count: 0,
-            sync_mode,
         }
     }
 
@@ -151,8 +144,7 @@ impl SegmentDownload {
             page_ends.push(offset as u32);
         }
         let index = if self.target.record_count == self.geometry.get_segment_size() {
-            let file = StateFile::Segment(self.target.number);
-            directory.replace_file_with(file, &bytes, self.sync_mode)?;
+            directory.replace_file(StateFile::Segment(self.target.number), &bytes)?;
             SegmentIndex::from_pages(self.geometry, self.page_hashes, page_ends)
         } else {
             SegmentIndex::scan_records(self.geometry, &bytes, self.target.record_count)

@@ -92,3 +92,8 @@ request that had waited over a timeout was signed again at its first reply, mill
 duplicate then read the history. The timeout now runs from the first reply, and committed and saved rates agree.
 
 Peak memory was 1.89 to 2.00 GB per replica with 57 million records, overload included. The limit is 2.03 GB.
+
+## On other processors
+
+On a Zen 3 guest at `--retention 1GB`, 1,800,000/s held for 14 s with a p99 of 64 to 66 ms, and the rate saturated at 1.87 to
+2.03 million/s. The commit before the limit on relayed bodies saturated at 1.86 to 2.08 million in alternating runs, so that limit costs nothing.

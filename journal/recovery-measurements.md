@@ -101,3 +101,16 @@ Over 65 minutes at 70,000/s, the mean resident memory of three consecutive 18-mi
 or 1 to 3%. A run of this length cannot tell fragmentation that levels off from a slow leak.
 
 A refill beside a lying peer ran at 466 to 488 MB/s in three runs on the Zen 3 guest.
+
+### The others' latency during a catch-up
+
+On a quiet Zen 3 guest their p99 rose from 62 to 66 ms to 79 to 84 ms. A 60 GB restart, which reads and hashes far more but
+writes nothing, costs only 9 ms, so I suspected the sync of each whole segment on the shared disk. The commit "Sync a catch-up's segments
+in pieces, and fetch them more slowly" synced every MiB and fetched 280 instead of 350 MB/s. Three alternating pairs, while the host was busy:
+
+| | Ready after, s | p99 before the fault, ms | p99 meanwhile, ms |
+|---|---|---|---|
+| Whole segments | 13.2 to 14.4 | 67, 78, 89 | 103, 88, 99 |
+| In pieces, more slowly | 15.2 to 16.3 | 65, 91, 92 | 111, 84, 87 |
+
+The noise exceeds the effect, so the suspicion is neither confirmed nor refuted, and a later commit removes the change.

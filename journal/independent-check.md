@@ -1,8 +1,8 @@
 # Independent check of the promises
 
-Two models that wrote none of the product checked [the promises](../docs/promises.md) from outside: the first on commit
-0a1c071, the second on 0c7b6d6, which was meant to fix what the first found. Neither saw a lost, duplicated or reordered
-transfer or a wrong read. **Both found violations of P5.** This entry describes those commits, not later fixes.
+Three models that wrote none of the product checked [the promises](../docs/promises.md) from outside: the first on commit
+0a1c071, the second on 0c7b6d6, which was meant to fix what the first found, and the third on 9a65dbc. None saw a lost, duplicated or reordered
+transfer or a wrong read. **Each found violations of P5.** This entry describes those commits, not later fixes.
 
 "Separate machines" means the shipped binary on seven virtual machines with 8 cores, 1,800 banks on further machines, 2 million
 accounts, 70,000 transfers/s and `--rtt-ms 20`. A user-space tunnel joins them, and their speeds differ. The first model
@@ -58,9 +58,36 @@ the SDK's broadcasts saturate the shared link, as [seen before](request-routing.
 The run with the other faults also used three machines. With a quorum present, banks stalled for up to 9.4 s after a partition healed and 7.2 s under
 packet loss, both while that tunnel dropped packets. After each of its two losses of the quorum, **the new rule replaced two healthy leaders in a row**.
 
+## Third round
+
+On 9a65dbc, each run once. The separate machines had the banks on seven machines and the faults of the first table's first row, in a shorter schedule.
+
+| Run | Result |
+|---|---|
+| Separate machines, 285 s | 19.9 million transfers; no violation in either checker; 15,208 calls never sent; seven audits agree; 0 of 60 probes answered during recovery |
+| First commit after a total power loss, from the start of five replicas | 5.3 s |
+| `chaos`, eleven runs, seeds from 957300 | 254 million transfers, no violation; 384,942 calls never sent; longest bank stall 2.7 s |
+| Simulator, 174,000 seeds between 957300000 and 958317999 | **One failed.** Seed 846236954 now passes |
+| Leader paused, cut off; two silent leaders | Commit gap 703, 686 and 693 ms |
+| Leader slow, censoring | Replaced after 1.48 and 1.15 s |
+
+**The bank stalls did not recur.** With a quorum, the longest was 1.5 s. Banks were answered within 0.9 s after the partition
+without a quorum healed, and within 0.3 s while every replica lost 3% of its packets. The worst tunnel dropped 17,510 packets.
+
+**The needless view changes recurred** after the total power loss, but not after the partition. The rule against a leader that orders only
+forwarded requests replaced two healthy leaders, 4.4 and 5.7 s after commits resumed, with no commit gap over 0.4 s.
+
+**Seed 958017623 violates P5.** One of four replicas has diverged, so a certificate needs a replica that has just restarted. That one
+is ready and votes, but no checkpoint becomes stable within 5 s, and no bank is answered. The cause is not established.
+
+**Review of 3f6ded3 and 9a65dbc.** The first fixes the deadlock after a restart or a state transfer. From reading only, one path remains: a ready replica
+skips the newest stable root, then `detect_loss` restarts its handshake, which requires that root or a later certificate.
+`skip_roots_only_while_behind_and_reach_the_same_state` is as strict as before: it has the same blocks, `replier` and three assertions.
+The second commit adds syncs, keeps the final one and lowers a rate limit, so durability is unchanged.
+
 ## Not covered
 
 - P3 and P7 on separate machines, where signed messages are not recorded. P6 was checked only by the simulator.
 - Holds, groups, governance, feeds, statements and the gateway on real processes; 60 GB of state; an outage of ten minutes.
-- The other faults with the banks on seven machines, which would show whether their stalls also come from the link.
+- In the third round: wrong clocks on separate machines, and a leader that ignores banks.
 - From reading the code only: a lying leader evades the new rule by filling one block per second.

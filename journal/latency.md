@@ -92,3 +92,8 @@ next commit removes them. The Zen 5 guest, 1,800 banks, 200,000 accounts, 20 ms 
 With AVX-512, MACs save about three cores and no latency that these runs can show; routing to the leader saves three
 more. Seven repliers tie with four on latency for one or two more cores. The interval matters only near saturation.
 The p99 of 219 ms belongs to a run with one commit gap of 123 ms, whose cause I did not establish.
+
+## Runs that the documentation leaves out
+
+Before the tables were copied at start-up, with a steal time of 3.4 to 4.1 cores on the Zen 5 guest, the 240 s run with restarts had a p50 of
+66 ms, a p99 of 109 and a p99.9 of 406. Without delay the p50 was 14 to 22 ms.

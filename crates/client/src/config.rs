@@ -28,6 +28,11 @@ pub struct BankConfig {
     pub key_file: PathBuf,
     /// The genesis file, which names the replicas' keys.
     pub genesis_file: PathBuf,
+    /// How many replicas beyond f+1 send each page of the feed immediately. With f, faulty replicas
+    /// cannot delay a page; with the default of 0 they can, by up to a second, until they are replaced.
+    /// Each spare adds a third to the messages of a feed (`journal/live-feeds.md`).
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub spare_feed_replica_count: usize,
     /// The replicas, in index order.
     pub replicas: Vec<ReplicaEndpoint>,
 }
@@ -43,8 +48,8 @@ pub struct ReplicaEndpoint {
     pub delay_us: u64,
 }
 
-fn is_zero(value: &u64) -> bool {
-    *value == 0
+fn is_zero<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
 }
 
 /// Why a client cannot start.
@@ -123,6 +128,7 @@ mod tests {
             bank_id: BankId(3),
             key_file: "bank.key".into(),
             genesis_file: "/etc/genesis.json".into(),
+            spare_feed_replica_count: 0,
             replicas,
         };
         written.write_file(&path).unwrap();

@@ -37,6 +37,7 @@ pub(crate) enum Command {
         session: Box<Session<Callback>>,
         shared: Arc<SharedSession>,
         replicas: Vec<DialOptions>,
+        queries: Box<QueryTable>,
     },
     Wake {
         client_index: u32,
@@ -150,6 +151,22 @@ impl NetworkThread {
         }
     }
 
+    /// Calls `update` with the current time, and renews the subscription if that has changed it.
+    fn update_queries<T>(
+        &mut self,
+        connections: &mut Connections,
+        client_index: u32,
+        update: impl FnOnce(&mut QueryTable, Duration) -> T,
+    ) -> Option<T> {
+        let now = connections.get_time().duration_since(self.origin);
+        let queries = self.get_queries(client_index)?;
+        let result = update(queries, now);
+        if let Some(command) = queries.take_pending_command() {
+            self.apply_query_command(connections, client_index, command);
+        }
+        Some(result)
+    }
+
     fn get_queries(&mut self, client_index: u32) -> Option<&mut QueryTable> {
         Some(&mut self.clients.get_mut(&client_index)?.queries)
     }
@@ -189,8 +206,8 @@ impl Handler for NetworkThread {
                 session,
                 shared,
                 replicas,
+                queries,
             } => {
-                let queries = QueryTable::new(replicas.len());
                 let dial_replica = |(index, options)| {
                     connections.dial_destination(DialOptions {
                         tag: build_tag(client_index, index),
@@ -201,7 +218,7 @@ impl Handler for NetworkThread {
                 self.clients.insert(
                     client_index,
                     ClientEntry {
-                        queries,
+                        queries: *queries,
                         session,
                         shared,
                         connection_ids,
@@ -224,6 +241,9 @@ impl Handler for NetworkThread {
         let (client_index, replica) = split_tag(id);
         self.set_connection_error(id, None);
         self.apply_input(connections, client_index, Input::Connected(replica));
+        self.update_queries(connections, client_index, |queries, now| {
+            queries.set_connected(replica, true, now)
+        });
         for request in self
             .get_queries(client_index)
             .iter()
@@ -237,9 +257,9 @@ impl Handler for NetworkThread {
         let (client_index, replica) = split_tag(id);
         match decode_value(frame) {
             Ok(BankMessage::Reply(reply))
-                if self
-                    .get_queries(client_index)
-                    .is_some_and(|queries| queries.handle_reply(replica, &reply)) => {}
+                if self.update_queries(connections, client_index, |queries, now| {
+                    queries.handle_reply(replica, &reply, now)
+                }) == Some(true) => {}
 
             Ok(message) => {
                 self.apply_input(connections, client_index, Input::Message(replica, message))
@@ -257,6 +277,9 @@ impl Handler for NetworkThread {
         let (client_index, replica) = split_tag(id);
         self.set_connection_error(id, Some(reason));
         self.apply_input(connections, client_index, Input::Disconnected(replica));
+        self.update_queries(connections, client_index, |queries, now| {
+            queries.set_connected(replica, false, now)
+        });
     }
 
     fn handle_dial_failed(&mut self, _: &mut Connections, id: ConnectionId, reason: &CloseReason) {

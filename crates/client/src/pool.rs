@@ -15,6 +15,7 @@ use heronfield_transport::{
 use parking_lot::Mutex;
 
 use crate::network_thread::{Command, NetworkThread, SharedSession};
+use crate::query::QueryTable;
 use crate::session::ClusterParameters;
 use crate::{BankConfig, Client, ConfigError, Limits, Session};
 
@@ -100,6 +101,10 @@ impl ClientPool {
                 client_index,
                 session,
                 shared: shared.clone(),
+                queries: Box::new(QueryTable::new(
+                    replicas.len(),
+                    config.spare_feed_replica_count,
+                )),
                 replicas,
             },
         );

@@ -163,6 +163,7 @@ impl Executor {
                     .is_some_and(|replier| request.get_header().route.has_replier(replier)),
             })
             .collect();
+        self.subscriptions.replica = block.replier;
         let mut output = self.execute_requests(block.block.timestamp, &requests, reader)?;
         if block.replier.is_none() {
             output.replies.clear();

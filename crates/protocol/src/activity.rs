@@ -12,7 +12,7 @@ use crate::compact::{
     take_bytes,
 };
 use crate::record::MAX_RECORD_BYTES;
-use crate::{AccountId, AccountState, Amount, Record, Timestamp};
+use crate::{AccountId, AccountState, Amount, Record, ReplicaSet, Timestamp};
 
 /// The most entries in a page that is read. A page of a subscription is limited only in bytes.
 pub const MAX_PAGE_ENTRIES: u32 = 4000;
@@ -20,7 +20,7 @@ pub const MAX_PAGE_ENTRIES: u32 = 4000;
 pub const MAX_PAGE_BYTES: usize = 512 << 10;
 /// The longest duration of a subscription.
 pub const MAX_SUBSCRIPTION_US: u64 = 300_000_000;
-/// A subscription gets a page, even an empty one, after this much block time without one.
+/// Every replica sends a subscription a page, even an empty one, within this much block time.
 pub const HEARTBEAT_INTERVAL_US: u64 = 1_000_000;
 
 /// A read of the history. Records before the retained ones come from the archive; a replica that
@@ -58,6 +58,9 @@ pub enum ActivityQuery {
         interval_us: u64,
         /// How long pages are sent, at most [`MAX_SUBSCRIPTION_US`].
         duration_us: u64,
+        /// The replicas that send the same pages in batches, at most [`HEARTBEAT_INTERVAL_US`] late.
+        /// The last page of a batch is not delayed. The other replicas send each page immediately.
+        standby_replicas: ReplicaSet,
     },
     /// Gets the [`Receipt`](crate::Receipt) of a record that the bank may see; otherwise `not_found`.
     ///
@@ -82,7 +85,7 @@ pub enum ActivityQuery {
 implement_compact_enum!(<'a> ActivityQuery {
     0 => FindRange { account_id, from, to },
     1 => ReadPage { account_id, start_index, end_index, max_entry_count },
-    2 => Subscribe { interval_us, duration_us },
+    2 => Subscribe { interval_us, duration_us, standby_replicas },
     3 => GetReceipt { record_index },
     4 => OpenStatement { account_id, from, to, max_entry_count },
 });

@@ -1,5 +1,7 @@
 //! A live feed per bank during a run, and how soon each reports incoming money.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result};
 use heronfield_client::{Client, Feed};
 use heronfield_protocol::{BankId, Record, Timestamp};
@@ -10,7 +12,9 @@ use tokio::task::JoinSet;
 
 use super::latency::Latencies;
 
-const THREAD_COUNT: usize = 2;
+/// The reading thread sleeps this long instead of being woken for each page, which would cost the SDK's
+/// threads more than the page does. The reported latencies include the wait.
+const POLL_INTERVAL: Duration = Duration::from_micros(500);
 const SIGNIFICANT_DIGITS: u8 = 3;
 
 /// What the feeds of a run delivered.
@@ -39,7 +43,8 @@ impl Feeds {
     /// Returns once the feed of every client is live.
     pub(super) fn open_feeds(clients: &[Client]) -> Result<Self> {
         let runtime = tokio::runtime::Builder::new_multi_thread()
-            .worker_threads(THREAD_COUNT)
+            .worker_threads(1)
+            .on_thread_park(|| std::thread::sleep(POLL_INTERVAL))
             .thread_name("bench-feeds")
             .enable_time()
             .build()?;

@@ -199,6 +199,7 @@ pub fn write_replica_configs(
         bank_id: BankId::OPERATORS,
         key_file: OPERATOR_KEY_NAME.into(),
         genesis_file: config.genesis_file.clone(),
+        spare_feed_replica_count: 0,
         replicas: endpoints.collect(),
     };
     operator_config.write_file(&directory.join(OPERATOR_CONFIG_NAME))?;
@@ -220,6 +221,7 @@ pub fn write_bank_config(
         bank_id,
         key_file: BANK_KEY_NAME.into(),
         genesis_file: genesis_file.into(),
+        spare_feed_replica_count: 0,
         replicas,
     };
     Ok(config.write_file(&directory.join(BANK_CONFIG_NAME))?)

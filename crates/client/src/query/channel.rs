@@ -58,6 +58,8 @@ pub(super) struct QueryReceiver {
     query_id: u64,
     events: mpsc::UnboundedReceiver<QueryEvent>,
     buffered_bytes: Arc<AtomicUsize>,
+    /// A timer with its deadline. Later deadlines reuse it, because each new one wakes the timer thread.
+    timer: Option<(Instant, Delay)>,
 }
 
 impl QueryReceiver {
@@ -79,6 +81,7 @@ impl QueryReceiver {
             query_id,
             events,
             buffered_bytes,
+            timer: None,
         }
     }
 
@@ -96,13 +99,24 @@ impl QueryReceiver {
 
     /// Returns the next event, or `None` at `deadline`.
     pub(super) async fn receive_until(&mut self, deadline: Instant) -> Option<QueryEvent> {
-        let timer = Delay::new(deadline.saturating_duration_since(Instant::now()));
-        let Either::Left((Some(event), _)) = select(self.events.next(), timer).await else {
-            return None;
-        };
-        self.buffered_bytes
-            .fetch_sub(event.get_memory_bytes(), Ordering::Relaxed);
-        Some(event)
+        self.timer
+            .take_if(|(timer_deadline, _)| *timer_deadline > deadline);
+        loop {
+            let (timer_deadline, timer) = self.timer.get_or_insert_with(|| {
+                let timeout = deadline.saturating_duration_since(Instant::now());
+                (deadline, Delay::new(timeout))
+            });
+            let is_final_timer = *timer_deadline == deadline;
+            if let Either::Left((event, _)) = select(self.events.next(), timer).await {
+                let event = event?;
+                (self.buffered_bytes).fetch_sub(event.get_memory_bytes(), Ordering::Relaxed);
+                return Some(event);
+            }
+            self.timer = None;
+            if is_final_timer {
+                return None;
+            }
+        }
     }
 }
 

@@ -9,11 +9,11 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use heronfield_protocol::activity::{HEARTBEAT_INTERVAL_US, Page};
-use heronfield_protocol::{ActivityQuery, Compact, Detail, ResultCode};
+use heronfield_protocol::{ActivityQuery, Compact, Detail, ReplicaSet, ResultCode};
 
 use super::channel::{QueryEvent, QueryReceiver};
 use super::page_reader::PageReader;
-use super::{QueryError, decode_detail};
+use super::{QueryCommand, QueryError, decode_detail};
 use crate::Client;
 
 /// The subscription is renewed after this time without a page: replicas forget it on a restart.
@@ -21,11 +21,15 @@ const SILENCE_TIMEOUT: Duration = Duration::from_micros(2 * HEARTBEAT_INTERVAL_U
 /// It is also renewed after half to all of this time, which brings restarted replicas back into it.
 /// The time is random, because after an outage all banks renew at once.
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(30);
-const SUBSCRIPTION: ActivityQuery = ActivityQuery::Subscribe {
-    // Pages of a busy bank are this far apart, which bounds the messages that its feed costs.
-    interval_us: 10_000,
-    duration_us: 2 * RENEWAL_INTERVAL.as_micros() as u64,
-};
+
+pub(super) fn build_subscription(standby_replicas: ReplicaSet) -> ActivityQuery {
+    ActivityQuery::Subscribe {
+        // Pages of a busy bank are this far apart, which bounds the messages that its feed costs.
+        interval_us: 10_000,
+        duration_us: 2 * RENEWAL_INTERVAL.as_micros() as u64,
+        standby_replicas,
+    }
+}
 
 /// A bank's records in ledger order, without a gap or a repetition.
 ///
@@ -122,7 +126,7 @@ impl Feed {
 
     fn renew_if_due(&mut self) {
         if Instant::now() >= self.renewal_at {
-            self.receiver.send_query(SUBSCRIPTION);
+            (self.receiver.get_client()).send_query_command(QueryCommand::Subscribe);
             self.renewal_at =
                 Instant::now() + RENEWAL_INTERVAL.mul_f64(rand::random_range(0.5..1.0));
         }
@@ -149,8 +153,9 @@ impl Feed {
             match decode_detail(&payload) {
                 Ok(Detail::Page(page)) => return Ok(*page),
                 Ok(_) => return Err(QueryError::MalformedReply),
-                // The subscription is renewed if no page follows.
-                Err(QueryError::Refused(ResultCode::Throttled)) => {}
+                Err(QueryError::Refused(ResultCode::Throttled)) => {
+                    self.renewal_at = self.renewal_at.min(Instant::now() + SILENCE_TIMEOUT);
+                }
                 Err(error) => return Err(error),
             }
         }

@@ -8,6 +8,7 @@ mod channel;
 mod feed;
 mod page_reader;
 mod receipt;
+mod sources;
 mod statement;
 mod table;
 mod tally;

@@ -1,10 +1,14 @@
 //! The open queries of one client, on its network thread.
 
 use std::collections::{HashMap, VecDeque};
+use std::time::Duration;
 
-use heronfield_protocol::{ActivityQuery, ReplicaIndex, Reply, Request};
+use heronfield_protocol::{ActivityQuery, ReplicaIndex, ReplicaSet, Reply, Request};
+use rand::seq::SliceRandom;
 
 use super::channel::{QueryEvent, QuerySender};
+use super::feed::build_subscription;
+use super::sources::FeedSources;
 use super::tally::Tally;
 
 /// Replies to this many of a query's newest requests count.
@@ -21,6 +25,8 @@ pub(crate) enum QueryCommand {
         query_id: u64,
         query: ActivityQuery,
     },
+    /// Starts or renews the subscription of the feeds.
+    Subscribe,
     Close {
         query_id: u64,
     },
@@ -28,7 +34,7 @@ pub(crate) enum QueryCommand {
 
 struct Attempt {
     request: Request,
-    answering_replicas: Vec<ReplicaIndex>,
+    answering_replicas: ReplicaSet,
 }
 
 /// One query, or the subscription that all feeds share.
@@ -41,17 +47,34 @@ struct Entry {
     tally: Tally,
 }
 
+impl Entry {
+    fn add_attempt(&mut self, request: Request) -> Request {
+        self.attempts.push_front(Attempt {
+            request: request.clone(),
+            answering_replicas: ReplicaSet::default(),
+        });
+        self.attempts.truncate(MAX_ATTEMPTS);
+        request
+    }
+}
+
 /// Routes replies to queries.
 pub(crate) struct QueryTable {
     replica_count: usize,
     entries: Vec<Entry>,
+    sources: FeedSources,
+    has_new_sources: bool,
 }
 
 impl QueryTable {
-    pub(crate) fn new(replica_count: usize) -> Self {
+    pub(crate) fn new(replica_count: usize, spare_feed_replica_count: usize) -> Self {
+        let mut replicas = Vec::from_iter(0..replica_count);
+        replicas.shuffle(&mut rand::rng());
         Self {
             replica_count,
             entries: Vec::new(),
+            sources: FeedSources::new(replicas, spare_feed_replica_count),
+            has_new_sources: false,
         }
     }
 
@@ -87,13 +110,12 @@ impl QueryTable {
                     .entries
                     .iter_mut()
                     .find(|entry| entry.senders.contains_key(&query_id))?;
-                let request = sign_query(query);
-                entry.attempts.push_front(Attempt {
-                    request: request.clone(),
-                    answering_replicas: Vec::new(),
-                });
-                entry.attempts.truncate(MAX_ATTEMPTS);
-                Some(request)
+                Some(entry.add_attempt(sign_query(query)))
+            }
+            QueryCommand::Subscribe => {
+                let entry = self.entries.iter_mut().find(|entry| entry.is_feed)?;
+                let query = build_subscription(self.sources.get_standby_replicas());
+                Some(entry.add_attempt(sign_query(query)))
             }
             QueryCommand::Close { query_id } => {
                 self.entries.retain_mut(|entry| {
@@ -116,8 +138,28 @@ impl QueryTable {
             .map(|attempt| &attempt.request)
     }
 
+    pub(crate) fn set_connected(
+        &mut self,
+        replica: ReplicaIndex,
+        is_connected: bool,
+        now: Duration,
+    ) {
+        self.sources.set_connected(replica, is_connected);
+        self.has_new_sources |= !is_connected && self.sources.replace_disconnected(now);
+    }
+
+    /// Returns the command that applies a change of the feeds' active replicas.
+    pub(crate) fn take_pending_command(&mut self) -> Option<QueryCommand> {
+        std::mem::take(&mut self.has_new_sources).then_some(QueryCommand::Subscribe)
+    }
+
     /// Counts `reply` and returns `true` if it answers a query.
-    pub(crate) fn handle_reply(&mut self, replica: ReplicaIndex, reply: &Reply) -> bool {
+    pub(crate) fn handle_reply(
+        &mut self,
+        replica: ReplicaIndex,
+        reply: &Reply,
+        now: Duration,
+    ) -> bool {
         for entry in &mut self.entries {
             let Some(attempt) = entry
                 .attempts
@@ -126,11 +168,16 @@ impl QueryTable {
             else {
                 continue;
             };
-            let is_first_reply = !attempt.answering_replicas.contains(&replica);
-            attempt
-                .answering_replicas
-                .extend(is_first_reply.then_some(replica));
-            let event = match entry.tally.add_reply(replica, &reply.payload) {
+            let is_first_reply = attempt.answering_replicas.insert_replica(replica);
+            let count = entry.tally.add_reply(replica, &reply.payload, now);
+            self.has_new_sources |= entry.is_feed
+                && (self.sources).record_copy(
+                    replica,
+                    count.earlier_senders,
+                    count.first_copy_at,
+                    now,
+                );
+            let event = match count.is_agreed {
                 true => QueryEvent::Agreed(reply.payload.clone()),
                 false if is_first_reply && !entry.is_feed => {
                     QueryEvent::Unconfirmed(reply.payload.clone())

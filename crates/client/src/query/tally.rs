@@ -5,21 +5,28 @@
 
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, VecDeque};
+use std::time::Duration;
 
-use heronfield_protocol::genesis::MAX_REPLICA_COUNT;
-use heronfield_protocol::{Digest, ReplicaIndex};
+use heronfield_protocol::{Digest, ReplicaIndex, ReplicaSet};
 
 /// How many pages a replica may be ahead of the quorum and still count towards it.
 const MAX_PAYLOADS_PER_REPLICA: usize = 128;
 
-const _: () = assert!(MAX_REPLICA_COUNT <= u128::BITS as usize);
-
 #[derive(Default)]
 struct Votes {
-    /// One bit per replica that has the digest among its recent ones.
-    holder_mask: u128,
-    /// One bit per replica that has sent the payload in the current round.
-    replica_mask: u128,
+    first_copy_at: Option<Duration>,
+    /// The replicas that have the digest among their recent ones.
+    senders: ReplicaSet,
+    /// The replicas that have sent the payload in the current round.
+    round_senders: ReplicaSet,
+}
+
+/// The state of a payload after one more reply.
+pub(super) struct Count {
+    /// Whether this reply was the f+1-th.
+    pub is_agreed: bool,
+    pub earlier_senders: ReplicaSet,
+    pub first_copy_at: Duration,
 }
 
 /// The recent payloads of every replica.
@@ -37,40 +44,46 @@ impl Tally {
         }
     }
 
-    /// Records a reply and returns whether `replica` is the f+1-th to send `payload`.
+    /// Records that `replica` has sent `payload`.
     ///
     /// The heartbeats of an idle ledger are identical, so a replica that repeats a payload after
     /// its quorum starts a new round.
-    pub(super) fn add_reply(&mut self, replica: ReplicaIndex, payload: &[u8]) -> bool {
-        let quorum_size = (self.recent_digests.len() / 3 + 1) as u32;
-        let votes = self.remember_digest(replica, Digest::hash_bytes("heronfield/reply", payload));
-        let replica_bit = 1 << replica.0;
-        if votes.replica_mask & replica_bit != 0 && votes.replica_mask.count_ones() >= quorum_size {
-            votes.replica_mask = 0;
+    pub(super) fn add_reply(
+        &mut self,
+        replica: ReplicaIndex,
+        payload: &[u8],
+        now: Duration,
+    ) -> Count {
+        let quorum_size = self.recent_digests.len() / 3 + 1;
+        let digest = Digest::hash_bytes("heronfield/reply", payload);
+        self.evict_oldest_digest(replica);
+        let votes = self.votes.entry(digest).or_default();
+        let earlier_senders = votes.senders;
+        if votes.senders.insert_replica(replica) {
+            self.recent_digests[usize::from(replica)].push_back(digest);
         }
-        let previous_count = votes.replica_mask.count_ones();
-        votes.replica_mask |= replica_bit;
-        previous_count < quorum_size && votes.replica_mask.count_ones() == quorum_size
+        let round = &mut votes.round_senders;
+        if round.contains_replica(replica) && round.count_replicas() >= quorum_size {
+            *round = ReplicaSet::default();
+        }
+        Count {
+            is_agreed: round.insert_replica(replica) && round.count_replicas() == quorum_size,
+            earlier_senders,
+            first_copy_at: *votes.first_copy_at.get_or_insert(now),
+        }
     }
 
-    fn remember_digest(&mut self, replica: ReplicaIndex, digest: Digest) -> &mut Votes {
+    fn evict_oldest_digest(&mut self, replica: ReplicaIndex) {
         let recent = &mut self.recent_digests[usize::from(replica)];
-        let replica_bit = 1 << replica.0;
-        let votes = self.votes.entry(digest).or_default();
-        if votes.holder_mask & replica_bit == 0 {
-            votes.holder_mask |= replica_bit;
-            recent.push_back(digest);
-        }
-        if recent.len() > MAX_PAYLOADS_PER_REPLICA
+        if recent.len() == MAX_PAYLOADS_PER_REPLICA
             && let Some(oldest) = recent.pop_front()
             && let Entry::Occupied(mut votes) = self.votes.entry(oldest)
         {
-            votes.get_mut().holder_mask &= !replica_bit;
-            if votes.get().holder_mask == 0 {
+            votes.get_mut().senders.remove_replica(replica);
+            if votes.get().senders.is_empty() {
                 votes.remove();
             }
         }
-        self.votes.entry(digest).or_default()
     }
 }
 
@@ -83,7 +96,7 @@ mod tests {
         let mut tally = Tally::new(7);
         for replica in (0..7).map(ReplicaIndex) {
             let agreed_count = (0..100_u8)
-                .filter(|&page| tally.add_reply(replica, &[page]))
+                .filter(|&page| tally.add_reply(replica, &[page], Duration::ZERO).is_agreed)
                 .count();
             assert_eq!(
                 agreed_count,
@@ -99,7 +112,9 @@ mod tests {
         for replicas in [0..7, 0..7, 2..7] {
             assert_eq!(
                 replicas
-                    .filter(|&index| tally.add_reply(ReplicaIndex(index), b"heartbeat"))
+                    .filter(|&index| tally
+                        .add_reply(ReplicaIndex(index), b"heartbeat", Duration::ZERO)
+                        .is_agreed)
                     .count(),
                 1
             );
@@ -109,16 +124,20 @@ mod tests {
     #[test]
     fn give_two_flooding_replicas_no_quorum_and_bounded_memory() {
         let mut tally = Tally::new(7);
-        tally.add_reply(ReplicaIndex(0), b"honest");
-        tally.add_reply(ReplicaIndex(1), b"honest");
+        tally.add_reply(ReplicaIndex(0), b"honest", Duration::ZERO);
+        tally.add_reply(ReplicaIndex(1), b"honest", Duration::ZERO);
         for number in (0..10_000_u32).map(|number| number / 2 % 300) {
-            assert!(
-                ![5, 6]
-                    .iter()
-                    .any(|&index| tally.add_reply(ReplicaIndex(index), &number.to_le_bytes()))
-            );
+            assert!(![5, 6].iter().any(|&index| {
+                tally
+                    .add_reply(ReplicaIndex(index), &number.to_le_bytes(), Duration::ZERO)
+                    .is_agreed
+            }));
         }
         assert!(tally.votes.len() <= 1 + MAX_PAYLOADS_PER_REPLICA);
-        assert!(tally.add_reply(ReplicaIndex(2), b"honest"));
+        assert!(
+            tally
+                .add_reply(ReplicaIndex(2), b"honest", Duration::ZERO)
+                .is_agreed
+        );
     }
 }

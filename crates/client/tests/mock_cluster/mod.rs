@@ -187,6 +187,7 @@ impl MockCluster {
             bank_id: BankId(1),
             key_file: directory.path().join("bank.key"),
             genesis_file: directory.path().join("genesis.json"),
+            spare_feed_replica_count: 0,
             replicas: replicas.iter().map(describe_endpoint).collect(),
         };
         SigningKey::generate_random()

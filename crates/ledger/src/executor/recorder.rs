@@ -182,14 +182,15 @@ impl<'a> Recorder<'a> {
             ActivityQuery::Subscribe {
                 interval_us,
                 duration_us,
+                standby_replicas,
             } => {
-                let (sender, timing) = (
+                let (sender, options) = (
                     (address, request.header.public_key),
-                    (interval_us, duration_us),
+                    (interval_us, duration_us, standby_replicas),
                 );
                 return self.subscriptions.add_subscription(
                     sender,
-                    timing,
+                    options,
                     self.tables,
                     self.timestamp,
                     &mut self.replies,

@@ -1,6 +1,7 @@
 //! Subscriptions, and which replica sends which reply.
 
 use heronfield_protocol::activity::MAX_PAGE_BYTES;
+use heronfield_protocol::bank_message::AddressedMessage;
 use heronfield_protocol::*;
 
 use crate::activity::{build_parameters, list_entries, list_expected_feed, unwrap_page};
@@ -8,6 +9,7 @@ use crate::harness::*;
 use crate::workload::Workload;
 
 const FEED_SESSION: SessionId = SessionId(77);
+const STANDBY_INDEX: u16 = 70;
 
 fn build_subscription(ledger: &TestLedger, interval_us: u64, duration_us: u64) -> TestRequest {
     let mut request = ledger.build_request(
@@ -15,6 +17,7 @@ fn build_subscription(ledger: &TestLedger, interval_us: u64, duration_us: u64) -
         &[Operation::Query(ActivityQuery::Subscribe {
             interval_us,
             duration_us,
+            standby_replicas: ReplicaSet::from_iter([ReplicaIndex(STANDBY_INDEX)]),
         })],
     );
     request.header.session_id = FEED_SESSION;
@@ -99,12 +102,12 @@ fn send_heartbeats_split_large_pages_and_stop_for_a_revoked_key() {
     assert_eq!(collect_live_pages(&mut ledger, &requests), []);
 }
 
-/// Executes `requests` as replica `replier`, and returns the session of each message that it sends.
-fn list_receivers(
+/// Executes `requests` as replica `replier`, and returns the messages that it sends.
+fn execute_as_replica(
     ledger: &mut TestLedger,
     replier: Option<u16>,
     requests: &[TestRequest],
-) -> Vec<u64> {
+) -> Vec<AddressedMessage> {
     let sign_request = |request: &TestRequest| {
         Request::build_signed(
             request.header,
@@ -138,6 +141,16 @@ fn list_receivers(
             |reply| matches!(&reply.message, BankMessage::Reply(reply) if reply.view == View(5))
         )
     );
+    replies
+}
+
+/// Returns the session of each message of [`execute_as_replica`].
+fn list_receivers(
+    ledger: &mut TestLedger,
+    replier: Option<u16>,
+    requests: &[TestRequest],
+) -> Vec<u64> {
+    let replies = execute_as_replica(ledger, replier, requests);
     replies.iter().map(|reply| reply.session_id.0).collect()
 }
 
@@ -161,4 +174,32 @@ fn send_pages_of_earlier_subscriptions_beside_the_replies_that_a_route_names() {
             "replier={replier:?}"
         );
     }
+}
+
+#[test]
+fn send_identical_pages_in_batches_from_a_standby() {
+    let [active_blocks, standby_blocks] = [0, STANDBY_INDEX].map(|replier| {
+        let mut ledger = TestLedger::default();
+        Vec::from_iter((0..100).map(|block_index| {
+            ledger.now.0 += if block_index < 50 { 1000 } else { 100_000 };
+            let write = ledger.build_write(build_transfer_command(1, 2, 1));
+            let requests = match block_index {
+                0 | 40 => vec![build_subscription(&ledger, 0, u64::MAX)],
+                ..62 => vec![ledger.build_request(1, &[Operation::Write(write)])],
+                _ => Vec::new(),
+            };
+            execute_as_replica(&mut ledger, Some(replier), &requests)
+        }))
+    });
+    assert!(
+        active_blocks[..62]
+            .iter()
+            .all(|replies| !replies.is_empty())
+    );
+    assert_eq!(standby_blocks.concat(), active_blocks.concat());
+    // The first page, the page limit, the renewal, two batch durations, and then heartbeats.
+    assert_eq!(
+        Vec::from_iter((0..100).filter(|&index| !standby_blocks[index].is_empty())),
+        [0, 32, 40, 54, 59, 69, 79, 89, 99]
+    );
 }

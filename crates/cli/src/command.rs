@@ -99,7 +99,7 @@ pub enum Command {
     /// Set up a member bank and rotate its keys
     #[command(
         subcommand,
-        after_help = "Example:\n  heronfield bank add-key $(heronfield keys show new/bank.key) --config bank.toml"
+        after_help = "Example:\n  heronfield bank add-key new/bank.key --config bank.toml"
     )]
     Bank(bank::BankCommand),
     /// Generate a member's private keys and public descriptor

@@ -116,7 +116,14 @@ impl Books {
             Command::VoidHold(hold_id) => self.release_hold(bank_id, hold_id).map(drop),
             Command::TransferGroup(ref group) => self.execute_group(bank_id, group),
             Command::Marker => Ok(()),
-            Command::AddKey(public_key) => self.add_key(bank_id, public_key),
+            Command::CancelId => Err(ResultCode::Cancelled),
+            Command::AddKey(ref new_key) => {
+                require_condition(
+                    new_key.verify_proof(cluster_id, bank_id),
+                    ResultCode::InvalidProof,
+                )?;
+                self.add_key(bank_id, new_key.public_key)
+            }
             Command::RetireKey {
                 public_key,
                 overlap_us,

@@ -15,6 +15,10 @@ fn build_key(number: u32) -> SigningKey {
     SigningKey::from_seed([number as u8; 32])
 }
 
+fn build_addition(bank_id: u32, key_number: u32) -> Command<'static> {
+    Command::AddKey(NewKey::sign_proof(CLUSTER_ID, BankId(bank_id), &build_key(key_number)).into())
+}
+
 /// Accounts 1 and 2 hold 100 EUR and accounts 3 and 4 100 USD. Odd ones belong to bank 1.
 fn build_account(number: u64) -> AccountState {
     AccountState {
@@ -359,16 +363,20 @@ fn refuse_governance_without_a_quorum_or_without_effect() {
 #[test]
 fn refuse_requests_under_an_ended_key() {
     let mut scenario = Scenario::new();
-    let [first_key, second_key, spare_key] =
-        [1, 2, 7].map(|number| build_key(number).get_public_key());
+    let [first_key, second_key] = [1, 2].map(|number| build_key(number).get_public_key());
     let retirement = Command::RetireKey {
         public_key: first_key,
         overlap_us: 5,
     };
     scenario.check_write(1, retirement.clone(), LastKey);
-    scenario.check_write(1, Command::AddKey(second_key), KeyInUse);
-    scenario.check_write(1, Command::AddKey(PublicKey([0; 32])), WeakKey);
-    scenario.check_write(1, Command::AddKey(spare_key), Ok);
+    scenario.check_write(1, build_addition(1, 2), KeyInUse);
+    let weak_key = NewKey {
+        public_key: PublicKey([0; 32]),
+        proof: Signature([0; 64]),
+    };
+    scenario.check_write(1, Command::AddKey(weak_key.into()), WeakKey);
+    scenario.check_write(1, build_addition(2, 7), InvalidProof);
+    scenario.check_write(1, build_addition(1, 7), Ok);
     scenario.check_write(1, retirement, Ok);
     scenario.advance_time(4);
     scenario.check_balance(1, 100, 0);

@@ -55,7 +55,7 @@ pub use keys::{PublicKey, Signature, SigningKey};
 pub use money::{Amount, Currency};
 pub use operation::{
     AccountAmount, AccountId, Approval, Command, Governance, GovernanceAction, Group, GroupLeg,
-    Hold, Operation, OperationId, Proposal, Reference, Transfer, Write,
+    Hold, NewKey, Operation, OperationId, Proposal, Reference, Transfer, Write,
 };
 pub use outcome::{AccountState, Detail, HoldState, Outcome, ResultCode, StoredWrite};
 pub use parameters::Parameters;

@@ -6,6 +6,7 @@
 mod command;
 mod governance;
 mod identifiers;
+mod new_key;
 mod payload;
 
 pub use command::{
@@ -16,6 +17,7 @@ pub use governance::{
     compute_approval_quorum,
 };
 pub use identifiers::{AccountId, MAX_REFERENCE_BYTES, OperationId, Reference, ReferenceError};
+pub use new_key::NewKey;
 pub use payload::{PayloadEncoder, decode_operations, encode_operations};
 
 use crate::compact::{Compact, FormatError, Output, implement_compact_enum};

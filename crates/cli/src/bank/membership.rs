@@ -1,11 +1,15 @@
 //! `bank`: a bank's configuration and keys, and the directory of members.
 
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Result, bail};
 use clap::Subcommand;
+use heronfield_client::BankConfig;
 use heronfield_protocol::time::convert_to_microseconds;
-use heronfield_protocol::{BankName, Command, Currency, Detail, Operation, PublicKey};
+use heronfield_protocol::{
+    BankName, Command, Currency, Detail, Genesis, NewKey, Operation, PublicKey, SigningKey,
+};
 use serde_json::json;
 
 use super::ConnectionOptions;
@@ -37,16 +41,22 @@ pub enum BankCommand {
         connection: ConnectionOptions,
     },
     /// Add a key to the bank, the first step of a rotation
-    #[command(
-        after_help = "Example:\n  heronfield bank add-key $(heronfield keys show new/bank.key) --config bank.toml"
-    )]
+    #[command(after_help = "Example:\n  heronfield bank add-key new/bank.key --config bank.toml")]
     AddKey {
-        /// The new key, as `keys show` prints it
-        #[arg(value_parser = parse_public_key)]
-        public_key: PublicKey,
+        /// The new private key, which signs the proof of possession
+        key_file: PathBuf,
         /// The identity of this write.
         #[command(flatten)]
         options: WriteOptions,
+    },
+    /// Print a new key with its proof of possession, for the gateway; needs no connection
+    #[command(after_help = "Example:\n  heronfield bank prove-key new/bank.key --config bank.toml")]
+    ProveKey {
+        /// The new private key
+        key_file: PathBuf,
+        /// The bank.toml of the bank that will add the key
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
     },
     /// End one of the bank's keys; another must remain
     #[command(
@@ -86,10 +96,13 @@ impl BankCommand {
                     "settlement_account": entry.settlement_account,
                 }))
             }
-            Self::AddKey {
-                public_key,
-                options,
-            } => options.execute_command(Command::AddKey(public_key), output),
+            Self::AddKey { key_file, options } => {
+                let new_key = prove_key(&key_file, &options.connection.config)?;
+                options.execute_command(Command::AddKey(new_key.into()), output)
+            }
+            Self::ProveKey { key_file, config } => {
+                output.print_fields(&json!(prove_key(&key_file, &config)?))
+            }
             Self::RetireKey {
                 public_key,
                 overlap,
@@ -106,4 +119,11 @@ impl BankCommand {
             }
         }
     }
+}
+
+fn prove_key(key_file: &Path, config_file: &Path) -> Result<NewKey> {
+    let config = BankConfig::load_file(config_file)?;
+    let cluster_id = Genesis::read_file(&config.genesis_file)?.compute_cluster_id();
+    let key = SigningKey::read_file(key_file)?;
+    Ok(NewKey::sign_proof(cluster_id, config.bank_id, &key))
 }

@@ -16,7 +16,7 @@ use crate::parsers::parse_timestamp;
 #[derive(Debug, Args)]
 pub struct WriteOptions {
     #[command(flatten)]
-    connection: ConnectionOptions,
+    pub(super) connection: ConnectionOptions,
     /// The id of this write; repeat it to retry safely [default: a new UUIDv7]
     #[arg(long, value_name = "UUID")]
     id: Option<OperationId>,

@@ -456,8 +456,18 @@ fn find_members_and_change_keys_only_if_allowed() {
     assert_eq!(restricted.get_json("/v1/banks/2/EUR"), (200, expected));
     assert_eq!(restricted.get_json("/v1/banks/NONEDEFF/EUR").0, 404);
 
-    let key_path = format!("/v1/keys/{}", "ab".repeat(32));
-    let add_key = |gateway: &Gateway| gateway.post_write(&format!("{key_path}/add"), json!({}));
+    cluster
+        .run_command("keys bank next --bank-id 1")
+        .expect_success();
+    let [new_key, foreign_key] = [1, 2].map(|bank_id| {
+        let arguments = format!("bank prove-key next/bank.key --config bank-{bank_id}/bank.toml");
+        cluster.run_command(&arguments).expect_success()
+    });
+    let key_path = format!("/v1/keys/{}", new_key["public_key"].as_str().unwrap());
+    let post_proof = |gateway: &Gateway, key: &Value| {
+        gateway.post_write(&format!("{key_path}/add"), json!({ "proof": key["proof"] }))
+    };
+    let add_key = |gateway: &Gateway| post_proof(gateway, &new_key);
     assert_eq!(add_key(&restricted), "key_changes_disabled");
     let gateway = Gateway::start_gateway(&cluster, 1, "--allow-key-changes");
     let retire_key = || {
@@ -466,6 +476,7 @@ fn find_members_and_change_keys_only_if_allowed() {
             json!({ "overlap_seconds": 60 }),
         )
     };
+    assert_eq!(post_proof(&gateway, &foreign_key), "invalid_proof");
     assert_eq!(retire_key(), "unknown_key");
     assert_eq!(
         [add_key(&gateway), add_key(&gateway), retire_key()],

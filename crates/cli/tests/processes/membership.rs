@@ -30,7 +30,7 @@ pub fn approve_action(cluster: &TestCluster, name: &str, action: &str) -> String
     )
 }
 
-fn enact_action(cluster: &TestCluster, name: &str, action: &str) {
+pub fn enact_action(cluster: &TestCluster, name: &str, action: &str) {
     cluster
         .run_command(&approve_action(cluster, name, action))
         .expect_success();
@@ -202,7 +202,9 @@ fn admit_bank_that_then_rotates_its_key() {
         "set-credit-limit --account 900 --amount 20 --currency EUR",
     );
 
-    run_as_bank(&cluster, 9, &format!("bank add-key {new_key}")).expect_success();
+    let proof = run_as_bank(&cluster, 9, "bank prove-key next/bank.key").expect_success();
+    assert_eq!(proof["public_key"], new_key);
+    run_as_bank(&cluster, 9, "bank add-key next/bank.key").expect_success();
     cluster
         .run_command(&format!(
             "bank retire-key {old_key} --overlap 0 --config next/bank.toml"

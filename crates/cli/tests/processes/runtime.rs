@@ -5,7 +5,7 @@ use std::process::Command as ProcessCommand;
 
 use heronfield::cluster::Signal;
 use heronfield_client::{BankConfig, Client, WriteId};
-use heronfield_protocol::{Command, ResultCode, SigningKey};
+use heronfield_protocol::{Command, NewKey, ResultCode, SigningKey};
 
 use crate::support::{BackgroundCommand, PROGRAM, TIMEOUT, TestCluster, wait_until};
 
@@ -82,7 +82,9 @@ fn connect_added_key_and_disconnect_retired_key() {
     let [old_client, new_client] =
         [&old_config, &new_config].map(|config| Client::connect_bank(config).unwrap());
 
-    execute_command(&old_client, Command::AddKey(new_key.get_public_key()));
+    let cluster_id = old_client.get_genesis().compute_cluster_id();
+    let addition = NewKey::sign_proof(cluster_id, old_config.bank_id, &new_key);
+    execute_command(&old_client, Command::AddKey(addition.into()));
     let get_connected_counts = || [&old_client, &new_client].map(Client::get_connected_count);
     wait_until("both keys are connected", || {
         get_connected_counts() == [7, 7]

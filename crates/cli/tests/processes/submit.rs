@@ -7,6 +7,7 @@ use heronfield_protocol::{Amount, Currency};
 use rustix::process::Signal;
 use serde_json::json;
 
+use crate::membership::enact_action;
 use crate::support::{BackgroundCommand, OPENING_BALANCE, TestCluster, run_command, wait_until};
 
 const TRANSFERS: &str = include_str!("../../../gateway/tests/fixtures/transfers.csv");
@@ -150,14 +151,42 @@ fn answer_payments_and_status_requests() {
             [125_050, 1225].map(format_balance)
         );
     }
-    write_file(&cluster, "request.xml", PACS_028);
+    let unknown_payment = "<TxInf><OrgnlEndToEndId>E-5</OrgnlEndToEndId></TxInf></FIToFIPmtStsReq>";
+    write_file(
+        &cluster,
+        "request.xml",
+        &PACS_028.replace("</FIToFIPmtStsReq>", unknown_payment),
+    );
     cluster
         .run_command("submit request.xml --config bank-1/bank.toml --results report.xml")
         .expect_failure("is unknown");
     assert_eq!(
         list_values(&cluster.read_file("report.xml"), "TxSts"),
-        ["ACSC", "ACSC", "RJCT", "PDNG"]
+        ["ACSC", "ACSC", "RJCT", "RJCT", "PDNG"]
     );
+}
+
+#[test]
+fn keep_iso_statuses_final_across_directory_changes() {
+    let cluster = TestCluster::start_cluster("");
+    write_file(&cluster, "payments.xml", PACS_008);
+    let check_submission = |expected: [&str; 4]| {
+        cluster.run_command("submit payments.xml --config bank-1/bank.toml");
+        let report = cluster.read_file("payments.xml.pacs.002.xml");
+        assert_eq!(list_values(&report, "TxSts"), expected);
+        assert_eq!(
+            [2, 5].map(|account_id| cluster.read_balance(account_id)),
+            [125_050, 1225].map(format_balance)
+        );
+    };
+    check_submission(["ACSC", "ACSC", "RJCT", "RJCT"]);
+    // The first payment now resolves to another account, and the last to a member.
+    cluster
+        .run_command("account open 9000 --currency EUR --config bank-2/bank.toml")
+        .expect_success();
+    let action = "set-directory-entry --bank-id 2 --bic ZZZZGB2L --settlement-account 9000";
+    enact_action(&cluster, "listing", action);
+    check_submission(["PDNG", "ACSC", "RJCT", "RJCT"]);
 }
 
 #[test]

@@ -168,6 +168,7 @@ fn describe_write(write: &WriteEvent, timestamp: Timestamp) -> Option<(FeedEvent
         | Command::TransferGroup(_)
         | Command::PostHold { .. }
         | Command::Marker
+        | Command::CancelId
         | Command::VoidHold(_) => (FeedEventType::WriteApplied, Subject::None),
     })
 }

@@ -5,13 +5,14 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use heronfield_client::WriteId;
 use heronfield_protocol::genesis::MAX_REPLICA_COUNT;
-use heronfield_protocol::{Approval, BankId, Signature};
+use heronfield_protocol::{Approval, BankId};
 use serde::Deserialize;
-use utoipa::ToSchema;
+use utoipa::openapi::{ArrayBuilder, ObjectBuilder};
+use utoipa::{PartialSchema, ToSchema};
 
 use super::SharedGateway;
 use super::problem::Problem;
-use super::values::KeyText;
+use super::values::{KeyText, SignatureText};
 use super::writes::{WriteResponse, WriteResult, execute_write};
 use crate::governance::{ProposalFile, build_approved_write};
 use crate::versioned_file::VersionedFile;
@@ -21,17 +22,25 @@ use crate::versioned_file::VersionedFile;
 #[serde(deny_unknown_fields)]
 pub(super) struct GovernanceRequest {
     proposal: VersionedFile<ProposalFile>,
-    /// From at least 2f+1 different operators.
-    approvals: Vec<VersionedFile<ApprovalFile>>,
+    #[schema(schema_with = build_approvals_schema)]
+    approvals: Vec<VersionedFile<Approval>>,
 }
 
-/// One operator's signature of a proposal.
-#[derive(Deserialize, ToSchema)]
-struct ApprovalFile {
-    public_key: KeyText,
-    /// An Ed25519 signature in hexadecimal.
-    #[schema(value_type = String, pattern = "^[0-9A-Fa-f]{128}$")]
-    signature: Signature,
+/// The protocol crate, which defines [`Approval`], does not depend on the OpenAPI generator.
+fn build_approvals_schema() -> ArrayBuilder {
+    let approval = ObjectBuilder::new()
+        .property("public_key", KeyText::schema())
+        .required("public_key")
+        .property("signature", SignatureText::schema())
+        .required("signature");
+    let file = ObjectBuilder::new()
+        .property("format_version", u32::schema())
+        .required("format_version")
+        .property("content", approval)
+        .required("content");
+    ArrayBuilder::new()
+        .items(file)
+        .description(Some("From at least 2f+1 different operators."))
 }
 
 /// Enact a proposal that 2f+1 operators have approved.
@@ -62,13 +71,8 @@ pub(super) async fn submit_proposal(
     }
     let proposal = (request.proposal.content.parse_proposal())
         .map_err(|error| Problem::from_field("proposal", error))?;
-    let named_approvals = request.approvals.iter().enumerate().map(|(index, file)| {
-        let approval = Approval {
-            public_key: file.content.public_key.0,
-            signature: file.content.signature,
-        };
-        (format!("approvals[{index}]"), approval)
-    });
+    let named_approvals = (request.approvals.iter().enumerate())
+        .map(|(index, file)| (format!("approvals[{index}]"), file.content));
     let write = build_approved_write(&proposal, named_approvals, client.get_genesis())
         .map_err(|error| Problem::new(StatusCode::UNPROCESSABLE_ENTITY, "not_approved", error))?;
     let write_id = WriteId {

@@ -7,13 +7,13 @@ use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use heronfield_client::WriteId;
 use heronfield_protocol::time::convert_to_microseconds;
-use heronfield_protocol::{Command, Detail, Operation};
+use heronfield_protocol::{Command, Detail, NewKey, Operation};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::problem::Problem;
-use super::values::{AccountNumber, CurrencyCode, Id, KeyText, MemberName, Time};
-use super::writes::{WriteIdentity, WriteResponse, WriteResult, execute_write, parse_write_id};
+use super::values::{AccountNumber, CurrencyCode, Id, KeyText, MemberName, SignatureText, Time};
+use super::writes::{WriteResponse, WriteResult, execute_write, parse_write_id};
 use super::{Gateway, SharedGateway};
 
 /// A member bank, as ISO 20022 payments find it.
@@ -55,6 +55,16 @@ pub(super) async fn find_bank(
     }
 }
 
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct NewKeyRequest {
+    /// The proof of possession, as `heronfield bank prove-key` prints it.
+    proof: SignatureText,
+    id: Id,
+    /// When `id` was first used. Required unless `id` is a UUIDv7; never change it in a retry.
+    created_at: Option<Time>,
+}
+
 /// Add a key to the bank.
 ///
 /// The gateway must run with `--allow-key-changes`.
@@ -63,12 +73,13 @@ pub(super) async fn find_bank(
 pub(super) async fn add_key(
     State(gateway): SharedGateway,
     Path(KeyText(public_key)): Path<KeyText>,
-    Json(request): Json<WriteIdentity>,
+    Json(request): Json<NewKeyRequest>,
 ) -> WriteResponse {
+    let SignatureText(proof) = request.proof;
     change_keys(
         &gateway,
-        request.parse_write_id()?,
-        Command::AddKey(public_key),
+        parse_write_id(&request.id, &request.created_at)?,
+        Command::AddKey(NewKey { public_key, proof }.into()),
     )
     .await
 }

@@ -96,6 +96,17 @@ define_string_value!(
 );
 
 define_string_value!(
+    SignatureText(heronfield_protocol::Signature),
+    "An Ed25519 signature in hexadecimal.",
+    "e5564300c360ac729086e2cc806e828a84877f1eb8e5d974d873e065224901555fb8821590a33bacc61e39701cf9b46bd25bf5f0595bbe24655141438e7a100b",
+    |text| hex::FromHex::from_hex(text)
+        .ok()
+        .map(heronfield_protocol::Signature),
+    |signature: &heronfield_protocol::Signature| hex::encode(signature.0),
+    |schema| schema.pattern(Some("^[0-9A-Fa-f]{128}$"))
+);
+
+define_string_value!(
     KeyText(heronfield_protocol::PublicKey),
     "An Ed25519 public key in hexadecimal.",
     "d75a980182b10ab7d54bfed3c964073a0ee172f3daa62325af021a68f707511a",

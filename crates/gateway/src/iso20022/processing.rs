@@ -4,9 +4,10 @@ use std::borrow::Cow;
 use std::time::Duration;
 
 use heronfield_client::{CallResult, Client};
-use heronfield_protocol::{Command, Detail, Operation, Outcome, ResultCode, Timestamp};
+use heronfield_protocol::{Command, Detail, Operation, Outcome, ResultCode, Timestamp, Transfer};
 
 use super::directory::BankDirectory;
+use super::document::Payment;
 use super::{DirectoryCache, Document, IsoError, Transaction};
 use crate::execution::{WriteStatus, execute_in_order, get_result_code, get_sequence};
 use crate::time::check_not_in_future;
@@ -28,7 +29,7 @@ pub struct TransactionStatus {
 }
 
 impl TransactionStatus {
-    /// Builds the status of a payment that is refused before it reaches the ledger.
+    /// Builds the status of a payment that the gateway rejects.
     pub(super) fn reject_payment(reason_code: &'static str, description: String) -> Self {
         Self {
             status: WriteStatus::Rejected,
@@ -87,44 +88,82 @@ pub async fn process_document(
             return Ok(vec![status; document.transactions.len()]);
         }
     };
-    // The directory may have changed since an earlier submission settled the same payment, so a
-    // payment that cannot be resolved is looked up before it is rejected.
+    // A rejection by the gateway cancels the payment's id on the ledger. Otherwise an attempt with
+    // another directory or clock, later or already in flight, could still settle the payment.
     let (operations, rejections): (Vec<_>, Vec<_>) = (document.transactions.iter())
-        .map(
-            |transaction| match build_operation(transaction, &directory, now) {
+        .map(|transaction| {
+            let &Transaction { id, created_at, .. } = transaction;
+            match build_operation(transaction, &directory, now) {
                 Ok(operation) => (operation, None),
-                Err(rejection) => (build_lookup(transaction), Some(rejection)),
-            },
-        )
+                Err(rejection) => (
+                    Operation::build_write(id, created_at, Command::CancelId),
+                    Some(rejection),
+                ),
+            }
+        })
         .unzip();
-    let answers = execute_in_order(client, &operations, report_progress).await;
-    Ok((answers.into_iter().zip(rejections))
-        .map(|(answer, rejection)| build_status(answer, rejection))
+    let mut answers = execute_in_order(client, &operations, report_progress).await;
+    look_up_conflicts(client, &document.transactions, &mut answers).await;
+    Ok((document.transactions.iter().zip(answers).zip(rejections))
+        .map(|((transaction, answer), rejection)| match rejection {
+            Some(rejection) if get_result_code(&answer) == Some(ResultCode::Cancelled) => {
+                TransactionStatus {
+                    sequence: get_sequence(&answer),
+                    ..rejection
+                }
+            }
+            _ => build_status(answer, transaction.get_payment()),
+        })
         .collect())
 }
 
-/// `rejection` is the status of an unresolved payment whose id turns out to be unused.
-pub(super) fn build_status(
-    answer: CallResult,
-    rejection: Option<TransactionStatus>,
-) -> TransactionStatus {
-    match (answer, rejection) {
-        (Ok(outcome), Some(rejection)) if outcome.result == ResultCode::NotFound => rejection,
-        // A hold with the payment's id is `ok` too, but has settled nothing.
-        (
-            Ok(Outcome {
-                detail: Detail::StoredWrite(write),
-                ..
-            }),
-            rejection,
-        ) if rejection.is_some() || write.held_transfer.is_some() => {
-            TransactionStatus::from_answer(&Ok(Outcome::new(
-                ResultCode::IdConflict,
-                write.sequence,
-            )))
-        }
-        (answer, _) => TransactionStatus::from_answer(&answer),
+/// Replaces each `id_conflict` among `answers` with the look-up of the earlier write.
+async fn look_up_conflicts(
+    client: &Client,
+    transactions: &[Transaction],
+    answers: &mut [CallResult],
+) {
+    let (conflicts, lookups): (Vec<_>, Vec<_>) = (answers.iter_mut().zip(transactions))
+        .filter(|(answer, _)| get_result_code(answer) == Some(ResultCode::IdConflict))
+        .map(|(answer, transaction)| (answer, build_lookup(transaction)))
+        .unzip();
+    let earlier_writes = execute_in_order(client, &lookups, |_| {}).await;
+    for (answer, earlier_write) in conflicts.into_iter().zip(earlier_writes) {
+        *answer = earlier_write;
     }
+}
+
+/// `payment` is `None` for a status request. Otherwise a stored write in `answer` conflicts with it.
+pub(super) fn build_status(answer: CallResult, payment: Option<&Payment>) -> TransactionStatus {
+    let Ok(Outcome {
+        result,
+        detail: Detail::StoredWrite(write),
+        ..
+    }) = &answer
+    else {
+        return TransactionStatus::from_answer(&answer);
+    };
+    let conflict =
+        TransactionStatus::from_answer(&Ok(Outcome::new(ResultCode::IdConflict, write.sequence)));
+    match (payment, &write.transfer, result) {
+        (Some(payment), Some(transfer), ResultCode::Ok) if can_resolve_to(payment, transfer) => TransactionStatus {
+            status: WriteStatus::Unknown,
+            description: "this id is settled between other accounts; the directory may have changed since".into(),
+            ..conflict
+        },
+        // A hold with the payment's id is `ok` too, but has settled nothing.
+        _ if write.held_transfer.is_some() => conflict,
+        (None, ..) | (.., ResultCode::Cancelled) => TransactionStatus::from_answer(&answer),
+        _ => conflict,
+    }
+}
+
+/// Returns whether some state of the directory resolves `payment` to `transfer`.
+fn can_resolve_to(payment: &Payment, transfer: &Transfer<'_>) -> bool {
+    (payment.payer.ledger_account).is_none_or(|id| id == transfer.debit_account)
+        && (payment.payee.ledger_account).is_none_or(|id| id == transfer.credit_account)
+        && (payment.amount, Some(payment.currency)) == (transfer.amount, transfer.currency)
+        && payment.reference == transfer.reference
 }
 
 fn build_lookup(&Transaction { id, created_at, .. }: &Transaction) -> Operation<'static> {

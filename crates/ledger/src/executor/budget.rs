@@ -25,7 +25,7 @@ use crate::{ApplyError, Tables};
 /// Bounds the history reads and signature checks that one operator causes in a block.
 const MAX_OPERATOR_OPERATIONS: u32 = 4;
 
-/// The cost of a statement or feed query, in old reads.
+/// The cost of a query or of the proof of a new key, in old reads.
 const QUERY_READ_COUNT: u64 = 25;
 
 /// The records that one verified read of the history returns.

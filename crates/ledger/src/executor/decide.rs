@@ -114,7 +114,8 @@ impl<'a> Decider<'a> {
             Command::VoidHold(hold_id) => self.decide_voiding(*hold_id)?.into(),
             Command::TransferGroup(group) => self.decide_group(id, group)?.into(),
             Command::Marker => ().into(),
-            Command::AddKey(public_key) => self.decide_new_key(*public_key)?.into(),
+            Command::CancelId => return Err(ResultCode::Cancelled),
+            Command::AddKey(new_key) => self.decide_new_key(new_key)?.into(),
             Command::RetireKey { public_key, .. } => self.decide_retirement(*public_key)?.into(),
             Command::Govern(governance) => {
                 let (action, expires_at) = (governance.action, governance.expires_at);

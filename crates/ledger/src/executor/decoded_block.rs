@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use heronfield_protocol::operation::decode_operations;
 use heronfield_protocol::prefetch::PREFETCH_BURST_SIZE;
-use heronfield_protocol::{AccountId, Operation, OperationId, ResultCode, Timestamp};
+use heronfield_protocol::{AccountId, Command, Operation, OperationId, ResultCode, Timestamp};
 
 use super::RequestContent;
 use crate::tables::{RowHints, get_transfer_accounts};
@@ -30,6 +30,8 @@ pub(super) struct RequestPlan<'a> {
     pub admission: Result<u32, ResultCode>,
     /// The request's part of [`DecodedBlock::operations`]; empty if it is refused.
     pub operation_indexes: Range<usize>,
+    /// Whether one of them satisfies [`is_key_addition`].
+    pub has_key_addition: bool,
 }
 
 /// What the history before the block says about the id of one operation.
@@ -106,8 +108,10 @@ impl<'a> DecodedBlock<'a> {
                 )
                 .map_or(Err(ResultCode::Malformed), |()| Ok(bank_index))
             });
+        let mut has_key_addition = false;
         self.steps
             .extend(self.operations[start..].iter().map(|operation| {
+                has_key_addition |= is_key_addition(operation);
                 get_id(operation).map_or(Step::NoId, |id| {
                     Step::Absent(index.hash_id(header.bank_id, id), ProbeEnd::default())
                 })
@@ -116,6 +120,7 @@ impl<'a> DecodedBlock<'a> {
             content: *request,
             admission,
             operation_indexes: start..self.operations.len(),
+            has_key_addition,
         });
     }
 
@@ -152,6 +157,12 @@ fn get_accounts(operation: &Operation<'_>) -> Option<[AccountId; 2]> {
         Operation::GetAccount(account_id) => Some([*account_id; 2]),
         _ => None,
     }
+}
+
+/// Returns whether `operation` makes execution verify a bank's signature.
+#[inline]
+pub(super) fn is_key_addition(operation: &Operation<'_>) -> bool {
+    matches!(operation, Operation::Write(write) if matches!(write.command, Command::AddKey(_)))
 }
 
 #[inline]

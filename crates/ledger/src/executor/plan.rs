@@ -6,7 +6,7 @@ use heronfield_protocol::record::RecordHeader;
 use heronfield_protocol::{BankId, Operation, OperationId, Timestamp};
 
 use super::budget::ReadBudgets;
-use super::decoded_block::{Candidate, DecodedBlock, Step, get_id};
+use super::decoded_block::{Candidate, DecodedBlock, Step, get_id, is_key_addition};
 use super::{ExecutionError, Executor, HistoryReader, RequestContent};
 use crate::Tables;
 
@@ -79,8 +79,9 @@ impl<'a> BlockPlan<'a> {
             };
             let mut debt_us = self.budgets.get_debt(tables, bank_index);
             let Range { start, end } = request.operation_indexes;
-            // Nothing is charged without a candidate or a query, and a query is alone in its request.
+            // Nothing is charged without a candidate, a new key or a query, which is alone in its request.
             if end - start > 1
+                && !request.has_key_addition
                 && candidates
                     .peek()
                     .is_none_or(|next| next.operation_index >= end)
@@ -98,8 +99,9 @@ impl<'a> BlockPlan<'a> {
                     .admit_operation(request.content.header, debt_us, operation)
                 {
                     *step = Step::Throttled;
-                } else if matches!(operation, Operation::Query(_)) {
+                } else if matches!(operation, Operation::Query(_)) || is_key_addition(operation) {
                     self.budgets.charge_query(bank_index);
+                    debt_us = self.budgets.get_debt(tables, bank_index);
                 }
                 while let Some(candidate) = candidates.next_if(|next| next.operation_index == index)
                 {

@@ -206,9 +206,9 @@ impl Tables {
             Command::CreateHold(ref hold) => self.insert_hold(write.bank_id, write.id, hold),
             // The records that follow hold the effects.
             Command::PostHold { .. } | Command::VoidHold(_) | Command::TransferGroup(_) => Ok(()),
-            Command::Marker => Ok(()),
-            Command::AddKey(public_key) => {
-                self.insert_key(self.locate_bank(write.bank_id)?, public_key)
+            Command::Marker | Command::CancelId => Ok(()),
+            Command::AddKey(ref new_key) => {
+                self.insert_key(self.locate_bank(write.bank_id)?, new_key.public_key)
             }
             Command::RetireKey {
                 public_key,

@@ -189,19 +189,51 @@ fn admit_fund_limit_and_suspend_a_bank() {
     );
 }
 
+/// Adds the key `key_number`, with a proof for bank 1.
+fn build_addition(cluster_id: ClusterId, key_number: u32) -> Command<'static> {
+    Command::AddKey(NewKey::sign_proof(cluster_id, BankId(1), &build_bank_key(key_number)).into())
+}
+
+#[test]
+fn charge_key_proofs_to_the_read_budget() {
+    let mut ledger = TestLedger::default();
+    let addition = build_addition(CLUSTER_ID, 50);
+    let writes =
+        Vec::from_iter((0..200).map(|_| Operation::Write(ledger.build_write(addition.clone()))));
+    let requests = [ledger.build_request(2, &writes)];
+    let replies = ledger.try_execute_block(&requests).unwrap().replies;
+    let results = decode_reply(&replies[0], 200)
+        .into_iter()
+        .map(|outcome| outcome.result);
+    assert_eq!(
+        Vec::from_iter(results),
+        [[InvalidProof; 100], [Throttled; 100]].concat()
+    );
+}
+
 #[test]
 fn rotate_a_key_with_an_overlap() {
     let mut ledger = TestLedger::default();
     let (old_key, new_key) = (get_bank_key(1), get_bank_key(50));
+    let weak_key = NewKey {
+        public_key: PublicKey([0; 32]),
+        proof: Signature([0; 64]),
+    };
     let retire_key = |public_key| Command::RetireKey {
         public_key,
         overlap_us: 1_000_000,
     };
     ledger.expect_results([
         (1, retire_key(old_key), LastKey),
-        (1, Command::AddKey(get_bank_key(2)), KeyInUse),
-        (1, Command::AddKey(PublicKey([0; 32])), WeakKey),
-        (1, Command::AddKey(new_key), Ok),
+        (1, build_addition(CLUSTER_ID, 2), KeyInUse),
+        (1, Command::AddKey(weak_key.into()), WeakKey),
+        (2, build_addition(CLUSTER_ID, 50), InvalidProof),
+        (
+            1,
+            build_addition(ClusterId(Digest([0xee; 32])), 50),
+            InvalidProof,
+        ),
+        (1, build_addition(CLUSTER_ID, 50), Ok),
         (2, retire_key(new_key), UnknownKey),
         (1, retire_key(old_key), Ok),
         (1, retire_key(new_key), LastKey),
@@ -225,7 +257,7 @@ fn end_stolen_keys_within_the_block() {
     ledger.expect_results((50..54).map(|seed| {
         (
             1,
-            Command::AddKey(get_bank_key(seed)),
+            build_addition(CLUSTER_ID, seed),
             if seed < 53 { Ok } else { QuotaExceeded },
         )
     }));
@@ -234,7 +266,7 @@ fn end_stolen_keys_within_the_block() {
         (RevokeKey(get_bank_key(50)), Ok),
         (RevokeKey(get_bank_key(50)), UnknownKey),
     ]);
-    ledger.expect_results([(1, Command::AddKey(get_bank_key(50)), KeyInUse)]);
+    ledger.expect_results([(1, build_addition(CLUSTER_ID, 50), KeyInUse)]);
     let replacement = ReplaceKeys {
         bank_id: BankId(1),
         public_key: get_bank_key(60),

@@ -25,7 +25,7 @@ pub static OPERATOR_KEYS: LazyLock<[SigningKey; 4]> =
 pub fn get_bank_key(bank_id: u32) -> PublicKey {
     match bank_id {
         0 => OPERATOR_KEYS[0].get_public_key(),
-        _ => PublicKey([bank_id as u8; 32]),
+        _ => build_bank_key(bank_id).get_public_key(),
     }
 }
 
@@ -372,4 +372,8 @@ pub fn decode_reply(reply: &AddressedMessage, operation_count: usize) -> Vec<Out
         panic!("expected a reply: {reply:?}")
     };
     decode_outcomes(&reply.payload, operation_count).unwrap()
+}
+
+pub fn build_bank_key(bank_id: u32) -> SigningKey {
+    SigningKey::from_seed(Digest::hash_bytes("test/bank-key", &bank_id.to_le_bytes()).0)
 }

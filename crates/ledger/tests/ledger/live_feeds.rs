@@ -188,7 +188,9 @@ fn send_identical_pages_in_batches_from_a_standby() {
                 ..62 => vec![ledger.build_request(1, &[Operation::Write(write)])],
                 _ => Vec::new(),
             };
-            execute_as_replica(&mut ledger, Some(replier), &requests)
+            let mut replies = execute_as_replica(&mut ledger, Some(replier), &requests);
+            replies.retain(|reply| reply.session_id == FEED_SESSION);
+            replies
         }))
     });
     assert!(
@@ -200,6 +202,6 @@ fn send_identical_pages_in_batches_from_a_standby() {
     // The first page, the page limit, the renewal, two batch durations, and then heartbeats.
     assert_eq!(
         Vec::from_iter((0..100).filter(|&index| !standby_blocks[index].is_empty())),
-        [0, 32, 40, 54, 59, 69, 79, 89, 99]
+        [0, 32, 40, 54, 60, 70, 80, 90]
     );
 }

@@ -1,6 +1,6 @@
 //! The changes that a bank can ask for.
 
-use super::{AccountId, Governance, OperationId, Reference};
+use super::{AccountId, Governance, NewKey, OperationId, Reference};
 use crate::compact::{BoundedList, Compact, implement_compact_enum, implement_compact_struct};
 use crate::{Amount, Currency, Digest, PublicKey};
 
@@ -50,7 +50,7 @@ pub enum Command<'a> {
     /// Makes several transfers, or none of them.
     TransferGroup(Group<'a>),
     /// Adds a key to the bank. It is valid from the next block.
-    AddKey(PublicKey),
+    AddKey(Box<NewKey>),
     /// Ends one of the bank's keys. Another key that is not being retired must remain.
     RetireKey {
         /// The key.
@@ -63,6 +63,9 @@ pub enum Command<'a> {
     /// Changes nothing. At the end of a request, its record shows that all of the request was
     /// executed, so that another can [require](super::Operation::RequireWrite) it.
     Marker,
+    /// Records its id with the result `cancelled`, so that no other write with that id takes effect.
+    /// If one was executed first, the result is `id_conflict`.
+    CancelId,
 }
 
 implement_compact_enum!(<'a> Command<'a> {
@@ -74,10 +77,11 @@ implement_compact_enum!(<'a> Command<'a> {
     5 => PostHold { hold_id, amount, reference },
     6 => VoidHold(hold_id),
     7 => TransferGroup(group),
-    8 => AddKey(public_key),
+    8 => AddKey(new_key),
     9 => RetireKey { public_key, overlap_us },
     10 => Govern(governance),
     11 => Marker,
+    12 => CancelId,
 });
 
 /// A movement of money between two accounts of one currency.

@@ -84,6 +84,10 @@ define_result_codes! {
     BicInUse = 24 "bic_in_use",
     /// The key is a point of small order, for which anyone can sign.
     WeakKey = 25 "weak_key",
+    /// The proof of a new key is not its signature for this cluster and bank.
+    InvalidProof = 26 "invalid_proof",
+    /// The bank cancelled the id before any other write had it.
+    Cancelled = 27 "cancelled",
 
     /// The id belongs to an earlier write with other terms. That write stands; this one is ignored.
     IdConflict = 64 "id_conflict",

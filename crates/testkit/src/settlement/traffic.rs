@@ -5,7 +5,7 @@ use std::time::Duration;
 use heronfield_protocol::operation::compute_approval_quorum;
 use heronfield_protocol::{
     AccountAmount, AccountId, ActivityQuery, Amount, BankId, BankName, Bic, ClusterId, Command,
-    Currency, DirectoryEntry, Event, GovernanceAction, Group, GroupLeg, Hold, Operation,
+    Currency, DirectoryEntry, Event, GovernanceAction, Group, GroupLeg, Hold, NewKey, Operation,
     OperationId, Proposal, Reference, ReleaseReason, ResultCode, SigningKey, Timestamp, Transfer,
 };
 
@@ -193,8 +193,14 @@ impl SettlementTraffic {
             },
             8 => Command::VoidHold(self.draw_hold_id(random)),
             9 => Command::TransferGroup(self.draw_group(random)),
+            14 if account_id.0.is_multiple_of(2) => Command::CancelId,
             14 => Command::Marker,
-            10 => Command::AddKey(draw_spare_key(random)),
+            10 => {
+                // A quarter of the proofs are for another bank.
+                let bank_id = BankId(self.bank_id.0 + u32::from(account_id.0.is_multiple_of(4)));
+                let (cluster_id, key) = (self.operator_keys.cluster_id, draw_signing_key(random));
+                Command::AddKey(NewKey::sign_proof(cluster_id, bank_id, &key).into())
+            }
             11 => Command::RetireKey {
                 public_key: draw_spare_key(random),
                 overlap_us: random.draw_number(0..1_000_000),
@@ -363,7 +369,11 @@ fn draw_write_id(now: Timestamp, random: &mut Random) -> (OperationId, Timestamp
 
 /// Draws one of a few keys that sign no request.
 fn draw_spare_key(random: &mut Random) -> heronfield_protocol::PublicKey {
-    SigningKey::from_seed([random.draw_number(0..8) as u8; 32]).get_public_key()
+    draw_signing_key(random).get_public_key()
+}
+
+fn draw_signing_key(random: &mut Random) -> SigningKey {
+    SigningKey::from_seed([random.draw_number(0..8) as u8; 32])
 }
 
 fn draw_new_bank_id(random: &mut Random) -> BankId {

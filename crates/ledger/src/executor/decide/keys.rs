@@ -1,13 +1,15 @@
 //! A bank's rotation of its own keys.
 
 use heronfield_protocol::operation::MAX_BANK_KEYS;
-use heronfield_protocol::{PublicKey, ResultCode};
+use heronfield_protocol::{NewKey, PublicKey, ResultCode};
 
 use super::{Decider, Verdict, require_condition};
 
 impl Decider<'_> {
-    pub(super) fn decide_new_key(&self, public_key: PublicKey) -> Verdict<()> {
-        self.check_new_key(public_key)?;
+    pub(super) fn decide_new_key(&self, new_key: &NewKey) -> Verdict<()> {
+        let is_proven = new_key.verify_proof(*self.cluster_id, self.sender.header.bank_id);
+        require_condition(is_proven, ResultCode::InvalidProof)?;
+        self.check_new_key(new_key.public_key)?;
         let key_count = self
             .tables
             .iterate_valid_keys(self.sender.bank_index)

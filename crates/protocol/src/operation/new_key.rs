@@ -1,0 +1,47 @@
+//! The proof that the holder of a key agrees to its registration by one bank.
+
+use crate::compact::implement_compact_struct;
+use crate::keys::{Message, SignatureClaim};
+use crate::{BankId, ClusterId, Digest, PublicKey, Signature, SigningKey};
+
+const DOMAIN: &str = "heronfield/new-key";
+
+/// A key with its proof of possession.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
+pub struct NewKey {
+    /// The key.
+    pub public_key: PublicKey,
+    /// Its own signature of the cluster id, the bank id and `public_key`.
+    pub proof: Signature,
+}
+
+implement_compact_struct!(<'a> NewKey { public_key, proof });
+
+impl NewKey {
+    /// Lets `bank_id` register `key` in one cluster.
+    pub fn sign_proof(cluster_id: ClusterId, bank_id: BankId, key: &SigningKey) -> Self {
+        let public_key = key.get_public_key();
+        Self {
+            public_key,
+            proof: key.sign_message(&build_message(cluster_id, bank_id, public_key)),
+        }
+    }
+
+    /// Returns whether the proof is valid for `cluster_id` and `bank_id`.
+    pub fn verify_proof(&self, cluster_id: ClusterId, bank_id: BankId) -> bool {
+        let claim = SignatureClaim {
+            public_key: self.public_key,
+            message: build_message(cluster_id, bank_id, self.public_key),
+            signature: self.proof,
+        };
+        claim.verify_signature()
+    }
+}
+
+fn build_message(cluster_id: ClusterId, bank_id: BankId, public_key: PublicKey) -> Message {
+    Message::new(
+        DOMAIN,
+        cluster_id,
+        Digest::compute_encoded(DOMAIN, &(bank_id, public_key)),
+    )
+}

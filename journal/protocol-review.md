@@ -153,7 +153,7 @@ and no certificate states a segment's size.
 - A settled ISO 20022 payment that is sent again after a change of the directory gets `RJCT AM05`.
 - The fix for 17 does not cover ancestors: each new height lets a faulty leader make a follower log one more rival chain,
   up to the run-ahead bound.
-- `AddKey` needs no proof of possession, so a bank that learns another's next public key can register it first.
+- `AddKey` needed no proof of possession, so a bank that learnt another's next public key could register it first. It now does (`bank-features.md`).
 - An operator's own S3 store can still make `archive fetch` buffer 2 GiB.
 
 ### The changed tests

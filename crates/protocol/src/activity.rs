@@ -173,6 +173,11 @@ impl PageEntries {
         self.0.extend_from_slice(encoded_record);
     }
 
+    /// Returns the encoded size of the records and their indexes.
+    pub fn get_byte_count(&self) -> usize {
+        self.0.len()
+    }
+
     /// Returns whether there are no records.
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()

@@ -70,6 +70,9 @@ pub enum Detail {
     Bank(Box<DirectoryEntry>),
 }
 
+/// The tag of [`Detail::Page`].
+const PAGE_TAG: u8 = 6;
+
 implement_compact_enum!(<'a> Detail {
     0 => None,
     1 => Account(account),
@@ -225,4 +228,16 @@ pub fn decode_outcomes(
     }
     require_end(payload)?;
     Ok(outcomes)
+}
+
+/// Returns the `start_index` and `end_index` of the [`Page`] in `payload` without decoding its entries,
+/// or `None` if the first outcome has no page.
+pub fn peek_page_bounds(mut payload: &[u8]) -> Option<(u64, u64)> {
+    let input = &mut payload;
+    ResultCode::decode_from(input).ok()?;
+    i64::decode_from(input).ok()?;
+    u8::decode_from(input).ok().filter(|&tag| tag == PAGE_TAG)?;
+    u64::decode_from(input)
+        .ok()
+        .zip(u64::decode_from(input).ok())
 }

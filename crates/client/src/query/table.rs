@@ -3,6 +3,7 @@
 use std::collections::{HashMap, VecDeque};
 use std::time::Duration;
 
+use heronfield_protocol::outcome::peek_page_bounds;
 use heronfield_protocol::{ActivityQuery, ReplicaIndex, ReplicaSet, Reply, Request};
 use rand::seq::SliceRandom;
 
@@ -35,6 +36,8 @@ pub(crate) enum QueryCommand {
 struct Attempt {
     request: Request,
     answering_replicas: ReplicaSet,
+    /// The bounds of the subscription's newest page that has a quorum.
+    agreed_bounds: Option<(u64, u64)>,
 }
 
 /// One query, or the subscription that all feeds share.
@@ -52,6 +55,7 @@ impl Entry {
         self.attempts.push_front(Attempt {
             request: request.clone(),
             answering_replicas: ReplicaSet::default(),
+            agreed_bounds: None,
         });
         self.attempts.truncate(MAX_ATTEMPTS);
         request
@@ -169,7 +173,18 @@ impl QueryTable {
                 continue;
             };
             let is_first_reply = attempt.answering_replicas.insert_replica(replica);
+            let bounds = peek_page_bounds(&reply.payload).filter(|_| entry.is_feed);
+            // Nearly all pages from standbys end here.
+            if bounds.is_some() && bounds < attempt.agreed_bounds {
+                return true;
+            }
             let count = entry.tally.add_reply(replica, &reply.payload, now);
+            if bounds.is_some() {
+                entry.tally.evict_digests_before(count.digest);
+            }
+            if count.is_agreed {
+                attempt.agreed_bounds = bounds;
+            }
             self.has_new_sources |= entry.is_feed
                 && (self.sources).record_copy(
                     replica,
@@ -191,5 +206,31 @@ impl QueryTable {
             return true;
         }
         false
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use heronfield_protocol::outcome::encode_outcomes;
+    use heronfield_protocol::{Detail, Outcome, Page, ResultCode};
+
+    use super::*;
+
+    #[test]
+    fn peek_bounds_of_pages_only() {
+        let page = Page {
+            end_index: 1 << 40,
+            ..Page::build_empty(300)
+        };
+        for (detail, expected) in [
+            (Detail::Page(page.into()), Some((300, 1 << 40))),
+            (Detail::Position(-1), None),
+        ] {
+            let outcome = Outcome {
+                detail,
+                ..Outcome::new(ResultCode::Ok, 70_000)
+            };
+            assert_eq!(peek_page_bounds(&encode_outcomes(&[outcome])), expected);
+        }
     }
 }

@@ -23,6 +23,7 @@ struct Votes {
 
 /// The state of a payload after one more reply.
 pub(super) struct Count {
+    pub digest: Digest,
     /// Whether this reply was the f+1-th.
     pub is_agreed: bool,
     pub earlier_senders: ReplicaSet,
@@ -56,7 +57,9 @@ impl Tally {
     ) -> Count {
         let quorum_size = self.recent_digests.len() / 3 + 1;
         let digest = Digest::hash_bytes("heronfield/reply", payload);
-        self.evict_oldest_digest(replica);
+        if self.recent_digests[usize::from(replica)].len() == MAX_PAYLOADS_PER_REPLICA {
+            self.evict_oldest_digest(replica);
+        }
         let votes = self.votes.entry(digest).or_default();
         let earlier_senders = votes.senders;
         if votes.senders.insert_replica(replica) {
@@ -67,16 +70,34 @@ impl Tally {
             *round = ReplicaSet::default();
         }
         Count {
+            digest,
             is_agreed: round.insert_replica(replica) && round.count_replicas() == quorum_size,
             earlier_senders,
             first_copy_at: *votes.first_copy_at.get_or_insert(now),
         }
     }
 
+    /// If the page with `digest` has a quorum, forgets the earlier pages of its senders, which keeps the
+    /// tally in the CPU cache. The caller must then discard late copies of those pages.
+    pub(super) fn evict_digests_before(&mut self, digest: Digest) {
+        let senders = self.votes[&digest].senders;
+        if senders.count_replicas() <= self.recent_digests.len() / 3 {
+            return;
+        }
+        let replicas = (0..).map(ReplicaIndex).take(self.recent_digests.len());
+        for replica in replicas.filter(|&replica| senders.contains_replica(replica)) {
+            while self.recent_digests[usize::from(replica)]
+                .front()
+                .is_some_and(|oldest| *oldest != digest)
+            {
+                self.evict_oldest_digest(replica);
+            }
+        }
+    }
+
     fn evict_oldest_digest(&mut self, replica: ReplicaIndex) {
         let recent = &mut self.recent_digests[usize::from(replica)];
-        if recent.len() == MAX_PAYLOADS_PER_REPLICA
-            && let Some(oldest) = recent.pop_front()
+        if let Some(oldest) = recent.pop_front()
             && let Entry::Occupied(mut votes) = self.votes.entry(oldest)
         {
             votes.get_mut().senders.remove_replica(replica);

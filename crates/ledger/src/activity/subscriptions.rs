@@ -9,10 +9,9 @@ use std::collections::BinaryHeap;
 
 use heronfield_protocol::activity::{HEARTBEAT_INTERVAL_US, MAX_SUBSCRIPTION_US, Page};
 use heronfield_protocol::bank_message::AddressedMessage;
-use heronfield_protocol::outcome::encode_outcomes;
+use heronfield_protocol::outcome::OutcomeEncoder;
 use heronfield_protocol::{
-    BankId, Compact, Detail, Outcome, PublicKey, Record, ReplicaIndex, ReplicaSet, ResultCode,
-    SessionId, Timestamp,
+    BankId, Detail, Outcome, PublicKey, ReplicaIndex, ReplicaSet, ResultCode, SessionId, Timestamp,
 };
 
 use crate::Tables;
@@ -24,6 +23,8 @@ const MAX_BANK_SUBSCRIPTIONS: usize = 8;
 /// Well below the number of pages that the SDK remembers of each replica.
 const MAX_BATCH_PAGE_COUNT: usize = 32;
 const MAX_BATCH_BYTES: usize = 64 << 10;
+/// Above the size of the outcome of an empty page.
+const MAX_PAGE_HEADER_BYTES: usize = 40;
 
 type Timer = Reverse<(Timestamp, BankId, SessionId)>;
 
@@ -102,10 +103,11 @@ impl Subscription {
             self.ends_at = now;
             return;
         }
-        let payload = encode_outcomes(&[Outcome {
+        let mut payload = Vec::with_capacity(MAX_PAGE_HEADER_BYTES + page.entries.get_byte_count());
+        OutcomeEncoder::new(&mut payload).push_outcome(&Outcome {
             detail: Detail::Page(Box::new(page)),
             ..Outcome::new(ResultCode::Ok, tables.get_sequence())
-        }]);
+        });
         self.batch.page_count += 1;
         self.batch.byte_count += payload.len();
         let reply = self.address.build_reply(payload.into());
@@ -180,20 +182,22 @@ impl Subscriptions {
     }
 
     /// Adds the record that was just applied to the pages of its parties.
+    #[inline(never)]
     pub fn publish_record(
         &mut self,
         encoded: &[u8],
+        parties: impl Iterator<Item = BankId>,
         tables: &Tables,
+        now: Timestamp,
         replies: &mut Vec<AddressedMessage>,
     ) {
-        let record = Record::decode_exact(encoded).expect("execution encoded the record");
-        for bank_id in record.list_parties() {
+        for bank_id in parties {
             for subscription in self.banks.get_mut(&bank_id).into_iter().flatten() {
                 let entries = &mut subscription.page.entries;
                 let is_first_entry = entries.is_empty();
                 entries.push_record(tables.get_record_count() - 1, encoded);
                 if entries.is_full() {
-                    subscription.finish_page(self.replica, tables, record.timestamp, replies);
+                    subscription.finish_page(self.replica, tables, now, replies);
                 } else if is_first_entry {
                     (self.page_timers).push(subscription.build_timer(subscription.get_due_time()));
                 }

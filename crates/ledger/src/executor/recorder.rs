@@ -128,7 +128,13 @@ impl<'a> Recorder<'a> {
         let encoded = self.records.push_record(record);
         (self.index).add_to_summaries(record_index, record.get_header(), encoded.len());
         if self.subscriptions.has_any() {
-            (self.subscriptions).publish_record(encoded, self.tables, &mut self.replies);
+            (self.subscriptions).publish_record(
+                encoded,
+                record.list_parties(),
+                self.tables,
+                self.timestamp,
+                &mut self.replies,
+            );
         }
         record_index
     }

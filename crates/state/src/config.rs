@@ -59,7 +59,7 @@ impl StateConfig {
             hash_seed,
             is_parallel: true,
             hashing_thread_count: 4,
-            image_bytes_per_second: 100_000_000,
+            image_bytes_per_second: 40_000_000,
             serve_bytes_per_second: 200_000_000,
             catch_up_bytes_per_second: 350_000_000,
             scrub_bytes_per_second: 4_000_000,

@@ -18,6 +18,7 @@ use crate::directory::Directory;
 use crate::history::{Geometry, HistoryStore, SegmentTarget};
 use crate::image::ImageLayout;
 use crate::query::IndexFiles;
+use crate::spare_files::SpareFiles;
 
 /// The settings, and the description of what is verified on disk.
 #[derive(Debug)]
@@ -36,6 +37,8 @@ pub struct Context {
     pub activity_collector: RwLock<Option<ActivityCollector>>,
     /// The base images that are verified and synced.
     pub images: RwLock<BTreeMap<ImageRef, Arc<ImageLayout>>>,
+    /// The last expired image, which the next one overwrites.
+    pub spare_images: SpareFiles,
     /// The newest certified state whose sealed roots are in `history`.
     pub certified: RwLock<Option<Arc<CertifiedState>>>,
     /// The last certified result of [`Self::get_sealed_tree`].
@@ -60,6 +63,7 @@ impl Context {
             history: Arc::new(HistoryStore::new(geometry, directory.clone())),
             directory,
             images: RwLock::default(),
+            spare_images: SpareFiles::new(1),
             certified: RwLock::default(),
             sealed_tree: RwLock::default(),
             config,

@@ -8,7 +8,6 @@ mod geometry;
 mod recent;
 mod segment;
 mod segment_index;
-mod spare_files;
 mod store;
 mod writer;
 

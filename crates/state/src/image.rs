@@ -12,11 +12,12 @@ use heronfield_ledger::{
     HashSeed, ImageImporter, ImageManifest, MAX_CHUNK_HEIGHT, Snapshot, Tables,
 };
 use heronfield_protocol::{Digest, ImageRef, decode_value, encode_value};
-use heronfield_storage::{File, IoError};
+use heronfield_storage::{AlignedBuffer, File, IoError};
 
 use crate::MAX_TRANSFER_MESSAGE_BYTES;
 use crate::directory::{Directory, StateFile, read_file_range};
 use crate::history::Geometry;
+use crate::spare_files::SpareFiles;
 
 /// Chunks written between two syncs, which bound what a power loss takes from a fetch.
 const SYNC_CHUNK_COUNT: usize = 64;
@@ -72,6 +73,11 @@ impl ImageLayout {
     /// Returns the encoding of the manifest.
     pub fn encode_manifest(&self) -> Bytes {
         encode_value(&self.manifest).into()
+    }
+
+    /// Returns the bytes of the file before the first chunk.
+    fn encode_header(&self) -> Vec<u8> {
+        encode_value(&self.encode_manifest())
     }
 
     /// Returns the digest of each chunk.
@@ -143,7 +149,15 @@ impl PartialImage {
     /// Creates the partial file and writes the manifest.
     pub fn create_file(directory: &Directory, layout: ImageLayout) -> Result<Self, IoError> {
         let file = directory.create_file(StateFile::PartialImage(layout.image.record_count))?;
-        file.write_at(0, &encode_value(&layout.encode_manifest()))?;
+        Self::overwrite_file(directory, layout, file)
+    }
+
+    fn overwrite_file(
+        directory: &Directory,
+        layout: ImageLayout,
+        file: Arc<dyn File>,
+    ) -> Result<Self, IoError> {
+        file.write_at(0, &layout.encode_header())?;
         directory.sync_entries()?;
         Ok(Self {
             layout,
@@ -154,7 +168,11 @@ impl PartialImage {
 
     /// Writes the verified chunk `index`. Each chunk is written once.
     pub fn write_chunk(&mut self, index: usize, bytes: &[u8]) -> Result<(), IoError> {
-        let offset = self.layout.get_chunk_range(index).start;
+        self.write_range(self.layout.get_chunk_range(index).start, bytes)
+    }
+
+    /// Writes `bytes` at `offset`, and counts them as one chunk.
+    fn write_range(&mut self, offset: usize, bytes: &[u8]) -> Result<(), IoError> {
         self.file.write_bulk_at(offset as u64, bytes)?;
         self.written_count += 1;
         if self.written_count.is_multiple_of(SYNC_CHUNK_COUNT) {
@@ -171,6 +189,8 @@ impl PartialImage {
     /// Syncs the complete file and gives it its final name.
     pub fn finish_file(self, directory: &Directory) -> Result<ImageLayout, IoError> {
         let count = self.layout.image.record_count;
+        let length = self.layout.offsets[self.layout.get_chunk_count()];
+        self.file.set_length(length as u64)?;
         self.file.sync_data()?;
         directory.rename_file(StateFile::PartialImage(count), StateFile::Image(count))?;
         directory.sync_entries()?;
@@ -199,24 +219,40 @@ impl NewImage {
         };
         Self { image, snapshot }
     }
+
+    /// Writes the whole image to a new file.
+    pub fn write_file(self, directory: &Directory) -> Result<ImageLayout, IoError> {
+        ImageWriter::start_image(directory, &SpareFiles::new(0), self)?.finish_image(directory)
+    }
 }
 
-/// Writes a [`NewImage`] one chunk at a time.
+/// Writes a [`NewImage`] one chunk at a time, in whole sectors, so that it bypasses the page cache.
 pub struct ImageWriter {
     snapshot: Snapshot,
     partial: PartialImage,
-    buffer: Vec<u8>,
+    chunk: Vec<u8>,
+    /// The bytes from the end of the last written sector to the start of the next chunk.
+    unwritten: AlignedBuffer,
 }
 
 impl ImageWriter {
-    /// Creates the partial file.
-    pub fn start_image(directory: &Directory, new_image: NewImage) -> Result<Self, IoError> {
+    /// Creates the partial file, from one of `spare_files` if there is one.
+    pub fn start_image(
+        directory: &Directory,
+        spare_files: &SpareFiles,
+        new_image: NewImage,
+    ) -> Result<Self, IoError> {
         let manifest = new_image.snapshot.get_manifest().clone();
         let layout = ImageLayout::new(manifest).expect("a snapshot's manifest is consistent");
+        let name = StateFile::PartialImage(layout.image.record_count);
+        let file = spare_files.create_file(directory, name)?;
+        let mut unwritten = AlignedBuffer::default();
+        unwritten.extend_from_slice(&layout.encode_header());
         Ok(Self {
             snapshot: new_image.snapshot,
-            partial: PartialImage::create_file(directory, layout)?,
-            buffer: Vec::new(),
+            partial: PartialImage::overwrite_file(directory, layout, file)?,
+            chunk: Vec::new(),
+            unwritten,
         })
     }
 
@@ -226,10 +262,18 @@ impl ImageWriter {
             return Ok(None);
         }
         let index = self.partial.written_count;
-        self.buffer.clear();
-        self.snapshot.read_chunk(index, &mut self.buffer);
-        self.partial.write_chunk(index, &self.buffer)?;
-        Ok(Some(self.buffer.len()))
+        let layout = &self.partial.layout;
+        let offset = layout.get_chunk_range(index).start - self.unwritten.len();
+        self.chunk.clear();
+        self.snapshot.read_chunk(index, &mut self.chunk);
+        self.unwritten.extend_from_slice(&self.chunk);
+        let bytes = match index + 1 == layout.get_chunk_count() {
+            true => &self.unwritten,
+            false => self.unwritten.get_whole_sectors(),
+        };
+        self.partial.write_range(offset, bytes)?;
+        self.unwritten.remove_whole_sectors();
+        Ok(Some(self.chunk.len()))
     }
 
     /// Writes the remaining chunks and completes the file.

@@ -26,6 +26,7 @@ mod opening;
 mod pacer;
 mod query;
 mod recovery;
+mod spare_files;
 mod stage;
 mod stages;
 

@@ -19,7 +19,7 @@ use self::prefill::{GeneratedBlock, TRANSFER_INTERVAL_US, TransferGenerator};
 use crate::certified::{CheckpointWriter, ClaimedState};
 use crate::directory::{Directory, StateFile};
 use crate::history::{Geometry, HistoryStore, HistoryWriter, ReadError};
-use crate::image::{ImageWriter, NewImage};
+use crate::image::NewImage;
 
 /// The transfers that a prefill writes at once.
 const BATCH_TRANSFER_COUNT: u64 = 16 * MAX_BLOCK_OPERATIONS as u64;
@@ -178,7 +178,7 @@ impl OpeningWriter {
         self.writer.fill_summary(&mut summary);
         let image =
             NewImage::capture_snapshot(|height| tables.take_snapshot(height), self.geometry);
-        ImageWriter::start_image(&self.directory, image)?.finish_image(&self.directory)?;
+        image.write_file(&self.directory)?;
         let state = ClaimedState {
             certificate: None,
             summary,

@@ -39,6 +39,25 @@ impl AlignedBuffer {
         }
         self.length = length;
     }
+
+    /// Appends `bytes`.
+    pub fn extend_from_slice(&mut self, bytes: &[u8]) {
+        let length = self.length;
+        self.set_length(length + bytes.len());
+        self[length..].copy_from_slice(bytes);
+    }
+
+    /// Returns the longest prefix that direct I/O can write.
+    pub fn get_whole_sectors(&self) -> &[u8] {
+        &self[..self.length - self.length % SECTOR_SIZE]
+    }
+
+    /// Removes the prefix that [`Self::get_whole_sectors`] returns.
+    pub fn remove_whole_sectors(&mut self) {
+        let removed_length = self.get_whole_sectors().len();
+        self.copy_within(removed_length.., 0);
+        self.length -= removed_length;
+    }
 }
 
 impl Deref for AlignedBuffer {

@@ -11,9 +11,12 @@ use parking_lot::{Mutex, RwLock};
 
 use super::recent::{RecentRecords, RecordBatch};
 use super::segment_index::skip_records;
-use super::spare_files::SpareFiles;
 use super::{Geometry, SegmentIndex};
 use crate::directory::{Directory, StateFile};
+use crate::spare_files::SpareFiles;
+
+/// About two seconds of history at the highest rate.
+const MAX_SPARE_SEGMENT_COUNT: usize = 16;
 
 /// Why records cannot be read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -50,7 +53,7 @@ impl HistoryStore {
             sealed_roots: RwLock::default(),
             segments: RwLock::default(),
             recent: Mutex::default(),
-            spare_files: SpareFiles::default(),
+            spare_files: SpareFiles::new(MAX_SPARE_SEGMENT_COUNT),
         }
     }
 

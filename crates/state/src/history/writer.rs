@@ -62,7 +62,9 @@ impl HistoryWriter {
             writer.directory.sync_entries()?;
             writer.publish_open_segment();
             let tail_length = open_records.len() % SECTOR_SIZE;
-            writer.extend_buffer(&open_records[open_records.len() - tail_length..]);
+            writer
+                .buffer
+                .extend_from_slice(&open_records[open_records.len() - tail_length..]);
         }
         Ok(writer)
     }
@@ -75,7 +77,8 @@ impl HistoryWriter {
             let segment_size = self.geometry.get_segment_size();
             self.open_index.append_records(&mut records, segment_size);
             assert!(records.len() < start.len(), "execution wrote a bad record");
-            self.extend_buffer(&start[..start.len() - records.len()]);
+            self.buffer
+                .extend_from_slice(&start[..start.len() - records.len()]);
             self.has_unsynced_records = true;
             if self.open_index.is_sealed() {
                 self.seal_segment()?;
@@ -93,7 +96,8 @@ impl HistoryWriter {
         let file = match &self.open_file {
             Some(file) => Arc::clone(file),
             None => {
-                (self.store.spare_files).create_segment(&self.directory, self.get_open_number())?
+                let file = StateFile::Segment(self.get_open_number());
+                self.store.spare_files.create_file(&self.directory, file)?
             }
         };
         let (file_length, length) = (self.open_index.get_byte_count(), self.buffer.len());
@@ -108,9 +112,8 @@ impl HistoryWriter {
             self.directory.sync_entries()?;
         }
         self.open_file = Some(file);
-        let tail_length = length % SECTOR_SIZE;
-        self.buffer.copy_within(length - tail_length..length, 0);
-        self.buffer.set_length(tail_length);
+        self.buffer.set_length(length);
+        self.buffer.remove_whole_sectors();
         self.publish_open_segment();
         Ok(())
     }
@@ -148,11 +151,5 @@ impl HistoryWriter {
     fn publish_open_segment(&self) {
         let index = Arc::new(self.open_index.clone());
         self.store.publish_segment(self.get_open_number(), index);
-    }
-
-    fn extend_buffer(&mut self, bytes: &[u8]) {
-        let length = self.buffer.len();
-        self.buffer.set_length(length + bytes.len());
-        self.buffer[length..].copy_from_slice(bytes);
     }
 }

@@ -23,7 +23,7 @@ use crate::certified::{CertifiedState, read_segment_roots};
 use crate::context::Context;
 use crate::counter::report_divergence;
 use crate::history::{HistoryWriter, Segment, SegmentTarget};
-use crate::image::{ImageWriter, import_tables, open_image};
+use crate::image::{import_tables, open_image};
 use crate::{StateAction, StateCounter, StateError};
 
 /// The most segments that one step reads, that it verifies, and that it replays. A disk reads this
@@ -364,9 +364,7 @@ impl StateBuilder {
         if let Some(image) = (replay.new_image).take_if(|_| !context.has_any_image(&summary.images))
         {
             let directory = &context.directory;
-            context.publish_image(
-                ImageWriter::start_image(directory, image)?.finish_image(directory)?,
-            );
+            context.publish_image(image.write_file(directory)?);
             actions.push(StateAction::Count(StateCounter::ImageWritten));
         }
         let writer = open_writer(&context, &summary, self.open_segment.take())?;

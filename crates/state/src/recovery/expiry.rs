@@ -69,12 +69,15 @@ impl Expiry {
             if let StateFile::Segment(number) = file {
                 context.history.remove_segments(|stored| stored <= number);
                 actions.push(StateAction::Count(StateCounter::SegmentExpired));
-                if context.archive.is_none() {
-                    (context.history.spare_files).remove_segment(&context.directory, number)?;
-                    continue;
-                }
             }
-            context.directory.remove_file(file)?;
+            let directory = &context.directory;
+            match file {
+                StateFile::Segment(_) if context.archive.is_none() => {
+                    context.history.spare_files.remove_file(directory, file)?
+                }
+                StateFile::Image(_) => context.spare_images.remove_file(directory, file)?,
+                _ => directory.remove_file(file)?,
+            }
         }
         Ok(())
     }

@@ -142,7 +142,11 @@ impl Maintenance {
         let context = &self.context;
         let Some(mut writer) = self.image_writer.take() else {
             let image = self.next_image.take().expect("an image is due");
-            self.image_writer = Some(ImageWriter::start_image(&context.directory, image)?);
+            self.image_writer = Some(ImageWriter::start_image(
+                &context.directory,
+                &context.spare_images,
+                image,
+            )?);
             self.image_pacer = Pacer::default();
             return Ok(());
         };

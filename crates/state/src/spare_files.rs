@@ -1,8 +1,7 @@
-//! Expired segment files that wait to be overwritten by new segments.
+//! Expired files that wait to be overwritten by new ones of the same kind.
 //!
 //! Overwriting allocates no blocks and discards none, which raised a test disk's rate from 1.7 to
-//! 2.7 GB/s. The old bytes that follow an open segment's records are harmless: only verified
-//! records are ever read.
+//! 2.7 GB/s. Old bytes that are not yet overwritten are harmless: only verified ones are ever used.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -12,35 +11,42 @@ use parking_lot::Mutex;
 
 use crate::directory::{Directory, StateFile, TEMPORARY_EXTENSION};
 
-/// About two seconds of history at the highest rate.
-const MAX_SPARE_COUNT: usize = 16;
-
 /// The spare files of one directory. They have temporary names, so a restart removes them.
-#[derive(Debug, Default)]
-pub struct SpareFiles(Mutex<Vec<PathBuf>>);
+#[derive(Debug)]
+pub struct SpareFiles {
+    paths: Mutex<Vec<PathBuf>>,
+    max_count: usize,
+}
 
 impl SpareFiles {
-    /// Removes the expired segment `number` from `directory`, and keeps its file if there is room.
-    pub fn remove_segment(&self, directory: &Directory, number: u64) -> Result<(), IoError> {
-        if self.0.lock().len() >= MAX_SPARE_COUNT {
-            return directory.remove_file(StateFile::Segment(number));
-        }
-        let spare_path = (directory.path).join(format!("spare-{number}.{TEMPORARY_EXTENSION}"));
-        let path = directory.get_path(StateFile::Segment(number));
-        match directory.file_system.rename_file(&path, &spare_path) {
-            Err(error) if error.is_not_found() => Ok(()),
-            result => result.map(|()| self.0.lock().push(spare_path)),
+    /// Creates a pool that keeps at most `max_count` files.
+    pub fn new(max_count: usize) -> Self {
+        Self {
+            paths: Mutex::default(),
+            max_count,
         }
     }
 
-    /// Returns a file for the new segment `number`, with any content.
-    pub fn create_segment(
+    /// Removes the expired `file` from `directory`, and keeps it as a spare if there is room.
+    pub fn remove_file(&self, directory: &Directory, file: StateFile) -> Result<(), IoError> {
+        if self.paths.lock().len() >= self.max_count {
+            return directory.remove_file(file);
+        }
+        let spare_name = format!("spare-{}.{TEMPORARY_EXTENSION}", file.get_name());
+        let (path, spare_path) = (directory.get_path(file), directory.path.join(spare_name));
+        match directory.file_system.rename_file(&path, &spare_path) {
+            Err(error) if error.is_not_found() => Ok(()),
+            result => result.map(|()| self.paths.lock().push(spare_path)),
+        }
+    }
+
+    /// Creates `file`, with any content and length.
+    pub fn create_file(
         &self,
         directory: &Directory,
-        number: u64,
+        file: StateFile,
     ) -> Result<Arc<dyn File>, IoError> {
-        let file = StateFile::Segment(number);
-        let spare_path = self.0.lock().pop();
+        let spare_path = self.paths.lock().pop();
         if let Some(spare_path) = spare_path {
             let (file_system, path) = (&directory.file_system, directory.get_path(file));
             let result = (file_system.rename_file(&spare_path, &path))

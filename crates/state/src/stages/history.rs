@@ -22,6 +22,10 @@ use crate::{StageId, StateAction, StateError, StateInput, StateStage};
 /// their checkpoint. Dropping one only postpones the next match.
 const MAX_UNMATCHED_COUNT: usize = 1024;
 
+/// The shortest time between two syncs. Each costs the WAL's device a flush and a metadata write,
+/// and only the truncation of the WAL waits for it.
+const MIN_SYNC_INTERVAL: Duration = Duration::from_millis(12);
+
 /// See the module documentation.
 pub struct HistoryStage {
     context: Arc<Context>,
@@ -29,6 +33,7 @@ pub struct HistoryStage {
     loaded: Option<Loaded>,
     /// By checkpoint number.
     certificates: BTreeMap<u64, StableCertificate>,
+    next_sync_at: Duration,
 }
 
 struct Loaded {
@@ -46,6 +51,7 @@ impl HistoryStage {
             context,
             loaded: None,
             certificates: BTreeMap::new(),
+            next_sync_at: Duration::ZERO,
         }
     }
 
@@ -198,11 +204,14 @@ impl StateStage for HistoryStage {
     fn handle_input(
         &mut self,
         input: StateInput,
-        _now: Now,
+        now: Now,
         actions: &mut Vec<StateAction>,
     ) -> Result<(), StateError> {
         match input {
-            StateInput::Timer => self.sync_checkpoints(actions)?,
+            StateInput::Timer => {
+                self.next_sync_at = now.monotonic + MIN_SYNC_INTERVAL;
+                self.sync_checkpoints(actions)?;
+            }
             StateInput::Command(StateCommand::Stable(certificate)) => {
                 self.add_certificate(certificate, actions);
             }
@@ -219,6 +228,6 @@ impl StateStage for HistoryStage {
 
     fn get_deadline(&self) -> Option<Duration> {
         let loaded = self.loaded.as_ref()?;
-        (!loaded.unsynced.is_empty()).then_some(Duration::ZERO)
+        (!loaded.unsynced.is_empty()).then_some(self.next_sync_at)
     }
 }

@@ -11,6 +11,8 @@ const BASE_LATENCY_FRACTION: f64 = 0.125;
 const QUEUEING_DELAY_GAIN: f64 = 0.5;
 /// The part of the interval that follows the base latency is at most this multiple of the other.
 const MAX_BASE_INTERVAL_RATIO: u32 = 3;
+/// A congestion interval up to this long stems from the variation of an unloaded cluster's latency.
+const IGNORED_CONGESTION_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_INTERVAL: Duration = Duration::from_millis(500);
 /// The base latency until the first reply.
 const ASSUMED_BASE_LATENCY: Duration = Duration::from_millis(50);
@@ -114,7 +116,10 @@ impl Pacer {
             .mul_f64(fraction);
         // Without a queue the cluster has capacity to spare, and waiting would only add latency.
         let base_interval = base_interval.min(self.congestion_interval * MAX_BASE_INTERVAL_RATIO);
-        self.last_sent_at + (base_interval + self.congestion_interval).min(MAX_INTERVAL)
+        let congestion_interval = self
+            .congestion_interval
+            .saturating_sub(IGNORED_CONGESTION_INTERVAL);
+        self.last_sent_at + (base_interval + congestion_interval).min(MAX_INTERVAL)
     }
 
     pub(super) fn get_smoothed_latency(&self) -> Duration {

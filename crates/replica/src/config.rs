@@ -43,6 +43,11 @@ pub struct ReplicaConfig {
     /// signature batches larger. The default is 2,000; 0 reads at once. See `journal/transport.md`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub max_input_interval_us: Option<u16>,
+    /// How long ordering polls before it sleeps, while commits are fast and frequent. That saves about
+    /// 0.5 ms for up to half a core. The default is 300, or 0 with fewer than 16 cores, where other
+    /// threads need that core; set it there if one is spare. See `journal/latency.md`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub busy_poll_us: Option<u16>,
     /// Every replica in index order, this one included.
     pub replicas: Vec<ReplicaAddress>,
     /// The limits of the ordering stage.
@@ -137,6 +142,7 @@ impl ReplicaConfig {
             archive: ArchivePolicy::default(),
             bank_thread_count: None,
             max_input_interval_us: None,
+            busy_poll_us: None,
             replicas,
             consensus: ConsensusConfig::default(),
             wal: WalTuning::default(),

@@ -83,6 +83,10 @@ impl<T> Mailbox<T> {
         !state.messages.is_empty()
     }
 
+    pub fn has_messages(&self) -> bool {
+        !self.state.lock().messages.is_empty()
+    }
+
     /// Announces that the receiver is about to sleep. Returns `false` if it must not.
     pub fn prepare_sleep(&self) -> bool {
         let mut state = self.state.lock();

@@ -4,6 +4,7 @@ mod archive_loop;
 mod authorizer;
 mod bank_loop;
 mod budget;
+mod busy_polling;
 mod filtered_io;
 mod input_interval;
 mod key_directory;

@@ -8,13 +8,16 @@ use std::time::{Duration, Instant};
 
 use heronfield_protocol::authenticator::SessionCredential;
 use heronfield_protocol::encoding::encode_into;
-use heronfield_protocol::{PeerMessage, ReplicaIndex, StateEvent, VerifiedRequest, decode_value};
+use heronfield_protocol::{
+    PeerMessage, ReplicaIndex, StateCommand, StateEvent, VerifiedRequest, decode_value,
+};
 use heronfield_recovery::{
     OrderingAction, OrderingInput, OrderingStage, Persisted, VerificationResult,
 };
 use heronfield_transport::{CloseReason, ConnectionId, Connections, Handler, Peer};
 
 use super::budget::Charge;
+use super::busy_polling::BusyPolling;
 use super::filtered_io::FilteredIo;
 use super::peer_links::{PeerLinks, get_peer_index};
 use super::router::Router;
@@ -47,11 +50,17 @@ pub(super) struct OrderingLoop {
     frame: Vec<u8>,
     next_status_at: Instant,
     was_ready: bool,
+    busy_polling: BusyPolling,
     iteration_seconds: Histogram,
 }
 
 impl OrderingLoop {
-    pub fn new(stage: OrderingStage, links: PeerLinks, router: Arc<Router>) -> Self {
+    pub fn new(
+        stage: OrderingStage,
+        links: PeerLinks,
+        busy_polling: BusyPolling,
+        router: Arc<Router>,
+    ) -> Self {
         Self {
             stage,
             links,
@@ -60,6 +69,7 @@ impl OrderingLoop {
             frame: Vec::new(),
             next_status_at: Instant::now(),
             was_ready: false,
+            busy_polling,
             iteration_seconds: router.metrics.get_stage_histogram("ordering"),
             router,
         }
@@ -107,9 +117,14 @@ impl OrderingLoop {
             OrderingAction::Refuse(refusals) => self.router.send_to_banks(refusals),
             OrderingAction::Verify(job) => submit_job(&self.router.verifier_queues, job),
             OrderingAction::Wal(command) => self.router.send_to_wal(*command),
-            OrderingAction::State(command) => self
-                .router
-                .send_to_state(heronfield_state::route_command(command), None),
+            OrderingAction::State(command) => {
+                if let StateCommand::Execute { block, .. } = &command {
+                    self.busy_polling
+                        .record_commit(block.block.height, connections.get_time());
+                }
+                self.router
+                    .send_to_state(heronfield_state::route_command(command), None)
+            }
             OrderingAction::Exit => self.router.report_outcome(Ok(())),
         }
     }
@@ -135,6 +150,10 @@ impl Handler for OrderingLoop {
             OrderingCommand::Persisted(persisted) => {
                 // The loop writes these before it reads a socket or flushes the stage.
                 for message in persisted.get_messages() {
+                    if let PeerMessage::Prepare(vote) = message {
+                        self.busy_polling
+                            .record_prepare_vote(vote.statement.0.height, connections.get_time());
+                    }
                     self.broadcast_message(connections, message);
                 }
                 self.handle_input(OrderingInput::Persisted(persisted));
@@ -174,6 +193,10 @@ impl Handler for OrderingLoop {
 
     fn handle_dial_failed(&mut self, _: &mut Connections, id: ConnectionId, reason: &CloseReason) {
         self.links.record_dial_failure(id, reason);
+    }
+
+    fn get_busy_poll_duration(&self, now: Instant) -> Duration {
+        self.busy_polling.get_duration(now)
     }
 
     fn finish_iteration(&mut self, connections: &mut Connections) -> Option<Instant> {

@@ -16,6 +16,7 @@ use parking_lot::RwLock;
 
 use super::archive_loop::ArchiveLoop;
 use super::bank_loop::{BankCommand, BankLoop};
+use super::busy_polling::BusyPolling;
 use super::key_directory::KeyDirectory;
 use super::ordering_loop::{OrderingCommand, OrderingLoop};
 use super::peer_links::PeerLinks;
@@ -83,6 +84,7 @@ pub(super) fn start_replica(
     let ordering_loop = OrderingLoop::new(
         stage,
         build_links(ConnectionKind::Consensus),
+        BusyPolling::new(config.busy_poll_us, get_core_count()),
         router.clone(),
     );
     replica.event_loops.push(

@@ -68,6 +68,7 @@ impl<H: Handler> Driver<H> {
             let is_input_due = self.wait_for_input_interval();
             if is_input_due {
                 self.wait_for_events(&mut events, handler_deadline)?;
+                self.record_events(&events);
             }
             is_running = self.mailbox.receive_messages(&mut messages);
             for message in messages.drain(..) {
@@ -109,14 +110,14 @@ impl<H: Handler> Driver<H> {
         events: &mut Events,
         handler_deadline: Option<Instant>,
     ) -> io::Result<()> {
-        let connections = &mut self.connections;
+        let connections = &self.connections;
         let queues = [
             &connections.read_queue,
             &connections.flush_queue,
             &connections.close_queue,
         ];
-        let timeout = if queues.iter().all(|queue| queue.is_empty()) && self.mailbox.prepare_sleep()
-        {
+        let mut timeout = Some(Duration::ZERO);
+        if queues.iter().all(|queue| queue.is_empty()) {
             let timer_deadline = connections
                 .timers
                 .peek()
@@ -125,11 +126,25 @@ impl<H: Handler> Driver<H> {
                 .into_iter()
                 .chain(handler_deadline)
                 .fold(self.next_check_at, Instant::min);
-            self.timer.set_deadline(deadline, Instant::now())?
-        } else {
-            Some(Duration::ZERO)
-        };
-        poll_events(&mut self.poll, events, timeout)?;
+            let mut now = Instant::now();
+            let busy_poll_end = deadline.min(now + self.handler.get_busy_poll_duration(now));
+            while now < busy_poll_end {
+                poll_events(&mut self.poll, events, timeout)?;
+                if !events.is_empty() || self.mailbox.has_messages() {
+                    return Ok(());
+                }
+                std::thread::yield_now();
+                now = Instant::now();
+            }
+            if self.mailbox.prepare_sleep() {
+                timeout = self.timer.set_deadline(deadline, now)?;
+            }
+        }
+        poll_events(&mut self.poll, events, timeout)
+    }
+
+    fn record_events(&mut self, events: &Events) {
+        let connections = &mut self.connections;
         connections.now = Instant::now();
         for event in &*events {
             if let Some(entry) = connections.entries.get_mut(event.token().0)
@@ -142,7 +157,6 @@ impl<H: Handler> Driver<H> {
                 connections.schedule_io(id);
             }
         }
-        Ok(())
     }
 
     fn handle_arrival(&mut self, arrival: Arrival) {

@@ -66,6 +66,11 @@ pub trait Handler: Send + 'static {
     fn get_input_interval(&self) -> Duration {
         Duration::ZERO
     }
+
+    /// Returns how long the loop polls for work before it sleeps. Other threads take precedence.
+    fn get_busy_poll_duration(&self, _now: Instant) -> Duration {
+        Duration::ZERO
+    }
 }
 
 /// An event loop that has not started yet, so that handlers can be given each other's handles.

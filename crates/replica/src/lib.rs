@@ -26,6 +26,7 @@ mod config;
 mod data_directory;
 mod dial_options;
 mod error;
+mod heap_reserve;
 mod monitoring;
 mod process;
 mod runtime;
@@ -39,6 +40,7 @@ pub use config::{ArchivePolicy, ConfigError, ReplicaAddress, ReplicaConfig, Repl
 pub use data_directory::{initialize_data_directory, open_data_directory};
 pub use dial_options::list_dial_options;
 pub use error::ReplicaError;
+pub use heap_reserve::HeapReserve;
 pub use process::run_replica;
 pub use runtime::{Environment, Replica};
 pub use status_query::{StatusQueryError, query_statuses};

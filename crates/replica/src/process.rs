@@ -9,7 +9,7 @@ use heronfield_protocol::ReplicaStatus;
 use sd_notify::NotifyState;
 use signal_hook::consts::{SIGINT, SIGTERM};
 
-use crate::{Environment, Replica, ReplicaConfig, ReplicaError};
+use crate::{Environment, HeapReserve, Replica, ReplicaConfig, ReplicaError};
 
 /// How often the main thread looks at signals and at the replica's phase.
 const SUPERVISION_INTERVAL: Duration = Duration::from_millis(20);
@@ -24,6 +24,7 @@ pub fn run_replica(config: &ReplicaConfig, environment: Environment) -> Result<(
             .and_then(|_| signal_hook::flag::register(signal, is_stop_requested.clone()))
             .map_err(ReplicaError::System)?;
     }
+    let _heap_reserve = HeapReserve::start_thread().map_err(ReplicaError::System)?;
     configure_background_pool();
     let replica = Replica::start_threads(config, environment)?;
     let _pid_file = PidFile::create_file(&config.pid_file)?;

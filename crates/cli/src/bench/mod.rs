@@ -36,6 +36,7 @@ use clap::Args;
 use heronfield_client::Limits;
 use heronfield_protocol::time::convert_to_microseconds;
 use heronfield_protocol::{Reference, Timestamp};
+use heronfield_replica::HeapReserve;
 pub use load::RunControl;
 pub use options::{BankRange, LoadOptions};
 pub use profile::Profile;
@@ -107,6 +108,7 @@ pub fn run_bench(
     });
     let mut recorder = Recorder::new(table.clone(), history.transpose()?);
 
+    let _heap_reserve = HeapReserve::start_thread().context("cannot start a thread")?;
     let banks = connect_banks(&directory, options, &table)?;
     accounts.read_opening_balances(&banks, &mut recorder)?;
 
@@ -187,7 +189,7 @@ fn connect_banks(
     table: &AccountTable,
 ) -> Result<Banks> {
     // Feeds more than double the work of the SDK's threads.
-    let cores_per_thread = if options.has_feeds { 2 } else { 4 };
+    let cores_per_thread = if options.has_feeds { 2 } else { 3 };
     let thread_count = options.client_threads.map_or(
         get_core_count().div_ceil(cores_per_thread),
         NonZeroUsize::get,

@@ -3,14 +3,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::Router;
 use axum::body::{Body, Bytes, HttpBody};
-use axum::extract::{Request, State};
+use axum::extract::{DefaultBodyLimit, Request, State};
 use axum::http::{HeaderMap, StatusCode, header};
-use axum::middleware::Next;
 use axum::response::Response;
 use heronfield_protocol::Digest;
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use tokio::sync::Semaphore;
+use tower_service::Service;
 
 use super::problem::{Problem, convert_to_problem};
 
@@ -63,14 +64,17 @@ impl Token {
     }
 }
 
+/// It wraps the router instead of being a layer of it, because a layer costs each request several allocations.
 pub(super) struct Admission {
+    router: Router,
     token: Token,
     available_bytes: Semaphore,
 }
 
 impl Admission {
-    pub(super) fn new(token: Token) -> Self {
+    pub(super) fn new(router: Router, token: Token) -> Self {
         Self {
+            router,
             token,
             available_bytes: Semaphore::new(MAX_ADMITTED_BYTES),
         }
@@ -81,7 +85,6 @@ impl Admission {
 pub(super) async fn admit_request(
     State(admission): State<Arc<Admission>>,
     request: Request,
-    next: Next,
 ) -> Result<Response, Problem> {
     let (parts, body) = request.into_parts();
     if Token::find_in_headers(&parts.headers).as_ref() != Some(&admission.token) {
@@ -114,7 +117,10 @@ pub(super) async fn admit_request(
         ));
     };
     let body = Body::from(read_body(body, max_bytes).await?);
-    Ok(convert_to_problem(next.run(Request::from_parts(parts, body)).await).await)
+    let mut request = Request::from_parts(parts, body);
+    DefaultBodyLimit::disable().apply(&mut request);
+    let Ok(response) = admission.router.clone().call(request).await;
+    Ok(convert_to_problem(response).await)
 }
 
 async fn read_body(body: Body, max_bytes: u32) -> Result<Bytes, Problem> {

@@ -21,10 +21,9 @@ mod writes;
 
 use std::sync::Arc;
 
-use axum::extract::DefaultBodyLimit;
 use axum::http::StatusCode;
 use axum::routing::get;
-use axum::{Json, Router, middleware};
+use axum::{Json, Router};
 use heronfield_client::Client;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use utoipa::OpenApi;
@@ -124,15 +123,13 @@ pub fn build_openapi() -> utoipa::openapi::OpenApi {
     document
 }
 
-/// Builds the API of the bank of `client`. Every request must present `token`.
+/// Builds the API of the bank of `client`.
 fn build_router(
     client: Client,
-    token: Token,
     can_change_keys: bool,
     is_stopping: watch::Receiver<bool>,
 ) -> Router {
     let directory = DirectoryCache::default();
-    let admission = Arc::new(admission::Admission::new(token));
     Router::from(list_routes())
         .route("/openapi.json", get(|| async { Json(build_openapi()) }))
         .with_state(Arc::new(Gateway {
@@ -142,11 +139,6 @@ fn build_router(
             stream_permits: Arc::new(Semaphore::new(MAX_STREAM_COUNT)),
             is_stopping,
         }))
-        .layer(DefaultBodyLimit::disable())
-        .layer(middleware::from_fn_with_state(
-            admission,
-            admission::admit_request,
-        ))
 }
 
 /// Runs a long computation without delaying the other requests of a worker thread.

@@ -3,8 +3,10 @@
 use std::io;
 use std::net::{SocketAddr, TcpListener};
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
+use axum::handler::Handler;
 use axum_server::Handle;
 use axum_server::accept::NoDelayAcceptor;
 use axum_server::tls_rustls::{RustlsAcceptor, RustlsConfig};
@@ -13,6 +15,7 @@ use hyper_util::rt::TokioTimer;
 use tokio::net::TcpSocket;
 use tokio::sync::watch;
 
+use super::admission::{Admission, admit_request};
 use super::{Token, build_router};
 
 /// How long a connection may stay idle, or take to send the headers of a request.
@@ -130,7 +133,9 @@ impl Server {
             stop_sender.send_replace(true);
             handle.graceful_shutdown(Some(SHUTDOWN_TIMEOUT));
         });
-        let service = build_router(client, token, can_change_keys, is_stopping).into_make_service();
+        let router = build_router(client, can_change_keys, is_stopping);
+        let admission = Arc::new(Admission::new(router, token));
+        let service = admit_request.with_state(admission).into_make_service();
         match self.tls_config {
             Some(config) => {
                 server

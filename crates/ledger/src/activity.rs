@@ -6,6 +6,7 @@
 //! proportion to the logarithm of the history. Live feeds are cut from each block's records.
 
 mod collector;
+mod feed_block;
 mod index;
 mod job;
 mod merge;
@@ -18,13 +19,16 @@ use std::ops::Range;
 
 use bytes::Bytes;
 pub use collector::{ActivityCollector, build_activity_index};
+pub use feed_block::FeedBlock;
+pub(crate) use feed_block::{FeedBlockBuilder, FeedPosition};
 use heronfield_protocol::{AccountId, Amount, BankId, FormatError, Receipt, Record};
 pub use index::Activity;
 pub use job::PageJob;
 pub(crate) use job::ReadPosition;
 pub use merge::merge_activity_indexes;
 pub use span::Span;
-pub(crate) use subscriptions::Subscriptions;
+pub(crate) use subscriptions::Subscription;
+pub use subscriptions::Subscriptions;
 
 /// Access to the stored activity indexes.
 pub trait IndexSource {

@@ -23,7 +23,7 @@ use heronfield_protocol::{
 use plan::BlockPlan;
 use recorder::{BlockRecords, Recorder};
 
-use crate::activity::Subscriptions;
+use crate::activity::{FeedBlock, FeedBlockBuilder};
 use crate::{ApplyError, CoverageError, HistoryIndex, PageJob, RowChanges, Tables};
 
 /// Access to the retained records of earlier blocks.
@@ -85,10 +85,12 @@ pub struct BlockOutput {
     pub record_count: u64,
     /// The encoded records, to be appended to the history.
     pub records: Vec<u8>,
-    /// The replies that are owed and need no job, in order, and the pages of live feeds.
+    /// The replies that are owed and need no job, in order.
     pub replies: Vec<AddressedMessage>,
     /// The queries to be answered off the execution thread.
     pub page_jobs: Vec<PageJob>,
+    /// Present while a subscription may be live.
+    pub feed_block: Option<FeedBlock>,
 }
 
 /// The state of execution.
@@ -97,7 +99,7 @@ pub struct Executor {
     index: HistoryIndex,
     parameters: Parameters,
     cluster_id: ClusterId,
-    subscriptions: Subscriptions,
+    feed_builder: FeedBlockBuilder,
     records: BlockRecords,
 }
 
@@ -114,7 +116,7 @@ impl Executor {
         index.expire_records(retained_indexes.start);
         index.get_summaries().check_coverage(retained_indexes)?;
         Ok(Self {
-            subscriptions: Subscriptions::new(index.seed),
+            feed_builder: FeedBlockBuilder::default(),
             records: BlockRecords::default(),
             tables,
             index,
@@ -163,8 +165,10 @@ impl Executor {
                     .is_some_and(|replier| request.get_header().route.has_replier(replier)),
             })
             .collect();
-        self.subscriptions.replica = block.replier;
         let mut output = self.execute_requests(block.block.timestamp, &requests, reader)?;
+        if let Some(feed_block) = &mut output.feed_block {
+            feed_block.set_replier(block.replier, block.block.view);
+        }
         if block.replier.is_none() {
             output.replies.clear();
             output.page_jobs.clear();

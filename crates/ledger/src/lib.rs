@@ -13,8 +13,8 @@ mod tables;
 mod tag_table;
 
 pub use activity::{
-    Activity, ActivityCollector, IndexSource, PageError, PageJob, PageSource, Span, Subject,
-    build_activity_index, merge_activity_indexes,
+    Activity, ActivityCollector, FeedBlock, IndexSource, PageError, PageJob, PageSource, Span,
+    Subject, Subscriptions, build_activity_index, merge_activity_indexes,
 };
 pub use executor::{BlockOutput, ExecutionError, Executor, HistoryReader, RequestContent};
 pub use hash_seed::HashSeed;

@@ -7,6 +7,8 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
+use heronfield_ledger::FeedBlock;
 use heronfield_protocol::bank_message::AddressedMessage;
 use heronfield_protocol::{BankId, Now, PublicKey, ReplicaIndex, StateCommand, StateEvent};
 
@@ -95,6 +97,8 @@ pub enum StateAction {
     Event(StateEvent),
     /// Send messages to banks.
     Replies(Vec<AddressedMessage>),
+    /// Pass a block and its records to [`heronfield_ledger::Subscriptions`], and send the pages.
+    Publish(FeedBlock, Bytes),
     /// Send the encoding of `message` on the peer's transfer connection, or drop it.
     Peer {
         /// The destination.

@@ -10,13 +10,16 @@ use std::collections::BinaryHeap;
 use heronfield_protocol::activity::{HEARTBEAT_INTERVAL_US, MAX_SUBSCRIPTION_US, Page};
 use heronfield_protocol::bank_message::AddressedMessage;
 use heronfield_protocol::outcome::OutcomeEncoder;
+use heronfield_protocol::record::take_record;
 use heronfield_protocol::{
-    BankId, Detail, Outcome, PublicKey, ReplicaIndex, ReplicaSet, ResultCode, SessionId, Timestamp,
+    BankId, BankMessage, Compact, Detail, Outcome, PublicKey, Record, ReplicaSet, ResultCode,
+    SessionId, Timestamp,
 };
 
-use crate::Tables;
+use super::feed_block::{FeedBlock, FeedPosition};
 use crate::hash_seed::{HashSeed, SeededMap};
 use crate::reply_address::ReplyAddress;
+use crate::{RequestContent, Tables};
 
 /// A further subscription of a bank ends its oldest.
 const MAX_BANK_SUBSCRIPTIONS: usize = 8;
@@ -29,7 +32,7 @@ const MAX_PAGE_HEADER_BYTES: usize = 40;
 type Timer = Reverse<(Timestamp, BankId, SessionId)>;
 
 /// The pages since standby replicas last sent. All replicas count them alike.
-#[derive(Default)]
+#[derive(Debug, Default)]
 struct Batch {
     started_at: Timestamp,
     page_count: usize,
@@ -38,12 +41,13 @@ struct Batch {
     pending_replies: Vec<AddressedMessage>,
 }
 
-struct Subscription {
+#[derive(Debug)]
+pub(crate) struct Subscription {
     address: ReplyAddress,
     public_key: PublicKey,
     standby_replicas: ReplicaSet,
     interval_us: u64,
-    ends_at: Timestamp,
+    pub(super) ends_at: Timestamp,
     last_page_at: Timestamp,
     /// The time of its heartbeat timer, which may precede [`Self::get_heartbeat_time`].
     timer_at: Timestamp,
@@ -53,6 +57,30 @@ struct Subscription {
 }
 
 impl Subscription {
+    /// The subscription starts after `record_count` records.
+    pub fn new(
+        request: &RequestContent<'_>,
+        (interval_us, duration_us, standby_replicas): (u64, u64, ReplicaSet),
+        record_count: u64,
+        now: Timestamp,
+    ) -> Self {
+        Self {
+            address: ReplyAddress::new(request),
+            public_key: request.header.public_key,
+            standby_replicas,
+            interval_us,
+            ends_at: Timestamp(now.0.saturating_add(duration_us.min(MAX_SUBSCRIPTION_US))),
+            last_page_at: now,
+            timer_at: now,
+            page: Page::build_empty(record_count),
+            batch: Batch::default(),
+        }
+    }
+
+    pub(super) fn is_authorized(&self, tables: &Tables, now: Timestamp) -> bool {
+        (tables.authorize_key(self.address.bank_id, self.public_key, now)).is_some()
+    }
+
     fn get_heartbeat_time(&self) -> Timestamp {
         Timestamp((self.batch.started_at.0).saturating_add(HEARTBEAT_INTERVAL_US)).min(self.ends_at)
     }
@@ -86,132 +114,127 @@ impl Subscription {
         replies.append(&mut batch.pending_replies);
     }
 
-    /// Ends the page after the last applied record. If the key has ended, so does the subscription.
-    fn finish_page(
-        &mut self,
-        replica: Option<ReplicaIndex>,
-        tables: &Tables,
-        now: Timestamp,
-        replies: &mut Vec<AddressedMessage>,
-    ) {
-        let end_index = tables.get_record_count();
+    /// Ends the page at `position`.
+    fn finish_page(&mut self, position: FeedPosition, replies: &mut Vec<AddressedMessage>) {
+        let end_index = position.record_count;
         let page = Page {
             end_index,
             ..std::mem::replace(&mut self.page, Page::build_empty(end_index))
         };
-        if (tables.authorize_key(self.address.bank_id, self.public_key, now)).is_none() {
-            self.ends_at = now;
-            return;
-        }
         let mut payload = Vec::with_capacity(MAX_PAGE_HEADER_BYTES + page.entries.get_byte_count());
         OutcomeEncoder::new(&mut payload).push_outcome(&Outcome {
             detail: Detail::Page(Box::new(page)),
-            ..Outcome::new(ResultCode::Ok, tables.get_sequence())
+            ..Outcome::new(ResultCode::Ok, position.sequence)
         });
         self.batch.page_count += 1;
         self.batch.byte_count += payload.len();
         let reply = self.address.build_reply(payload.into());
-        match replica.is_some_and(|replica| self.standby_replicas.contains_replica(replica)) {
-            true => self.batch.pending_replies.push(reply),
-            false => replies.push(reply),
+        match position.replier {
+            Some(replica) if self.standby_replicas.contains_replica(replica) => {
+                self.batch.pending_replies.push(reply)
+            }
+            Some(_) => replies.push(reply),
+            None => self.batch.pending_replies.clear(),
         }
-        if self.is_batch_complete(now) {
-            self.send_batch(now, replies);
+        if self.is_batch_complete(position.timestamp) {
+            self.send_batch(position.timestamp, replies);
         }
     }
 }
 
-pub(crate) struct Subscriptions {
-    /// This replica, if it answers the current block.
-    pub replica: Option<ReplicaIndex>,
+/// Cuts the pages of live feeds from executed blocks. It runs on its own thread, off the latency path
+/// of a transfer.
+pub struct Subscriptions {
     /// Oldest first.
     banks: SeededMap<BankId, Vec<Subscription>>,
-    /// One valid timer per subscription, and those of replaced subscriptions until they expire.
+    /// One valid timer per subscription, and those of ended subscriptions until they expire.
     heartbeat_timers: BinaryHeap<Timer>,
     /// One timer per page that has entries.
     page_timers: BinaryHeap<Timer>,
+    replies: Vec<AddressedMessage>,
 }
 
 impl Subscriptions {
+    /// Starts without subscriptions.
     pub fn new(seed: HashSeed) -> Self {
         Self {
-            replica: None,
             banks: seed.build_map(),
             heartbeat_timers: BinaryHeap::new(),
             page_timers: BinaryHeap::new(),
+            replies: Vec::new(),
         }
     }
 
-    /// Starts a subscription after the last applied record, and sends its empty first page.
-    pub fn add_subscription(
-        &mut self,
-        (address, public_key): (ReplyAddress, PublicKey),
-        (interval_us, duration_us, standby_replicas): (u64, u64, ReplicaSet),
-        tables: &Tables,
-        now: Timestamp,
-        replies: &mut Vec<AddressedMessage>,
-    ) {
+    /// Returns the pages to send after `block`, whose encoded records are `records`.
+    pub fn publish_block(&mut self, block: FeedBlock, mut records: &[u8]) -> Vec<AddressedMessage> {
+        if block.is_first {
+            self.banks.clear();
+        }
+        for (bank_id, keys) in block.bank_keys.into_iter().flatten() {
+            if let Some(subscriptions) = self.banks.get_mut(&bank_id) {
+                subscriptions.retain(|subscription| keys.contains(&subscription.public_key));
+            }
+        }
+        let (mut position, mut new_subscriptions) =
+            (block.start, block.new_subscriptions.into_iter().peekable());
+        loop {
+            while let Some(subscription) =
+                new_subscriptions.next_if(|next| next.page.start_index == position.record_count)
+            {
+                self.add_subscription(subscription, position);
+            }
+            let Ok(encoded) = take_record(&mut records) else {
+                break;
+            };
+            let record = Record::decode_exact(encoded).expect("execution encoded the record");
+            (position.record_count, position.sequence) =
+                (position.record_count + 1, record.sequence);
+            for bank_id in record.list_parties() {
+                self.add_entry(bank_id, encoded, position);
+            }
+        }
+        self.finish_due_pages(position);
+        for addressed in &mut self.replies {
+            if let BankMessage::Reply(reply) = &mut addressed.message {
+                reply.view = block.view;
+            }
+        }
+        std::mem::take(&mut self.replies)
+    }
+
+    /// Sends the empty first page.
+    fn add_subscription(&mut self, mut subscription: Subscription, position: FeedPosition) {
+        let (address, now) = (subscription.address, position.timestamp);
         let subscriptions = self.banks.entry(address.bank_id).or_default();
         let replaced_index = (subscriptions.iter())
             .position(|other| other.address.session_id == address.session_id)
             .or((subscriptions.len() == MAX_BANK_SUBSCRIPTIONS).then_some(0));
         if let Some(mut replaced) = replaced_index.map(|index| subscriptions.remove(index)) {
             replaced.ends_at = now;
-            replaced.finish_page(self.replica, tables, now, replies);
+            replaced.finish_page(position, &mut self.replies);
         }
-        let mut subscription = Subscription {
-            address,
-            public_key,
-            standby_replicas,
-            interval_us,
-            ends_at: Timestamp(now.0.saturating_add(duration_us.min(MAX_SUBSCRIPTION_US))),
-            last_page_at: now,
-            timer_at: now,
-            page: Page::build_empty(tables.get_record_count()),
-            batch: Batch::default(),
-        };
-        subscription.finish_page(self.replica, tables, now, replies);
-        subscription.send_batch(now, replies);
+        subscription.finish_page(position, &mut self.replies);
+        subscription.send_batch(now, &mut self.replies);
         self.heartbeat_timers.push(subscription.build_timer(now));
         subscriptions.push(subscription);
     }
 
-    #[inline]
-    pub fn has_any(&self) -> bool {
-        !self.heartbeat_timers.is_empty()
-    }
-
-    /// Adds the record that was just applied to the pages of its parties.
-    #[inline(never)]
-    pub fn publish_record(
-        &mut self,
-        encoded: &[u8],
-        parties: impl Iterator<Item = BankId>,
-        tables: &Tables,
-        now: Timestamp,
-        replies: &mut Vec<AddressedMessage>,
-    ) {
-        for bank_id in parties {
-            for subscription in self.banks.get_mut(&bank_id).into_iter().flatten() {
-                let entries = &mut subscription.page.entries;
-                let is_first_entry = entries.is_empty();
-                entries.push_record(tables.get_record_count() - 1, encoded);
-                if entries.is_full() {
-                    subscription.finish_page(self.replica, tables, now, replies);
-                } else if is_first_entry {
-                    (self.page_timers).push(subscription.build_timer(subscription.get_due_time()));
-                }
+    /// Adds the record before `position` to the pages of `bank_id`.
+    fn add_entry(&mut self, bank_id: BankId, encoded: &[u8], position: FeedPosition) {
+        for subscription in self.banks.get_mut(&bank_id).into_iter().flatten() {
+            let entries = &mut subscription.page.entries;
+            let is_first_entry = entries.is_empty();
+            entries.push_record(position.record_count - 1, encoded);
+            if entries.is_full() {
+                subscription.finish_page(position, &mut self.replies);
+            } else if is_first_entry {
+                (self.page_timers).push(subscription.build_timer(subscription.get_due_time()));
             }
         }
     }
 
-    /// Finishes the pages that are due at the end of the block at `now`.
-    pub fn send_due_pages(
-        &mut self,
-        tables: &Tables,
-        now: Timestamp,
-        replies: &mut Vec<AddressedMessage>,
-    ) {
+    fn finish_due_pages(&mut self, position: FeedPosition) {
+        let now = position.timestamp;
         while let Some(Reverse((_, bank_id, session_id))) =
             pop_due_timer(&mut self.page_timers, now)
                 .or_else(|| pop_due_timer(&mut self.heartbeat_timers, now))
@@ -222,7 +245,7 @@ impl Subscriptions {
                     return true;
                 }
                 if subscription.get_due_time() <= now {
-                    subscription.finish_page(self.replica, tables, now, replies);
+                    subscription.finish_page(position, &mut self.replies);
                     subscription.last_page_at = now;
                 }
                 let is_live = now < subscription.ends_at;

@@ -1,5 +1,5 @@
 //! Collects the output of a block. It is the single path from a decided event to the tables, the
-//! index, the record bytes and the live feeds.
+//! index and the record bytes.
 
 use std::mem::ManuallyDrop;
 
@@ -11,7 +11,7 @@ use heronfield_protocol::{
 
 use super::plan::BlockPlan;
 use super::{BlockOutput, Executor, RequestContent};
-use crate::activity::{PageJob, ReadPosition, Subscriptions};
+use crate::activity::{FeedBlockBuilder, FeedPosition, PageJob, ReadPosition, Subscription};
 use crate::reply_address::ReplyAddress;
 use crate::tables::RowHints;
 use crate::{ApplyError, HistoryIndex, Tables};
@@ -23,7 +23,8 @@ pub(super) struct Recorder<'a> {
     pub records: &'a mut BlockRecords,
     pub replies: Vec<AddressedMessage>,
     page_jobs: Vec<PageJob>,
-    subscriptions: &'a mut Subscriptions,
+    feed_builder: &'a mut FeedBlockBuilder,
+    start: FeedPosition,
 }
 
 /// The records of the current block. The buffers are reused, so they stay in the CPU cache.
@@ -63,20 +64,26 @@ impl<'a> Recorder<'a> {
         let Executor {
             tables,
             index,
-            subscriptions,
+            feed_builder,
             records,
             ..
         } = executor;
         (records.first_record_index, records.byte_count) = (tables.get_record_count(), 0);
         records.offsets.clear();
         Self {
+            start: FeedPosition {
+                record_count: tables.get_record_count(),
+                sequence: tables.get_sequence(),
+                timestamp,
+                replier: None,
+            },
             tables,
             index,
             timestamp,
             records,
             replies: Vec::with_capacity(plan.block.requests.len()),
             page_jobs: Vec::new(),
-            subscriptions,
+            feed_builder,
         }
     }
 
@@ -127,15 +134,6 @@ impl<'a> Recorder<'a> {
         let record_index = self.tables.get_record_count() - 1;
         let encoded = self.records.push_record(record);
         (self.index).add_to_summaries(record_index, record.get_header(), encoded.len());
-        if self.subscriptions.has_any() {
-            (self.subscriptions).publish_record(
-                encoded,
-                record.list_parties(),
-                self.tables,
-                self.timestamp,
-                &mut self.replies,
-            );
-        }
         record_index
     }
 
@@ -190,26 +188,18 @@ impl<'a> Recorder<'a> {
                 duration_us,
                 standby_replicas,
             } => {
-                let (sender, options) = (
-                    (address, request.header.public_key),
-                    (interval_us, duration_us, standby_replicas),
-                );
-                return self.subscriptions.add_subscription(
-                    sender,
-                    options,
-                    self.tables,
-                    self.timestamp,
-                    &mut self.replies,
-                );
+                let options = (interval_us, duration_us, standby_replicas);
+                let subscription =
+                    Subscription::new(request, options, position.record_count, self.timestamp);
+                return self.feed_builder.add_subscription(subscription);
             }
         };
         self.page_jobs.push(job);
     }
 
-    pub fn finish_block(mut self) -> BlockOutput {
-        self.subscriptions
-            .send_due_pages(self.tables, self.timestamp, &mut self.replies);
+    pub fn finish_block(self) -> BlockOutput {
         BlockOutput {
+            feed_block: self.feed_builder.finish_block(self.start, self.tables),
             first_record_index: self.records.first_record_index,
             record_count: self.records.offsets.len() as u64,
             records: self.records.bytes[..self.records.byte_count].to_vec(),

@@ -132,6 +132,7 @@ pub struct TestRequest {
 pub struct TestLedger {
     pub parameters: Parameters,
     pub executor: Executor,
+    pub subscriptions: heronfield_ledger::Subscriptions,
     pub follower: Tables,
     /// Follows the executor by its changed rows.
     mirror: heronfield_ledger::Mirror,
@@ -166,6 +167,7 @@ impl TestLedger {
             parameters,
             mirror: tables.split_mirror(),
             executor: Executor::new(tables, index, parameters, CLUSTER_ID).unwrap(),
+            subscriptions: heronfield_ledger::Subscriptions::new(HashSeed([0; 16])),
             follower,
             history: MemoryHistory::default(),
             now: START_TIME,

@@ -26,7 +26,12 @@ fn build_subscription(ledger: &TestLedger, interval_us: u64, duration_us: u64) -
 
 /// Executes a block and returns the pages that it sends to the subscriber.
 fn collect_live_pages(ledger: &mut TestLedger, requests: &[TestRequest]) -> Vec<Page> {
-    let replies = ledger.try_execute_block(requests).unwrap().replies;
+    let output = ledger.try_execute_block(requests).unwrap();
+    let Some(mut block) = output.feed_block else {
+        return Vec::new();
+    };
+    block.set_replier(Some(ReplicaIndex(0)), View(0));
+    let replies = ledger.subscriptions.publish_block(block, &output.records);
     (replies
         .iter()
         .filter(|reply| reply.session_id == FEED_SESSION))
@@ -131,11 +136,14 @@ fn execute_as_replica(
         requests,
         replier: replier.map(ReplicaIndex),
     };
-    let replies = ledger
+    let output = ledger
         .executor
         .execute_block(&block, &ledger.history)
-        .unwrap()
-        .replies;
+        .unwrap();
+    let mut replies = output.replies;
+    if let Some(block) = output.feed_block {
+        replies.extend(ledger.subscriptions.publish_block(block, &output.records));
+    }
     assert!(
         replies.iter().all(
             |reply| matches!(&reply.message, BankMessage::Reply(reply) if reply.view == View(5))
@@ -157,7 +165,7 @@ fn list_receivers(
 #[test]
 fn send_pages_of_earlier_subscriptions_beside_the_replies_that_a_route_names() {
     for (replier, expected) in [
-        (Some(0), &[77, 77, 1, 77][..]),
+        (Some(0), &[1, 77, 77, 77][..]),
         (Some(1), &[77, 77, 77]),
         (None, &[]),
     ] {
@@ -203,5 +211,21 @@ fn send_identical_pages_in_batches_from_a_standby() {
     assert_eq!(
         Vec::from_iter((0..100).filter(|&index| !standby_blocks[index].is_empty())),
         [0, 32, 40, 54, 60, 70, 80, 90]
+    );
+}
+
+#[test]
+fn end_subscriptions_when_the_state_is_reloaded() {
+    let mut ledger = TestLedger::default();
+    let subscription = [build_subscription(&ledger, 0, u64::MAX)];
+    collect_live_pages(&mut ledger, &subscription);
+    ledger.restart_executor(1);
+    let write = ledger.build_write(build_transfer_command(1, 2, 5));
+    let transfer = [ledger.build_request(1, &[Operation::Write(write)])];
+    assert_eq!(collect_live_pages(&mut ledger, &transfer), []);
+    // A last page of the first subscription would hide the transfer.
+    assert_eq!(
+        collect_live_pages(&mut ledger, &subscription),
+        [Page::build_empty(ledger.history.records.len() as u64)]
     );
 }

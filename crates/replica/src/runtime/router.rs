@@ -17,7 +17,7 @@ use super::key_directory::KeyDirectory;
 use super::ordering_loop::OrderingCommand;
 use super::transfer_loop::TransferCommand;
 use super::verifier::VerifierQueue;
-use super::worker::WorkerMessage;
+use super::worker::{FeedInput, WorkerMessage};
 use crate::monitoring::{Metrics, SharedStatus};
 use crate::{ReplicaError, TrafficFilter};
 
@@ -43,6 +43,7 @@ pub(super) struct Router {
     pub archive_loop: LoopHandle<()>,
     pub bank_loops: Vec<LoopHandle<BankCommand>>,
     pub wal_queue: Sender<WorkerMessage<WalCommand>>,
+    pub feed_queue: Sender<WorkerMessage<FeedInput>>,
     pub verifier_queues: Vec<VerifierQueue>,
     /// Indexed by `StageId`.
     pub state_queues: Vec<Sender<WorkerMessage<ChargedStateInput>>>,

@@ -24,7 +24,10 @@ use super::router::{ChargedStateInput, Router};
 use super::status_loop::StatusLoop;
 use super::transfer_loop::{TransferCommand, TransferLoop};
 use super::verifier::{CountedJob, VerifierQueue, run_verifier};
-use super::worker::{Worker, WorkerMessage, run_state_stage, run_wal_stage};
+use super::worker::{
+    FeedInput, MAX_FEED_BLOCK_COUNT, Worker, WorkerMessage, run_feed_stage, run_state_stage,
+    run_wal_stage,
+};
 use super::{Environment, Replica};
 use crate::monitoring::{Metrics, MonitoringServer, MonitoringSources, SharedStatus};
 use crate::{ArchivePolicy, ReplicaConfig, ReplicaError, open_data_directory};
@@ -79,6 +82,7 @@ pub(super) fn start_replica(
         file_system.clone(),
         inputs.wal_queue,
     )?;
+    replica.start_feed_stage(inputs.feed_queue)?;
     replica.start_verifiers(inputs.verifier_queues)?;
     let build_links = |kind| PeerLinks::new(kind, config, &identity, &router);
     let ordering_loop = OrderingLoop::new(
@@ -118,6 +122,7 @@ struct Inputs {
     archive_loop: EventLoop<()>,
     bank_loops: Vec<EventLoop<BankCommand>>,
     wal_queue: Receiver<WorkerMessage<WalCommand>>,
+    feed_queue: Receiver<WorkerMessage<FeedInput>>,
     verifier_queues: Vec<Receiver<WorkerMessage<CountedJob>>>,
     state_queues: Vec<Receiver<WorkerMessage<ChargedStateInput>>>,
     outcome_queue: Receiver<Result<(), ReplicaError>>,
@@ -135,6 +140,7 @@ fn build_router(
         .bank_thread_count
         .map_or(default_thread_count, NonZeroUsize::get);
     let (wal_sender, wal_queue) = unbounded();
+    let (feed_sender, feed_queue) = bounded(MAX_FEED_BLOCK_COUNT);
     let (state_senders, state_queues) = StageId::ALL.iter().map(|_| unbounded()).unzip();
     let (verifier_senders, verifier_queues) =
         (0..bank_thread_count).map(|_| VerifierQueue::new()).unzip();
@@ -148,6 +154,7 @@ fn build_router(
             .map(|_| EventLoop::new(&dialer))
             .collect::<Result<_, _>>()?,
         wal_queue,
+        feed_queue,
         verifier_queues,
         state_queues,
         outcome_queue,
@@ -175,6 +182,7 @@ fn build_router(
             .map(EventLoop::get_handle)
             .collect(),
         wal_queue: wal_sender,
+        feed_queue: feed_sender,
         verifier_queues: verifier_senders,
         state_queues: state_senders,
         outcome_queue: outcome_sender,
@@ -261,6 +269,20 @@ impl Replica {
                 run,
             )?);
         }
+        Ok(())
+    }
+
+    fn start_feed_stage(
+        &mut self,
+        queue: Receiver<WorkerMessage<FeedInput>>,
+    ) -> Result<(), ReplicaError> {
+        let run = move |router: &Router| {
+            run_feed_stage(&queue, router);
+            Ok(())
+        };
+        let sender = self.router.feed_queue.clone();
+        self.workers
+            .push(Worker::spawn_thread("feed", &self.router, sender, run)?);
         Ok(())
     }
 

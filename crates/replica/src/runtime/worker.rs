@@ -1,10 +1,13 @@
-//! The threads of the stages that block on the disk: the WAL and each state stage.
+//! The threads of the WAL, each state stage and the live feeds.
 
 use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::Instant;
 
+use bytes::Bytes;
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
+use heronfield_ledger::{FeedBlock, HashSeed, Subscriptions};
+use heronfield_protocol::bank_message::AddressedMessage;
 use heronfield_protocol::encode_value;
 use heronfield_recovery::{WalCommand, WalStage};
 use heronfield_state::{StageId, StateAction, StateInput, StateStage};
@@ -18,6 +21,12 @@ use crate::ReplicaError;
 const MAX_REPLY_BATCH_COUNT: usize = 256;
 /// A state thread waits while the transfer loop has this many messages queued.
 const MAX_TRANSFER_MESSAGE_COUNT: usize = 16;
+
+/// Execution waits while the feed thread has this many blocks queued.
+pub(super) const MAX_FEED_BLOCK_COUNT: usize = 64;
+
+/// An executed block and its records.
+pub(super) type FeedInput = (FeedBlock, Bytes);
 
 pub(super) enum WorkerMessage<T> {
     Input(T),
@@ -148,6 +157,21 @@ pub(super) fn run_state_stage(
     }
 }
 
+/// Sends the pages of the live feeds.
+pub(super) fn run_feed_stage(queue: &Receiver<WorkerMessage<FeedInput>>, router: &Router) {
+    let mut subscriptions = Subscriptions::new(HashSeed(rand::random()));
+    for (block, records) in queue.iter().map_while(WorkerMessage::into_input) {
+        send_replies(router, subscriptions.publish_block(block, &records));
+    }
+}
+
+fn send_replies(router: &Router, replies: Vec<AddressedMessage>) {
+    router.send_to_banks(replies);
+    for bank_loop in &router.bank_loops {
+        bank_loop.wait_for_capacity(MAX_REPLY_BATCH_COUNT);
+    }
+}
+
 fn perform_state_action(router: &Router, action: StateAction) {
     match action {
         StateAction::Stage(stage_id, input) => router.send_to_state((stage_id, input), None),
@@ -156,12 +180,12 @@ fn perform_state_action(router: &Router, action: StateAction) {
                 .ordering_loop
                 .send_command(OrderingCommand::State(event)),
         ),
-        StateAction::Replies(replies) => {
-            router.send_to_banks(replies);
-            for bank_loop in &router.bank_loops {
-                bank_loop.wait_for_capacity(MAX_REPLY_BATCH_COUNT);
-            }
-        }
+        StateAction::Replies(replies) => send_replies(router, replies),
+        StateAction::Publish(block, records) => drop(
+            router
+                .feed_queue
+                .send(WorkerMessage::Input((block, records))),
+        ),
         StateAction::Peer { receiver, message } => {
             router
                 .transfer_loop

@@ -182,8 +182,10 @@ impl Execution {
         if !output.replies.is_empty() {
             actions.push(StateAction::Replies(output.replies));
         }
-        if !output.records.is_empty() {
-            let records = Bytes::from(output.records.into_boxed_slice());
+        let records = Bytes::from(output.records.into_boxed_slice());
+        actions
+            .extend((output.feed_block).map(|block| StateAction::Publish(block, records.clone())));
+        if !records.is_empty() {
             (context.history).push_recent(output.first_record_index, records.clone());
             self.interval.records.push(records);
         }

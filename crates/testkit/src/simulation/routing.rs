@@ -114,6 +114,8 @@ impl Simulation {
             StateAction::Count(counter) => self.coverage.count_path(counter.get_name()),
             // Every simulated bank keeps its first key, so it may always connect.
             StateAction::BankKeys(_) => {}
+            // No simulated bank subscribes.
+            StateAction::Publish(..) => {}
         }
     }
 

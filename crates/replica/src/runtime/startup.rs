@@ -135,7 +135,7 @@ fn build_router(
 ) -> Result<(Arc<Router>, Inputs), ReplicaError> {
     let dialer = Dialer::start_threads(1)?;
     let core_count = get_core_count();
-    let default_thread_count = (core_count / 2).clamp(1, 4).max(core_count / 5).min(8);
+    let default_thread_count = (core_count / 2).clamp(1, 4).max(core_count / 4).min(8);
     let bank_thread_count = config
         .bank_thread_count
         .map_or(default_thread_count, NonZeroUsize::get);

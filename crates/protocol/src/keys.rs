@@ -2,22 +2,23 @@
 //!
 //! A signature covers a [`Message`]: `varint(domain length) ‖ domain ‖ cluster id ‖ digest`.
 
+mod batch;
+
 use std::fmt;
 use std::io::{self, Write as _};
 use std::os::unix::fs::OpenOptionsExt as _;
 use std::path::Path;
+use std::sync::Arc;
 
+use aws_lc_rs::encoding::AsBigEndian as _;
+use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair as _};
 use borsh::{BorshDeserialize, BorshSerialize};
-use commonware_codec::{Copying, DecodeExt as _, Encode as _};
-use commonware_cryptography::{BatchEntry, BatchVerifier as _};
+use commonware_codec::{Copying, DecodeExt as _};
 use commonware_cryptography_curve25519::signing as ed25519;
-use rand::SeedableRng as _;
 use serde::{Deserialize, Serialize};
 
+pub use self::batch::{BatchBackend, verify_all, verify_each};
 use crate::{ClusterId, Digest};
-
-/// Below this size, separate verification is faster than a batch.
-const MIN_BATCH_SIZE: usize = 7;
 
 /// Little-endian: 0, 1, the two of order 8, p - 1, and the non-canonical p and p + 1.
 const SMALL_ORDER_Y_COORDINATES: [&str; 7] = [
@@ -75,11 +76,22 @@ impl Message {
             content: [cluster_id.0.0, digest.0],
         }
     }
+
+    fn encode_bytes(&self) -> Vec<u8> {
+        let length =
+            i8::try_from(self.domain.len()).expect("a domain's length is a varint of one byte");
+        [
+            &length.to_le_bytes(),
+            self.domain.as_bytes(),
+            self.content.as_flattened(),
+        ]
+        .concat()
+    }
 }
 
 /// An Ed25519 private key. It is zeroized on drop and never printed.
 #[derive(Clone)]
-pub struct SigningKey(ed25519::SigningKey);
+pub struct SigningKey(Arc<Ed25519KeyPair>);
 
 impl SigningKey {
     /// Generates a key from a cryptographically secure random source.
@@ -89,12 +101,14 @@ impl SigningKey {
 
     /// Expands the 32-byte secret of RFC 8032.
     pub fn from_seed(seed: [u8; 32]) -> Self {
-        Self(ed25519::SigningKey::decode(Copying(&seed)).expect("every 32-byte seed is valid"))
+        let key_pair = Ed25519KeyPair::from_seed_unchecked(&seed);
+        Self(Arc::new(key_pair.expect("every 32-byte seed is valid")))
     }
 
     /// Returns the 32-byte secret of RFC 8032.
     pub fn expose_seed(&self) -> [u8; 32] {
-        convert_to_array(&self.0.encode())
+        let seed = self.0.seed().and_then(|seed| seed.as_be_bytes());
+        convert_to_array(seed.expect("the key was made from a seed").as_ref())
     }
 
     /// Reads a key file: the seed in hexadecimal.
@@ -122,14 +136,13 @@ impl SigningKey {
 
     /// Returns the matching public key.
     pub fn get_public_key(&self) -> PublicKey {
-        PublicKey(convert_to_array(&self.0.verifying_key()))
+        PublicKey(convert_to_array(self.0.public_key().as_ref()))
     }
 
     /// Signs `message`. The same message always gives the same signature.
     pub fn sign_message(&self, message: &Message) -> Signature {
-        let content = message.content.as_flattened();
         Signature(convert_to_array(
-            &self.0.sign(message.domain.as_bytes(), content),
+            self.0.sign(&message.encode_bytes()).as_ref(),
         ))
     }
 }
@@ -169,42 +182,6 @@ impl SignatureClaim {
             ed25519::Signature::decode(Copying(&self.signature.0)).expect("any 64 bytes decode"),
         )
     }
-}
-
-/// Returns whether every claim is valid, with the same verdict as [`SignatureClaim::verify_signature`].
-pub fn verify_all(claims: &[SignatureClaim]) -> bool {
-    if claims.len() < MIN_BATCH_SIZE {
-        return claims.iter().all(SignatureClaim::verify_signature);
-    }
-    // The coefficients come from a hash of the whole batch (Fiat-Shamir), so whoever chooses the
-    // batch cannot choose them, and verification needs no random source.
-    let seed = Digest::compute_encoded("heronfield/batch", &claims);
-    let parsed: Vec<_> = claims
-        .iter()
-        .map(SignatureClaim::parse_key_and_signature)
-        .collect();
-    ed25519::VerifyingKey::verify_batch(
-        &mut chacha20::ChaCha20Rng::from_seed(seed.0),
-        &parsed,
-        |index, (public_key, signature)| BatchEntry {
-            namespace: claims[index].message.domain.as_bytes(),
-            message: claims[index].message.content.as_flattened(),
-            public_key,
-            signature,
-        },
-        &commonware_parallel::Sequential,
-    )
-}
-
-/// Returns the validity of each claim. A batch without invalid claims is verified only once.
-pub fn verify_each(claims: &[SignatureClaim]) -> Vec<bool> {
-    if claims.len() >= MIN_BATCH_SIZE && verify_all(claims) {
-        return vec![true; claims.len()];
-    }
-    claims
-        .iter()
-        .map(SignatureClaim::verify_signature)
-        .collect()
 }
 
 impl fmt::Display for PublicKey {

@@ -1,7 +1,9 @@
 //! One validity rule for single and batch verification, and what a request's signature covers.
 
+use curve25519_dalek::constants::EIGHT_TORSION;
+use curve25519_dalek::{EdwardsPoint, Scalar};
 use heronfield_protocol::authenticator::{AUTHENTICATOR_BYTES, SessionCredential, SessionKey};
-use heronfield_protocol::keys::{Message, SignatureClaim, verify_all, verify_each};
+use heronfield_protocol::keys::{BatchBackend, Message, SignatureClaim, verify_all, verify_each};
 use heronfield_protocol::*;
 
 fn build_message(index: u8) -> Message {
@@ -44,6 +46,45 @@ fn assert_verdict_in_every_batch(claim: SignatureClaim, expected: bool) {
         verdicts[index] = expected;
         assert_eq!(verify_all(&claims), expected, "batch_size={batch_size}");
         assert_eq!(verify_each(&claims), verdicts, "batch_size={batch_size}");
+        for backend in [BatchBackend::Commonware, BatchBackend::Zebra] {
+            assert_eq!(
+                backend.verify_batch(&claims),
+                expected,
+                "{backend:?}, batch_size={batch_size}"
+            );
+        }
+    }
+}
+
+#[test]
+fn accept_mixed_order_signatures_alone_and_in_batches() {
+    let (secret, nonce) = (Scalar::from(3_u8), Scalar::from(5_u8));
+    for key_torsion in EIGHT_TORSION {
+        for commitment_torsion in EIGHT_TORSION {
+            let public_key = (EdwardsPoint::mul_base(&secret) + key_torsion).compress().0;
+            let commitment = (EdwardsPoint::mul_base(&nonce) + commitment_torsion)
+                .compress()
+                .0;
+            let input = [&commitment[..], &public_key, b"\x04test", &[0; 64]].concat();
+            let hash = aws_lc_rs::digest::digest(&aws_lc_rs::digest::SHA512, &input);
+            let challenge = Scalar::from_bytes_mod_order_wide(hash.as_ref().try_into().unwrap());
+            let signature = [commitment, (nonce + challenge * secret).to_bytes()];
+            let claim = SignatureClaim {
+                public_key: PublicKey(public_key),
+                message: build_message(0),
+                signature: Signature(signature.as_flattened().try_into().unwrap()),
+            };
+            assert_verdict_in_every_batch(claim, true);
+        }
+    }
+}
+
+#[test]
+fn reject_a_change_of_any_signature_byte_alone_and_in_batches() {
+    for index in 0..64 {
+        let mut claim = build_valid_claim(0);
+        claim.signature.0[index] ^= 0x80;
+        assert_verdict_in_every_batch(claim, false);
     }
 }
 

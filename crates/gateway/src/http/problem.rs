@@ -142,6 +142,7 @@ pub(super) async fn convert_to_problem(response: Response) -> Response {
     if !status.is_client_error() || is_problem {
         return response;
     }
+    let allowed_methods = response.headers().get(header::ALLOW).cloned();
     let text = axum::body::to_bytes(response.into_body(), usize::MAX)
         .await
         .unwrap_or_default();
@@ -149,7 +150,8 @@ pub(super) async fn convert_to_problem(response: Response) -> Response {
         true => "no operation has this method and path; see /openapi.json".into(),
         false => String::from_utf8_lossy(&text),
     };
-    Problem::new(status, "invalid_request", detail).into_response()
+    let headers = allowed_methods.map(|methods| [(header::ALLOW, methods)]);
+    (headers, Problem::new(status, "invalid_request", detail)).into_response()
 }
 
 /// Documents the error responses, which all operations share.

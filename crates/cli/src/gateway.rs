@@ -2,6 +2,7 @@
 
 use std::io::{self, Write};
 use std::net::SocketAddr;
+use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -10,7 +11,7 @@ use tempfile::NamedTempFile;
 
 use crate::Output;
 use crate::bank::ConnectionOptions;
-use crate::system::{raise_file_limit, run_async, watch_termination_signals};
+use crate::system::{raise_file_limit, watch_termination_signals};
 
 const MIN_OPEN_FILE_COUNT: u64 = 256;
 
@@ -35,6 +36,9 @@ pub struct GatewayArguments {
     /// The TLS private key, in PEM format
     #[arg(long, value_name = "FILE", requires = "tls_certificate")]
     tls_key: Option<PathBuf>,
+    /// HTTP threads; each carries about 10,000 requests/s [default: one per three cores, at least 2]
+    #[arg(long = "threads", value_name = "COUNT", value_parser = clap::value_parser!(u8).range(1..))]
+    thread_count: Option<u8>,
     /// Print the OpenAPI document and exit
     #[arg(long)]
     print_openapi: bool,
@@ -60,7 +64,7 @@ pub fn run_gateway(arguments: GatewayArguments, output: &Output) -> Result<()> {
                 key_file,
             }
         });
-    run_async(async {
+    build_runtime(arguments.thread_count)?.block_on(async {
         let shutdown = watch_termination_signals()?;
         let server =
             Server::bind_address(resolve_address(&arguments.listen).await?, tls_files).await?;
@@ -73,6 +77,16 @@ pub fn run_gateway(arguments: GatewayArguments, output: &Output) -> Result<()> {
             .serve_api(client, token, arguments.can_change_keys, shutdown)
             .await?)
     })
+}
+
+fn build_runtime(thread_count: Option<u8>) -> Result<tokio::runtime::Runtime> {
+    // With a thread per core, one reply wakes threads on every core, which lengthens the latency tail.
+    let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+    tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(thread_count.map_or(core_count.div_ceil(3).max(2), usize::from))
+        .enable_all()
+        .build()
+        .context("cannot start the async runtime")
 }
 
 async fn resolve_address(text: &str) -> Result<SocketAddr> {

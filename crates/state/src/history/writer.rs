@@ -27,6 +27,8 @@ pub struct HistoryWriter {
     /// The open segment from the start of its last written sector.
     buffer: AlignedBuffer,
     has_unsynced_records: bool,
+    /// Whether a segment file was created since the directory was last synced.
+    has_unsynced_entries: bool,
 }
 
 impl HistoryWriter {
@@ -55,6 +57,7 @@ impl HistoryWriter {
             open_file: None,
             buffer: AlignedBuffer::default(),
             has_unsynced_records: false,
+            has_unsynced_entries: false,
         };
         if !open_records.is_empty() {
             let file = StateFile::Segment(writer.get_open_number());
@@ -89,10 +92,18 @@ impl HistoryWriter {
 
     /// Makes every appended record durable and readable from its file.
     pub fn sync_records(&mut self) -> Result<(), IoError> {
+        self.sync_open_segment()?;
+        if std::mem::take(&mut self.has_unsynced_entries) {
+            self.directory.sync_entries()?;
+        }
+        Ok(())
+    }
+
+    fn sync_open_segment(&mut self) -> Result<(), IoError> {
         if !std::mem::take(&mut self.has_unsynced_records) {
             return Ok(());
         }
-        let is_new_file = self.open_file.is_none();
+        self.has_unsynced_entries |= self.open_file.is_none();
         let file = match &self.open_file {
             Some(file) => Arc::clone(file),
             None => {
@@ -108,9 +119,6 @@ impl HistoryWriter {
             file.set_length(file_length as u64)?;
         }
         file.sync_data()?;
-        if is_new_file {
-            self.directory.sync_entries()?;
-        }
         self.open_file = Some(file);
         self.buffer.set_length(length);
         self.buffer.remove_whole_sectors();
@@ -133,7 +141,7 @@ impl HistoryWriter {
     }
 
     fn seal_segment(&mut self) -> Result<(), IoError> {
-        self.sync_records()?;
+        self.sync_open_segment()?;
         let number = self.get_open_number() as usize;
         let root = self.open_index.compute_root();
         self.store.set_sealed_roots(number, &[root]);
@@ -144,7 +152,8 @@ impl HistoryWriter {
         Ok(())
     }
 
-    fn get_open_number(&self) -> u64 {
+    /// Returns the number of the open segment.
+    pub fn get_open_number(&self) -> u64 {
         self.sealed_tree.get_level(0).len() as u64
     }
 

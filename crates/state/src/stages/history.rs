@@ -1,9 +1,10 @@
 //! Appends and syncs the history, completes each checkpoint and compares it with its certificate.
 //!
 //! One sync covers all the batches that were queued before it. A checkpoint is offered for signing
-//! only after that sync.
+//! only after that sync. A backlog may be synced after each segment that it fills, so that a replica
+//! that replays a long log signs its first checkpoints without waiting for the last ones.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -34,6 +35,7 @@ pub struct HistoryStage {
     /// By checkpoint number.
     certificates: BTreeMap<u64, StableCertificate>,
     next_sync_at: Duration,
+    queue: VecDeque<Message>,
 }
 
 struct Loaded {
@@ -52,7 +54,33 @@ impl HistoryStage {
             loaded: None,
             certificates: BTreeMap::new(),
             next_sync_at: Duration::ZERO,
+            queue: VecDeque::new(),
         }
+    }
+
+    /// Handles the queued messages up to the first that seals a segment.
+    fn process_messages(&mut self, actions: &mut Vec<StateAction>) -> Result<(), StateError> {
+        let open_number = self.get_open_number();
+        while self.get_open_number() == open_number
+            && let Some(message) = self.queue.pop_front()
+        {
+            match message {
+                Message::Resume(state) => self.resume_writing(state, actions),
+                Message::Batch(batch) => self.append_batch(batch, actions)?,
+                Message::Suspend(suspension) => self.suspend_writing(suspension, actions)?,
+                _ => unreachable!("the message is not for the history stage"),
+            }
+        }
+        Ok(())
+    }
+
+    fn get_sync_time(&self) -> Option<Duration> {
+        let loaded = self.loaded.as_ref()?;
+        (!loaded.unsynced.is_empty()).then_some(self.next_sync_at)
+    }
+
+    fn get_open_number(&self) -> Option<u64> {
+        Some(self.loaded.as_ref()?.writer.get_open_number())
     }
 
     fn resume_writing(&mut self, state: LoadedState, actions: &mut Vec<StateAction>) {
@@ -209,25 +237,23 @@ impl StateStage for HistoryStage {
     ) -> Result<(), StateError> {
         match input {
             StateInput::Timer => {
-                self.next_sync_at = now.monotonic + MIN_SYNC_INTERVAL;
-                self.sync_checkpoints(actions)?;
+                self.process_messages(actions)?;
+                if (self.get_sync_time()).is_some_and(|time| time <= now.monotonic) {
+                    self.next_sync_at = now.monotonic + MIN_SYNC_INTERVAL;
+                    self.sync_checkpoints(actions)?;
+                }
             }
             StateInput::Command(StateCommand::Stable(certificate)) => {
                 self.add_certificate(certificate, actions);
             }
-            StateInput::Internal(message) => match *message.0 {
-                Message::Resume(state) => self.resume_writing(state, actions),
-                Message::Batch(batch) => self.append_batch(batch, actions)?,
-                Message::Suspend(suspension) => self.suspend_writing(suspension, actions)?,
-                _ => unreachable!("the message is not for the history stage"),
-            },
+            StateInput::Internal(message) => self.queue.push_back(*message.0),
             _ => {}
         }
         Ok(())
     }
 
     fn get_deadline(&self) -> Option<Duration> {
-        let loaded = self.loaded.as_ref()?;
-        (!loaded.unsynced.is_empty()).then_some(self.next_sync_at)
+        let immediately = (!self.queue.is_empty()).then_some(Duration::ZERO);
+        immediately.or(self.get_sync_time())
     }
 }

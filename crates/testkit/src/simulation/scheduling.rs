@@ -19,6 +19,8 @@ const MIN_STEP_LATENCY: Duration = Duration::from_micros(5);
 const PREEMPTION_PROBABILITY: f64 = 0.02;
 /// The latency of a descheduled step, relative to a normal one.
 const PREEMPTION_FACTOR: u32 = 10;
+/// A step with at least this latency is logged.
+const LONG_STEP_LATENCY: Duration = Duration::from_millis(200);
 
 impl Simulation {
     /// Starts the replica on `machine`, unless it is running.
@@ -96,6 +98,9 @@ impl Simulation {
                 let sync_count = statistics.sync_count - sync_count;
                 self.check_step(machine, &outputs, sync_count);
                 let latency = self.draw_latency(machine, stage, sync_count);
+                if latency >= LONG_STEP_LATENCY {
+                    tracing::debug!(?stage, sync_count, ?latency, "starting a long step");
+                }
                 self.schedule_step_end(address, outputs, latency);
             }
             Err(error) => self.handle_fatal_error(machine, &error),

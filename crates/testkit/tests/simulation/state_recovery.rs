@@ -227,3 +227,26 @@ fn finish_a_transfer_to_a_checkpoint_whose_certificate_only_a_liar_held() {
         cluster.verify_promises();
     }
 }
+
+/// Ordering has reached the run-ahead bound, and a certificate needs the restarted replica.
+#[test]
+fn resume_commits_while_a_needed_replica_still_writes_its_replayed_history() {
+    for seed in 1..=4 {
+        let mut settings = Settings::new(4);
+        settings.parameters.segment_record_count = 16;
+        settings.max_calls_per_submission = 40;
+        settings.consensus.run_ahead_bytes = 4 << 20;
+        settings.consensus.tail_bytes = 8 << 20;
+        let mut cluster = start_cluster_with(settings, seed);
+        let [diverged, restarted] = [2, 3].map(|distance| cluster.get_follower(distance));
+        cluster.crash_replica(restarted, Crash::Kill);
+        cluster.diverge_state(diverged);
+        cluster.run_for(20 * SECOND);
+        cluster.set_sync_latency(restarted, Duration::from_millis(40));
+        cluster.start_replica(restarted);
+        cluster.check_commits_resume();
+        cluster.assert_no_violations();
+        cluster.set_sync_latency(restarted, Duration::ZERO);
+        cluster.verify_promises();
+    }
+}

@@ -17,6 +17,8 @@ pub(crate) struct ExecutionFeed {
     executed_height: Height,
     /// The newest stable checkpoint that this generation has matched.
     matched: Option<Checkpoint>,
+    /// Whether a block was sent while the replica was ready.
+    may_skip_roots: bool,
     /// The size of each block that is sent but not executed.
     in_flight: VecDeque<usize>,
     in_flight_bytes: usize,
@@ -31,6 +33,7 @@ impl ExecutionFeed {
             is_forked: false,
             executed_height: checkpoint.block.height,
             matched: is_certified.then_some(checkpoint),
+            may_skip_roots: false,
             in_flight: VecDeque::new(),
             in_flight_bytes: 0,
         }
@@ -55,6 +58,12 @@ impl ExecutionFeed {
 
     pub(crate) fn get_matched(&self) -> Option<Checkpoint> {
         self.matched
+    }
+
+    /// Returns whether the state stages may have skipped the root of a checkpoint, which they can
+    /// then never match.
+    pub(crate) fn may_skip_roots(&self) -> bool {
+        self.may_skip_roots
     }
 
     pub(crate) fn record_match(&mut self, checkpoint: Checkpoint) {
@@ -97,6 +106,7 @@ impl ExecutionFeed {
         self.in_flight.push_back(byte_count);
         self.in_flight_bytes += byte_count;
         self.next_height = self.next_height.get_next();
+        self.may_skip_roots |= replier.is_some();
         Some(StateCommand::Execute {
             generation: self.generation,
             block: CommittedBlock {

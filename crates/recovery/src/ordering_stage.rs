@@ -3,7 +3,8 @@
 //! Ordering follows the committed chain in every phase, whatever the state is doing. The replica
 //! becomes ready when the handshake is complete, its voting record covers the current view, its state
 //! has matched a stable certificate at least as new as the handshake showed, and execution is close
-//! to the head.
+//! to the head. A handshake that is repeated for a lost voting record asks nothing more of a state
+//! that was already ready.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -236,8 +237,12 @@ impl OrderingStage {
         let fence = self.consensus.compute_fence();
         tracing::info!(%fence, "completed the start-up handshake");
         self.consensus.complete_handshake(fence);
-        let stable = self.consensus.get_stable_certificate();
-        self.required_checkpoint_number = stable.map_or(0, |stable| stable.statement.number);
+        // A state that was ready has met the requirement of an earlier handshake and has executed
+        // every block since. The next certificate that it can match may need this replica's votes.
+        if !(self.feed.as_ref()).is_some_and(ExecutionFeed::may_skip_roots) {
+            let stable = self.consensus.get_stable_certificate();
+            self.required_checkpoint_number = stable.map_or(0, |stable| stable.statement.number);
+        }
     }
 
     fn handle_state_event(&mut self, event: StateEvent, now: Now) {

@@ -1,6 +1,10 @@
-//! State transfers during which more blocks commit than `tail_bytes` holds.
+//! Readiness after state transfers that outlast `tail_bytes`, and after skipped roots.
 
 use std::time::Duration;
+
+use heronfield_protocol::peer_message::{HandshakeResponse, WitnessedVotes};
+use heronfield_protocol::{BlockRef, Digest, Height, PeerMessage, Prepare, ReplicaIndex};
+use heronfield_recovery::OrderingInput;
 
 use crate::cluster::Cluster;
 
@@ -45,4 +49,39 @@ fn raise_an_alarm_while_transfers_outlast_catch_up_bytes() {
     let status = cluster.get_status(REPLICA_INDEX);
     assert!(status.is_ready);
     assert!(!status.alarms.contains_key(ALARM_KIND));
+}
+
+/// The only peer that remembers a rolled-back signature answers the handshake late.
+#[test]
+fn become_ready_after_a_late_loss_without_matching_a_skipped_root() {
+    let mut cluster = Cluster::start_replicas();
+    cluster.root_skippers.push(REPLICA_INDEX);
+    run_heavy_load(&mut cluster, Duration::from_secs(1));
+    let forgotten_vote = Prepare(BlockRef {
+        view: cluster.get_view(),
+        height: Height(1 << 20),
+        digest: Digest::default(),
+    });
+    let response = HandshakeResponse {
+        nonce: 0,
+        view_proof: None,
+        evidence: None,
+        witnessed: WitnessedVotes {
+            prepare: Some(cluster.sign_statement(REPLICA_INDEX, forgotten_vote)),
+            ..WitnessedVotes::default()
+        },
+        is_record_lost: false,
+        certificates: Default::default(),
+    };
+    let input = OrderingInput::Peer {
+        sender: ReplicaIndex(0),
+        message: PeerMessage::HandshakeResponse(Box::new(response)),
+    };
+    cluster.schedule_input(Duration::ZERO, REPLICA_INDEX, input);
+    cluster.run_for(Duration::from_millis(10));
+    assert!(!cluster.get_status(REPLICA_INDEX).is_ready);
+
+    cluster.run_for(Duration::from_secs(6));
+    let status = cluster.get_status(REPLICA_INDEX);
+    assert!(status.is_ready, "{status:?}");
 }

@@ -27,6 +27,8 @@ pub struct Cluster {
     pub link_filter: LinkFilter,
     /// The replicas whose state machine reports no checkpoints.
     pub checkpoint_withholders: Vec<usize>,
+    /// The replicas whose state machine matches no certificate, as if it had skipped those roots.
+    pub root_skippers: Vec<usize>,
     /// When each request was first executed anywhere.
     pub commit_times: BTreeMap<Digest, Duration>,
     pub refusals: Vec<RefusalReason>,
@@ -82,6 +84,7 @@ impl Cluster {
             disks: (0..REPLICA_COUNT as u64).map(SimulatedDisk::new).collect(),
             link_filter: Box::new(|_, _, _| Some(Duration::ZERO)),
             checkpoint_withholders: Vec::new(),
+            root_skippers: Vec::new(),
             commit_times: BTreeMap::new(),
             refusals: Vec::new(),
             time: Duration::ZERO,
@@ -196,6 +199,12 @@ impl Cluster {
                 OrderingInput::PeerConnected(ReplicaIndex(peer as u16)),
             );
         }
+    }
+
+    /// Signs `statement` with the key of replica `index`, bypassing its voting record.
+    pub fn sign_statement<S: Statement>(&self, index: usize, statement: S) -> Signed<S> {
+        let (signer, committee) = (ReplicaIndex(index as u16), self.genesis.build_committee());
+        Signed::sign_statement(statement, signer, &build_key(index), &committee)
     }
 
     pub fn cut_power(&mut self, index: usize) {
@@ -434,7 +443,9 @@ impl Cluster {
             StateCommand::Stable(certificate) => {
                 let checkpoint = certificate.statement;
                 self.stable[index] = Some(certificate);
-                if checkpoint.block.height <= self.executed_heights[index] {
+                if checkpoint.block.height <= self.executed_heights[index]
+                    && !self.root_skippers.contains(&index)
+                {
                     self.report_state(index, StateEvent::Matched(checkpoint));
                     self.report_state(index, StateEvent::Durable(checkpoint));
                 }

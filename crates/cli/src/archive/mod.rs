@@ -8,6 +8,7 @@ mod s3;
 mod store;
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -19,13 +20,16 @@ use heronfield_state::{StoredState, format_index_name, format_segment_name};
 use serde::Serialize;
 
 use self::peers::PeerSources;
-use self::store::{DirectoryStore, Store, StoreOptions};
+use self::store::{DirectoryStore, Store, StoreOptions, read_prefix};
 use crate::Output;
 use crate::parsers::parse_seconds;
 use crate::progress::start_item_progress;
 use crate::replica_files::ReplicaFiles;
 
 const CLUSTER_ID_NAME: &str = "cluster-id";
+/// About three typical segments. A larger one is read twice.
+const MAX_UNVERIFIED_BYTES: usize = 64 << 20;
+const CHUNK_BYTES: usize = 1 << 20;
 
 /// The subcommands of `archive`.
 #[derive(Debug, Subcommand)]
@@ -96,14 +100,16 @@ impl ArchiveCommand {
 }
 
 impl Summary {
+    fn format_counts(&self) -> String {
+        let copied = format!("Copied {} segments", self.copied_count);
+        match self.pruned_count {
+            0 => format!("{copied}."),
+            pruned_count => format!("{copied} and pruned {pruned_count}."),
+        }
+    }
+
     fn print_summary(&self, source: &str, output: &Output) -> Result<()> {
-        output.print_result(
-            self,
-            format!(
-                "Copied {} segments and pruned {}.",
-                self.copied_count, self.pruned_count
-            ),
-        )?;
+        output.print_result(self, self.format_counts())?;
         if let [first_number, ..] = self.failed_segments[..] {
             let (failed_count, name) = (
                 self.failed_segments.len(),
@@ -159,7 +165,7 @@ fn export_segments(
                 summary.failed_segments.push(number);
                 continue;
             };
-            write_segment(store, number, contents)?;
+            write_segment(store, number, &contents)?;
             summary.copied_count += 1;
         }
         if number < first_kept_number {
@@ -173,47 +179,44 @@ fn export_segments(
 
 fn run_fetch(arguments: &FetchArguments, output: &Output) -> Result<()> {
     let files = ReplicaFiles::read_config(&arguments.config)?;
+    let state = files.read_state(&[], Ok)?;
+    let numbers = arguments.from_segment..state.get_first_stored_segment();
     let Some(options) = &arguments.store else {
         let config = ReplicaConfig::read_file(&arguments.config)?;
         let mut peers = PeerSources::connect_peers(&config, &files.genesis)?;
-        let summary = fetch_segments(&files, arguments.from_segment, |state, number| {
-            Ok(peers.read_intact_segment(state, number))
+        let summary = fetch_segments(&files, numbers, |number| {
+            Ok(peers.read_intact_segment(&state, number))
         })?;
         return summary.print_summary("every reachable peer's archive", output);
     };
     let store = options.open_store()?;
-    let stored_numbers = store.list_segments()?;
-    let summary =
-        fetch_segments(
-            &files,
-            arguments.from_segment,
-            |state, number| match stored_numbers.contains(&number) {
-                true => read_intact_segment(state, &*store, number),
-                false => Ok(None),
-            },
-        )?;
+    let stored_numbers = store.list_segments_in(numbers.clone())?;
+    let summary = fetch_segments(&files, numbers, |number| {
+        match stored_numbers.contains(&number) {
+            true => read_intact_segment(&state, &*store, number),
+            false => Ok(None),
+        }
+    })?;
     summary.print_summary(&options.location, output)
 }
 
-/// Fills the gaps in the archive from `first_number` on. `read_source` returns verified segments.
+/// Fills the gaps in the archive among `numbers`. `read_source` returns verified segments.
 fn fetch_segments(
     files: &ReplicaFiles,
-    first_number: u64,
-    mut read_source: impl FnMut(&StoredState, u64) -> Result<Option<Vec<u8>>>,
+    numbers: Range<u64>,
+    mut read_source: impl FnMut(u64) -> Result<Option<Vec<u8>>>,
 ) -> Result<Summary> {
     let archive = DirectoryStore(files.get_archive_path());
-    let state = files.read_state(&[], Ok)?;
     // An expired segment stays in the state directory for a moment, and then moves to the archive.
     let mut local_numbers = DirectoryStore(files.get_state_path()).list_segments()?;
     local_numbers.extend(archive.list_segments()?);
-    let numbers = (first_number..state.get_first_stored_segment())
-        .filter(|number| !local_numbers.contains(number));
+    let numbers = numbers.filter(|number| !local_numbers.contains(number));
     let progress = start_item_progress("Fetching segments", numbers.clone().count() as u64);
     let mut summary = Summary::default();
     for number in progress.wrap_iter(numbers) {
-        match read_source(&state, number)? {
+        match read_source(number)? {
             Some(contents) => {
-                write_segment(&archive, number, contents)?;
+                write_segment(&archive, number, &contents)?;
                 summary.copied_count += 1;
             }
             None => summary.failed_segments.push(number),
@@ -226,7 +229,8 @@ fn fetch_segments(
 /// would replace them as damaged.
 fn claim_store(store: &dyn Store, files: &ReplicaFiles) -> Result<()> {
     let cluster_id = files.genesis.compute_cluster_id().to_string();
-    let Some(stored_id) = store.read_object(CLUSTER_ID_NAME)? else {
+    let Some(is_same_cluster) = store.compare_object(CLUSTER_ID_NAME, cluster_id.as_bytes())?
+    else {
         ensure!(
             store.list_segments()?.is_empty(),
             "the store has segments but no {CLUSTER_ID_NAME} object"
@@ -234,7 +238,7 @@ fn claim_store(store: &dyn Store, files: &ReplicaFiles) -> Result<()> {
         return store.write_object(CLUSTER_ID_NAME, cluster_id.as_bytes());
     };
     ensure!(
-        stored_id == cluster_id.as_bytes(),
+        is_same_cluster,
         "the store belongs to another cluster: its {CLUSTER_ID_NAME} is not {cluster_id}"
     );
     Ok(())
@@ -264,11 +268,11 @@ fn find_first_kept_segment(
 }
 
 /// Writes segment `number` and reads the copy back.
-fn write_segment(destination: &dyn Store, number: u64, contents: Vec<u8>) -> Result<()> {
+fn write_segment(destination: &dyn Store, number: u64, contents: &[u8]) -> Result<()> {
     let name = format_segment_name(number);
-    destination.write_object(&name, &contents)?;
+    destination.write_object(&name, contents)?;
     ensure!(
-        destination.read_object(&name)? == Some(contents),
+        destination.compare_object(&name, contents)? == Some(true),
         "the copy of {name} differs when it is read back"
     );
     Ok(())
@@ -279,6 +283,33 @@ fn read_intact_segment(
     store: &dyn Store,
     number: u64,
 ) -> Result<Option<Vec<u8>>> {
-    let contents = store.read_object(&format_segment_name(number))?;
-    Ok(contents.filter(|contents| state.verify_segment(number, contents)))
+    let name = &format_segment_name(number);
+    state.hash_and_collect_segment(number, MAX_UNVERIFIED_BYTES, || {
+        let mut reader = store.open_object(name)?;
+        Ok(std::iter::from_fn(move || {
+            let chunk = read_prefix(reader.as_mut()?, name, CHUNK_BYTES);
+            (!chunk.as_ref().is_ok_and(Vec::is_empty)).then_some(chunk)
+        }))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn mention_pruning_only_if_a_segment_was_pruned() {
+        let texts = [0, 2].map(|pruned_count| {
+            let summary = Summary {
+                copied_count: 3,
+                pruned_count,
+                ..Summary::default()
+            };
+            summary.format_counts()
+        });
+        assert_eq!(
+            texts,
+            ["Copied 3 segments.", "Copied 3 segments and pruned 2."]
+        );
+    }
 }

@@ -2,6 +2,7 @@
 //!
 //! Credentials come only from the environment. Errors never quote a URL, which holds a signature.
 
+use std::io::Read;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -14,8 +15,8 @@ use url::Url;
 
 use super::store::Store;
 
-/// The size of a segment of 2^18 records of the largest size.
-const MAX_SEGMENT_BYTES: u64 = 2 << 30;
+/// The limit on a response that is not an object. A listing has up to 1,000 keys of up to 1 kB.
+const MAX_RESPONSE_BYTES: u64 = 8 << 20;
 /// Both the validity of a signature and the time limit of its request.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(600);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -106,21 +107,21 @@ impl S3Store {
 }
 
 impl Store for S3Store {
-    fn list_names(&self) -> Result<Vec<String>> {
-        let (mut names, mut continuation_token) = (Vec::new(), None);
+    fn list_names(&self, visit_name: &mut dyn FnMut(&str)) -> Result<()> {
+        let mut continuation_token = None;
         loop {
             let (page, next_token) = self
                 .list_page(continuation_token.as_deref())
                 .with_context(|| self.describe_failure("list", ""))?;
-            names.extend(page);
+            page.iter().for_each(|name| visit_name(name));
             if next_token.is_none() {
-                return Ok(names);
+                return Ok(());
             }
             continuation_token = next_token;
         }
     }
 
-    fn read_object(&self, name: &str) -> Result<Option<Vec<u8>>> {
+    fn open_object(&self, name: &str) -> Result<Option<Box<dyn Read>>> {
         let key = format!("{}{name}", self.prefix);
         let url = self
             .bucket
@@ -128,7 +129,9 @@ impl Store for S3Store {
             .sign(REQUEST_TIMEOUT);
         let send_request = || match self.agent.get(url.as_str()).call()? {
             response if response.status() == StatusCode::NOT_FOUND => Ok(None),
-            response => read_body(response).map(Some),
+            response => {
+                take_successful_body(response).map(|body| Some(Box::new(body.into_reader()) as _))
+            }
         };
         send_request().with_context(|| self.describe_failure("read", name))
     }
@@ -144,19 +147,26 @@ impl Store for S3Store {
     }
 }
 
-fn read_body(mut response: Response<Body>) -> Result<Vec<u8>> {
-    let body = response
-        .body_mut()
-        .with_config()
-        .limit(MAX_SEGMENT_BYTES)
-        .read_to_vec()?;
-    if !response.status().is_success() {
+fn read_body(response: Response<Body>) -> Result<Vec<u8>> {
+    read_limited(take_successful_body(response)?)
+}
+
+fn take_successful_body(response: Response<Body>) -> Result<Body> {
+    let (status, body) = (response.status(), response.into_body());
+    if !status.is_success() {
         let excerpt = String::from_iter(
-            String::from_utf8_lossy(&body)
+            String::from_utf8_lossy(&read_limited(body)?)
                 .chars()
                 .take(MAX_QUOTED_CHARACTERS),
         );
-        bail!("the store answered {}: {excerpt:?}", response.status());
+        bail!("the store answered {status}: {excerpt:?}");
     }
     Ok(body)
+}
+
+fn read_limited(body: Body) -> Result<Vec<u8>> {
+    Ok(body
+        .into_with_config()
+        .limit(MAX_RESPONSE_BYTES)
+        .read_to_vec()?)
 }

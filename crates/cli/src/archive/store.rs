@@ -2,7 +2,8 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::io::ErrorKind;
+use std::io::{ErrorKind, Read};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -14,23 +15,45 @@ use super::s3::S3Store;
 
 /// A flat collection of named objects.
 pub trait Store {
-    /// Returns the names of all objects.
-    fn list_names(&self) -> Result<Vec<String>>;
+    /// Calls `visit_name` with the name of each object.
+    fn list_names(&self, visit_name: &mut dyn FnMut(&str)) -> Result<()>;
 
-    /// Returns the object `name`, or `None` if there is none.
-    fn read_object(&self, name: &str) -> Result<Option<Vec<u8>>>;
+    /// Starts reading the object `name`, or returns `None` if there is none.
+    fn open_object(&self, name: &str) -> Result<Option<Box<dyn Read>>>;
 
     /// Replaces the object `name`, atomically and durably.
     fn write_object(&self, name: &str, contents: &[u8]) -> Result<()>;
 
+    /// Returns whether the object `name` is `expected_contents`, or `None` if there is none.
+    fn compare_object(&self, name: &str, expected_contents: &[u8]) -> Result<Option<bool>> {
+        let Some(mut reader) = self.open_object(name)? else {
+            return Ok(None);
+        };
+        let contents = read_prefix(&mut reader, name, expected_contents.len() + 1)?;
+        Ok(Some(contents == expected_contents))
+    }
+
     /// Returns the numbers of the objects that are named like segments.
     fn list_segments(&self) -> Result<BTreeSet<u64>> {
-        Ok(self
-            .list_names()?
-            .iter()
-            .filter_map(|name| parse_segment_name(name))
-            .collect())
+        self.list_segments_in(0..u64::MAX)
     }
+
+    /// Like [`Self::list_segments`], but only the numbers in `range`, which bounds the memory.
+    fn list_segments_in(&self, range: Range<u64>) -> Result<BTreeSet<u64>> {
+        let mut numbers = BTreeSet::new();
+        self.list_names(&mut |name| {
+            numbers.extend(parse_segment_name(name).filter(|number| range.contains(number)));
+        })?;
+        Ok(numbers)
+    }
+}
+
+/// Returns the next `max_bytes` of the object `name`, or fewer at its end.
+pub fn read_prefix(reader: &mut dyn Read, name: &str, max_bytes: usize) -> Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    (reader.take(max_bytes as u64).read_to_end(&mut bytes))
+        .with_context(|| format!("cannot read the object {name}"))?;
+    Ok(bytes)
 }
 
 /// The options that name a store.
@@ -90,17 +113,18 @@ impl DirectoryStore {
 }
 
 impl Store for DirectoryStore {
-    fn list_names(&self) -> Result<Vec<String>> {
-        Ok(OsFileSystem.list_directory(&self.0)?)
+    fn list_names(&self, visit_name: &mut dyn FnMut(&str)) -> Result<()> {
+        let names = OsFileSystem.list_directory(&self.0)?;
+        names.iter().for_each(|name| visit_name(name));
+        Ok(())
     }
 
-    fn read_object(&self, name: &str) -> Result<Option<Vec<u8>>> {
+    fn open_object(&self, name: &str) -> Result<Option<Box<dyn Read>>> {
         let path = self.0.join(name);
-        match fs::read(&path) {
+        match fs::File::open(&path) {
+            Ok(file) => Ok(Some(Box::new(file))),
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-            result => result
-                .map(Some)
-                .with_context(|| format!("cannot read {}", path.display())),
+            Err(error) => Err(error).with_context(|| format!("cannot read {}", path.display())),
         }
     }
 

@@ -46,6 +46,39 @@ impl PageHasher {
 }
 
 impl StoredState {
+    /// Like [`Self::collect_segment`], for a source that has no page hashes.
+    ///
+    /// It holds at most `max_unverified_bytes` and one chunk of unverified data. A longer segment is
+    /// hashed first, and collected from a second call of `open_chunks`.
+    pub fn hash_and_collect_segment<E, I: IntoIterator<Item = Result<Vec<u8>, E>>>(
+        &self,
+        number: u64,
+        max_unverified_bytes: usize,
+        mut open_chunks: impl FnMut() -> Result<I, E>,
+    ) -> Result<Option<Vec<u8>>, E> {
+        let (mut hasher, mut contents) =
+            (PageHasher::from_geometry(self.geometry), Some(Vec::new()));
+        for chunk in open_chunks()? {
+            let chunk = chunk?;
+            if !hasher.append_chunk(&chunk) {
+                return Ok(None);
+            }
+            contents.take_if(|contents| contents.len() + chunk.len() > max_unverified_bytes);
+            if let Some(contents) = &mut contents {
+                contents.extend(chunk);
+            }
+        }
+        if !hasher.index.is_sealed()
+            || self.sealed_roots.get(number as usize) != Some(&hasher.index.compute_root())
+        {
+            return Ok(None);
+        }
+        match contents {
+            None => self.collect_segment(number, hasher.get_page_hashes(), open_chunks()?),
+            contents => Ok(contents),
+        }
+    }
+
     /// Concatenates `chunks`, and returns them if they are exactly the sealed segment `number`.
     ///
     /// Neither they nor `page_hashes` are trusted. It stops at the first chunk that completes a

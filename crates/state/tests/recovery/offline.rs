@@ -142,3 +142,27 @@ fn stop_reading_segment_at_first_wrong_page() {
         );
     }
 }
+
+#[test]
+fn read_a_segment_again_instead_of_buffering_more_than_max_unverified_bytes() {
+    let mut cluster = Cluster::start_replicas(4);
+    cluster.run_blocks(300);
+    let (state, replica) = (open_state(&cluster, STATE_PATH, &[]), &cluster.replicas[1]);
+    let files = replica.list_files(ARCHIVE_PATH, "segment-");
+    let [intact, other] = [0, 1].map(|number| read_synced_file(&replica.disk, &files[number].0));
+    let (size, extended) = (intact.len(), intact.repeat(2));
+    for (max_unverified_bytes, mut responses, is_accepted) in [
+        (size, vec![&intact], true),
+        (size - 1, vec![&intact, &intact], true),
+        (0, vec![&intact, &other], false),
+        (0, vec![&other], false),
+        (0, vec![&extended], false),
+    ] {
+        let Ok(contents) = state.hash_and_collect_segment(0, max_unverified_bytes, || {
+            let chunks = responses.remove(0).chunks(7);
+            Ok::<_, Infallible>(chunks.map(|chunk| Ok(chunk.to_vec())))
+        });
+        assert_eq!(contents.as_ref(), is_accepted.then_some(&intact));
+        assert!(responses.is_empty());
+    }
+}

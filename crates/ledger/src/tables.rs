@@ -108,8 +108,13 @@ impl Tables {
 
     /// Returns the root. The first call hashes every row, later ones only the changed rows.
     pub fn compute_root(&mut self) -> Digest {
+        self.compute_root_in_parallel(1)
+    }
+
+    /// Like [`Self::compute_root`], on the calling thread and `thread_count - 1` of the rayon pool.
+    pub fn compute_root_in_parallel(&mut self, thread_count: usize) -> Digest {
         let counters = self.counters;
-        compute_tables_root(&counters, self.get_raw_tables(), 1)
+        compute_tables_root(&counters, self.get_raw_tables(), thread_count)
     }
 
     /// Returns the number of records applied since the opening, which is the next record's index.

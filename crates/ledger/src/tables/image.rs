@@ -9,7 +9,8 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use heronfield_protocol::merkle::{self, FAN_OUT};
-use heronfield_protocol::{Currency, Digest};
+use heronfield_protocol::prefetch::PREFETCH_BURST_SIZE;
+use heronfield_protocol::{AccountId, Currency, Digest};
 
 use super::lookups::Lookups;
 use super::pages::LEAF_BYTES;
@@ -204,7 +205,15 @@ impl Tables {
             }
             self.lookups.add_key(row_index, row);
         }
+        let account_count = self.accounts.get_row_count();
         for (row_index, row) in self.accounts.iterate_rows() {
+            if row_index.is_multiple_of(PREFETCH_BURST_SIZE as u32) {
+                for index in (row_index..account_count).take(PREFETCH_BURST_SIZE) {
+                    let account_id = AccountId(self.accounts.get_row(index).account_id);
+                    let (hash, shard) = self.lookups.locate_account(account_id);
+                    shard.prefetch_bucket(hash);
+                }
+            }
             if row.bank_index >= bank_count
                 || Currency::from_bytes(row.currency).is_none()
                 || self.lookups.add_account(row_index, row) != row.position_index
@@ -212,7 +221,6 @@ impl Tables {
                 return Err(ImageError::Row("account", row_index));
             }
         }
-        let account_count = self.accounts.get_row_count();
         for (row_index, row) in self.holds.iterate_rows() {
             if row
                 .account_indexes

@@ -3,11 +3,15 @@
 use std::sync::Arc;
 
 use heronfield_protocol::prefetch::LINE_BYTES;
+use rayon::prelude::*;
 
 /// The size of a Merkle leaf. Four accounts per leaf keep the tree at 11 bytes per account.
 pub(crate) const LEAF_BYTES: usize = 256;
 /// 64 kB, so that the page table of 2 million accounts stays in the CPU cache.
 const PAGE_LEAF_COUNT: usize = 256;
+/// This many pages are allocated on the rayon pool. In a virtual machine, the page faults of new
+/// memory can take 4 s per GB.
+const MIN_PARALLEL_PAGE_COUNT: usize = 256;
 
 pub(crate) const LEAF_LINE_COUNT: usize = LEAF_BYTES / LINE_BYTES;
 
@@ -26,11 +30,15 @@ enum PageSlot {
         reason = "a page changes hands without being copied"
     )]
     Shared(Arc<Box<Page>>),
-    /// Only inside the two conversions below.
+    /// Only while a slot is being created or converted.
     Vacant,
 }
 
 impl PageSlot {
+    fn allocate_zeroed() -> Self {
+        Self::Owned(Box::new(Page([[0; LEAF_BYTES]; PAGE_LEAF_COUNT])))
+    }
+
     fn share_page(&mut self) -> Self {
         let page = match std::mem::replace(self, Self::Vacant) {
             Self::Owned(page) => Arc::new(page),
@@ -54,11 +62,26 @@ impl PageSlot {
 pub(crate) struct Pages(Vec<PageSlot>);
 
 impl Pages {
+    /// Returns zeroed pages with at least `leaf_count` leaves.
+    pub fn with_leaves(leaf_count: usize) -> Self {
+        let slots = (0..leaf_count.div_ceil(PAGE_LEAF_COUNT)).map(|_| PageSlot::Vacant);
+        let mut pages = Self(slots.collect());
+        pages.update_slots(|slot| *slot = PageSlot::allocate_zeroed());
+        pages
+    }
+
+    fn update_slots(&mut self, update_slot: fn(&mut PageSlot)) {
+        if self.0.len() < MIN_PARALLEL_PAGE_COUNT {
+            self.0.iter_mut().for_each(update_slot);
+        } else {
+            self.0.par_iter_mut().for_each(update_slot);
+        }
+    }
+
     /// Appends zeroed pages until there are at least `leaf_count` leaves.
     pub fn reserve_leaves(&mut self, leaf_count: usize) {
         while self.0.len() * PAGE_LEAF_COUNT < leaf_count {
-            let page = Box::new(Page([[0; LEAF_BYTES]; PAGE_LEAF_COUNT]));
-            self.0.push(PageSlot::Owned(page));
+            self.0.push(PageSlot::allocate_zeroed());
         }
     }
 
@@ -69,7 +92,7 @@ impl Pages {
 
     /// Copies every shared page now instead of at its first write.
     pub fn unshare_pages(&mut self) {
-        self.0.iter_mut().for_each(PageSlot::unshare_page);
+        self.update_slots(PageSlot::unshare_page);
     }
 
     #[inline(always)]

@@ -28,9 +28,11 @@ pub(crate) struct RawTable {
 impl RawTable {
     /// Creates a table of `byte_count` zeros.
     pub fn with_size(byte_count: usize) -> Self {
-        let mut table = Self::default();
-        table.grow_table(byte_count);
-        table
+        Self {
+            pages: Pages::with_leaves(byte_count.div_ceil(LEAF_BYTES)),
+            byte_count,
+            ..Self::default()
+        }
     }
 
     fn grow_table(&mut self, byte_count: usize) {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use heronfield_ledger::{ActivityCollector, HashSeed};
 use heronfield_protocol::merkle::MerkleTree;
@@ -13,6 +14,7 @@ use parking_lot::RwLock;
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
 
 use crate::StateConfig;
+use crate::bulk_io::IoSize;
 use crate::certified::CertifiedState;
 use crate::directory::Directory;
 use crate::history::{Geometry, HistoryStore, SegmentTarget};
@@ -41,6 +43,10 @@ pub struct Context {
     pub spare_images: SpareFiles,
     /// The newest certified state whose sealed roots are in `history`.
     pub certified: RwLock<Option<Arc<CertifiedState>>>,
+    /// The bytes served to peers since the index stage last reset this count.
+    pub served_bytes: AtomicUsize,
+    /// Whether certificates queue up during a load, which shows that the other replicas commit.
+    pub has_queued_certificates: AtomicBool,
     /// The last certified result of [`Self::get_sealed_tree`].
     sealed_tree: RwLock<Arc<MerkleTree>>,
 }
@@ -49,9 +55,11 @@ impl Context {
     /// Performs no I/O.
     pub fn new(config: StateConfig, genesis: &Genesis, file_system: Arc<dyn FileSystem>) -> Self {
         let geometry = Geometry::new(&genesis.parameters);
-        let directory = Directory::new(Arc::clone(&file_system), &config.state_directory);
+        let directory = Directory::new(Arc::clone(&file_system), &config.state_directory)
+            .with_io_size(IoSize::Small);
         let archive_path = config.archive_directory.as_ref();
-        let archive = archive_path.map(|path| Directory::new(file_system, path));
+        let archive =
+            archive_path.map(|path| Directory::new(file_system, path).with_io_size(IoSize::Small));
         Self {
             parameters: genesis.parameters,
             geometry,
@@ -65,6 +73,8 @@ impl Context {
             images: RwLock::default(),
             spare_images: SpareFiles::new(1),
             certified: RwLock::default(),
+            served_bytes: AtomicUsize::default(),
+            has_queued_certificates: AtomicBool::default(),
             sealed_tree: RwLock::default(),
             config,
         }
@@ -180,10 +190,19 @@ impl Context {
         first: impl FnOnce() -> A + Send,
         second: impl FnOnce() -> B + Send,
     ) -> (A, B) {
-        if self.config.is_parallel {
-            rayon::join(first, second)
-        } else {
-            (first(), second())
-        }
+        run_both(self.config.is_parallel, first, second)
+    }
+}
+
+/// Runs both functions, on the thread pool if `is_parallel`.
+pub fn run_both<A: Send, B: Send>(
+    is_parallel: bool,
+    first: impl FnOnce() -> A + Send,
+    second: impl FnOnce() -> B + Send,
+) -> (A, B) {
+    if is_parallel {
+        rayon::join(first, second)
+    } else {
+        (first(), second())
     }
 }

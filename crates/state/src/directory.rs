@@ -18,6 +18,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use heronfield_ledger::Span;
 use heronfield_protocol::FORMAT_VERSION;
 use heronfield_storage::{
@@ -25,11 +26,10 @@ use heronfield_storage::{
 };
 
 use crate::StateError;
+use crate::bulk_io::{IoPermit, IoSize};
 
 /// Shorter reads go through the page cache.
 const MIN_BULK_READ_BYTES: usize = 64 << 10;
-/// One call for a whole segment would fill the device's queue ahead of every WAL sync.
-const MAX_IO_BYTES: usize = 1 << 20;
 /// [`Directory::prepare_directory`] removes the files with this extension.
 pub const TEMPORARY_EXTENSION: &str = "tmp";
 
@@ -102,6 +102,7 @@ pub struct Directory {
     pub file_system: Arc<dyn FileSystem>,
     /// The path of the directory.
     pub path: PathBuf,
+    io_size: IoSize,
 }
 
 impl Directory {
@@ -110,6 +111,15 @@ impl Directory {
         Self {
             file_system,
             path: path.to_owned(),
+            io_size: IoSize::Large,
+        }
+    }
+
+    /// Returns the same directory with bulk reads and writes of `io_size`.
+    pub fn with_io_size(&self, io_size: IoSize) -> Self {
+        Self {
+            io_size,
+            ..self.clone()
         }
     }
 
@@ -180,7 +190,7 @@ impl Directory {
         buffer.set_length(0);
         if let Some(handle) = self.open_file(file)? {
             buffer.set_length(handle.get_length()?.min(max_length) as usize);
-            if let Err(error) = read_aligned(&*handle, 0, buffer) {
+            if let Err(error) = self.read_aligned(&*handle, 0, buffer) {
                 tracing::warn!(%error, "treating an unreadable file as damaged");
                 buffer.set_length(0);
             }
@@ -189,10 +199,41 @@ impl Directory {
     }
 
     /// Reads `range` of `file`.
-    pub fn read_range(&self, file: StateFile, range: Range<usize>) -> Result<Vec<u8>, IoError> {
+    pub fn read_range(&self, file: StateFile, range: Range<usize>) -> Result<Bytes, IoError> {
         let path = self.get_path(file);
         let handle = self.file_system.open_file(&path, OpenMode::Read)?;
-        read_file_range(&*handle, range)
+        self.read_open_range(&*handle, range)
+    }
+
+    /// Reads `range` of the open `file`. A large range bypasses the page cache.
+    pub fn read_open_range(&self, file: &dyn File, range: Range<usize>) -> Result<Bytes, IoError> {
+        if range.len() < MIN_BULK_READ_BYTES {
+            return read_buffered_range(file, range);
+        }
+        let start = range.start - range.start % SECTOR_SIZE;
+        let padded_end = range.end.next_multiple_of(SECTOR_SIZE);
+        let end = (file.get_length()? as usize).clamp(range.end, padded_end);
+        let mut buffer = AlignedBuffer::new(end - start);
+        self.read_aligned(file, start as u64, &mut buffer)?;
+        Ok(Bytes::from_owner(buffer).slice(range.start - start..range.end - start))
+    }
+
+    /// Fills `buffer` from the sector-aligned `offset`, bypassing the page cache for whole sectors.
+    fn read_aligned(
+        &self,
+        file: &dyn File,
+        offset: u64,
+        buffer: &mut AlignedBuffer,
+    ) -> Result<(), IoError> {
+        let sectors_length = buffer.len() - buffer.len() % SECTOR_SIZE;
+        let (sectors, rest) = buffer.split_at_mut(sectors_length);
+        let piece_size = self.io_size as usize;
+        for (piece, offset) in (sectors.chunks_mut(piece_size)).zip((offset..).step_by(piece_size))
+        {
+            let _permit = IoPermit::acquire_bytes(piece.len());
+            file.read_bulk_at(offset, piece)?;
+        }
+        file.read_at(offset + sectors_length as u64, rest)
     }
 
     /// Replaces `file` with synced `contents` and returns the new file, open for writing.
@@ -204,11 +245,9 @@ impl Directory {
         let file_system = &self.file_system;
         let handle = file_system.open_file(&temporary_path, OpenMode::Create)?;
         let (sectors, rest) = contents.split_at(contents.len() - contents.len() % SECTOR_SIZE);
-        for (piece, offset) in sectors
-            .chunks(MAX_IO_BYTES)
-            .zip((0..).step_by(MAX_IO_BYTES))
-        {
-            let _guard = lock_bulk_io(piece.len());
+        let piece_size = self.io_size as usize;
+        for (piece, offset) in sectors.chunks(piece_size).zip((0..).step_by(piece_size)) {
+            let _permit = IoPermit::acquire_bytes(piece.len());
             handle.write_bulk_at(offset, piece)?;
         }
         handle.write_at(sectors.len() as u64, rest)?;
@@ -247,7 +286,7 @@ impl Directory {
             Err(error) if error.cause.kind() == ErrorKind::CrossesDevices => {
                 let source = file_system.open_file(&source_path, OpenMode::Read)?;
                 let mut contents = AlignedBuffer::new(source.get_length()? as usize);
-                read_aligned(&*source, 0, &mut contents)?;
+                self.read_aligned(&*source, 0, &mut contents)?;
                 destination.replace_file(name, &contents).map(drop)
             }
             result => result,
@@ -260,38 +299,9 @@ impl Directory {
     }
 }
 
-/// Reads `range` of `file`. A large range bypasses the page cache.
-pub fn read_file_range(file: &dyn File, range: Range<usize>) -> Result<Vec<u8>, IoError> {
-    if range.len() < MIN_BULK_READ_BYTES {
-        let mut bytes = vec![0; range.len()];
-        file.read_at(range.start as u64, &mut bytes)?;
-        return Ok(bytes);
-    }
-    let start = range.start - range.start % SECTOR_SIZE;
-    let padded_end = range.end.next_multiple_of(SECTOR_SIZE);
-    let end = (file.get_length()? as usize).clamp(range.end, padded_end);
-    let mut buffer = AlignedBuffer::new(end - start);
-    read_aligned(file, start as u64, &mut buffer)?;
-    Ok(buffer[range.start - start..range.end - start].to_vec())
-}
-
-/// Admits one full-size transfer of this process at a time. One keeps a disk nearly busy, and a WAL
-/// sync on the same disk waits behind all that are queued. Smaller transfers do not wait.
-fn lock_bulk_io(byte_count: usize) -> Option<parking_lot::MutexGuard<'static, ()>> {
-    static BULK_IO: parking_lot::Mutex<()> = parking_lot::Mutex::new(());
-    (byte_count == MAX_IO_BYTES).then(|| BULK_IO.lock())
-}
-
-/// Fills `buffer` from the sector-aligned `offset`, bypassing the page cache for whole sectors.
-fn read_aligned(file: &dyn File, offset: u64, buffer: &mut AlignedBuffer) -> Result<(), IoError> {
-    let sectors_length = buffer.len() - buffer.len() % SECTOR_SIZE;
-    let (sectors, rest) = buffer.split_at_mut(sectors_length);
-    for (piece, offset) in sectors
-        .chunks_mut(MAX_IO_BYTES)
-        .zip((offset..).step_by(MAX_IO_BYTES))
-    {
-        let _guard = lock_bulk_io(piece.len());
-        file.read_bulk_at(offset, piece)?;
-    }
-    file.read_at(offset + sectors_length as u64, rest)
+/// Reads `range` of `file` through the page cache.
+pub fn read_buffered_range(file: &dyn File, range: Range<usize>) -> Result<Bytes, IoError> {
+    let mut bytes = vec![0; range.len()];
+    file.read_at(range.start as u64, &mut bytes)?;
+    Ok(bytes.into())
 }

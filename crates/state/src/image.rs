@@ -15,12 +15,15 @@ use heronfield_protocol::{Digest, ImageRef, decode_value, encode_value};
 use heronfield_storage::{AlignedBuffer, File, IoError};
 
 use crate::MAX_TRANSFER_MESSAGE_BYTES;
-use crate::directory::{Directory, StateFile, read_file_range};
+use crate::context::run_both;
+use crate::directory::{Directory, StateFile};
 use crate::history::Geometry;
 use crate::spare_files::SpareFiles;
 
 /// Chunks written between two syncs, which bound what a power loss takes from a fetch.
 const SYNC_CHUNK_COUNT: usize = 64;
+/// Chunks in one batch of an import.
+const IMPORT_CHUNK_COUNT: usize = 8;
 
 /// Returns the Merkle height of a chunk, which shrinks with the segments.
 fn get_chunk_height(geometry: Geometry) -> u8 {
@@ -66,7 +69,8 @@ impl ImageLayout {
         let mut prefix = [0; size_of::<u32>()];
         file.read_at(0, &mut prefix).ok()?;
         let length = MAX_TRANSFER_MESSAGE_BYTES.min(u32::from_le_bytes(prefix) as usize);
-        let bytes = read_file_range(file, prefix.len()..prefix.len() + length).ok()?;
+        let mut bytes = vec![0; length];
+        file.read_at(prefix.len() as u64, &mut bytes).ok()?;
         Self::decode_manifest(&bytes, geometry)
     }
 
@@ -104,8 +108,7 @@ impl ImageLayout {
     pub fn read_chunk(&self, directory: &Directory, index: usize) -> Option<Bytes> {
         let file = StateFile::Image(self.image.record_count);
         let bytes = directory.read_range(file, self.get_chunk_range(index));
-        let bytes = bytes.ok().filter(|bytes| self.verify_chunk(index, bytes));
-        bytes.map(Bytes::from)
+        bytes.ok().filter(|bytes| self.verify_chunk(index, bytes))
     }
 }
 
@@ -125,13 +128,32 @@ pub fn open_image(
     }))
 }
 
-/// Reads and verifies every chunk of `file`. Returns `None` if one is damaged.
-pub fn import_tables(layout: &ImageLayout, file: &dyn File, seed: HashSeed) -> Option<Tables> {
+/// Reads and verifies every chunk, through `read_range` on the image's file.
+/// Returns `None` if one is damaged.
+///
+/// With `is_parallel`, the rayon pool reads a batch of chunks while it verifies the previous one.
+pub fn import_tables(
+    layout: &ImageLayout,
+    read_range: impl Fn(Range<usize>) -> Result<Bytes, IoError> + Sync,
+    seed: HashSeed,
+    is_parallel: bool,
+) -> Option<Tables> {
     let mut importer =
         ImageImporter::new(layout.manifest.clone(), layout.image.tables_root).ok()?;
-    for index in 0..layout.get_chunk_count() {
-        let bytes = read_file_range(file, layout.get_chunk_range(index)).ok()?;
-        importer.add_chunk(index, &bytes).ok()?;
+    let mut unread_indexes = 0..layout.get_chunk_count();
+    let mut batch: Vec<(usize, Bytes)> = Vec::new();
+    while !(unread_indexes.is_empty() && batch.is_empty()) {
+        let read_chunk = |index| {
+            let bytes = read_range(layout.get_chunk_range(index));
+            Some((index, bytes.ok()?))
+        };
+        let indexes = unread_indexes.by_ref().take(IMPORT_CHUNK_COUNT);
+        let (next_batch, result) = run_both(
+            is_parallel,
+            || indexes.map(read_chunk).collect::<Option<_>>(),
+            || (batch.iter()).try_for_each(|(index, bytes)| importer.add_chunk(*index, bytes)),
+        );
+        batch = result.ok().and(next_batch)?;
     }
     importer.finish_import(seed).ok()
 }

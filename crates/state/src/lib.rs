@@ -11,6 +11,7 @@
 //! side owns the tables, the index and the open segment at any time. [`StateStage`] describes how a
 //! runtime drives the stages, and `docs/state.md` describes the files and the recovery.
 
+mod bulk_io;
 mod certified;
 mod config;
 mod context;

@@ -17,7 +17,7 @@ use heronfield_protocol::{Digest, ImageRef};
 /// The largest encoding of a [`TransferMessage`].
 pub const MAX_TRANSFER_MESSAGE_BYTES: usize = 4 << 20;
 /// The most requests that a replica has outstanding at one peer.
-pub const MAX_REQUESTS_IN_FLIGHT: usize = 16;
+pub const MAX_REQUESTS_IN_FLIGHT: usize = 24;
 /// The most pages in one [`TransferRequest::Records`].
 pub const MAX_REQUEST_PAGES: usize = 128;
 /// An answer with records may end at the first page boundary past this size.

@@ -230,5 +230,5 @@ pub fn read_verified_records(
         bytes.len() - skip_records(rest, record_offset % page_size).len()
     };
     let range = get_offset(start)..get_offset(end);
-    Ok(Bytes::from(bytes).slice(range))
+    Ok(bytes.slice(range))
 }

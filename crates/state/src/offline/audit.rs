@@ -79,7 +79,8 @@ impl StoredState {
         for image in images.into_iter().rev() {
             if let Some((layout, file)) = open_image(&self.directory, self.geometry, image)? {
                 let name = StateFile::Image(image.record_count);
-                return import_tables(&layout, &*file, seed)
+                let read_range = |range| self.directory.read_open_range(&*file, range);
+                return import_tables(&layout, read_range, seed, true)
                     .ok_or_else(|| self.report_bad_file(name));
             }
         }

@@ -8,7 +8,7 @@ use heronfield_protocol::merkle::compute_root;
 
 use super::{OfflineError, StoredState};
 use crate::certified::{CheckpointWriter, ClaimedState};
-use crate::directory::{Directory, StateFile, read_file_range};
+use crate::directory::{Directory, StateFile};
 use crate::history::Segment;
 use crate::image::{PartialImage, open_image};
 
@@ -72,7 +72,9 @@ impl StoredState {
             let name = StateFile::Image(image.record_count);
             let mut partial = PartialImage::create_file(destination, layout)?;
             for index in 0..partial.layout.get_chunk_count() {
-                let bytes = read_file_range(&*file, partial.layout.get_chunk_range(index))?;
+                let bytes = self
+                    .directory
+                    .read_open_range(&*file, partial.layout.get_chunk_range(index))?;
                 if !partial.layout.verify_chunk(index, &bytes) {
                     return Err(self.report_bad_file(name));
                 }

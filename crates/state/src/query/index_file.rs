@@ -14,7 +14,7 @@ use heronfield_protocol::Digest;
 use heronfield_storage::IoError;
 use parking_lot::Mutex;
 
-use crate::directory::{Directory, StateFile, read_file_range};
+use crate::directory::{Directory, StateFile};
 use crate::history::{Geometry, Segment, SegmentIndex, SegmentTarget};
 
 /// The index files in a state directory and its archive, shared by the index and query stages.
@@ -134,11 +134,15 @@ impl IndexFiles {
     }
 
     /// Returns the part of `range` that the file has. An unreadable file reads as empty.
-    fn read_bytes(&self, span: Span, range: Range<usize>) -> Option<Vec<u8>> {
+    fn read_bytes(&self, span: Span, range: Range<usize>) -> Option<Bytes> {
         let open_file = |directory: &Directory| directory.open_file(StateFile::Index(span)).ok()?;
         let file = self.directories.iter().find_map(open_file)?;
         let end = range.end.min(file.get_length().unwrap_or(0) as usize);
-        Some(read_file_range(&*file, range.start.min(end)..end).unwrap_or_default())
+        Some(
+            self.directories[0]
+                .read_open_range(&*file, range.start.min(end)..end)
+                .unwrap_or_default(),
+        )
     }
 }
 
@@ -149,7 +153,7 @@ impl IndexSource for IndexFiles {
             _ => 0,
         };
         let range = offset + byte_range.start..offset + byte_range.end;
-        self.read_bytes(span, range).map(Bytes::from)
+        self.read_bytes(span, range)
     }
 
     fn discard_activity_index(&self, span: Span) {

@@ -4,33 +4,45 @@
 //!
 //! 1. Get the roots of the sealed segments.
 //! 2. Get one of the target's two base images, unless the tables in memory are close enough.
-//! 3. Verify or fetch each segment in a sliding window, and replay it.
+//! 3. Verify or fetch each segment in a sliding window, and replay it. The segments after the image
+//!    are interleaved with those before it.
 //! 4. Compare the root of the tables, and store the certificate.
 //!
 //! Until step 4 the files of the previously stored state stay valid, because history only grows.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
+use heronfield_ledger::Tables;
 use heronfield_protocol::{ImageRef, StateSummary};
-use heronfield_storage::{AlignedBuffer, IoError};
+use heronfield_storage::{AlignedBuffer, File, IoError};
 
 use super::Resources;
 use super::replay::{Replay, ReplayError, get_first_stored_index};
 use super::roots_download::RootsDownload;
 use super::segment_task::{SegmentTask, Verdict};
+use crate::bulk_io::IoSize;
 use crate::certified::{CertifiedState, read_segment_roots};
 use crate::context::Context;
 use crate::counter::report_divergence;
+use crate::directory::read_buffered_range;
 use crate::history::{HistoryWriter, Segment, SegmentTarget};
-use crate::image::{import_tables, open_image};
+use crate::image::{ImageLayout, import_tables, open_image};
 use crate::{StateAction, StateCounter, StateError};
 
 /// The most segments that one step reads, that it verifies, and that it replays. A disk reads this
 /// many in about the time that one core verifies one.
 const BATCH_SEGMENT_COUNT: usize = 6;
 /// The segments after the replayed ones that may be in memory.
-const WINDOW_SEGMENT_COUNT: u64 = 2 * BATCH_SEGMENT_COUNT as u64;
+const WINDOW_SEGMENT_COUNT: usize = 2 * BATCH_SEGMENT_COUNT;
+/// The part of the window for segments after the base image, while earlier ones remain.
+const INTERLEAVED_WINDOW_SEGMENT_COUNT: u64 = 2;
+/// Small reads lengthen the load of this much history by about two seconds.
+const MAX_SMALL_HISTORY_BYTES: u64 = 4_000_000_000;
+/// Small reads lengthen the load of an image of this many chunks by about half a second.
+const MAX_SMALL_IMAGE_CHUNK_COUNT: usize = 256;
 
 /// The result of [`StateBuilder::advance_build`].
 pub enum Step {
@@ -51,6 +63,8 @@ pub struct StateBuilder {
     has_failed_replay: bool,
     /// Each time that peers lack an image, the other one is tried.
     unavailable_image_count: usize,
+    /// The last image that was requested from peers. Its writes leave it in the page cache.
+    fetched_image: Option<ImageRef>,
     /// The contents of the files that the last step read.
     unverified: Vec<(SegmentTarget, AlignedBuffer)>,
     /// Verified segments that wait for the replay, by number.
@@ -74,6 +88,7 @@ impl StateBuilder {
             has_roots: false,
             has_failed_replay: false,
             unavailable_image_count: 0,
+            fetched_image: None,
             unverified: Vec::new(),
             verified: BTreeMap::new(),
             open_segment: None,
@@ -91,6 +106,7 @@ impl StateBuilder {
     ) -> Result<(), IoError> {
         let (context, downloads) = (&*resources.context, &mut resources.downloads);
         let summary = &target.summary;
+        tracing::debug!(record_count = summary.record_count, "setting the target");
         if !(self.replay.as_mut()).is_some_and(|replay| replay.set_target(context, summary)) {
             self.discard_replay(context);
         }
@@ -99,7 +115,7 @@ impl StateBuilder {
             .retain(|&number, segment| number >= first_number && segment.index.is_sealed());
         self.unverified.clear();
         self.open_segment = None;
-        let record_size = (summary.history_bytes / summary.record_count.max(1)).max(1);
+        let record_size = get_mean_record_size(summary);
         downloads.records_per_second = (self.replay.as_ref())
             .filter(|replay| replay.is_from_execution)
             .map(|_| context.config.catch_up_bytes_per_second / record_size);
@@ -133,8 +149,10 @@ impl StateBuilder {
         resources.downloads.cancel_image();
         let record_count = self.target.summary.record_count;
         let has_open_records = resources.context.geometry.get_record_offset(record_count) > 0;
-        let next_index = self.replay.as_ref().map(|replay| replay.next_index);
-        if next_index != Some(record_count) || (has_open_records && self.open_segment.is_none()) {
+        let is_replayed = (self.replay.as_ref()).is_some_and(|replay| {
+            replay.next_index == record_count && replay.deferred_numbers.is_empty()
+        });
+        if !is_replayed || (has_open_records && self.open_segment.is_none()) {
             return self.process_segments(resources, actions);
         }
         self.finish_state(resources, actions)
@@ -208,6 +226,7 @@ impl StateBuilder {
     ) -> Result<Step, IoError> {
         let (context, downloads) = (&*resources.context, &mut resources.downloads);
         if downloads.finish_image()? {
+            tracing::debug!("fetched an image");
             actions.push(StateAction::Count(StateCounter::ImageFetched));
             return Ok(Step::Advanced);
         }
@@ -217,7 +236,7 @@ impl StateBuilder {
         let summary = &self.target.summary;
         for &image in images {
             if let Some((layout, file)) = open_image(&context.directory, context.geometry, image)?
-                && let Some(tables) = import_tables(&layout, &*file, context.get_hash_seed())
+                && let Some(tables) = self.import_image(context, &layout, &*file)
             {
                 context.publish_image(layout);
                 match &mut self.replay {
@@ -225,12 +244,41 @@ impl StateBuilder {
                     Some(replay) if replay.is_far_behind(image) => replay.tables = tables,
                     Some(_) => {}
                 }
+                tracing::debug!(record_count = image.record_count, "loaded an image");
                 return Ok(Step::Advanced);
             }
             context.images.write().remove(&image);
         }
-        downloads.start_image(images[self.unavailable_image_count % images.len()]);
+        tracing::debug!("fetching an image");
+        let image = images[self.unavailable_image_count % images.len()];
+        self.fetched_image = Some(image);
+        downloads.start_image(image);
         Ok(Step::Blocked)
+    }
+
+    fn import_image(
+        &self,
+        context: &Context,
+        layout: &ImageLayout,
+        file: &dyn File,
+    ) -> Option<Tables> {
+        let directory = context
+            .directory
+            .with_io_size(match layout.get_chunk_count() {
+                ..=MAX_SMALL_IMAGE_CHUNK_COUNT => IoSize::Small,
+                _ => IoSize::Large,
+            });
+        let is_cached = self.fetched_image == Some(layout.image);
+        let read_range = |range| match is_cached {
+            true => read_buffered_range(file, range),
+            false => directory.read_open_range(file, range),
+        };
+        import_tables(
+            layout,
+            read_range,
+            context.get_hash_seed(),
+            context.config.is_parallel,
+        )
     }
 
     /// Replays the verified segments that are next, while it verifies or writes later ones and reads
@@ -241,26 +289,46 @@ impl StateBuilder {
         actions: &mut Vec<StateAction>,
     ) -> Result<Step, StateError> {
         let context = Arc::clone(&resources.context);
-        let replay = self.replay.as_ref().expect("the image is loaded");
-        let next_number = context.geometry.get_segment_number(replay.next_index);
-        let numbers = (next_number..).take(BATCH_SEGMENT_COUNT);
-        let mut batch: Vec<_> = numbers.map_while(|n| self.verified.remove(&n)).collect();
-        let mut reads = self.plan_reads(resources, next_number + batch.len() as u64);
+        let replay = self.replay.as_mut().expect("the image is loaded");
+        replay.defer_segments(context.geometry);
+        let mut deferred_numbers = replay.deferred_numbers.clone();
+        let mut next_numbers = context.geometry.get_segment_number(replay.next_index)..u64::MAX;
+        let deferred_batch = self.take_batch(&mut deferred_numbers, BATCH_SEGMENT_COUNT);
+        // Applying one segment takes as long as the disk work of a step.
+        let batch_size = if deferred_numbers.is_empty() {
+            BATCH_SEGMENT_COUNT
+        } else {
+            1
+        };
+        let mut batch = self.take_batch(&mut next_numbers, batch_size);
+        let window = self.list_window(&context, deferred_numbers, next_numbers.start);
+        let mut reads = self.plan_reads(resources, window);
         let tasks = self.plan_tasks(resources, actions);
-        if batch.is_empty() && tasks.is_empty() && reads.is_empty() {
+        if deferred_batch.is_empty() && batch.is_empty() && tasks.is_empty() && reads.is_empty() {
             return Ok(Step::Blocked);
         }
+        let directory = context
+            .directory
+            .with_io_size(self.choose_read_size(&context));
+        let write_size = match resources.downloads.records_per_second {
+            Some(_) => IoSize::Small,
+            None => IoSize::Medium,
+        };
         let replay = self.replay.as_mut().expect("the image is loaded");
         let synced_count = resources.synced_segment_count;
         let (read_result, (replay_result, task_results)) = context.run_both(
             || {
                 (reads.iter_mut())
-                    .try_for_each(|(target, bytes)| target.read_bytes(&context.directory, bytes))
+                    .try_for_each(|(target, bytes)| target.read_bytes(&directory, bytes))
             },
             || {
                 context.run_both(
-                    || replay.add_segments(&context, &self.target.summary, &batch),
-                    || context.map_all(tasks, |task| task.run_task(&context, synced_count)),
+                    || replay.add_segments(&context, &self.target.summary, &deferred_batch, &batch),
+                    || {
+                        context.map_all(tasks, |task| {
+                            task.run_task(&context, write_size, synced_count)
+                        })
+                    },
                 )
             },
         );
@@ -291,25 +359,68 @@ impl StateBuilder {
             Err(ReplayError::Apply(error)) if !replay.is_from_execution => return Err(error.into()),
             Err(_) => self.discard_executed_state(&context, actions),
         }
-        (self.spare_buffers).extend(batch.into_iter().map(|segment| segment.bytes));
+        (self.spare_buffers).extend(
+            batch
+                .into_iter()
+                .chain(deferred_batch)
+                .map(|segment| segment.bytes),
+        );
         Ok(Step::Advanced)
     }
 
-    /// Returns the next segments of the window at `first_number` to read, each with a buffer.
+    /// Small reads protect the latency of commits, unless there are none or the load would take too long.
+    fn choose_read_size(&self, context: &Context) -> IoSize {
+        let (_, record_count) = self.count_records(context);
+        let history_bytes = record_count * get_mean_record_size(&self.target.summary);
+        let has_commits = context.has_queued_certificates.load(Ordering::Relaxed);
+        match has_commits && history_bytes <= MAX_SMALL_HISTORY_BYTES {
+            true => IoSize::Small,
+            false => IoSize::Large,
+        }
+    }
+
+    /// Removes up to `max_count` verified segments from the start of `numbers`.
+    fn take_batch(&mut self, numbers: &mut Range<u64>, max_count: usize) -> Vec<Segment> {
+        let segments = numbers.clone().take(max_count);
+        let batch = Vec::from_iter(segments.map_while(|number| self.verified.remove(&number)));
+        numbers.start += batch.len() as u64;
+        batch
+    }
+
+    /// Returns the segments to work on. The open one comes last, because a new target discards it.
+    fn list_window(
+        &self,
+        context: &Context,
+        deferred_numbers: Range<u64>,
+        next_number: u64,
+    ) -> Vec<SegmentTarget> {
+        let summary = &self.target.summary;
+        let open_number = context.geometry.get_segment_number(summary.record_count);
+        let interleaved_end = open_number.min(next_number + INTERLEAVED_WINDOW_SEGMENT_COUNT);
+        let needs_open_segment = next_number <= open_number && self.open_segment.is_none();
+        (next_number..interleaved_end)
+            .chain(deferred_numbers)
+            .chain(interleaved_end..open_number)
+            .chain(needs_open_segment.then_some(open_number))
+            .map_while(|number| context.find_segment_target(summary, number))
+            .take(WINDOW_SEGMENT_COUNT)
+            .collect()
+    }
+
+    /// Returns the next segments of `window` to read, each with a buffer.
     fn plan_reads(
         &mut self,
         resources: &Resources,
-        first_number: u64,
+        window: Vec<SegmentTarget>,
     ) -> Vec<(SegmentTarget, AlignedBuffer)> {
-        let context = &resources.context;
         let is_started = |number: u64| {
             self.verified.contains_key(&number)
                 || resources.downloads.has_segment(number)
                 || (self.unverified.iter()).any(|(target, _)| target.number == number)
         };
-        (first_number..first_number + WINDOW_SEGMENT_COUNT)
-            .filter(|&number| !is_started(number))
-            .map_while(|number| context.find_segment_target(&self.target.summary, number))
+        window
+            .into_iter()
+            .filter(|target| !is_started(target.number))
             .take(BATCH_SEGMENT_COUNT)
             .map(|target| (target, self.spare_buffers.pop().unwrap_or_default()))
             .collect()
@@ -348,7 +459,8 @@ impl StateBuilder {
         let context = Arc::clone(&resources.context);
         let summary = self.target.summary;
         let replay = self.replay.as_mut().expect("the image is loaded");
-        let tables_root = replay.tables.compute_root();
+        let tables_root =
+            (replay.tables).compute_root_in_parallel(context.get_hashing_thread_count());
         if tables_root != summary.tables_root {
             // Faulty memory can also strike a replay. Only a repeated mismatch shows a wrong program.
             if !replay.is_from_execution && std::mem::replace(&mut self.has_failed_replay, true) {
@@ -377,12 +489,16 @@ impl StateBuilder {
     pub fn count_records(&self, context: &Context) -> (u64, u64) {
         let summary = &self.target.summary;
         let first_index = get_first_stored_index(context, summary);
-        let next_index = self
-            .replay
-            .as_ref()
-            .map_or(first_index, |replay| replay.next_index);
+        let next_index = self.replay.as_ref().map_or(first_index, |replay| {
+            let Range { start, end } = replay.deferred_numbers;
+            replay.next_index - (end - start) * context.geometry.get_segment_size()
+        });
         (next_index - first_index, summary.record_count - first_index)
     }
+}
+
+fn get_mean_record_size(summary: &StateSummary) -> u64 {
+    (summary.history_bytes / summary.record_count.max(1)).max(1)
 }
 
 fn open_writer(

@@ -25,6 +25,14 @@ const MAX_BUFFERED_BYTES: usize = 192 << 20;
 /// With a rate limit, requests run this far ahead of it, which covers a step and a round trip.
 const PACING_LEAD: Duration = Duration::from_millis(60);
 
+/// The expensive part of verifying an answer.
+struct PayloadHashes {
+    /// Empty unless records were requested.
+    pages: SegmentIndex,
+    /// Whether an image chunk was requested and the payload is that chunk.
+    is_valid_chunk: bool,
+}
+
 /// The downloads in progress.
 #[derive(Debug)]
 pub struct Downloads {
@@ -173,28 +181,22 @@ impl Downloads {
         self.unverified.extend(answer.zip(payload));
     }
 
-    /// Verifies the queued answers and adds them to their downloads. Records are hashed in parallel.
+    /// Verifies the queued answers and adds them to their downloads. They are hashed in parallel.
     pub(super) fn verify_answers(
         &mut self,
         now: Duration,
         actions: &mut Vec<StateAction>,
     ) -> Result<(), IoError> {
-        let geometry = self.context.geometry;
-        let scan_answer = |(answer, payload): (Answer, Bytes)| {
-            let record_count = match answer.request {
-                TransferRequest::Records { record_count, .. } => record_count.into(),
-                _ => 0,
-            };
-            let index = SegmentIndex::scan_records(geometry, &payload, record_count);
-            (answer, payload, index)
-        };
         let answers = std::mem::take(&mut self.unverified);
-        for (answer, payload, index) in self.context.map_all(answers, scan_answer) {
+        let hash_answer = |(answer, payload): (Answer, Bytes)| {
+            (answer, self.hash_payload(answer.request, &payload), payload)
+        };
+        for (answer, hashes, payload) in self.context.map_all(answers, hash_answer) {
             // The request may have been cancelled, or answered by another peer.
             if !self.fetcher.is_needed(answer.request) {
                 continue;
             }
-            let is_valid = self.add_answer(answer.request, &payload, &index)?;
+            let is_valid = self.add_answer(answer.request, &payload, &hashes)?;
             self.fetcher.report_verdict(answer, is_valid, now);
             self.has_changed = true;
             if !is_valid {
@@ -204,11 +206,27 @@ impl Downloads {
         Ok(())
     }
 
+    fn hash_payload(&self, request: TransferRequest, payload: &[u8]) -> PayloadHashes {
+        let record_count = match request {
+            TransferRequest::Records { record_count, .. } => record_count.into(),
+            _ => 0,
+        };
+        let is_valid_chunk = matches!(
+            (request, &self.image),
+            (TransferRequest::ImageChunk(_, index), Some(download))
+                if download.verify_chunk(index as usize, payload)
+        );
+        PayloadHashes {
+            pages: SegmentIndex::scan_records(self.context.geometry, payload, record_count),
+            is_valid_chunk,
+        }
+    }
+
     fn add_answer(
         &mut self,
         request: TransferRequest,
         payload: &Bytes,
-        index: &SegmentIndex,
+        hashes: &PayloadHashes,
     ) -> Result<bool, IoError> {
         const MESSAGE: &str = "a request is cancelled with its download";
         Ok(match request {
@@ -220,7 +238,10 @@ impl Downloads {
                 (self.image.as_mut().expect(MESSAGE)).add_manifest(&self.context, payload)?
             }
             TransferRequest::ImageChunk(_, chunk) => {
-                (self.image.as_mut().expect(MESSAGE)).add_chunk(chunk as usize, payload)?
+                if hashes.is_valid_chunk {
+                    (self.image.as_mut().expect(MESSAGE)).write_chunk(chunk as usize, payload)?;
+                }
+                hashes.is_valid_chunk
             }
             TransferRequest::PageHashes { number, .. } => {
                 (self.segments.get_mut(&number).expect(MESSAGE)).add_page_hashes(payload)
@@ -232,7 +253,7 @@ impl Downloads {
                 let number = self.context.geometry.get_segment_number(first_index);
                 let download = self.segments.get_mut(&number).expect(MESSAGE);
                 let indexes = first_index..first_index + u64::from(record_count);
-                let result = download.add_records(indexes, payload, index);
+                let result = download.add_records(indexes, payload, &hashes.pages);
                 if let Ok(Some(rest)) = result {
                     self.add_request(rest);
                 }

@@ -97,7 +97,8 @@ impl Fetcher {
             queued: BTreeSet::new(),
             in_flight: BTreeMap::new(),
             next_request_id: first_request_id,
-            response_time: timeout,
+            // The first requests are sequential, so each that a peer withholds delays everything.
+            response_time: Duration::ZERO,
             next_retry: Duration::ZERO,
         }
     }

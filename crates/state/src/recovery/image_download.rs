@@ -7,7 +7,7 @@ use heronfield_storage::{File, IoError};
 
 use crate::TransferRequest;
 use crate::context::Context;
-use crate::directory::{StateFile, read_file_range};
+use crate::directory::{Directory, StateFile};
 use crate::image::{ImageLayout, PartialImage};
 
 /// The download of one image.
@@ -50,7 +50,7 @@ impl ImageDownload {
         let mut partial = PartialImage::create_file(directory, layout)?;
         for (name, source_layout, file) in sources.into_iter().rev() {
             if let Some(source_layout) = source_layout {
-                self.copy_chunks(&mut partial, &source_layout, &*file)?;
+                self.copy_chunks(directory, &mut partial, &source_layout, &*file)?;
             }
             if matches!(name, StateFile::PartialImage(count) if count < self.image.record_count) {
                 directory.remove_file(name)?;
@@ -62,6 +62,7 @@ impl ImageDownload {
 
     fn copy_chunks(
         &mut self,
+        directory: &Directory,
         partial: &mut PartialImage,
         source_layout: &ImageLayout,
         source: &dyn File,
@@ -73,7 +74,7 @@ impl ImageDownload {
             if let Some(&source_index) = source_indexes.get(&digest)
                 && let range = source_layout.get_chunk_range(source_index)
                 && range.len() == partial.layout.get_chunk_range(index).len()
-                && let Ok(bytes) = read_file_range(source, range)
+                && let Ok(bytes) = directory.read_open_range(source, range)
                 && partial.layout.verify_chunk(index, &bytes)
             {
                 partial.write_chunk(index, &bytes)?;
@@ -89,14 +90,15 @@ impl ImageDownload {
         Some(TransferRequest::ImageChunk(self.image, index as u32))
     }
 
-    /// Writes `payload` and returns true if it is chunk `index`.
-    pub fn add_chunk(&mut self, index: usize, payload: &[u8]) -> Result<bool, IoError> {
+    /// Returns whether `payload` is chunk `index`.
+    pub fn verify_chunk(&self, index: usize, payload: &[u8]) -> bool {
+        (self.partial.as_ref()).is_some_and(|partial| partial.layout.verify_chunk(index, payload))
+    }
+
+    /// Writes the verified chunk `index`.
+    pub fn write_chunk(&mut self, index: usize, payload: &[u8]) -> Result<(), IoError> {
         let partial = self.partial.as_mut().expect("chunks follow the manifest");
-        let is_valid = partial.layout.verify_chunk(index, payload);
-        if is_valid {
-            partial.write_chunk(index, payload)?;
-        }
-        Ok(is_valid)
+        partial.write_chunk(index, payload)
     }
 
     /// Returns the file once every chunk is in it.

@@ -1,5 +1,7 @@
 //! Rebuilds the tables and the id index from verified records.
 
+use std::ops::Range;
+
 use heronfield_ledger::{ApplyError, HistoryIndex, Tables};
 use heronfield_protocol::{Digest, ImageRef, StateSummary};
 
@@ -24,12 +26,14 @@ pub enum ReplayError {
 
 /// The tables and the index on their way to a target.
 ///
-/// The index holds the retained records before `next_index`. The tables are at `next_index`, or at
-/// their base image if that is later.
+/// The index holds the retained records before `next_index`, except those of `deferred_numbers`. The
+/// tables are at `next_index`, or at their base image if that is later.
 pub struct Replay {
     pub tables: Tables,
     pub index: HistoryIndex,
     pub next_index: u64,
+    /// The sealed segments before the base image that are still to be verified and indexed.
+    pub deferred_numbers: Range<u64>,
     /// Whether the tables come from execution, so that a mismatch is this replica's fault.
     pub is_from_execution: bool,
     /// A certified image that the tables passed and that is not on disk.
@@ -47,6 +51,7 @@ impl Replay {
             next_index: get_first_stored_index(context, summary),
             is_from_execution: false,
             new_image: None,
+            deferred_numbers: 0..0,
             unverified_root: None,
         }
     }
@@ -62,6 +67,7 @@ impl Replay {
             next_index,
             is_from_execution: true,
             new_image: None,
+            deferred_numbers: 0..0,
             unverified_root: open_segment.map(|segment| segment.compute_root()),
         }
     }
@@ -75,6 +81,11 @@ impl Replay {
         if self.next_index < first_index {
             (self.next_index, self.unverified_root) = (first_index, None);
         }
+        let (deferred, first_number) = (
+            &mut self.deferred_numbers,
+            context.geometry.get_segment_number(first_index),
+        );
+        deferred.start = first_number.clamp(deferred.start, deferred.end);
         if self.next_index <= summary.first_retained_index {
             self.index = create_index(context, summary);
         }
@@ -95,14 +106,38 @@ impl Replay {
         distance > self.tables.get_account_count() * IMAGE_COST_RECORDS_PER_ACCOUNT
     }
 
-    /// Consumes `segments`, of which the first holds `next_index` or ends there.
+    /// Moves `next_index` to the segment of the base image, if whole segments lie before that.
+    /// Applying is serial, so it should not wait for them.
+    pub fn defer_segments(&mut self, geometry: Geometry) {
+        let numbers = geometry.get_segment_number(self.next_index)
+            ..geometry.get_segment_number(self.tables.get_record_count());
+        if self.deferred_numbers.is_empty()
+            && !numbers.is_empty()
+            && geometry.get_record_offset(self.next_index) == 0
+        {
+            self.next_index = numbers.end * geometry.get_segment_size();
+            self.deferred_numbers = numbers;
+        }
+    }
+
+    /// Consumes `segments`, of which the first holds `next_index` or ends there, and
+    /// `deferred_segments`, which are the first of `deferred_numbers`.
     pub fn add_segments(
         &mut self,
         context: &Context,
         summary: &StateSummary,
+        deferred_segments: &[Segment],
         segments: &[Segment],
     ) -> Result<(), ReplayError> {
         let mut pieces = Vec::new();
+        for (segment, number) in deferred_segments.iter().zip(&mut self.deferred_numbers) {
+            pieces.extend(split_segment(
+                context.geometry,
+                segment,
+                number * context.geometry.get_segment_size(),
+            ));
+        }
+        let deferred_piece_count = pieces.len();
         for segment in segments {
             let offset = context.geometry.get_record_offset(self.next_index);
             if let Some(root) = self.unverified_root.take()
@@ -126,7 +161,11 @@ impl Replay {
             piece.apply_until(tables, piece.end_index)
         };
         let (apply_result, index_result) = context.run_both(
-            || pieces.iter().try_for_each(apply_piece),
+            || {
+                pieces[deferred_piece_count..]
+                    .iter()
+                    .try_for_each(apply_piece)
+            },
             || (self.index).add_records(&retained_pieces, context.config.is_parallel),
         );
         (apply_result.and(index_result.map_err(ApplyError::from))).map_err(ReplayError::Apply)

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use heronfield_storage::{AlignedBuffer, IoError};
 
 use super::segment_download::SegmentDownload;
+use crate::bulk_io::IoSize;
 use crate::context::Context;
 use crate::directory::{Directory, StateFile};
 use crate::history::{Segment, SegmentTarget};
@@ -27,8 +28,13 @@ pub enum Verdict {
 
 impl SegmentTask {
     /// Runs the task. The files below `synced_count` are known to be durable.
-    pub fn run_task(self, context: &Context, synced_count: u64) -> Result<Verdict, IoError> {
-        let directory = &context.directory;
+    pub fn run_task(
+        self,
+        context: &Context,
+        write_size: IoSize,
+        synced_count: u64,
+    ) -> Result<Verdict, IoError> {
+        let directory = &context.directory.with_io_size(write_size);
         let (number, segment) = match self {
             Self::Finish(download, buffer) => (
                 download.target.number,

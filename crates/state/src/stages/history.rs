@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use heronfield_protocol::{
@@ -22,6 +23,8 @@ use crate::{StageId, StateAction, StateError, StateInput, StateStage};
 /// The most checkpoints that wait for their certificate, and the most certificates that wait for
 /// their checkpoint. Dropping one only postpones the next match.
 const MAX_UNMATCHED_COUNT: usize = 1024;
+/// Fewer certificates may all be old ones that restarted peers have stored.
+const MIN_QUEUED_CERTIFICATE_COUNT: usize = 4;
 
 /// The shortest time between two syncs. Each costs the WAL's device a flush and a metadata write,
 /// and only the truncation of the WAL waits for it.
@@ -180,6 +183,8 @@ impl HistoryStage {
         }
         let number = certificate.statement.number;
         self.certificates.insert(number, certificate);
+        let has_queue = self.certificates.len() >= MIN_QUEUED_CERTIFICATE_COUNT;
+        (self.context.has_queued_certificates).store(has_queue, Ordering::Relaxed);
         self.match_certificates(actions);
     }
 

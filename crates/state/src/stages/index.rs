@@ -7,6 +7,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use heronfield_ledger::{ActivityCollector, ApplyError, Span};
@@ -22,6 +23,9 @@ use crate::{StateAction, StateError, StateInput, StateStage};
 const STEP_RECORD_COUNT: u64 = 8192;
 /// The least that an index of the backlog is charged.
 const MIN_COST_BYTES: usize = 64 << 10;
+/// Bytes served to a recovering peer count against the indexing rate, so that the two do not add up
+/// on the disk. A peer that never stops fetching slows the backlog by at most this factor.
+const MAX_SERVING_SLOWDOWN: usize = 8;
 /// How often the collector looks for newly certified records.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The growth of the history is measured over this time.
@@ -166,6 +170,8 @@ impl Indexer {
         let sealed_count = context.geometry.get_segment_number(summary.record_count);
         self.add_to_backlog(cost_bytes.and(span.get_parent()), sealed_count);
         let cost_bytes = MIN_COST_BYTES.max(cost_bytes.unwrap_or(0));
+        let served_bytes = context.served_bytes.swap(0, Ordering::Relaxed);
+        let cost_bytes = (cost_bytes + served_bytes).min(cost_bytes * MAX_SERVING_SLOWDOWN);
         (self.pacer).charge_work(cost_bytes, context.config.index_bytes_per_second, now);
         if !self.backlog.is_empty() {
             self.next_poll = self.next_poll.min(self.pacer.get_next_start());

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -72,6 +73,7 @@ impl ServerStage {
             None
         });
         let cost = MIN_ANSWER_COST_BYTES.max(payload.as_ref().map_or(0, Bytes::len));
+        (self.context.served_bytes).fetch_add(cost, Ordering::Relaxed);
         let rate = self.update_rate(now);
         self.pacer.charge_work(cost, rate, now);
         let message = TransferMessage::Response {

@@ -214,6 +214,25 @@ fn keep_fetched_segments_across_a_crash() {
 }
 
 #[test]
+fn fetch_segments_after_the_image_alongside_the_oldest_ones() {
+    let mut parameters = build_parameters();
+    parameters.retention_bytes = 1 << 30;
+    let mut cluster = Cluster::start_with(4, parameters, 100_000);
+    let opening_files = cluster.replicas[0].list_files(STATE_PATH, "segment-0");
+    let (last_opening_path, _) = opening_files.last().unwrap();
+    cluster.run_blocks(100);
+    restart_with_empty_disk(&mut cluster, 1);
+    let list_segments = |cluster: &Cluster| cluster.replicas[1].list_files(STATE_PATH, "segment-0");
+    cluster.run_until(|cluster| {
+        list_segments(cluster)
+            .iter()
+            .any(|(path, _)| path > last_opening_path)
+    });
+    assert!(list_segments(&cluster).len() < opening_files.len() / 2);
+    cluster.wait_until_caught_up(1);
+}
+
+#[test]
 fn reload_when_asked_to_synchronize_at_the_head() {
     let mut cluster = Cluster::start_replicas(4);
     cluster.run_blocks(21);

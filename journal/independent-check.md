@@ -81,6 +81,7 @@ forwarded requests replaced two healthy leaders, 4.4 and 5.7 s after commits res
 is ready and votes, but ordering has reached the run-ahead bound (`run_ahead_bytes` is 1), and no bank is answered for 5 s. After 1.6 s it signs checkpoint 15.
 The two healthy replicas had computed the same root earlier, yet no certificate forms, presumably because their votes are no longer kept. It completes no
 further checkpoint in the remaining 3.4 s, possibly because each segment holds only 16 records. Whether the stall ends, and whether 3f6ded3 contributes, is not established.
+It was [diagnosed and fixed later](simulator.md#a-history-step-without-a-bound).
 
 **Review of 3f6ded3 and 9a65dbc.** The first fixes the deadlock after a restart or a state transfer. From reading only, one path remains: a ready replica
 skips the newest stable root, then `detect_loss` restarts its handshake, which requires that root or a later certificate.

@@ -27,6 +27,25 @@ The stages perform no I/O, so a whole cluster can run on one thread under a seed
 
 The first three have regression tests that fail without the fix. None of the five gave a wrong answer.
 
+### A history step without a bound
+
+Seed 958017623 on dc91f04 stalled for over 5 s. A log of long steps, which leaves the trace unchanged, showed why: the restarted
+replica's history stage took its whole backlog in one step of 228 syncs, which was also preempted and lasted 5.7 s. It offers
+checkpoints only at the end of a step, and a certificate needed its vote.
+
+| Option | Verdict |
+|---|---|
+| Peers repeat all their unstable checkpoint votes | Not built. That was the first guess, but two of the three peers had restarted since they signed checkpoint 15, and a voting record keeps only the last |
+| End a step at the first sealed segment | **Chosen.** Votes follow the replay, and each certificate reopens the run-ahead bound |
+| Sync the directory once per group of checkpoints, not once per segment | **Chosen.** It halves the syncs when one batch fills many segments |
+
+`resume_commits_while_a_needed_replica_still_writes_its_replayed_history` fails with neither change and passes with both. They were
+not tried separately.
+
+The independent check also found, by reading, that a ready replica could skip the stable root and then need it after a late detection
+of a lost record. A scripted test confirmed that. Reloading the state to reach that root would take half a minute at 60 GB, and only
+the voting record is in doubt, so the repeated handshake now keeps the first one's requirement.
+
 ## Failures that were the simulator's own
 
 Each of these was traced to its cause before the simulator was changed.

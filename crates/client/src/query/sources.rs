@@ -30,6 +30,8 @@ struct Source {
     /// Its mean lag when it was last replaced.
     penalty: Duration,
     penalty_ends_at: Duration,
+    /// The replica that replaced it when it disconnected.
+    substitute_index: Option<usize>,
 }
 
 impl Source {
@@ -85,6 +87,7 @@ impl FeedSources {
                 .min_by_key(|&&index| self.sources[index].get_penalty(now))
         {
             self.replace_source(old_index, new_index, now);
+            self.sources[old_index].substitute_index = Some(new_index);
             has_changed = true;
         }
         has_changed
@@ -138,6 +141,14 @@ impl FeedSources {
             return false;
         }
         let expected_lag = lag.max(self.sources[index].get_penalty(now));
+        // Otherwise restarts would concentrate all banks on the replicas that have not restarted.
+        if let Some(substitute_index) = self.sources[index].substitute_index
+            && self.sources[substitute_index].is_active
+            && expected_lag < MIN_GAIN
+        {
+            self.replace_source(substitute_index, index, now);
+            return true;
+        }
         let (slowest_index, slowest) = (self.sources.iter_mut().enumerate())
             .max_by_key(|(_, source)| source.total_lag)
             .expect("a cluster has replicas");
@@ -155,6 +166,7 @@ impl FeedSources {
         (old.is_active, old.total_lag) = (false, Duration::ZERO);
         let new = &mut self.sources[new_index];
         (new.is_active, new.active_from) = (true, now + ACTIVATION_TIMEOUT);
+        new.substitute_index = None;
     }
 }
 
@@ -208,13 +220,17 @@ mod tests {
     }
 
     #[test]
-    fn replace_only_an_active_replica_that_disconnects() {
+    fn replace_a_disconnected_active_replica_until_it_sends_pages_again() {
         let mut sources = build_sources();
         for (index, expected) in [(3, false), (1, true)] {
             sources.set_connected(ReplicaIndex(index), false);
             assert_eq!(sources.replace_disconnected(Duration::ZERO), expected);
         }
         assert_eq!(list_active(&sources), [0, 2, 4]);
+        sources.set_connected(ReplicaIndex(1), true);
+        assert_eq!(list_active(&sources), [0, 2, 4]);
+        deliver_batch(&mut sources, 1, [1; 7], &[]);
+        assert_eq!(list_active(&sources), [0, 1, 2]);
     }
 
     #[test]

@@ -45,7 +45,7 @@ replica about 0.6 cores and the banks together 3.5 to 4.5.
 The first guess was the replicas' fan-out, and the plan was to let only 2f+1 replicas send, for 29% fewer
 messages. It was dropped when the generator turned out to be the limit: its eight threads, each standing in for 225
 banks, were 83% busy. Two short runs without feeds had a p50 of 53.9 and 54.4 ms, but a p99 of 114 and 127 ms for an unknown
-reason, so they give no baseline for the tail.
+reason, so they give no baseline for the tail. On a slower machine that was not enough; `live-feeds.md` continues.
 
 ## The gateway's added latency
 
@@ -92,3 +92,9 @@ closed only 2 accounts, so the test now waits until the feeds have shown each ki
 
 Five runs checked 5,588 to 7,139 answers each, in 22 to 25 s on 32 shared cores and 31 s on two, and found no difference.
 The mutations `accept-any-consent` and `accept-two-pages` each failed three runs of three.
+
+## Proof of possession
+
+`AddKey` carries the new key's signature of the cluster id and the bank id. Execution verifies it, so one request
+with 4,096 of them would have stalled every replica for as many verifications. Each is therefore charged to the read budget like a
+query: 200 a second, and 100 in a burst. Keys that the operators admit need no proof, since 2f+1 of them approve each.

@@ -94,3 +94,34 @@ oversubscribed machine between them. With a session each (`setsid`), the collaps
 Using each feature as a bank would found two wrong answers to bad input. A feed accepted a cursor beyond the
 end of the history and then showed only heartbeats, which would hide incoming money. A statement with `from`
 after `to` had status 200, with the balance at `to` as its opening balance. Both are now refused.
+
+## A final `RJCT`
+
+The gateway rejected a payment to an unknown member or with a future date after a look-up, and recorded nothing. The same payment
+then settled if it was resent after the directory had changed, or was in flight through a gateway with an older cache. The reverse
+was wrong too: a settled payment that was resent after such a change got `RJCT` with `AM05`.
+
+| Option | Verdict |
+|---|---|
+| Answer `PDNG` | A mistyped BIC would never get an answer |
+| Write a `Marker` under the payment's id | A look-up of that id would say `ok` |
+| **A new command, `CancelId`, recorded as `cancelled`** | Chosen. The ledger orders it against any other attempt. A corrected payment now needs a new id |
+
+The settled payment is now `PDNG`, not `ACSC`, because the gateway cannot tell a changed directory from a changed payee.
+
+## Threads and layers
+
+`benchmarks/gateway` with the gateway and both generators on 8 of 32 vCPUs of a Zen 5, the replicas on the others, and 20 ms round trips.
+Runs lasted 4 s, and 10 s in the last row. The profile was 45% kernel, and otherwise led by the allocator.
+
+| Set-up | Steal, cores | Added at p50, ms | Added at p99 in each run, ms |
+|---|---|---|---|
+| 8 threads | 2.3; 0.3 | 0.5 to 1.2 | 2.3, 1.2, 109; 2.3, 1.3 |
+| 2 threads; 1 thread | 3 | 0.8; 4.1 | 2.2, 0.5; 41 |
+| 8 threads, admission outside the router: 80 instead of 89 µs of CPU per transfer | 0.5 | 0.6 | 2.8, 2.6 |
+| The same with 3 threads | 0.4 | 0.5 | 0.7, -65 |
+| The same as the default: one thread per three cores | 0.3 | 0.6 | 23, 26, 1.6 |
+
+In the four runs with a large difference and 3 or 8 threads, the SDK's own p99 was 96 to 162 ms, for an unknown reason. The generator's
+2,048 connections cover only 102 ms at this rate, so it then queues. The goal of 2 ms is not shown to hold on 8 cores.
+Moving admission also lost the `Allow` header of a 405, which only schemathesis noticed.

@@ -3,7 +3,8 @@
 //! A request goes to the peer that is expected to answer first. Each peer has a window of requests
 //! in flight, which grows while its answers are valid and prompt. A request that is overdue is also sent to another
 //! peer, and the late peer gets nothing new until it answers or the request expires; a late answer
-//! still counts. A peer that sends an invalid answer is excluded for a while. The fetcher does not
+//! still counts. A peer that sends an invalid answer is excluded for a while, and afterwards
+//! asked only for what no other peer can supply. The fetcher does not
 //! read payloads: its caller verifies them and reports the verdict.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -29,6 +30,7 @@ struct Peer {
     overdue_count: usize,
     response_time: Duration,
     excluded_until: Duration,
+    has_lied: bool,
 }
 
 impl Peer {
@@ -88,6 +90,7 @@ impl Fetcher {
             overdue_count: 0,
             response_time: Duration::from_millis(1),
             excluded_until: Duration::ZERO,
+            has_lied: false,
         };
         Self {
             timeout,
@@ -194,7 +197,7 @@ impl Fetcher {
         }
         let excluded_until = now + self.timeout * EXCLUSION_FACTOR;
         let peer = self.get_peer(peer);
-        (peer.window, peer.excluded_until) = (1, excluded_until);
+        (peer.window, peer.excluded_until, peer.has_lied) = (1, excluded_until, true);
     }
 
     /// Handles timeouts and sends as many queued requests as the windows allow.
@@ -257,12 +260,12 @@ impl Fetcher {
 
     fn choose_peer(&self, request: TransferRequest, now: Duration) -> Option<ReplicaIndex> {
         let lacking_peers = &self.needed[&request].lacking_peers;
-        self.peers
-            .iter()
-            .filter(|(index, peer)| {
-                peer.in_flight_count < peer.window
-                    && peer.is_usable(now)
-                    && !lacking_peers.contains(index)
+        let sources = (self.peers.iter())
+            .filter(|(index, peer)| peer.is_usable(now) && !lacking_peers.contains(index));
+        let has_only_liars = sources.clone().all(|(_, peer)| peer.has_lied);
+        sources
+            .filter(|(_, peer)| {
+                peer.in_flight_count < peer.window && (has_only_liars || !peer.has_lied)
             })
             .min_by_key(|(_, peer)| peer.response_time * (peer.in_flight_count as u32 + 1))
             .map(|(&index, _)| index)
@@ -303,5 +306,35 @@ impl Fetcher {
 
     fn get_peer(&mut self, index: ReplicaIndex) -> &mut Peer {
         self.peers.get_mut(&index).expect("requests go to peers")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ask_a_former_liar_only_after_the_other_peers_have_refused() {
+        let (peers, timeout) = ([0, 1].map(ReplicaIndex), Duration::from_millis(500));
+        let request = TransferRequest::PageHashes {
+            number: 0,
+            record_count: 1,
+        };
+        let mut fetcher = Fetcher::new(&peers, timeout, 1);
+        fetcher.add_request(request);
+        fetcher.report_verdict(
+            Answer {
+                peer: peers[0],
+                request,
+            },
+            false,
+            Duration::ZERO,
+        );
+
+        let now = timeout * EXCLUSION_FACTOR;
+        assert_eq!(fetcher.choose_peer(request, now), Some(peers[1]));
+        fetcher.send_requests(now, &mut Vec::new());
+        fetcher.accept_response(peers[1], 1, false, now);
+        assert_eq!(fetcher.choose_peer(request, now), Some(peers[0]));
     }
 }

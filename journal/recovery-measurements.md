@@ -114,3 +114,62 @@ in pieces, and fetch them more slowly" synced every MiB and fetched 280 instead 
 | In pieces, more slowly | 15.2 to 16.3 | 65, 91, 92 | 111, 84, 87 |
 
 The noise exceeds the effect, so the suspicion is neither confirmed nor refuted, and a later commit removes the change.
+
+## Where a catch-up's latency and a refill's time go
+
+A stopped cluster with 3 GB and a gap of 40 to 47 million transfers was reused, with the p99 of every 100 ms. The host's load varied, so
+each figure names the stolen cores. Each is one run.
+
+### Latency
+
+- **Much of it is the liar, not the recovery.** Peers ignore a replica that forges certificates, so every quorum needs all five others.
+  With the liar and no recovery at all, p99 was 66.7 ms, against 77.2 ms with one.
+- No phase stood out, and few stage steps took 10 ms. But the slowest of five WAL syncs is paid three times, and by its code the SDK's pacer
+  then lengthens its interval by three times that standing delay.
+- After the bulk load, each peer also works off its index backlog, reading whole segments at full speed.
+
+Five threads that each write 16 kB and sync, beside one bulk thread:
+
+| Bulk call | Read, MB/s | Slowest sync, p50 ms | Write, MB/s | Slowest sync, p50 ms |
+|---|---|---|---|---|
+| None | | 0.71 | | 0.71 |
+| 1 MiB | 1,379 | 1.51 | 1,021 | 1.82 |
+| 512 KiB | 1,271 | 1.21 | 980 | 1.23 |
+| 256 KiB | 988 | 0.96 | 786 | 0.94 |
+| 128 KiB | 750 | 0.84 | 614 | 0.81 |
+
+So background calls are now 256 KiB, and served bytes count against the indexing rate. Verifying 3 GB under load takes 5.1 to 6.1 s instead of
+3.5 s. Large states keep 1 MiB, and so does a load while nothing commits, since a cluster that restarts as a whole has no latency to protect.
+
+| Version | Gap | Stolen cores | Ready after | p99 meanwhile | p99 afterwards, no fault |
+|---|---|---|---|---|---|
+| dc91f04 | 40 million | 0.03 | 15.8 s | 77.2 ms | |
+| Small calls, yielding indexer | 43 and 45 million | 0.21, 0.31 | 16.6, 16.6 s | 77.1, 73.2 ms | |
+| Also the changes below, and others to the heap, the pacer and history syncs | 42 and 47 million | 0.36, 0.07 | 16.7, 16.1 s | 78.7, 65.7 ms | 64.8, 62.2 ms |
+
+The last two ratios are 1.21 and 1.06; their baselines include the index backlog. The runs do not isolate any one change. A lower priority for the
+serving threads was not tried, because 14 cores were idle.
+
+### Refill
+
+**The shared disk is the limit**, because it both reads and writes each byte. A program that does only that reached 680 to 870 MB/s,
+and 500 to 590 MB/s while the host was busy. On dc91f04 the disk was also nearly idle for 4.3 of 11.6 s.
+
+| Change | Effect |
+|---|---|
+| Interleave the segments after the image with the earlier ones | Removes a final 2 to 3 s of applying 10 to 13 million records. A load of 5.8 GB from disk fell from 3.3 and 4.3 s to 2.3 and 2.5 s, together with the next row |
+| Import: read and verify at once, prefetch the account look-up, fault pages in and hash on several threads, read a fetched image from the page cache | The image is loaded 1.4 s after the start; segments began at about 2.7 s before. Loading 20 million accounts fell from 4.4 and 4.9 s to 2.6 and 3.3 s |
+| The first requests are overdue after 100 ms, not 500 | A liar had held up the segment roots for 0.5 s |
+| A former liar is the last resort | It had stalled the window for about 0.5 s when its exclusion ended; 528, then 560 MB/s |
+| Two writes of 512 KiB in flight, not one of 1 MiB | 439 against 415 MB/s, with 1.4 cores stolen |
+| 24 requests per peer, not 16 | Not isolated. By calculation, 16 limited five peers to about 700 MB/s |
+| **Failed:** four writes of 256 KiB | 404 against 454 MB/s for one of 1 MiB, with 1.1 and 0.6 cores stolen. A step has only about two segments to write |
+
+Beside a liar, with 10 to 12 million records to apply, the receiver of dc91f04 refilled at 431 and 473 MB/s, and the new one at 560 MB/s; the others' p99 was
+91 and 99 ms against 86 ms. Without the liar it was 536 MB/s and 77 ms. With 2 to 3 cores stolen, old and new reached only 387 and 419 MB/s.
+
+`benchmarks/recover refill:11` with `--rtt-ms 20 --history-size 5500MB` gave 522, 587 and 611 MB/s, with a p99 of 235, 85 and 80 ms.
+The 235 ms is unexplained. In the third run, the view change that lifts the fence delayed some requests by about 400 ms.
+
+In this guest, the first touch of a huge page that the host has reclaimed takes about 8 ms. That is 0.4 s of a refill for the id index alone.
+Fetching segments while the image loads could gain another second, and was not built.

@@ -4,8 +4,8 @@
 //! in flight, which grows while its answers are valid and prompt. A request that is overdue is also sent to another
 //! peer, and the late peer gets nothing new until it answers or the request expires; a late answer
 //! still counts. A peer that sends an invalid answer is excluded for a while, and afterwards
-//! asked only for what no other peer can supply. The fetcher does not
-//! read payloads: its caller verifies them and reports the verdict.
+//! asked only for what no other peer can supply. The fetcher does not read payloads: its caller
+//! verifies them and reports the verdict.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

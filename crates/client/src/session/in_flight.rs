@@ -139,6 +139,10 @@ impl<Token> InFlightBatch<Token> {
         (self.leader.is_some() && !self.is_disturbed).then_some(self.signed_at)
     }
 
+    pub(super) fn is_signed_again(&self) -> bool {
+        !self.earlier_attempts.is_empty()
+    }
+
     pub(super) fn postpone_fallback(&mut self) {
         self.is_postponed = true;
     }

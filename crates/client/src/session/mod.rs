@@ -395,13 +395,20 @@ impl<Token> Session<Token> {
                 now.monotonic,
             );
             self.window.record_send(request.as_bytes().len());
-            self.in_flight.push(InFlightBatch::new(
+            let mut sent = InFlightBatch::new(
                 request,
                 direct_route.map(|(leader, _)| leader),
                 batch.submissions,
                 batch.opened_at + self.timeout,
                 now.monotonic,
-            ));
+            );
+            // One fall-back at a time lets a full link drain.
+            if self.router.is_broadcast_slow()
+                && self.in_flight.iter().any(InFlightBatch::is_signed_again)
+            {
+                sent.postpone_fallback();
+            }
+            self.in_flight.push(sent);
         }
     }
 

@@ -105,6 +105,9 @@ impl Router {
                 .map(|index| others[index as usize]),
         );
         self.broadcast_latency = latency;
+        if self.is_broadcast_slow() {
+            self.suspended_until = Duration::ZERO;
+        }
         self.direct_route = Some(Route::build_direct(repliers, self.replicas.len()));
     }
 
@@ -131,6 +134,9 @@ impl Router {
 
     /// Records the timeout of a direct request that was sent at `sent_at`.
     pub(super) fn record_timeout(&mut self, sent_at: Duration, now: Duration) {
+        if self.is_broadcast_slow() {
+            return;
+        }
         self.forget_route();
         // Requests that were already in flight at the last timeout share its cause.
         if self
@@ -140,6 +146,12 @@ impl Router {
             self.suspended_until = now + FAILURE_WINDOW / 2;
         }
         self.last_timeout_at = Some(now);
+    }
+
+    /// Returns whether the last broadcast would have timed out as a direct request too. The bank's own
+    /// link may then be full, and further broadcasts would keep it so.
+    pub(super) fn is_broadcast_slow(&self) -> bool {
+        self.broadcast_latency >= MAX_DIRECT_TIMEOUT
     }
 
     pub(super) fn get_direct_timeout(&self) -> Duration {

@@ -535,6 +535,17 @@ fn broadcast_within_half_a_second_although_leader_has_stretched_the_latency() {
 }
 
 #[test]
+fn keep_one_fallback_in_flight_while_broadcasts_are_slow() {
+    let mut harness = Harness::connect_session(Limits::default());
+    harness.complete_round_trip(1500 * MILLISECOND);
+    for operation in 0..4 {
+        harness.submit_operation(operation);
+        harness.advance_time(700 * MILLISECOND);
+    }
+    assert_eq!(harness.sent.len(), 4 + 7);
+}
+
+#[test]
 fn broadcast_whole_queue_although_leader_answers_earlier_requests_one_by_one() {
     let mut harness = Harness::connect_session(Limits::default());
     harness.complete_round_trip(50 * MILLISECOND);

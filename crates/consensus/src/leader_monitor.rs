@@ -5,15 +5,16 @@
 //! neither a lying bank nor a long backlog makes an honest leader look faulty. Only a commit ends a
 //! forward: a leader can fill blocks itself, and can name a request in a block that never commits.
 //!
-//! Forwards cannot carry the peak load, however. A leader that orders nothing else, as one that is cut
-//! off from the banks does, shows in a backlog of many banks behind blocks that all have spare room.
+//! The fixed limits on forwards are low enough for an overloaded leader, and too low for the peak load.
+//! So a window of surplus forwards opens while the leader orders forwards promptly in blocks with spare
+//! room. A leader that banks cannot reach then gets the whole load from its followers, and no rule has
+//! to decide whether it or the banks are at fault.
 
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
 use hashbrown::HashMap;
-use heronfield_protocol::request::MAX_REQUEST_BYTES;
 use heronfield_protocol::{BankId, Digest, Height, Request, Timestamp};
 
 use crate::FullBlock;
@@ -21,12 +22,17 @@ use crate::request_pool::{ForwardLimit, PROPOSED_GRACE_PERIOD, RequestState, com
 
 /// A request is forwarded after waiting this long plus a round trip.
 const FORWARD_DELAY: Duration = Duration::from_millis(60);
-/// No request is forwarded while this weight of forwards awaits its commit.
+/// While this weight of forwards awaits its commit, any further forward is surplus.
 const MAX_FORWARDED_WEIGHT: usize = 256 << 10;
-/// A bank counts toward that weight with at most this much, and gets no further forward beyond it.
+/// A bank counts toward that weight with at most this much, and its further forwards are surplus.
 /// Otherwise a bank colluding with the leader could keep another bank's request from being forwarded.
 /// Only one request of more than this weight is outstanding, so all forwards fit into a few blocks.
 const MAX_BANK_WEIGHT: usize = MAX_FORWARDED_WEIGHT / 4;
+/// The sum of all followers' largest surplus windows, which share the leader's downlink. With seven
+/// replicas each holds the peak load for 150 ms.
+const MAX_SURPLUS_WEIGHT: usize = 6 << 20;
+/// Each pool scan shrinks that window by this fraction, so it follows the last 400 ms.
+const SURPLUS_DECAY_DIVISOR: usize = 16;
 /// A forwarded request must commit within this time plus three round trips. An honest leader's
 /// [`crate::backlog::Backlog`] keeps its pipeline well below that under any load.
 const COMMIT_TIMEOUT: Duration = Duration::from_millis(900);
@@ -42,22 +48,19 @@ const MAX_THROTTLE_DELAY: Duration = Duration::from_millis(200);
 const STALLED_SYNC_TIME: Duration = Duration::from_millis(100);
 /// The most that remains of an extended commit timeout after a stall.
 const TIMEOUT_AFTER_STALL: Duration = Duration::from_millis(500);
-/// A forward is slow if it takes this much longer than two round trips.
-const SLOW_MARGIN: Duration = Duration::from_millis(100);
-/// A leader is slow if most forwards in a period of this length are.
+/// A forward is slow if it takes this much longer than two round trips. That covers the queue of a
+/// full [`crate::link_window::LinkWindow`].
+const SLOW_MARGIN: Duration = Duration::from_millis(150);
+/// A leader is slow if slow forwards account for most of the turnaround in a period of this length.
 const SLOW_PERIOD: Duration = Duration::from_secs(1);
 const MIN_SLOW_COUNT: u32 = 3;
 /// A leader that commits this much in such a period is busy. It is about twice the peak load.
 const BUSY_PERIOD_BYTES: usize = 32 << 20;
-/// Blocks of requests above this size can saturate a leader below that rate.
-const SLOW_REQUEST_BYTES: usize = MAX_REQUEST_BYTES / 2;
+/// The followers are congested if a proposal takes this much longer than a round trip to commit. An
+/// honest leader then waits for them, and proposes empty blocks meanwhile.
+const CONGESTION_MARGIN: Duration = Duration::from_millis(75);
 /// A request this close to its expiry may be dropped by an honest leader.
 const EXPIRY_MARGIN: Duration = Duration::from_secs(1);
-
-/// A bank is backlogged once a request has waited this long for its forward.
-const BACKLOG_AGE: Duration = Duration::from_secs(1);
-/// Fewer banks cannot end a view by withholding their requests from the leader.
-const MIN_BACKLOGGED_BANK_COUNT: usize = 16;
 
 /// How the leader fails.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -93,6 +96,8 @@ struct Forward {
     kind: ForwardKind,
     bank_id: BankId,
     weight: usize,
+    /// Whether it counts toward the surplus window instead of the fixed limits.
+    is_surplus: bool,
     expires_at: Timestamp,
     sent_at: Duration,
     /// The end of the commit timeout, without the round trips.
@@ -110,7 +115,10 @@ struct SlowPeriod {
     /// [`LeaderMonitor::committed_bytes`] at that time.
     committed_bytes: usize,
     slow_count: u32,
-    fast_count: u32,
+    /// The summed turnarounds of slow and of other forwards. A count would favour a slow leader, because a
+    /// forward of a request that it is about to propose anyway ends soon and makes room for another.
+    slow_time: Duration,
+    fast_time: Duration,
 }
 
 /// The state of one view.
@@ -126,12 +134,17 @@ pub(crate) struct LeaderMonitor {
     /// Their sum, each capped at [`MAX_BANK_WEIGHT`].
     forwarded_weight: usize,
     has_large_forward: bool,
+    /// The weight of the surplus forwards, and its limit.
+    surplus_weight: usize,
+    surplus_window: usize,
     /// When the last block committed that could have held any further request.
     last_spare_room_at: Duration,
-    /// When the last other block committed.
-    last_full_block_at: Duration,
-    /// When the last full block committed that held a request above [`SLOW_REQUEST_BYTES`].
-    last_large_block_at: Duration,
+    /// Whether the last committed block with requests could not.
+    is_last_block_full: bool,
+    /// The height and arrival time of one uncommitted proposal.
+    sampled_proposal: Option<(Height, Duration)>,
+    /// When such a proposal last exceeded [`CONGESTION_MARGIN`].
+    last_congested_at: Duration,
     /// When a checkpoint was last overdue, and lagged so far that the leader could order no request,
     /// or this follower's own sync was.
     last_stalled_at: Duration,
@@ -174,24 +187,33 @@ impl LeaderMonitor {
         &mut self,
         request: &Request,
         kind: ForwardKind,
+        follower_count: usize,
         now: Duration,
     ) -> Result<(), ForwardLimit> {
         let (header, weight) = (request.get_header(), compute_weight(request));
         let bank_weight = self.bank_weights.get(&header.bank_id).copied().unwrap_or(0);
         let is_large = weight > MAX_BANK_WEIGHT;
-        if bank_weight >= MAX_BANK_WEIGHT {
+        let is_surplus = bank_weight >= MAX_BANK_WEIGHT
+            || self.forwarded_weight >= MAX_FORWARDED_WEIGHT
+            || (is_large && self.has_large_forward);
+        if !is_surplus {
+            self.has_large_forward |= is_large;
+            self.update_bank_weight(header.bank_id, |bank_weight| bank_weight + weight);
+        } else if self.surplus_weight + weight
+            <= self.surplus_window.min(MAX_SURPLUS_WEIGHT / follower_count)
+        {
+            self.surplus_weight += weight;
+        } else if bank_weight >= MAX_BANK_WEIGHT {
             return Err(ForwardLimit::Bank);
-        }
-        if self.forwarded_weight >= MAX_FORWARDED_WEIGHT || (is_large && self.has_large_forward) {
+        } else {
             return Err(ForwardLimit::Shared);
         }
-        self.has_large_forward |= is_large;
-        self.update_bank_weight(header.bank_id, |bank_weight| bank_weight + weight);
         self.forwards.push_back(Forward {
             digest: request.get_digest(),
             kind,
             bank_id: header.bank_id,
             weight,
+            is_surplus,
             expires_at: header.expires_at,
             sent_at: now,
             due_at: now + kind.get_timeout(),
@@ -209,16 +231,19 @@ impl LeaderMonitor {
         self.forwarded_weight += MAX_BANK_WEIGHT.min(*bank_weight);
     }
 
+    pub(crate) fn record_proposal(&mut self, height: Height, now: Duration) {
+        self.sampled_proposal.get_or_insert((height, now));
+    }
+
     pub(crate) fn record_commit(&mut self, full: &FullBlock, has_spare_room: bool, now: Duration) {
-        let is_slow_to_send = |request: &Request| request.as_bytes().len() > SLOW_REQUEST_BYTES;
+        self.sampled_proposal
+            .take_if(|(height, _)| *height <= full.block.height);
         self.committed_bytes += full.get_memory_bytes();
+        if !full.requests.is_empty() {
+            self.is_last_block_full = !has_spare_room;
+        }
         if has_spare_room {
             self.last_spare_room_at = now;
-            return;
-        }
-        self.last_full_block_at = now;
-        if full.requests.iter().any(is_slow_to_send) {
-            self.last_large_block_at = now;
         }
     }
 
@@ -272,16 +297,34 @@ impl LeaderMonitor {
             true => RequestState::Removed,
             false => get_state(&forward.digest),
         };
+        if self
+            .sampled_proposal
+            .is_some_and(|(_, arrived_at)| now > arrived_at + round_trip + CONGESTION_MARGIN)
+        {
+            self.last_congested_at = now;
+        }
+        self.surplus_window -= self.surplus_window / SURPLUS_DECAY_DIVISOR;
         while let Some(forward) = self.forwards.get(self.proposed_count)
             && get_state(forward) != RequestState::Waiting
         {
             self.proposed_count += 1;
+            // It was proposed before it was forwarded, so it shows nothing about the leader's speed.
+            if forward.kind == ForwardKind::Proposed {
+                continue;
+            }
+            let is_late = now > forward.sent_at + 2 * round_trip + SLOW_MARGIN;
+            if is_late {
+                self.surplus_window = 0;
+            } else if !self.is_last_block_full {
+                self.surplus_window += forward.weight;
+            }
+            // The surplus window grows until a forward is late, and congested followers delay any leader.
+            if forward.is_surplus || (is_late && self.last_congested_at >= forward.sent_at) {
+                continue;
+            }
             // Full blocks excuse a delay only if all were full: a slow leader creates some itself.
-            // One large block does, because a saturated leader proposes empty ones while it commits.
-            let is_slow = now > forward.sent_at + 2 * round_trip + SLOW_MARGIN
-                && self.last_spare_room_at + SLOW_PERIOD / 2 > forward.sent_at
-                && self.last_large_block_at < forward.sent_at;
-            self.record_turnaround(is_slow, now);
+            let is_slow = is_late && self.last_spare_room_at + SLOW_PERIOD / 2 > forward.sent_at;
+            self.record_turnaround(now - forward.sent_at, is_slow, now);
         }
         while self.proposed_count > 0
             && let Some(forward) = self
@@ -290,6 +333,10 @@ impl LeaderMonitor {
         {
             self.proposed_count -= 1;
             self.overdue_height = None;
+            if forward.is_surplus {
+                self.surplus_weight -= forward.weight;
+                continue;
+            }
             self.has_large_forward &= forward.weight <= MAX_BANK_WEIGHT;
             self.update_bank_weight(forward.bank_id, |bank_weight| bank_weight - forward.weight);
         }
@@ -301,40 +348,28 @@ impl LeaderMonitor {
         let period = self
             .slow_period
             .take_if(|period| now >= period.started_at + SLOW_PERIOD)?;
+        tracing::debug!(?period, "a period with a slow forward has ended");
         let is_busy = self.committed_bytes - period.committed_bytes >= BUSY_PERIOD_BYTES;
-        (!is_busy && period.slow_count >= MIN_SLOW_COUNT && period.slow_count > period.fast_count)
+        (!is_busy && period.slow_count >= MIN_SLOW_COUNT && period.slow_time > period.fast_time)
             .then_some(LeaderFault::Slow)
     }
 
-    /// Returns whether the leader leaves more requests to forwards than those can carry.
-    /// `count_banks` counts the banks with an unforwarded request that arrived before the given time.
-    pub(crate) fn is_ignoring_banks(
-        &self,
-        count_banks: impl FnOnce(Duration) -> usize,
-        first_commit_at: Duration,
-        now: Duration,
-    ) -> bool {
-        let idle_since = first_commit_at
-            .max(self.last_full_block_at)
-            .max(self.last_stalled_at);
-        now > idle_since + BACKLOG_AGE
-            && count_banks(now - BACKLOG_AGE) >= MIN_BACKLOGGED_BANK_COUNT
-    }
-
-    fn record_turnaround(&mut self, is_slow: bool, now: Duration) {
+    fn record_turnaround(&mut self, turnaround: Duration, is_slow: bool, now: Duration) {
         match &mut self.slow_period {
             Some(period) if is_slow && now > period.started_at + SLOW_PERIOD / 2 => {
                 period.slow_count += 1;
+                period.slow_time += turnaround;
             }
             // Slow forwards count only in the second half, so that one stall is not enough.
             Some(_) if is_slow => {}
-            Some(period) => period.fast_count += 1,
+            Some(period) => period.fast_time += turnaround,
             None => {
                 self.slow_period = is_slow.then_some(SlowPeriod {
                     started_at: now,
                     committed_bytes: self.committed_bytes,
                     slow_count: 0,
-                    fast_count: 0,
+                    slow_time: Duration::ZERO,
+                    fast_time: Duration::ZERO,
                 });
             }
         }

@@ -13,6 +13,7 @@ mod engine;
 mod fetcher;
 mod inline_policy;
 mod leader_monitor;
+mod link_window;
 mod log_entry;
 mod peers;
 mod recent_requests;

@@ -5,6 +5,8 @@ use std::time::Duration;
 use heronfield_protocol::status::PeerStatus;
 use heronfield_protocol::{Committee, Height, ReplicaIndex, TokenBucket};
 
+use crate::link_window::LinkWindow;
+
 /// A peer that sends nothing for this long is treated as down.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(600);
 /// A peer that sends an invalid signature is ignored for this long, which bounds wasted verification.
@@ -18,10 +20,10 @@ const SERVING_BURST: Duration = Duration::from_millis(64);
 /// One peer can obtain a view change this often, and four in a row.
 pub(crate) const VIEW_CHANGE_COST: Duration = Duration::from_secs(20);
 
-/// A leader accepts 6,250 forwards per second from one peer, in bursts of 2,500. That exceeds both
-/// the rate of an honest follower and the number that it has outstanding.
-pub(crate) const FORWARD_COST: Duration = Duration::from_micros(160);
-const FORWARD_BURST: Duration = Duration::from_millis(400);
+/// A leader accepts 10,000 forwards per second from one peer, which exceeds the rate of an honest
+/// follower. The burst covers any pause that does not cost the leader its view anyway.
+pub(crate) const FORWARD_COST: Duration = Duration::from_micros(100);
+const FORWARD_BURST: Duration = SILENCE_TIMEOUT;
 
 /// The last heartbeat on the current connection.
 #[derive(Clone, Copy, Debug)]
@@ -37,6 +39,7 @@ pub(crate) struct Peer {
     pub(crate) forward_budget: TokenBucket,
     /// The memory of its requests whose signatures are being verified.
     pub(crate) unverified_bytes: usize,
+    pub(crate) link_window: LinkWindow,
     is_connected: bool,
     last_heard_at: Duration,
     round_trip: Option<Duration>,
@@ -46,12 +49,13 @@ pub(crate) struct Peer {
 }
 
 impl Peer {
-    fn new() -> Self {
+    fn new(follower_count: usize) -> Self {
         Self {
             report: None,
             view_change_budget: TokenBucket::new(VIEW_CHANGE_COST * 4),
             forward_budget: TokenBucket::new(FORWARD_BURST),
             unverified_bytes: 0,
+            link_window: LinkWindow::new(follower_count),
             is_connected: false,
             last_heard_at: Duration::ZERO,
             round_trip: None,
@@ -65,6 +69,7 @@ impl Peer {
         self.is_connected = is_connected;
         self.last_heard_at = now;
         self.report = None;
+        self.link_window.reset_connection();
     }
 
     /// Notes that a message arrived, and returns whether it should be processed.
@@ -115,9 +120,13 @@ pub(crate) struct Peers {
 
 impl Peers {
     pub(crate) fn new(own_index: ReplicaIndex, committee: &Committee) -> Self {
+        let follower_count = 3 * committee.get_fault_limit();
         Self {
             own_index,
-            peers: committee.list_replicas().map(|_| Peer::new()).collect(),
+            peers: committee
+                .list_replicas()
+                .map(|_| Peer::new(follower_count))
+                .collect(),
         }
     }
 
@@ -133,6 +142,20 @@ impl Peers {
         round_trips.sort_unstable();
         round_trips.truncate(rank);
         round_trips.pop().unwrap_or_default()
+    }
+
+    /// Returns the bytes that fit into the link windows of `rank` live peers. With `rank` = 2f, faulty
+    /// peers cannot lower it.
+    pub(crate) fn compute_available_bytes(&self, rank: usize, now: Duration) -> usize {
+        let windows = self.list_live(now).map(|(_, peer)| &peer.link_window);
+        let mut byte_counts = Vec::from_iter(windows.map(LinkWindow::get_available_bytes));
+        byte_counts.sort_unstable();
+        byte_counts
+            .into_iter()
+            .rev()
+            .take(rank)
+            .min()
+            .unwrap_or(usize::MAX)
     }
 
     /// Chooses a live peer that may hold the block at `height`. Successive values of `rotation` give

@@ -15,7 +15,8 @@ impl Consensus {
     pub fn handle_connection(&mut self, peer: ReplicaIndex, now: Now) {
         self.peers[peer].set_connected(true, now.monotonic);
         self.send_view_proof(peer);
-        self.outbox.send_message(peer, self.build_heartbeat(now));
+        let heartbeat = self.build_heartbeat(self.get_latest_certificates(), now);
+        self.outbox.send_message(peer, heartbeat);
         for message in self.list_repeated_messages() {
             self.outbox.send_message(peer, message);
         }
@@ -56,6 +57,9 @@ impl Consensus {
             .monotonic
             .saturating_sub(Duration::from_micros(sent_at_us));
         self.peers[sender].record_round_trip(sample);
+        self.peers[sender]
+            .link_window
+            .record_echo(sent_at_us, sample);
         let rank = 2 * self.committee.get_fault_limit();
         self.round_trip = self.peers.compute_round_trip(rank, now.monotonic);
     }
@@ -101,13 +105,24 @@ impl Consensus {
         }
     }
 
+    /// Sends the extra heartbeats whose echoes reopen the link windows.
+    pub(super) fn send_link_probes(&mut self, now: Now) {
+        for peer in self.committee.list_replicas() {
+            if self.peers[peer].link_window.take_due_probe() {
+                let probe = self.build_heartbeat(LatestCertificates::default(), now);
+                self.outbox.send_message(peer, probe);
+            }
+        }
+    }
+
     pub(super) fn send_periodic_messages(&mut self, now: Now) {
         if now.monotonic < self.next_heartbeat_at {
             return;
         }
         self.next_heartbeat_at = now.monotonic + HEARTBEAT_INTERVAL;
         self.certify_commit(now);
-        self.outbox.broadcast_message(self.build_heartbeat(now));
+        let heartbeat = self.build_heartbeat(self.get_latest_certificates(), now);
+        self.outbox.broadcast_message(heartbeat);
         let last_commit_at = self.view.last_commit_at.unwrap_or_default();
         let is_stalled = now.monotonic >= last_commit_at + RESEND_INTERVAL;
         if is_stalled && now.monotonic >= self.next_resend_at {
@@ -131,13 +146,13 @@ impl Consensus {
         }
     }
 
-    fn build_heartbeat(&self, now: Now) -> PeerMessage {
+    fn build_heartbeat(&self, certificates: LatestCertificates, now: Now) -> PeerMessage {
         PeerMessage::Heartbeat(Box::new(Heartbeat {
             sent_at_us: convert_to_microseconds(now.monotonic),
             view: self.get_view(),
             is_ready: self.is_participating(),
             tail_start: self.tail.get_start_height(),
-            certificates: self.get_latest_certificates(),
+            certificates,
         }))
     }
 

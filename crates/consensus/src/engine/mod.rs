@@ -108,6 +108,9 @@ struct ViewState {
     /// The highest proposal that has left `proposals`. Nothing signed stops a leader from sending
     /// rivals of it, each of which would be stored.
     settled_height: Height,
+    /// The highest block that was logged without a certificate. Rivals up to that height, which a faulty
+    /// leader can supply as ancestors of a proposal, are logged only once they are certified.
+    uncertified_logged_height: Height,
     /// The highest prepare certificate of this view.
     prepared: Option<Verified<Certificate<Prepare>>>,
     evidence: Option<Verified<Evidence>>,
@@ -355,6 +358,7 @@ impl Consensus {
         self.sign_checkpoint();
         self.scan_pool(now);
         self.run_fetches(now);
+        self.send_link_probes(now);
         self.send_periodic_messages(now);
     }
 

@@ -7,12 +7,14 @@ use heronfield_protocol::peer_message::Proposal;
 use heronfield_protocol::{Block, BlockHeader, InlineRequests, Now, PeerMessage, Request};
 use heronfield_safety::Anchor;
 
+use super::serving::count_header_bytes;
 use super::voting::{Acceptance, ChainPosition};
 use super::{Consensus, Participation};
 use crate::FullBlock;
 use crate::block_tree::{get_key, get_parent_key};
 use crate::config::IDLE_BLOCK_INTERVAL;
-use crate::request_pool::Batch;
+use crate::link_window::SendKind;
+use crate::request_pool::{Batch, BatchRules, count_inline_bytes};
 use crate::validation::{get_min_timestamp, is_valid_at};
 
 /// Blocks that are not full are spaced by this fraction of the round trip: the wait is then a small
@@ -54,7 +56,15 @@ impl Consensus {
         let is_window_open = parent.block.height.count_since(self.tail.get_tip().height)
             < self.config.window_block_count;
         let uncommitted_bytes = parent.offset.saturating_sub(self.tail.get_end_offset()) as usize;
+        let fault_limit = self.committee.get_fault_limit();
+        let max_inline_bytes = self
+            .peers
+            .compute_available_bytes(2 * fault_limit, now.monotonic);
+        if max_inline_bytes == 0 {
+            self.view.inline_policy.record_congestion(now.monotonic);
+        }
         let can_order = is_window_open
+            && max_inline_bytes > 0
             && !self.view.commit_backlog.is_full()
             && self.view.relay_backlog.get_weight() < MAX_RELAYED_BYTES
             && uncommitted_bytes <= self.config.in_flight_bytes / 2
@@ -73,8 +83,17 @@ impl Consensus {
         let timestamp = now.wall.max(get_min_timestamp(parent.timestamp));
         let lifetime = self.max_request_lifetime;
         let batch = if can_order {
-            self.pool
-                .take_batch(view, |request| is_valid_at(request, timestamp, lifetime))
+            let policy = &self.view.inline_policy;
+            self.pool.take_batch(
+                view,
+                BatchRules {
+                    is_valid: &|request| is_valid_at(request, timestamp, lifetime),
+                    is_often_fetched: &|request| {
+                        policy.count_receivers(request, now.monotonic) > fault_limit
+                    },
+                    max_inline_bytes,
+                },
+            )
         } else {
             Batch::default()
         };
@@ -106,7 +125,7 @@ impl Consensus {
         ] {
             backlog.record_proposal(block.height, batch.weight);
         }
-        let relayed_bytes = self.send_inline_bodies(&batch, now);
+        let relayed_bytes = self.send_inline_bodies(&block, &batch, now);
         self.view
             .relay_backlog
             .record_proposal(block.height, relayed_bytes);
@@ -175,12 +194,9 @@ impl Consensus {
 
     /// Sends the bodies that followers cannot have, ahead of the proposal. Returns the bytes of
     /// broadcast requests among them, averaged over the followers.
-    fn send_inline_bodies(&mut self, batch: &Batch, now: Now) -> usize {
-        // Overdue requests that the leader also has from their bank are a sign of congestion, which
-        // sending them to every follower would add to.
-        let is_needed_by_all = |request: &Request| {
-            request.get_header().route.is_direct() || !self.pool.is_from_bank(&request.get_digest())
-        };
+    fn send_inline_bodies(&mut self, block: &Block, batch: &Batch, now: Now) -> usize {
+        let is_needed_by_all =
+            |request: &Request| self.pool.is_needed_by_all(&request.get_digest());
         let needs = Vec::from_iter(batch.requests.iter().map(is_needed_by_all));
         let policy = &self.view.inline_policy;
         let mut relayed_bytes = 0;
@@ -189,16 +205,25 @@ impl Consensus {
             .list_replicas()
             .filter(|&peer| peer != self.index)
         {
-            let requests = (batch.requests.iter().zip(&needs)).filter(|&(request, &is_needed)| {
-                is_needed || policy.should_inline(receiver, request, now.monotonic)
-            });
-            let requests = Vec::from_iter(requests.map(|(request, _)| request.clone()));
-            let broadcasts = requests
-                .iter()
-                .filter(|request| !request.get_header().route.is_direct());
-            relayed_bytes += broadcasts
-                .map(|request| request.as_bytes().len())
-                .sum::<usize>();
+            let mut requests = Vec::new();
+            let (mut sent_bytes, mut reserved_bytes) = (count_header_bytes(block), 0);
+            for (request, &is_needed) in batch.requests.iter().zip(&needs) {
+                if is_needed || policy.should_inline(receiver, request, now.monotonic) {
+                    requests.push(request.clone());
+                    sent_bytes += count_inline_bytes(request);
+                    if !request.get_header().route.is_direct() {
+                        relayed_bytes += request.as_bytes().len();
+                    }
+                } else if policy.is_likely_missing(receiver, request, now.monotonic) {
+                    reserved_bytes += count_inline_bytes(request);
+                }
+            }
+            let window = &mut self.peers[receiver].link_window;
+            window.record_send(sent_bytes, SendKind::Proposal, now.monotonic);
+            if reserved_bytes > 0 {
+                // An echo releases a reservation in half the time that its fetch takes to arrive.
+                window.record_send(2 * reserved_bytes, SendKind::Reservation, now.monotonic);
+            }
             if !requests.is_empty() {
                 let message = PeerMessage::InlineRequests(InlineRequests { receiver, requests });
                 self.outbox.send_message(receiver, message);

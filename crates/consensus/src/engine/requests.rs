@@ -22,7 +22,7 @@ use crate::{VerificationJob, VerificationResult};
 const REORDER_AGE: Duration = Duration::from_secs(1);
 const MAX_UNVERIFIED_BYTES: usize = 8 << 20;
 /// Keeps a follower below the rate that a leader accepts, see [`FORWARD_COST`].
-const MAX_FORWARDS_PER_SCAN: usize = 128;
+const MAX_FORWARDS_PER_SCAN: usize = 240;
 
 impl Consensus {
     /// Admits requests that banks sent on their own connections.
@@ -189,6 +189,7 @@ impl Consensus {
     }
 
     fn forward_inherited_requests(&mut self, now: Now) {
+        let follower_count = 3 * self.committee.get_fault_limit();
         let (monitor, block_time) = (&mut self.view.monitor, self.tail.get_tip_timestamp());
         let digests = monitor.take_inherited_digests();
         let waiting = digests
@@ -198,7 +199,12 @@ impl Consensus {
         requests.retain(|request| {
             is_valid_at(request, block_time, self.max_request_lifetime)
                 && monitor
-                    .admit_forward(request, ForwardKind::Inherited, now.monotonic)
+                    .admit_forward(
+                        request,
+                        ForwardKind::Inherited,
+                        follower_count,
+                        now.monotonic,
+                    )
                     .is_ok()
         });
         self.send_forwards(requests);
@@ -217,6 +223,7 @@ impl Consensus {
         let (view, block_time) = (self.get_view(), self.tail.get_tip_timestamp());
         let is_valid =
             |request: &Request| is_valid_at(request, block_time, self.max_request_lifetime);
+        let follower_count = 3 * self.committee.get_fault_limit();
         let mut forward_count = 0;
         let admit = |request: &Request, is_proposed| {
             if forward_count == MAX_FORWARDS_PER_SCAN {
@@ -229,7 +236,7 @@ impl Consensus {
                 };
                 self.view
                     .monitor
-                    .admit_forward(request, kind, now.monotonic)?;
+                    .admit_forward(request, kind, follower_count, now.monotonic)?;
                 forward_count += 1;
             }
             Ok(())
@@ -239,10 +246,6 @@ impl Consensus {
             self.pool.remove_request(&request.get_digest());
         }
         self.send_forwards(requests);
-        let count_banks = |arrived_before| self.pool.count_backlogged_banks(view, arrived_before);
-        if (self.view.monitor).is_ignoring_banks(count_banks, first_commit_at, now.monotonic) {
-            self.suspect_leader("it orders only forwarded requests");
-        }
     }
 
     fn send_forwards(&mut self, requests: Vec<Request>) {

@@ -5,6 +5,7 @@ use heronfield_protocol::peer_message::{HandshakeResponse, WitnessedVotes};
 use heronfield_protocol::{Block, Digest, Height, Now, PeerMessage, ReplicaIndex, Request};
 
 use super::Consensus;
+use crate::link_window::SendKind;
 
 /// A response stops growing at this size.
 pub(super) const MAX_HEADER_RESPONSE_BYTES: usize = 1 << 20;
@@ -49,7 +50,10 @@ impl Consensus {
         indexes: &[u16],
         now: Now,
     ) {
-        if !self.peers[peer].can_be_served(now.monotonic) {
+        // A fetch that has timed out behind a full link is repeated while its answer is still queued.
+        if !self.peers[peer].can_be_served(now.monotonic)
+            || self.peers[peer].link_window.has_fetched_block(block_digest)
+        {
             return;
         }
         let committed = self.tail.find_block(&block_digest);
@@ -79,6 +83,11 @@ impl Consensus {
             self.view
                 .inline_policy
                 .record_fetch(peer, &requests, now.monotonic);
+            self.peers[peer].link_window.record_send(
+                byte_count,
+                SendKind::FetchedBodies(block_digest),
+                now.monotonic,
+            );
         }
         let response = PeerMessage::Bodies {
             block_digest,

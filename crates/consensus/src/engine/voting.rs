@@ -61,6 +61,7 @@ impl Consensus {
         let key = get_key(&block.get_ref());
         if *self.view.proposals.entry(key.0).or_insert(key.1) == key.1 {
             self.tree.insert_header(block);
+            self.view.monitor.record_proposal(key.0, now.monotonic);
             if self.is_participating() {
                 self.request_bodies(key, now);
             }
@@ -235,6 +236,8 @@ impl Consensus {
             self.max_request_lifetime,
         )?;
         if !is_certified {
+            let is_logged = self.tree.get_node(key).is_some_and(|node| node.is_logged);
+            let is_rival = !is_logged && key.0 <= self.view.uncertified_logged_height;
             check_not_ahead(full.block.timestamp, parent.timestamp, now.wall)?;
             let limit = match (
                 full.requests.is_empty(),
@@ -244,8 +247,11 @@ impl Consensus {
                 (true, false) => 2 * self.config.run_ahead_bytes,
                 (false, _) => 3 * self.config.run_ahead_bytes / 2,
             };
-            if run_ahead >= limit {
+            if run_ahead >= limit || is_rival {
                 return Ok(None);
+            }
+            if !is_logged {
+                self.view.uncertified_logged_height = key.0;
             }
         }
         self.mark_accepted(key, parent.offset);

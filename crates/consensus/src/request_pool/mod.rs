@@ -7,13 +7,13 @@
 #[cfg(test)]
 pub(crate) mod tests;
 
-use std::collections::{BTreeMap, VecDeque};
-use std::ops::Bound;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use std::time::Duration;
 
 use hashbrown::HashMap;
 use heronfield_protocol::block::{MAX_BLOCK_BYTES, MAX_BLOCK_OPERATIONS};
-use heronfield_protocol::request::BANK_WINDOW_BYTES;
+use heronfield_protocol::request::{BANK_WINDOW_BYTES, REQUEST_OVERHEAD_BYTES};
 use heronfield_protocol::{
     AuthenticatedRequest, BankId, Digest, ReplicaIndex, Request, Timestamp, VerifiedRequest, View,
 };
@@ -29,6 +29,8 @@ const TURN_WEIGHT: usize = 16 << 10;
 /// Forwards earn half of each block's bytes, and may save up this much. Honest followers' largest
 /// forwards then fit into two blocks, while faulty followers still leave the banks half on average.
 const MAX_FORWARD_CREDIT_BYTES: usize = 2 * MAX_BLOCK_BYTES;
+/// A search for overdue requests gives this many banks a turn before it takes the oldest requests.
+const OVERDUE_TURN_COUNT: usize = 128;
 /// About the size of a transfer.
 const OPERATION_WEIGHT: usize = 64;
 /// A request that a block names is overdue this much later than one that no block names.
@@ -39,6 +41,11 @@ pub(crate) const PROPOSED_GRACE_PERIOD: Duration = Duration::from_millis(200);
 pub(crate) fn compute_weight(request: &Request) -> usize {
     let operation_weight = request.get_operation_count() * OPERATION_WEIGHT;
     request.as_bytes().len().max(operation_weight)
+}
+
+/// Returns the approximate size of `request` on the link to one follower, which gets only its own MAC.
+pub(crate) fn count_inline_bytes(request: &Request) -> usize {
+    REQUEST_OVERHEAD_BYTES + request.get_payload().len()
 }
 
 /// How far a request has got in one view.
@@ -55,7 +62,7 @@ pub(crate) enum RequestState {
 /// Why an overdue request is not forwarded yet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum ForwardLimit {
-    /// Its own bank has too many forwards outstanding.
+    /// Its own bank has too many forwards outstanding, or a grace period applies.
     Bank,
     /// Other banks have. The next search starts at the first bank that meets this limit.
     Shared,
@@ -76,6 +83,14 @@ struct Entry {
     is_from_bank: bool,
     /// False if only its MAC was checked. It then completes blocks, but is never proposed.
     has_valid_signature: bool,
+}
+
+impl Entry {
+    /// A forward that the leader also has from its bank is a sign of congestion, which sending it to
+    /// every follower would add to.
+    fn is_needed_by_all(&self) -> bool {
+        self.request.get_header().route.is_direct() || !self.is_from_bank
+    }
 }
 
 #[derive(Debug)]
@@ -105,12 +120,24 @@ impl Queue {
     }
 }
 
+/// What a block may hold, apart from the protocol's size limits.
+#[derive(Clone, Copy)]
+pub(crate) struct BatchRules<'a> {
+    /// A request that fails this check leaves the pool.
+    pub(crate) is_valid: &'a dyn Fn(&Request) -> bool,
+    /// Whether over f followers get a request inline although its bank has broadcast it.
+    pub(crate) is_often_fetched: &'a dyn Fn(&Request) -> bool,
+    /// Once its inline bodies reach this size, the block takes only requests that followers have.
+    pub(crate) max_inline_bytes: usize,
+}
+
 /// The requests of a block that is being filled.
 #[derive(Debug, Default)]
 pub(crate) struct Batch {
     pub(crate) requests: Vec<Request>,
     operation_count: usize,
     byte_count: usize,
+    inline_bytes: usize,
     pub(crate) weight: usize,
 }
 
@@ -136,14 +163,14 @@ pub(crate) struct RequestPool {
     schedules: [VecDeque<Source>; 2],
     /// The bank at which the next search for overdue requests starts.
     overdue_cursor: BankId,
-    /// Whether the last such search met [`ForwardLimit::Shared`].
-    is_forwarding_saturated: bool,
     /// The bytes that forwards may take in the next block.
     forward_credit_bytes: usize,
     memory_bytes: usize,
     capacity_bytes: usize,
     /// An upper bound on the operations that no block of this view names.
     waiting_operation_count: usize,
+    /// Whether the last block left out a request because of [`BatchRules::max_inline_bytes`].
+    is_inline_limited: bool,
 }
 
 impl RequestPool {
@@ -153,11 +180,11 @@ impl RequestPool {
             queues: BTreeMap::new(),
             schedules: Default::default(),
             overdue_cursor: BankId::default(),
-            is_forwarding_saturated: false,
             forward_credit_bytes: MAX_FORWARD_CREDIT_BYTES,
             memory_bytes: 0,
             capacity_bytes,
             waiting_operation_count: 0,
+            is_inline_limited: false,
         }
     }
 
@@ -174,7 +201,7 @@ impl RequestPool {
     }
 
     pub(crate) fn can_fill_block(&self) -> bool {
-        self.waiting_operation_count >= MAX_BLOCK_OPERATIONS
+        self.is_inline_limited || self.waiting_operation_count >= MAX_BLOCK_OPERATIONS
     }
 
     /// Adds `request` to the queue of `source`, or returns it if there is no room.
@@ -279,9 +306,9 @@ impl RequestPool {
         Some(entry.request.clone())
     }
 
-    /// Returns whether the request has arrived on its bank's own connection.
-    pub(crate) fn is_from_bank(&self, digest: &Digest) -> bool {
-        self.get_bank_request(digest).is_some()
+    /// Returns whether no follower can be expected to have the request.
+    pub(crate) fn is_needed_by_all(&self, digest: &Digest) -> bool {
+        self.entries.get(digest).is_none_or(Entry::is_needed_by_all)
     }
 
     /// Returns the request if it has arrived on its bank's own connection.
@@ -350,13 +377,13 @@ impl RequestPool {
     }
 
     /// Fills a block of `view`: forwarded requests first, within their share, then banks in turn.
-    /// Requests that fail `is_valid` leave the pool.
-    pub(crate) fn take_batch(&mut self, view: View, is_valid: impl Fn(&Request) -> bool) -> Batch {
+    pub(crate) fn take_batch(&mut self, view: View, rules: BatchRules<'_>) -> Batch {
         let mut batch = Batch::default();
-        self.fill_batch(&mut batch, false, view, &is_valid);
+        self.is_inline_limited = false;
+        self.fill_batch(&mut batch, false, view, rules);
         self.forward_credit_bytes = MAX_FORWARD_CREDIT_BYTES
             .min(self.forward_credit_bytes - batch.byte_count + MAX_BLOCK_BYTES / 2);
-        self.fill_batch(&mut batch, true, view, &is_valid);
+        self.fill_batch(&mut batch, true, view, rules);
         self.waiting_operation_count = if self.has_waiting_requests() {
             self.waiting_operation_count
                 .saturating_sub(batch.operation_count)
@@ -371,7 +398,7 @@ impl RequestPool {
         batch: &mut Batch,
         is_from_bank: bool,
         view: View,
-        is_valid: &impl Fn(&Request) -> bool,
+        rules: BatchRules<'_>,
     ) {
         let schedule = &mut self.schedules[usize::from(is_from_bank)];
         let (max_operations, max_bytes) = match is_from_bank {
@@ -381,20 +408,30 @@ impl RequestPool {
                 MAX_BLOCK_BYTES.min(self.forward_credit_bytes),
             ),
         };
-        while let Some(source) = schedule.pop_front() {
+        // Banks get their half even if one large forward has exceeded the whole limit.
+        let half_inline_bytes = rules.max_inline_bytes.div_ceil(2);
+        let max_inline_bytes = match is_from_bank {
+            true => rules
+                .max_inline_bytes
+                .max(batch.inline_bytes + half_inline_bytes),
+            false => half_inline_bytes,
+        };
+        let mut deferred_sources = Vec::new();
+        'turns: while let Some(source) = schedule.pop_front() {
             let queue = self
                 .queues
                 .get_mut(&source)
                 .expect("queues are never removed");
             let deducted_weight = queue.excess_weight.min(TURN_WEIGHT);
-            let turn_end = batch.weight + TURN_WEIGHT - deducted_weight;
+            let turn_start = batch.weight;
+            let turn_end = turn_start + TURN_WEIGHT - deducted_weight;
             while let Some(item) = queue.items.get(queue.handled_count)
                 && batch.weight < turn_end
             {
                 match self.entries.get_mut(&item.digest) {
                     Some(entry)
                         if entry.proposed_in == Some(view) || !entry.has_valid_signature => {}
-                    Some(entry) if !is_valid(&entry.request) => {
+                    Some(entry) if !(rules.is_valid)(&entry.request) => {
                         self.memory_bytes -= entry.request.get_memory_bytes();
                         self.entries.remove(&item.digest);
                     }
@@ -402,9 +439,20 @@ impl RequestPool {
                         if !batch.has_room_for(&entry.request, max_operations, max_bytes) =>
                     {
                         schedule.push_front(source);
-                        return;
+                        break 'turns;
                     }
                     Some(entry) => {
+                        if entry.is_needed_by_all() || (rules.is_often_fetched)(&entry.request) {
+                            if batch.inline_bytes >= max_inline_bytes {
+                                // A partial turn counts, or one queue could stay in front forever.
+                                if batch.weight > turn_start {
+                                    break;
+                                }
+                                deferred_sources.push(source);
+                                continue 'turns;
+                            }
+                            batch.inline_bytes += count_inline_bytes(&entry.request);
+                        }
                         entry.proposed_in = Some(view);
                         batch.push_request(entry.request.clone());
                     }
@@ -419,69 +467,75 @@ impl RequestPool {
                 schedule.push_back(source);
             }
         }
-    }
-
-    /// Counts the banks whose next request to forward arrived before `arrived_before`, and is named by
-    /// no block of `view`.
-    pub(crate) fn count_backlogged_banks(&self, view: View, arrived_before: Duration) -> usize {
-        let queues = self.queues.range(Source::Bank(BankId::default())..);
-        queues
-            .filter_map(|(_, queue)| queue.items.get(queue.handled_count))
-            .filter(|item| item.arrived_at < arrived_before)
-            .filter(|item| self.get_state(&item.digest, view) == RequestState::Waiting)
-            .count()
+        self.is_inline_limited |= !deferred_sources.is_empty();
+        for source in deferred_sources.into_iter().rev() {
+            schedule.push_front(source);
+        }
     }
 
     /// Returns banks' requests that arrived before `arrived_before`, or a grace period earlier if a
-    /// block of `view` names them: one turn per bank, which ends with the first request that
-    /// `admit` refuses. `admit` also gets whether a block names it. Each is returned once per view.
+    /// block of `view` names them, up to each bank's first request that `admit` refuses. `admit` also
+    /// gets whether a block names it. Each is returned once per view.
+    ///
+    /// Banks first take turns with one request each, so that no backlog hides a censored bank. The
+    /// oldest requests follow, because a busy bank needs more than one per round.
     pub(crate) fn take_overdue(
         &mut self,
         view: View,
         arrived_before: Duration,
         mut admit: impl FnMut(&Request, bool) -> Result<(), ForwardLimit>,
     ) -> Vec<Request> {
-        let mut batch = Batch::default();
-        let cursor = Source::Bank(self.overdue_cursor);
-        let first_bank = Source::Bank(BankId::default());
-        let mut next_cursor = None;
-        // One request per turn keeps a round of all banks short, however many each has waiting.
-        let turn_weight = match self.is_forwarding_saturated {
-            true => 1,
-            false => TURN_WEIGHT,
+        let get_arrival_time = |queue: &Queue| {
+            let arrived_at = queue.items.get(queue.handled_count)?.arrived_at;
+            (arrived_at < arrived_before).then_some(arrived_at)
         };
-        for range in [
-            (Bound::Included(cursor), Bound::Unbounded),
-            (Bound::Included(first_bank), Bound::Excluded(cursor)),
-        ] {
-            for (_, queue) in self.queues.range_mut(range) {
-                let turn_end = batch.weight + turn_weight;
-                while let Some(item) = queue.items.get(queue.handled_count)
-                    && item.arrived_at < arrived_before
-                    && batch.weight < turn_end
-                {
-                    let entry = self.entries.get(&item.digest);
-                    // The item may have outlived its entry, and a peer may have sent a new copy.
-                    if let Some(entry) = entry.filter(|entry| entry.is_from_bank) {
-                        let is_proposed = entry.proposed_in == Some(view);
-                        if is_proposed && item.arrived_at + PROPOSED_GRACE_PERIOD >= arrived_before
-                        {
-                            break;
-                        }
-                        if let Err(limit) = admit(&entry.request, is_proposed) {
-                            if limit == ForwardLimit::Shared {
-                                next_cursor.get_or_insert(entry.request.get_header().bank_id);
-                            }
-                            break;
-                        }
-                        batch.push_request(entry.request.clone());
-                    }
+        let (mut requests, mut next_cursor) = (Vec::new(), None);
+        let mut take_request = |queue: &mut Queue| {
+            while let Some(arrived_at) = get_arrival_time(queue) {
+                let entry = self.entries.get(&queue.items[queue.handled_count].digest);
+                // The item may have outlived its entry, and a peer may have sent a new copy.
+                let Some(entry) = entry.filter(|entry| entry.is_from_bank) else {
                     queue.handled_count += 1;
+                    continue;
+                };
+                let is_proposed = entry.proposed_in == Some(view);
+                if is_proposed && arrived_at + PROPOSED_GRACE_PERIOD >= arrived_before {
+                    break;
                 }
+                admit(&entry.request, is_proposed)?;
+                requests.push(entry.request.clone());
+                queue.handled_count += 1;
+                return Ok(());
+            }
+            Err(ForwardLimit::Bank)
+        };
+        let queues = self.queues.iter_mut();
+        let mut banks = Vec::from_iter(queues.filter_map(|(source, queue)| match source {
+            Source::Bank(bank_id) => get_arrival_time(queue).map(|_| (*bank_id, queue)),
+            Source::Peer(_) => None,
+        }));
+        let first_index = banks.partition_point(|(bank_id, _)| *bank_id < self.overdue_cursor);
+        banks.rotate_left(first_index);
+        let (mut turn_count, mut oldest_first) = (0, BinaryHeap::new());
+        for (index, (bank_id, queue)) in banks.iter_mut().enumerate() {
+            let result = match turn_count < OVERDUE_TURN_COUNT {
+                true => take_request(queue),
+                false => Err(ForwardLimit::Shared),
+            };
+            match result {
+                Ok(()) => turn_count += 1,
+                Err(ForwardLimit::Shared) => next_cursor = next_cursor.or(Some(*bank_id)),
+                Err(ForwardLimit::Bank) => continue,
+            }
+            oldest_first.extend(get_arrival_time(queue).map(|time| Reverse((time, index))));
+        }
+        while let Some(Reverse((_, index))) = oldest_first.pop() {
+            let queue = &mut *banks[index].1;
+            if take_request(queue).is_ok() {
+                oldest_first.extend(get_arrival_time(queue).map(|time| Reverse((time, index))));
             }
         }
-        self.is_forwarding_saturated = next_cursor.is_some();
         self.overdue_cursor = next_cursor.unwrap_or(self.overdue_cursor);
-        batch.requests
+        requests
     }
 }

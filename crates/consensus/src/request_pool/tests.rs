@@ -6,6 +6,11 @@ use super::*;
 
 const VIEW: View = View(1);
 const PEER: Source = Source::Peer(ReplicaIndex(2));
+const RULES: BatchRules<'_> = BatchRules {
+    is_valid: &|_| true,
+    is_often_fetched: &|_| false,
+    max_inline_bytes: usize::MAX,
+};
 
 pub(crate) fn build_request(bank_id: u32, nonce: u64, operation_count: u16) -> VerifiedRequest {
     let payload_bytes = 64 * usize::from(operation_count);
@@ -42,7 +47,7 @@ fn insert_from_bank(pool: &mut RequestPool, request: &VerifiedRequest) -> bool {
 }
 
 fn take_bank_ids(pool: &mut RequestPool, view: View) -> Vec<u32> {
-    let batch = pool.take_batch(view, |_| true);
+    let batch = pool.take_batch(view, RULES);
     batch
         .requests
         .iter()
@@ -81,6 +86,27 @@ fn order_six_largest_forwards_in_two_blocks_and_leave_banks_half_of_later_ones()
     for _ in 0..5 {
         assert_eq!(take_bank_ids(&mut pool, VIEW), [2, 2, 1, 1]);
     }
+}
+
+#[test]
+fn leave_banks_half_of_the_inline_limit_and_exempt_bodies_that_followers_have() {
+    let mut pool = RequestPool::new(1 << 20);
+    for nonce in 0..10 {
+        insert_from_bank(&mut pool, &build_request(1, nonce, 1));
+        pool.insert_request(PEER, build_request(2, nonce, 100), Duration::ZERO)
+            .unwrap();
+    }
+    insert_from_bank(&mut pool, &build_request(3, 0, 1));
+    let rules = BatchRules {
+        is_often_fetched: &|request| request.get_header().bank_id == BankId(1),
+        max_inline_bytes: 4 * count_inline_bytes(&build_request(1, 0, 1)),
+        ..RULES
+    };
+    let requests = pool.take_batch(VIEW, rules).requests;
+    let bank_ids = requests
+        .iter()
+        .map(|request| request.get_header().bank_id.0);
+    assert_eq!(Vec::from_iter(bank_ids), [2, 1, 1, 3]);
 }
 
 #[test]
@@ -129,6 +155,21 @@ fn propose_once_per_view_until_committed() {
     pool.reschedule_all();
     assert_eq!(take_bank_ids(&mut pool, View(3)), [0; 0]);
     assert_eq!(pool.get_memory_bytes(), 0);
+}
+
+#[test]
+fn forward_the_oldest_requests_after_a_limited_number_of_turns() {
+    let mut pool = RequestPool::new(1 << 20);
+    for (nonce, bank_id) in (0..).zip([500; 10].into_iter().chain(0..200)) {
+        let (source, arrived_at) = (Source::Bank(BankId(bank_id)), Duration::from_millis(nonce));
+        pool.insert_request(source, build_request(bank_id, nonce, 1), arrived_at)
+            .unwrap();
+    }
+    let requests = pool.take_overdue(VIEW, Duration::from_secs(1), |_, _| Ok(()));
+    let bank_ids = requests
+        .iter()
+        .map(|request| request.get_header().bank_id.0);
+    assert!(bank_ids.eq((0..128).chain([500; 10]).chain(128..200)));
 }
 
 #[test]
@@ -181,10 +222,10 @@ fn propose_authenticated_request_only_after_signature_is_verified() {
         Some(badly_signed)
     );
     assert!(!pool.promote_request(ReplicaIndex(3), &valid.get_digest(), Duration::ZERO));
-    assert_eq!(pool.take_batch(VIEW, |_| true).requests, []);
+    assert_eq!(pool.take_batch(VIEW, RULES).requests, []);
     insert_from_bank(
         &mut pool,
         &VerifiedRequest::verify_batch(vec![valid.clone()], ClusterId::default()).0[0],
     );
-    assert_eq!(pool.take_batch(VIEW, |_| true).requests, [valid]);
+    assert_eq!(pool.take_batch(VIEW, RULES).requests, [valid]);
 }

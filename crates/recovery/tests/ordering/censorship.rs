@@ -191,12 +191,7 @@ fn keep_leader_when_withheld_requests_declare_many_operations() {
 #[test]
 fn bound_relayed_bodies_ahead_of_forwards_when_commit_rate_collapses() {
     let mut cluster = Cluster::start_replicas();
-    cluster.run_ahead_bytes = 256 << 20;
-    for index in ALL {
-        cluster.cut_power(index);
-        cluster.start_replica(index);
-    }
-    cluster.run_for(2 * SECOND);
+    cluster.restart_with_run_ahead(256 << 20);
     let leader = cluster.get_leader();
     let flood_leader = |cluster: &mut Cluster, step_count| {
         for _ in 0..step_count {

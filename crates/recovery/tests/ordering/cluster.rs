@@ -25,6 +25,9 @@ type KindAndPosition = (&'static str, (u64, u64));
 pub struct Cluster {
     pub disks: Vec<SimulatedDisk>,
     pub link_filter: LinkFilter,
+    /// The time that a byte takes on a replica's uplink, which is one queue for all its peers.
+    pub uplink_byte_time: Duration,
+    uplink_idle_times: [Duration; REPLICA_COUNT],
     /// The replicas whose state machine reports no checkpoints.
     pub checkpoint_withholders: Vec<usize>,
     /// The replicas whose state machine matches no certificate, as if it had skipped those roots.
@@ -83,6 +86,8 @@ impl Cluster {
         let mut cluster = Self {
             disks: (0..REPLICA_COUNT as u64).map(SimulatedDisk::new).collect(),
             link_filter: Box::new(|_, _, _| Some(Duration::ZERO)),
+            uplink_byte_time: Duration::ZERO,
+            uplink_idle_times: Default::default(),
             checkpoint_withholders: Vec::new(),
             root_skippers: Vec::new(),
             commit_times: BTreeMap::new(),
@@ -116,6 +121,16 @@ impl Cluster {
         }
         cluster.run_for(Duration::from_secs(1));
         cluster
+    }
+
+    /// Restarts all replicas with `run_ahead_bytes`, and runs until they commit.
+    pub fn restart_with_run_ahead(&mut self, run_ahead_bytes: usize) {
+        self.run_ahead_bytes = run_ahead_bytes;
+        for index in 0..REPLICA_COUNT {
+            self.cut_power(index);
+            self.start_replica(index);
+        }
+        self.run_for(Duration::from_secs(2));
     }
 
     fn open_wal(&self, index: usize) -> (WalStage, RecoveredLog) {
@@ -298,12 +313,17 @@ impl Cluster {
             self.run_for(Duration::from_millis(20));
         }
         self.run_for(Duration::from_secs(1));
-        let get_latency = |(digest, sent_at)| {
+        self.list_latencies(&submissions)
+    }
+
+    /// Returns the latency of each `(digest, sent_at)`; `Duration::MAX` if it has not committed.
+    pub fn list_latencies(&self, submissions: &[(Digest, Duration)]) -> Vec<Duration> {
+        let get_latency = |&(digest, sent_at)| {
             self.commit_times
                 .get(&digest)
                 .map_or(Duration::MAX, |&time| time - sent_at)
         };
-        submissions.into_iter().map(get_latency).collect()
+        submissions.iter().map(get_latency).collect()
     }
 
     pub fn run_for(&mut self, duration: Duration) {
@@ -360,9 +380,21 @@ impl Cluster {
                     sender: ReplicaIndex(sender as u16),
                     message: message.clone(),
                 };
-                self.schedule_input(ONE_WAY_DELAY + delay, receiver, input);
+                let uplink_delay = self.reserve_uplink(sender, message);
+                self.schedule_input(uplink_delay + ONE_WAY_DELAY + delay, receiver, input);
             }
         }
+    }
+
+    /// Returns the time until `message` has left the uplink of `sender`.
+    fn reserve_uplink(&mut self, sender: usize, message: &PeerMessage) -> Duration {
+        if self.uplink_byte_time.is_zero() {
+            return Duration::ZERO;
+        }
+        let idle_at = &mut self.uplink_idle_times[sender];
+        *idle_at =
+            self.time.max(*idle_at) + self.uplink_byte_time * encode_value(message).len() as u32;
+        *idle_at - self.time
     }
 
     fn perform_action(&mut self, index: usize, action: OrderingAction) {

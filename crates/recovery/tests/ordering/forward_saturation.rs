@@ -1,31 +1,78 @@
-//! A leader that orders only forwarded requests, which cannot carry the peak load.
+//! A leader that gets banks' requests only as forwards.
 
-use std::ops::Range;
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
+
+use heronfield_protocol::PeerMessage;
 
 use crate::cluster::Cluster;
 use crate::{ALL, SECOND, assert_max_latency, list_all_except};
 
-/// Sends the followers alone 200,000 operations per second for two seconds, and returns the number
-/// of view changes.
-fn count_view_changes(bank_ids: Range<u32>) -> u64 {
+/// Sends the followers alone 100,000 operations per second for three seconds, from `bank_count` banks.
+#[track_caller]
+fn assert_forwards_carry_peak_load(bank_count: u32) {
     let mut cluster = Cluster::start_replicas();
     let (view, followers) = (cluster.get_view(), list_all_except(cluster.get_leader()));
-    for bank_id in bank_ids.cycle().take(2000) {
-        cluster.submit_sized(bank_id, 200, 100, &followers);
+    let mut submissions = Vec::new();
+    for bank_id in (0..bank_count).cycle().take(1500) {
+        submissions.push((
+            cluster.submit_sized(bank_id, 200, 100, &followers),
+            cluster.time,
+        ));
+        cluster.run_for(Duration::from_millis(2));
+    }
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.get_view(), view);
+    assert_max_latency(&cluster.list_latencies(&submissions), 500);
+}
+
+#[test]
+fn forward_the_peak_load_of_one_bank() {
+    assert_forwards_carry_peak_load(1);
+}
+
+#[test]
+fn keep_the_leader_while_a_hundred_banks_withhold_the_peak_load_from_it() {
+    assert_forwards_carry_peak_load(100);
+}
+
+/// Each follower gets other requests, and together they are far more than the leader can relay.
+#[test]
+fn keep_the_leader_while_colluding_banks_saturate_the_forwards() {
+    let mut cluster = Cluster::start_replicas();
+    cluster.restart_with_run_ahead(256 << 20);
+    cluster.uplink_byte_time = Duration::from_nanos(8);
+    let (view, followers) = (cluster.get_view(), list_all_except(cluster.get_leader()));
+    for bank_id in (0..100).cycle().take(1000) {
+        for &follower in &followers {
+            cluster.submit_sized(bank_id, 1, 30_000, &[follower]);
+        }
+        cluster.run_for(Duration::from_millis(4));
+    }
+    cluster.run_for(2 * SECOND);
+    assert_eq!(cluster.get_view(), view);
+}
+
+#[test]
+fn send_no_surplus_forwards_while_blocks_are_full() {
+    let mut cluster = Cluster::start_replicas();
+    let followers = list_all_except(cluster.get_leader());
+    let max_forward_count = Rc::new(Cell::new(0));
+    let counter = max_forward_count.clone();
+    cluster.link_filter = Box::new(move |_, _, message| {
+        if let PeerMessage::Requests(requests) = message {
+            counter.set(counter.get().max(requests.len()));
+        }
+        Some(Duration::ZERO)
+    });
+    for _ in 0..1000 {
+        cluster.submit_sized(1, 256, 100, &followers);
+        cluster.submit_sized(2, 4096, 100, &ALL);
+        cluster.submit_request(3, &ALL);
         cluster.run_for(Duration::from_millis(1));
     }
-    cluster.get_view().0 - view.0
-}
-
-#[test]
-fn replace_a_leader_that_no_bank_reaches() {
-    assert_eq!(count_view_changes(0..100), 1);
-}
-
-#[test]
-fn keep_the_leader_while_fifteen_banks_withhold_requests_from_it() {
-    assert_eq!(count_view_changes(0..15), 0);
+    assert_eq!(max_forward_count.get(), 4);
 }
 
 #[test]

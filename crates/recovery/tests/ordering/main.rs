@@ -8,6 +8,7 @@ mod forward_saturation;
 mod header_fetch;
 mod invalid_signatures;
 mod rival_proposals;
+mod saturated_uplink;
 mod view_reset;
 
 use std::time::Duration;

@@ -100,6 +100,8 @@ Two runs are left out because generators missed the start time: 18,000 banks wit
 
 ## Open
 
+[A later entry](saturated-links.md) addresses these.
+
 - **A saturated uplink replaces honest leaders.** With 31 replicas at 1 Gbit/s, two of three runs changed the view seven times in 20 s, with
   the reason "it is steadily slow". So the changes above do not reliably prevent that.
 - **The uplink of a machine of banks can cause the same.** `bulk` at 1,000,000/s with the bank ranges of `month-end` makes site 4 send 667,000/s,

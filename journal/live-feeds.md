@@ -51,3 +51,6 @@ page's first copy, so the rule also finds the nearest replicas of a wide-area ne
 faulty ones push each other off it. Instead, each replaced replica keeps its mean lag as a penalty for a minute.
 
 One overloaded run, before pages had their own thread, replaced 4,301 replicas in 7 s. The other counted runs replaced at most 3.
+
+With one follower lying and then one paused (50 banks, 2,000/s for 25 s, a machine busy with tests), credits had a p50, p99 and p99.9
+of 108, 268 and 675 ms, against 100, 189 and 299 ms for the senders' replies.

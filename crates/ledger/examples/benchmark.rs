@@ -18,8 +18,7 @@ use rayon::prelude::*;
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const BANK_COUNT: u64 = 1800;
-const BLOCK_SIZE: u64 = 8192;
-const VARIANTS: [usize; 9] = [0, 1, 16, 2, 4, 8, 20, 12, 28];
+const BLOCK_SIZE: u64 = 4096;
 const REFERENCE: &str = "INV-2027-000123456-PO-9876543210-EU";
 
 #[derive(Parser)]
@@ -169,30 +168,13 @@ fn measure_execution(
                 should_reply: true,
             })
             .collect();
-        let variant = VARIANTS[block_index as usize / 5 % VARIANTS.len()];
-        VARIANT.store(variant, std::sync::atomic::Ordering::Relaxed);
-        if variant & 8 != 0 {
-            let outputs = record_time(&mut block_times, || {
-                let outputs = Vec::from_iter(
-                    contents
-                        .chunks(1)
-                        .map(|part| executor.execute_requests(now, part, &history).unwrap()),
-                );
-                pending_changes.push(executor.take_changes());
-                outputs
-            });
-            outputs
-                .iter()
-                .for_each(|output| history.push_block(output.first_record_index, &output.records));
-            continue;
-        }
         let output = record_time(&mut block_times, || {
             let output = executor.execute_requests(now, &contents, &history).unwrap();
             pending_changes.push(executor.take_changes());
             output
         });
         // The mirror has its own thread in a replica, so it must not evict the executor's cache often.
-        if pending_changes.len() >= 64 || block_index + 1 == block_count {
+        if pending_changes.len() == 64 || block_index + 1 == block_count {
             for changes in pending_changes.drain(..) {
                 record_time(&mut mirror_times, || mirror.apply_changes(&changes));
                 record_time(&mut root_times, || {
@@ -219,14 +201,7 @@ fn measure_execution(
             assert_eq!(output.record_count, 0);
         }
     }
-    for (index, variant) in VARIANTS.iter().enumerate() {
-        let times = block_times
-            .chunks(5)
-            .skip(index)
-            .step_by(VARIANTS.len())
-            .flat_map(|times| &times[1..]);
-        print_block_times(&format!("variant {variant}"), times.copied().collect());
-    }
+    print_block_times("execute", block_times);
     print_block_times("execute again", resend_times);
     print_block_times("mirror", mirror_times);
     print_block_times("root", root_times);

@@ -24,11 +24,3 @@ pub use tables::{
     ApplyError, CurrencyTotals, ImageError, ImageImporter, ImageManifest, MAX_CHUNK_HEIGHT, Mirror,
     OpeningAccount, OpeningError, RowChanges, Snapshot, Tables,
 };
-
-/// A bit set of the prefetching variants that the benchmark compares.
-pub static VARIANT: std::sync::atomic::AtomicUsize = std::sync::atomic::AtomicUsize::new(0);
-
-#[inline(always)]
-fn has_variant(bit: usize) -> bool {
-    VARIANT.load(std::sync::atomic::Ordering::Relaxed) & bit != 0
-}

@@ -230,26 +230,6 @@ impl Tables {
     }
 
     #[inline(always)]
-    pub(crate) fn prefetch_row_hints(&self, account_ids: [AccountId; 2]) {
-        for account_id in account_ids {
-            let (hash, shard) = self.lookups.locate_account(account_id);
-            shard.prefetch_bucket(hash);
-        }
-    }
-
-    #[inline(always)]
-    pub(crate) fn find_row_hints(&self, account_ids: Option<[AccountId; 2]>) -> RowHints {
-        let Some([debit_id, credit_id]) = account_ids else {
-            return RowHints([u32::MAX; 2]);
-        };
-        let find_hint = |account_id| {
-            let (hash, shard) = self.lookups.locate_account(account_id);
-            shard.find_value(hash, Some).unwrap_or(u32::MAX)
-        };
-        RowHints([find_hint(debit_id), find_hint(credit_id)])
-    }
-
-    #[inline(always)]
     pub(crate) fn prefetch_rows(&self, hints: RowHints) {
         for row_index in hints.0 {
             if row_index < self.accounts.get_row_count() {

@@ -204,7 +204,7 @@ where
     #[inline]
     pub fn prefetch_tags(&self, hash: KeyHash) {
         let mut index = self.get_home_index(hash.get_tag());
-        for _ in 0..3 - usize::from(crate::has_variant(4)) {
+        for _ in 0..3 {
             prefetch_line(&self.buckets[index].tags);
             index = self.get_next_index(index);
         }

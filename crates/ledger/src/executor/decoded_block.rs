@@ -72,30 +72,6 @@ impl<'a> DecodedBlock<'a> {
             block.add_request(tables, index, timestamp, request);
         }
         let retained_indexes = tables.get_first_retained_index()..tables.get_record_count();
-        if crate::has_variant(2) {
-            const DISTANCE: usize = 12;
-            for ahead_index in 0..block.steps.len() + DISTANCE {
-                if let Some(operation) = block.operations.get(ahead_index) {
-                    if let Step::Absent(hash, _) = block.steps[ahead_index] {
-                        index.prefetch_id(hash);
-                    }
-                    if let Some(account_ids) = get_accounts(operation) {
-                        tables.prefetch_row_hints(account_ids);
-                    }
-                }
-                if let Some(operation_index) = ahead_index.checked_sub(DISTANCE) {
-                    block.hints.push(
-                        tables.find_row_hints(get_accounts(&block.operations[operation_index])),
-                    );
-                    block.probe_index(
-                        index,
-                        operation_index..operation_index + 1,
-                        &retained_indexes,
-                    );
-                }
-            }
-            return block;
-        }
         for start in (0..block.steps.len()).step_by(PREFETCH_BURST_SIZE) {
             let burst = start..block.steps.len().min(start + PREFETCH_BURST_SIZE);
             for step in &block.steps[burst.clone()] {

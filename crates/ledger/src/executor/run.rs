@@ -125,13 +125,7 @@ impl Runner<'_, '_> {
         };
         let mut operation_indexes = request.operation_indexes.clone();
         while let Some(operation_index) = operation_indexes.next() {
-            if crate::has_variant(1) {
-                self.prefetch_through(operation_index + 8);
-            } else if crate::has_variant(16) {
-                if operation_index + 8 > self.prefetched_count {
-                    self.prefetch_through(operation_index + 12);
-                }
-            } else if operation_index >= self.prefetched_count {
+            if operation_index >= self.prefetched_count {
                 self.prefetch_burst(operation_index);
             }
             match self.try_new_transfer(sender, operation_index)? {
@@ -284,19 +278,6 @@ impl Runner<'_, '_> {
         prefetch_lines(&self.operations[next_indexes.clone()]);
         prefetch_lines(&self.steps[next_indexes.clone()]);
         prefetch_lines(&self.hints[next_indexes]);
-    }
-
-    #[inline(always)]
-    fn prefetch_through(&mut self, end_index: usize) {
-        while self.prefetched_count < end_index.min(self.steps.len()) {
-            let index = self.prefetched_count;
-            if let Step::Absent(hash, end) = self.steps[index] {
-                self.recorder.index.prefetch_insertion(hash, end);
-            }
-            self.recorder.get_tables().prefetch_rows(self.hints[index]);
-            prefetch_lines(&self.operations[index]);
-            self.prefetched_count += 1;
-        }
     }
 
     #[inline(always)]

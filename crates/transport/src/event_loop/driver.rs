@@ -146,7 +146,7 @@ impl<H: Handler> Driver<H> {
     fn record_events(&mut self, events: &Events) {
         let connections = &mut self.connections;
         connections.now = Instant::now();
-        for event in &*events {
+        for event in events {
             if let Some(entry) = connections.entries.get_mut(event.token().0)
                 && let Some(connection) = &mut entry.connection
             {

@@ -20,8 +20,9 @@ steadily slow. `MAX_RELAYED_BYTES` was suspected; the causes found were others.
 | The same with 60 ms and 3 MiB, and a forward is late after 150 ms instead of 100 | Below | Yes |
 | The window alone, while all banks' bodies are inline | `bulk`: no view change, but the other banks' p50 rose from 0.8 to 2.5 s | No |
 | While links are full, inline only for banks that caused a fetch, and let other requests pass | That p50 fell to 0.2 s | Yes |
-| Forwards that are late while proposals commit slowly do not count | Followers that vote after 450 ms no longer cost the view | Yes |
-| Compare the counts of slow and fast forwards, as before | With the new margin and order of forwards, a slow leader stayed 2.5 to 2.7 s in 12 of 20 runs. I first blamed the previous row, but forwards of nearly proposed requests outnumbered the slow ones | No: their times are compared |
+| Forwards that are late while proposals commit slowly count as fast | Followers that vote after 450 ms no longer cost the view | Yes |
+| They do not count at all | Together with the comparison of times below, 8 view changes in the case with namespaces | No |
+| Compare the counts of slow and fast forwards, as before | With the new margin and order of forwards, a slow leader stayed 2.5 to 2.7 s in 12 of 20 runs. I first blamed the forwards that count as fast, but forwards of nearly proposed requests outnumbered the slow ones | No: their times are compared |
 | Count surplus forwards against the leader | Colluding banks change the view on the virtual clock | No |
 | Direct requests only up to 24 KiB / (n − 1) | With 31 replicas, seven machines of banks had a p99 of 421 to 574 ms, and the eighth left 13,038 calls unanswered | No |
 
@@ -67,6 +68,9 @@ a broadcast each, 15 s left these calls unanswered:
 The run with 31 replicas preceded this change. A cure probably needs the sockets' own queue or round trip as a signal.
 
 ## Left open
+
+With times compared, a slow leader was replaced after 1.48 to 1.52 s in 10 of 12 runs, and **after 2.5 to 2.6 s in two**, against a goal of 2 s.
+Six of the runs had a shortened schedule. The final rule, which compares times and counts forwards behind congestion as fast, has run only on the virtual clock.
 
 From reading only: with 31 replicas at 1 Gbit/s, a lying bank that gives each follower another request of 512 KiB makes the
 leader relay 460 MB, which exceeds the timeout of those forwards.

@@ -318,12 +318,15 @@ impl LeaderMonitor {
             } else if !self.is_last_block_full {
                 self.surplus_window += forward.weight;
             }
-            // The surplus window grows until a forward is late, and congested followers delay any leader.
-            if forward.is_surplus || (is_late && self.last_congested_at >= forward.sent_at) {
+            // The surplus window grows until a forward is late, so that says nothing against the leader.
+            if forward.is_surplus {
                 continue;
             }
             // Full blocks excuse a delay only if all were full: a slow leader creates some itself.
-            let is_slow = is_late && self.last_spare_room_at + SLOW_PERIOD / 2 > forward.sent_at;
+            // Congested followers delay any leader.
+            let is_slow = is_late
+                && self.last_congested_at < forward.sent_at
+                && self.last_spare_room_at + SLOW_PERIOD / 2 > forward.sent_at;
             self.record_turnaround(now - forward.sent_at, is_slow, now);
         }
         while self.proposed_count > 0

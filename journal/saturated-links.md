@@ -70,7 +70,8 @@ The run with 31 replicas preceded this change. A cure probably needs the sockets
 ## Left open
 
 With times compared, a slow leader was replaced after 1.48 to 1.52 s in 10 of 12 runs, and **after 2.5 to 2.6 s in two**, against a goal of 2 s.
-Six of the runs had a shortened schedule. The final rule, which compares times and counts forwards behind congestion as fast, has run only on the virtual clock.
+Six of the runs had a shortened schedule. The final rule, which compares times and counts forwards behind congestion as fast, ran on a busy 32-core machine:
+1.45 to 1.46 s in four short runs, and no view change in the case with namespaces. It was not run with 31 replicas.
 
 From reading only: with 31 replicas at 1 Gbit/s, a lying bank that gives each follower another request of 512 KiB makes the
 leader relay 460 MB, which exceeds the timeout of those forwards.

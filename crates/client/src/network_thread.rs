@@ -19,6 +19,14 @@ use crate::CallResult;
 use crate::query::{QueryCommand, QueryTable};
 use crate::session::{Action, BatchQueue, Input, MAX_WINDOW_BYTES, Session};
 
+/// A thread with this many clients reads its sockets at intervals, which saves a fifth of its CPU time.
+const MIN_CLIENTS_FOR_INPUT_INTERVAL: usize = 32;
+/// That interval is the base latency of a request over this, so it adds about 0.5% to the latency.
+const INPUT_INTERVAL_DIVISOR: u32 = 96;
+/// A timer for a shorter interval would cost more than it saves.
+const MIN_INPUT_INTERVAL: Duration = Duration::from_micros(200);
+const MAX_INPUT_INTERVAL: Duration = Duration::from_millis(1);
+
 /// Receives the results of one submission.
 pub(crate) type Callback = Box<dyn FnOnce(&[CallResult]) + Send>;
 
@@ -67,6 +75,8 @@ pub(crate) struct NetworkThread {
     clients: HashMap<u32, ClientEntry>,
     timers: BTreeSet<(Duration, u32)>,
     actions: Vec<Action<Callback>>,
+    /// That of the client that last completed a request.
+    base_latency: Duration,
 }
 
 fn build_tag(client_index: u32, replica_index: usize) -> u64 {
@@ -87,6 +97,7 @@ impl NetworkThread {
             clients: HashMap::new(),
             timers: BTreeSet::new(),
             actions: Vec::new(),
+            base_latency: Duration::ZERO,
         }
     }
 
@@ -121,6 +132,7 @@ impl NetworkThread {
                     }
                 }
                 Action::Complete(completion) => {
+                    self.base_latency = client.session.get_base_latency();
                     completion.deliver_results(|callback, results| callback(results))
                 }
             }
@@ -284,6 +296,15 @@ impl Handler for NetworkThread {
 
     fn handle_dial_failed(&mut self, _: &mut Connections, id: ConnectionId, reason: &CloseReason) {
         self.set_connection_error(id, Some(reason));
+    }
+
+    fn get_input_interval(&self) -> Duration {
+        let interval = (self.base_latency / INPUT_INTERVAL_DIVISOR).min(MAX_INPUT_INTERVAL);
+        match self.clients.len() >= MIN_CLIENTS_FOR_INPUT_INTERVAL && interval >= MIN_INPUT_INTERVAL
+        {
+            true => interval,
+            false => Duration::ZERO,
+        }
     }
 
     fn finish_iteration(&mut self, connections: &mut Connections) -> Option<Instant> {

@@ -188,12 +188,9 @@ fn connect_banks(
     options: &LoadOptions,
     table: &AccountTable,
 ) -> Result<Banks> {
-    // Feeds more than double the work of the SDK's threads.
-    let cores_per_thread = if options.has_feeds { 2 } else { 3 };
-    let thread_count = options.client_threads.map_or(
-        get_core_count().div_ceil(cores_per_thread),
-        NonZeroUsize::get,
-    );
+    let thread_count = options
+        .client_threads
+        .map_or(get_core_count().div_ceil(3), NonZeroUsize::get);
     let has_reference = options.trace.is_none() && options.profile == Profile::MonthEnd;
     let reference = Reference::new(if has_reference {
         MONTH_END_REFERENCE

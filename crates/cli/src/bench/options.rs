@@ -53,7 +53,7 @@ pub struct LoadOptions {
     /// A call counts as never answered after this time
     #[arg(long, value_name = "SECONDS", default_value = "20", value_parser = parse_seconds)]
     pub call_timeout: Duration,
-    /// Network threads of the SDK [default: one per three cores, or per two with --feeds]
+    /// Network threads of the SDK [default: one per three cores]
     #[arg(long, value_name = "N")]
     pub client_threads: Option<NonZeroUsize>,
 }

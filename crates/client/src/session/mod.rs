@@ -211,6 +211,11 @@ impl<Token> Session<Token> {
         }
     }
 
+    /// Returns the lowest recent latency of a request, or zero before the first reply.
+    pub(crate) fn get_base_latency(&self) -> Duration {
+        self.pacer.get_base_latency()
+    }
+
     /// Returns how many requests have been signed, including those signed again.
     pub fn get_request_count(&self) -> u64 {
         self.request_count

@@ -109,17 +109,17 @@ impl Pacer {
     pub(super) fn get_next_send_time(&self) -> Duration {
         // A wait delays every operation of a batch but saves only one request, so a busy bank waits less.
         let fraction = BASE_LATENCY_FRACTION / (self.last_operation_count.max(1) as f64).sqrt();
-        let base_interval = self
-            .base_latency
-            .get_minimum()
-            .unwrap_or_default()
-            .mul_f64(fraction);
+        let base_interval = self.get_base_latency().mul_f64(fraction);
         // Without a queue the cluster has capacity to spare, and waiting would only add latency.
         let base_interval = base_interval.min(self.congestion_interval * MAX_BASE_INTERVAL_RATIO);
         let congestion_interval = self
             .congestion_interval
             .saturating_sub(IGNORED_CONGESTION_INTERVAL);
         self.last_sent_at + (base_interval + congestion_interval).min(MAX_INTERVAL)
+    }
+
+    pub(super) fn get_base_latency(&self) -> Duration {
+        self.base_latency.get_minimum().unwrap_or_default()
     }
 
     pub(super) fn get_smoothed_latency(&self) -> Duration {

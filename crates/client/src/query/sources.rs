@@ -16,6 +16,9 @@ const MIN_GAIN: Duration = Duration::from_millis(10);
 const HALF_LIFE: Duration = Duration::from_secs(1);
 /// How long the lag of a replaced replica counts against it, so that faulty ones cannot alternate.
 const PENALTY_DURATION: Duration = Duration::from_secs(60);
+/// The lag that counts against a replica that disconnects within [`PENALTY_DURATION`] of replacing
+/// another. Otherwise each reconnection could delay pages by two renewals.
+const DISCONNECTION_PENALTY: Duration = Duration::from_secs(1);
 /// The time that a new subscription is allowed to take effect.
 const ACTIVATION_TIMEOUT: Duration = Duration::from_millis(500);
 
@@ -23,7 +26,7 @@ const ACTIVATION_TIMEOUT: Duration = Duration::from_millis(500);
 struct Source {
     is_active: bool,
     is_connected: bool,
-    /// Pages with an earlier first copy do not count in `total_lag`.
+    /// Pages with an earlier first copy do not count in `total_lag`. Zero until it replaces another.
     active_from: Duration,
     /// The weighted time for which pages have waited for this active replica.
     total_lag: Duration,
@@ -35,6 +38,10 @@ struct Source {
 }
 
 impl Source {
+    fn set_penalty(&mut self, penalty: Duration, now: Duration) {
+        (self.penalty, self.penalty_ends_at) = (penalty, now + PENALTY_DURATION);
+    }
+
     fn get_penalty(&self, now: Duration) -> Duration {
         self.penalty * u32::from(now < self.penalty_ends_at)
     }
@@ -87,7 +94,11 @@ impl FeedSources {
                 .min_by_key(|&&index| self.sources[index].get_penalty(now))
         {
             self.replace_source(old_index, new_index, now);
-            self.sources[old_index].substitute_index = Some(new_index);
+            let source = &mut self.sources[old_index];
+            source.substitute_index = Some(new_index);
+            if !source.active_from.is_zero() && now < source.active_from + PENALTY_DURATION {
+                source.set_penalty(DISCONNECTION_PENALTY, now);
+            }
             has_changed = true;
         }
         has_changed
@@ -155,7 +166,7 @@ impl FeedSources {
         let mean_lag = slowest.total_lag / self.page_count.max(1);
         let is_faster = expected_lag + MIN_GAIN < mean_lag;
         if is_faster {
-            (slowest.penalty, slowest.penalty_ends_at) = (mean_lag, now + PENALTY_DURATION);
+            slowest.set_penalty(mean_lag, now);
             self.replace_source(slowest_index, index, now);
         }
         is_faster
@@ -231,6 +242,24 @@ mod tests {
         assert_eq!(list_active(&sources), [0, 2, 4]);
         deliver_batch(&mut sources, 1, [1; 7], &[]);
         assert_eq!(list_active(&sources), [0, 1, 2]);
+    }
+
+    #[test]
+    fn limit_the_renewals_that_two_reconnecting_replicas_cause() {
+        let mut sources = build_sources();
+        let mut renewal_count = 0;
+        for step in 0..100 {
+            let replica = ReplicaIndex(2 + step % 2);
+            let now = Duration::from_millis(400) * u32::from(step);
+            sources.set_connected(replica, false);
+            renewal_count += u32::from(sources.replace_disconnected(now));
+            sources.set_connected(replica, true);
+            // A forged page has no earlier copy, and so no lag.
+            renewal_count +=
+                u32::from(sources.record_copy(replica, ReplicaSet::default(), now, now));
+        }
+        assert!(renewal_count <= 6, "renewal_count={renewal_count}");
+        assert_eq!(list_active(&sources), [0, 1, 4]);
     }
 
     #[test]

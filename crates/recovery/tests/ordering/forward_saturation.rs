@@ -9,27 +9,32 @@ use heronfield_protocol::PeerMessage;
 use crate::cluster::Cluster;
 use crate::{ALL, SECOND, assert_max_latency, list_all_except};
 
-/// Sends the followers alone 100,000 operations per second for three seconds, from `bank_count` banks.
+/// Sends the followers alone 200,000 operations per second for three seconds, from `bank_count` banks.
 #[track_caller]
 fn assert_forwards_carry_peak_load(bank_count: u32) {
     let mut cluster = Cluster::start_replicas();
     let (view, followers) = (cluster.get_view(), list_all_except(cluster.get_leader()));
     let mut submissions = Vec::new();
-    for bank_id in (0..bank_count).cycle().take(1500) {
+    for bank_id in (0..bank_count).cycle().take(3000) {
         submissions.push((
             cluster.submit_sized(bank_id, 200, 100, &followers),
             cluster.time,
         ));
-        cluster.run_for(Duration::from_millis(2));
+        cluster.run_for(Duration::from_millis(1));
     }
     cluster.run_for(SECOND);
     assert_eq!(cluster.get_view(), view);
-    assert_max_latency(&cluster.list_latencies(&submissions), 500);
+    assert_max_latency(&cluster.list_latencies(&submissions), 250);
 }
 
 #[test]
 fn forward_the_peak_load_of_one_bank() {
     assert_forwards_carry_peak_load(1);
+}
+
+#[test]
+fn keep_the_leader_while_fifteen_banks_withhold_requests_from_it() {
+    assert_forwards_carry_peak_load(15);
 }
 
 #[test]

@@ -10,8 +10,8 @@ use heronfield_recovery::OrderingInput;
 use crate::cluster::Cluster;
 use crate::{ALL, SECOND, assert_max_latency, get_follower, list_all_except};
 
-/// The goal for other banks' latency during a flood.
-const MAX_FLOOD_LATENCY_MS: u64 = 500;
+/// Leaves 150 ms of the 500 ms goal during a flood to processing, which takes no virtual time.
+const MAX_FLOOD_LATENCY_MS: u64 = 350;
 
 /// Sends only the leader 1.5 times the bodies that `uplink_byte_time` lets it relay, while another bank
 /// sends small requests to all replicas.

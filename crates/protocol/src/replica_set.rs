@@ -1,7 +1,5 @@
 //! A set of replicas as a bit mask.
 
-use std::ops::Sub;
-
 use crate::ReplicaIndex;
 use crate::compact::{Compact, FormatError, Output};
 use crate::genesis::MAX_REPLICA_COUNT;
@@ -38,14 +36,6 @@ impl ReplicaSet {
     /// Returns whether there is no member.
     pub fn is_empty(self) -> bool {
         self.0 == 0
-    }
-}
-
-impl Sub for ReplicaSet {
-    type Output = Self;
-
-    fn sub(self, other: Self) -> Self {
-        Self(self.0 & !other.0)
     }
 }
 

@@ -8,8 +8,8 @@
 //!               └──── replies ───────────── state threads ◄──► transfer loop ◄──► peers
 //! ```
 //!
-//! Event loops never block, and the other threads wait only for the disk or for an event loop, so
-//! no cycle of waits exists. Every queue is bounded at its source:
+//! Event loops never block, and the other threads wait only for the disk, the feed thread or an
+//! event loop, so no cycle of waits exists. Every queue is bounded at its source:
 //!
 //! | Queue | Bound |
 //! |---|---|
@@ -17,7 +17,7 @@
 //! | Banks to ordering | A byte budget per bank loop; beyond it requests are refused as busy |
 //! | Peers to state | A byte budget per peer; beyond it that peer is not read |
 //! | Ordering to WAL, verifiers and state, and state to state | The sending stage's own window |
-//! | State to loops | The sending thread waits |
+//! | State to loops, and execution to the feed thread | The sending thread waits |
 //! | Loops to sockets | A byte limit per connection; beyond it the connection is closed |
 
 mod admission;

@@ -12,7 +12,7 @@ use super::feed::build_subscription;
 use super::sources::FeedSources;
 use super::tally::Tally;
 
-/// Replies to this many of a query's newest requests count.
+/// Replies to this many of a query's newest requests status.
 const MAX_ATTEMPTS: usize = 4;
 
 /// What the caller of a query asks of the network thread.
@@ -178,21 +178,21 @@ impl QueryTable {
             if bounds.is_some() && bounds < attempt.agreed_bounds {
                 return true;
             }
-            let count = entry.tally.add_reply(replica, &reply.payload, now);
+            let status = entry.tally.add_reply(replica, &reply.payload, now);
             if bounds.is_some() {
-                entry.tally.evict_digests_before(count.digest);
+                entry.tally.evict_digests_before(status.digest);
             }
-            if count.is_agreed {
+            if status.is_agreed {
                 attempt.agreed_bounds = bounds;
             }
             self.has_new_sources |= entry.is_feed
                 && (self.sources).record_copy(
                     replica,
-                    count.earlier_senders,
-                    count.first_copy_at,
+                    status.earlier_senders,
+                    status.first_copy_at,
                     now,
                 );
-            let event = match count.is_agreed {
+            let event = match status.is_agreed {
                 true => QueryEvent::Agreed(reply.payload.clone()),
                 false if is_first_reply && !entry.is_feed => {
                     QueryEvent::Unconfirmed(reply.payload.clone())

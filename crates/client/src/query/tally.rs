@@ -22,7 +22,7 @@ struct Votes {
 }
 
 /// The state of a payload after one more reply.
-pub(super) struct Count {
+pub(super) struct PayloadStatus {
     pub digest: Digest,
     /// Whether this reply was the f+1-th.
     pub is_agreed: bool,
@@ -54,7 +54,7 @@ impl Tally {
         replica: ReplicaIndex,
         payload: &[u8],
         now: Duration,
-    ) -> Count {
+    ) -> PayloadStatus {
         let quorum_size = self.recent_digests.len() / 3 + 1;
         let digest = Digest::hash_bytes("heronfield/reply", payload);
         if self.recent_digests[usize::from(replica)].len() == MAX_PAYLOADS_PER_REPLICA {
@@ -69,7 +69,7 @@ impl Tally {
         if round.contains_replica(replica) && round.count_replicas() >= quorum_size {
             *round = ReplicaSet::default();
         }
-        Count {
+        PayloadStatus {
             digest,
             is_agreed: round.insert_replica(replica) && round.count_replicas() == quorum_size,
             earlier_senders,

@@ -4,19 +4,24 @@
 //! loses nothing. Each bank and each peer has a FIFO queue of digests; an item whose request has left
 //! the pool is dropped when it reaches the front.
 
+mod batch;
+mod overdue;
 #[cfg(test)]
 pub(crate) mod tests;
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use hashbrown::HashMap;
-use heronfield_protocol::block::{MAX_BLOCK_BYTES, MAX_BLOCK_OPERATIONS};
+use heronfield_protocol::block::MAX_BLOCK_OPERATIONS;
 use heronfield_protocol::request::{BANK_WINDOW_BYTES, REQUEST_OVERHEAD_BYTES};
 use heronfield_protocol::{
     AuthenticatedRequest, BankId, Digest, ReplicaIndex, Request, Timestamp, VerifiedRequest, View,
 };
+
+use self::batch::MAX_FORWARD_CREDIT_BYTES;
+pub(crate) use self::batch::{Batch, BatchRules};
+pub(crate) use self::overdue::{ForwardLimit, PROPOSED_GRACE_PERIOD};
 
 /// Even in a full pool, each bank may hold one request or this many bytes.
 const GUARANTEED_BANK_BYTES: usize = 16 << 10;
@@ -24,17 +29,8 @@ const GUARANTEED_BANK_BYTES: usize = 16 << 10;
 const PEER_QUEUE_BYTES: usize = 16 << 20;
 /// A request known only from a peer is dropped after this long.
 const PEER_REQUEST_LIFETIME: Duration = Duration::from_secs(5);
-/// A queue's turn ends with the request that reaches this weight. Later turns deduct the excess.
-const TURN_WEIGHT: usize = 16 << 10;
-/// Forwards earn half of each block's bytes, and may save up this much. Honest followers' largest
-/// forwards then fit into two blocks, while faulty followers still leave the banks half on average.
-const MAX_FORWARD_CREDIT_BYTES: usize = 2 * MAX_BLOCK_BYTES;
-/// A search for overdue requests gives this many banks a turn before it takes the oldest requests.
-const OVERDUE_TURN_COUNT: usize = 128;
 /// About the size of a transfer.
 const OPERATION_WEIGHT: usize = 64;
-/// A request that a block names is overdue this much later than one that no block names.
-pub(crate) const PROPOSED_GRACE_PERIOD: Duration = Duration::from_millis(200);
 
 /// Returns the share of a block that `request` takes, in bytes. Blocks are limited in operations too,
 /// and a request of a few bytes can declare thousands of them.
@@ -57,15 +53,6 @@ pub(crate) enum RequestState {
     Proposed,
     /// It has committed or expired.
     Removed,
-}
-
-/// Why an overdue request is not forwarded yet.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum ForwardLimit {
-    /// Its own bank has too many forwards outstanding, or a grace period applies.
-    Bank,
-    /// Other banks have. The next search starts at the first bank that meets this limit.
-    Shared,
 }
 
 /// Where a request came from.
@@ -117,41 +104,6 @@ impl Queue {
             self.byte_count -= item.byte_count;
             self.handled_count = self.handled_count.saturating_sub(1);
         }
-    }
-}
-
-/// What a block may hold, apart from the protocol's size limits.
-#[derive(Clone, Copy)]
-pub(crate) struct BatchRules<'a> {
-    /// A request that fails this check leaves the pool.
-    pub(crate) is_valid: &'a dyn Fn(&Request) -> bool,
-    /// Whether over f followers get a request inline although its bank has broadcast it.
-    pub(crate) is_often_fetched: &'a dyn Fn(&Request) -> bool,
-    /// Once its inline bodies reach this size, the block takes only requests that followers have.
-    pub(crate) max_inline_bytes: usize,
-}
-
-/// The requests of a block that is being filled.
-#[derive(Debug, Default)]
-pub(crate) struct Batch {
-    pub(crate) requests: Vec<Request>,
-    operation_count: usize,
-    byte_count: usize,
-    inline_bytes: usize,
-    pub(crate) weight: usize,
-}
-
-impl Batch {
-    fn has_room_for(&self, request: &Request, max_operations: usize, max_bytes: usize) -> bool {
-        self.operation_count + request.get_operation_count() <= max_operations
-            && self.byte_count + request.as_bytes().len() <= max_bytes
-    }
-
-    fn push_request(&mut self, request: Request) {
-        self.operation_count += request.get_operation_count();
-        self.byte_count += request.as_bytes().len();
-        self.weight += compute_weight(&request);
-        self.requests.push(request);
     }
 }
 
@@ -374,168 +326,5 @@ impl RequestPool {
         }
         let requests = self.entries.values().map(|entry| &entry.request);
         self.waiting_operation_count = requests.map(Request::get_operation_count).sum();
-    }
-
-    /// Fills a block of `view`: forwarded requests first, within their share, then banks in turn.
-    pub(crate) fn take_batch(&mut self, view: View, rules: BatchRules<'_>) -> Batch {
-        let mut batch = Batch::default();
-        self.is_inline_limited = false;
-        self.fill_batch(&mut batch, false, view, rules);
-        self.forward_credit_bytes = MAX_FORWARD_CREDIT_BYTES
-            .min(self.forward_credit_bytes - batch.byte_count + MAX_BLOCK_BYTES / 2);
-        self.fill_batch(&mut batch, true, view, rules);
-        self.waiting_operation_count = if self.has_waiting_requests() {
-            self.waiting_operation_count
-                .saturating_sub(batch.operation_count)
-        } else {
-            0
-        };
-        batch
-    }
-
-    fn fill_batch(
-        &mut self,
-        batch: &mut Batch,
-        is_from_bank: bool,
-        view: View,
-        rules: BatchRules<'_>,
-    ) {
-        let schedule = &mut self.schedules[usize::from(is_from_bank)];
-        let (max_operations, max_bytes) = match is_from_bank {
-            true => (MAX_BLOCK_OPERATIONS, MAX_BLOCK_BYTES),
-            false => (
-                MAX_BLOCK_OPERATIONS / 2,
-                MAX_BLOCK_BYTES.min(self.forward_credit_bytes),
-            ),
-        };
-        // Banks get their half even if one large forward has exceeded the whole limit.
-        let half_inline_bytes = rules.max_inline_bytes.div_ceil(2);
-        let max_inline_bytes = match is_from_bank {
-            true => rules
-                .max_inline_bytes
-                .max(batch.inline_bytes + half_inline_bytes),
-            false => half_inline_bytes,
-        };
-        let mut deferred_sources = Vec::new();
-        'turns: while let Some(source) = schedule.pop_front() {
-            let queue = self
-                .queues
-                .get_mut(&source)
-                .expect("queues are never removed");
-            let deducted_weight = queue.excess_weight.min(TURN_WEIGHT);
-            let turn_start = batch.weight;
-            let turn_end = turn_start + TURN_WEIGHT - deducted_weight;
-            while let Some(item) = queue.items.get(queue.handled_count)
-                && batch.weight < turn_end
-            {
-                match self.entries.get_mut(&item.digest) {
-                    Some(entry)
-                        if entry.proposed_in == Some(view) || !entry.has_valid_signature => {}
-                    Some(entry) if !(rules.is_valid)(&entry.request) => {
-                        self.memory_bytes -= entry.request.get_memory_bytes();
-                        self.entries.remove(&item.digest);
-                    }
-                    Some(entry)
-                        if !batch.has_room_for(&entry.request, max_operations, max_bytes) =>
-                    {
-                        schedule.push_front(source);
-                        break 'turns;
-                    }
-                    Some(entry) => {
-                        if entry.is_needed_by_all() || (rules.is_often_fetched)(&entry.request) {
-                            if batch.inline_bytes >= max_inline_bytes {
-                                // A partial turn counts, or one queue could stay in front forever.
-                                if batch.weight > turn_start {
-                                    break;
-                                }
-                                deferred_sources.push(source);
-                                continue 'turns;
-                            }
-                            batch.inline_bytes += count_inline_bytes(&entry.request);
-                        }
-                        entry.proposed_in = Some(view);
-                        batch.push_request(entry.request.clone());
-                    }
-                    None => {}
-                }
-                queue.handled_count += 1;
-            }
-            queue.excess_weight += batch.weight.saturating_sub(turn_end);
-            queue.excess_weight -= deducted_weight;
-            queue.is_scheduled = queue.handled_count < queue.items.len();
-            if queue.is_scheduled {
-                schedule.push_back(source);
-            }
-        }
-        self.is_inline_limited |= !deferred_sources.is_empty();
-        for source in deferred_sources.into_iter().rev() {
-            schedule.push_front(source);
-        }
-    }
-
-    /// Returns banks' requests that arrived before `arrived_before`, or a grace period earlier if a
-    /// block of `view` names them, up to each bank's first request that `admit` refuses. `admit` also
-    /// gets whether a block names it. Each is returned once per view.
-    ///
-    /// Banks first take turns with one request each, so that no backlog hides a censored bank. The
-    /// oldest requests follow, because a busy bank needs more than one per round.
-    pub(crate) fn take_overdue(
-        &mut self,
-        view: View,
-        arrived_before: Duration,
-        mut admit: impl FnMut(&Request, bool) -> Result<(), ForwardLimit>,
-    ) -> Vec<Request> {
-        let get_arrival_time = |queue: &Queue| {
-            let arrived_at = queue.items.get(queue.handled_count)?.arrived_at;
-            (arrived_at < arrived_before).then_some(arrived_at)
-        };
-        let (mut requests, mut next_cursor) = (Vec::new(), None);
-        let mut take_request = |queue: &mut Queue| {
-            while let Some(arrived_at) = get_arrival_time(queue) {
-                let entry = self.entries.get(&queue.items[queue.handled_count].digest);
-                // The item may have outlived its entry, and a peer may have sent a new copy.
-                let Some(entry) = entry.filter(|entry| entry.is_from_bank) else {
-                    queue.handled_count += 1;
-                    continue;
-                };
-                let is_proposed = entry.proposed_in == Some(view);
-                if is_proposed && arrived_at + PROPOSED_GRACE_PERIOD >= arrived_before {
-                    break;
-                }
-                admit(&entry.request, is_proposed)?;
-                requests.push(entry.request.clone());
-                queue.handled_count += 1;
-                return Ok(());
-            }
-            Err(ForwardLimit::Bank)
-        };
-        let queues = self.queues.iter_mut();
-        let mut banks = Vec::from_iter(queues.filter_map(|(source, queue)| match source {
-            Source::Bank(bank_id) => get_arrival_time(queue).map(|_| (*bank_id, queue)),
-            Source::Peer(_) => None,
-        }));
-        let first_index = banks.partition_point(|(bank_id, _)| *bank_id < self.overdue_cursor);
-        banks.rotate_left(first_index);
-        let (mut turn_count, mut oldest_first) = (0, BinaryHeap::new());
-        for (index, (bank_id, queue)) in banks.iter_mut().enumerate() {
-            let result = match turn_count < OVERDUE_TURN_COUNT {
-                true => take_request(queue),
-                false => Err(ForwardLimit::Shared),
-            };
-            match result {
-                Ok(()) => turn_count += 1,
-                Err(ForwardLimit::Shared) => next_cursor = next_cursor.or(Some(*bank_id)),
-                Err(ForwardLimit::Bank) => continue,
-            }
-            oldest_first.extend(get_arrival_time(queue).map(|time| Reverse((time, index))));
-        }
-        while let Some(Reverse((_, index))) = oldest_first.pop() {
-            let queue = &mut *banks[index].1;
-            if take_request(queue).is_ok() {
-                oldest_first.extend(get_arrival_time(queue).map(|time| Reverse((time, index))));
-            }
-        }
-        self.overdue_cursor = next_cursor.unwrap_or(self.overdue_cursor);
-        requests
     }
 }

@@ -21,7 +21,7 @@ pub const CREDIT_LIMIT: i64 = 100;
 pub static OPERATOR_KEYS: LazyLock<[SigningKey; 4]> =
     LazyLock::new(|| [1, 2, 3, 4].map(|seed| SigningKey::from_seed([seed; 32])));
 
-/// Returns the first key of a bank. Execution compares keys and never parses a bank's.
+/// Returns the first key of a bank.
 pub fn get_bank_key(bank_id: u32) -> PublicKey {
     match bank_id {
         0 => OPERATOR_KEYS[0].get_public_key(),

@@ -258,7 +258,7 @@ impl StateStage for HistoryStage {
     }
 
     fn get_deadline(&self) -> Option<Duration> {
-        let immediately = (!self.queue.is_empty()).then_some(Duration::ZERO);
-        immediately.or(self.get_sync_time())
+        let queue_deadline = (!self.queue.is_empty()).then_some(Duration::ZERO);
+        queue_deadline.or(self.get_sync_time())
     }
 }

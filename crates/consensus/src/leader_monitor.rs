@@ -54,6 +54,9 @@ const SLOW_MARGIN: Duration = Duration::from_millis(150);
 /// A leader is slow if slow forwards account for most of the turnaround in a period of this length.
 const SLOW_PERIOD: Duration = Duration::from_secs(1);
 const MIN_SLOW_COUNT: u32 = 3;
+/// The most outstanding probes, and the largest weight of one. They are exempt from the other limits.
+const MAX_PROBE_COUNT: usize = 8;
+pub(crate) const MAX_PROBE_WEIGHT: usize = 8 << 10;
 /// A leader that commits this much in such a period is busy. It is about twice the peak load.
 const BUSY_PERIOD_BYTES: usize = 32 << 20;
 /// The followers are congested if a proposal takes this much longer than a round trip to commit. An
@@ -78,12 +81,15 @@ pub(crate) enum ForwardKind {
     Proposed,
     /// It was forwarded to the previous leader.
     Inherited,
+    /// It has waited least. At the limits, other requests are forwarded so late that a slow leader's
+    /// proposal is already on its way, and only a probe shows the delay.
+    Probe,
 }
 
 impl ForwardKind {
     fn get_timeout(self) -> Duration {
         match self {
-            Self::Waiting => COMMIT_TIMEOUT,
+            Self::Waiting | Self::Probe => COMMIT_TIMEOUT,
             Self::Proposed => COMMIT_TIMEOUT - PROPOSED_GRACE_PERIOD,
             Self::Inherited => INHERITED_TIMEOUT,
         }
@@ -134,6 +140,7 @@ pub(crate) struct LeaderMonitor {
     /// Their sum, each capped at [`MAX_BANK_WEIGHT`].
     forwarded_weight: usize,
     has_large_forward: bool,
+    probe_count: usize,
     /// The weight of the surplus forwards, and its limit.
     surplus_weight: usize,
     surplus_window: usize,
@@ -182,6 +189,11 @@ impl LeaderMonitor {
         FORWARD_DELAY + round_trip
     }
 
+    /// Returns whether the leader may be slow, and there is room for a [`ForwardKind::Probe`].
+    pub(crate) fn needs_probe(&self) -> bool {
+        self.slow_period.is_some() && self.probe_count < MAX_PROBE_COUNT
+    }
+
     /// Starts the timeout of `request`, unless too many forwards await their commit.
     pub(crate) fn admit_forward(
         &mut self,
@@ -193,10 +205,13 @@ impl LeaderMonitor {
         let (header, weight) = (request.get_header(), compute_weight(request));
         let bank_weight = self.bank_weights.get(&header.bank_id).copied().unwrap_or(0);
         let is_large = weight > MAX_BANK_WEIGHT;
-        let is_surplus = bank_weight >= MAX_BANK_WEIGHT
-            || self.forwarded_weight >= MAX_FORWARDED_WEIGHT
-            || (is_large && self.has_large_forward);
-        if !is_surplus {
+        let is_surplus = kind != ForwardKind::Probe
+            && (bank_weight >= MAX_BANK_WEIGHT
+                || self.forwarded_weight >= MAX_FORWARDED_WEIGHT
+                || (is_large && self.has_large_forward));
+        if kind == ForwardKind::Probe {
+            self.probe_count += 1;
+        } else if !is_surplus {
             self.has_large_forward |= is_large;
             self.update_bank_weight(header.bank_id, |bank_weight| bank_weight + weight);
         } else if self.surplus_weight + weight
@@ -336,12 +351,16 @@ impl LeaderMonitor {
         {
             self.proposed_count -= 1;
             self.overdue_height = None;
-            if forward.is_surplus {
+            if forward.kind == ForwardKind::Probe {
+                self.probe_count -= 1;
+            } else if forward.is_surplus {
                 self.surplus_weight -= forward.weight;
-                continue;
+            } else {
+                self.has_large_forward &= forward.weight <= MAX_BANK_WEIGHT;
+                self.update_bank_weight(forward.bank_id, |bank_weight| {
+                    bank_weight - forward.weight
+                });
             }
-            self.has_large_forward &= forward.weight <= MAX_BANK_WEIGHT;
-            self.update_bank_weight(forward.bank_id, |bank_weight| bank_weight - forward.weight);
         }
         if self.is_commit_overdue(pipeline_bytes, round_trip, now)
             && *self.overdue_height.get_or_insert(heights.end) <= heights.start

@@ -10,7 +10,7 @@ use heronfield_protocol::{
 
 use super::{Consensus, Participation};
 use crate::config::POOL_SCAN_INTERVAL;
-use crate::leader_monitor::{ForwardKind, LeaderFault, LeaderMonitor};
+use crate::leader_monitor::{ForwardKind, LeaderFault, LeaderMonitor, MAX_PROBE_WEIGHT};
 use crate::peers::FORWARD_COST;
 use crate::request_pool::{ForwardLimit, Source};
 use crate::validation::is_valid_at;
@@ -242,6 +242,23 @@ impl Consensus {
             Ok(())
         };
         let mut requests = self.pool.take_overdue(view, now.monotonic - delay, admit);
+        let monitor = &mut self.view.monitor;
+        if monitor.needs_probe()
+            && let Some(probe) =
+                self.pool
+                    .take_newest_overdue(view, now.monotonic - delay, MAX_PROBE_WEIGHT)
+        {
+            if is_valid(&probe) {
+                let result = monitor.admit_forward(
+                    &probe,
+                    ForwardKind::Probe,
+                    follower_count,
+                    now.monotonic,
+                );
+                result.expect("a probe is exempt from the limits");
+            }
+            requests.push(probe);
+        }
         for request in requests.extract_if(.., |request| !is_valid(request)) {
             self.pool.remove_request(&request.get_digest());
         }

@@ -4,9 +4,9 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::time::Duration;
 
-use heronfield_protocol::{Request, View};
+use heronfield_protocol::{BankId, Request, View};
 
-use super::{Queue, RequestPool, Source};
+use super::{Queue, RequestPool, Source, compute_weight};
 
 /// A search for overdue requests gives this many banks a turn before it takes the oldest requests.
 const OVERDUE_TURN_COUNT: usize = 128;
@@ -23,6 +23,29 @@ pub(crate) enum ForwardLimit {
 }
 
 impl RequestPool {
+    /// Of each bank's next request to forward, takes the last to arrive before `arrived_before` that no
+    /// block of `view` names and that has at most `max_weight`.
+    pub(crate) fn take_newest_overdue(
+        &mut self,
+        view: View,
+        arrived_before: Duration,
+        max_weight: usize,
+    ) -> Option<Request> {
+        let queues = self.queues.range_mut(Source::Bank(BankId::default())..);
+        let candidates = queues.filter_map(|(_, queue)| {
+            let item = queue.items.get(queue.handled_count)?;
+            let entry = self.entries.get(&item.digest)?;
+            let is_eligible = item.arrived_at < arrived_before
+                && entry.is_from_bank
+                && entry.proposed_in != Some(view)
+                && compute_weight(&entry.request) <= max_weight;
+            is_eligible.then_some((item.arrived_at, queue, &entry.request))
+        });
+        let (_, queue, request) = candidates.max_by_key(|(arrived_at, ..)| *arrived_at)?;
+        queue.handled_count += 1;
+        Some(request.clone())
+    }
+
     /// Returns banks' requests that arrived before `arrived_before`, or a grace period earlier if a
     /// block of `view` names them, up to each bank's first request that `admit` refuses. `admit` also
     /// gets whether a block names it. Each is returned once per view.

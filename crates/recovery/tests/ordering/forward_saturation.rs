@@ -104,3 +104,21 @@ fn admit_requests_on_a_leader_whose_clock_was_set_back() {
     assert_eq!(cluster.refusals, []);
     assert_max_latency(&latencies, 42);
 }
+
+/// The requests that wait for a forward are older than most of the leader's delay.
+#[test]
+fn replace_a_slow_leader_while_forwards_are_saturated() {
+    let mut cluster = Cluster::start_replicas();
+    let (view, leader) = (cluster.get_view(), cluster.get_leader());
+    cluster.link_filter = Box::new(move |sender, _, _| {
+        Some(Duration::from_millis(400) * u32::from(sender == leader))
+    });
+    for index in 0..1000 {
+        cluster.submit_sized(index % 8, 400, 100, &ALL);
+        if index % 20 == 0 {
+            cluster.submit_request(8 + index / 20 % 4, &ALL);
+        }
+        cluster.run_for(Duration::from_millis(2));
+    }
+    assert!(cluster.get_view() > view);
+}

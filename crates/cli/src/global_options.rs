@@ -34,11 +34,7 @@ enum LogFormat {
 
 impl GlobalOptions {
     /// Starts logging, runs `command` and converts its result to the exit code of the process.
-    /// `main` calls this before it starts a thread.
     pub fn run_main(&self, command: impl FnOnce(&Output) -> Result<()>) -> ExitCode {
-        // Freed memory stays resident, because faulting it in again stalls a thread for milliseconds.
-        // SAFETY: no other thread exists that could read the option.
-        unsafe { libmimalloc_sys::mi_option_set(libmimalloc_sys::mi_option_purge_delay, -1) };
         self.start_logging();
         let output = Output::new(self.json);
         match command(&output) {

@@ -30,9 +30,9 @@ const MAX_SLOT_COUNT: u64 = 3 << 30;
 /// How full a shard is after a rebuild, in thousandths of its capacity. The value differs by shard,
 /// so that shards do not all grow at once.
 const INITIAL_FILLS: std::ops::Range<u16> = 944..960;
-/// A rebuild also leaves room for the entries to double, up to this many in the whole map (90 MB).
+/// A rebuild also leaves room for the entries to double, up to this many in the whole map (55 MB).
 /// That makes rebuilds several times rarer in a small map, and adds under 2% at 600 million entries.
-const MAX_SPARE_COUNT: u64 = 10 << 20;
+const MAX_SPARE_COUNT: u64 = 6 << 20;
 
 /// Beyond this load, in thousandths, a probe for an absent key often reads more than two buckets.
 const MAX_FAST_LOAD: usize = 780;

@@ -21,7 +21,7 @@ pub struct HeapReserve {
 }
 
 impl HeapReserve {
-    /// Starts the thread. It is effective only with an allocator that keeps freed memory resident.
+    /// Starts the thread.
     pub fn start_thread() -> io::Result<Self> {
         let (stop_sender, stop_receiver) = crossbeam_channel::bounded(0);
         std::thread::Builder::new()

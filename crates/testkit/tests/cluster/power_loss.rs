@@ -57,7 +57,8 @@ fn lose_power_at_every_call_of_normal_operation() {
             "sync:wal",
             "rename:state/checkpoint",
             "rename:state/image",
-            "remove:state/image",
+            "rename:state/spare-image",
+            "rename:state/image-N.vN.partial",
             "remove:state/segment",
         ] {
             cluster.wait_for_log(INDEX, offset, pattern)?;

@@ -1,8 +1,9 @@
 # Independent check of the promises
 
-Three models that wrote none of the product checked [the promises](../docs/promises.md) from outside: the first on commit
-0a1c071, the second on 0c7b6d6, which was meant to fix what the first found, and the third on 9a65dbc. None saw a lost, duplicated or reordered
-transfer or a wrong read. **Each found violations of P5.** This entry describes those commits, not later fixes.
+Four models that wrote none of the product checked [the promises](../docs/promises.md) from outside: the first on commit
+0a1c071, the second on 0c7b6d6, which was meant to fix what the first found, the third on 9a65dbc, and the fourth on 10f9c24 and 9faccce. None saw a lost,
+duplicated or reordered transfer or a wrong read. **The first three found violations of P5**; [the fourth](#fourth-and-fifth-rounds) found none.
+This entry describes those commits, not later fixes.
 
 "Separate machines" means the shipped binary on seven virtual machines with 8 cores, 1,800 banks on further machines, 2 million
 accounts, 70,000 transfers/s and `--rtt-ms 20`. A user-space tunnel joins them, and their speeds differ. The first model
@@ -88,9 +89,65 @@ skips the newest stable root, then `detect_loss` restarts its handshake, which r
 `skip_roots_only_while_behind_and_reach_the_same_state` is as strict as before: it has the same blocks, `replier` and three assertions.
 The second commit adds syncs, keeps the final one and lowers a rate limit, so durability is unchanged.
 
+## Fourth and fifth rounds
+
+Random runs are `chaos --banks 20 --accounts 200000 --rate 70000 --duration 330 --retention 1GB --rtt-ms 20`, each on its own 8-core machine.
+On separate machines the replicas had 6 cores. Their 270 s covered power loss of one and of all with five returning, a paused leader, partitions with and without
+a quorum, 3% packet loss, an empty and an old disk together, and a leader's clock an hour behind and ahead. On 9faccce the leader also lost power, and all lost it again during recovery.
+
+| | 10f9c24 | 9faccce |
+|---|---|---|
+| Random runs | Six, three with `--feeds`: seeds 957300, 957302 and from 1068400 | Twelve, four with `--feeds`: seeds from 1179500 |
+| Calls; signed messages; violations | 162 million; 41 million; none | 324 million; 80 million; none |
+| Longest stall outside an outage; of one bank | 1.0 s; 1.0 s | 1.3 s; 1.4 s |
+| Calls never sent; otherwise unanswered | 52,616; 0 | 317,668; 42,644, all in two runs |
+| Simulator | 24,000 seeds from 1068400000, none failed | 105,000 from 1179500000, none failed; commits resumed within 3.8 s |
+| Separate machines: calls; violations in either checker | 22.9 million; none | 22.8 million; none |
+| Longest stall with a ready quorum; of one bank | 0.8 s; 1.1 s | 0.8 s; 2.3 s |
+| First commit after a total power loss, from the start of five replicas | 4.3 s | 5.4 s, of which 5.0 s until the fifth was ready |
+| Calls never sent | 0 | 153,918 |
+| Probes that a recovering replica answered | 0 of 35 | 0 of 54 |
+| Audits from genesis; needless view changes | Seven pass; none | Seven agree; none |
+
+The [faulty leaders](../docs/performance.md#faulty-leaders) had six runs each, unless stated, with up to 22% steal. Every call was answered, without a violation.
+
+| Leader | 10f9c24 | 9faccce |
+|---|---|---|
+| Slow: replaced after | 1.46 to 1.50 s in 18 runs, **2.52 to 2.63 s in six** | 1.45 to 1.49 s in all 30 |
+| Censoring: replaced after | 1.09 to 1.13 s | 1.10 to 1.13 s |
+| Paused: commit gap | Not run | 643 to 666 ms |
+| Cut off: commit gap | Not run | 650 to 671 ms |
+| Two silent ones: commit gap | Not run | 671 to 712 ms |
+| Ignoring banks, and not replaced: slowest call | 1.01 to 1.23 s | 1.00 to 1.26 s |
+
+**The slow leader.** Its 400 ms run from its own receipt of a request, so slow forwards took only 200 to 300 ms on average, against a threshold of 190 ms.
+In the six misses, fewer than three followers found the first period slow. My first guess was the exemption for congestion, but the debug log pointed to the threshold.
+869fb09 probes with the newest overdue request instead.
+
+**Calls never sent** reached the load generator's call timeout of 20 s in the SDK's queue. The caller gets the documented `NotSent`, so no answer is wrong.
+Every gap in the two largest banks' histories lay in a loss of the quorum that lasted 15 s or more, alone or in close succession with others. But the SDK adds to their number:
+its window treats the outage's latency as congestion. After an outage of 15.5 s, the largest bank offered 19,400 calls/s and got 0, 627, 2,425, 8,917, 26,282 and 303,904
+answers in successive seconds. That slow start is not fixed.
+
+**A feed can lag far longer than an outage.** No feed had a gap. With seed 1179503, whose longest commit gap was 11.8 s, credits reached the feeds with a **p99 of 75 s**.
+Nine further runs on 9faccce, none with a violation, show that thread priorities are not the cause. Three of them left 557,337 calls unsent in all.
+
+| Feed p99 in s, by seed | 1179503 | 1179506 | 1068401 |
+|---|---|---|---|
+| The runs above | 75 | 27 | 26, on 10f9c24 |
+| Repeated | 23 | 19 | 19 |
+| All threads at one priority | 79 | 25 | 20 |
+| At 35,000/s | 14 | 10 | 14 |
+
+Presumably a catch-up, at eight pages of 4,000 entries per round of ordered queries, is barely faster than the largest bank's new records. That is not established, and not fixed.
+
+**Review of c61e444**, from reading only. `lose_power_at_every_call_of_normal_operation` now waits for the two renames that have replaced the removal of an expired image.
+It still loses power at every site that it observes, so it is as strict as before.
+
 ## Not covered
 
 - P3 and P7 on separate machines, where signed messages are not recorded. P6 was checked only by the simulator.
-- Holds, groups, governance, feeds, statements and the gateway on real processes; 60 GB of state; an outage of ten minutes.
+- Holds, groups, governance, statements and the gateway on real processes; the content of feeds; 60 GB of state; an outage of ten minutes.
 - In the third round: wrong clocks on separate machines, and a leader that ignores banks.
-- From reading the code only: a lying leader evades the new rule by filling one block per second.
+- In the last two rounds: floods, and saturated links.
+- From reading the code of the earlier rounds only: a lying leader evades their new rule by filling one block per second.

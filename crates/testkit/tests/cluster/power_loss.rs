@@ -65,12 +65,13 @@ fn lose_power_at_every_call_of_normal_operation() {
         }
         cluster.wait_for_checkpoints(8)?;
         let sites = list_sites(cluster, offset);
+        assert!(sites.contains("rename:state/image-N.vN"), "{sites:#?}");
         // The WAL grows only while it holds more than ever before.
         for site in sites
             .iter()
             .filter(|site| !site.contains(":wal") || site.ends_with(":wal/segment-N"))
         {
-            cluster.inject_steps(&[&format!("power_loss_at {site}")], &[INDEX])?;
+            cluster.inject_steps(&[&format!("power_loss_at {site}$")], &[INDEX])?;
             wait_for_crash(cluster, site)?;
             cluster.inject_steps(&["start", "wait_ready"], &[INDEX])?;
         }
@@ -101,7 +102,7 @@ fn lose_power_at_every_call_of_recovery_from_empty_disk() {
                 &[
                     "kill",
                     "wipe_disk",
-                    &format!("power_loss_at {site}"),
+                    &format!("power_loss_at {site}$"),
                     "start",
                 ],
                 &[INDEX],

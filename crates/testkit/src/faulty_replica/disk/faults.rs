@@ -23,7 +23,7 @@ pub const FAULT_LOG_PREFIX: &str = "injecting a disk fault at ";
 
 /// A fault of the disk. A *site* is the name of a call and of its path within the data directory,
 /// with each number replaced by `N`, such as `sync:wal/N.segment`. A pattern selects the sites that
-/// contain it.
+/// contain it; a final `$` matches the end of the site.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum DiskFault {
@@ -80,19 +80,20 @@ impl FaultInjector {
             log_fault();
             Err(IoError::new(operation, path, io::Error::from(errno)))
         };
+        let matches_pattern = |pattern: &str| format!("{site}$").contains(pattern);
         match &fault {
-            Some(DiskFault::Crash(pattern)) if site.contains(pattern) => {
+            Some(DiskFault::Crash(pattern)) if matches_pattern(pattern) => {
                 log_fault();
                 kill_process(getpid(), Signal::KILL).expect("a process can signal itself");
             }
             Some(DiskFault::FailSync(pattern))
                 if is_sync
-                    && site.contains(pattern)
+                    && matches_pattern(pattern)
                     && !std::mem::replace(&mut *self.has_failed_sync.lock(), true) =>
             {
                 return fail_call(Errno::IO);
             }
-            Some(DiskFault::HoldSync(pattern)) if is_sync && site.contains(pattern) => {
+            Some(DiskFault::HoldSync(pattern)) if is_sync && matches_pattern(pattern) => {
                 log_fault();
                 while self.settings.load().disk_fault == fault {
                     thread::sleep(POLL_INTERVAL);

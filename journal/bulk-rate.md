@@ -97,3 +97,28 @@ Peak memory was 1.89 to 2.00 GB per replica with 57 million records, overload in
 
 On a Zen 3 guest at `--retention 1GB`, 1,800,000/s held for 14 s with a p99 of 64 to 66 ms, and the rate saturated at 1.87 to
 2.03 million/s. The commit before the limit on relayed bodies saturated at 1.86 to 2.08 million in alternating runs, so that limit costs nothing.
+
+## Images and history syncs
+
+On the Zen 5 guest at 2,200,000/s, images went through the page cache, and deleting them discarded 182 MB/s.
+
+| Change | Effect |
+|---|---|
+| Write an image directly, over the last expired one, at 40 instead of 100 MB/s | The recovery thread fell from 18 to 4% of a core, and discards to 17 MB/s |
+| Sync the history at most every 12 ms | Switched every second in one run: the two WAL syncs of a median request took 3.0 against 3.8 ms |
+
+On the Zen 3 guest, in three alternating runs each, the saturated rate was 1.43 to 1.75 million/s with both against 1.61 to 1.79 without, at `--retention 3GB`. In a second sitting
+at 1 GB, with the faster signatures too, it was 2.01 to 2.11 against 1.75 to 2.05. The ranges overlap, so no gain in rate is shown. There the execution
+thread is 90 to 94% busy, and the disk takes 1.3 to 1.4 GB/s.
+
+"Add variants of execution's prefetching and block size for comparison" alternates these within one process. Median time of a block of 8,192 against the present
+code, in six simultaneous processes:
+
+| Variant | Change |
+|---|---|
+| A rolling prefetch in the first phase; in the second | 6 to 18% slower; 5 to 18% slower |
+| Groups of four, eight operations ahead, in the second | 6% faster to 4% slower |
+| Two lines of id tags instead of three | 10% faster to 1% slower |
+| Both phases per request of 1,024 instead of per block | 6 to 14% faster. Not adopted: a block's reads would no longer precede all its changes |
+
+My first comparison changed the variant with every block and showed 19 to 41% for the last row. The block after each such one was slow, probably from cold buffers.

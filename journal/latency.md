@@ -34,7 +34,7 @@ two prepare votes still are.
 |---|---|
 | Blocks 0.5 ms apart instead of 1 ms | 2.3 / 5.3: no gain |
 | Eight bank threads instead of six | 2.3 / 5.4: no gain |
-| `ed25519-zebra` for batches without AVX-512 | 25 µs a signature against 35 to 40. Rejected: two libraries would have to agree on the validity of every signature. With IFMA one costs 24 µs, and a batch 130 µs plus 6 each |
+| `ed25519-zebra` for batches without AVX-512 | 25 µs a signature against 35 to 40. Rejected at first, [adopted later](#signatures-without-avx-512): two libraries would have to agree on the validity of every signature. With IFMA one costs 24 µs, and a batch 130 µs plus 6 each |
 | A fast path on seven matching prepare votes | Not built. It saves one delay only while all seven are up and equally fast, and changes the view-change rule |
 | No huge pages in the allocator, or no purging | No difference beyond the noise in two alternating rounds on the Zen 5 guest below |
 
@@ -97,3 +97,77 @@ The p99 of 219 ms belongs to a run with one commit gap of 123 ms, whose cause I 
 
 Before the tables were copied at start-up, with a steal time of 3.4 to 4.1 cores on the Zen 5 guest, the 240 s run with restarts had a p50 of
 66 ms, a p99 of 109 and a p99.9 of 406. Without delay the p50 was 14 to 22 ms.
+
+## Where the time goes without network delay
+
+A scratch build stamped one request in 32 and every block at 18 points in all eight processes. A quorum step is taken at the fifth
+replica. Zen 5 guest without steal, `month-end`; means in µs of the requests between the 30th and the 70th percentile.
+
+| Step | 5,000/s | 70,000/s | 70,000/s with polling, a resident heap and 12 SDK threads |
+|---|---|---|---|
+| The SDK's interval and signature | 70 | 202 | 190 |
+| To the leader's ordering thread, verified | 183 | 271 | 185 |
+| Wait for the next block | 503 | 507 | 452 |
+| The proposal reaches the followers | 182 | 320 | 165 |
+| Two waits for the sync in progress | 377 | 417 | 427 |
+| Two syncs | 696 | 797 | 785 |
+| Two signatures and their release | 119 | 205 | 76 |
+| Two rounds of votes | 243 | 360 | 130 |
+| Verifying the prepare certificate | 141 | 158 | 118 |
+| Execution, with its wake-up | 95 | 242 | 182 |
+| The third reply | 153 | 318 | 315 |
+| Sum | 2,769 | 3,807 | 3,034 |
+
+**The limit is the shared disk's syncs.** A C program that only writes 8 kB directly and syncs takes 153 µs alone, and 452 to 517 µs as one of
+seven; `O_DSYNC` changes nothing. The device therefore completes 15,500 syncs a second, and the replicas use about 12,000. Syncs, the waits for them
+and the block interval that keeps their number down are 1.7 of the 3.0 ms. The rest is spread over ten steps of under 0.2 ms.
+
+Separate runs on this host differ by more than any one change, so the scratch build switched variants every second within one run. Each figure is
+of three to five such seconds; compare only within a column.
+
+| Variant, p50 in ms | First run, no steal | Second run, steal 1.1 | Kept |
+|---|---|---|---|
+| No polling | 4.7 | 6.2 | |
+| The ordering loop polls for 300 µs before it sleeps | 3.9 | 5.2 | Yes, while commits are fast |
+| Also ignore the first millisecond of the SDK's congestion interval (included in the second run's first row) | | 4.8 | Yes |
+| The WAL thread polls too | 3.8 | | No: another core for 0.1 ms |
+| Blocks 0.4 ms apart; 0.5 and 0.35 ms with polling | 4.4 | 5.4, 5.3 | No: the waits for syncs grow |
+| A block follows the previous one's prepare quorum; the leader's sync; a second vote | 4.4; 4.9; 4.8 | | No |
+| Votes are not verified at all, as a bound on verifying them earlier | 4.0; the step itself is 0.14 shorter | | Not built |
+
+**Page faults made the p99.** It was 15 to 30 ms in the first seconds of a load and 7 to 8 ms after 25 s, once the heap had stopped growing. Turning huge pages
+off did not help. Faults of the seven replicas' ordering, WAL, bank and execution threads in the first 12 s:
+
+| Heap | Faults | Resident MB |
+|---|---|---|
+| As before | 8,100 | 729 |
+| **A thread touches 24 MB of free memory every 200 ms** | 3,173 | 770 |
+| The allocator also never returns memory | 427 | 794 |
+
+I shipped the last row first. It raised the peak at 3 GB from 1.3 to 1.4 GB to 1.5, and under overload to 2.16 GB against the bound of 2.03, so "Return freed memory
+again" removed it.
+
+The generator's eight SDK threads were 74% busy under `uniform`, and now number eleven. Requiring four or eight samples per window of the
+pacer's standing delay changed nothing at 100,000/s (p99 98.6 and 96.9 against 98.3 ms).
+
+## Signatures without AVX-512
+
+On the Zen 3 guest, `uniform` kept the leader's six bank threads 94% busy. µs on a loaded Zen 5, with the first library's IFMA path disabled:
+
+| | `commonware` | AWS-LC | `ed25519-zebra` 4 |
+|---|---|---|---|
+| Sign | 23 | 10 | 24 |
+| Verify one | 57 | 46 | 48 |
+| Verify 4; 32 | 235; 1,618 | | 147; 882 |
+
+With IFMA, `commonware` verifies one in 17 µs and 32 in 293, so it stays there. Signing is deterministic, and AWS-LC was already linked for TLS. The earlier objection
+to a second verifier is answered by ZIP-215 itself, by tests of both on points of small and mixed order, and by execution never verifying a batch.
+
+Three alternating runs each on the Zen 3 guest, p50 and p99 in ms:
+
+| Build | `month-end`, no delay | `uniform`, 20 ms |
+|---|---|---|
+| Before | 7.3 to 7.7, 16 to 21 | 64 to 68, 90 to 102 |
+| Polling, pacer, heap, eleven SDK threads | 5.7 to 7.0, 16 to 19 | 65 to 70, 92 to 107 |
+| Before, in a second sitting | 6.4 to 7.7, 15 to 20 | 63 to 66, 96 to 101 |
+| Also both libraries and eight bank threads, measured only together | 4.5 to 4.8, 9.4 to 11.3 | 60.6 to 60.9, 79 to 84 |

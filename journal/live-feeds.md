@@ -54,3 +54,20 @@ One overloaded run, before pages had their own thread, replaced 4,301 replicas i
 
 With one follower lying and then one paused (50 banks, 2,000/s for 25 s, a machine busy with tests), credits had a p50, p99 and p99.9
 of 108, 268 and 675 ms, against 100, 189 and 299 ms for the senders' replies.
+
+## Wake-ups and priorities
+
+With feeds, a thread waited 65 to 350 µs for a core after each wake-up, although a third of the machine was idle. Variants were switched every second within three runs of 30 s, at
+a steal of 0.1 to 0.4. p50 in ms; compare only within a column.
+
+| Variant | 16 SDK threads | 16, blocks 2 ms apart | 11 SDK threads |
+|---|---|---|---|
+| As above | 60.3 | | |
+| **The SDK reads at most every 0.4 to 0.6 ms** (in all later rows) | 59.4 | 59.3 | 57.1 |
+| The leader's bank threads too | 59.7 | | |
+| `SCHED_BATCH` for bank threads; a slice of 0.2 ms for ordering, WAL and execution | | 59.3; 59.3 | |
+| **Niceness 5 for the replicas' other threads** | | | 56.6 |
+| For the generator's SDK threads too | | 58.2 | 56.3 |
+| Blocks 2.5 ms apart | 58.9 | | 56.7 |
+
+The interval applies only to a thread with 32 or more banks. The niceness went to the bank, feed and index threads. Minutes later, 60 s with restarts gave 67.0 and 111 ms at a steal of 1.9.

@@ -67,11 +67,18 @@ a broadcast each, 15 s left these calls unanswered:
 
 The run with 31 replicas preceded this change. A cure probably needs the sockets' own queue or round trip as a signal.
 
-## Left open
+## Probes
 
 With times compared, a slow leader was replaced after 1.48 to 1.52 s in 10 of 12 runs, and **after 2.5 to 2.6 s in two**, against a goal of 2 s.
 Six of the runs had a shortened schedule. The final rule, which compares times and counts forwards behind congestion as fast, ran on a busy 32-core machine:
 1.45 to 1.46 s in four short runs, and no view change in the case with namespaces. It was not run with 31 replicas.
+
+The independent check then saw 2.5 to 2.6 s in 6 of 24 runs. At the limits on forwards, each request is forwarded so late that the delayed proposal is nearly there, so
+most turnarounds look fast. Adding the first half's slow time made 15 of 16 runs pass, but in the other, three followers had no slow forward at all in the second half.
+A probe, the newest of the banks' next requests, is exempt from the limits and shows the whole delay. With probes alone the third suspect came after 1.43 to 1.49 s in
+32 of 32 runs, half of them on five cores. On the virtual clock, a leader that delays by 250 ms is still not always suspected.
+
+## Left open
 
 From reading only: with 31 replicas at 1 Gbit/s, a lying bank that gives each follower another request of 512 KiB makes the
 leader relay 460 MB, which exceeds the timeout of those forwards.

@@ -4,13 +4,14 @@
 //! batch, so a busy bank costs one wake-up per request, not per operation. Signing, sending and
 //! callbacks happen here, outside the queue's lock.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
+use heronfield_protocol::bank_message::RefusalReason;
 use heronfield_protocol::{
-    BankMessage, Compact, Now, Operation, ReplicaIndex, Route, decode_value,
+    BankMessage, Compact, Digest, Now, Operation, ReplicaIndex, Route, decode_value,
 };
 use heronfield_transport::{CloseReason, ConnectionId, Connections, DialOptions, Handler, Peer};
 use parking_lot::Mutex;
@@ -26,6 +27,8 @@ const INPUT_INTERVAL_DIVISOR: u32 = 96;
 /// A timer for a shorter interval would cost more than it saves.
 const MIN_INPUT_INTERVAL: Duration = Duration::from_micros(200);
 const MAX_INPUT_INTERVAL: Duration = Duration::from_millis(1);
+/// The time until a query is sent again to a replica that was not ready for it.
+const QUERY_RESEND_DELAY: Duration = Duration::from_millis(100);
 
 /// Receives the results of one submission.
 pub(crate) type Callback = Box<dyn FnOnce(&[CallResult]) + Send>;
@@ -74,6 +77,8 @@ pub(crate) struct NetworkThread {
     origin: Instant,
     clients: HashMap<u32, ClientEntry>,
     timers: BTreeSet<(Duration, u32)>,
+    /// When and where to resend each refused query, earliest first.
+    query_resends: VecDeque<(Duration, ConnectionId, Digest)>,
     actions: Vec<Action<Callback>>,
     /// That of the client that last completed a request.
     base_latency: Duration,
@@ -96,6 +101,7 @@ impl NetworkThread {
             origin,
             clients: HashMap::new(),
             timers: BTreeSet::new(),
+            query_resends: VecDeque::new(),
             actions: Vec::new(),
             base_latency: Duration::ZERO,
         }
@@ -177,6 +183,18 @@ impl NetworkThread {
             self.apply_query_command(connections, client_index, command);
         }
         Some(result)
+    }
+
+    fn resend_refused_queries(&mut self, connections: &mut Connections, now: Duration) {
+        while let Some((_, id, digest)) = self.query_resends.pop_front_if(|resend| resend.0 <= now)
+        {
+            let (client_index, replica) = split_tag(id);
+            if let Some(queries) = self.get_queries(client_index)
+                && let Some(request) = queries.take_refused_request(replica, digest)
+            {
+                connections.send_frame(id, request.as_bytes());
+            }
+        }
     }
 
     fn get_queries(&mut self, client_index: u32) -> Option<&mut QueryTable> {
@@ -272,7 +290,18 @@ impl Handler for NetworkThread {
                 if self.update_queries(connections, client_index, |queries, now| {
                     queries.handle_reply(replica, &reply, now)
                 }) == Some(true) => {}
-
+            Ok(BankMessage::Refusal {
+                request_digest,
+                reason: RefusalReason::NotReady,
+                ..
+            }) if self
+                .get_queries(client_index)
+                .is_some_and(|queries| queries.record_refusal(replica, request_digest)) =>
+            {
+                let resend_at = self.origin.elapsed() + QUERY_RESEND_DELAY;
+                self.query_resends
+                    .push_back((resend_at, id, request_digest));
+            }
             Ok(message) => {
                 self.apply_input(connections, client_index, Input::Message(replica, message))
             }
@@ -313,8 +342,12 @@ impl Handler for NetworkThread {
         while let Some(&(_, client_index)) = self.timers.first().filter(|timer| timer.0 <= now) {
             self.apply_input(connections, client_index, Input::Tick);
         }
-        self.timers
-            .first()
-            .and_then(|timer| self.origin.checked_add(timer.0))
+        self.resend_refused_queries(connections, now);
+        let deadlines = [
+            self.timers.first().map(|timer| timer.0),
+            self.query_resends.front().map(|resend| resend.0),
+        ];
+        self.origin
+            .checked_add(deadlines.into_iter().flatten().min()?)
     }
 }

@@ -161,3 +161,19 @@ fn ignore_pages_and_receipt_replies_of_two_liars() {
         Err(QueryError::Refused(ResultCode::NotFound))
     );
 }
+
+#[test]
+fn resend_queries_to_replicas_that_were_not_ready() {
+    let cluster = MockCluster::start_replicas([RefusesFirstCopy; 7]);
+    let client = Client::connect_bank(&cluster.config).unwrap();
+    let page = block_on(client.open_feed(Some(4)).read_page()).unwrap();
+    assert_eq!((page.start_index, page.end_index), (4, 10));
+}
+
+#[test]
+fn renew_a_silent_subscription_while_reading_a_gap() {
+    let cluster = MockCluster::start_replicas([RequiresRenewal; 7]);
+    let client = Client::connect_bank(&cluster.config).unwrap();
+    let page = block_on(client.open_feed(Some(4)).read_page()).unwrap();
+    assert_eq!((page.start_index, page.end_index), (4, 10));
+}

@@ -10,6 +10,7 @@ use futures_timer::Delay;
 use futures_util::StreamExt;
 use futures_util::future::{Either, select};
 use heronfield_protocol::ActivityQuery;
+use parking_lot::Mutex;
 
 use super::QueryCommand;
 use crate::Client;
@@ -39,10 +40,12 @@ impl QueryEvent {
 pub(crate) struct QuerySender {
     events: mpsc::UnboundedSender<QueryEvent>,
     buffered_bytes: Arc<AtomicUsize>,
+    last_event_at: Arc<Mutex<Instant>>,
 }
 
 impl QuerySender {
     pub(super) fn send_event(&self, event: QueryEvent) {
+        *self.last_event_at.lock() = Instant::now();
         if self.buffered_bytes.load(Ordering::Relaxed) < MAX_BUFFERED_BYTES {
             self.buffered_bytes
                 .fetch_add(event.get_memory_bytes(), Ordering::Relaxed);
@@ -58,6 +61,7 @@ pub(super) struct QueryReceiver {
     query_id: u64,
     events: mpsc::UnboundedReceiver<QueryEvent>,
     buffered_bytes: Arc<AtomicUsize>,
+    last_event_at: Arc<Mutex<Instant>>,
     /// A timer with its deadline. Later deadlines reuse it, because each new one wakes the timer thread.
     timer: Option<(Instant, Delay)>,
 }
@@ -66,10 +70,12 @@ impl QueryReceiver {
     /// Registers a query. All feeds of a client share one subscription.
     pub(super) fn register_query(client: &Client, is_feed: bool) -> Self {
         let (query_id, buffered_bytes) = (rand::random(), Arc::<AtomicUsize>::default());
+        let last_event_at = Arc::new(Mutex::new(Instant::now()));
         let (sender, events) = mpsc::unbounded();
         let sender = QuerySender {
             events: sender,
             buffered_bytes: buffered_bytes.clone(),
+            last_event_at: last_event_at.clone(),
         };
         client.send_query_command(QueryCommand::Open {
             query_id,
@@ -81,12 +87,18 @@ impl QueryReceiver {
             query_id,
             events,
             buffered_bytes,
+            last_event_at,
             timer: None,
         }
     }
 
     pub(super) fn get_client(&self) -> &Client {
         &self.client
+    }
+
+    /// Returns when the newest event arrived, even if it is unread or was dropped.
+    pub(super) fn get_last_event_time(&self) -> Instant {
+        *self.last_event_at.lock()
     }
 
     /// Signs `query` and sends it to every replica. Replies to earlier attempts still count.

@@ -5,9 +5,13 @@
 //! history. Both kinds of page need f+1 matching replies, so f replicas can neither forge nor hide
 //! an entry.
 
+use std::convert::Infallible;
 use std::ops::Range;
+use std::pin::pin;
 use std::time::{Duration, Instant};
 
+use futures_timer::Delay;
+use futures_util::future::{Either, select};
 use heronfield_protocol::activity::{HEARTBEAT_INTERVAL_US, Page};
 use heronfield_protocol::{ActivityQuery, Compact, Detail, ReplicaSet, ResultCode};
 
@@ -52,7 +56,38 @@ pub struct Feed {
     is_cursor_checked: bool,
     /// The reader of missed records, and the live page that follows them.
     gap: Option<(PageReader, Page)>,
-    renewal_at: Instant,
+    renewal: RenewalTimer,
+}
+
+/// Decides when a feed subscribes again.
+struct RenewalTimer {
+    subscribed_at: Instant,
+    /// The time of the next renewal if live pages keep arriving.
+    due_at: Instant,
+}
+
+impl RenewalTimer {
+    fn get_deadline(&self, receiver: &QueryReceiver) -> Instant {
+        let silent_since = receiver.get_last_event_time().max(self.subscribed_at);
+        self.due_at.min(silent_since + SILENCE_TIMEOUT)
+    }
+
+    fn renew_if_due(&mut self, receiver: &QueryReceiver) {
+        let now = Instant::now();
+        if now >= self.get_deadline(receiver) {
+            (receiver.get_client()).send_query_command(QueryCommand::Subscribe);
+            self.subscribed_at = now;
+            self.due_at = now + RENEWAL_INTERVAL.mul_f64(rand::random_range(0.5..1.0));
+        }
+    }
+
+    async fn run_renewals(&mut self, receiver: &QueryReceiver) -> Infallible {
+        loop {
+            let deadline = self.get_deadline(receiver);
+            Delay::new(deadline.saturating_duration_since(Instant::now())).await;
+            self.renew_if_due(receiver);
+        }
+    }
 }
 
 impl Client {
@@ -77,7 +112,10 @@ impl Client {
             cursor,
             is_cursor_checked: false,
             gap: None,
-            renewal_at: Instant::now(),
+            renewal: RenewalTimer {
+                subscribed_at: Instant::now(),
+                due_at: Instant::now(),
+            },
         }
     }
 }
@@ -88,7 +126,11 @@ impl Feed {
     pub async fn read_page(&mut self) -> Result<Page, QueryError> {
         let page = loop {
             if let Some((reader, live_page)) = &mut self.gap {
-                match reader.read_page().await? {
+                // Whatever commits without a subscription during this read becomes the next gap.
+                let renewals = self.renewal.run_renewals(&self.receiver);
+                let Either::Left((result, _)) =
+                    select(pin!(reader.read_page()), pin!(renewals)).await;
+                match result? {
                     Some(page) => break page,
                     None => {
                         let page = std::mem::take(live_page);
@@ -115,21 +157,13 @@ impl Feed {
             self.gap = Some((reader, live_page));
         };
         self.cursor = Some(page.end_index);
-        self.renew_if_due();
+        self.renewal.renew_if_due(&self.receiver);
         Ok(page)
     }
 
     /// Returns the index at which the next page starts, once it is known.
     pub fn get_cursor(&self) -> Option<u64> {
         self.cursor
-    }
-
-    fn renew_if_due(&mut self) {
-        if Instant::now() >= self.renewal_at {
-            (self.receiver.get_client()).send_query_command(QueryCommand::Subscribe);
-            self.renewal_at =
-                Instant::now() + RENEWAL_INTERVAL.mul_f64(rand::random_range(0.5..1.0));
-        }
     }
 
     async fn receive_live_page(&mut self) -> Result<Page, QueryError> {
@@ -141,20 +175,20 @@ impl Feed {
             .max(SILENCE_TIMEOUT);
         let deadline = Instant::now() + timeout;
         while Instant::now() < deadline {
-            self.renew_if_due();
+            self.renewal.renew_if_due(&self.receiver);
             let Some(QueryEvent::Agreed(payload)) = self
                 .receiver
                 .receive_until(deadline.min(Instant::now() + SILENCE_TIMEOUT))
                 .await
             else {
-                self.renewal_at = Instant::now();
+                self.renewal.due_at = Instant::now();
                 continue;
             };
             match decode_detail(&payload) {
                 Ok(Detail::Page(page)) => return Ok(*page),
                 Ok(_) => return Err(QueryError::MalformedReply),
                 Err(QueryError::Refused(ResultCode::Throttled)) => {
-                    self.renewal_at = self.renewal_at.min(Instant::now() + SILENCE_TIMEOUT);
+                    self.renewal.due_at = self.renewal.due_at.min(Instant::now() + SILENCE_TIMEOUT);
                 }
                 Err(error) => return Err(error),
             }

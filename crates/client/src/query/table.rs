@@ -4,16 +4,20 @@ use std::collections::{HashMap, VecDeque};
 use std::time::Duration;
 
 use heronfield_protocol::outcome::peek_page_bounds;
-use heronfield_protocol::{ActivityQuery, ReplicaIndex, ReplicaSet, Reply, Request};
+use heronfield_protocol::{ActivityQuery, Digest, ReplicaIndex, ReplicaSet, Reply, Request};
 use rand::seq::SliceRandom;
 
 use super::channel::{QueryEvent, QuerySender};
 use super::feed::build_subscription;
 use super::sources::FeedSources;
 use super::tally::Tally;
+use crate::session::REQUEST_LIFETIME;
 
-/// Replies to this many of a query's newest requests status.
+/// Replies to this many of a query's newest requests count.
 const MAX_ATTEMPTS: usize = 4;
+/// A subscription keeps up to this many while they have not expired. After an outage an old request
+/// may be ordered last, and then it replaces the newer ones on the replicas.
+const MAX_SUBSCRIPTION_ATTEMPTS: usize = 64;
 
 /// What the caller of a query asks of the network thread.
 pub(crate) enum QueryCommand {
@@ -36,8 +40,16 @@ pub(crate) enum QueryCommand {
 struct Attempt {
     request: Request,
     answering_replicas: ReplicaSet,
+    /// The replicas that were not ready for the request, and have not been sent it again.
+    refusing_replicas: ReplicaSet,
     /// The bounds of the subscription's newest page that has a quorum.
     agreed_bounds: Option<(u64, u64)>,
+}
+
+impl Attempt {
+    fn needs_replies(&self, replica_count: usize) -> bool {
+        self.answering_replicas.count_replicas() <= replica_count / 3
+    }
 }
 
 /// One query, or the subscription that all feeds share.
@@ -55,9 +67,21 @@ impl Entry {
         self.attempts.push_front(Attempt {
             request: request.clone(),
             answering_replicas: ReplicaSet::default(),
+            refusing_replicas: ReplicaSet::default(),
             agreed_bounds: None,
         });
-        self.attempts.truncate(MAX_ATTEMPTS);
+        let is_unexpired_subscription = |attempt: &&Attempt| {
+            let expires_at = attempt.request.get_header().expires_at;
+            self.is_feed
+                && expires_at.saturating_add(REQUEST_LIFETIME) >= request.get_header().expires_at
+        };
+        let unexpired_count = self
+            .attempts
+            .iter()
+            .filter(is_unexpired_subscription)
+            .count();
+        self.attempts
+            .truncate(unexpired_count.clamp(MAX_ATTEMPTS, MAX_SUBSCRIPTION_ATTEMPTS));
         request
     }
 }
@@ -131,15 +155,42 @@ impl QueryTable {
         }
     }
 
-    /// Returns the requests that no replica has answered, for one that has just connected.
+    /// Returns the requests with fewer than f+1 replies, for a replica that has just connected.
     pub(crate) fn list_unanswered_requests(&self) -> impl Iterator<Item = &Request> {
         let newest_attempts = self
             .entries
             .iter()
             .filter_map(|entry| entry.attempts.front());
         newest_attempts
-            .filter(|attempt| attempt.answering_replicas.is_empty())
+            .filter(|attempt| attempt.needs_replies(self.replica_count))
             .map(|attempt| &attempt.request)
+    }
+
+    /// Records that `replica` was not ready for the request with `digest`. Returns whether the caller
+    /// must schedule [`Self::take_refused_request`].
+    pub(crate) fn record_refusal(&mut self, replica: ReplicaIndex, digest: Digest) -> bool {
+        self.find_newest_attempt(digest)
+            .is_some_and(|attempt| attempt.refusing_replicas.insert_replica(replica))
+    }
+
+    /// Returns the request that `replica` refused, unless it has been replaced or has f+1 replies.
+    pub(crate) fn take_refused_request(
+        &mut self,
+        replica: ReplicaIndex,
+        digest: Digest,
+    ) -> Option<&Request> {
+        let replica_count = self.replica_count;
+        let attempt = self.find_newest_attempt(digest)?;
+        attempt.refusing_replicas.remove_replica(replica);
+        attempt
+            .needs_replies(replica_count)
+            .then_some(&attempt.request)
+    }
+
+    fn find_newest_attempt(&mut self, digest: Digest) -> Option<&mut Attempt> {
+        (self.entries.iter_mut())
+            .filter_map(|entry| entry.attempts.front_mut())
+            .find(|attempt| attempt.request.get_digest() == digest)
     }
 
     pub(crate) fn set_connected(
@@ -212,9 +263,72 @@ impl QueryTable {
 #[cfg(test)]
 mod tests {
     use heronfield_protocol::outcome::encode_outcomes;
-    use heronfield_protocol::{Detail, Outcome, Page, ResultCode};
+    use heronfield_protocol::{
+        BankId, ClusterId, Detail, Outcome, Page, RequestHeader, ResultCode, Route, SessionId,
+        SigningKey, Timestamp, View,
+    };
 
     use super::*;
+
+    fn build_feed_table() -> QueryTable {
+        let mut table = QueryTable::new(7, 0);
+        table.entries.push(Entry {
+            is_feed: true,
+            senders: HashMap::new(),
+            attempts: VecDeque::new(),
+            tally: Tally::new(7),
+        });
+        table
+    }
+
+    /// Adds a subscription that expires at `expiry_second`, and returns a reply to it.
+    fn add_subscription(table: &mut QueryTable, expiry_second: u64) -> Reply {
+        let key = SigningKey::from_seed([1; 32]);
+        let header = RequestHeader {
+            bank_id: BankId(1),
+            public_key: key.get_public_key(),
+            session_id: SessionId(0),
+            route: Route::BROADCAST,
+            nonce: 0,
+            expires_at: Timestamp(expiry_second * 1_000_000),
+            operation_count: 1,
+        };
+        let sign_query =
+            |_| Request::build_signed(header, &[0], ClusterId::default(), &key).unwrap();
+        let request = table.apply_command(QueryCommand::Subscribe, sign_query);
+        Reply {
+            view: View(0),
+            request_digest: request.unwrap().get_digest(),
+            payload: Vec::new().into(),
+        }
+    }
+
+    #[test]
+    fn accept_replies_to_every_unexpired_subscription() {
+        let mut table = build_feed_table();
+        let replies = Vec::from_iter((0..=40).map(|second| add_subscription(&mut table, second)));
+        for (second, reply) in replies.iter().enumerate() {
+            let is_accepted = table.handle_reply(ReplicaIndex(0), reply, Duration::ZERO);
+            assert_eq!(is_accepted, second >= 10, "second={second}");
+        }
+    }
+
+    #[test]
+    fn resend_a_request_until_it_has_a_quorum_of_replies() {
+        let mut table = build_feed_table();
+        let reply = add_subscription(&mut table, 0);
+        let (replica, digest) = (ReplicaIndex(6), reply.request_digest);
+        for (index, expected) in [(0, true), (1, true), (2, false)] {
+            table.handle_reply(ReplicaIndex(index), &reply, Duration::ZERO);
+            assert_eq!(table.list_unanswered_requests().next().is_some(), expected);
+            assert!(table.record_refusal(replica, digest));
+            assert!(!table.record_refusal(replica, digest));
+            assert_eq!(
+                table.take_refused_request(replica, digest).is_some(),
+                expected
+            );
+        }
+    }
 
     #[test]
     fn peek_bounds_of_pages_only() {

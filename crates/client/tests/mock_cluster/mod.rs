@@ -2,15 +2,18 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use heronfield_client::{BankConfig, ReplicaEndpoint};
 use heronfield_protocol::activity::Page;
+use heronfield_protocol::bank_message::{AddressedMessage, RefusalReason};
 use heronfield_protocol::operation::decode_operations;
 use heronfield_protocol::outcome::encode_outcomes;
 use heronfield_protocol::request::{BANK_WINDOW_BYTES, MAX_REQUEST_BYTES};
 use heronfield_protocol::{
-    AccountId, ActivityQuery, BankId, BankMessage, Detail, Genesis, GenesisReplica, Operation,
-    Outcome, Parameters, Reply, Request, ResultCode, SigningKey, Timestamp, encode_value,
+    AccountId, ActivityQuery, BankId, BankMessage, Detail, Digest, Genesis, GenesisReplica,
+    Operation, Outcome, Parameters, Reply, Request, ResultCode, SigningKey, Timestamp,
+    encode_value,
 };
 use heronfield_transport::{
     Admission, Authorizer, CloseReason, ConnectionId, ConnectionLimits, Connections, Dialer,
@@ -35,11 +38,17 @@ pub enum Behavior {
     DropsFirstConnection,
     /// Does not know the bank's key.
     RefusesKey,
+    /// Refuses the first copy of each request with `not_ready`.
+    RefusesFirstCopy,
+    /// Ignores `ReadPage` until a subscription arrives at least a second after the first one.
+    RequiresRenewal,
 }
 
 struct MockReplica {
     behavior: Behavior,
     seen_accounts: HashSet<AccountId>,
+    refused_digests: HashSet<Digest>,
+    first_subscription_at: Option<Instant>,
 }
 
 impl MockReplica {
@@ -122,6 +131,19 @@ impl Handler for MockReplica {
         match self.behavior {
             Behavior::SendsGarbage => _ = connections.send_frame(id, &[0xff; 9]),
             Behavior::Lies => (0..3).for_each(|_| _ = connections.send_frame(id, &reply)),
+            Behavior::RefusesFirstCopy if self.refused_digests.insert(request.get_digest()) => {
+                let refusal = AddressedMessage::build_refusal(&request, RefusalReason::NotReady);
+                connections.send_frame(id, &encode_value(&refusal.message));
+            }
+            Behavior::RequiresRenewal => {
+                if let [Operation::Query(ActivityQuery::Subscribe { .. })] = operations[..] {
+                    let first_at = self.first_subscription_at.get_or_insert_with(Instant::now);
+                    if first_at.elapsed() >= Duration::from_secs(1) {
+                        self.behavior = Behavior::Honest;
+                    }
+                    connections.send_frame(id, &reply);
+                }
+            }
             Behavior::DropsFirstConnection => {
                 self.behavior = Behavior::Honest;
                 connections.close_connection(id);
@@ -223,6 +245,8 @@ fn start_replica(
     let replica = MockReplica {
         behavior,
         seen_accounts: HashSet::new(),
+        refused_digests: HashSet::new(),
+        first_subscription_at: None,
     };
     (
         Listener::bind_address(options, authorizer).unwrap(),

@@ -39,6 +39,7 @@ The changes were not measured apart. A feed's latency includes that of the trans
 | Short | 23.0, 24.6 (11.4) | 14.5, 16.0 (13.2) |
 | Short | 18.3, 20.2 (10.3) | 11.5, 12.8 (11.0) |
 | Short | 20.4, 25.7 (10.8) | 12.3, 13.6 (11.3) |
+| The whole seed, which did not repeat its 74.6 s | 16.3, 21.2 (11.5) | 11.0, 14.1 (9.8) |
 
 ## Not changed
 

@@ -26,9 +26,10 @@ const STANDING_QUEUE_WINDOW: Duration = Duration::from_millis(50);
 /// A standing queue means too many requests, not a pause, so it lengthens the interval much more.
 const STANDING_QUEUE_GAIN: u32 = 3;
 const MAX_STANDING_INTERVAL: Duration = Duration::from_millis(50);
-/// The latency of an unloaded cluster varies by this much plus `1 / JITTER_DIVISOR` of the base.
+/// The latency varies by this much plus `1 / JITTER_DIVISOR` of the base for reasons that larger
+/// batches cannot remove, such as a busy disk or a missing replica.
 const MIN_JITTER: Duration = Duration::from_millis(1);
-const JITTER_DIVISOR: u32 = 32;
+const JITTER_DIVISOR: u32 = 8;
 
 /// The lowest sample of the current and the previous window that has one.
 #[derive(Debug, Default)]
@@ -144,9 +145,10 @@ mod tests {
     #[test]
     fn wait_longer_for_a_standing_queue_than_for_a_pause() {
         assert_eq!(compute_interval_ms(&[50; 10]), 0);
-        let pause_interval_ms = compute_interval_ms(&[50, 50, 50, 60, 60]);
+        let pause_interval_ms = compute_interval_ms(&[50, 50, 50, 70, 70]);
         assert!((1..10).contains(&pause_interval_ms), "{pause_interval_ms}");
-        let standing_queue = [50, 60, 60, 60, 60, 60, 60, 60];
+        let standing_queue = [50, 70, 70, 70, 70, 70, 70, 70];
+        assert!(compute_interval_ms(&[50, 57, 57, 57, 57, 57, 57, 57]) < 10);
         assert!(compute_interval_ms(&standing_queue) > 3 * pause_interval_ms);
         assert_eq!(
             compute_interval_ms(&[&standing_queue[..], &[50]].concat()),

@@ -28,7 +28,6 @@ mod dial_options;
 mod error;
 mod heap_reserve;
 mod monitoring;
-mod priority;
 mod process;
 mod runtime;
 mod status_query;

@@ -9,11 +9,11 @@ use heronfield_protocol::ReplicaStatus;
 use sd_notify::NotifyState;
 use signal_hook::consts::{SIGINT, SIGTERM};
 
-use crate::priority::lower_thread_priority;
 use crate::{Environment, HeapReserve, Replica, ReplicaConfig, ReplicaError};
 
 /// How often the main thread looks at signals and at the replica's phase.
 const SUPERVISION_INTERVAL: Duration = Duration::from_millis(20);
+const BACKGROUND_NICENESS: i32 = 5;
 
 /// Runs a replica until SIGTERM or SIGINT, which hand over the leadership first, or until a fatal
 /// error. A second signal ends the process at once.
@@ -47,7 +47,11 @@ fn configure_background_pool() {
     let result = rayon::ThreadPoolBuilder::new()
         .num_threads((crate::runtime::get_core_count() * 3 / 8).clamp(2, 16))
         .thread_name(|_| "parallel".into())
-        .start_handler(|_| lower_thread_priority())
+        .start_handler(|_| {
+            // Linux applies a priority to the calling thread alone. Failure only costs latency.
+            #[cfg(target_os = "linux")]
+            let _ = rustix::process::nice(BACKGROUND_NICENESS);
+        })
         .build_global();
     if let Err(error) = result {
         tracing::warn!(%error, "cannot configure the pool of background threads");

@@ -30,7 +30,6 @@ use super::worker::{
 };
 use super::{Environment, Replica};
 use crate::monitoring::{Metrics, MonitoringServer, MonitoringSources, SharedStatus};
-use crate::priority::start_at_low_priority;
 use crate::{ArchivePolicy, ReplicaConfig, ReplicaError, open_data_directory};
 
 /// File descriptors for everything but banks: files, pollers, peers and status queries.
@@ -105,11 +104,10 @@ pub(super) fn start_replica(
             .spawn_thread("transfer", transfer_loop)?,
     );
     for (index, bank_loop) in inputs.bank_loops.into_iter().enumerate() {
-        let handler = BankLoop::new(config, router.clone());
-        let start_thread = || bank_loop.spawn_thread(&format!("bank-{index}"), handler);
-        replica
-            .event_loops
-            .push(start_at_low_priority(start_thread)?);
+        replica.event_loops.push(bank_loop.spawn_thread(
+            &format!("bank-{index}"),
+            BankLoop::new(config, router.clone()),
+        )?);
     }
     replica.start_state_stages(config, &genesis, file_system, inputs.state_queues)?;
     tracing::info!(index = %config.index, address = config.listen_address, "replica started");

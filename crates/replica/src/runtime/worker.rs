@@ -16,7 +16,6 @@ use super::ordering_loop::OrderingCommand;
 use super::router::{ChargedStateInput, Router};
 use super::transfer_loop::TransferCommand;
 use crate::ReplicaError;
-use crate::priority::lower_thread_priority;
 
 /// A state thread waits while a bank loop has this many batches of replies queued.
 const MAX_REPLY_BATCH_COUNT: usize = 256;
@@ -118,9 +117,6 @@ pub(super) fn run_state_stage(
     queue: &Receiver<WorkerMessage<ChargedStateInput>>,
     router: &Router,
 ) -> Result<(), ReplicaError> {
-    if stage_id == StageId::Index {
-        lower_thread_priority();
-    }
     let stage_name = stage_id.get_name();
     let step_seconds = router.metrics.get_stage_histogram(stage_name);
     let mut actions = Vec::new();
@@ -163,7 +159,6 @@ pub(super) fn run_state_stage(
 
 /// Sends the pages of the live feeds.
 pub(super) fn run_feed_stage(queue: &Receiver<WorkerMessage<FeedInput>>, router: &Router) {
-    lower_thread_priority();
     let mut subscriptions = Subscriptions::new(HashSeed(rand::random()));
     for (block, records) in queue.iter().map_while(WorkerMessage::into_input) {
         send_replies(router, subscriptions.publish_block(block, &records));

@@ -144,10 +144,24 @@ Presumably a catch-up, at eight pages of 4,000 entries per round of ordered quer
 **Review of c61e444**, from reading only. `lose_power_at_every_call_of_normal_operation` now waits for the two renames that have replaced the removal of an expired image.
 It still loses power at every site that it observes, so it is as strict as before.
 
+## Sixth round
+
+On daad0f3, after the SDK's changes to feeds (9348e86) and to the pacer, no run had a violation, and none was repeated.
+
+- **Twelve random runs**, with seeds 1179503, 1068401 and 1290600 to 1290609, the first four with `--feeds`: 323 million calls and 90 million signed messages.
+  The longest stall outside an outage was 1.3 s, also for one bank.
+- **Feed p99:** 13.7 s for seed 1179503 (before: 75 and 23 s), 9.4 s for 1068401 (26 and 19 s), and 19.5 and 9.7 s for the new seeds.
+  The machines differ between rounds, and the 75 s run had 2.5 times the generator lag, so 23 s is the fairer baseline.
+- **Calls never sent: 505,270**, and 27,538 otherwise unanswered, all in three runs with consecutive outages that spanned 16 to 21 s.
+  Seed 1179503 had 413,334 unsent (before: 93,520 and 382,039), 1290600 had 77,473 and 1290603 had 14,463. The slow start after an outage remains.
+- **Faulty leaders**, three runs each, with every call answered. Commit gap: paused 647 to 698 ms, cut off 644 to 651 ms, two silent ones 667 to 675 ms.
+  Replaced after: slow 1.46 to 1.48 s, censoring 1.10 to 1.11 s.
+- **Simulator:** 8,100 seeds from 1290600000, none failed; commits resumed within 3.3 s.
+
 ## Not covered
 
 - P3 and P7 on separate machines, where signed messages are not recorded. P6 was checked only by the simulator.
 - Holds, groups, governance, statements and the gateway on real processes; the content of feeds; 60 GB of state; an outage of ten minutes.
 - In the third round: wrong clocks on separate machines, and a leader that ignores banks.
-- In the last two rounds: floods, and saturated links.
+- In the last three rounds: floods, and saturated links. In the sixth also separate machines, and the schedule of a leader that ignores banks.
 - From reading the code of the earlier rounds only: a lying leader evades their new rule by filling one block per second.

@@ -171,3 +171,16 @@ Three alternating runs each on the Zen 3 guest, p50 and p99 in ms:
 | Polling, pacer, heap, eleven SDK threads | 5.7 to 7.0, 16 to 19 | 65 to 70, 92 to 107 |
 | Before, in a second sitting | 6.4 to 7.7, 15 to 20 | 63 to 66, 96 to 101 |
 | Also both libraries and eight bank threads, measured only together | 4.5 to 4.8, 9.4 to 11.3 | 60.6 to 60.9, 79 to 84 |
+
+## The pacer's tolerance
+
+The pacer tripled any standing delay above 2.6 ms at 20 ms round trips, even one that batching cannot remove. It now tolerates 7.5 ms. On the Zen 3 guest `uniform` then had a p99 of
+72.8 to 77.8 ms, against 79 to 84 in an earlier sitting without the SDK's read interval. Alternating only this change on the Zen 5 guest showed nothing: 84 to 97 against 84 to 94 ms.
+
+## On a contended host
+
+With a steal of 16 to 17, one pair of runs at 20 ms round trips gave p50 and p99 of 127 and 230 ms for the baseline commit and 84 and 200 for the current one. Of `bulk` at 1,000,000/s they saved
+142,000 and 997,000/s.
+
+On separate machines the p99 of `month-end` was 144 to 166 ms, against 129 to 138 on other nodes before these changes. The old build was not run on the same nodes. With the
+same round trips injected on one machine, it had 118.5 ms and the new one 113.6.

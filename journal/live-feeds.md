@@ -71,3 +71,7 @@ a steal of 0.1 to 0.4. p50 in ms; compare only within a column.
 | Blocks 2.5 ms apart | 58.9 | | 56.7 |
 
 The interval applies only to a thread with 32 or more banks. The niceness went to the bank, feed and index threads. Minutes later, 60 s with restarts gave 67.0 and 111 ms at a steal of 1.9.
+
+**The niceness was a wrong guess**, made from the median alone. Alternating it for the bank threads of one cluster, in runs of 5 s, left the p50 equal and raised the p99:
+90 to 107 against 78 to 100 ms for `uniform`, and 107 to 149 against 88 to 110 with feeds. "Run the bank, feed and index threads at normal priority again" removed it.
+Most figures in `docs/performance.md` were taken with it.

@@ -173,3 +173,14 @@ The 235 ms is unexplained. In the third run, the view change that lifts the fenc
 
 In this guest, the first touch of a huge page that the host has reclaimed takes about 8 ms. That is 0.4 s of a refill for the id index alone.
 Fetching segments while the image loads could gain another second, and was not built.
+
+### Three sittings on the Zen 3 guest
+
+| Build | Catch-up: ready after | The others' p99 over that without a fault | Refill, MB/s |
+|---|---|---|---|
+| With the changes above | 14.9 to 15.8 s | 1.23, **2.34**, 1.13 | 459, 582, 600 |
+| Freed memory is returned again; the host was contended during the refills | 14.2 to 15.9 s | **2.55**, 1.24, 1.19 | 412, 541, 587 |
+| The pacer tolerates an eighth of the base latency | 14.0 to 15.9 s | 1.34, 1.203, 1.11 | 590, 630, 597 |
+
+The two outliers, 142 and 158 ms without a commit gap, are unexplained. They fit a slow disk whose delay the pacer triples. All nine runs had bank threads at a
+[lower priority](live-feeds.md#wake-ups-and-priorities), which later proved to raise the p99.

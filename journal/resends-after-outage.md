@@ -45,3 +45,6 @@ The checker had passed the 80 s, because other banks were being served. It now l
 
 The 171,523 calls that were never sent belong to the largest banks, in a period in which the cluster's latency
 exceeded a second. Their windows had shrunk to one batch per round trip.
+
+After all seven replicas were paused for 15 s, the largest of 20 banks also needed 6 s to drain its backlog, at a rising rate. That looks like a slow start, but the cluster
+answered 190,000 to 310,000 calls a second from the first second on. So at least there it is fair queueing: the bank's share grows as the others finish.

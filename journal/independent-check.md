@@ -165,3 +165,9 @@ On daad0f3, after the SDK's changes to feeds (9348e86) and to the pacer, no run 
 - In the third round: wrong clocks on separate machines, and a leader that ignores banks.
 - In the last three rounds: floods, and saturated links. In the sixth also separate machines, and the schedule of a leader that ignores banks.
 - From reading the code of the earlier rounds only: a lying leader evades their new rule by filling one block per second.
+
+## After the thread priorities were removed
+
+On 32ae5bb, twelve more runs of 330 s (seeds 1401700 to 1401711, 323 million calls) had no violation, and twelve runs of the faulty leaders met their goals. The longest stall outside an
+outage was 1.4 s, but one bank waited 4.2 s in seed 1401701, for an undetermined reason. Four runs with consecutive outages left 810,724 calls unsent and 385,210 otherwise unanswered, more than
+in the round before. Seeds and machines differ, so a regression is neither shown nor excluded.

@@ -55,7 +55,7 @@ fn get_prefix(digest: &Digest) -> Prefix {
 
 #[cfg(test)]
 mod tests {
-    use heronfield_protocol::{Block, BlockHeader, Height, View};
+    use heronfield_protocol::{Block, BlockHeader, Height, RulesVersion, View};
 
     use super::*;
     use crate::request_pool::tests::build_request;
@@ -66,11 +66,13 @@ mod tests {
         let (committed, mut other) = (request.get_digest(), request.get_digest());
         other.0[8] ^= 1;
         let block = Block::new(BlockHeader {
+            rules: RulesVersion::CURRENT,
             epoch: 0,
             view: View(1),
             height: Height(1),
             parent_digest: Digest::default(),
             timestamp: Timestamp(7),
+            calendar_time: Timestamp(7),
             request_digests: vec![committed],
         });
         let mut recent = RecentRequests::default();

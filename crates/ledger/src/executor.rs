@@ -17,8 +17,8 @@ mod run;
 
 use heronfield_protocol::bank_message::AddressedMessage;
 use heronfield_protocol::{
-    BankMessage, ClusterId, CommittedBlock, Digest, FormatError, Parameters, RequestHeader,
-    Timestamp,
+    BankMessage, BlockContext, ClusterId, CommittedBlock, Digest, FormatError, Parameters,
+    RequestHeader,
 };
 use plan::BlockPlan;
 use recorder::{BlockRecords, Recorder};
@@ -165,7 +165,7 @@ impl Executor {
                     .is_some_and(|replier| request.get_header().route.has_replier(replier)),
             })
             .collect();
-        let mut output = self.execute_requests(block.block.timestamp, &requests, reader)?;
+        let mut output = self.execute_requests(block.block.get_context(), &requests, reader)?;
         if let Some(feed_block) = &mut output.feed_block {
             feed_block.set_replier(block.replier, block.block.view);
         }
@@ -181,25 +181,26 @@ impl Executor {
         Ok(output)
     }
 
-    /// Executes `requests` as one block at `timestamp`.
+    /// Executes `requests` as one block.
     pub fn execute_requests<R: HistoryReader>(
         &mut self,
-        timestamp: Timestamp,
+        context: impl Into<BlockContext>,
         requests: &[RequestContent<'_>],
         reader: &R,
     ) -> Result<BlockOutput, ExecutionError<R::Error>> {
-        let plan = BlockPlan::build_plan(self, timestamp, requests, reader)?;
-        Ok(self.run_plan(plan, timestamp)?)
+        let context = context.into();
+        let plan = BlockPlan::build_plan(self, context.timestamp, requests, reader)?;
+        Ok(self.run_plan(plan, context)?)
     }
 
     /// The second phase, which does not depend on the type of the reader.
     fn run_plan(
         &mut self,
         plan: BlockPlan<'_>,
-        timestamp: Timestamp,
+        context: BlockContext,
     ) -> Result<BlockOutput, ApplyError> {
         let (parameters, cluster_id) = (self.parameters, self.cluster_id);
-        let mut recorder = Recorder::new(self, timestamp, &plan);
+        let mut recorder = Recorder::new(self, context.timestamp, &plan);
         expiry::expire_holds_and_keys(&mut recorder)?;
         plan.budgets.record_charges(&mut recorder)?;
         run::run_requests(plan, &mut recorder, &cluster_id)?;

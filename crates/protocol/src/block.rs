@@ -4,9 +4,8 @@ use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use serde::{Deserialize, Serialize};
 
-use crate::{Digest, Height, Timestamp, View};
+use crate::{Digest, Height, RulesVersion, Timestamp, View};
 
 /// The largest number of operations in one block.
 pub const MAX_BLOCK_OPERATIONS: usize = 8192;
@@ -44,8 +43,8 @@ pub struct Slot {
     Hash,
     BorshSerialize,
     BorshDeserialize,
-    Serialize,
-    Deserialize,
+    serde::Serialize,
+    serde::Deserialize,
 )]
 pub struct BlockRef {
     /// The view in which the block was proposed.
@@ -67,8 +66,13 @@ impl BlockRef {
 }
 
 /// The content of a block.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+///
+/// The encoding is the fields in order, with `rules` as a `u32`. A header of [`RulesVersion::V1`] starts
+/// at its `epoch`, which is 0 and so no rules version, and has no `calendar_time`.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct BlockHeader {
+    /// The rules under which the block is executed.
+    pub rules: RulesVersion,
     /// The generation of the replica set.
     pub epoch: u32,
     /// The view in which the block was proposed.
@@ -79,8 +83,79 @@ pub struct BlockHeader {
     pub parent_digest: Digest,
     /// Block time, strictly later than the parent's.
     pub timestamp: Timestamp,
+    /// The leader's wall clock, which requests are checked against. It may be earlier than the parent's.
+    pub calendar_time: Timestamp,
     /// The requests, in execution order.
     pub request_digests: Vec<Digest>,
+}
+
+impl BlockHeader {
+    /// Returns what execution reads of the header.
+    pub fn get_context(&self) -> BlockContext {
+        BlockContext {
+            rules: self.rules,
+            timestamp: self.timestamp,
+            calendar_time: self.calendar_time,
+        }
+    }
+}
+
+impl BorshSerialize for BlockHeader {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let position = (self.epoch, self.view, self.height, self.parent_digest);
+        match self.rules {
+            RulesVersion::V1 => (position, self.timestamp).serialize(writer),
+            rules => (rules as u32, position, self.timestamp, self.calendar_time).serialize(writer),
+        }?;
+        self.request_digests.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for BlockHeader {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (rules, epoch) = match u32::deserialize_reader(reader)? {
+            0 => (RulesVersion::V1, 0),
+            2 => (RulesVersion::V2, u32::deserialize_reader(reader)?),
+            other => return Err(io::Error::other(format!("unknown rules version {other}"))),
+        };
+        let (view, height, parent_digest, timestamp) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self {
+            rules,
+            epoch,
+            view,
+            height,
+            parent_digest,
+            timestamp,
+            calendar_time: match rules {
+                RulesVersion::V1 => timestamp,
+                RulesVersion::V2 => Timestamp::deserialize_reader(reader)?,
+            },
+            request_digests: Vec::deserialize_reader(reader)?,
+        })
+    }
+}
+
+/// The fields of a [`BlockHeader`] that the outcomes of its requests depend on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct BlockContext {
+    /// See [`BlockHeader::rules`].
+    pub rules: RulesVersion,
+    /// See [`BlockHeader::timestamp`].
+    pub timestamp: Timestamp,
+    /// See [`BlockHeader::calendar_time`].
+    pub calendar_time: Timestamp,
+}
+
+/// The context of a new block whose two times agree.
+impl From<Timestamp> for BlockContext {
+    fn from(timestamp: Timestamp) -> Self {
+        Self {
+            rules: RulesVersion::CURRENT,
+            timestamp,
+            calendar_time: timestamp,
+        }
+    }
 }
 
 /// A [`BlockHeader`] with its digest. Cloning is cheap.

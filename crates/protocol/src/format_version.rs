@@ -1,11 +1,27 @@
-//! The version of the replicated formats: the genesis file, state files, receipts and proposals.
+//! The versions of the ledger's rules and of the JSON files that members exchange.
 //!
-//! The WAL, the data directory and the connection handshake have their own versions, in the crates
-//! that define them.
+//! The wire, the genesis file, the data directory, the WAL and the state files each have their own
+//! version, beside the code that defines them.
 
 use serde::{Deserialize, Serialize};
 
-/// The version that this program reads and writes.
+/// The rules by which a block is executed. Each block names its own, so a stored block always
+/// replays to the outcomes that it first had.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum RulesVersion {
+    /// The rules of release 0.1. No new block uses them.
+    V1 = 1,
+    /// The rules in `docs/ledger.md`, which also lists the differences from version 1.
+    #[default]
+    V2 = 2,
+}
+
+impl RulesVersion {
+    /// The rules of the blocks that this program proposes and votes for.
+    pub const CURRENT: Self = Self::V2;
+}
+
+/// The version of receipts, proposals and member descriptors that this program reads and writes.
 pub const FORMAT_VERSION: u32 = 1;
 
 /// The `format_version` field of a JSON file. It is written as [`FORMAT_VERSION`], and any other

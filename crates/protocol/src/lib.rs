@@ -41,14 +41,14 @@ pub mod view_change;
 
 pub use activity::{ActivityQuery, HistoryRange, Page};
 pub use bank_message::{BankMessage, RefusalReason, Reply};
-pub use block::{Block, BlockHeader, BlockRef, Slot};
+pub use block::{Block, BlockContext, BlockHeader, BlockRef, Slot};
 pub use certificate::{Certificate, CertificateError, StableCertificate};
 pub use committee::Committee;
 pub use compact::{Compact, FormatError};
 pub use digest::Digest;
 pub use directory::{BankName, Bic, DirectoryEntry};
 pub use encoding::{DecodeError, decode_value, encode_value};
-pub use format_version::{FORMAT_VERSION, SupportedVersion};
+pub use format_version::{FORMAT_VERSION, RulesVersion, SupportedVersion};
 pub use genesis::{Genesis, GenesisBank, GenesisReplica};
 pub use identifiers::{BankId, ClusterId, Height, ReplicaIndex, SessionId, View};
 pub use keys::{PublicKey, Signature, SigningKey};

@@ -24,11 +24,13 @@ fn sign_statement<S: Statement>(statement: S, index: u16) -> Signed<S> {
 
 fn build_child(parent: &BlockRef, view: u64, branch: u64) -> Block {
     Block::new(BlockHeader {
+        rules: heronfield_protocol::RulesVersion::CURRENT,
         epoch: 0,
         view: View(view),
         height: parent.height.get_next(),
         parent_digest: parent.digest,
         timestamp: Timestamp(branch),
+        calendar_time: Timestamp(branch),
         request_digests: Vec::new(),
     })
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// The version of the wire format, including the messages inside frames.
-pub const FORMAT_VERSION: u16 = 1;
+pub const FORMAT_VERSION: u16 = 2;
 
 /// The largest accepted [`Hello::injected_delay_us`].
 pub const MAX_INJECTED_DELAY: Duration = Duration::from_secs(1);

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use heronfield_protocol::committee::EPOCH;
 use heronfield_protocol::peer_message::Proposal;
-use heronfield_protocol::{Block, BlockHeader, InlineRequests, Now, PeerMessage, Request};
+use heronfield_protocol::{
+    Block, BlockHeader, InlineRequests, Now, PeerMessage, Request, RulesVersion,
+};
 use heronfield_safety::Anchor;
 
 use super::serving::count_header_bytes;
@@ -98,11 +100,13 @@ impl Consensus {
             Batch::default()
         };
         let block = Block::new(BlockHeader {
+            rules: RulesVersion::CURRENT,
             epoch: EPOCH,
             view,
             height: parent.block.height.get_next(),
             parent_digest: parent.block.digest,
             timestamp,
+            calendar_time: timestamp,
             request_digests: batch
                 .requests
                 .iter()

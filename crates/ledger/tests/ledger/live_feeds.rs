@@ -124,11 +124,13 @@ fn execute_as_replica(
     };
     let requests: Vec<_> = requests.iter().map(sign_request).collect();
     let block = Block::new(BlockHeader {
+        rules: heronfield_protocol::RulesVersion::CURRENT,
         epoch: 0,
         view: View(5),
         height: Height(1),
         parent_digest: Digest::default(),
         timestamp: ledger.now,
+        calendar_time: ledger.now,
         request_digests: requests.iter().map(Request::get_digest).collect(),
     });
     let block = CommittedBlock {

@@ -11,8 +11,8 @@ use heronfield_consensus::{FullBlock, LogEntry};
 use heronfield_protocol::committee::EPOCH;
 use heronfield_protocol::peer_message::LatestCertificates;
 use heronfield_protocol::{
-    Block, BlockHeader, BlockRef, Checkpoint, Genesis, Height, ReplicaIndex, Slot, Statement,
-    Timestamp, View,
+    Block, BlockHeader, BlockRef, Checkpoint, Genesis, Height, ReplicaIndex, RulesVersion, Slot,
+    Statement, Timestamp, View,
 };
 
 use super::Report;
@@ -217,11 +217,13 @@ fn select_certificates(
 fn build_reset_block(view: View, parent: BlockRef, parent_timestamp: Timestamp) -> FullBlock {
     FullBlock {
         block: Block::new(BlockHeader {
+            rules: RulesVersion::CURRENT,
             epoch: EPOCH,
             view,
             height: parent.height.get_next(),
             parent_digest: parent.digest,
             timestamp: get_min_timestamp(parent_timestamp),
+            calendar_time: get_min_timestamp(parent_timestamp),
             request_digests: Vec::new(),
         }),
         requests: [].into(),

@@ -5,12 +5,14 @@ use heronfield_consensus::FullBlock;
 use heronfield_protocol::keys::{Message, SignatureClaim};
 use heronfield_protocol::peer_message::LatestCertificates;
 use heronfield_protocol::{
-    Certificate, CertificateError, Committee, Digest, FORMAT_VERSION, Genesis, Prepare,
-    ReplicaIndex, Signature, SigningKey, StableCertificate, TimeoutCertificate, Timestamp,
-    decode_value, encode_value,
+    Certificate, CertificateError, Committee, Digest, Genesis, Prepare, ReplicaIndex, Signature,
+    SigningKey, StableCertificate, TimeoutCertificate, Timestamp, decode_value, encode_value,
 };
 
 const DOMAIN: &str = "heronfield/reset-report";
+
+/// The version of the report file. A report serves one reset, so no earlier version is read.
+const FORMAT_VERSION: u32 = 2;
 
 /// One replica's certificates, and its blocks above its stored state.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

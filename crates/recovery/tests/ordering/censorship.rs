@@ -61,11 +61,13 @@ fn assert_censored_request_commits(conceal_omission: impl FnMut(&mut Cluster, us
 fn send_spurious_proposal(cluster: &mut Cluster, leader: usize, digest: Digest, delay: Duration) {
     let sender = ReplicaIndex(leader as u16);
     let block = Block::new(BlockHeader {
+        rules: heronfield_protocol::RulesVersion::CURRENT,
         epoch: committee::EPOCH,
         view: cluster.get_view(),
         height: Height(cluster.get_status(leader).height.0 + 60),
         parent_digest: Digest::default(),
         timestamp: Timestamp(0),
+        calendar_time: Timestamp(0),
         request_digests: vec![digest],
     });
     let message = PeerMessage::Proposal(Box::new(Proposal {

@@ -7,7 +7,8 @@ use std::time::Duration;
 use heronfield_consensus::FullBlock;
 use heronfield_protocol::peer_message::{Heartbeat, LatestCertificates};
 use heronfield_protocol::{
-    Block, BlockHeader, ClusterId, Height, PeerMessage, ReplicaIndex, Request, SigningKey, View,
+    Block, BlockHeader, ClusterId, Height, PeerMessage, ReplicaIndex, Request, RulesVersion,
+    SigningKey, View,
 };
 use heronfield_recovery::OrderingInput;
 use heronfield_recovery::view_reset::{Plan, PlanError, Report, ResetApproval};
@@ -101,11 +102,13 @@ fn drop_forged_request_that_a_report_appends() {
     for (request, expected_extra_count) in [(forged, 0), (genuine, 1)] {
         let parent = expected_plan.last_block;
         let block = Block::new(BlockHeader {
+            rules: RulesVersion::CURRENT,
             epoch: 0,
             view: parent.view,
             height: parent.height.get_next(),
             parent_digest: parent.digest,
             timestamp: expected_plan.last_timestamp.saturating_add(SECOND),
+            calendar_time: expected_plan.last_timestamp.saturating_add(SECOND),
             request_digests: vec![request.get_digest()],
         });
         let requests = [request].into();

@@ -129,11 +129,13 @@ impl Chain {
         let last_digest = *request_digests.last().unwrap();
         let parent = self.blocks.last().map(|parent| parent.block.get_ref());
         let block = Block::new(BlockHeader {
+            rules: heronfield_protocol::RulesVersion::CURRENT,
             epoch: 0,
             view: View(0),
             height,
             parent_digest: parent.unwrap_or(self.committee.get_genesis_block()).digest,
             timestamp,
+            calendar_time: timestamp,
             request_digests,
         });
         self.blocks.push(CommittedBlock {

@@ -3,7 +3,7 @@
 use heronfield_protocol::peer_message::Proposal;
 use heronfield_protocol::{
     Block, BlockHeader, Certificate, Checkpoint, Commit, Digest, Evidence, Height, PeerMessage,
-    Prepare, Suspect, Timeout, TimeoutMessage, Timestamp, View,
+    Prepare, RulesVersion, Suspect, Timeout, TimeoutMessage, Timestamp, View,
 };
 use rand::RngExt;
 
@@ -42,11 +42,13 @@ impl Liar {
     fn build_flood_message(&mut self, view: View, height: Height) -> PeerMessage {
         let signer = &self.signer;
         let block = Block::new(BlockHeader {
+            rules: RulesVersion::CURRENT,
             epoch: 0,
             view,
             height,
             parent_digest: Digest(self.random.random()),
             timestamp: Timestamp(self.random.random()),
+            calendar_time: Timestamp(self.random.random()),
             request_digests: vec![Digest(self.random.random()); 8],
         });
         let block_ref = block.get_ref();

@@ -1,5 +1,5 @@
 use heronfield_protocol::peer_message::Proposal;
-use heronfield_protocol::{Block, BlockHeader, BlockRef, ClusterId, Timestamp};
+use heronfield_protocol::{Block, BlockHeader, BlockRef, ClusterId, RulesVersion, Timestamp};
 
 use super::*;
 
@@ -16,11 +16,13 @@ fn create_liar(lie: Lie) -> Liar {
 /// the proposal that `receiver` gets.
 fn propose_child(liar: &mut Liar, parent: BlockRef, receiver: u16) -> (BlockRef, Proposal) {
     let block = Block::new(BlockHeader {
+        rules: RulesVersion::CURRENT,
         epoch: 0,
         view: parent.view,
         height: parent.height.get_next(),
         parent_digest: parent.digest,
         timestamp: Timestamp(parent.height.0 + 1),
+        calendar_time: Timestamp(parent.height.0 + 1),
         request_digests: Vec::new(),
     });
     let block_ref = block.get_ref();

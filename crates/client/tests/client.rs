@@ -177,3 +177,53 @@ fn renew_a_silent_subscription_while_reading_a_gap() {
     let page = block_on(client.open_feed(Some(4)).read_page()).unwrap();
     assert_eq!((page.start_index, page.end_index), (4, 10));
 }
+
+/// Connects to `lacking_count` replicas without history, `holder_count` that answer after those, and
+/// silent ones.
+fn connect_to_holders(
+    lacking_count: usize,
+    holder_count: usize,
+    timeout: Duration,
+) -> (MockCluster, Client) {
+    let mut behaviors = [NeverReads; 7];
+    behaviors[..lacking_count].fill(LacksHistory);
+    behaviors[lacking_count..][..holder_count].fill(RefusesFirstCopy);
+    let cluster = MockCluster::start_replicas(behaviors);
+    let limits = Limits {
+        timeout,
+        ..Limits::default()
+    };
+    let client = Client::connect_with_limits(&cluster.config, limits).unwrap();
+    (cluster, client)
+}
+
+#[test]
+fn read_a_page_from_three_holders_after_four_replicas_lack_it() {
+    let (_cluster, client) = connect_to_holders(4, 3, Duration::from_secs(10));
+    let page = block_on(client.open_feed(Some(4)).read_page()).unwrap();
+    assert_eq!((page.start_index, page.end_index), (4, 10));
+}
+
+#[test]
+fn answer_too_old_before_the_timeout_if_too_few_replicas_remain() {
+    let (timeout, started_at) = (Duration::from_secs(60), std::time::Instant::now());
+    let expected = Some(QueryError::Refused(ResultCode::TooOld));
+    let (_cluster, client) = connect_to_holders(5, 0, timeout);
+    assert_eq!(block_on(client.read_page(None, 4..10, 1)).err(), expected);
+    let (_cluster, client) = connect_to_holders(7, 0, timeout);
+    assert_eq!(block_on(client.get_receipt(4)).err(), expected);
+    assert!(started_at.elapsed() < timeout);
+}
+
+#[test]
+fn report_unavailable_history_while_possible_holders_are_down() {
+    let timeout = Duration::from_secs(2);
+    let (_cluster, client) = connect_to_holders(3, 2, timeout);
+    assert_eq!(
+        block_on(client.read_page(None, 4..10, 1)),
+        Err(QueryError::HistoryUnavailable {
+            lacking_count: 3,
+            timeout
+        })
+    );
+}

@@ -27,12 +27,18 @@ pub(crate) enum QueryEvent {
     Agreed(Bytes),
     /// One replica's first reply to a request, which counts only if it carries its own proof.
     Unconfirmed(Bytes),
+    /// This many replicas have answered `too_old`, which describes only their own archives.
+    Lacking(usize),
 }
 
 impl QueryEvent {
     fn get_memory_bytes(&self) -> usize {
-        let (Self::Agreed(payload) | Self::Unconfirmed(payload)) = self;
-        payload.len() + EVENT_OVERHEAD_BYTES
+        match self {
+            Self::Agreed(payload) | Self::Unconfirmed(payload) => {
+                payload.len() + EVENT_OVERHEAD_BYTES
+            }
+            Self::Lacking(_) => EVENT_OVERHEAD_BYTES,
+        }
     }
 }
 

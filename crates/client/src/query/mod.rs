@@ -30,17 +30,30 @@ use crate::client::THROTTLE_DELAY;
 
 /// The time until an unanswered query is signed again. It doubles with each attempt.
 const INITIAL_RETRY_TIMEOUT: Duration = Duration::from_secs(2);
+/// An upper bound on the size of an outcome without a detail.
+const MAX_REFUSAL_BYTES: usize = 32;
 
 /// Why a query has no answer. A query has no effect, so it is always safe to repeat.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum QueryError {
-    /// f+1 replicas answered with this result, such as `unauthorized`, or `too_old` if they have
-    /// not kept the records.
+    /// f+1 replicas answered with this result, such as `unauthorized`. The result is `too_old` if
+    /// 2f+1 replicas have not kept the records, so that no f+1 can confirm them.
     #[error("the ledger answered {0}")]
     Refused(ResultCode),
     /// No f+1 replicas sent matching replies in time.
     #[error("no matching replies within {0:?}")]
     Timeout(Duration),
+    /// More than f replicas have not kept the records, and too few of the others answered in time.
+    #[error(
+        "{lacking_count} replicas answered too_old because their archives lack the records, and too \
+         few of the others answered within {timeout:?}; repeat the query when they are ready"
+    )]
+    HistoryUnavailable {
+        /// The number of replicas that lack the records.
+        lacking_count: usize,
+        /// The timeout of the query.
+        timeout: Duration,
+    },
     /// The replicas agree on a reply that does not answer the query.
     #[error("the reply does not match the query; the SDK and the replicas may differ in version")]
     MalformedReply,
@@ -63,6 +76,12 @@ fn decode_detail(payload: &[u8]) -> Result<Detail, QueryError> {
         ResultCode::Ok => Ok(outcome.detail),
         result => Err(QueryError::Refused(result)),
     }
+}
+
+/// Returns whether `payload` is the outcome `too_old`, without decoding a page.
+fn is_too_old(payload: &[u8]) -> bool {
+    payload.len() <= MAX_REFUSAL_BYTES
+        && decode_detail(payload) == Err(QueryError::Refused(ResultCode::TooOld))
 }
 
 impl Client {
@@ -130,6 +149,12 @@ impl Client {
         let mut receiver = QueryReceiver::register_query(self, false);
         let (mut send_at, mut retry_timeout) = (Instant::now(), INITIAL_RETRY_TIMEOUT);
         let mut error = QueryError::Timeout(timeout);
+        let replica_count = self.get_genesis().replicas.len();
+        let fault_limit = replica_count / 3;
+        let required_count = match query {
+            ActivityQuery::GetReceipt { .. } => 1,
+            _ => fault_limit + 1,
+        };
         while Instant::now() < deadline {
             if Instant::now() >= send_at {
                 receiver.send_query(query);
@@ -150,7 +175,20 @@ impl Client {
                         return Ok(detail);
                     }
                 }
-                None => {}
+                Some(QueryEvent::Lacking(lacking_count)) if lacking_count > fault_limit => {
+                    let remaining_count = replica_count - lacking_count;
+                    error = match remaining_count > fault_limit {
+                        true => QueryError::HistoryUnavailable {
+                            lacking_count,
+                            timeout,
+                        },
+                        false => QueryError::Refused(ResultCode::TooOld),
+                    };
+                    if remaining_count < required_count {
+                        break;
+                    }
+                }
+                Some(QueryEvent::Lacking(_)) | None => {}
             }
         }
         Err(error)

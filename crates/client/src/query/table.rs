@@ -9,6 +9,7 @@ use rand::seq::SliceRandom;
 
 use super::channel::{QueryEvent, QuerySender};
 use super::feed::build_subscription;
+use super::is_too_old;
 use super::sources::FeedSources;
 use super::tally::Tally;
 use crate::session::REQUEST_LIFETIME;
@@ -60,9 +61,15 @@ struct Entry {
     /// Newest first.
     attempts: VecDeque<Attempt>,
     tally: Tally,
+    /// The replicas that have answered `too_old` to any attempt.
+    lacking_replicas: ReplicaSet,
 }
 
 impl Entry {
+    fn send_event(&self, event: &QueryEvent) {
+        (self.senders.values()).for_each(|sender| sender.send_event(event.clone()));
+    }
+
     fn add_attempt(&mut self, request: Request) -> Request {
         self.attempts.push_front(Attempt {
             request: request.clone(),
@@ -129,6 +136,7 @@ impl QueryTable {
                         senders: HashMap::from([(query_id, sender)]),
                         attempts: VecDeque::new(),
                         tally: Tally::new(self.replica_count),
+                        lacking_replicas: ReplicaSet::default(),
                     }),
                 }
                 None
@@ -223,6 +231,14 @@ impl QueryTable {
             else {
                 continue;
             };
+            if !entry.is_feed && is_too_old(&reply.payload) {
+                if entry.lacking_replicas.insert_replica(replica) {
+                    entry.send_event(&QueryEvent::Lacking(
+                        entry.lacking_replicas.count_replicas(),
+                    ));
+                }
+                return true;
+            }
             let is_first_reply = attempt.answering_replicas.insert_replica(replica);
             let bounds = peek_page_bounds(&reply.payload).filter(|_| entry.is_feed);
             // Nearly all pages from standbys end here.
@@ -250,10 +266,7 @@ impl QueryTable {
                 }
                 false => return true,
             };
-            entry
-                .senders
-                .values()
-                .for_each(|sender| sender.send_event(event.clone()));
+            entry.send_event(&event);
             return true;
         }
         false
@@ -277,6 +290,7 @@ mod tests {
             senders: HashMap::new(),
             attempts: VecDeque::new(),
             tally: Tally::new(7),
+            lacking_replicas: ReplicaSet::default(),
         });
         table
     }

@@ -42,6 +42,8 @@ pub enum Behavior {
     RefusesFirstCopy,
     /// Ignores `ReadPage` until a subscription arrives at least a second after the first one.
     RequiresRenewal,
+    /// Answers `too_old` to everything but a subscription, which needs no history.
+    LacksHistory,
 }
 
 struct MockReplica {
@@ -53,6 +55,11 @@ struct MockReplica {
 
 impl MockReplica {
     fn decide_outcome(&mut self, operation: &Operation<'_>) -> Outcome {
+        if self.behavior == Behavior::LacksHistory
+            && !matches!(operation, Operation::Query(ActivityQuery::Subscribe { .. }))
+        {
+            return Outcome::new(ResultCode::TooOld, 0);
+        }
         if let Operation::Query(query) = operation {
             return answer_query(*query, self.behavior == Behavior::Lies);
         }

@@ -104,7 +104,9 @@ impl From<QueryError> for Problem {
     fn from(error: QueryError) -> Self {
         match error {
             QueryError::Refused(result) => Self::from_result(result, error),
-            QueryError::Timeout(_) => Self::new(StatusCode::GATEWAY_TIMEOUT, "no_reply", error),
+            QueryError::Timeout(_) | QueryError::HistoryUnavailable { .. } => {
+                Self::new(StatusCode::GATEWAY_TIMEOUT, "no_reply", error)
+            }
             QueryError::InvalidCursor { .. } => {
                 Self::new(StatusCode::UNPROCESSABLE_ENTITY, "invalid_request", error)
             }

@@ -1,6 +1,7 @@
 //! What a replica reports about itself. It contains no bank's data.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
@@ -77,6 +78,40 @@ pub struct PeerStatus {
     pub round_trip_us: Option<u64>,
 }
 
+/// Which segments of the history a replica holds. Each list has its newest [`Self::MAX_RANGE_COUNT`] ranges.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct ArchiveStatus {
+    /// The numbers of the segments that have a file. The last range is the state, and is unbounded.
+    pub stored_segments: Vec<Range<u64>>,
+    /// The numbers of the expired segments that are damaged, or absent without having been pruned.
+    pub missing_segments: Vec<Range<u64>>,
+    /// The number of all such segments.
+    pub missing_count: u64,
+    /// The number of expired segments that are yet to be verified and moved to the archive.
+    pub unverified_count: u64,
+}
+
+impl ArchiveStatus {
+    /// The most ranges in a list.
+    pub const MAX_RANGE_COUNT: usize = 1024;
+
+    /// Returns whether the archive has every segment that it should have.
+    pub fn is_complete(&self) -> bool {
+        self.missing_count == 0 && self.unverified_count == 0
+    }
+
+    /// Returns whether segment `number` is a gap.
+    pub fn is_missing(&self, number: u64) -> bool {
+        (self.missing_segments.iter()).any(|range| range.contains(&number))
+    }
+
+    /// Returns whether segment `number` is stored and not known to be damaged.
+    pub fn has_segment(&self, number: u64) -> bool {
+        (self.stored_segments.iter()).any(|range| range.contains(&number))
+            && !self.is_missing(number)
+    }
+}
+
 /// A snapshot of one replica.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ReplicaStatus {
@@ -102,6 +137,8 @@ pub struct ReplicaStatus {
     pub stable_checkpoint: Option<Checkpoint>,
     /// Memory held by requests that wait to be ordered.
     pub pool_bytes: u64,
+    /// Its archive, once that has been listed.
+    pub archive: Option<ArchiveStatus>,
     /// The other replicas.
     pub peers: Vec<PeerStatus>,
     /// Conditions that need an operator's attention, by kind.

@@ -10,6 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use heronfield_ledger::FeedBlock;
 use heronfield_protocol::bank_message::AddressedMessage;
+use heronfield_protocol::status::ArchiveStatus;
 use heronfield_protocol::{BankId, Now, PublicKey, ReplicaIndex, StateCommand, StateEvent};
 
 use crate::internal::InternalMessage;
@@ -108,6 +109,8 @@ pub enum StateAction {
     },
     /// Update connection admission: every bank, after a load and whenever a key changes.
     BankKeys(Vec<BankKeys>),
+    /// Publish this in the replica's status.
+    Archive(ArchiveStatus),
     /// Increment a counter.
     Count(StateCounter),
 }

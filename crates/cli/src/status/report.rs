@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt::Display;
 
 use heronfield_protocol::statement::Equivocation;
-use heronfield_protocol::status::{PeerStatus, RecoveryProgress};
+use heronfield_protocol::status::{ArchiveStatus, PeerStatus, RecoveryProgress};
 use heronfield_protocol::{Committee, Digest, ReplicaIndex, ReplicaStatus, encode_value};
 use serde::Serialize;
 
@@ -49,6 +49,8 @@ pub struct ReplicaReport {
     pub state_root: Option<Digest>,
     /// Its recovery phase, with progress and the time left.
     pub recovery: Option<RecoveryProgress>,
+    /// The segments that it holds and lacks.
+    pub archive: Option<ArchiveStatus>,
     /// Its view of the other replicas.
     pub peers: Vec<PeerStatus>,
     /// Conditions that need an operator's attention, by kind.
@@ -140,6 +142,7 @@ impl ReplicaReport {
                 .map(|checkpoint| checkpoint.state_root),
             recovery: Some(status.progress),
             evidence: evidence.collect(),
+            archive: status.archive,
             peers: status.peers,
             alarms: status.alarms,
             error: None,

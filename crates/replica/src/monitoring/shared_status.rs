@@ -3,11 +3,14 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use heronfield_protocol::status::Phase;
+use heronfield_protocol::status::{ArchiveStatus, Phase};
 use heronfield_protocol::{ReplicaIndex, ReplicaStatus};
 use parking_lot::Mutex;
 
-pub(crate) struct SharedStatus(Mutex<(Arc<ReplicaStatus>, Instant)>);
+pub(crate) struct SharedStatus {
+    published: Mutex<(Arc<ReplicaStatus>, Instant)>,
+    archive: Mutex<Option<ArchiveStatus>>,
+}
 
 impl SharedStatus {
     /// Starts as not ready, in the first phase of recovery.
@@ -16,7 +19,10 @@ impl SharedStatus {
             index,
             ..ReplicaStatus::default()
         };
-        Self(Mutex::new((Arc::new(status), Instant::now())))
+        Self {
+            published: Mutex::new((Arc::new(status), Instant::now())),
+            archive: Mutex::default(),
+        }
     }
 
     /// Publishes `status`, as not ready if the replica is cut off from a quorum. Ordering itself
@@ -28,15 +34,21 @@ impl SharedStatus {
             status.is_ready = false;
             status.progress.phase = Phase::NoQuorum;
         }
-        *self.0.lock() = (Arc::new(status), Instant::now());
+        status.archive = self.archive.lock().clone();
+        *self.published.lock() = (Arc::new(status), Instant::now());
+    }
+
+    /// Sets the `archive` of later publications.
+    pub fn set_archive(&self, archive: ArchiveStatus) {
+        *self.archive.lock() = Some(archive);
     }
 
     pub fn get_status(&self) -> Arc<ReplicaStatus> {
-        self.0.lock().0.clone()
+        self.published.lock().0.clone()
     }
 
     /// Returns the time since the last publication.
     pub fn get_age(&self) -> Duration {
-        self.0.lock().1.elapsed()
+        self.published.lock().1.elapsed()
     }
 }

@@ -28,6 +28,9 @@ pub(super) fn register_status(
     register("equivocating_replicas", help, Some(equivocation_count));
     let help = "Free space for the data directory";
     register("disk_free_bytes", help, disk_free_bytes);
+    let help = "Expired segments that are damaged, or absent without having been pruned";
+    let missing_count = status.archive.as_ref().map(|archive| archive.missing_count);
+    register("archive_missing_segments", help, missing_count);
     let alarms = status.alarms.keys().map(|kind| (kind.clone(), 1.0));
     let help = "1 for each raised alarm";
     registry.register("alarm", help, build_family("kind", alarms));

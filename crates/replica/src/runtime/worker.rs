@@ -196,6 +196,7 @@ fn perform_state_action(router: &Router, action: StateAction) {
             });
         }
         StateAction::BankKeys(updates) => router.update_bank_keys(updates),
+        StateAction::Archive(archive) => router.status.set_archive(archive),
         StateAction::Count(counter) => router.metrics.count_state_event(counter),
     }
 }

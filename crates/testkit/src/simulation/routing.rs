@@ -111,6 +111,7 @@ impl Simulation {
             StateAction::Peer { receiver, message } => {
                 self.send_transfer_message(machine, receiver, message);
             }
+            StateAction::Archive(_) => {}
             StateAction::Count(counter) => self.coverage.count_path(counter.get_name()),
             // Every simulated bank keeps its first key, so it may always connect.
             StateAction::BankKeys(_) => {}

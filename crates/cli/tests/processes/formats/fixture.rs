@@ -16,8 +16,10 @@ pub const RUN_REPLICA: &str = "replica run --config replica.toml";
 pub const AUDIT: &str = "audit data --genesis genesis.json --accounts-file accounts.csv";
 pub const VERIFY_RECEIPT: &str = "receipt verify receipt.json --genesis genesis.json";
 
-pub fn get_fixture_path() -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/format-1")
+pub fn get_fixture_path(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR"))
+        .join("tests/fixtures")
+        .join(name)
 }
 
 pub struct Fixture {
@@ -30,7 +32,7 @@ impl Fixture {
     /// Copies the fixture and moves every address in its configuration to a reserved port.
     pub fn copy_files() -> Self {
         let root = TempDir::new().unwrap();
-        copy_path(&get_fixture_path(), root.path());
+        copy_path(&get_fixture_path("format-1"), root.path());
         let ports = PortReservation::reserve_ports().unwrap();
         let config_path = root.path().join("replica.toml");
         let mut config = ReplicaConfig::read_file(&config_path).unwrap();

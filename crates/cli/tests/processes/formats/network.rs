@@ -1,0 +1,218 @@
+//! A network that version 0.1.0 ran until SIGKILL starts again and keeps every answer that it gave.
+
+use std::fs;
+
+use serde_json::{Value, json};
+
+use super::fixture::{copy_path, get_fixture_path};
+use crate::support::{TestCluster, list_entries, wait_until};
+
+const STORED_BASE_PORT: u16 = 7400;
+/// One listening port and one monitoring port per replica.
+const PORT_COUNT: u16 = 8;
+const AUDIT_OPTIONS: &str = "--genesis genesis.json --accounts-file accounts.csv";
+/// The `checkpoint_operation_count` of the genesis file.
+const CHECKPOINT_OPERATION_COUNT: usize = 400;
+
+/// Copies the network to reserved ports, and returns it with the recorded answers.
+pub fn copy_network() -> (TestCluster, Value) {
+    let cluster = TestCluster::build_cluster(|directory, base_port| {
+        copy_path(&get_fixture_path("format-1-network"), directory.get_root());
+        let config_paths = (list_entries(directory.get_root()).into_iter())
+            .filter(|path| path.is_dir())
+            .flat_map(|path| list_entries(&path))
+            .filter(|path| path.extension() == Some("toml".as_ref()));
+        for path in config_paths {
+            let text = (0..PORT_COUNT).fold(fs::read_to_string(&path).unwrap(), |text, offset| {
+                let stored_port = format!(":{}\"", STORED_BASE_PORT + offset);
+                text.replace(&stored_port, &format!(":{}\"", base_port + offset))
+            });
+            fs::write(path, text).unwrap();
+        }
+    });
+    let expected = serde_json::from_str(&cluster.read_file("expected.json")).unwrap();
+    (cluster, expected)
+}
+
+fn get_list<'a>(expected: &'a Value, name: &str) -> &'a [Value] {
+    let list = expected[name].as_array().unwrap();
+    assert!(!list.is_empty(), "name={name}");
+    list
+}
+
+/// Returns whether `actual` has every field of `expected`. Later versions may add fields.
+fn contains_fields(actual: &Value, expected: &Value) -> bool {
+    match expected.as_object() {
+        Some(fields) => (fields.iter()).all(|(name, value)| contains_fields(&actual[name], value)),
+        None => actual == expected,
+    }
+}
+
+#[track_caller]
+fn assert_fields(actual: &Value, expected: &Value) {
+    assert!(
+        contains_fields(actual, expected),
+        "actual={actual}\nexpected={expected}"
+    );
+}
+
+/// Runs each recorded command again, and compares the answers.
+#[track_caller]
+fn repeat_commands(cluster: &TestCluster, calls: &[Value]) {
+    for call in calls {
+        let result = cluster.run_command(call["command"].as_str().unwrap());
+        assert_fields(&result.expect_success(), &call["answer"]);
+    }
+}
+
+#[track_caller]
+fn assert_balances(cluster: &TestCluster, expected: &Value) {
+    for (account_id, balance) in expected["balances"].as_object().unwrap() {
+        let actual = cluster.read_balance(account_id.parse().unwrap());
+        assert_eq!(actual, *balance, "account_id={account_id}");
+    }
+}
+
+/// Checks the transfers that ran until the kill. An unanswered one may have either outcome.
+fn assert_load(cluster: &TestCluster, expected: &Value) {
+    let mut applied_count = 0;
+    for answer in get_list(expected, "load") {
+        let id = answer["id"].as_str().unwrap();
+        let lookup = cluster.run_command(&format!("lookup {id} --config bank-3/bank.toml"));
+        let lookup = lookup.parse_json();
+        if answer["result"] == "ok" {
+            assert_fields(
+                &lookup,
+                &json!({ "result": "ok", "sequence": answer["sequence"] }),
+            );
+        }
+        applied_count += i64::from(lookup["result"] == "ok");
+    }
+    assert_eq!(
+        [3, 7].map(|account_id| cluster.read_balance(account_id)),
+        [-applied_count, applied_count].map(|change| format!("{}.00", 1_000_000_000 + change))
+    );
+}
+
+fn assert_feed(cluster: &TestCluster, expected: &Value) {
+    let feed = cluster.run_command("feed --cursor 0 --config bank-1/bank.toml");
+    feed.expect_success();
+    let mut lines = feed.stdout.lines();
+    for event in get_list(expected, "feed") {
+        assert_fields(&serde_json::from_str(lines.next().unwrap()).unwrap(), event);
+    }
+}
+
+/// Sends enough new transfers for a checkpoint. They change no balance.
+fn extend_history(cluster: &TestCluster) {
+    let rows = (0..CHECKPOINT_OPERATION_COUNT)
+        .map(|index| format!("{},{},1\n", uuid::Uuid::now_v7(), ["4,8", "8,4"][index % 2]));
+    let text = format!(
+        "id,debit_account,credit_account,amount\n{}",
+        String::from_iter(rows)
+    );
+    fs::write(cluster.directory.get_root().join("new.csv"), text).unwrap();
+    let submit = "submit new.csv --config bank-4/bank.toml";
+    cluster.run_command(submit).expect_success();
+}
+
+#[test]
+fn verify_data_directories_backup_and_receipt() {
+    let (cluster, expected) = copy_network();
+    repeat_commands(&cluster, get_list(&expected, "offline"));
+}
+
+#[test]
+fn keep_answers_from_blocks_beyond_stored_checkpoint() {
+    let (mut cluster, expected) = copy_network();
+    // The second start replays a log with blocks of both versions.
+    for _ in 0..2 {
+        cluster.restart_replicas(0..4);
+        repeat_commands(&cluster, get_list(&expected, "reads"));
+        assert_balances(&cluster, &expected);
+        cluster.kill_replicas(0..4);
+    }
+    cluster.restart_replicas(0..4);
+    assert_load(&cluster, &expected);
+    assert_feed(&cluster, &expected);
+
+    let stored_record_count = expected["offline"][1]["answer"]["record_count"].as_u64();
+    let minimum = stored_record_count.unwrap() + CHECKPOINT_OPERATION_COUNT as u64;
+    extend_history(&cluster);
+    for index in 0..4 {
+        wait_until("the audit covers the new transfers", || {
+            let audit = format!("audit replica-{index}/data {AUDIT_OPTIONS}");
+            let audit = cluster.run_command(&audit).expect_success();
+            audit["verified_record_count"].as_u64() >= Some(minimum)
+        });
+    }
+}
+
+#[test]
+fn expire_hold_and_key_from_blocks_beyond_stored_checkpoint() {
+    let (mut cluster, expected) = copy_network();
+    cluster.restart_replicas(0..4);
+    let hold_id = expected["open_hold_id"].as_str().unwrap();
+    wait_until("the hold is released", || {
+        let hold = cluster.run_command(&format!("hold get {hold_id} --config bank-1/bank.toml"));
+        hold.stderr.contains("unknown_hold")
+    });
+    wait_until("the key with the short overlap is refused", || {
+        let read = "account get 2 --timeout 2 --config short-overlap/bank.toml";
+        cluster.run_command(read).exit_code != Some(0)
+    });
+    let read = "account get 2 --config long-overlap/bank.toml";
+    cluster.run_command(read).expect_success();
+    assert_balances(&cluster, &expected);
+}
+
+#[test]
+fn pay_nothing_for_files_that_were_paid() {
+    let (mut cluster, expected) = copy_network();
+    cluster.restart_replicas(0..4);
+    let submit_files = |retained_names: &[&str]| {
+        for name in ["expired", "retained", "logged"] {
+            for extension in ["csv", "xml"] {
+                let submit = format!("submit {name}.{extension} --config bank-1/bank.toml");
+                let summary = cluster.run_command(&submit).parse_json();
+                assert_fields(
+                    &summary,
+                    &json!({ "transfer_count": 3, "rejected_count": 0 }),
+                );
+                if retained_names.contains(&name) {
+                    assert_fields(&summary, &json!({ "applied_count": 3 }));
+                }
+            }
+        }
+        assert_balances(&cluster, &expected);
+    };
+    submit_files(&["retained", "logged"]);
+    // More than the retention, so that every id of the files expires.
+    (0..2).for_each(|_| extend_history(&cluster));
+    submit_files(&[]);
+}
+
+#[test]
+fn rejoin_from_backup_and_exported_archive() {
+    const CONFIG: &str = "--config replica-3/replica.toml";
+    let (mut cluster, expected) = copy_network();
+    fs::remove_dir_all(cluster.directory.get_data_directory(3)).unwrap();
+    for command in ["backup restore backup", "archive fetch exported-archive"] {
+        let result = cluster.run_command(&format!("{command} {CONFIG}"));
+        result.expect_success();
+    }
+    let audit = cluster.run_command(&format!("audit replica-3/data {AUDIT_OPTIONS}"));
+    assert_fields(&audit.expect_success(), &expected["offline"][0]["answer"]);
+
+    cluster.restart_replicas(0..4);
+    // The quorum now needs the restored replica.
+    cluster.kill_replicas([2]);
+    repeat_commands(&cluster, get_list(&expected, "reads"));
+    extend_history(&cluster);
+    assert_balances(&cluster, &expected);
+    // The current version continues the old backup and the old store.
+    for command in ["backup create backup", "archive export exported-archive"] {
+        let result = cluster.run_command(&format!("{command} {CONFIG}"));
+        result.expect_success();
+    }
+}

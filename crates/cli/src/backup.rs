@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
+use heronfield_files::restrict_directory;
 use heronfield_gateway::time::format_time;
 use heronfield_protocol::Checkpoint;
 use heronfield_replica::{ReplicaConfig, open_data_directory};
@@ -75,6 +76,13 @@ fn create_backup(replica: &ReplicaFiles, backup: &ReplicaFiles) -> Result<Checkp
         "{} is neither empty nor an earlier backup",
         directory.display()
     );
+    for path in [directory.clone(), backup.get_state_path()] {
+        if path.exists()
+            && let Err(error) = restrict_directory(&path)
+        {
+            tracing::warn!(%error, path = %path.display(), "cannot make the backup private");
+        }
+    }
     let _lock = (OsFileSystem.lock_file(&directory.join(LOCK_NAME))).with_context(|| {
         format!(
             "another process may be writing the backup {}",

@@ -98,8 +98,9 @@ pub fn run_demo(arguments: &DemoArguments, output: &Output) -> Result<()> {
 impl<'a> Demo<'a> {
     fn start_cluster(output: &'a Output) -> Result<Self> {
         let termination = TerminationFlag::install_handlers()?;
-        let temporary_directory = tempfile::TempDir::with_prefix("heronfield-demo-")
-            .context("cannot create a temporary directory")?;
+        let temporary_directory =
+            heronfield_files::create_temporary_directory(&std::env::temp_dir(), "heronfield-demo-")
+                .context("cannot create a temporary directory")?;
         let ports = PortReservation::reserve_ports()?;
         let mut options = InitOptions::parse_options([])?;
         options.bank_count = Some(BANK_COUNT);

@@ -1,13 +1,13 @@
 //! `heronfield gateway`: the bank's HTTP API.
 
-use std::io::{self, Write};
+use std::io;
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use heronfield_files::{Access, create_file};
 use heronfield_gateway::http::{self, Server, TlsFiles, Token};
-use tempfile::NamedTempFile;
 
 use crate::Output;
 use crate::bank::ConnectionOptions;
@@ -108,11 +108,9 @@ fn load_token(path: &Path) -> Result<Token> {
 
 /// The file has mode 600. If two gateways start at once, both use the token of the first.
 fn generate_token_file(path: &Path) -> io::Result<()> {
-    let mut file = NamedTempFile::new_in(path.with_file_name("."))?;
-    writeln!(file, "{}", hex::encode(rand::random::<[u8; 32]>()))?;
-    file.as_file().sync_all()?;
-    match file.persist_noclobber(path) {
-        Err(error) if error.error.kind() != io::ErrorKind::AlreadyExists => Err(error.error),
+    let token = hex::encode(rand::random::<[u8; 32]>());
+    match create_file(path, Access::Private, token + "\n") {
+        Err(error) if error.kind() != io::ErrorKind::AlreadyExists => Err(error),
         _ => Ok(()),
     }
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use clap::Subcommand;
 use heronfield_client::{BankConfig, WriteId};
+use heronfield_files::Access;
 use heronfield_gateway::governance::{Action, ProposalFile, build_approved_write, is_operator};
 use heronfield_gateway::time::format_time;
 use heronfield_protocol::{Approval, BankId, Genesis, Proposal, SigningKey};
@@ -85,7 +86,7 @@ impl GovernanceCommand {
                     action,
                 };
                 file.parse_proposal()?;
-                create_json_file(&proposal_file, &file)?;
+                create_json_file(&proposal_file, Access::Private, &file)?;
                 output.print_fields(&json!(file))
             }
             Self::Approve {
@@ -96,6 +97,7 @@ impl GovernanceCommand {
                 let file: ProposalFile = read_json_file(&proposal_file)?;
                 create_json_file(
                     &approval_file,
+                    Access::Private,
                     &sign_approval(&file.parse_proposal()?, &config)?,
                 )?;
                 output.print_fields(&json!(file))

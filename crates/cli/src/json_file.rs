@@ -1,10 +1,10 @@
 //! The JSON files that members exchange: `{"format_version": 1, "content": …}`.
 
-use std::fs::{self, File};
-use std::io::Write;
+use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, Result};
+use heronfield_files::{Access, create_file};
 use heronfield_gateway::versioned_file::VersionedFile;
 use heronfield_protocol::SupportedVersion;
 use serde::Serialize;
@@ -22,12 +22,12 @@ pub fn read_json_file<T: DeserializeOwned>(path: &Path) -> Result<T> {
     parse_file().with_context(|| format!("cannot read {}", path.display()))
 }
 
-/// Creates the file at `path`, which must not exist.
-pub fn create_json_file(path: &Path, content: &impl Serialize) -> Result<()> {
+/// Durably creates the file at `path`, which must not exist.
+pub fn create_json_file(path: &Path, access: Access, content: &impl Serialize) -> Result<()> {
     let text = serde_json::to_string_pretty(&VersionedFile {
         format_version: SupportedVersion,
         content,
     })?;
-    (File::create_new(path).and_then(|mut file| writeln!(file, "{text}")))
+    create_file(path, access, text + "\n")
         .with_context(|| format!("cannot create {}", path.display()))
 }

@@ -1,13 +1,12 @@
 //! `view-reset`: the three offline steps that resume commits after more than f lost voting records.
 
-use std::fs::{self, OpenOptions};
-use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
+use heronfield_files::{Access, create_file};
 use heronfield_gateway::time::format_time;
 use heronfield_protocol::{Genesis, SigningKey, StableCertificate, Timestamp};
 use heronfield_recovery::WalStage;
@@ -150,14 +149,8 @@ fn write_report(config_path: &Path, report_path: &Path) -> Result<Value> {
     let stored = read_stored_certificate(&files)?;
     let report = (locked.replica).create_report(stored, rand::random(), Timestamp::read_clock())?;
     let contents = report.sign_report(&files.genesis, &locked.tls_key);
-    let mut options = OpenOptions::new();
-    (options
-        .write(true)
-        .create_new(true)
-        .mode(0o600)
-        .open(report_path))
-    .and_then(|mut file| file.write_all(&contents))
-    .with_context(|| format!("cannot create {}", report_path.display()))?;
+    create_file(report_path, Access::Private, contents)
+        .with_context(|| format!("cannot create {}", report_path.display()))?;
     Ok(json!({
         "index": report.index,
         "is_record_intact": report.is_record_intact,
@@ -209,7 +202,7 @@ fn approve_plan(arguments: &PlanArguments, accepts_loss: bool, path: &Path) -> R
         plan.intact_record_count
     );
     let locked = LockedReplica::open_replica(&arguments.config)?;
-    create_json_file(path, &locked.replica.approve_plan(&plan)?)?;
+    create_json_file(path, Access::Private, &locked.replica.approve_plan(&plan)?)?;
     Ok(describe_plan(&plan))
 }
 

@@ -13,6 +13,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
+use heronfield_files::{Access, replace_file};
 use heronfield_protocol::BankId;
 use heronfield_protocol::genesis::GenesisError;
 use heronfield_transport::TransportError;
@@ -104,7 +105,7 @@ impl BankConfig {
     pub fn write_file(&self, path: &Path) -> Result<(), ConfigError> {
         toml::to_string(self)
             .map_err(io::Error::other)
-            .and_then(|text| std::fs::write(path, text))
+            .and_then(|text| replace_file(path, Access::Public, text))
             .map_err(|error| ConfigError::File {
                 path: path.to_owned(),
                 error,

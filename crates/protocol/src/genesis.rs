@@ -5,6 +5,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use borsh::BorshSerialize;
+use heronfield_files::{Access, replace_file};
 use serde::{Deserialize, Serialize};
 
 use crate::merkle::FAN_OUT;
@@ -156,7 +157,7 @@ impl Genesis {
         self.validate_fields()?;
         serde_json::to_vec_pretty(self)
             .map_err(io::Error::from)
-            .and_then(|bytes| std::fs::write(path, bytes))
+            .and_then(|bytes| replace_file(path, Access::Public, bytes))
             .map_err(|error| GenesisError::File {
                 path: path.to_owned(),
                 error,

@@ -5,8 +5,7 @@
 mod batch;
 
 use std::fmt;
-use std::io::{self, Write as _};
-use std::os::unix::fs::OpenOptionsExt as _;
+use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -15,6 +14,7 @@ use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair as _};
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_codec::{Copying, DecodeExt as _};
 use commonware_cryptography_curve25519::signing as ed25519;
+use heronfield_files::{Access, create_file};
 use serde::{Deserialize, Serialize};
 
 pub use self::batch::{BatchBackend, verify_all, verify_each};
@@ -125,13 +125,12 @@ impl SigningKey {
 
     /// Creates a key file that only its owner can read. Fails if `path` exists.
     pub fn write_file(&self, path: &Path) -> io::Result<()> {
-        std::fs::File::options()
-            .write(true)
-            .create_new(true)
-            .mode(0o600)
-            .open(path)
-            .and_then(|mut file| writeln!(file, "{}", hex::encode(self.expose_seed())))
-            .map_err(|error| describe_file_error("create", path, &error))
+        create_file(
+            path,
+            Access::Private,
+            hex::encode(self.expose_seed()) + "\n",
+        )
+        .map_err(|error| describe_file_error("create", path, &error))
     }
 
     /// Returns the matching public key.

@@ -5,6 +5,7 @@ use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use heronfield_files::{Access, replace_file};
 use heronfield_protocol::{Genesis, ReplicaIndex, SigningKey};
 use heronfield_recovery::ConsensusConfig;
 use heronfield_transport::MAX_INJECTED_DELAY;
@@ -175,7 +176,7 @@ impl ReplicaConfig {
     pub fn write_file(&self, path: &Path) -> Result<(), ConfigError> {
         toml::to_string(self)
             .map_err(io::Error::other)
-            .and_then(|text| std::fs::write(path, text))
+            .and_then(|text| replace_file(path, Access::Public, text))
             .map_err(|cause| ConfigError::File {
                 path: path.to_owned(),
                 cause,

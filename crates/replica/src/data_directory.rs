@@ -1,7 +1,10 @@
 //! Creates and opens the data directory that a replica's configuration names.
 
+use std::io;
+use std::path::Path;
 use std::sync::Arc;
 
+use heronfield_files::{create_private_directories, restrict_directory, transfer_empty_directory};
 use heronfield_protocol::Genesis;
 use heronfield_recovery::create_voting_record;
 use heronfield_storage::{DataDirectory, FileSystem, Identity, OsFileSystem};
@@ -15,6 +18,7 @@ pub fn initialize_data_directory(
     genesis: &Genesis,
 ) -> Result<DataDirectory, ReplicaError> {
     let (file_system, identity) = (Arc::new(OsFileSystem), build_identity(config, genesis));
+    prepare_top_directory(config);
     let directory =
         DataDirectory::create_for_replica(&*file_system, &config.data_directory, identity)?;
     let (wal_config, committee) = (config.wal.build_config(), genesis.build_committee());
@@ -35,11 +39,36 @@ pub fn open_data_directory(
     genesis: &Genesis,
 ) -> Result<DataDirectory, ReplicaError> {
     let identity = build_identity(config, genesis);
-    Ok(DataDirectory::open_for_replica(
-        file_system,
-        &config.data_directory,
-        identity,
-    )?)
+    prepare_top_directory(config);
+    let directory = DataDirectory::open_for_replica(file_system, &config.data_directory, identity)?;
+    for path in [
+        directory.get_wal_path(),
+        directory.get_state_path(),
+        directory.get_archive_path(),
+    ] {
+        warn_on_error(&path, restrict_directory(&path));
+    }
+    Ok(directory)
+}
+
+/// Makes the data directory private. If root creates it, it belongs to the owner of the replica's key.
+fn prepare_top_directory(config: &ReplicaConfig) {
+    let path = &config.data_directory;
+    // The caller's next step reports a directory that cannot be created.
+    if create_private_directories(path).is_ok() {
+        warn_on_error(
+            path,
+            transfer_empty_directory(path, &config.consensus_key_file),
+        );
+        warn_on_error(path, restrict_directory(path));
+    }
+}
+
+/// Only a directory's owner can change its mode, and a replica must also run on another's volume.
+fn warn_on_error(path: &Path, result: io::Result<()>) {
+    if let Err(error) = result {
+        tracing::warn!(%error, path = %path.display(), "cannot make the directory private to the replica's user");
+    }
 }
 
 fn build_identity(config: &ReplicaConfig, genesis: &Genesis) -> Identity {

@@ -6,12 +6,14 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
+use heronfield_files::{create_private_directory, create_private_file};
+
 use crate::{File, FileLock, FileSystem, IoError, IoOperation, OpenMode, SECTOR_SIZE};
 
 /// The most dirty data that one buffered bulk write leaves in the page cache.
 const WRITE_BACK_SIZE: usize = 1 << 20;
 
-/// The file system of the operating system.
+/// The file system of the operating system. Everything that it creates is private.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct OsFileSystem;
 
@@ -24,17 +26,14 @@ fn add_context<T>(
 }
 
 fn open_with_mode(path: &Path, mode: OpenMode) -> io::Result<fs::File> {
-    if mode == OpenMode::Create
-        && let Err(error) = fs::remove_file(path)
-        && error.kind() != ErrorKind::NotFound
-    {
-        return Err(error);
+    match mode {
+        OpenMode::Read => fs::File::open(path),
+        OpenMode::ReadWrite => OpenOptions::new().read(true).write(true).open(path),
+        OpenMode::Create => match fs::remove_file(path) {
+            Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
+            _ => create_private_file(path),
+        },
     }
-    OpenOptions::new()
-        .read(true)
-        .write(mode != OpenMode::Read)
-        .create_new(mode == OpenMode::Create)
-        .open(path)
 }
 
 fn list_names(path: &Path) -> io::Result<Vec<String>> {
@@ -46,7 +45,12 @@ fn list_names(path: &Path) -> io::Result<Vec<String>> {
 }
 
 fn open_and_lock(path: &Path) -> io::Result<fs::File> {
-    let file = OpenOptions::new().append(true).create(true).open(path)?;
+    let file = match create_private_file(path) {
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => {
+            open_with_mode(path, OpenMode::ReadWrite)?
+        }
+        result => result?,
+    };
     match file.try_lock() {
         Ok(()) => Ok(file),
         Err(TryLockError::WouldBlock) => Err(ErrorKind::WouldBlock.into()),
@@ -65,10 +69,11 @@ impl FileSystem for OsFileSystem {
     }
 
     fn create_directory(&self, path: &Path) -> Result<(), IoError> {
-        match fs::create_dir(path) {
-            Err(_) if path.is_dir() => Ok(()),
-            result => add_context(IoOperation::CreateDirectory, path, result),
-        }
+        add_context(
+            IoOperation::CreateDirectory,
+            path,
+            create_private_directory(path),
+        )
     }
 
     fn list_directory(&self, path: &Path) -> Result<Vec<String>, IoError> {

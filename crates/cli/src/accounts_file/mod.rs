@@ -12,6 +12,7 @@ use std::io::{Read, Write};
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
+use heronfield_files::{Access, OutputFile};
 use heronfield_gateway::table::{Cell, Column, TableError, TableOptions, TableReader};
 pub use heronfield_ledger::OpeningAccount;
 use heronfield_protocol::{AccountId, Amount, BankId, Currency};
@@ -58,14 +59,15 @@ pub fn read_accounts(path: &Path, options: TableOptions) -> Result<Vec<OpeningAc
 /// Writes `accounts` to `path` in the canonical form.
 pub fn write_accounts(path: &Path, accounts: &[OpeningAccount]) -> Result<()> {
     let write_file = || {
-        let mut file = File::create(path)?;
+        let mut file = OutputFile::start_file(path, Access::Private)?;
         writeln!(file, "account_id,bank_id,currency,balance,credit_limit")?;
         accounts
             .chunks(WRITE_BATCH_ROW_COUNT)
             .try_for_each(|batch| {
                 let text: String = batch.par_iter().fold(String::new, append_row).collect();
                 file.write_all(text.as_bytes())
-            })
+            })?;
+        file.commit_replacement()
     };
     write_file().with_context(|| format!("cannot write accounts file {}", path.display()))
 }

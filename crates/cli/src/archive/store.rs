@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
+use heronfield_files::restrict_directory;
 use heronfield_state::parse_segment_name;
 use heronfield_storage::{FileSystem, OsFileSystem, create_directory_durably, replace_file};
 
@@ -90,6 +91,7 @@ impl StoreOptions {
                 directory.display(),
                 data_directory.display()
             );
+            restrict_store(directory)?;
         }
         self.open_store()
     }
@@ -97,6 +99,18 @@ impl StoreOptions {
     fn get_directory(&self) -> Option<&Path> {
         (!self.location.contains("://")).then(|| Path::new(&self.location))
     }
+}
+
+/// Makes an existing store private, unless `directory` also holds something else.
+fn restrict_store(directory: &Path) -> Result<()> {
+    let is_dedicated = OsFileSystem.list_directory(directory)?.iter().all(|name| {
+        let name = name.trim_end_matches(".tmp");
+        [super::CLUSTER_ID_NAME, "lost+found"].contains(&name) || parse_segment_name(name).is_some()
+    });
+    if is_dedicated && let Err(error) = restrict_directory(directory) {
+        tracing::warn!(%error, path = %directory.display(), "cannot make the store private");
+    }
+    Ok(())
 }
 
 /// A directory with one file per object.

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use clap::{Args, Subcommand};
+use heronfield_files::{Access, replace_file};
 use heronfield_protocol::{Detail, Genesis, Operation, OperationId, Receipt};
 use serde_json::{Value, json};
 
@@ -91,7 +92,8 @@ fn fetch_receipt(arguments: &GetArguments, output: &Output) -> Result<()> {
     let Some(path) = &arguments.output_file else {
         return output.print_result(&receipt, text);
     };
-    fs::write(path, text + "\n").with_context(|| format!("cannot write {}", path.display()))?;
+    replace_file(path, Access::Private, text + "\n")
+        .with_context(|| format!("cannot write {}", path.display()))?;
     output.print_fields(&verify_receipt(&receipt, connection.client.get_genesis())?)
 }
 

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use clap::{Args, ValueEnum};
 use heronfield_client::Statement;
+use heronfield_files::{Access, OutputFile};
 use heronfield_gateway::http::StatementEntry;
 use heronfield_gateway::statement_export::{StatementExport, StatementFormat};
 use heronfield_protocol::{AccountId, Timestamp};
@@ -90,11 +91,9 @@ pub async fn run_statement(arguments: &StatementArguments, output: &Output) -> R
 }
 
 async fn write_file(export: StatementExport, path: &Path) -> Result<()> {
-    let mut file = tempfile::NamedTempFile::new_in(path.parent().unwrap_or(path))?;
+    let mut file = OutputFile::start_file(path, Access::Private)?;
     copy_chunks(export, &mut file).await?;
-    file.as_file().sync_all()?;
-    file.persist(path)?;
-    Ok(())
+    Ok(file.commit_replacement()?)
 }
 
 async fn copy_chunks(mut export: StatementExport, mut destination: impl Write) -> Result<()> {

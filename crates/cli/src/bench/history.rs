@@ -5,6 +5,7 @@ use std::fs::File;
 use std::io::{self, BufWriter, Write};
 use std::path::Path;
 
+use heronfield_files::build_private_options;
 use heronfield_protocol::{Amount, ResultCode};
 use uuid::Uuid;
 
@@ -26,7 +27,9 @@ pub(super) struct HistoryWriter(BufWriter<File>);
 
 impl HistoryWriter {
     pub(super) fn create_file(path: &Path) -> io::Result<Self> {
-        let mut output = BufWriter::with_capacity(1 << 20, File::create(path)?);
+        let mut options = build_private_options();
+        let file = options.write(true).create(true).truncate(true).open(path)?;
+        let mut output = BufWriter::with_capacity(1 << 20, file);
         writeln!(output, "{HEADER}")?;
         Ok(Self(output))
     }

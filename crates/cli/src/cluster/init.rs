@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::Args;
+use heronfield_files::create_private_directories;
 use heronfield_protocol::genesis::MAX_REPLICA_COUNT;
 use heronfield_protocol::{BankId, Genesis, Parameters, ReplicaIndex};
 use heronfield_replica::{ArchivePolicy, ReplicaConfig, initialize_data_directory};
@@ -129,7 +130,7 @@ impl InitOptions {
 /// Writes a test network into `root`, which must be missing or empty, and is empty after an error.
 pub fn init_cluster(root: &Path, options: &InitOptions) -> Result<ClusterDirectory> {
     let is_new = !root.exists();
-    let mut entries = (fs::create_dir_all(root).and_then(|()| fs::read_dir(root)))
+    let mut entries = (create_private_directories(root).and_then(|()| fs::read_dir(root)))
         .with_context(|| format!("cannot create directory {}", root.display()))?;
     ensure!(
         entries.next().is_none(),

@@ -1,12 +1,11 @@
 //! `keys`: a member's private keys and its public descriptor.
 
 use std::collections::BTreeMap;
-use std::fs::DirBuilder;
-use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use clap::Subcommand;
+use heronfield_files::{Access, create_private_directories};
 use heronfield_protocol::{BankId, Bic, GenesisBank, GenesisReplica, PublicKey, SigningKey};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -77,7 +76,7 @@ impl KeysCommand {
             }
         };
         let path = directory.join(DESCRIPTOR_NAME);
-        create_json_file(&path, &descriptor)?;
+        create_json_file(&path, Access::Public, &descriptor)?;
         output.print_result(
             &json!({ "descriptor_file": path, "descriptor": descriptor }),
             format!(
@@ -119,11 +118,8 @@ pub fn generate_bank_keys(directory: &Path, bank_id: BankId) -> Result<GenesisBa
 }
 
 fn generate_key(directory: &Path, file_name: &str) -> Result<PublicKey> {
-    (DirBuilder::new()
-        .recursive(true)
-        .mode(0o700)
-        .create(directory))
-    .with_context(|| format!("cannot create directory {}", directory.display()))?;
+    create_private_directories(directory)
+        .with_context(|| format!("cannot create directory {}", directory.display()))?;
     let key = SigningKey::generate_random();
     key.write_file(&directory.join(file_name))?;
     Ok(key.get_public_key())

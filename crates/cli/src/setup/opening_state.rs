@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use heronfield_files::create_temporary_directory;
 use heronfield_ledger::{HashSeed, Tables};
 use heronfield_protocol::{Digest, Genesis};
 use heronfield_state::{OpeningWriter, share_state_directory};
@@ -47,7 +48,7 @@ pub fn write_opening_state(
     mut accounts: Vec<OpeningAccount>,
     history_bytes: u64,
 ) -> Result<OpeningState> {
-    let directory = TempDir::with_prefix_in("opening-state-", parent)
+    let directory = create_temporary_directory(parent, "opening-state-")
         .with_context(|| format!("cannot create a directory in {}", parent.display()))?;
     let tables = build_opening_tables(genesis, &accounts)?;
     let mut writer = OpeningWriter::new(

@@ -1,11 +1,10 @@
 //! The file that receives the result of each transfer.
 
-use std::fs::File;
-use std::io::{self, BufWriter, Write};
+use std::io::{self, BufWriter};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use tempfile::NamedTempFile;
+use heronfield_files::{Access, OutputFile};
 
 /// A result file whose location is checked before anything is sent, and which replaces an earlier
 /// one only when it is complete.
@@ -35,21 +34,18 @@ impl ResultFile {
         Ok(result_file)
     }
 
-    fn create_temporary_file(&self) -> io::Result<NamedTempFile> {
-        NamedTempFile::new_in(self.path.with_file_name("."))
+    fn create_temporary_file(&self) -> io::Result<OutputFile> {
+        OutputFile::start_file(&self.path, Access::Private)
     }
 
     pub(super) fn write_content(
         self,
-        write: impl FnOnce(&mut BufWriter<&File>) -> io::Result<()>,
+        write: impl FnOnce(&mut BufWriter<OutputFile>) -> io::Result<()>,
     ) -> Result<PathBuf> {
         let replace_file = || -> io::Result<()> {
-            let file = self.create_temporary_file()?;
-            let mut writer = BufWriter::new(file.as_file());
+            let mut writer = BufWriter::new(self.create_temporary_file()?);
             write(&mut writer)?;
-            writer.flush()?;
-            drop(writer);
-            file.persist(&self.path)?.sync_all()
+            writer.into_inner()?.commit_replacement()
         };
         replace_file().with_context(|| {
             format!(

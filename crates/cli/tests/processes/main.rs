@@ -14,6 +14,7 @@ mod formats;
 mod gateway;
 mod lifecycle;
 mod membership;
+mod permissions;
 mod runtime;
 mod sdk_queries;
 mod setup;

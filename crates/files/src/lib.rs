@@ -1,0 +1,29 @@
+//! Creates every file and directory of the product, so that modes, owners and syncs have one rule.
+//!
+//! Keys and banks' data have mode 0600 in directories of mode 0700, whatever the umask.
+
+mod output_file;
+mod permissions;
+
+use std::fs::File;
+use std::io;
+use std::path::Path;
+
+pub use output_file::{Access, OutputFile, create_file, replace_file};
+pub use permissions::{
+    build_private_options, create_private_directories, create_private_directory,
+    create_private_file, create_temporary_directory, restrict_directory, transfer_empty_directory,
+};
+
+/// Returns the directory that holds `path`.
+fn get_parent(path: &Path) -> &Path {
+    match path.parent() {
+        Some(parent) if parent.as_os_str().is_empty() => Path::new("."),
+        parent => parent.unwrap_or(path),
+    }
+}
+
+/// Makes the directory entry of `path` durable.
+fn sync_parent(path: &Path) -> io::Result<()> {
+    File::open(get_parent(path))?.sync_all()
+}

@@ -1,0 +1,123 @@
+//! Modes and owners.
+//!
+//! What root creates in another user's private directory belongs to that user, so a command run
+//! with `sudo` leaves nothing that the service cannot open.
+
+use std::fs::{self, DirBuilder, File, Metadata, OpenOptions, Permissions};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt, fchown};
+use std::path::Path;
+
+use rustix::fs::OFlags;
+use tempfile::TempDir;
+
+use crate::{get_parent, sync_parent};
+
+pub(crate) const PRIVATE_FILE_MODE: u32 = 0o600;
+const PRIVATE_DIRECTORY_MODE: u32 = 0o700;
+const GROUP_AND_OTHER_BITS: u32 = 0o077;
+
+/// Returns options with which a created file has mode 0600.
+pub fn build_private_options() -> OpenOptions {
+    let mut options = OpenOptions::new();
+    options.mode(PRIVATE_FILE_MODE);
+    options
+}
+
+/// Creates the file `path`, which must not exist, for reading and writing. It syncs nothing.
+pub fn create_private_file(path: &Path) -> io::Result<File> {
+    let mut options = build_private_options();
+    let file = options.read(true).write(true).create_new(true).open(path)?;
+    initialize_entry(&file, path, PRIVATE_FILE_MODE);
+    Ok(file)
+}
+
+/// Creates the directory `path` unless it exists. Its parent must exist. It syncs nothing.
+pub fn create_private_directory(path: &Path) -> io::Result<()> {
+    match DirBuilder::new().mode(PRIVATE_DIRECTORY_MODE).create(path) {
+        Err(_) if path.is_dir() => return Ok(()),
+        result => result?,
+    }
+    initialize_entry(&open_entry(path)?, path, PRIVATE_DIRECTORY_MODE);
+    Ok(())
+}
+
+/// Creates the directory `path` and its ancestors where they are missing, and syncs their entries.
+pub fn create_private_directories(path: &Path) -> io::Result<()> {
+    let is_missing = |path: &&Path| !path.as_os_str().is_empty() && !path.is_dir();
+    for path in Vec::from_iter(path.ancestors().take_while(is_missing))
+        .iter()
+        .rev()
+    {
+        create_private_directory(path)?;
+        sync_parent(path)?;
+    }
+    Ok(())
+}
+
+/// Creates a private directory in `parent`, which is removed when the result is dropped.
+pub fn create_temporary_directory(parent: &Path, prefix: &str) -> io::Result<TempDir> {
+    tempfile::Builder::new()
+        .prefix(prefix)
+        .permissions(Permissions::from_mode(PRIVATE_DIRECTORY_MODE))
+        .tempdir_in(parent)
+}
+
+/// Makes the existing directory `path` and the regular files in it private.
+///
+/// It skips a directory that is private already, and one with the sticky bit, which users share.
+pub fn restrict_directory(path: &Path) -> io::Result<()> {
+    let mode = path.metadata()?.mode();
+    if mode & GROUP_AND_OTHER_BITS == 0 || mode & 0o1000 != 0 {
+        return Ok(());
+    }
+    fs::set_permissions(path, Permissions::from_mode(PRIVATE_DIRECTORY_MODE))?;
+    for entry in fs::read_dir(path)? {
+        let entry = entry?;
+        if entry.file_type()?.is_file() {
+            match open_entry(&entry.path()) {
+                Err(error) if error.kind() == ErrorKind::NotFound => {}
+                result => result?.set_permissions(Permissions::from_mode(PRIVATE_FILE_MODE))?,
+            }
+        }
+    }
+    Ok(())
+}
+
+/// As root, gives root's empty directory `path` to the owner of the file `reference_path`.
+pub fn transfer_empty_directory(path: &Path, reference_path: &Path) -> io::Result<()> {
+    let metadata = path.symlink_metadata()?;
+    let is_empty =
+        fs::read_dir(path)?.all(|entry| entry.is_ok_and(|entry| entry.file_name() == "lost+found"));
+    if is_root() && metadata.is_dir() && metadata.uid() == 0 && is_empty {
+        copy_owner(&reference_path.metadata()?, &open_entry(path)?)?;
+    }
+    Ok(())
+}
+
+/// Sets the exact `mode` and the owner of `entry`, which was just created at `path`.
+pub(crate) fn initialize_entry(entry: &File, path: &Path, mode: u32) {
+    // Both calls fail on a file system without modes or owners, where they are not needed. The
+    // entry was created with at most `mode`, so a failure exposes nothing.
+    let _ = entry.set_permissions(Permissions::from_mode(mode));
+    if is_root()
+        && let Ok(parent) = get_parent(path).metadata()
+        && parent.mode() & GROUP_AND_OTHER_BITS == 0
+    {
+        let _ = copy_owner(&parent, entry);
+    }
+}
+
+fn copy_owner(source: &Metadata, entry: &File) -> io::Result<()> {
+    fchown(entry, Some(source.uid()), Some(source.gid()))
+}
+
+fn is_root() -> bool {
+    rustix::process::geteuid().is_root()
+}
+
+/// Refuses a symbolic link, with which a directory's owner could redirect a change made by root.
+fn open_entry(path: &Path) -> io::Result<File> {
+    let flags = OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
+    Ok(rustix::fs::open(path, flags, rustix::fs::Mode::empty())?.into())
+}

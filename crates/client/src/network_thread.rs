@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 
 use crate::CallResult;
 use crate::query::{QueryCommand, QueryTable};
-use crate::session::{Action, BatchQueue, Input, MAX_WINDOW_BYTES, Session};
+use crate::session::{Action, BatchQueue, Input, Session, can_queue_request};
 
 /// A thread with this many clients reads its sockets at intervals, which saves a fifth of its CPU time.
 const MIN_CLIENTS_FOR_INPUT_INTERVAL: usize = 32;
@@ -128,11 +128,10 @@ impl NetworkThread {
         for action in self.actions.drain(..) {
             match action {
                 Action::Send(replica, request) => {
-                    // A replica that reads too slowly misses the request and fetches it from a peer.
                     let id = client.connection_ids[usize::from(replica)];
                     if connections
                         .get_queued_size(id)
-                        .is_some_and(|size| size <= MAX_WINDOW_BYTES)
+                        .is_some_and(can_queue_request)
                     {
                         connections.send_frame(id, request.as_bytes());
                     }

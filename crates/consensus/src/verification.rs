@@ -37,6 +37,11 @@ pub struct VerificationResult {
 }
 
 impl VerificationJob {
+    /// Returns the number of signatures to verify.
+    pub fn get_request_count(&self) -> usize {
+        self.requests.len()
+    }
+
     /// Verifies the signatures.
     pub fn verify_signatures(self) -> VerificationResult {
         let (valid, invalid) = VerifiedRequest::verify_batch(self.requests, self.cluster_id);

@@ -20,7 +20,6 @@
 //! | State to loops, and execution to the feed thread | The sending thread waits |
 //! | Loops to sockets | A byte limit per connection; beyond it the connection is closed |
 
-mod admission;
 mod archive_query;
 mod config;
 mod data_directory;
@@ -28,13 +27,13 @@ mod dial_options;
 mod error;
 mod heap_reserve;
 mod monitoring;
+pub mod policy;
 mod process;
 mod runtime;
 mod status_query;
 mod traffic;
 mod tuning;
 
-pub use admission::{AdmissionOutput, AdmissionStage};
 pub use archive_query::{ArchiveQueryError, PeerArchive};
 pub use config::{ArchivePolicy, ConfigError, ReplicaAddress, ReplicaConfig, ReplicaKeys};
 pub use data_directory::{initialize_data_directory, open_data_directory};

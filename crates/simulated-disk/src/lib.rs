@@ -48,6 +48,10 @@ pub struct DiskStatistics {
     pub operation_count: u64,
     /// Syncs of files and directories.
     pub sync_count: u64,
+    /// Bytes read from files.
+    pub read_bytes: u64,
+    /// Bytes written to files.
+    pub written_bytes: u64,
 }
 
 #[derive(Debug)]

@@ -236,6 +236,7 @@ impl OpenFile {
 impl File for OpenFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<(), IoError> {
         let read_bytes = |state: &mut DiskState| {
+            state.statistics.read_bytes += buffer.len() as u64;
             let bytes = self.get_contents(state).get_cached_bytes();
             let rest = bytes.get(offset as usize..).unwrap_or_default();
             buffer.copy_from_slice(rest.get(..buffer.len()).ok_or(ErrorKind::UnexpectedEof)?);
@@ -246,6 +247,7 @@ impl File for OpenFile {
     }
 
     fn write_at(&self, offset: u64, data: &[u8]) -> Result<(), IoError> {
+        self.mount.state.lock().statistics.written_bytes += data.len() as u64;
         self.change_contents(IoOperation::Write, offset + data.len() as u64, |contents| {
             contents.write_at(offset as usize, data);
         })

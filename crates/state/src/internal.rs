@@ -16,6 +16,16 @@ use crate::{StageId, StateAction, StateInput};
 /// A message between state stages, opaque to the runtime.
 pub struct InternalMessage(pub(crate) Box<Message>);
 
+impl InternalMessage {
+    /// Returns the size of the new records that the message carries.
+    pub fn count_record_bytes(&self) -> usize {
+        match &*self.0 {
+            Message::Batch(batch) => batch.records.iter().map(Bytes::len).sum(),
+            _ => 0,
+        }
+    }
+}
+
 impl fmt::Debug for InternalMessage {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str("InternalMessage")

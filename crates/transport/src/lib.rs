@@ -22,6 +22,7 @@ mod hello;
 mod link;
 mod mailbox;
 mod query;
+pub mod timeouts;
 mod tls;
 
 pub use error::{CloseReason, TransportError};

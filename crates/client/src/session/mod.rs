@@ -37,8 +37,8 @@ use self::pacer::Pacer;
 use self::queue::Batch;
 pub(crate) use self::queue::BatchQueue;
 use self::routing::Router;
-pub(crate) use self::window::MAX_WINDOW_BYTES;
 use self::window::Window;
+pub use self::window::can_queue_request;
 use crate::{ClientError, NotSent, OutcomeUnknown};
 
 const MAX_IN_FLIGHT_BATCHES: usize = 128;

@@ -291,7 +291,7 @@ fn bound_window_and_queue_and_complete_each_submission_once() {
             .iter()
             .map(|request| request.as_bytes().len())
             .sum::<usize>()
-            <= MAX_WINDOW_BYTES
+            <= window::MAX_WINDOW_BYTES
     );
 
     harness.advance_time(Duration::from_secs(60));

@@ -16,6 +16,12 @@ const MAX_QUEUEING_DELAY: Duration = Duration::from_millis(250);
 /// Keeps the tolerated delay below the time after which a queued request is signed again.
 const MAX_EXTERNAL_DELAY: Duration = Duration::from_secs(2);
 
+/// Returns whether a driver sends a request on a connection on which `queued_size` bytes wait. A
+/// replica that reads too slowly misses the request and fetches it from a peer.
+pub fn can_queue_request(queued_size: usize) -> bool {
+    queued_size <= MAX_WINDOW_BYTES
+}
+
 #[derive(Debug)]
 pub(super) struct Window {
     size_bytes: usize,

@@ -13,8 +13,8 @@ use heronfield_state::{PageHasher, format_segment_name};
 use heronfield_storage::{DataDirectory, FileSystem, IoError, OpenMode};
 use heronfield_transport::{CloseReason, ConnectionId, Connections, Handler, Peer};
 
-use super::pause_schedule::PauseSchedule;
 use crate::archive_query::{ArchiveRequest, CHUNK_SIZE, iterate_chunks};
+use crate::policy::PauseSchedule;
 
 /// A peer's pause per chunk that is read for it, which limits it to 100 MiB/s of disk reads.
 const CHUNK_INTERVAL: Duration = Duration::from_millis(20);

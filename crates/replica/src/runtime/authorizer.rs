@@ -2,32 +2,14 @@
 
 use std::sync::Arc;
 
-use heronfield_protocol::peer_message::MAX_PEER_MESSAGE_BYTES;
-use heronfield_protocol::request::MAX_REQUEST_BYTES;
 use heronfield_protocol::{BankId, PublicKey, SessionId};
-use heronfield_state::MAX_TRANSFER_MESSAGE_BYTES;
 use heronfield_transport::{
-    Admission, Authorizer, ConnectionKind, ConnectionLimits, LinkGate, Peer, RawPublicKey, Refusal,
+    Admission, Authorizer, ConnectionKind, LinkGate, Peer, RawPublicKey, Refusal,
 };
 
 use super::router::Router;
 use crate::Endpoint;
-use crate::archive_query::CHUNK_SIZE;
-
-/// Returns the replica's memory limits for one connection of `kind`.
-pub(super) fn get_limits(kind: ConnectionKind) -> ConnectionLimits {
-    let (max_frame_size, max_queued_size) = match kind {
-        ConnectionKind::Consensus => (MAX_PEER_MESSAGE_BYTES, 64 << 20),
-        ConnectionKind::StateTransfer => (MAX_TRANSFER_MESSAGE_BYTES, 32 << 20),
-        ConnectionKind::Bank { .. } => (MAX_REQUEST_BYTES, 16 << 20),
-        ConnectionKind::Status => (16, 256 << 10),
-        ConnectionKind::Archive => (32, 3 * CHUNK_SIZE),
-    };
-    ConnectionLimits {
-        max_frame_size,
-        max_queued_size,
-    }
-}
+use crate::policy::get_limits;
 
 impl Router {
     /// Returns the remote end that `peer` claims to be. A bank's key is not checked here.

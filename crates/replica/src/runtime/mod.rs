@@ -3,16 +3,10 @@
 mod archive_loop;
 mod authorizer;
 mod bank_loop;
-mod budget;
 mod busy_polling;
 mod filtered_io;
-mod input_interval;
-mod key_directory;
 mod ordering_loop;
-mod pause_schedule;
 mod peer_links;
-mod reply_backlog;
-mod request_limiter;
 mod router;
 mod startup;
 mod status_loop;

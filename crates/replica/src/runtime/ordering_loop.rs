@@ -16,7 +16,6 @@ use heronfield_recovery::{
 };
 use heronfield_transport::{CloseReason, ConnectionId, Connections, Handler, Peer};
 
-use super::budget::Charge;
 use super::busy_polling::BusyPolling;
 use super::filtered_io::FilteredIo;
 use super::peer_links::{PeerLinks, get_peer_index};
@@ -24,13 +23,10 @@ use super::router::Router;
 use super::verifier::submit_job;
 use crate::Endpoint;
 use crate::monitoring::Histogram;
+use crate::policy::{Charge, can_queue_peer_message};
 
 /// The longest time between two publications of the status while it changes.
 const STATUS_INTERVAL: Duration = Duration::from_millis(20);
-
-/// Request bodies are not queued behind this much for a peer, which can fetch them from another. A
-/// full queue would close the connection, and the peer would suspect its leader.
-const MAX_QUEUED_SIZE_FOR_BODIES: usize = 16 << 20;
 
 pub(super) enum OrderingCommand {
     Requests(Vec<VerifiedRequest>, Charge),
@@ -88,14 +84,10 @@ impl OrderingLoop {
     ) {
         self.frame.clear();
         encode_into(message, &mut self.frame);
-        let has_bodies = matches!(
-            message,
-            PeerMessage::InlineRequests(_) | PeerMessage::Bodies { .. }
-        );
+        let can_queue = |queued_size| can_queue_peer_message(message, queued_size);
         for peer in peers {
             if let Some(id) = self.links.get_connection(peer)
-                && !(has_bodies
-                    && connections.get_queued_size(id) > Some(MAX_QUEUED_SIZE_FOR_BODIES))
+                && connections.get_queued_size(id).is_none_or(can_queue)
             {
                 self.io
                     .send_frame(connections, id, Endpoint::Consensus(peer), &self.frame);

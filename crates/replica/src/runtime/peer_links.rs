@@ -7,9 +7,9 @@ use heronfield_transport::{
     CloseReason, ConnectionId, ConnectionKind, Connections, DialOptions, Hello, Identity,
 };
 
-use super::authorizer::get_limits;
 use super::router::Router;
 use crate::ReplicaConfig;
+use crate::policy::get_limits;
 
 pub(super) struct PeerLinks {
     kind: ConnectionKind,

@@ -12,13 +12,12 @@ use heronfield_transport::LoopHandle;
 use parking_lot::RwLock;
 
 use super::bank_loop::BankCommand;
-use super::budget::Charge;
-use super::key_directory::KeyDirectory;
 use super::ordering_loop::OrderingCommand;
 use super::transfer_loop::TransferCommand;
 use super::verifier::VerifierQueue;
 use super::worker::{FeedInput, WorkerMessage};
 use crate::monitoring::{Metrics, SharedStatus};
+use crate::policy::{self, Charge, KeyDirectory};
 use crate::{ReplicaError, TrafficFilter};
 
 /// The input of a state thread. The charge is released once the input is handled.
@@ -68,9 +67,8 @@ impl Router {
         self.find_replica(key).is_some() || self.bank_keys.read().contains_key(key)
     }
 
-    /// All connections of one bank are on one loop, so a reply is routed without a shared table.
     pub fn get_bank_loop_index(&self, bank_id: BankId) -> usize {
-        bank_id.0 as usize % self.bank_loops.len()
+        policy::get_bank_loop_index(bank_id, self.bank_loops.len())
     }
 
     /// Sends each bank loop its share of `messages` as one command.

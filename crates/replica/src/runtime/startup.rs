@@ -17,7 +17,6 @@ use parking_lot::RwLock;
 use super::archive_loop::ArchiveLoop;
 use super::bank_loop::{BankCommand, BankLoop};
 use super::busy_polling::BusyPolling;
-use super::key_directory::KeyDirectory;
 use super::ordering_loop::{OrderingCommand, OrderingLoop};
 use super::peer_links::PeerLinks;
 use super::router::{ChargedStateInput, Router};
@@ -30,6 +29,7 @@ use super::worker::{
 };
 use super::{Environment, Replica};
 use crate::monitoring::{Metrics, MonitoringServer, MonitoringSources, SharedStatus};
+use crate::policy::{KeyDirectory, compute_bank_loop_count};
 use crate::{ArchivePolicy, ReplicaConfig, ReplicaError, open_data_directory};
 
 /// File descriptors for everything but banks: files, pollers, peers and status queries.
@@ -134,8 +134,7 @@ fn build_router(
     environment: &Environment,
 ) -> Result<(Arc<Router>, Inputs), ReplicaError> {
     let dialer = Dialer::start_threads(1)?;
-    let core_count = get_core_count();
-    let default_thread_count = (core_count / 2).clamp(1, 4).max(core_count / 4).min(8);
+    let default_thread_count = compute_bank_loop_count(get_core_count());
     let bank_thread_count = config
         .bank_thread_count
         .map_or(default_thread_count, NonZeroUsize::get);

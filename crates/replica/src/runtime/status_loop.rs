@@ -8,9 +8,9 @@ use heronfield_protocol::{PublicKey, encode_value};
 use heronfield_transport::{CloseReason, ConnectionId, Connections, Handler, Peer};
 
 use super::filtered_io::FilteredIo;
-use super::pause_schedule::PauseSchedule;
 use super::router::Router;
 use crate::Endpoint;
+use crate::policy::PauseSchedule;
 
 /// A further connection closes the oldest one.
 const MAX_CONNECTION_COUNT: usize = 128;

@@ -2,24 +2,16 @@
 //! queues ahead of a vote.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use heronfield_protocol::ReplicaIndex;
-use heronfield_transport::{CloseReason, ConnectionId, ConnectionKind, Connections, Handler, Peer};
+use heronfield_transport::{CloseReason, ConnectionId, Connections, Handler, Peer};
 
-use super::authorizer::get_limits;
-use super::budget::ByteBudget;
 use super::filtered_io::FilteredIo;
 use super::peer_links::{PeerLinks, get_peer_index};
 use super::router::Router;
 use crate::Endpoint;
-
-/// The most bytes from one peer that may wait for the state stages.
-const PEER_BUDGET_SIZE: usize = 16 << 20;
-/// Added to the size of each message, so that the budget limits the message count too.
-const MESSAGE_OVERHEAD_SIZE: usize = 16 << 10;
-/// How often the budget of a paused peer is checked.
-const RESUME_INTERVAL: Duration = Duration::from_millis(1);
+use crate::policy::{TransferStage, can_queue_transfer_message};
 
 /// Sends `frame` to `receiver`, or drops it.
 pub(super) struct TransferCommand {
@@ -31,9 +23,7 @@ pub(super) struct TransferLoop {
     router: Arc<Router>,
     links: PeerLinks,
     io: FilteredIo,
-    /// Indexed by peer.
-    budgets: Vec<ByteBudget>,
-    paused_ids: Vec<ConnectionId>,
+    stage: TransferStage<ConnectionId>,
 }
 
 impl TransferLoop {
@@ -41,12 +31,7 @@ impl TransferLoop {
         Self {
             links,
             io: FilteredIo::new(router.traffic_filter.clone()),
-            budgets: router
-                .replica_keys
-                .iter()
-                .map(|_| ByteBudget::new(PEER_BUDGET_SIZE))
-                .collect(),
-            paused_ids: Vec::new(),
+            stage: TransferStage::new(router.replica_keys.len()),
             router,
         }
     }
@@ -60,12 +45,10 @@ impl Handler for TransferLoop {
         connections: &mut Connections,
         TransferCommand { receiver, frame }: TransferCommand,
     ) {
-        // The receiver asks again for a dropped answer; a disconnect would lose the queued ones too.
-        let limits = get_limits(ConnectionKind::StateTransfer);
-        let has_capacity =
-            |queued_size| queued_size + 2 * limits.max_frame_size <= limits.max_queued_size;
         if let Some(id) = self.links.get_connection(receiver)
-            && connections.get_queued_size(id).is_some_and(has_capacity)
+            && connections
+                .get_queued_size(id)
+                .is_some_and(can_queue_transfer_message)
         {
             self.io
                 .send_frame(connections, id, Endpoint::StateTransfer(receiver), &frame);
@@ -85,17 +68,8 @@ impl Handler for TransferLoop {
             tracing::warn!(%sender, frame_size = frame.len(), "malformed state-transfer message");
             return connections.close_connection(id);
         };
-        let budget = &self.budgets[usize::from(sender)];
-        // Frames that were read before the pause still arrive, up to a margin; then they are dropped.
-        if budget.get_charged_size() < 2 * PEER_BUDGET_SIZE {
-            self.router.send_to_state(
-                routed_input,
-                Some(budget.charge_bytes(frame.len() + MESSAGE_OVERHEAD_SIZE)),
-            );
-        }
-        if budget.is_exhausted() && !self.paused_ids.contains(&id) {
-            connections.set_paused(id, true);
-            self.paused_ids.push(id);
+        if let Some(charge) = self.stage.admit_frame(connections, id, sender, frame.len()) {
+            self.router.send_to_state(routed_input, Some(charge));
         }
     }
 
@@ -105,13 +79,7 @@ impl Handler for TransferLoop {
 
     fn finish_iteration(&mut self, connections: &mut Connections) -> Option<Instant> {
         self.links.start_dials(connections);
-        let has_budget =
-            |id: &mut ConnectionId| !self.budgets[usize::from(get_peer_index(*id))].is_exhausted();
-        for id in self.paused_ids.extract_if(.., has_budget) {
-            connections.set_paused(id, false);
-        }
-        let deadline =
-            (!self.paused_ids.is_empty()).then(|| connections.get_time() + RESUME_INTERVAL);
+        let deadline = self.stage.resume_connections(connections);
         self.io.send_due_frames(connections, deadline)
     }
 }

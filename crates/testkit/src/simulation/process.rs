@@ -10,7 +10,7 @@ use heronfield_recovery::{
     OrderingAction, OrderingInput, OrderingSetup, OrderingStage, Persisted, VerificationJob,
     VerificationResult, WalCommand, WalStage,
 };
-use heronfield_replica::{AdmissionOutput, AdmissionStage};
+use heronfield_replica::policy::{AdmissionOutput, AdmissionStage};
 use heronfield_safety::VotingRecord;
 use heronfield_state::{StageId, StateAction, StateConfig, StateInput, StateStage, build_stages};
 use heronfield_storage::DataDirectory;

@@ -4,18 +4,15 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use slab::Slab;
 
 use super::LoopAddress;
 use super::connection::Connection;
 use crate::handshake::DialRequest;
+use crate::timeouts::{MAX_CLIENT_REDIAL_DELAY, MAX_REPLICA_REDIAL_DELAY, MIN_REDIAL_DELAY};
 use crate::{CloseReason, DialOptions, Dialer, Peer};
-
-const MIN_REDIAL_DELAY: Duration = Duration::from_millis(20);
-const MAX_REPLICA_REDIAL_DELAY: Duration = Duration::from_millis(160);
-const MAX_CLIENT_REDIAL_DELAY: Duration = Duration::from_millis(800);
 
 /// Identifies a connection within its event loop. A dialled connection keeps its id when it is
 /// redialled, and an id is never reused.

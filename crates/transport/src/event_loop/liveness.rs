@@ -7,11 +7,11 @@
 
 use std::time::{Duration, Instant};
 
+use crate::timeouts::SILENCE_TIMEOUT;
+
 /// How often an event loop checks its connections.
 pub(super) const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(150);
-/// With `CHECK_INTERVAL`, a silent connection is closed within one second.
-const SILENCE_TIMEOUT: Duration = Duration::from_millis(900);
 const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(10);
 const IDLE_CLIENT_TIMEOUT: Duration = Duration::from_secs(45);
 

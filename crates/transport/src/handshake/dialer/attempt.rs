@@ -11,11 +11,8 @@ use socket2::{Domain, Socket, Type};
 use super::{DialOptions, DialRequest};
 use crate::handshake::exchange::Exchange;
 use crate::handshake::{CLIENT_SERVER_NAME, HANDSHAKE_TIMEOUT, REPLICA_SERVER_NAME};
+use crate::timeouts::DIAL_STEP_TIMEOUT;
 use crate::{CloseReason, Refusal};
-
-/// The time limit for the TCP connect and for each answer of the listener. A new attempt avoids the
-/// kernel's exponential back-off, so this bounds the time from the end of an outage to a connection.
-const STEP_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(super) struct Attempt {
     pub(super) request: DialRequest,
@@ -63,8 +60,8 @@ impl Attempt {
 
     /// Returns the time limit that has passed at `now`, if any.
     pub(super) fn find_expired_timeout(&self, now: Instant) -> Option<Duration> {
-        if now >= self.progress_at + STEP_TIMEOUT {
-            return Some(STEP_TIMEOUT);
+        if now >= self.progress_at + DIAL_STEP_TIMEOUT {
+            return Some(DIAL_STEP_TIMEOUT);
         }
         (now >= self.started_at + HANDSHAKE_TIMEOUT).then_some(HANDSHAKE_TIMEOUT)
     }

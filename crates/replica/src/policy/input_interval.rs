@@ -4,39 +4,43 @@
 //! wake-up. A follower needs a request only when the proposal arrives, half a round trip later, so
 //! waiting a quarter of one adds no latency. The leader reads at once.
 
+use std::borrow::Borrow;
 use std::time::{Duration, Instant};
 
 use heronfield_protocol::ReplicaStatus;
-
-use crate::ReplicaConfig;
-use crate::monitoring::SharedStatus;
 
 const ROUND_TRIP_DIVISOR: u32 = 4;
 const DEFAULT_MAX_INTERVAL_US: u16 = 2000;
 const UPDATE_INTERVAL: Duration = Duration::from_millis(20);
 
-pub(super) struct InputInterval {
+/// The shortest time between two reads of one bank loop.
+pub struct InputInterval {
+    /// The current value.
     pub duration: Duration,
     max_duration: Duration,
     next_update_at: Instant,
 }
 
 impl InputInterval {
-    pub fn new(config: &ReplicaConfig) -> Self {
-        let max_interval_us = config
-            .max_input_interval_us
-            .unwrap_or(DEFAULT_MAX_INTERVAL_US);
+    /// Starts at zero. `max_interval_us` overrides the default upper limit.
+    pub fn new(max_interval_us: Option<u16>, now: Instant) -> Self {
+        let max_interval_us = max_interval_us.unwrap_or(DEFAULT_MAX_INTERVAL_US);
         Self {
             duration: Duration::ZERO,
             max_duration: Duration::from_micros(max_interval_us.into()),
-            next_update_at: Instant::now(),
+            next_update_at: now,
         }
     }
 
-    pub fn update_duration(&mut self, status: &SharedStatus, now: Instant) {
+    /// Recomputes the value from the result of `get_status`, if an update is due at `now`.
+    pub fn update_duration<Status: Borrow<ReplicaStatus>>(
+        &mut self,
+        get_status: impl FnOnce() -> Status,
+        now: Instant,
+    ) {
         if now >= self.next_update_at {
             self.next_update_at = now + UPDATE_INTERVAL;
-            self.duration = compute_interval(&status.get_status()).min(self.max_duration);
+            self.duration = compute_interval(get_status().borrow()).min(self.max_duration);
         }
     }
 }

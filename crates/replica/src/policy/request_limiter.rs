@@ -17,16 +17,14 @@ pub(super) struct RequestLimiter {
     origin: Instant,
 }
 
-impl Default for RequestLimiter {
-    fn default() -> Self {
+impl RequestLimiter {
+    pub fn new(now: Instant) -> Self {
         Self {
             bucket: TokenBucket::new(BURST_DURATION),
-            origin: Instant::now(),
+            origin: now,
         }
     }
-}
 
-impl RequestLimiter {
     pub fn record_request(&mut self, now: Instant) {
         self.bucket
             .charge_cost(REQUEST_INTERVAL, now.saturating_duration_since(self.origin));
@@ -45,7 +43,8 @@ mod tests {
 
     #[test]
     fn pause_only_for_the_excess_over_the_burst() {
-        let (mut limiter, start) = (RequestLimiter::default(), Instant::now());
+        let start = Instant::now();
+        let mut limiter = RequestLimiter::new(start);
         for request_index in 0..5000 {
             let now = start + request_index * REQUEST_INTERVAL;
             limiter.record_request(now);

@@ -3,21 +3,31 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use heronfield_transport::{ConnectionId, Connections};
+use heronfield_transport::ConnectionId;
 
-#[derive(Default)]
-pub(super) struct PauseSchedule {
-    resume_times: BTreeMap<ConnectionId, Instant>,
+use super::ConnectionTable;
+
+pub(crate) struct PauseSchedule<Id = ConnectionId> {
+    resume_times: BTreeMap<Id, Instant>,
     /// No later than the earliest of `resume_times`.
     next_resume_at: Option<Instant>,
 }
 
-impl PauseSchedule {
+impl<Id> Default for PauseSchedule<Id> {
+    fn default() -> Self {
+        Self {
+            resume_times: BTreeMap::new(),
+            next_resume_at: None,
+        }
+    }
+}
+
+impl<Id: Copy + Ord> PauseSchedule<Id> {
     /// Stops reading `id` for at least `duration`.
     pub fn pause_connection(
         &mut self,
-        connections: &mut Connections,
-        id: ConnectionId,
+        connections: &mut impl ConnectionTable<Id = Id>,
+        id: Id,
         duration: Duration,
     ) {
         let resume_at = connections.get_time() + duration;
@@ -31,7 +41,10 @@ impl PauseSchedule {
     }
 
     /// Resumes the connections whose pause has ended. Returns when the next one may end.
-    pub fn resume_connections(&mut self, connections: &mut Connections) -> Option<Instant> {
+    pub fn resume_connections(
+        &mut self,
+        connections: &mut impl ConnectionTable<Id = Id>,
+    ) -> Option<Instant> {
         let now = connections.get_time();
         if self.next_resume_at? <= now {
             for (id, _) in self

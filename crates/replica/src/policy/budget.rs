@@ -10,7 +10,8 @@ pub(super) struct ByteBudget {
 }
 
 /// Travels with a message and returns its bytes to the budget when dropped.
-pub(super) struct Charge {
+#[derive(Debug)]
+pub struct Charge {
     charged_size: Arc<AtomicUsize>,
     size: usize,
 }

@@ -4,20 +4,25 @@
 
 use std::collections::BTreeSet;
 
-use heronfield_transport::{ConnectionId, Connections};
+use super::ConnectionTable;
 
 const MAX_TOTAL_SIZE: usize = 32 << 20;
 /// A shorter send queue is not counted.
 const MIN_COUNTED_SIZE: usize = 64 << 10;
 
 /// The connections with a long send queue.
-#[derive(Default)]
-pub(super) struct ReplyBacklog(BTreeSet<ConnectionId>);
+pub(super) struct ReplyBacklog<Id>(BTreeSet<Id>);
 
-impl ReplyBacklog {
+impl<Id> Default for ReplyBacklog<Id> {
+    fn default() -> Self {
+        Self(BTreeSet::new())
+    }
+}
+
+impl<Id: Copy + Ord> ReplyBacklog<Id> {
     /// Notes a send on `id`, and closes the connection with the longest queue if all are too long.
-    pub fn record_send(&mut self, connections: &mut Connections, id: ConnectionId) {
-        let get_size = |id: &ConnectionId| connections.get_queued_size(*id).unwrap_or(0);
+    pub fn record_send(&mut self, connections: &mut impl ConnectionTable<Id = Id>, id: Id) {
+        let get_size = |id: &Id| connections.get_queued_size(*id).unwrap_or(0);
         if get_size(&id) < MIN_COUNTED_SIZE {
             return;
         }

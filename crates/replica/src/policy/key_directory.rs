@@ -8,14 +8,16 @@ use std::collections::HashMap;
 use heronfield_protocol::{BankId, Genesis, PublicKey};
 use heronfield_state::BankKeys;
 
+/// The current keys of every bank.
 #[derive(Default)]
-pub(super) struct KeyDirectory {
+pub struct KeyDirectory {
     keys_by_bank: HashMap<BankId, Vec<PublicKey>>,
     /// How many banks list each key.
     reference_counts: HashMap<PublicKey, usize>,
 }
 
 impl KeyDirectory {
+    /// Returns the keys of the operators and banks that `genesis` lists.
     pub fn from_genesis(genesis: &Genesis) -> Self {
         let mut directory = Self::default();
         let keys = genesis
@@ -52,10 +54,12 @@ impl KeyDirectory {
         has_lost_key
     }
 
+    /// Returns whether any bank has `key`.
     pub fn contains_key(&self, key: &PublicKey) -> bool {
         self.reference_counts.contains_key(key)
     }
 
+    /// Returns whether `bank_id` has `key`.
     pub fn is_bank_key(&self, bank_id: BankId, key: &PublicKey) -> bool {
         self.keys_by_bank
             .get(&bank_id)

@@ -1,0 +1,198 @@
+//! The sessions of a share of the banks: admits their requests and finds the connection of a reply.
+//!
+//! A connection that causes refusals, or whose bank exceeds its request rate, is not read for a
+//! while, so a flood waits in its own TCP window.
+
+use std::collections::HashMap;
+use std::time::{Duration, Instant};
+
+use heronfield_protocol::bank_message::AddressedMessage;
+use heronfield_protocol::request::MAX_BANK_SESSION_COUNT;
+use heronfield_protocol::{BankId, BankMessage, ClusterId, PublicKey, RefusalReason, SessionId};
+
+use super::budget::{ByteBudget, Charge};
+use super::reply_backlog::ReplyBacklog;
+use super::request_limiter::RequestLimiter;
+use super::{AdmissionOutput, AdmissionStage, ConnectionTable, KeyDirectory, PauseSchedule};
+
+/// The most memory in requests that one stage may have queued for ordering.
+const ORDERING_BUDGET_SIZE: usize = 32 << 20;
+const BUSY_PAUSE: Duration = Duration::from_millis(20);
+/// An invalid signature fails the batch for every bank in it, so it causes a long pause.
+const UNAUTHORIZED_PAUSE: Duration = Duration::from_secs(1);
+
+/// The authenticated remote end of a bank's connection.
+#[derive(Clone, Copy, Debug)]
+pub struct BankSession {
+    /// The bank that the connection claims to be.
+    pub bank_id: BankId,
+    /// The client within that bank.
+    pub session_id: SessionId,
+    /// The key that the connection has proven.
+    pub public_key: PublicKey,
+}
+
+struct Bank<Id> {
+    /// Oldest first.
+    sessions: Vec<(BankSession, Id)>,
+    limiter: RequestLimiter,
+}
+
+/// The policy of one bank loop.
+pub struct BankStage<Id> {
+    admission: AdmissionStage,
+    /// An entry outlives the bank's connections, so reconnecting does not reset its limiter.
+    banks: HashMap<BankId, Bank<Id>>,
+    ordering_budget: ByteBudget,
+    pauses: PauseSchedule<Id>,
+    reply_backlog: ReplyBacklog<Id>,
+}
+
+impl<Id: Copy + Ord> BankStage<Id> {
+    /// Creates a stage that accepts signatures made for `cluster_id`.
+    pub fn new(cluster_id: ClusterId) -> Self {
+        Self {
+            admission: AdmissionStage::new(cluster_id),
+            banks: HashMap::new(),
+            ordering_budget: ByteBudget::new(ORDERING_BUDGET_SIZE),
+            pauses: PauseSchedule::default(),
+            reply_backlog: ReplyBacklog::default(),
+        }
+    }
+
+    /// Makes `id` the connection of `session`, and closes the one that it replaces or displaces.
+    pub fn add_session(
+        &mut self,
+        connections: &mut impl ConnectionTable<Id = Id>,
+        id: Id,
+        session: BankSession,
+        directory: &KeyDirectory,
+    ) {
+        let now = connections.get_time();
+        let Bank { sessions, limiter } =
+            self.banks.entry(session.bank_id).or_insert_with(|| Bank {
+                sessions: Vec::new(),
+                limiter: RequestLimiter::new(now),
+            });
+        if let Some(duration) = limiter.get_required_pause(now) {
+            self.pauses.pause_connection(connections, id, duration);
+        }
+        let replaced_index =
+            (sessions.iter()).position(|(other, _)| other.session_id == session.session_id);
+        if let Some(index) =
+            replaced_index.or((sessions.len() >= MAX_BANK_SESSION_COUNT).then_some(0))
+        {
+            connections.close_connection(sessions.remove(index).1);
+        }
+        sessions.push((session, id));
+        // The key may have been revoked since the handshake.
+        self.close_revoked_sessions(connections, session.bank_id, directory);
+    }
+
+    /// Forgets the closed connection `id` of `bank_id`.
+    pub fn remove_session(&mut self, id: Id, bank_id: BankId) {
+        if let Some(bank) = self.banks.get_mut(&bank_id) {
+            bank.sessions.retain(|(_, other)| *other != id);
+        }
+    }
+
+    /// Closes the connections of `bank_id` whose key is not in `directory`.
+    pub fn close_revoked_sessions(
+        &self,
+        connections: &mut impl ConnectionTable<Id = Id>,
+        bank_id: BankId,
+        directory: &KeyDirectory,
+    ) {
+        for (session, id) in self.get_sessions(bank_id) {
+            if !directory.is_bank_key(bank_id, &session.public_key) {
+                connections.close_connection(*id);
+            }
+        }
+    }
+
+    /// Counts a frame of `bank_id`, and pauses all its connections if it exceeds its rate.
+    pub fn limit_request_rate(
+        &mut self,
+        connections: &mut impl ConnectionTable<Id = Id>,
+        bank_id: BankId,
+    ) {
+        let Some(bank) = self.banks.get_mut(&bank_id) else {
+            return;
+        };
+        let now = connections.get_time();
+        bank.limiter.record_request(now);
+        if let Some(duration) = bank.limiter.get_required_pause(now) {
+            for &(_, id) in &bank.sessions {
+                self.pauses.pause_connection(connections, id, duration);
+            }
+        }
+    }
+
+    /// Adds a frame from the connection `id` to the batch. A malformed one closes the connection.
+    pub fn handle_frame(
+        &mut self,
+        connections: &mut impl ConnectionTable<Id = Id>,
+        id: Id,
+        (bank_id, session_id): (BankId, SessionId),
+        frame: &[u8],
+    ) {
+        if let Err(error) = self.admission.handle_frame(bank_id, session_id, frame) {
+            tracing::debug!(%bank_id, %error, "malformed request");
+            connections.close_connection(id);
+        }
+    }
+
+    /// Verifies the batch, or refuses it if too much waits for ordering. If a request is admitted,
+    /// also returns a charge, which must live until ordering has handled the batch.
+    pub fn flush_batch(&mut self) -> (AdmissionOutput, Option<Charge>) {
+        let output = match self.ordering_budget.is_exhausted() {
+            true => self.admission.refuse_all(RefusalReason::Busy),
+            false => self.admission.flush_batch(),
+        };
+        let sizes = (output.requests.iter()).map(|request| request.get_memory_bytes());
+        let charge =
+            (!output.requests.is_empty()).then(|| self.ordering_budget.charge_bytes(sizes.sum()));
+        (output, charge)
+    }
+
+    /// Calls `send_frame` with the connection of the session that `addressed` names, if it has one.
+    pub fn send_message<Table: ConnectionTable<Id = Id>>(
+        &mut self,
+        connections: &mut Table,
+        addressed: &AddressedMessage,
+        send_frame: impl FnOnce(&mut Table, Id),
+    ) {
+        let mut sessions = self.get_sessions(addressed.bank_id).iter();
+        let Some(&(_, id)) = sessions.find(|(other, _)| other.session_id == addressed.session_id)
+        else {
+            return;
+        };
+        if let BankMessage::Refusal { reason, .. } = addressed.message
+            && let Some(duration) = get_refusal_pause(reason)
+        {
+            self.pauses.pause_connection(connections, id, duration);
+        }
+        send_frame(connections, id);
+        self.reply_backlog.record_send(connections, id);
+    }
+
+    /// Resumes the connections whose pause has ended. Returns when it must be called next.
+    pub fn resume_connections(
+        &mut self,
+        connections: &mut impl ConnectionTable<Id = Id>,
+    ) -> Option<Instant> {
+        self.pauses.resume_connections(connections)
+    }
+
+    fn get_sessions(&self, bank_id: BankId) -> &[(BankSession, Id)] {
+        self.banks.get(&bank_id).map_or(&[], |bank| &bank.sessions)
+    }
+}
+
+fn get_refusal_pause(reason: RefusalReason) -> Option<Duration> {
+    match reason {
+        RefusalReason::Busy | RefusalReason::InvalidExpiry => Some(BUSY_PAUSE),
+        RefusalReason::Unauthorized => Some(UNAUTHORIZED_PAUSE),
+        RefusalReason::NotReady | RefusalReason::NotLeader => None,
+    }
+}

@@ -47,6 +47,15 @@ impl Backlog {
         self.weight
     }
 
+    /// Panics unless `weight` is that of the blocks.
+    pub(crate) fn check_invariants(&self) {
+        let weight: usize = self.blocks.iter().map(|block| block.1).sum();
+        assert_eq!(
+            self.weight, weight,
+            "weight differs from that of the blocks"
+        );
+    }
+
     pub(crate) fn is_full(&self) -> bool {
         self.weight > MIN_WEIGHT_LIMIT + self.recent_weight as usize
     }

@@ -1,5 +1,7 @@
 //! The blocks above the committed tip, and which of them are known to be committed.
 
+mod invariants;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use hashbrown::HashMap;

@@ -104,6 +104,27 @@ impl CommittedTail {
         }
     }
 
+    /// Panics unless the blocks end at the tip and the newest one extends its predecessor.
+    pub(crate) fn check_invariants(&self) {
+        assert_eq!(
+            self.blocks.len(),
+            self.heights.len(),
+            "heights has stale digests"
+        );
+        let mut blocks = self.blocks.iter().map(|block| &block.full.block);
+        if let Some(oldest) = blocks.clone().next() {
+            assert_eq!(oldest.height, self.get_start_height(), "the tail has a gap");
+        }
+        if let Some(newest) = blocks.next_back() {
+            assert_eq!(newest.get_ref(), self.tip, "the tail does not end at tip");
+            assert!(
+                (blocks.next_back()).is_none_or(|parent| newest.is_child_of(&parent.get_ref())),
+                "tip {:?} does not extend the tail",
+                self.tip
+            );
+        }
+    }
+
     fn get_index(&self, height: Height) -> Option<usize> {
         usize::try_from(height.0.checked_sub(self.get_start_height().0)?).ok()
     }

@@ -82,6 +82,15 @@ impl<S: Statement> VoteLog<S> {
         }
     }
 
+    /// Panics if a signer has more than `capacity` votes.
+    pub(crate) fn check_invariants(&self) {
+        let vote_count = self.votes_by_signer.iter().map(VecDeque::len).max();
+        assert!(
+            vote_count <= Some(self.capacity),
+            "vote_count={vote_count:?} exceeds capacity"
+        );
+    }
+
     pub(crate) fn remove_vote(&mut self, vote: &Signed<S>) {
         self.votes_by_signer[usize::from(vote.signer)].retain(|other| other != vote);
     }

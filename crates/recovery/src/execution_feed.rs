@@ -66,6 +66,20 @@ impl ExecutionFeed {
         self.may_skip_roots
     }
 
+    /// Panics unless `in_flight` holds exactly the blocks that are sent but not executed.
+    pub(crate) fn check_invariants(&self) {
+        assert_eq!(
+            self.in_flight_bytes,
+            self.in_flight.iter().sum::<usize>(),
+            "in_flight_bytes"
+        );
+        assert_eq!(
+            self.executed_height.0 + self.in_flight.len() as u64 + 1,
+            self.next_height.0,
+            "next_height does not follow the blocks in flight"
+        );
+    }
+
     pub(crate) fn record_match(&mut self, checkpoint: Checkpoint) {
         if self
             .matched

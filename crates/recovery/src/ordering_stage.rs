@@ -170,6 +170,26 @@ impl OrderingStage {
         self.is_ready
     }
 
+    /// Panics if the stage or consensus contradicts itself. Call it after [`Self::flush_actions`].
+    /// See [`Consensus::check_invariants`] for its cost.
+    pub fn check_invariants(&self) {
+        self.consensus.check_invariants();
+        self.feed.iter().for_each(ExecutionFeed::check_invariants);
+        if self.is_ready {
+            assert!(self.handshake.is_complete(), "ready during the handshake");
+            assert!(
+                !self.consensus.get_record().is_fenced(),
+                "ready below the fence"
+            );
+            let matched = self.feed.as_ref().and_then(ExecutionFeed::get_matched);
+            assert!(
+                matched.is_some_and(|matched| matched.number >= self.required_checkpoint_number),
+                "ready at {matched:?}, below required_checkpoint_number={}",
+                self.required_checkpoint_number
+            );
+        }
+    }
+
     /// Returns a snapshot for `status` and metrics.
     pub fn get_status(&self, now: Now) -> ReplicaStatus {
         let mut status = self.consensus.get_status(now);

@@ -163,6 +163,11 @@ impl WalStage {
         Append { stage: self, entry }
     }
 
+    /// See [`Wal::check_invariants`].
+    pub fn check_invariants(&self) {
+        self.wal.check_invariants();
+    }
+
     /// Returns the size of the appends that have not been truncated.
     pub fn get_size_bytes(&self) -> u64 {
         self.wal.get_retained_size()

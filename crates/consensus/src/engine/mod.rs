@@ -7,6 +7,7 @@ mod checkpoints;
 mod committing;
 mod fetching;
 mod heartbeats;
+mod invariants;
 mod logging;
 mod proofs;
 mod proposing;

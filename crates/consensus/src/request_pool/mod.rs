@@ -5,6 +5,7 @@
 //! the pool is dropped when it reaches the front.
 
 mod batch;
+mod invariants;
 mod overdue;
 #[cfg(test)]
 pub(crate) mod tests;

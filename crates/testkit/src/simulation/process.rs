@@ -179,11 +179,14 @@ impl Process {
                 }
                 let mut actions = Vec::new();
                 self.ordering.flush_actions(now, &mut actions);
+                self.ordering.check_invariants();
                 actions.into_iter().map(StageOutput::Ordering).collect()
             }
             Stage::Wal => {
                 let commands = std::mem::take(&mut self.wal_commands);
-                vec![StageOutput::Wal(self.wal.handle_commands(commands)?)]
+                let persisted = self.wal.handle_commands(commands)?;
+                self.wal.check_invariants();
+                vec![StageOutput::Wal(persisted)]
             }
             // The runtime has several verifier threads, so results can overtake each other.
             Stage::Verifier => {

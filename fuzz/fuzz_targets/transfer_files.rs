@@ -2,14 +2,14 @@
 
 #![no_main]
 
-use heronfield_gateway::iso20022::read_document;
+use heronfield_gateway::iso20022::{BusinessTimeZone, read_document};
 use heronfield_gateway::table::TableOptions;
 use heronfield_gateway::transfer_file::read_rows;
 
 const HEADER: &[u8] = b"id,created_at,debit_account,credit_account,amount,currency,reference\n";
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
-    let _ = read_document(bytes);
+    let _ = read_document(bytes, &BusinessTimeZone::UTC);
     let _ = read_rows(bytes, TableOptions::default());
     let _ = read_rows(&[HEADER, bytes].concat()[..], TableOptions::default());
 });

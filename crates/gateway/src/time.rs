@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use heronfield_protocol::Timestamp;
-use jiff::civil::{Date, Time};
+use jiff::civil::{Date, DateTime, Time};
 use jiff::fmt::strtime;
 use jiff::fmt::temporal::{DateTimeParser, Pieces};
 use jiff::tz::Offset;
@@ -32,6 +32,36 @@ pub enum TimeError {
 #[derive(Debug, thiserror::Error)]
 #[error("{} is in the future; a time without an offset is read as UTC", format_time(*.0))]
 pub struct FutureTimeError(Timestamp);
+
+/// A date and time as it was written.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct CivilTime {
+    pub(crate) date_time: DateTime,
+    pub(crate) offset: Option<Offset>,
+}
+
+/// A time without a date, as it was written.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct TimeOfDay {
+    time: Time,
+    pub(crate) offset: Option<Offset>,
+}
+
+impl TimeOfDay {
+    /// Parses a time with an optional offset, such as `16:00:00+01:00`.
+    pub(crate) fn parse_text(text: &str) -> Option<Self> {
+        let (time, remainder) = parse_time_of_day(text);
+        let offset = parse_offset(remainder.trim()).ok()?;
+        (remainder.len() < text.len()).then_some(Self { time, offset })
+    }
+
+    pub(crate) fn add_date(self, date: Date) -> CivilTime {
+        CivilTime {
+            date_time: date.to_datetime(self.time),
+            offset: self.offset,
+        }
+    }
+}
 
 /// How far the clock of the system that wrote the input may be ahead of this one.
 const MAX_CLOCK_SKEW: Duration = Duration::from_secs(10);
@@ -62,6 +92,17 @@ const MIN_YEAR: i16 = 1970;
 /// A value without an offset is in UTC, never in the local time zone: the same file must yield the
 /// same instants on every machine. A value without a time is at midnight.
 pub fn parse_time(text: &str, date_order: Option<DateOrder>) -> Result<Timestamp, TimeError> {
+    let CivilTime { date_time, offset } = parse_civil_time(text, date_order)?;
+    let instant = offset.unwrap_or(Offset::UTC).to_timestamp(date_time).ok();
+    let microseconds = instant.and_then(|instant| u64::try_from(instant.as_microsecond()).ok());
+    microseconds.map(Timestamp).ok_or(TimeError::Malformed)
+}
+
+/// Like [`parse_time`], but assumes no offset.
+pub(crate) fn parse_civil_time(
+    text: &str,
+    date_order: Option<DateOrder>,
+) -> Result<CivilTime, TimeError> {
     let (date, time, offset) = match DateTimeParser::new().parse_pieces(text) {
         Ok(pieces) => split_iso_pieces(&pieces)?,
         Err(_) => {
@@ -71,9 +112,7 @@ pub fn parse_time(text: &str, date_order: Option<DateOrder>) -> Result<Timestamp
             (date, time, parse_offset(remainder.trim())?)
         }
     };
-    let instant = offset.to_timestamp(date.to_datetime(time)).ok();
-    let microseconds = instant.and_then(|instant| u64::try_from(instant.as_microsecond()).ok());
-    microseconds.map(Timestamp).ok_or(TimeError::Malformed)
+    Ok(TimeOfDay { time, offset }.add_date(date))
 }
 
 /// Returns a value that displays `timestamp` as RFC 3339 in UTC. Years past 9999 saturate.
@@ -91,11 +130,10 @@ pub fn check_not_in_future(created_at: Timestamp, now: Timestamp) -> Result<(), 
     }
 }
 
-fn split_iso_pieces(pieces: &Pieces) -> Result<(Date, Time, Offset), TimeError> {
+fn split_iso_pieces(pieces: &Pieces) -> Result<(Date, Time, Option<Offset>), TimeError> {
     let offset = match (pieces.to_numeric_offset(), pieces.time_zone_annotation()) {
-        (Some(offset), _) => offset,
-        (None, None) => Offset::UTC,
         (None, Some(_)) => return Err(TimeError::Malformed),
+        (offset, _) => offset,
     };
     Ok((
         pieces.date(),
@@ -141,14 +179,18 @@ fn parse_time_of_day(text: &str) -> (Time, &str) {
     result.unwrap_or((Time::midnight(), text))
 }
 
-fn parse_offset(text: &str) -> Result<Offset, TimeError> {
-    if ["", "Z", "UTC", "GMT"]
+fn parse_offset(text: &str) -> Result<Option<Offset>, TimeError> {
+    if text.is_empty() {
+        return Ok(None);
+    }
+    if ["Z", "UTC", "GMT"]
         .iter()
         .any(|name| text.eq_ignore_ascii_case(name))
     {
-        return Ok(Offset::UTC);
+        return Ok(Some(Offset::UTC));
     }
     (OFFSET_FORMATS.iter())
         .find_map(|format| strtime::parse(format, text).ok()?.offset())
+        .map(Some)
         .ok_or(TimeError::Malformed)
 }

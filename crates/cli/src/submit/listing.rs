@@ -26,6 +26,9 @@ struct ListedTransfer<'a> {
     amount: String,
     currency: Option<Currency>,
     reference: &'a str,
+    /// Why this ISO 20022 payment would not be sent.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    refusal: Option<&'a str>,
     #[serde(skip)]
     minor_units: Amount,
 }
@@ -65,6 +68,14 @@ pub(super) fn print_listing(content: &Content, output: &Output) -> Result<()> {
             "warning: this file would be refused: {warning}"
         ));
     }
+    let refusals = (1_usize..)
+        .zip(&listing.transfers)
+        .filter_map(|(number, transfer)| Some((number, transfer.refusal?)));
+    for (number, reason) in refusals.take(MAX_TABLE_ROW_COUNT) {
+        output.print_message(format_args!(
+            "warning: transaction {number} would be refused: {reason}"
+        ));
+    }
     output.print_result(&listing, format_listing(&listing))
 }
 
@@ -77,6 +88,7 @@ fn list_row(row: &TransferRow) -> ListedTransfer<'_> {
         amount: row.amount.format_decimal(),
         currency: row.amount.get_currency(),
         reference: row.reference.as_str(),
+        refusal: None,
         minor_units: match row.amount {
             RowAmount::Resolved(amount, _) => amount,
             RowAmount::Unresolved(_) => Amount(0),
@@ -94,6 +106,7 @@ fn list_payment(transaction: &Transaction) -> Option<ListedTransfer<'_>> {
         amount: payment.amount.format_decimal(payment.currency),
         currency: Some(payment.currency),
         reference: payment.reference.as_str(),
+        refusal: payment.get_refusal(),
         minor_units: payment.amount,
     })
 }

@@ -98,7 +98,10 @@ fn read_content(arguments: &SubmitArguments) -> Result<Content> {
     let text = decode_text(progress.wrap_read(file), arguments.format.encoding);
     let mut text = BufReader::with_capacity(READ_BUFFER_BYTES, text);
     if text.fill_buf()?.trim_ascii_start().starts_with(b"<") {
-        return Ok(Content::Iso20022(iso20022::read_document(text)?));
+        return Ok(Content::Iso20022(iso20022::read_document(
+            text,
+            &iso20022::BusinessTimeZone::UTC,
+        )?));
     }
     let options = TableOptions {
         encoding: None,
@@ -141,5 +144,5 @@ async fn submit_document(
     let results = statuses
         .iter()
         .map(|status| (status.status, status.reason_code.unwrap_or("ok")));
-    Ok(Summary::count_results(results, path))
+    Ok(Summary::count_results(results, path).count_refusals(&statuses))
 }

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use heronfield_gateway::execution::WriteStatus;
+use heronfield_gateway::iso20022::TransactionStatus;
 use serde::Serialize;
 
 #[derive(Default, Serialize)]
@@ -14,6 +15,10 @@ pub(super) struct Summary {
     applied_count: u64,
     rejected_count: u64,
     unknown_count: u64,
+    /// ISO 20022 payments that were not sent, and whose ids remain unused.
+    refused_count: u64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    first_refusal: Option<String>,
     /// Counts by the ledger's result, or by the ISO 20022 reason code.
     results: BTreeMap<&'static str, u64>,
     result_file: String,
@@ -40,6 +45,20 @@ impl Summary {
         summary
     }
 
+    /// Counts the refused payments among `statuses` separately from the unknown ones.
+    pub(super) fn count_refusals(mut self, statuses: &[TransactionStatus]) -> Self {
+        for (number, status) in (1_usize..)
+            .zip(statuses)
+            .filter(|(_, status)| status.is_refused)
+        {
+            self.unknown_count -= 1;
+            self.refused_count += 1;
+            (self.first_refusal)
+                .get_or_insert_with(|| format!("transaction {number} was {}", status.description));
+        }
+        self
+    }
+
     pub(super) fn require_all_applied(&self) -> Result<()> {
         let Self {
             transfer_count,
@@ -53,6 +72,12 @@ impl Summary {
             "the outcome of {unknown_count} of {transfer_count} transfers is unknown (see {result_file}); \
              submitting the unchanged file again is safe"
         );
+        if let Some(refusal) = &self.first_refusal {
+            let count = self.refused_count;
+            anyhow::bail!(
+                "{count} of {transfer_count} transfers were not sent (see {result_file}); {refusal}"
+            );
+        }
         ensure!(
             *rejected_count == 0,
             "{rejected_count} of {transfer_count} transfers were rejected (see {result_file})"
@@ -68,6 +93,13 @@ impl fmt::Display for Summary {
             "{} transfers: {} applied, {} rejected, {} unknown",
             self.transfer_count, self.applied_count, self.rejected_count, self.unknown_count
         )?;
+        if self.refused_count > 0 {
+            writeln!(
+                formatter,
+                "{} refused without using their ids",
+                self.refused_count
+            )?;
+        }
         for (result_name, count) in self.results.iter().filter(|(name, _)| **name != "ok") {
             writeln!(formatter, "  {result_name}: {count}")?;
         }

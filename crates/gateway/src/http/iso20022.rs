@@ -31,8 +31,13 @@ pub(super) async fn submit_iso20022(
     State(gateway): SharedGateway,
     body: Bytes,
 ) -> Result<Response, Problem> {
-    let document =
-        run_blocking(move || read_document(BufReader::new(decode_text(&body[..], None)))).await?;
+    let document = run_blocking(move || {
+        read_document(
+            BufReader::new(decode_text(&body[..], None)),
+            &crate::iso20022::BusinessTimeZone::UTC,
+        )
+    })
+    .await?;
     let statuses = process_document(&gateway.client, &gateway.directory, &document, |_| {}).await?;
     let report = run_blocking(move || {
         let mut report = Vec::new();

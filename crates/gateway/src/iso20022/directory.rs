@@ -1,36 +1,19 @@
-//! Resolves the banks that a payment names to ledger accounts, through the ledger's directory.
+//! Reads and caches the directory entries of the banks that a document names.
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use heronfield_client::{Client, ClientError};
-use heronfield_protocol::{
-    AccountId, BankId, BankName, Bic, Currency, Detail, DirectoryEntry, Operation, Reference,
-    Transfer,
-};
+use heronfield_protocol::{BankId, BankName, Currency, Detail, DirectoryEntry, Operation};
 
-use super::document::{Document, Party, Payment};
-use super::processing::TransactionStatus;
+use super::document::Document;
 use crate::execution::execute_in_order;
 
 /// How long an entry is used without reading it again, which saves a payment one commit latency.
 const CACHE_LIFETIME: Duration = Duration::from_secs(10);
 
 pub(super) type Entries = HashMap<(BankName, Currency), DirectoryEntry>;
-
-/// A financial institution as a message identifies it.
-#[derive(Debug)]
-pub(super) struct Agent {
-    pub(super) bic: Option<Bic>,
-    pub(super) bank_id: Option<BankId>,
-}
-
-impl Agent {
-    fn list_names(&self) -> impl Iterator<Item = BankName> + use<> {
-        (self.bic.map(BankName::Bic).into_iter()).chain(self.bank_id.map(BankName::Id))
-    }
-}
 
 /// The directory entries with a settlement account that were read recently.
 #[derive(Debug, Default)]
@@ -96,16 +79,15 @@ pub(super) fn list_keys(document: &Document) -> BTreeSet<(BankName, Currency)> {
         .iter()
         .filter_map(|item| item.get_payment())
     {
-        let parties = [&payment.payer, &payment.payee].into_iter();
-        let agents = parties.filter_map(|party| {
-            party
-                .agent
-                .as_ref()
-                .filter(|_| party.ledger_account.is_none())
-        });
+        let payee = payment
+            .payee
+            .ledger_account
+            .is_none()
+            .then_some(&payment.payee);
+        let parties = [&payment.payer].into_iter().chain(payee);
         keys.extend(
-            agents
-                .flat_map(Agent::list_names)
+            parties
+                .flat_map(|party| party.agent.list_names())
                 .map(|name| (name, payment.currency)),
         );
     }
@@ -115,7 +97,7 @@ pub(super) fn list_keys(document: &Document) -> BTreeSet<(BankName, Currency)> {
 /// The members that one document names, as its sender sees them.
 #[derive(Debug)]
 pub(super) struct BankDirectory {
-    own_bank_id: BankId,
+    pub(super) own_bank_id: BankId,
     entries: Entries,
 }
 
@@ -127,73 +109,7 @@ impl BankDirectory {
         }
     }
 
-    /// Returns the transfer that settles `payment`, or its rejection.
-    pub(super) fn resolve_payment<'a>(
-        &self,
-        payment: &'a Payment,
-    ) -> Result<Transfer<'a>, TransactionStatus> {
-        Ok(Transfer {
-            debit_account: self.resolve_payer(&payment.payer, payment.currency)?,
-            credit_account: self.resolve_payee(&payment.payee, payment.currency)?,
-            amount: payment.amount,
-            currency: Some(payment.currency),
-            reference: Reference::new(payment.reference.as_str()).expect("the length was checked"),
-        })
+    pub(super) fn find_entry(&self, name: BankName, currency: Currency) -> Option<&DirectoryEntry> {
+        self.entries.get(&(name, currency))
     }
-
-    fn resolve_payer(
-        &self,
-        payer: &Party,
-        currency: Currency,
-    ) -> Result<AccountId, TransactionStatus> {
-        match (payer.ledger_account, self.find_bank(payer, currency)) {
-            (Some(account_id), _) => Ok(account_id),
-            (None, Some(entry)) if entry.bank_id == self.own_bank_id => {
-                require_settlement_account(entry, currency)
-            }
-            _ => Err(TransactionStatus::reject_payment(
-                "DNOR",
-                format!(
-                    "the instructing agent is not this bank (member id {})",
-                    self.own_bank_id
-                ),
-            )),
-        }
-    }
-
-    fn resolve_payee(
-        &self,
-        payee: &Party,
-        currency: Currency,
-    ) -> Result<AccountId, TransactionStatus> {
-        match (payee.ledger_account, self.find_bank(payee, currency)) {
-            (Some(account_id), _) => Ok(account_id),
-            (None, Some(entry)) => require_settlement_account(entry, currency),
-            (None, None) => Err(TransactionStatus::reject_payment(
-                "CNOR",
-                "the BIC or member id of the instructed agent does not identify one member".into(),
-            )),
-        }
-    }
-
-    /// A BIC and a member id that contradict each other identify no bank.
-    fn find_bank(&self, party: &Party, currency: Currency) -> Option<&DirectoryEntry> {
-        let agent = party.agent.as_ref()?;
-        let mut entries =
-            (agent.list_names()).filter_map(|name| self.entries.get(&(name, currency)));
-        (entries.next()).filter(|entry| agent.bank_id.is_none_or(|id| id == entry.bank_id))
-    }
-}
-
-fn require_settlement_account(
-    entry: &DirectoryEntry,
-    currency: Currency,
-) -> Result<AccountId, TransactionStatus> {
-    entry.settlement_account.ok_or_else(|| {
-        let description = format!(
-            "member {} has no {currency} settlement account",
-            entry.bank_id
-        );
-        TransactionStatus::reject_payment("AM03", description)
-    })
 }

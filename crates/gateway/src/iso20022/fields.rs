@@ -2,14 +2,13 @@
 
 use std::fmt::Display;
 
-use heronfield_protocol::{AccountId, Amount, BankId, Currency, OperationId, Timestamp};
+use heronfield_protocol::{AccountId, Amount, Currency, OperationId, Timestamp};
 
-use super::directory::Agent;
-use super::xml_reader::Block;
-use super::{IsoError, SCHEME_NAME};
+use super::block::Block;
+use super::{BusinessTimeZone, IsoError, SCHEME_NAME};
 use crate::table::remove_trailing_zeros;
 use crate::text::Quoted;
-use crate::time::parse_time;
+use crate::time::{CivilTime, TimeOfDay, parse_civil_time};
 
 /// A limit on identifiers. The schemas allow 35 characters, which real senders exceed.
 const MAX_IDENTIFIER_BYTES: usize = 256;
@@ -19,9 +18,19 @@ pub(super) struct Fields<'a> {
     pub(super) block: &'a Block,
     /// The 1-based position of the block among the document's transactions, if it is one.
     pub(super) transaction_number: Option<usize>,
+    pub(super) time_zone: &'a BusinessTimeZone,
 }
 
 impl<'a> Fields<'a> {
+    /// Returns the fields of a block that is not a transaction.
+    pub(super) fn new(block: &'a Block, time_zone: &'a BusinessTimeZone) -> Self {
+        Self {
+            block,
+            transaction_number: None,
+            time_zone,
+        }
+    }
+
     pub(super) fn create_error(self, path: &str, reason: impl Display) -> IsoError {
         let location = match self.transaction_number {
             Some(number) => format!("transaction {number}"),
@@ -39,7 +48,7 @@ impl<'a> Fields<'a> {
     }
 
     /// Returns the value of an element that must not repeat.
-    fn find_child(self, parent: &str, child: &str) -> Result<Option<&'a str>, IsoError> {
+    pub(super) fn find_child(self, parent: &str, child: &str) -> Result<Option<&'a str>, IsoError> {
         let mut values = self.block.list_values(parent, child);
         let reason = match (values.next(), values.next()) {
             (_, Some(_)) => "the element appears more than once".to_owned(),
@@ -59,10 +68,27 @@ impl<'a> Fields<'a> {
         Ok(self.find_text(path)?.map(Into::into))
     }
 
-    pub(super) fn find_time(self, path: &str) -> Result<Option<Timestamp>, IsoError> {
+    pub(super) fn find_time(self, path: &str) -> Result<Option<CivilTime>, IsoError> {
         let parse = |text| {
-            parse_time(text, None)
+            parse_civil_time(text, None)
                 .map_err(|error| self.create_error(path, format_args!("{} {error}", Quoted(text))))
+        };
+        self.find_text(path)?.map(parse).transpose()
+    }
+
+    pub(super) fn find_creation_time(self, path: &str) -> Result<Option<Timestamp>, IsoError> {
+        Ok((self.find_time(path)?).map(|time| self.time_zone.resolve_creation_time(time)))
+    }
+
+    pub(super) fn find_time_of_day(self, path: &str) -> Result<Option<TimeOfDay>, IsoError> {
+        let parse = |text| {
+            TimeOfDay::parse_text(text).ok_or_else(|| {
+                let text = Quoted(text);
+                self.create_error(
+                    path,
+                    format_args!("{text} is not a time such as 16:00:00+01:00"),
+                )
+            })
         };
         self.find_text(path)?.map(parse).transpose()
     }
@@ -100,43 +126,19 @@ impl<'a> Fields<'a> {
         }
     }
 
-    /// Returns the first of the financial institutions `names` that the block identifies.
-    pub(super) fn find_agent(self, names: &[&str]) -> Result<Option<Agent>, IsoError> {
-        let is_present = |name: &&&str| self.block.has_descendant(name, "FinInstnId");
-        let Some(name) = names.iter().find(is_present) else {
+    /// Returns the account `name` if it is marked as a ledger account. Any other number belongs to
+    /// a bank's own books, even if a ledger account has the same digits.
+    pub(super) fn find_ledger_account(self, name: &str) -> Result<Option<AccountId>, IsoError> {
+        let scheme = self.find_child(name, "Id/Othr/SchmeNm/Prtry")?;
+        if !scheme.is_some_and(|scheme| scheme.eq_ignore_ascii_case(SCHEME_NAME)) {
             return Ok(None);
-        };
-        let bic = self
-            .find_child(name, "FinInstnId/BICFI")?
-            .or(self.find_child(name, "FinInstnId/BIC")?);
-        // A member id of another clearing system must not be read as one of this ledger.
-        let system = (self.find_child(name, "FinInstnId/ClrSysMmbId/ClrSysId/Cd")?)
-            .or(self.find_child(name, "FinInstnId/ClrSysMmbId/ClrSysId/Prtry")?);
-        let member_id = (self.find_child(name, "FinInstnId/ClrSysMmbId/MmbId")?)
-            .filter(|_| system.is_none_or(|system| system.eq_ignore_ascii_case(SCHEME_NAME)));
-        Ok(Some(Agent {
-            bic: bic.and_then(|text| text.parse().ok()),
-            // No bank has the highest id, so a malformed member id resolves to no member.
-            bank_id: member_id.map(|text| BankId(text.parse().unwrap_or(u32::MAX))),
-        }))
-    }
-
-    /// Returns the first of the accounts `names` that is marked as a ledger account. Any other
-    /// number belongs to a bank's own books, even if a ledger account has the same digits.
-    pub(super) fn find_ledger_account(self, names: &[&str]) -> Result<Option<AccountId>, IsoError> {
-        for name in names {
-            let scheme = self.find_child(name, "Id/Othr/SchmeNm/Prtry")?;
-            if scheme.is_some_and(|scheme| scheme.eq_ignore_ascii_case(SCHEME_NAME)) {
-                let text = self.find_child(name, "Id/Othr/Id")?.unwrap_or_default();
-                let create_error = |_| {
-                    self.create_error(
-                        name,
-                        format_args!("{} is not a ledger account number", Quoted(text)),
-                    )
-                };
-                return text.parse().map(Some).map_err(create_error);
-            }
         }
-        Ok(None)
+        let text = self.find_child(name, "Id/Othr/Id")?.unwrap_or_default();
+        text.parse().map(Some).map_err(|_| {
+            self.create_error(
+                name,
+                format_args!("{} is not a ledger account number", Quoted(text)),
+            )
+        })
     }
 }

@@ -1,24 +1,40 @@
 //! ISO 20022: pacs.008, pacs.009 and pacs.028 in; pacs.002 and camt.053 out.
 //!
 //! [`read_document`] refuses a malformed document whole. In a well-formed one, each transaction
-//! gets its own status: `ACSC` (settled), `RJCT` (had no effect) or `PDNG` (outcome unknown).
+//! gets its own status: `ACSC` (settled), `RJCT` (had no effect) or `PDNG` (not final).
+//!
+//! Whatever bears on whether, when, to whom or how much money moves is honoured or refused by name.
 
+mod block;
+mod conditions;
+mod decision;
 mod directory;
 mod document;
+mod envelope;
 mod fields;
+mod party;
+mod payment;
 mod processing;
+mod schema;
 mod statement;
 mod status_report;
+mod status_request;
+mod terms;
 #[cfg(test)]
 mod tests;
+mod time_zone;
 mod xml_reader;
 mod xml_writer;
 
 pub use directory::DirectoryCache;
-pub use document::{Document, Instruction, Party, Payment, Transaction, read_document};
+pub use document::{Document, Instruction, Transaction, read_document};
+pub use party::Party;
+pub use payment::Payment;
 pub use processing::{TransactionStatus, process_document};
 pub(crate) use statement::StatementWriter;
 pub use status_report::write_status_report;
+pub use terms::OriginalTerms;
+pub use time_zone::{BusinessTimeZone, TimeZoneError};
 
 const NAMESPACE_PREFIX: &str = "urn:iso:std:iso:20022:tech:xsd:";
 /// The proprietary scheme name that marks a ledger account number or a member id.
@@ -35,7 +51,7 @@ pub enum IsoError {
     Xml { byte_offset: u64, reason: String },
     #[error("no pacs.008, pacs.009 or pacs.028 message found")]
     NoMessage,
-    #[error("message {} is not supported; expected pacs.008, pacs.009 or pacs.028", crate::text::Quoted(.0))]
+    #[error("message {0} is not supported; expected pacs.008, pacs.009 or pacs.028")]
     UnsupportedMessage(String),
     #[error("{location}, element {path}: {reason}")]
     Element {

@@ -1,19 +1,15 @@
 //! Executes the transactions of a document and maps the answers to ISO 20022 statuses.
 
 use std::borrow::Cow;
-use std::time::Duration;
 
 use heronfield_client::{CallResult, Client};
 use heronfield_protocol::{Command, Detail, Operation, Outcome, ResultCode, Timestamp, Transfer};
 
+use super::decision::{Denial, decide_payment};
 use super::directory::BankDirectory;
-use super::document::Payment;
-use super::{DirectoryCache, Document, IsoError, Transaction};
+use super::{DirectoryCache, Document, IsoError, Payment, Transaction};
 use crate::execution::{WriteStatus, execute_in_order, get_result_code, get_sequence};
 use crate::time::check_not_in_future;
-
-/// A settlement date has begun once it has begun in the easternmost time zone.
-const MAX_UTC_OFFSET: Duration = Duration::from_secs(14 * 3600);
 
 /// The content of one `TxInfAndSts`.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -26,6 +22,8 @@ pub struct TransactionStatus {
     pub description: Cow<'static, str>,
     /// The position of the write in the ledger's order, if it has one.
     pub sequence: Option<u64>,
+    /// Whether the payment is known not to be settled, and was refused without using its id.
+    pub is_refused: bool,
 }
 
 impl TransactionStatus {
@@ -36,6 +34,7 @@ impl TransactionStatus {
             reason_code: Some(reason_code),
             description: description.into(),
             sequence: None,
+            is_refused: false,
         }
     }
 
@@ -49,6 +48,7 @@ impl TransactionStatus {
             reason_code: get_result_code(answer).map_or(Some("NARR"), get_reason_code),
             description,
             sequence: get_sequence(answer),
+            is_refused: false,
         }
     }
 }
@@ -90,31 +90,57 @@ pub async fn process_document(
     };
     // A rejection by the gateway cancels the payment's id on the ledger. Otherwise an attempt with
     // another directory or clock, later or already in flight, could still settle the payment.
-    let (operations, rejections): (Vec<_>, Vec<_>) = (document.transactions.iter())
+    let (operations, denials): (Vec<_>, Vec<_>) = (document.transactions.iter())
         .map(|transaction| {
             let &Transaction { id, created_at, .. } = transaction;
             match build_operation(transaction, &directory, now) {
                 Ok(operation) => (operation, None),
-                Err(rejection) => (
+                Err(denial) if !denial.is_final() => (build_lookup(transaction), Some(denial)),
+                Err(denial) => (
                     Operation::build_write(id, created_at, Command::CancelId),
-                    Some(rejection),
+                    Some(denial),
                 ),
             }
         })
         .unzip();
     let mut answers = execute_in_order(client, &operations, report_progress).await;
     look_up_conflicts(client, &document.transactions, &mut answers).await;
-    Ok((document.transactions.iter().zip(answers).zip(rejections))
-        .map(|((transaction, answer), rejection)| match rejection {
-            Some(rejection) if get_result_code(&answer) == Some(ResultCode::Cancelled) => {
-                TransactionStatus {
-                    sequence: get_sequence(&answer),
-                    ..rejection
-                }
-            }
-            _ => build_status(answer, transaction.get_payment()),
-        })
+    Ok((document.transactions.iter().zip(answers).zip(denials))
+        .map(
+            |((transaction, answer), denial)| match (denial, transaction.get_payment()) {
+                (Some(denial), Some(payment)) => build_denied_status(*denial, answer, payment),
+                (_, payment) => build_status(answer, payment),
+            },
+        )
         .collect())
+}
+
+/// `answer` is that to the cancellation or the look-up of the id. The outcome of an earlier
+/// submission of `payment` takes precedence over `denial`.
+fn build_denied_status(denial: Denial, answer: CallResult, payment: &Payment) -> TransactionStatus {
+    let stored_transfer = match answer.as_ref().map(|outcome| &outcome.detail) {
+        Ok(Detail::StoredWrite(write)) => write.transfer.as_ref(),
+        _ => None,
+    };
+    if stored_transfer.is_some() && stored_transfer == denial.transfer.as_ref() {
+        return TransactionStatus::from_answer(&answer);
+    }
+    let may_be_settled = answer.is_err()
+        || stored_transfer.is_some_and(|transfer| can_resolve_to(payment, transfer));
+    let is_cancelled = get_result_code(&answer) == Some(ResultCode::Cancelled);
+    match (denial.is_final(), is_cancelled) {
+        (true, true) => TransactionStatus {
+            sequence: get_sequence(&answer),
+            ..denial.status
+        },
+        (false, false) if may_be_settled => TransactionStatus {
+            description: format!("possibly settled before; {}", denial.status.description).into(),
+            is_refused: false,
+            ..denial.status
+        },
+        (false, false) => denial.status,
+        _ => build_status(answer, Some(payment)),
+    }
 }
 
 /// Replaces each `id_conflict` among `answers` with the look-up of the earlier write.
@@ -183,21 +209,14 @@ pub(super) fn build_operation<'a>(
     transaction: &'a Transaction,
     directory: &BankDirectory,
     now: Timestamp,
-) -> Result<Operation<'a>, TransactionStatus> {
+) -> Result<Operation<'a>, Box<Denial<'a>>> {
     let &Transaction { id, created_at, .. } = transaction;
     let Some(payment) = transaction.get_payment() else {
         return Ok(build_lookup(transaction));
     };
-    if payment.settlement_date > Some(now.saturating_add(MAX_UTC_OFFSET)) {
-        let description = "IntrBkSttlmDt is in the future, and the ledger settles immediately";
-        return Err(TransactionStatus::reject_payment(
-            "DT01",
-            description.into(),
-        ));
-    }
     Ok(Operation::build_write(
         id,
         created_at,
-        Command::Transfer(directory.resolve_payment(payment)?),
+        Command::Transfer(decide_payment(payment, directory, now)?),
     ))
 }

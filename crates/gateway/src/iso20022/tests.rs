@@ -13,8 +13,12 @@ const PACS_008: &str = include_str!("../../tests/fixtures/pacs.008.xml");
 const PACS_009: &str = include_str!("../../tests/fixtures/pacs.009.xml");
 const PACS_028: &str = include_str!("../../tests/fixtures/pacs.028.xml");
 
+fn read_bytes(bytes: &[u8]) -> Result<Document, IsoError> {
+    read_document(bytes, &BusinessTimeZone::UTC)
+}
+
 fn read_text(text: &str) -> Document {
-    read_document(text.as_bytes()).unwrap()
+    read_bytes(text.as_bytes()).unwrap()
 }
 
 /// Returns the debit and credit account of each payment of bank 1, or its reason code.
@@ -45,7 +49,7 @@ fn resolve_payments(text: &str) -> Vec<Result<(u64, u64), &'static str>> {
             ..
         })) => Ok((transfer.debit_account.0, transfer.credit_account.0)),
         Ok(operation) => panic!("expected a transfer, found {operation:?}"),
-        Err(status) => Err(status.reason_code.unwrap()),
+        Err(denial) => Err(denial.status.reason_code.unwrap()),
     };
     read_text(text).transactions.iter().map(resolve).collect()
 }
@@ -99,27 +103,29 @@ fn derive_equal_ids_for_payment_and_status_request() {
 #[test]
 fn resolve_agents() {
     let member = "<p:ClrSysMmbId><p:MmbId>2</p:MmbId></p:ClrSysMmbId>";
-    let foreign_member =
-        member.replace("<p:MmbId>", "<ClrSysId><Cd>USABA</Cd></ClrSysId><p:MmbId>");
+    let foreign_member = member.replace(
+        "<p:MmbId>",
+        "<p:ClrSysId><p:Cd>USABA</p:Cd></p:ClrSysId><p:MmbId>",
+    );
     for (original, replacement, expected) in [
-        (member, "<BICFI>BBBBFRPP</BICFI>", Ok((100, 200))),
-        (member, "<BIC>bbbbfrpp123</BIC>", Ok((100, 200))),
+        (member, "<p:BICFI>BBBBFRPP</p:BICFI>", Ok((100, 200))),
+        (member, "<p:BIC>bbbbfrpp123</p:BIC>", Ok((100, 200))),
         (
             member,
-            &format!("<BICFI>AAAADEFFXXX</BICFI>{member}"),
+            &format!("<p:BICFI>AAAADEFFXXX</p:BICFI>{member}"),
             Err("CNOR"),
         ),
-        (member, &foreign_member, Err("CNOR")),
+        (member, &foreign_member, Err("NARR")),
         ("<p:MmbId>2", "<p:MmbId>3", Err("CNOR")),
         ("<p:MmbId>1", "<p:MmbId>2", Err("DNOR")),
         (
             "</p:PmtId>",
-            "</p:PmtId><InstdAgt><FinInstnId><Nm>X</Nm></FinInstnId></InstdAgt>",
-            Err("CNOR"),
+            "</p:PmtId><p:InstdAgt><p:FinInstnId><p:Nm>X</p:Nm></p:FinInstnId></p:InstdAgt>",
+            Err("NARR"),
         ),
         (
             "</p:PmtId>",
-            "</p:PmtId><IntrBkSttlmDt>2026-12-03</IntrBkSttlmDt>",
+            "</p:PmtId><p:IntrBkSttlmDt>2026-12-03</p:IntrBkSttlmDt>",
             Err("DT01"),
         ),
         ("EUR", "USD", Err("AM03")),
@@ -183,7 +189,7 @@ fn refuse_malformed_documents() {
         ("<a>".repeat(100), "nested deeper than 64"),
         ("<a/>".into(), "no pacs.008"),
     ] {
-        let message = read_document(text.as_bytes()).unwrap_err().to_string();
+        let message = read_bytes(text.as_bytes()).unwrap_err().to_string();
         assert!(
             message.contains(expected),
             "expected {expected:?} in {message:?}"
@@ -194,14 +200,14 @@ fn refuse_malformed_documents() {
 #[test]
 fn refuse_other_encodings() {
     let (bytes, ..) = encoding_rs::WINDOWS_1252.encode(PACS_008);
-    let message = read_document(&bytes[..]).unwrap_err().to_string();
+    let message = read_bytes(&bytes[..]).unwrap_err().to_string();
     assert!(message.contains("not UTF-8"), "{message}");
 }
 
 #[test]
 fn refuse_every_truncation() {
     let bytes = PACS_008.trim_end().as_bytes();
-    assert!((0..bytes.len()).all(|length| read_document(&bytes[..length]).is_err()));
+    assert!((0..bytes.len()).all(|length| read_bytes(&bytes[..length]).is_err()));
 }
 
 #[test]

@@ -1,202 +1,124 @@
-//! Streams the messages of an XML document as flat blocks, whatever envelope wraps them.
+//! Reads XML as a stream of tags, with bounded memory.
 //!
-//! A *block* is a direct child of a message root, such as `GrpHdr` or `CdtTrfTxInf`. Elements are
-//! matched by local name, so prefixes and message versions do not matter. Memory is bounded by the
-//! size of one block. Document type declarations, and so entity definitions, are refused.
+//! Document type declarations, and so entity definitions, are refused.
 
-use std::io::BufRead;
-use std::ops::Range;
+use std::io::{BufRead, Take};
 
 use quick_xml::escape::resolve_xml_entity;
 use quick_xml::events::{BytesRef, BytesStart, Event};
+use quick_xml::name::{NamespaceResolver, ResolveResult};
 use quick_xml::{NsReader, XmlVersion};
 
-use super::{IsoError, NAMESPACE_PREFIX};
+use super::IsoError;
+use crate::text::Quoted;
 
 const MAX_DEPTH: usize = 64;
-const MAX_BLOCK_BYTES: usize = 1 << 20;
-
-/// The supported message roots, and the message name to report if the namespace gives none.
-const MESSAGE_ROOTS: [(&str, &str); 4] = [
-    ("FIToFICstmrCdtTrf", "pacs.008.001.08"),
-    ("FICdtTrf", "pacs.009.001.08"),
-    ("FinInstnCdtTrf", "pacs.009.001.02"),
-    ("FIToFIPmtStsReq", "pacs.028.001.03"),
+/// The limit on one tag, one comment, and the text between two tags.
+const MAX_NODE_BYTES: usize = 1 << 20;
+/// Local names of attributes that do not change the meaning of their element.
+const NEUTRAL_ATTRIBUTES: [&str; 5] = [
+    "schemaLocation",
+    "noNamespaceSchemaLocation",
+    "type",
+    "lang",
+    "Id",
 ];
 
-/// The non-empty leaves of a block, by path from the block. `@Ccy` names that attribute.
-#[derive(Default)]
-pub(super) struct Block {
-    pub(super) name: String,
-    /// The concatenated paths and values.
-    text: String,
-    leaves: Vec<(Range<usize>, Range<usize>)>,
-}
-
-impl Block {
-    /// Returns the values at the path `parent/child`, in document order. `parent` may be empty.
-    pub(super) fn list_values<'a>(
-        &'a self,
-        parent: &str,
-        child: &str,
-    ) -> impl Iterator<Item = &'a str> {
-        let length = parent.len() + usize::from(!parent.is_empty()) + child.len();
-        let is_match = move |path: &str| path.starts_with(parent) && path.ends_with(child);
-        (self.leaves.iter())
-            .filter(move |(path, _)| path.len() == length && is_match(&self.text[path.clone()]))
-            .map(|(_, value)| &self.text[value.clone()])
-    }
-
-    /// Returns whether any value lies below the path `parent/child`.
-    pub(super) fn has_descendant(&self, parent: &str, child: &str) -> bool {
-        (self.leaves.iter())
-            .filter_map(|(path, _)| {
-                self.text[path.clone()]
-                    .strip_prefix(parent)?
-                    .strip_prefix('/')
-            })
-            .any(|path| path.starts_with(child))
-    }
-
-    fn push_leaf(&mut self, path: &[&str], value: &str) {
-        let start = self.text.len();
-        self.text.extend(path.iter().copied());
-        let middle = self.text.len();
-        self.text.push_str(value);
-        self.leaves.push((start..middle, middle..self.text.len()));
-    }
-}
-
 pub(super) struct XmlReader<R> {
-    reader: NsReader<R>,
+    reader: NsReader<Take<R>>,
     buffer: Vec<u8>,
-    depth: usize,
+    /// The number of open elements.
+    pub(super) depth: usize,
+    /// The most recent start tag.
+    pub(super) tag: StartTag,
+    /// The text between the two most recent tags.
+    pub(super) text: String,
 }
 
-/// The events that carry data, without their borrowed content.
-enum Token {
+#[derive(PartialEq, Eq)]
+pub(super) enum Token {
     Start,
     End,
     EndOfDocument,
 }
 
-/// The most recent start tag, and the text since the most recent tag.
 #[derive(Default)]
-struct Element {
-    name: String,
-    currency: String,
-    text: String,
+pub(super) struct StartTag {
+    /// The local name.
+    pub(super) name: String,
+    /// Empty if the element is in no namespace.
+    pub(super) namespace: String,
+    /// The value of the attribute `Ccy`.
+    pub(super) currency: Option<String>,
+    /// Whether `xsi:nil` declares that the element has no value.
+    pub(super) is_nil: bool,
+    /// The name of any other attribute that is not neutral.
+    pub(super) unknown_attribute: Option<String>,
 }
 
 impl<R: BufRead> XmlReader<R> {
     pub(super) fn new(input: R) -> Self {
-        let mut reader = NsReader::from_reader(input);
+        let mut reader = NsReader::from_reader(input.take(0));
         reader.config_mut().expand_empty_elements = true;
         Self {
             reader,
             buffer: Vec::new(),
             depth: 0,
+            tag: StartTag::default(),
+            text: String::new(),
         }
     }
 
-    /// Advances into the next supported message, and returns its name, such as `pacs.008.001.08`.
-    pub(super) fn find_message(&mut self) -> Result<Option<String>, IsoError> {
-        let mut element = Element::default();
-        let mut is_document_root = false;
+    /// Returns the namespaces that are in scope.
+    pub(super) fn list_namespaces(&self) -> impl Iterator<Item = &str> {
+        (self.reader.resolver().bindings()).map(|(_, namespace)| namespace.into_inner())
+    }
+
+    pub(super) fn read_token(&mut self) -> Result<Token, IsoError> {
+        self.text.clear();
         loop {
-            match self.read_token(&mut element)? {
-                Token::Start => {}
-                Token::End => continue,
-                Token::EndOfDocument => return Ok(None),
-            }
-            if let Some((_, default)) = MESSAGE_ROOTS.iter().find(|(root, _)| *root == element.name)
-            {
-                return Ok(Some(self.find_message_name(default)));
-            }
-            if is_document_root {
-                return Err(IsoError::UnsupportedMessage(element.name));
-            }
-            is_document_root = element.name == "Document";
-        }
-    }
-
-    /// Returns the version of the message `default` that a namespace in scope names.
-    fn find_message_name(&self, default: &str) -> String {
-        let message_type = &default[.."pacs.008".len()];
-        (self.reader.resolver().bindings())
-            .filter_map(|(_, namespace)| namespace.into_inner().strip_prefix(NAMESPACE_PREFIX))
-            .find(|name| name.starts_with(message_type) && name.len() == default.len())
-            .unwrap_or(default)
-            .to_owned()
-    }
-
-    /// Reads the next block of the current message. Returns `false` at the end of the message.
-    pub(super) fn read_block(&mut self, block: &mut Block) -> Result<bool, IsoError> {
-        let mut element = Element::default();
-        if !matches!(self.read_token(&mut element)?, Token::Start) {
-            return Ok(false);
-        }
-        block.name.clone_from(&element.name);
-        block.text.clear();
-        block.leaves.clear();
-        let block_depth = self.depth;
-        let mut path = String::new();
-        while self.depth >= block_depth {
-            if let Token::Start = self.read_token(&mut element)? {
-                path.extend([if path.is_empty() { "" } else { "/" }, &element.name]);
-                if !element.currency.is_empty() {
-                    block.push_leaf(&[&path, "/@Ccy"], element.currency.trim());
-                }
-            } else {
-                if !element.text.trim().is_empty() {
-                    block.push_leaf(&[&path], element.text.trim());
-                }
-                path.truncate(path.rfind('/').unwrap_or(0));
-            }
-            if block.text.len() + path.len() > MAX_BLOCK_BYTES {
+            // The parser buffers a whole node, so the limit must apply to its input.
+            self.reader.get_mut().set_limit(MAX_NODE_BYTES as u64 + 1);
+            let result = self.read_event();
+            if self.reader.get_mut().limit() == 0 || self.text.len() > MAX_NODE_BYTES {
                 return Err(self.create_error(format_args!(
-                    "{} exceeds {MAX_BLOCK_BYTES} bytes",
-                    block.name
+                    "a text, tag or comment exceeds {MAX_NODE_BYTES} bytes"
                 )));
             }
-        }
-        Ok(true)
-    }
-
-    fn read_token(&mut self, element: &mut Element) -> Result<Token, IsoError> {
-        element.text.clear();
-        loop {
-            self.buffer.clear();
-            let result = match self.reader.read_event_into(&mut self.buffer) {
-                Ok(Event::Start(tag)) => {
-                    self.depth += 1;
-                    match self.depth {
-                        ..=MAX_DEPTH => copy_start_tag(&tag, element).map(|()| Some(Token::Start)),
-                        _ => Err(format!(
-                            "elements are nested deeper than {MAX_DEPTH} levels"
-                        )),
-                    }
-                }
-                Ok(Event::End(_)) => {
-                    self.depth -= 1;
-                    Ok(Some(Token::End))
-                }
-                Ok(Event::Eof) if self.depth == 0 => Ok(Some(Token::EndOfDocument)),
-                Ok(Event::Eof) => Err("the document ends before its root element is closed".into()),
-                Ok(Event::DocType(_)) => Err("a document type declaration is not allowed".into()),
-                Ok(event) => append_text(&event, &mut element.text).map(|()| None),
-                Err(quick_xml::Error::Encoding(_)) => {
-                    Err("the text is not UTF-8, which ISO 20022 requires".into())
-                }
-                Err(error) => Err(error.to_string()),
-            };
             if let Some(token) = result.map_err(|reason| self.create_error(reason))? {
                 return Ok(token);
             }
         }
     }
 
-    fn create_error(&self, reason: impl ToString) -> IsoError {
+    fn read_event(&mut self) -> Result<Option<Token>, String> {
+        self.buffer.clear();
+        match self.reader.read_event_into(&mut self.buffer) {
+            Ok(Event::Start(_)) if self.depth == MAX_DEPTH => Err(format!(
+                "elements are nested deeper than {MAX_DEPTH} levels"
+            )),
+            Ok(Event::Start(tag)) => {
+                self.depth += 1;
+                (self.tag.copy_tag(&tag, self.reader.resolver()))
+                    .map_err(|error| format!("element {}: {error}", Quoted(&self.tag.name)))?;
+                Ok(Some(Token::Start))
+            }
+            Ok(Event::End(_)) => {
+                self.depth -= 1;
+                Ok(Some(Token::End))
+            }
+            Ok(Event::Eof) if self.depth == 0 => Ok(Some(Token::EndOfDocument)),
+            Ok(Event::Eof) => Err("the document ends before its root element is closed".into()),
+            Ok(Event::DocType(_)) => Err("a document type declaration is not allowed".into()),
+            Ok(event) => append_text(&event, &mut self.text).map(|()| None),
+            Err(quick_xml::Error::Encoding(_)) => {
+                Err("the text is not UTF-8, which ISO 20022 requires".into())
+            }
+            Err(error) => Err(error.to_string()),
+        }
+    }
+
+    pub(super) fn create_error(&self, reason: impl ToString) -> IsoError {
         IsoError::Xml {
             byte_offset: self.reader.buffer_position(),
             reason: reason.to_string(),
@@ -204,19 +126,35 @@ impl<R: BufRead> XmlReader<R> {
     }
 }
 
-fn copy_start_tag(tag: &BytesStart, element: &mut Element) -> Result<(), String> {
-    tag.local_name().into_inner().clone_into(&mut element.name);
-    element.currency.clear();
-    if let Some(attribute) = tag
-        .try_get_attribute("Ccy")
-        .map_err(|error| error.to_string())?
-    {
-        let value = attribute.normalized_value(XmlVersion::Implicit1_0);
-        element
-            .currency
-            .push_str(&value.map_err(|error| error.to_string())?);
+impl StartTag {
+    fn copy_tag(
+        &mut self,
+        tag: &BytesStart,
+        resolver: &NamespaceResolver,
+    ) -> Result<(), Box<dyn std::error::Error>> {
+        let (namespace, name) = resolver.resolve_element(tag.name());
+        name.into_inner().clone_into(&mut self.name);
+        self.namespace.clear();
+        match namespace {
+            ResolveResult::Bound(namespace) => self.namespace.push_str(namespace.into_inner()),
+            ResolveResult::Unknown(prefix) => self.namespace.push_str(&prefix),
+            ResolveResult::Unbound => {}
+        }
+        (self.currency, self.is_nil, self.unknown_attribute) = (None, false, None);
+        for attribute in tag.attributes() {
+            let attribute = attribute.map_err(|error| format!("{error} in {}", Quoted(tag)))?;
+            let value = attribute.normalized_value(XmlVersion::Implicit1_0)?;
+            let key = attribute.key;
+            match (key.into_inner(), key.local_name().into_inner()) {
+                _ if key.as_namespace_binding().is_some() => {}
+                ("Ccy", _) => self.currency = Some(value.trim().to_owned()),
+                (_, "nil") => self.is_nil = !matches!(value.trim(), "false" | "0"),
+                (_, local_name) if NEUTRAL_ATTRIBUTES.contains(&local_name) => {}
+                (name, _) => self.unknown_attribute = Some(name.to_owned()),
+            }
+        }
+        Ok(())
     }
-    Ok(())
 }
 
 fn append_text(event: &Event, text: &mut String) -> Result<(), String> {

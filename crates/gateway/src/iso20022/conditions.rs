@@ -1,0 +1,198 @@
+//! Reads the elements that decide whether and when a payment may settle.
+
+use std::sync::Arc;
+
+use heronfield_protocol::Timestamp;
+
+use super::block::Block;
+use super::envelope::get_message_type;
+use super::fields::Fields;
+use super::{BusinessTimeZone, IsoError, SCHEME_NAME};
+use crate::text::Quoted;
+use crate::time::TimeOfDay;
+
+/// Instruction codes that only ask for an advice by telephone or telecommunication.
+const ADVICE_CODES: [&str; 4] = ["PHOA", "TELA", "PHOB", "TELB"];
+/// The elements that can name the debited or the credited side.
+const SETTLING_ELEMENTS: [&str; 5] = ["InstgAgt", "InstdAgt", "IntrmyAgt1", "Dbtr", "Cdtr"];
+
+/// A restriction on the settlement of a payment. Each `&str` is the name of an element.
+#[derive(Clone, Debug)]
+pub(super) enum Condition {
+    /// The message never settles, for this reason.
+    Unsupported(Arc<str>),
+    /// The payment is rejected after this time.
+    RejectAfter(&'static str, Timestamp),
+    /// The payment is refused before this time.
+    NotBefore(&'static str, Timestamp),
+    /// `FrTm` without `IntrBkSttlmDt`: the payment is refused before this time on any day.
+    NotBeforeTimeOfDay(Box<(TimeOfDay, BusinessTimeZone)>),
+    /// The payment is refused after this time.
+    NotAfter(&'static str, Timestamp),
+}
+
+impl From<String> for Condition {
+    fn from(reason: String) -> Self {
+        Self::Unsupported(reason.into())
+    }
+}
+
+/// Returns the conditions that `AppHdr` and `GrpHdr` put on every payment of the message.
+pub(super) fn read_message_conditions(
+    application_header: Fields,
+    header: Fields,
+    message_name: &str,
+) -> Result<Vec<Condition>, IsoError> {
+    let reason = find_unsupported_header(application_header.block, message_name)
+        .or_else(|| find_unsupported_element(header.block));
+    let mut conditions = Vec::from_iter(reason.map(Condition::from));
+    if let Some(time) = application_header.find_time("BizPrcgDt")? {
+        conditions.push(Condition::NotBefore(
+            "BizPrcgDt",
+            header.time_zone.resolve_latest(time),
+        ));
+    }
+    if let Some(time) = header.find_time("XpryDtTm")? {
+        conditions.push(Condition::RejectAfter(
+            "XpryDtTm",
+            header.time_zone.resolve_earliest(time),
+        ));
+    }
+    Ok(conditions)
+}
+
+/// Appends the conditions of the `CdtTrfTxInf` in `fields`.
+pub(super) fn read_payment_conditions(
+    fields: Fields,
+    header: Fields,
+    created_at: Timestamp,
+    conditions: &mut Vec<Condition>,
+) -> Result<(), IsoError> {
+    let reason = find_unsupported_element(fields.block)
+        .or_else(|| find_contradiction(fields.block, header.block));
+    conditions.extend(reason.map(Condition::from));
+    let time_zone = fields.time_zone;
+    let settlement_date =
+        (fields.find_time("IntrBkSttlmDt")?).or(header.find_time("IntrBkSttlmDt")?);
+    if let Some(date) = settlement_date {
+        conditions.push(Condition::NotBefore(
+            "IntrBkSttlmDt",
+            time_zone.resolve_latest(date),
+        ));
+    }
+    let add_date = |time: TimeOfDay| {
+        let date = settlement_date.map_or_else(
+            || time_zone.get_date(created_at, time.offset),
+            |date| date.date_time.date(),
+        );
+        time.add_date(date)
+    };
+    if let Some(time) = fields.find_time_of_day("SttlmTmReq/FrTm")? {
+        conditions.push(Condition::NotBefore(
+            "FrTm",
+            time_zone.resolve_latest(add_date(time)),
+        ));
+        if settlement_date.is_none() {
+            conditions.push(Condition::NotBeforeTimeOfDay(Box::new((
+                time,
+                time_zone.clone(),
+            ))));
+        }
+    }
+    if let Some(time) = fields.find_time_of_day("SttlmTmReq/RjctTm")? {
+        conditions.push(Condition::RejectAfter(
+            "RjctTm",
+            time_zone.resolve_earliest(add_date(time)),
+        ));
+    }
+    for (name, path) in [
+        ("TillTm", "SttlmTmReq/TillTm"),
+        ("CLSTm", "SttlmTmReq/CLSTm"),
+    ] {
+        if let Some(time) = fields.find_time_of_day(path)? {
+            conditions.push(Condition::NotAfter(
+                name,
+                time_zone.resolve_earliest(add_date(time)),
+            ));
+        }
+    }
+    Ok(())
+}
+
+fn find_unsupported_header(block: &Block, message_name: &str) -> Option<String> {
+    let reason = block.list_leaves().find_map(|(path, value)| {
+        let predicate = match path {
+            "CpyDplct" if value != "DUPL" => "marks a copy, which moves no money",
+            "BizSvc" if value.split('.').any(is_advice) => "marks an advice, which moves no money",
+            "MsgDefIdr"
+                if !value
+                    .to_ascii_lowercase()
+                    .contains(get_message_type(message_name)) =>
+            {
+                "is not the type of the message"
+            }
+            _ => return None,
+        };
+        Some(format!("AppHdr/{path} {} {predicate}", Quoted(value)))
+    });
+    reason.or_else(|| block.violation.clone())
+}
+
+/// Checks the values of a `GrpHdr` or `CdtTrfTxInf` that need no other context.
+fn find_unsupported_element(block: &Block) -> Option<String> {
+    let describe_leaf = |(path, value): (&str, &str)| {
+        let predicate = match (path, value) {
+            ("SttlmInf/SttlmMtd", "CLRG") | ("SttlmInf/ClrSys/Cd" | "SttlmInf/ClrSys/Prtry", _) => {
+                return None;
+            }
+            ("SttlmInf/SttlmMtd", "COVE") => "only announces money; the pacs.009 cover moves it",
+            ("SttlmInf/SttlmMtd", "INDA" | "INGA") => {
+                "settles in an agent's own books; expected CLRG"
+            }
+            ("SttlmInf/SttlmMtd", _) => "is not supported; expected CLRG",
+            _ if path.starts_with("SttlmInf/") => "is not supported",
+            ("PmtTpInf/LclInstrm/Cd" | "PmtTpInf/LclInstrm/Prtry", _) if is_advice(value) => {
+                "marks an advice, which moves no money"
+            }
+            ("InstrForCdtrAgt/Cd" | "InstrForNxtAgt/Cd", _) if !ADVICE_CODES.contains(&value) => {
+                "cannot be forwarded to the credited bank"
+            }
+            _ if value.eq_ignore_ascii_case(SCHEME_NAME) && is_misplaced_scheme(path) => {
+                "is not supported in this element"
+            }
+            _ => return None,
+        };
+        Some(format!("{path} {} {predicate}", Quoted(value)))
+    };
+    (block.violation.clone()).or_else(|| block.list_leaves().find_map(describe_leaf))
+}
+
+fn is_advice(code: &str) -> bool {
+    code.eq_ignore_ascii_case("ADV")
+}
+
+/// Returns whether the scheme name at `path` marks a ledger account or member that is not read.
+fn is_misplaced_scheme(path: &str) -> bool {
+    let is_scheme = ["/SchmeNm/Cd", "/SchmeNm/Prtry"]
+        .iter()
+        .any(|suffix| path.ends_with(suffix));
+    let is_read = path.ends_with("Acct/Id/Othr/SchmeNm/Prtry") && !path.starts_with("IntrmyAgt1");
+    is_scheme && !is_read && SETTLING_ELEMENTS.iter().any(|name| path.starts_with(name))
+}
+
+/// Compares the elements that both a transaction and its `GrpHdr` can have.
+fn find_contradiction(transaction: &Block, header: &Block) -> Option<String> {
+    ["IntrBkSttlmDt", "InstgAgt", "InstdAgt"]
+        .into_iter()
+        .find_map(|name| {
+            let [mut own_leaves, mut group_leaves] = [transaction, header].map(|block| {
+                block
+                    .list_leaves()
+                    .filter(|leaf| leaf.0.starts_with(name))
+                    .peekable()
+            });
+            let is_in_both = group_leaves.peek().is_some() && own_leaves.peek().is_some();
+            (is_in_both && own_leaves.ne(group_leaves))
+                .then(|| format!("{name} differs between GrpHdr and CdtTrfTxInf"))
+        })
+}

@@ -1,0 +1,222 @@
+//! Finds the messages of a document and their application headers, whatever envelope wraps them.
+//!
+//! The envelope's own elements are skipped, but never one that belongs to a message.
+
+use std::io::BufRead;
+
+use super::block::Block;
+use super::schema::{APPLICATION_HEADER, Children, Content, MESSAGE_ROOTS, is_message_part};
+use super::xml_reader::{Token, XmlReader};
+use super::{IsoError, NAMESPACE_PREFIX};
+use crate::text::Quoted;
+
+/// The ISO 20022 business areas whose messages move, return, cancel or report money.
+const PAYMENT_AREAS: [&str; 3] = ["pacs.", "camt.", "pain."];
+
+pub(super) struct MessageReader<R> {
+    reader: XmlReader<R>,
+    /// The `AppHdr` of the current message. It is empty if the message has none.
+    pub(super) application_header: Block,
+    header_scope: HeaderScope,
+    /// The namespace of the current message's first block. Bulk files put the root in their own.
+    namespace: Option<String>,
+}
+
+/// A header applies to the messages in the innermost element that contains it and its first message.
+#[derive(Default)]
+struct HeaderScope {
+    depth: usize,
+    is_awaiting_message: bool,
+}
+
+impl<R: BufRead> MessageReader<R> {
+    pub(super) fn new(input: R) -> Self {
+        Self {
+            reader: XmlReader::new(input),
+            application_header: Block::default(),
+            header_scope: HeaderScope::default(),
+            namespace: None,
+        }
+    }
+
+    /// Advances into the next message, and returns its name, such as `pacs.008.001.08`.
+    pub(super) fn find_message(&mut self) -> Result<Option<String>, IsoError> {
+        // The name of the enclosing element, while its first child is read.
+        let mut parent_name = None::<String>;
+        loop {
+            let token = self.reader.read_token()?;
+            self.check_envelope_text(&token)?;
+            match token {
+                Token::Start => {}
+                Token::End => {
+                    self.update_header_scope();
+                    parent_name = None;
+                    continue;
+                }
+                Token::EndOfDocument => return self.check_header_has_message().map(|()| None),
+            }
+            let name = self.reader.tag.name.clone();
+            if let Some((_, default_name)) = MESSAGE_ROOTS.iter().find(|root| root.0 == name) {
+                return self.start_message(default_name).map(Some);
+            }
+            match parent_name.take() {
+                Some(parent) if parent == "Document" => {
+                    return Err(IsoError::UnsupportedMessage(self.describe_message(&name)));
+                }
+                Some(parent) if is_message_part(&name) => {
+                    return Err(IsoError::UnsupportedMessage(self.describe_message(&parent)));
+                }
+                _ if name == "AppHdr" => self.read_application_header()?,
+                _ => {
+                    self.check_envelope_element()?;
+                    parent_name = Some(name);
+                }
+            }
+        }
+    }
+
+    /// Reads the next block of the current message, whose root may have `children`. Returns `false`
+    /// at the end of the message.
+    pub(super) fn read_block(
+        &mut self,
+        children: Children,
+        block: &mut Block,
+    ) -> Result<bool, IsoError> {
+        let reader = &mut self.reader;
+        let token = reader.read_token()?;
+        if !reader.text.trim().is_empty() {
+            return Err(reader.create_error("the root of a message mixes text and elements"));
+        }
+        if token != Token::Start {
+            return Ok(false);
+        }
+        // Only `GrpHdr`, which is the first block, does not repeat.
+        let content = (children.iter().find(|child| child.0 == reader.tag.name))
+            .map(|child| child.1)
+            .filter(|content| self.namespace.is_none() || matches!(content, Content::Repeated(_)))
+            .ok_or_else(|| {
+                let name = Quoted(&reader.tag.name);
+                reader.create_error(format_args!(
+                    "element {name} is not supported at this position"
+                ))
+            })?;
+        let namespace = self
+            .namespace
+            .get_or_insert_with(|| reader.tag.namespace.clone());
+        block.read_content(reader, content, Some(namespace))?;
+        Ok(true)
+    }
+
+    /// Returns the version of the message `default_name` that a namespace in scope names.
+    fn start_message(&mut self, default_name: &str) -> Result<String, IsoError> {
+        let (tag, message_type) = (&self.reader.tag, get_message_type(default_name));
+        if self
+            .find_declared_message()
+            .is_some_and(|name| !is_supported_message(name))
+        {
+            return Err(IsoError::UnsupportedMessage(
+                self.describe_message(&tag.name),
+            ));
+        }
+        if let Some(attribute) = &tag.unknown_attribute {
+            let (name, attribute) = (&tag.name, Quoted(attribute));
+            return Err((self.reader).create_error(format_args!(
+                "{name} has the unsupported attribute {attribute}"
+            )));
+        }
+        self.namespace = None;
+        self.header_scope.is_awaiting_message = false;
+        Ok((self.reader.list_namespaces())
+            .filter_map(|namespace| namespace.strip_prefix(NAMESPACE_PREFIX))
+            .find(|name| name.starts_with(message_type) && name.len() == default_name.len())
+            .unwrap_or(default_name)
+            .to_owned())
+    }
+
+    /// Returns the payment message that the namespace of the current element names.
+    fn find_declared_message(&self) -> Option<&str> {
+        let name = self.reader.tag.namespace.strip_prefix(NAMESPACE_PREFIX)?;
+        PAYMENT_AREAS
+            .iter()
+            .any(|area| name.starts_with(area))
+            .then_some(name)
+    }
+
+    fn describe_message(&self, root_name: &str) -> String {
+        match self.find_declared_message() {
+            Some(name) if !is_supported_message(name) => {
+                format!("{name:.20} {}", Quoted(root_name))
+            }
+            _ => Quoted(root_name).to_string(),
+        }
+    }
+
+    fn check_envelope_element(&self) -> Result<(), IsoError> {
+        let name = self.reader.tag.name.as_str();
+        let is_instruction = matches!(
+            name,
+            "CpyDplct" | "Rltd" | "SplmtryData" | "SttlmInf" | "SttlmTmReq" | "IntrBkSttlmDt"
+        );
+        match is_instruction || is_message_part(name) {
+            true => Err((self.reader).create_error(format_args!(
+                "element {name} is outside a supported message"
+            ))),
+            false => Ok(()),
+        }
+    }
+
+    fn check_envelope_text(&self, token: &Token) -> Result<(), IsoError> {
+        // Concatenated files keep their byte-order marks and end-of-file characters.
+        let is_padding = |character: char| character <= ' ' || character == '\u{feff}';
+        let text = self.reader.text.trim_matches(is_padding);
+        let is_outside_root = match token {
+            Token::Start => self.reader.depth == 1,
+            Token::End => false,
+            Token::EndOfDocument => true,
+        };
+        let reason = match text {
+            "" => return Ok(()),
+            _ if is_outside_root => "is outside the root element",
+            _ if text.contains("</") => "is escaped XML, which is not supported",
+            _ => return Ok(()),
+        };
+        Err((self.reader).create_error(format_args!("the text {} {reason}", Quoted(text))))
+    }
+
+    fn read_application_header(&mut self) -> Result<(), IsoError> {
+        self.check_header_has_message()?;
+        (self.application_header).read_content(&mut self.reader, APPLICATION_HEADER, None)?;
+        self.header_scope = HeaderScope {
+            depth: self.reader.depth,
+            is_awaiting_message: true,
+        };
+        Ok(())
+    }
+
+    fn update_header_scope(&mut self) {
+        if self.reader.depth < self.header_scope.depth {
+            self.header_scope.depth = self.reader.depth;
+            if !self.header_scope.is_awaiting_message {
+                self.application_header = Block::default();
+            }
+        }
+    }
+
+    fn check_header_has_message(&self) -> Result<(), IsoError> {
+        match self.header_scope.is_awaiting_message {
+            true => Err(self
+                .reader
+                .create_error("an AppHdr is not followed by its message")),
+            false => Ok(()),
+        }
+    }
+}
+
+/// Returns `pacs.008` for `pacs.008.001.08`.
+pub(super) fn get_message_type(message_name: &str) -> &str {
+    message_name.get(.."pacs.008".len()).unwrap_or(message_name)
+}
+
+fn is_supported_message(message_name: &str) -> bool {
+    (MESSAGE_ROOTS.iter()).any(|root| get_message_type(root.1) == get_message_type(message_name))
+}

@@ -1,0 +1,158 @@
+//! Reads the debited and the credited side of a payment.
+
+use heronfield_protocol::{AccountId, BankId, BankName, Bic, Currency};
+
+use super::conditions::Condition;
+use super::fields::Fields;
+use super::{IsoError, SCHEME_NAME};
+use crate::text::Quoted;
+
+/// The clearing system code of United States routing numbers.
+pub(super) const ROUTING_NUMBER_SYSTEM: &str = "USABA";
+const ROUTING_NUMBER_LENGTH: usize = 9;
+
+/// The elements that name one side. The banks that settle are adjacent in the payment chain.
+pub(super) struct PartyElements {
+    /// In order of precedence. `GrpHdr` can have the first.
+    agents: &'static [&'static str],
+    accounts: [&'static str; 2],
+}
+
+pub(super) const PAYER_ELEMENTS: PartyElements = PartyElements {
+    agents: &["InstgAgt", "DbtrAgt", "Dbtr"],
+    accounts: ["DbtrAgtAcct", "DbtrAcct"],
+};
+
+pub(super) const PAYEE_ELEMENTS: PartyElements = PartyElements {
+    agents: &["InstdAgt", "IntrmyAgt1", "CdtrAgt", "Cdtr"],
+    accounts: ["CdtrAgtAcct", "CdtrAcct"],
+};
+
+/// One side of a payment.
+#[derive(Debug)]
+pub struct Party {
+    pub(super) agent: Agent,
+    /// The account that the message names instead of the bank's settlement account.
+    pub ledger_account: Option<AccountId>,
+}
+
+/// The identifiers of a financial institution that the directory can resolve.
+#[derive(Debug, Default)]
+pub(super) struct Agent {
+    pub(super) bic: Option<Bic>,
+    /// A `MmbId` without a `ClrSysId`, or with that of this ledger.
+    pub(super) member_id: Option<BankId>,
+    /// Whether `ClrSysId` states that `member_id` belongs to this ledger.
+    pub(super) has_ledger_scheme: bool,
+    /// It is a member id only in a network that numbers its members so.
+    pub(super) routing_number: Option<BankId>,
+}
+
+impl Agent {
+    /// Returns the directory keys in order of precedence.
+    pub(super) fn list_names(&self) -> impl Iterator<Item = BankName> + use<> {
+        let bank_id = self.member_id.or(self.routing_number);
+        (self.bic.map(BankName::Bic).into_iter()).chain(bank_id.map(BankName::Id))
+    }
+}
+
+impl PartyElements {
+    /// Reads the party, and appends to `conditions` if it is ambiguous.
+    pub(super) fn read_party(
+        &self,
+        fields: Fields,
+        header: Fields,
+        currency: Currency,
+        conditions: &mut Vec<Condition>,
+    ) -> Result<Party, IsoError> {
+        let ledger_account = self.read_ledger_account(fields, currency, conditions)?;
+        let (source, name) = (self.agents.iter())
+            .flat_map(|&name| [(fields, name), (header, name)])
+            .find(|(source, name)| source.block.has_descendant(name))
+            .unwrap_or((fields, self.agents[0]));
+        let (agent, agent_error) = read_agent(source, name)?;
+        let reason = match ledger_account {
+            None => agent_error,
+            Some(account_id) => (name == "IntrmyAgt1")
+                .then(|| format!("crediting ledger account {account_id} would bypass IntrmyAgt1")),
+        };
+        conditions.extend(reason.map(Condition::from));
+        Ok(Party {
+            agent,
+            ledger_account,
+        })
+    }
+
+    fn read_ledger_account(
+        &self,
+        fields: Fields,
+        currency: Currency,
+        conditions: &mut Vec<Condition>,
+    ) -> Result<Option<AccountId>, IsoError> {
+        let mut first_id = None;
+        for name in self.accounts {
+            let Some(account_id) = fields.find_ledger_account(name)? else {
+                continue;
+            };
+            if *first_id.get_or_insert(account_id) != account_id {
+                conditions.push(
+                    format!(
+                        "{} and {name} name different ledger accounts",
+                        self.accounts[0]
+                    )
+                    .into(),
+                );
+            }
+            if let Some(code) = fields.find_child(name, "Ccy")?
+                && code.parse().ok() != Some(currency)
+            {
+                conditions.push(
+                    format!(
+                        "{name}/Ccy {} is not the payment's currency {currency}",
+                        Quoted(code)
+                    )
+                    .into(),
+                );
+            }
+        }
+        Ok(first_id)
+    }
+}
+
+/// Also returns why the element `name` cannot identify a member, whatever the directory holds.
+fn read_agent(fields: Fields, name: &str) -> Result<(Agent, Option<String>), IsoError> {
+    let current_bic = fields.find_child(name, "FinInstnId/BICFI")?;
+    let legacy_bic = fields.find_child(name, "FinInstnId/BIC")?;
+    let bic = current_bic.or(legacy_bic);
+    let system = (fields.find_child(name, "FinInstnId/ClrSysMmbId/ClrSysId/Cd")?)
+        .or(fields.find_child(name, "FinInstnId/ClrSysMmbId/ClrSysId/Prtry")?);
+    let is_system = |code| system.is_some_and(|system| system.eq_ignore_ascii_case(code));
+    let number = fields.find_child(name, "FinInstnId/ClrSysMmbId/MmbId")?;
+    // No bank has the highest id, so a malformed number resolves to no member.
+    let parse_number = |text: &str| BankId(text.parse().unwrap_or(u32::MAX));
+    let agent = Agent {
+        bic: bic.and_then(|text| text.parse().ok()),
+        member_id: number
+            .filter(|_| system.is_none() || is_system(SCHEME_NAME))
+            .map(parse_number),
+        has_ledger_scheme: is_system(SCHEME_NAME),
+        routing_number: number
+            .filter(|text| is_system(ROUTING_NUMBER_SYSTEM) && text.len() == ROUTING_NUMBER_LENGTH)
+            .map(parse_number),
+    };
+    let error = match (bic, system) {
+        _ if legacy_bic.is_some() && legacy_bic != bic => {
+            Some(format!("{name} has a BICFI and a different BIC"))
+        }
+        (Some(text), _) if agent.bic.is_none() => {
+            Some(format!("{name} has the malformed BIC {}", Quoted(text)))
+        }
+        _ if agent.list_names().next().is_some() => None,
+        (_, Some(system)) => Some(format!(
+            "{name} has a MmbId of clearing system {}; expected BICFI or a member id",
+            Quoted(system)
+        )),
+        (_, None) => Some(format!("{name} has neither BICFI nor ClrSysMmbId/MmbId")),
+    };
+    Ok((agent, error))
+}

@@ -1,0 +1,109 @@
+//! What distinguishes two payments with one id.
+//!
+//! The ledger stores the reference and the digest, so both are part of the format: after a change
+//! to either, a resent payment would conflict with itself.
+
+use heronfield_protocol::operation::MAX_REFERENCE_BYTES;
+use heronfield_protocol::{Amount, Currency, Digest, Reference, Transfer};
+
+use super::IsoError;
+use super::block::Block;
+use super::fields::Fields;
+
+/// The children of `CdtTrfTxInf` that the digest covers, besides `EndToEndId`.
+const DIGEST_ELEMENTS: [&str; 14] = [
+    "UltmtDbtr",
+    "Dbtr",
+    "DbtrAcct",
+    "DbtrAgt",
+    "DbtrAgtAcct",
+    "CdtrAgt",
+    "CdtrAgtAcct",
+    "Cdtr",
+    "CdtrAcct",
+    "UltmtCdtr",
+    "RltdRmtInf",
+    "RmtInf",
+    "UndrlygCstmrCdtTrf",
+    "UndrlygFICdtTrf",
+];
+/// A sender's master data can change these between two renderings of one payment.
+const EXCLUDED_ELEMENTS: [&str; 3] = ["PstlAdr", "CtctDtls", "CtryOfRes"];
+
+/// Hashes the end-to-end id, the parties, their accounts and the remittance information.
+pub(super) fn compute_terms_digest(block: &Block, end_to_end_id: Option<&str>) -> Digest {
+    let mut leaves = Vec::from_iter(
+        block
+            .list_leaves()
+            .filter(|(path, _)| {
+                let mut names = path.split('/');
+                names
+                    .next()
+                    .is_some_and(|name| DIGEST_ELEMENTS.contains(&name))
+                    && !names.any(|name| EXCLUDED_ELEMENTS.contains(&name))
+            })
+            .map(normalize_leaf),
+    );
+    // The sort is stable, so repeated elements keep their order.
+    leaves.sort_by_key(|&(path, _)| path);
+    let mut fields = vec![end_to_end_id.unwrap_or_default()];
+    fields.extend(leaves.into_iter().flat_map(<[_; 2]>::from));
+    Digest::compute_encoded("heronfield/payment-terms", &fields)
+}
+
+/// Maps the spellings of one BIC or member id to one leaf.
+pub(super) fn normalize_leaf<'a>((path, value): (&'a str, &'a str)) -> (&'a str, &'a str) {
+    if path.ends_with("/BICFI") || path.ends_with("/BIC") {
+        let institution = value.strip_suffix("XXX").filter(|code| code.len() == 8);
+        (path.trim_end_matches("FI"), institution.unwrap_or(value))
+    } else if path.ends_with("/MmbId") {
+        (path, value.trim_start_matches('0'))
+    } else {
+        (path, value)
+    }
+}
+
+/// Joins `end_to_end_id` and each `Ustrd` of the element `remittance_path`, shortened to fit.
+pub(super) fn build_reference(
+    block: &Block,
+    end_to_end_id: Option<&str>,
+    remittance_path: &str,
+) -> Reference<'static> {
+    let parts: Vec<_> = end_to_end_id
+        .into_iter()
+        .chain(block.list_values(remittance_path, "Ustrd"))
+        .collect();
+    let mut text = parts.join(" ");
+    text.truncate(text.floor_char_boundary(MAX_REFERENCE_BYTES));
+    Reference::new(text).expect("the text was shortened to the limit")
+}
+
+/// What a pacs.028 states about the payment, as far as the ledger stores it.
+#[derive(Debug)]
+pub struct OriginalTerms {
+    amount: Option<(Amount, Currency)>,
+    /// The start of the payment's reference. A request may omit the remittance information.
+    reference_prefix: Option<Reference<'static>>,
+}
+
+impl OriginalTerms {
+    pub(super) fn parse_fields(fields: Fields) -> Result<Self, IsoError> {
+        let build_prefix = |id| build_reference(fields.block, Some(id), "OrgnlTxRef/RmtInf");
+        Ok(Self {
+            amount: fields.find_amount("OrgnlTxRef/IntrBkSttlmAmt")?,
+            reference_prefix: fields.find_text("OrgnlEndToEndId")?.map(build_prefix),
+        })
+    }
+
+    /// Returns whether `transfer` has every term that the request states.
+    pub fn matches_transfer(&self, transfer: &Transfer<'_>) -> bool {
+        let has_amount = |(amount, currency)| {
+            amount == transfer.amount && transfer.currency.is_none_or(|other| other == currency)
+        };
+        let has_prefix = |prefix: &Reference| {
+            (transfer.reference.as_str().strip_prefix(prefix.as_str()))
+                .is_some_and(|suffix| suffix.is_empty() || suffix.starts_with(' '))
+        };
+        self.amount.is_none_or(has_amount) && self.reference_prefix.as_ref().is_none_or(has_prefix)
+    }
+}

@@ -1,0 +1,109 @@
+//! The network's business time zone, in which a date or time without an offset is read.
+
+use heronfield_protocol::Timestamp;
+use jiff::civil::Date;
+use jiff::tz::{Disambiguation, Offset, TimeZone, TimeZoneDatabase};
+
+use crate::text::Quoted;
+use crate::time::{CivilTime, format_time};
+
+/// The time zone of the business day. Its rules are compiled into the program, not read from the host.
+#[derive(Clone, Debug)]
+pub struct BusinessTimeZone {
+    time_zone: TimeZone,
+    /// Whether the network may already have executed messages whose `CreDtTm` was read as UTC.
+    has_utc_history: bool,
+}
+
+/// Why a time zone cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub enum TimeZoneError {
+    /// The name is not in the IANA database.
+    #[error("time zone {} is unknown; expected an IANA name such as Europe/Berlin", Quoted(.0))]
+    Unknown(String),
+    /// A bank's setting contradicts the genesis file.
+    #[error(
+        "time_zone is {configured:?} in the bank configuration, but {expected:?} in the genesis file"
+    )]
+    Mismatch {
+        /// The name in `bank.toml`.
+        configured: String,
+        /// The name in the genesis file.
+        expected: String,
+    },
+}
+
+impl BusinessTimeZone {
+    /// The time zone of a network that names none.
+    pub const UTC: Self = Self {
+        time_zone: TimeZone::UTC,
+        has_utc_history: false,
+    };
+
+    /// Returns the time zone that the genesis file names, else the one that the bank configured,
+    /// else UTC.
+    pub fn select_zone(
+        genesis_name: Option<&str>,
+        configured_name: Option<&str>,
+    ) -> Result<Self, TimeZoneError> {
+        let name = genesis_name.or(configured_name).unwrap_or("UTC");
+        if let Some(configured) = configured_name.filter(|other| !other.eq_ignore_ascii_case(name))
+        {
+            return Err(TimeZoneError::Mismatch {
+                configured: configured.into(),
+                expected: name.into(),
+            });
+        }
+        let time_zone = (TimeZoneDatabase::bundled().get(name).ok())
+            .filter(|time_zone| !time_zone.is_unknown())
+            .ok_or_else(|| TimeZoneError::Unknown(name.into()))?;
+        Ok(Self {
+            time_zone,
+            has_utc_history: genesis_name.is_none(),
+        })
+    }
+
+    /// Returns the `created_at` of a message. A bank's setting never makes it later than in UTC:
+    /// that would lift a payment whose id has expired above the bank's horizon, to be paid again.
+    pub(super) fn resolve_creation_time(&self, time: CivilTime) -> Timestamp {
+        match self.has_utc_history {
+            true => self
+                .resolve_earliest(time)
+                .min(Self::UTC.resolve_earliest(time)),
+            false => self.resolve_earliest(time),
+        }
+    }
+
+    /// Returns the first instant that `time` can mean. There are two around a change of offset.
+    pub(super) fn resolve_earliest(&self, time: CivilTime) -> Timestamp {
+        self.resolve_time(time, Disambiguation::Earlier)
+    }
+
+    /// Returns the last instant that `time` can mean.
+    pub(super) fn resolve_latest(&self, time: CivilTime) -> Timestamp {
+        self.resolve_time(time, Disambiguation::Later)
+    }
+
+    /// Returns the date of `instant` at `offset`, or else in this time zone.
+    pub(super) fn get_date(&self, instant: Timestamp, offset: Option<Offset>) -> Date {
+        self.apply_offset(offset)
+            .to_datetime(format_time(instant))
+            .date()
+    }
+
+    /// Saturates outside the range of [`Timestamp`].
+    fn resolve_time(&self, time: CivilTime, disambiguation: Disambiguation) -> Timestamp {
+        let candidates = self
+            .apply_offset(time.offset)
+            .to_ambiguous_timestamp(time.date_time);
+        Timestamp(match candidates.disambiguate(disambiguation) {
+            Ok(instant) => instant.as_microsecond().try_into().unwrap_or(0),
+            Err(_) if time.date_time.year() < 0 => 0,
+            Err(_) => u64::MAX,
+        })
+    }
+
+    fn apply_offset(&self, offset: Option<Offset>) -> TimeZone {
+        offset.map_or_else(|| self.time_zone.clone(), TimeZone::fixed)
+    }
+}

@@ -36,7 +36,7 @@ pub trait IndexSource {
     /// is no such index. A job then gives the same page more slowly.
     fn read_activity_index(&self, span: Span, byte_range: Range<usize>) -> Option<Bytes>;
 
-    /// Reports that the index of `span` is damaged and should be rebuilt.
+    /// Reports that the index of `span` is damaged or outdated, and should be rebuilt.
     fn discard_activity_index(&self, span: Span);
 }
 
@@ -94,6 +94,8 @@ pub enum Subject {
     Account(AccountId),
     /// The feed of a bank.
     Bank(BankId),
+    /// The records that a bank sent.
+    Sender(BankId),
 }
 
 impl Subject {
@@ -106,6 +108,17 @@ impl Subject {
                 .list_parties()
                 .any(|id| id == bank_id)
                 .then_some(Amount(0)),
+            Self::Sender(bank_id) => (record.get_sender() == Some(bank_id)).then_some(Amount(0)),
+        }
+    }
+
+    /// Returns the bank of a subject that is not an account. An index has one entry per bank, which
+    /// lists every record that is visible to it.
+    #[inline]
+    fn get_bank_id(self) -> Option<BankId> {
+        match self {
+            Self::Account(_) => None,
+            Self::Bank(bank_id) | Self::Sender(bank_id) => Some(bank_id),
         }
     }
 }

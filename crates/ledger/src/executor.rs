@@ -13,6 +13,7 @@ mod decoded_block;
 mod expiry;
 mod plan;
 mod recorder;
+mod repeats;
 mod run;
 
 use heronfield_protocol::bank_message::AddressedMessage;
@@ -113,6 +114,7 @@ impl Executor {
         cluster_id: ClusterId,
     ) -> Result<Self, CoverageError> {
         let retained_indexes = tables.get_first_retained_index()..tables.get_record_count();
+        index.finish_loading();
         index.expire_records(retained_indexes.start);
         index.get_summaries().check_coverage(retained_indexes)?;
         Ok(Self {
@@ -189,7 +191,7 @@ impl Executor {
         reader: &R,
     ) -> Result<BlockOutput, ExecutionError<R::Error>> {
         let context = context.into();
-        let plan = BlockPlan::build_plan(self, context.timestamp, requests, reader)?;
+        let plan = BlockPlan::build_plan(self, context, requests, reader)?;
         Ok(self.run_plan(plan, context)?)
     }
 

@@ -4,6 +4,9 @@
 //! *candidates*: it never misses a retained write, and about one probe in 50,000 at 60 GB names a
 //! record with another id, so the caller confirms against the record. Expiry only moves
 //! `first_retained_index`; probes filter by it, and dead entries go at their shard's next rebuild.
+//!
+//! A repeat supersedes the earlier records of its id and takes over their entry, so no number of
+//! repeats lengthens a probe. Loading may leave a superseded entry, so the newest candidate counts.
 
 mod loading;
 mod segments;
@@ -15,7 +18,7 @@ use heronfield_protocol::{BankId, OperationId, Parameters};
 pub use segments::CoverageError;
 pub(crate) use segments::SegmentSummaries;
 
-use crate::hash_seed::{HashSeed, IdHasher};
+use crate::hash_seed::{HashSeed, IdHasher, SeededMap};
 use crate::tag_table::{DenseTable, FreeSlot, KeyHash, ProbeEnd};
 
 /// The most records that 32-bit entries can tell from expired ones. Retention never exceeds it.
@@ -32,6 +35,8 @@ pub struct HistoryIndex {
     first_retained_index: u64,
     shards: Box<[DenseTable]>,
     summaries: SegmentSummaries,
+    /// The index of the newest loaded repeat of each id. It is empty during execution.
+    loaded_repeats: SeededMap<(BankId, OperationId), u64>,
 }
 
 impl HistoryIndex {
@@ -51,6 +56,7 @@ impl HistoryIndex {
             first_retained_index: retained_indexes.start,
             shards: shards.collect(),
             summaries: SegmentSummaries::new(parameters.segment_record_count, seed),
+            loaded_repeats: seed.build_map(),
         }
     }
 
@@ -130,6 +136,14 @@ impl HistoryIndex {
         let is_live = self.build_live_filter();
         self.get_shard_mut(hash)
             .insert_value(hash, record_index as u32, is_live);
+    }
+
+    /// Makes the entry of the record at `old_index` name `new_index`, or adds an entry if it has none.
+    pub(crate) fn supersede_id(&mut self, hash: KeyHash, old_index: u64, new_index: u64) {
+        let shard = self.get_shard_mut(hash);
+        if !shard.replace_value(hash, old_index as u32, new_index as u32) {
+            self.insert_id(hash, new_index);
+        }
     }
 
     #[inline(always)]

@@ -295,6 +295,25 @@ where
         self.write_entry(index, slot as usize, tag, value);
     }
 
+    /// Replaces `old_value` under the tag of `hash` with `new_value`, and returns whether it was there.
+    pub fn replace_value(&mut self, hash: KeyHash, old_value: u32, new_value: u32) -> bool {
+        let tag = hash.get_tag();
+        let mut index = self.get_home_index(tag);
+        loop {
+            let bucket = &mut self.buckets[index];
+            let is_match =
+                |&slot: &usize| (bucket.tags[slot], bucket.values[slot]) == (tag, old_value);
+            if let Some(slot) = (0..BUCKET_SIZE).find(is_match) {
+                bucket.values[slot] = new_value;
+                return true;
+            }
+            if !bucket.is_full() {
+                return false;
+            }
+            index = self.get_next_index(index);
+        }
+    }
+
     #[inline]
     fn write_entry(&mut self, index: usize, slot: usize, tag: u32, value: u32) {
         let bucket = &mut self.buckets[index];

@@ -21,6 +21,17 @@ impl Books {
         write: &Write<'_>,
         governance: &Governance,
     ) -> Verdict {
+        self.check_approvals(cluster_id, write, governance)?;
+        require_condition(self.now <= governance.expires_at, ProposalExpired)?;
+        self.execute_action(governance.action)
+    }
+
+    pub fn check_approvals(
+        &self,
+        cluster_id: ClusterId,
+        write: &Write<'_>,
+        governance: &Governance,
+    ) -> Verdict {
         let &Governance {
             action,
             expires_at,
@@ -45,9 +56,7 @@ impl Books {
         require_condition(
             approvals.len() > 2 * fault_limit && approvals.iter().all(is_valid),
             NotApproved,
-        )?;
-        require_condition(self.now <= expires_at, ProposalExpired)?;
-        self.execute_action(action)
+        )
     }
 
     fn execute_action(&mut self, action: GovernanceAction) -> Verdict {

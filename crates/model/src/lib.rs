@@ -3,7 +3,7 @@
 //! It shares only the message types with the `ledger` crate: it has maps instead of tables, no
 //! index and no records, and undoes a rejected command by discarding a copy. Two things depend on
 //! the size of records and are therefore inputs: a `throttled` outcome is accepted, with no effect,
-//! and the caller reports which writes have left the retention.
+//! and the caller reports which records have left the retention.
 
 mod accounts;
 mod books;
@@ -12,18 +12,19 @@ mod holds;
 mod keys;
 mod reads;
 mod terms;
+mod writes;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 
-use heronfield_protocol::operation::decode_operations;
+use heronfield_protocol::operation::decode_versioned_operations;
 use heronfield_protocol::{
-    AccountState, BankId, ClusterId, Command, Detail, GenesisBank, Operation, OperationId, Outcome,
-    Parameters, PublicKey, RequestHeader, ResultCode, Timestamp, Write,
+    AccountState, BankId, BlockContext, ClusterId, Detail, GenesisBank, Operation, OperationId,
+    Outcome, Parameters, PublicKey, RequestHeader, ResultCode, RulesVersion, Timestamp,
 };
 
 use self::books::{Books, Verdict, require_condition};
 use self::reads::Movements;
-use self::terms::Terms;
+use self::writes::FirstWrite;
 
 /// An outcome that the rules do not allow.
 #[derive(Debug, thiserror::Error)]
@@ -35,19 +36,11 @@ pub struct Mismatch {
     expected: String,
 }
 
-/// The first execution of an id.
-#[derive(Clone)]
-struct RecordedWrite {
-    terms: Terms,
-    created_at: Timestamp,
-    result: ResultCode,
-    sequence: u64,
-}
-
 /// The state of the ledger after the requests that have been checked.
 #[derive(Clone)]
 pub struct Model {
     cluster_id: ClusterId,
+    rules: RulesVersion,
     books: Books,
     movements: Movements,
     /// The keys that were valid when the block began.
@@ -55,9 +48,12 @@ pub struct Model {
     sequence: u64,
     /// How many of the request's next operations require a write that has no outcome.
     skipped_count: u32,
-    writes: BTreeMap<(BankId, OperationId), RecordedWrite>,
-    /// The keys of `writes`, oldest first.
-    write_order: VecDeque<(BankId, OperationId)>,
+    /// How many of the request's next operations require an index that is behind.
+    unindexed_count: u32,
+    /// Whether the current operation does.
+    is_unindexed: bool,
+    writes: BTreeMap<(BankId, OperationId), FirstWrite>,
+    first_retained_index: u64,
     horizons: BTreeMap<BankId, Timestamp>,
 }
 
@@ -72,13 +68,16 @@ impl Model {
     ) -> Self {
         Self {
             cluster_id,
+            rules: RulesVersion::CURRENT,
             books: Books::new(parameters, operator_keys, banks, accounts),
             movements: Movements::default(),
             block_keys: BTreeSet::new(),
             sequence: 0,
             skipped_count: 0,
+            unindexed_count: 0,
+            is_unindexed: false,
             writes: BTreeMap::new(),
-            write_order: VecDeque::new(),
+            first_retained_index: 0,
             horizons: BTreeMap::new(),
         }
     }
@@ -88,9 +87,10 @@ impl Model {
         self.books.accounts.values().copied()
     }
 
-    /// Starts the block at `now`, which ends the holds and keys whose time has passed.
-    pub fn start_block(&mut self, now: Timestamp) {
-        self.books.now = now;
+    /// Starts a block, which ends the holds and keys whose time has passed.
+    pub fn start_block(&mut self, context: impl Into<BlockContext>) {
+        let context = context.into();
+        (self.rules, self.books.now) = (context.rules, context.timestamp);
         self.books.expire_holds();
         self.books.expire_keys();
         self.block_keys = self.books.list_usable_keys().collect();
@@ -101,21 +101,6 @@ impl Model {
         self.sequence = sequence;
     }
 
-    /// Forgets the writes up to `sequence`, as retention does.
-    pub fn expire_writes(&mut self, sequence: u64) {
-        let writes = &mut self.writes;
-        while let Some(key) =
-            (self.write_order).pop_front_if(|key| writes[key].sequence <= sequence)
-        {
-            let created_at = writes
-                .remove(&key)
-                .expect("the key is listed once")
-                .created_at;
-            let horizon = self.horizons.entry(key.0).or_default();
-            *horizon = created_at.max(*horizon);
-        }
-    }
-
     /// Executes the next request of the block, and checks that `outcomes` are its outcomes.
     pub fn check_request(
         &mut self,
@@ -124,7 +109,7 @@ impl Model {
         outcomes: &[Outcome],
     ) -> Result<(), Mismatch> {
         let operations = self.admit_request(header, payload);
-        self.skipped_count = 0;
+        (self.skipped_count, self.unindexed_count) = (0, 0);
         for index in 0..usize::from(header.operation_count) {
             let operation = operations.as_ref().map(|operations| &operations[index]);
             let actual = outcomes.get(index);
@@ -150,8 +135,13 @@ impl Model {
     ) -> Verdict<Vec<Operation<'a>>> {
         let (key, mut operations) = ((header.bank_id, header.public_key), Vec::new());
         require_condition(self.block_keys.contains(&key), ResultCode::Unauthorized)?;
-        decode_operations(payload, header.operation_count.into(), &mut operations)
-            .or(Err(ResultCode::Malformed))?;
+        decode_versioned_operations(
+            self.rules,
+            payload,
+            header.operation_count.into(),
+            &mut operations,
+        )
+        .or(Err(ResultCode::Malformed))?;
         let is_usable = self.books.list_usable_keys().any(|other| other == key);
         require_condition(is_usable, ResultCode::Unauthorized).map(|()| operations)
     }
@@ -165,6 +155,8 @@ impl Model {
     ) -> Result<(), String> {
         let bank_id = header.bank_id;
         let throttled = Outcome::new(ResultCode::Throttled, self.sequence);
+        self.is_unindexed = self.unindexed_count > 0;
+        self.unindexed_count = self.unindexed_count.saturating_sub(1);
         if let Some(count) = self.skipped_count.checked_sub(1) {
             self.skipped_count = count;
             return require_equal(actual, &throttled);
@@ -195,6 +187,20 @@ impl Model {
                 );
                 self.skipped_count = verdict.map_or(dependent_count, |()| 0);
                 verdict.map(|()| Detail::None)
+            }
+            Operation::RequireIndex {
+                end_index,
+                dependent_count,
+            } => {
+                // The model knows only a lower bound on the number of records.
+                let is_beyond_history = end_index > self.sequence.max(self.first_retained_index)
+                    && actual.result == ResultCode::IndexBehind;
+                if end_index < self.first_retained_index || is_beyond_history {
+                    self.unindexed_count = self.unindexed_count.max(dependent_count);
+                    Err(ResultCode::IndexBehind)
+                } else {
+                    Ok(Detail::None)
+                }
             }
             Operation::Query(query) => return self.check_query(bank_id, query, actual),
             Operation::GetAccount(id) => {
@@ -227,67 +233,6 @@ impl Model {
                 detail,
             },
         )
-    }
-
-    /// Returns the first execution of an id, or `too_old` if it may have been forgotten.
-    fn find_write(
-        &self,
-        bank_id: BankId,
-        id: OperationId,
-        created_at: Timestamp,
-    ) -> Verdict<Option<&RecordedWrite>> {
-        let write = self.writes.get(&(bank_id, id));
-        let is_new = (self.horizons.get(&bank_id)).is_none_or(|&horizon| created_at > horizon);
-        require_condition(write.is_some() || is_new, ResultCode::TooOld).map(|()| write)
-    }
-
-    fn execute_write(&mut self, header: &RequestHeader, write: &Write<'_>) -> Outcome {
-        let (bank_id, mut terms) = (header.bank_id, Terms::new(&write.command));
-        match self.find_write(bank_id, write.id, write.created_at) {
-            Ok(Some(first)) if first.terms.is_repeated_by(&terms) => {
-                return Outcome::new(first.result, first.sequence);
-            }
-            Ok(Some(first)) => return Outcome::new(ResultCode::IdConflict, first.sequence),
-            Err(result) => return Outcome::new(result, self.sequence),
-            Ok(None) => {}
-        }
-        terms.infer_currency(|id| Some(self.books.get_own_account(bank_id, id).ok()?.currency));
-        let result = self
-            .execute_command(header, write)
-            .err()
-            .unwrap_or(ResultCode::Ok);
-        self.movements
-            .append_changes(self.books.now, self.books.changes.drain(..));
-        if result.is_recorded() {
-            self.sequence += 1;
-            let recorded = RecordedWrite {
-                terms,
-                created_at: write.created_at,
-                result,
-                sequence: self.sequence,
-            };
-            self.writes.insert((bank_id, write.id), recorded);
-            self.write_order.push_back((bank_id, write.id));
-        }
-        Outcome::new(result, self.sequence)
-    }
-
-    fn execute_command(&mut self, header: &RequestHeader, write: &Write<'_>) -> Verdict {
-        let bank_id = header.bank_id;
-        require_condition(write.created_at <= header.expires_at, ResultCode::TooNew)?;
-        let is_governance = matches!(write.command, Command::Govern(_));
-        require_condition(
-            is_governance == (bank_id == BankId::OPERATORS),
-            ResultCode::Unauthorized,
-        )?;
-        // A transfer changes nothing before its last check, and is too frequent to copy the books for.
-        if let Command::Transfer(transfer) = &write.command {
-            return self.books.execute_transfer(bank_id, transfer);
-        }
-        let mut books = self.books.clone();
-        books.execute_command(self.cluster_id, bank_id, write)?;
-        self.books = books;
-        Ok(())
     }
 }
 

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use heronfield_protocol::activity::StatementStart;
 use heronfield_protocol::{
     AccountId, AccountState, ActivityQuery, BankId, Detail, OperationId, Outcome, ResultCode,
-    Timestamp,
+    StoredWrite, Timestamp,
 };
 
 use crate::{Model, require_equal};
@@ -77,18 +77,27 @@ impl Model {
         created_at: Timestamp,
         actual: &Outcome,
     ) -> Result<(), String> {
-        let (result, stored_sequence) = match self.find_write(bank_id, id, created_at) {
-            Ok(Some(write)) => (write.result, Some(write.sequence)),
-            Ok(None) => (ResultCode::NotFound, None),
-            Err(result) => (result, None),
+        let write = match self
+            .find_write(bank_id, id, created_at)
+            .and_then(|write| write.ok_or(ResultCode::NotFound))
+        {
+            Ok(write) => write,
+            Err(result) => return require_equal(actual, &Outcome::new(result, self.sequence)),
         };
-        let actual_sequence = match &actual.detail {
-            Detail::StoredWrite(write) => Some(write.sequence),
-            _ => None,
+        let Detail::StoredWrite(stored) = &actual.detail else {
+            return Err(format!("the write at sequence {}", write.sequence));
+        };
+        let expected = StoredWrite {
+            sequence: write.sequence,
+            created_at: write.created_at,
+            kind: write.kind,
+            terms_digest: write.terms.digest,
+            has_moved_money: write.has_moved_money,
+            ..*stored.clone()
         };
         require_equal(
-            &(actual.result, actual.sequence, actual_sequence),
-            &(result, self.sequence, stored_sequence),
+            &(actual.result, actual.sequence, &**stored),
+            &(write.result, self.sequence, &expected),
         )
     }
 
@@ -113,6 +122,10 @@ impl Model {
             (ActivityQuery::OpenStatement { .. }, ..) => Err("a statement".into()),
             (ActivityQuery::FindRange { .. }, _, Detail::Range(range)) => {
                 require_equal(&range.account, &account)
+            }
+            (ActivityQuery::ReadWrites { .. }, _, Detail::Page(page)) => {
+                (page.entries.iterate_records())
+                    .try_for_each(|(_, record)| require_equal(&record.get_sender(), &Some(bank_id)))
             }
             (_, None, Detail::Page(page)) => {
                 let is_visible = page

@@ -1,6 +1,10 @@
 //! The part of a command that a retry must repeat.
 
-use heronfield_protocol::{AccountId, Command, Compact, Currency, Reference, Transfer};
+use std::mem::take;
+
+use heronfield_protocol::{
+    AccountId, Command, Compact, Currency, Reference, RulesVersion, TermsDigest, Transfer, Write,
+};
 
 #[derive(Clone)]
 pub struct Terms {
@@ -9,25 +13,30 @@ pub struct Terms {
     /// Of a transfer or a hold.
     debit_account: Option<AccountId>,
     currency: Option<Currency>,
+    /// The next three are terms from rules version 2.
+    reference: String,
+    timeout_us: u64,
+    pub digest: Option<TermsDigest>,
 }
 
 impl Terms {
-    pub fn new(command: &Command<'_>) -> Self {
-        let (mut command, mut debit_account, mut currency) = (command.clone(), None, None);
+    pub fn new(write: &Write<'_>) -> Self {
+        let (mut command, mut debit_account, mut currency) = (write.command.clone(), None, None);
+        let take_text = |reference: &mut Reference<'_>| take(reference).as_str().to_owned();
         let mut strip_transfer = |transfer: &mut Transfer<'_>| {
-            transfer.reference = Reference::default();
             (debit_account, currency) = (Some(transfer.debit_account), transfer.currency.take());
+            take_text(&mut transfer.reference)
         };
-        match &mut command {
-            Command::Transfer(transfer) => strip_transfer(transfer),
-            Command::CreateHold(hold) => {
-                strip_transfer(&mut hold.transfer);
-                hold.timeout_us = 0;
-            }
-            Command::PostHold { reference, .. } => *reference = Reference::default(),
-            Command::TransferGroup(group) => group.reference = Reference::default(),
-            _ => {}
-        }
+        let (reference, timeout_us) = match &mut command {
+            Command::Transfer(transfer) => (strip_transfer(transfer), 0),
+            Command::CreateHold(hold) => (
+                strip_transfer(&mut hold.transfer),
+                take(&mut hold.timeout_us),
+            ),
+            Command::PostHold { reference, .. } => (take_text(reference), 0),
+            Command::TransferGroup(group) => (take_text(&mut group.reference), 0),
+            _ => (String::new(), 0),
+        };
         let encoding = match command {
             // No other command starts with this byte.
             Command::Govern(governance) => {
@@ -39,6 +48,9 @@ impl Terms {
             encoding,
             debit_account,
             currency,
+            reference,
+            timeout_us,
+            digest: write.terms_digest,
         }
     }
 
@@ -47,8 +59,16 @@ impl Terms {
         self.currency = self.currency.or(self.debit_account.and_then(find_currency));
     }
 
-    pub fn is_repeated_by(&self, other: &Self) -> bool {
-        let currencies = self.currency.zip(other.currency);
-        self.encoding == other.encoding && currencies.is_none_or(|(first, second)| first == second)
+    pub fn is_repeated_by(&self, other: &Self, rules: RulesVersion) -> bool {
+        let has_other_details = self.reference != other.reference
+            || self.timeout_us != other.timeout_us
+            || is_contradiction(self.digest, other.digest);
+        self.encoding == other.encoding
+            && !is_contradiction(self.currency, other.currency)
+            && (rules == RulesVersion::V1 || !has_other_details)
     }
+}
+
+fn is_contradiction<T: PartialEq>(first: Option<T>, second: Option<T>) -> bool {
+    first.is_some() && second.is_some() && first != second
 }

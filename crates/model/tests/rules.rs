@@ -404,7 +404,7 @@ fn refuse_a_second_execution_of_a_group() {
     let retry = Operation::build_write(id, scenario.now, command);
     let faulty = [Outcome::new(Ok, 2), Outcome::new(IdConflict, 1)];
     scenario.check_outcomes(1, retry.clone(), Outcome::new(Ok, 1), &faulty);
-    scenario.model.expire_writes(1);
+    scenario.model.expire_id(BankId(1), id, scenario.now);
     scenario.check_outcomes(1, retry, Outcome::new(TooOld, 1), &faulty);
 }
 

@@ -80,6 +80,16 @@ pub enum ActivityQuery {
         /// The most entries in the first page, from 1 to [`MAX_PAGE_ENTRIES`].
         max_entry_count: u32,
     },
+    /// Reads a [`Page`] of the records that the bank [sent](Record::get_sender): its writes, whatever
+    /// their result, and its repeats. It may end before `end_index`, even if it is empty.
+    ReadWrites {
+        /// The index of the first record to consider.
+        start_index: u64,
+        /// The index after the last. It is capped at the position of this read.
+        end_index: u64,
+        /// The most entries in the page, from 1 to [`MAX_PAGE_ENTRIES`].
+        max_entry_count: u32,
+    },
 }
 
 implement_compact_enum!(<'a> ActivityQuery {
@@ -88,6 +98,7 @@ implement_compact_enum!(<'a> ActivityQuery {
     2 => Subscribe { interval_us, duration_us, standby_replicas },
     3 => GetReceipt { record_index },
     4 => OpenStatement { account_id, from, to, max_entry_count },
+    5 => ReadWrites { start_index, end_index, max_entry_count },
 });
 
 impl ActivityQuery {
@@ -96,7 +107,7 @@ impl ActivityQuery {
         match *self {
             Self::FindRange { account_id, .. } | Self::ReadPage { account_id, .. } => account_id,
             Self::OpenStatement { account_id, .. } => Some(account_id),
-            Self::Subscribe { .. } | Self::GetReceipt { .. } => None,
+            Self::Subscribe { .. } | Self::GetReceipt { .. } | Self::ReadWrites { .. } => None,
         }
     }
 }

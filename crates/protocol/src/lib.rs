@@ -55,14 +55,17 @@ pub use keys::{PublicKey, Signature, SigningKey};
 pub use money::{Amount, Currency};
 pub use operation::{
     AccountAmount, AccountId, Approval, Command, Governance, GovernanceAction, Group, GroupLeg,
-    Hold, NewKey, Operation, OperationId, Proposal, Reference, Transfer, Write,
+    Hold, NewKey, Operation, OperationId, Proposal, Reference, TermsDigest, Transfer, Write,
+    WriteKind,
 };
 pub use outcome::{AccountState, Detail, HoldState, Outcome, ResultCode, StoredWrite};
 pub use parameters::Parameters;
 pub use peer_message::PeerMessage;
 pub use pipeline::{CommittedBlock, StateCommand, StateEvent};
 pub use receipt::{Receipt, ReceiptError};
-pub use record::{Event, Movement, Posting, Record, ReleaseReason, WriteEvent};
+pub use record::{
+    Event, Movement, Posting, Record, RecordedWrite, ReleaseReason, RepeatEvent, WriteEvent,
+};
 pub use replica_set::ReplicaSet;
 pub use request::{AuthenticatedRequest, InlineRequests, Request, RequestHeader, VerifiedRequest};
 pub use route::Route;

@@ -8,6 +8,8 @@ mod governance;
 mod identifiers;
 mod new_key;
 mod payload;
+mod terms;
+mod write_kind;
 
 pub use command::{
     Command, Group, GroupLeg, Hold, MAX_BANK_KEYS, MAX_GROUP_LEGS, MAX_HOLD_TIMEOUT_US, Transfer,
@@ -18,10 +20,15 @@ pub use governance::{
 };
 pub use identifiers::{AccountId, MAX_REFERENCE_BYTES, OperationId, Reference, ReferenceError};
 pub use new_key::NewKey;
-pub use payload::{PayloadEncoder, decode_operations, encode_operations};
+pub use payload::{
+    PayloadEncoder, decode_operations, decode_versioned_operations, encode_operations,
+};
+pub use terms::TermsDigest;
+pub(crate) use terms::is_equal_or_absent;
+pub use write_kind::WriteKind;
 
 use crate::compact::{Compact, FormatError, Output, implement_compact_enum};
-use crate::{ActivityQuery, BankName, Currency, Timestamp};
+use crate::{ActivityQuery, BankName, Currency, RulesVersion, Timestamp};
 
 /// One ordered step.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -60,6 +67,16 @@ pub enum Operation<'a> {
         /// How many of the next operations depend on it.
         dependent_count: u32,
     },
+    /// States that the bank found none of the ids of the next operations among its own records
+    /// before `end_index`. It answers `ok` if `end_index` is in the retained history or at its end,
+    /// so that the two checks leave no gap. Otherwise it answers `index_behind`, and so does each
+    /// dependent write or look-up whose id is not retained.
+    RequireIndex {
+        /// The record index up to which the bank has read [its writes](ActivityQuery::ReadWrites).
+        end_index: u64,
+        /// How many of the next operations depend on it.
+        dependent_count: u32,
+    },
 }
 
 implement_compact_enum!(<'a> Operation<'a> {
@@ -71,6 +88,7 @@ implement_compact_enum!(<'a> Operation<'a> {
     5 => Query(query),
     6 => FindBank { name, currency },
     7 => RequireWrite { id, dependent_count },
+    8 => RequireIndex { end_index, dependent_count },
 });
 
 impl<'a> Operation<'a> {
@@ -80,8 +98,30 @@ impl<'a> Operation<'a> {
         Self::Write(Write {
             id,
             created_at,
+            terms_digest: None,
             command,
         })
+    }
+
+    /// Returns the first rules that have this operation. Under earlier ones its request is malformed.
+    pub fn get_min_rules(&self) -> RulesVersion {
+        match self {
+            Self::Write(Write {
+                terms_digest: Some(_),
+                ..
+            })
+            | Self::RequireIndex { .. }
+            | Self::Query(ActivityQuery::ReadWrites { .. }) => RulesVersion::V2,
+            _ => RulesVersion::V1,
+        }
+    }
+
+    /// Sets [`Write::terms_digest`]. An operation that is not a write is returned unchanged.
+    pub fn with_terms_digest(mut self, terms_digest: Option<TermsDigest>) -> Self {
+        if let Self::Write(write) = &mut self {
+            write.terms_digest = terms_digest;
+        }
+        self
     }
 }
 
@@ -92,6 +132,8 @@ pub struct Write<'a> {
     pub id: OperationId,
     /// When the id was first used. Every resend must repeat it unchanged.
     pub created_at: Timestamp,
+    /// Terms that `command` does not carry. Two writes with one id and different digests conflict.
+    pub terms_digest: Option<TermsDigest>,
     /// The change.
     pub command: Command<'a>,
 }
@@ -103,6 +145,7 @@ impl<'a> Compact<'a> for Write<'a> {
         output
             .convert_created_at(self.created_at)
             .encode_into(output);
+        TermsDigest::encode_prefix(self.terms_digest, output);
         self.command.encode_into(output);
     }
 
@@ -111,6 +154,7 @@ impl<'a> Compact<'a> for Write<'a> {
         Ok(Self {
             id: Compact::decode_from(input)?,
             created_at: Compact::decode_from(input)?,
+            terms_digest: TermsDigest::decode_prefix(input)?,
             command: Compact::decode_from(input)?,
         })
     }

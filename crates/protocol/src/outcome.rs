@@ -14,11 +14,11 @@ use crate::compact::{
 };
 use crate::{
     AccountId, Amount, BankId, Currency, Digest, DirectoryEntry, HistoryRange, OperationId, Page,
-    Receipt, Timestamp, Transfer,
+    Receipt, TermsDigest, Timestamp, Transfer, WriteKind,
 };
 
 /// An upper bound on the encoded size of one outcome, other than a [`Page`] or a [`Receipt`].
-pub const MAX_OUTCOME_BYTES: usize = 256;
+pub const MAX_OUTCOME_BYTES: usize = 272;
 
 /// The answer to one operation.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -29,7 +29,7 @@ pub struct Outcome {
     /// `id_conflict`, the original's. Otherwise the position of the last write before it, or 0
     /// where the whole request was refused.
     pub sequence: u64,
-    /// What a successful read returns.
+    /// What a successful read returns, or that a write is a repeat.
     pub detail: Detail,
 }
 
@@ -45,7 +45,7 @@ impl Outcome {
     }
 }
 
-/// What a successful read returns.
+/// What a successful read returns, or that a write is a repeat.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Detail {
     /// The operation is a write, or the read failed.
@@ -68,6 +68,14 @@ pub enum Detail {
     Statement(Box<StatementStart>),
     /// The answer to [`Operation::FindBank`](crate::Operation::FindBank).
     Bank(Box<DirectoryEntry>),
+    /// The write has the id and the terms of an earlier one, but another `created_at`. The result and
+    /// the sequence are those of the earlier write, and nothing took effect again.
+    ///
+    /// An unchanged resend has no such mark: it cannot be told from a retry of the first attempt.
+    Repeat {
+        /// The `created_at` of the earlier write.
+        first_created_at: Timestamp,
+    },
 }
 
 /// The tag of [`Detail::Page`].
@@ -84,6 +92,7 @@ implement_compact_enum!(<'a> Detail {
     7 => Receipt(receipt),
     8 => Statement(start),
     9 => Bank(entry),
+    10 => Repeat { first_created_at },
 });
 
 /// An account as its bank sees it.
@@ -148,6 +157,14 @@ pub struct StoredWrite {
     pub sequence: u64,
     /// The timestamp of the block that executed it.
     pub timestamp: Timestamp,
+    /// Its `created_at`.
+    pub created_at: Timestamp,
+    /// The kind of its command.
+    pub kind: WriteKind,
+    /// The digest of its external terms, if it has one.
+    pub terms_digest: Option<TermsDigest>,
+    /// Whether it changed a balance. A rejection, a hold and a marker do not.
+    pub has_moved_money: bool,
     /// Its terms, if it is a plain transfer.
     pub transfer: Option<Transfer<'static>>,
     /// The reserved transfer, if it is the creation of a hold. At most one of the two is set.
@@ -159,6 +176,10 @@ impl Compact<'_> for StoredWrite {
         self.record_index.encode_into(output);
         self.sequence.encode_into(output);
         self.timestamp.encode_into(output);
+        self.created_at.encode_into(output);
+        self.kind.encode_into(output);
+        self.terms_digest.encode_into(output);
+        self.has_moved_money.encode_into(output);
         self.transfer.encode_into(output);
         self.held_transfer.encode_into(output);
     }
@@ -168,6 +189,10 @@ impl Compact<'_> for StoredWrite {
             record_index: Compact::decode_from(input)?,
             sequence: Compact::decode_from(input)?,
             timestamp: Compact::decode_from(input)?,
+            created_at: Compact::decode_from(input)?,
+            kind: Compact::decode_from(input)?,
+            terms_digest: Compact::decode_from(input)?,
+            has_moved_money: Compact::decode_from(input)?,
             transfer: Option::decode_from(input)?.map(Transfer::into_owned),
             held_transfer: Option::decode_from(input)?.map(Transfer::into_owned),
         })

@@ -9,14 +9,19 @@
 //! *sequence* counts only writes, from 1; a record that is not a write repeats the last write's.
 
 mod meaning;
+mod recorded_write;
 
 pub use meaning::Movement;
+pub use recorded_write::{RecordedWrite, RepeatEvent};
 
 use crate::compact::{
     Compact, FormatError, Output, SliceOutput, decode_length, implement_compact_enum,
     implement_compact_struct, take_bytes,
 };
-use crate::{BankId, Command, HoldState, OperationId, PublicKey, ResultCode, Timestamp, Transfer};
+use crate::{
+    BankId, Command, HoldState, OperationId, PublicKey, ResultCode, TermsDigest, Timestamp,
+    Transfer,
+};
 
 /// An upper bound on the size of one record, with its length prefix.
 pub const MAX_RECORD_BYTES: usize = 8 << 10;
@@ -67,6 +72,8 @@ pub enum Event<'a> {
     },
     /// The overlap of a retired key has ended.
     KeyExpired(PublicKey),
+    /// A used id was answered under a later `created_at`. Nothing took effect.
+    Repeat(Box<RepeatEvent<'a>>),
 }
 
 implement_compact_enum!(<'a> Event<'a> {
@@ -77,6 +84,7 @@ implement_compact_enum!(<'a> Event<'a> {
     4 => Posting(posting),
     5 => HoldReleased { hold, reason },
     6 => KeyExpired(public_key),
+    7 => Repeat(repeat),
 });
 
 /// Why a hold ended.
@@ -123,13 +131,37 @@ pub struct WriteEvent<'a> {
     /// If the command took effect: the credited bank of a transfer or a new hold, or the bank that
     /// governance acted on.
     pub counterparty_id: Option<BankId>,
+    /// The digest of the terms that `command` does not carry.
+    pub terms_digest: Option<TermsDigest>,
     /// The command.
     pub command: Command<'a>,
 }
 
-implement_compact_struct!(<'a> WriteEvent<'a> {
-    bank_id, id, age_us, result, counterparty_id, command,
-});
+impl<'a> Compact<'a> for WriteEvent<'a> {
+    #[inline(always)]
+    fn encode_into(&self, output: &mut impl Output) {
+        self.bank_id.encode_into(output);
+        self.id.encode_into(output);
+        self.age_us.encode_into(output);
+        self.result.encode_into(output);
+        self.counterparty_id.encode_into(output);
+        TermsDigest::encode_prefix(self.terms_digest, output);
+        self.command.encode_into(output);
+    }
+
+    #[inline(always)]
+    fn decode_from(input: &mut &'a [u8]) -> Result<Self, FormatError> {
+        Ok(Self {
+            bank_id: Compact::decode_from(input)?,
+            id: Compact::decode_from(input)?,
+            age_us: Compact::decode_from(input)?,
+            result: Compact::decode_from(input)?,
+            counterparty_id: Compact::decode_from(input)?,
+            terms_digest: TermsDigest::decode_prefix(input)?,
+            command: Compact::decode_from(input)?,
+        })
+    }
+}
 
 impl WriteEvent<'_> {
     /// Returns the `age_us` of a write created at `created_at` and executed at `timestamp`.
@@ -182,8 +214,10 @@ fn decode_record_length(input: &mut &[u8]) -> Result<usize, FormatError> {
 pub struct RecordHeader {
     /// The timestamp of the record.
     pub timestamp: Timestamp,
-    /// The bank, the id and the `created_at` of a write.
+    /// The bank, the id and the `created_at` of a write or a repeat.
     pub write: Option<(BankId, OperationId, Timestamp)>,
+    /// Whether the record is an [`Event::Repeat`].
+    pub is_repeat: bool,
 }
 
 impl RecordHeader {
@@ -191,20 +225,28 @@ impl RecordHeader {
     #[inline]
     pub fn decode_prefix(mut encoded: &[u8]) -> Result<Self, FormatError> {
         const WRITE_TAG: u8 = 0;
+        const REPEAT_TAG: u8 = 7;
         let input = &mut encoded;
         decode_record_length(input)?;
         let (_sequence, timestamp) = (u64::decode_from(input)?, Timestamp::decode_from(input)?);
-        if u8::decode_from(input)? != WRITE_TAG {
-            return Ok(Self {
-                timestamp,
-                write: None,
-            });
-        }
-        let (bank_id, id) = (Compact::decode_from(input)?, Compact::decode_from(input)?);
-        let created_at = subtract_age(timestamp, Compact::decode_from(input)?);
+        let tag = u8::decode_from(input)?;
+        let write = match tag {
+            WRITE_TAG => {
+                let (bank_id, id) = (Compact::decode_from(input)?, Compact::decode_from(input)?);
+                let created_at = subtract_age(timestamp, Compact::decode_from(input)?);
+                Some((bank_id, id, created_at))
+            }
+            REPEAT_TAG => {
+                let created_at = Compact::decode_from(input)?;
+                let (bank_id, id) = (Compact::decode_from(input)?, Compact::decode_from(input)?);
+                Some((bank_id, id, created_at))
+            }
+            _ => None,
+        };
         Ok(Self {
             timestamp,
-            write: Some((bank_id, id, created_at)),
+            write,
+            is_repeat: tag == REPEAT_TAG,
         })
     }
 }
@@ -239,11 +281,16 @@ impl Record<'_> {
                 write.id,
                 write.get_created_at(self.timestamp),
             )),
+            Event::Repeat(repeat) => {
+                let first = &repeat.first.write;
+                Some((first.bank_id, first.id, repeat.created_at))
+            }
             _ => None,
         };
         RecordHeader {
             timestamp: self.timestamp,
             write,
+            is_repeat: matches!(self.event, Event::Repeat(_)),
         }
     }
 }

@@ -31,6 +31,7 @@ fn build_record(reference_length: usize) -> Record<'static> {
             age_us: 30_000,
             result: ResultCode::Ok,
             counterparty_id: Some(BankId(5)),
+            terms_digest: None,
             command: Command::Transfer(build_transfer(reference_length)),
         }),
     }
@@ -134,6 +135,10 @@ fn refuse_a_malformed_payload_as_a_whole() {
 fn decode_outcomes_of_the_largest_size() {
     let stored_write = StoredWrite {
         held_transfer: None,
+        created_at: Timestamp(u64::MAX),
+        kind: WriteKind::Transfer,
+        terms_digest: Some(TermsDigest::hash_fields(&[])),
+        has_moved_money: true,
         record_index: u64::MAX,
         sequence: u64::MAX,
         timestamp: Timestamp(u64::MAX),

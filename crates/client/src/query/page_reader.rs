@@ -7,8 +7,8 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use futures_util::future::join_all;
-use heronfield_protocol::AccountId;
 use heronfield_protocol::activity::{MAX_PAGE_ENTRIES, Page};
+use heronfield_protocol::{AccountId, ActivityQuery, Detail};
 
 use super::QueryError;
 use crate::Client;
@@ -19,8 +19,16 @@ const MAX_PAGE_COUNT: usize = 8;
 /// Returns contiguous pages of records that are known to exist.
 pub struct PageReader {
     client: Client,
-    account_id: Option<AccountId>,
+    subject: Subject,
     pages: PageBuffer,
+}
+
+/// Which records a [`PageReader`] returns.
+#[derive(Clone, Copy)]
+enum Subject {
+    /// The movements of an account, or without one the bank's feed.
+    Activity(Option<AccountId>),
+    Writes,
 }
 
 impl Client {
@@ -32,8 +40,34 @@ impl Client {
     ) -> PageReader {
         PageReader {
             client: self.clone(),
-            account_id,
+            subject: Subject::Activity(account_id),
             pages: PageBuffer::new(record_indexes),
+        }
+    }
+
+    /// Reads the bank's own writes, whatever their result, and its repeats, from the start of
+    /// `record_indexes`. The page may end early, even if it is empty: continue from its end.
+    pub async fn read_writes(
+        &self,
+        record_indexes: Range<u64>,
+        max_entry_count: u32,
+    ) -> Result<Page, QueryError> {
+        let query = ActivityQuery::ReadWrites {
+            start_index: record_indexes.start,
+            end_index: record_indexes.end,
+            max_entry_count,
+        };
+        match self.run_query(query, |_| None).await? {
+            Detail::Page(page) => Ok(*page),
+            _ => Err(QueryError::MalformedReply),
+        }
+    }
+
+    /// Like [`Self::read_writes`], for all of `record_indexes`, which must not reach beyond the history.
+    pub fn open_write_reader(&self, record_indexes: Range<u64>) -> PageReader {
+        PageReader {
+            subject: Subject::Writes,
+            ..self.open_page_reader(None, record_indexes)
         }
     }
 }
@@ -46,13 +80,18 @@ impl PageReader {
                 return Ok(Some(page));
             }
             let spans = self.pages.list_missing_spans();
-            let read_span = |span: &Range<u64>| {
-                self.client
-                    .read_page(self.account_id, span.clone(), MAX_PAGE_ENTRIES)
+            let (client, subject) = (&self.client, self.subject);
+            let read_span = |span: Range<u64>| async move {
+                match subject {
+                    Subject::Activity(account_id) => {
+                        client.read_page(account_id, span, MAX_PAGE_ENTRIES).await
+                    }
+                    Subject::Writes => client.read_writes(span, MAX_PAGE_ENTRIES).await,
+                }
             };
             for (span, page) in spans
                 .iter()
-                .zip(join_all(spans.iter().map(read_span)).await)
+                .zip(join_all(spans.iter().cloned().map(read_span)).await)
             {
                 self.pages.insert_page(span, page?)?;
             }

@@ -262,11 +262,18 @@ fn report_no_settlement_for_id_of_hold() {
         currency: None,
         reference: Default::default(),
     };
-    let look_up_status = |transfer, held_transfer| {
+    let look_up_status = |transfer: Option<_>, held_transfer| {
         let write = StoredWrite {
             record_index: 0,
             sequence: 1,
             timestamp: Default::default(),
+            created_at: Default::default(),
+            kind: match transfer {
+                Some(_) => heronfield_protocol::WriteKind::Transfer,
+                None => heronfield_protocol::WriteKind::CreateHold,
+            },
+            terms_digest: None,
+            has_moved_money: transfer.is_some(),
             transfer,
             held_transfer,
         };

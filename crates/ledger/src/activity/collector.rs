@@ -1,6 +1,6 @@
 //! Builds the activity index of a segment as its records arrive, and answers look-ups meanwhile.
 
-use heronfield_protocol::{Compact, FormatError, Record};
+use heronfield_protocol::{BankId, Compact, FormatError, Record};
 
 use super::index::{Activity, IndexWriter, Key, RUN_RECORD_COUNT};
 use super::{Span, Subject};
@@ -66,14 +66,15 @@ impl ActivityCollector {
     #[inline]
     fn add_mentions(&mut self, record: &Record<'_>) {
         let run_number = (self.record_count / RUN_RECORD_COUNT) as u32;
-        let mut banks =
-            (record.list_parties()).map(|id| u64::from(id.0) << 32 | u64::from(run_number));
-        let sender = banks.next();
+        let pack_mention = |id: BankId| u64::from(id.0) << 32 | u64::from(run_number);
+        let mut parties = record.list_parties();
+        // The first party of a write, if it has any, is its sender.
+        let sender = (parties.next().or_else(|| record.get_sender())).map(pack_mention);
         if sender.is_some() && sender != self.last_sender {
             self.banks.extend(sender);
             self.last_sender = sender;
         }
-        self.banks.extend(banks.next());
+        self.banks.extend(parties.next().map(pack_mention));
         let Some(movement) = record.get_movement() else {
             return;
         };
@@ -110,7 +111,7 @@ impl ActivityCollector {
         let mut writer = IndexWriter::new(Span::from_segment(0, self.segment_number));
         write_entries(&mut writer, false, accounts.into_iter());
         write_entries(&mut writer, true, unpack_banks(&banks));
-        writer.finish_index()
+        writer.finish_index(true)
     }
 }
 

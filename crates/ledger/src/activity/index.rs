@@ -1,7 +1,7 @@
 //! The file format of an activity index: a sorted table with one entry per account and per bank.
 //!
 //! ```text
-//! index   = block count (u32) ‖ fence* ‖ CRC-32C ‖ block*
+//! index   = (block count + 2^31 * lists senders) (u32) ‖ fence* ‖ CRC-32C ‖ block*
 //! fence   = is bank (u8) ‖ first id (u64) ‖ end of the block (u32)
 //! block   = (id difference ‖ entry)* ‖ CRC-32C
 //! entry of a segment     = (2 * run number difference + has next ‖ net amount)+
@@ -11,6 +11,9 @@
 //! A *run* is 64 records. Integers in blocks are compact, and the entry of a bank has no amounts.
 //! A look-up reads the fences and one block. The index is derived and replica-local: if it is wrong
 //! despite its checksums, so is only this replica's page.
+//!
+//! In an index without the *lists senders* bit, which format version 1 lacks, the entry of a bank
+//! omits its rejections and markers. Such an index serves only accounts.
 
 use std::ops::Range;
 
@@ -28,6 +31,7 @@ const BLOCK_BYTES: usize = 8 << 10;
 const FIRST_READ_BYTES: usize = 8 << 10;
 const FENCE_BYTES: usize = 13;
 const WORD_BYTES: usize = size_of::<u32>();
+const SENDERS_BIT: u32 = 1 << 31;
 
 /// What a span holds for one subject. Amounts are modulo 2^64.
 #[derive(Debug, Default)]
@@ -119,7 +123,7 @@ impl From<Subject> for Key {
     fn from(subject: Subject) -> Self {
         let (is_bank, id) = match subject {
             Subject::Account(AccountId(id)) => (false, id),
-            Subject::Bank(BankId(id)) => (true, id.into()),
+            Subject::Bank(BankId(id)) | Subject::Sender(BankId(id)) => (true, id.into()),
         };
         Self { is_bank, id }
     }
@@ -186,10 +190,12 @@ impl IndexWriter {
         }
     }
 
-    pub fn finish_index(mut self) -> Vec<u8> {
+    /// `has_senders` is whether the entries of banks cover every record that they sent.
+    pub fn finish_index(mut self, has_senders: bool) -> Vec<u8> {
         self.finish_block();
         let block_count = (self.fences.len() / FENCE_BYTES) as u32;
-        let header = [&block_count.to_le_bytes(), &self.fences[..]].concat();
+        let first_word = block_count | if has_senders { SENDERS_BIT } else { 0 };
+        let header = [&first_word.to_le_bytes(), &self.fences[..]].concat();
         let checksum = compute_checksum(self.span, usize::MAX, &header);
         [&header[..], &checksum, &self.blocks].concat()
     }
@@ -204,6 +210,8 @@ pub(super) struct IndexCursor<'a, S> {
     next_block_index: usize,
     block: Bytes,
     offset_in_block: usize,
+    /// Whether the entries of banks cover every record that they sent.
+    pub has_senders: bool,
     /// The key of the last entry that was read.
     pub key: Key,
     /// Its content.
@@ -214,8 +222,9 @@ impl<'a, S: IndexSource> IndexCursor<'a, S> {
     /// Reads the fences. The cursor is before the first entry.
     pub fn open_span(source: &'a S, span: Span) -> Option<Self> {
         let prefix = source.read_activity_index(span, 0..FIRST_READ_BYTES)?;
+        let first_word = u32::from_le_bytes(*report_damage(source, span, prefix.first_chunk())?);
         let read_fences = || {
-            let block_count = u32::from_le_bytes(*prefix.first_chunk()?) as usize;
+            let block_count = (first_word & !SENDERS_BIT) as usize;
             let length = block_count * FENCE_BYTES + 2 * WORD_BYTES;
             let header = match length <= prefix.len() {
                 true => prefix.slice(..length),
@@ -230,6 +239,7 @@ impl<'a, S: IndexSource> IndexCursor<'a, S> {
             next_block_index: 0,
             block: Bytes::new(),
             offset_in_block: 0,
+            has_senders: first_word & SENDERS_BIT != 0,
             key: Key::default(),
             activity: Activity::default(),
         })

@@ -3,8 +3,7 @@
 use heronfield_protocol::activity::{HistoryRange, StatementStart};
 use heronfield_protocol::bank_message::AddressedMessage;
 use heronfield_protocol::{
-    AccountId, AccountState, Amount, BankId, Compact, Detail, Outcome, Record, ResultCode,
-    Timestamp,
+    AccountState, Amount, BankId, Compact, Detail, Outcome, Record, ResultCode, Timestamp,
 };
 
 use super::pager::Pager;
@@ -115,11 +114,10 @@ impl PageJob {
     pub(crate) fn build_page_job(
         address: ReplyAddress,
         position: ReadPosition,
-        account_id: Option<AccountId>,
+        subject: Subject,
         record_indexes: std::ops::Range<u64>,
         max_entry_count: u32,
     ) -> Self {
-        let subject = account_id.map_or(Subject::Bank(address.bank_id), Subject::Account);
         let record_indexes = record_indexes.start.min(position.record_count)
             ..record_indexes.end.min(position.record_count);
         let pager = Pager::new(

@@ -7,9 +7,10 @@ use super::{IndexSource, Span};
 /// Returns the index of `span`, whose level is above 0, or `None` if the index of a child is absent
 /// or damaged. Memory holds the result and one block per child.
 pub fn merge_activity_indexes(source: &impl IndexSource, span: Span) -> Option<Vec<u8>> {
-    let mut cursors = Vec::new();
+    let (mut cursors, mut has_senders) = (Vec::new(), true);
     for child_index in 0..FAN_OUT {
         let mut cursor = IndexCursor::open_span(source, span.get_child(child_index))?;
+        has_senders &= cursor.has_senders;
         if cursor.read_entry()? {
             cursors.push((1_u16 << child_index, cursor));
         }
@@ -29,5 +30,5 @@ pub fn merge_activity_indexes(source: &impl IndexSource, span: Span) -> Option<V
         }
         writer.write_entry(key, &activity);
     }
-    Some(writer.finish_index())
+    Some(writer.finish_index(has_senders))
 }

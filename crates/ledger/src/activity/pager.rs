@@ -11,8 +11,8 @@ use super::index::RUN_RECORD_COUNT;
 use super::search::{Candidate, Expansion, Search};
 use super::{PageError, PageSource, Span, Subject};
 
-/// A page ends once its entries need this many disk reads, which bounds its latency: one per run,
-/// and [`SEGMENT_READ_COUNT`] per segment.
+/// A page ends once the records that the index lists for its subject need this many disk reads,
+/// which bounds its latency: one per run, and [`SEGMENT_READ_COUNT`] per segment.
 const MAX_PAGE_READ_COUNT: u64 = 256;
 /// The reads of a look-up in the index of a segment.
 const SEGMENT_READ_COUNT: u64 = 2;
@@ -36,7 +36,7 @@ pub(super) struct Pager {
     step_span_count: usize,
     free_entry_count: u32,
     free_read_count: u64,
-    last_entry_index: Option<u64>,
+    last_match_index: Option<u64>,
     pub page: Page,
 }
 
@@ -64,7 +64,7 @@ impl Pager {
             step_span_count: MIN_STEP_SPAN_COUNT,
             free_entry_count: max_entry_count.min(MAX_PAGE_ENTRIES),
             free_read_count: MAX_PAGE_READ_COUNT,
-            last_entry_index: None,
+            last_match_index: None,
             page,
         }
     }
@@ -171,7 +171,7 @@ impl Pager {
         for matches in source.map_all(&reads, |read| find_matches(source, subject, read.clone())) {
             for (record_index, change, encoded) in matches? {
                 self.add_to_net_amount(change);
-                if !self.search.is_sum && !self.add_entry(record_index, &encoded) {
+                if !self.search.is_sum && !self.add_match(record_index, encoded.as_deref()) {
                     self.page.end_index = record_index + 1;
                     self.candidates.clear();
                     return Ok(());
@@ -182,15 +182,17 @@ impl Pager {
     }
 
     /// Returns whether the page can take another entry.
-    fn add_entry(&mut self, record_index: u64, encoded: &[u8]) -> bool {
-        let previous_index = self.last_entry_index.replace(record_index);
+    fn add_match(&mut self, record_index: u64, encoded: Option<&[u8]>) -> bool {
+        let previous_index = self.last_match_index.replace(record_index);
         let is_new =
             |size: u64| previous_index.is_none_or(|index| index / size != record_index / size);
         let read_count = u64::from(is_new(RUN_RECORD_COUNT))
             + u64::from(is_new(self.search.segment_record_count)) * SEGMENT_READ_COUNT;
         self.free_read_count = self.free_read_count.saturating_sub(read_count);
-        self.free_entry_count -= 1;
-        self.page.entries.push_record(record_index, encoded);
+        if let Some(encoded) = encoded {
+            self.free_entry_count -= 1;
+            self.page.entries.push_record(record_index, encoded);
+        }
         self.free_entry_count > 0 && self.free_read_count > 0 && !self.page.entries.is_full()
     }
 
@@ -203,8 +205,9 @@ fn count_runs(indexes: &Range<u64>) -> u64 {
     (indexes.end - indexes.start).div_ceil(RUN_RECORD_COUNT)
 }
 
-/// The index of a record of the subject, its part of the net amount, and its encoding.
-type Match = (u64, i64, bytes::Bytes);
+/// The index of a record that the activity index lists for the subject, its part of the net amount,
+/// and its encoding if it belongs in the page.
+type Match = (u64, i64, Option<bytes::Bytes>);
 
 fn find_matches<S: PageSource>(
     source: &S,
@@ -218,8 +221,11 @@ fn find_matches<S: PageSource>(
     let (mut input, mut matches) = (&bytes[..], Vec::new());
     for record_index in indexes {
         let encoded = take_record(&mut input)?;
-        if let Some(change) = subject.match_record(&Record::decode_exact(encoded)?) {
-            matches.push((record_index, change.0, bytes.slice_ref(encoded)));
+        let record = Record::decode_exact(encoded)?;
+        if let Some(change) = subject.match_record(&record) {
+            matches.push((record_index, change.0, Some(bytes.slice_ref(encoded))));
+        } else if (subject.get_bank_id()).is_some_and(|bank_id| record.is_visible_to(bank_id)) {
+            matches.push((record_index, 0, None));
         }
     }
     Ok(matches)

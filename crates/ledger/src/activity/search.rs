@@ -63,8 +63,7 @@ impl Search {
         {
             span = child;
         }
-        let find_activity =
-            || IndexCursor::open_span(source, span)?.find_activity(self.subject.into());
+        let find_activity = || self.find_stored_activity(source, span);
         if span.level > 0 {
             return Some(self.expand_children(span, find_activity()));
         }
@@ -79,6 +78,18 @@ impl Search {
             return is_small.then(|| self.expand_without_index(span));
         };
         Some(self.expand_runs(indexes, &activity, indexed_end))
+    }
+
+    fn find_stored_activity(&self, source: &impl PageSource, span: Span) -> Option<Activity> {
+        let cursor = IndexCursor::open_span(source, span)?;
+        if cursor.has_senders || self.subject.get_bank_id().is_none() {
+            return cursor.find_activity(self.subject.into());
+        }
+        // A larger span would only be merged again from its outdated children.
+        if span.level == 0 {
+            source.discard_activity_index(span);
+        }
+        None
     }
 
     /// Returns all records of `span` in the range. They must lie in one segment.

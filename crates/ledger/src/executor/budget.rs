@@ -7,6 +7,9 @@
 //! A hit is charged for the page that it reads. A resent request repeats consecutive records, which
 //! share pages, so a bank can resend its traffic much faster than it can probe scattered ids.
 //!
+//! A repeat that needs a record is also charged for the bytes that it copies, so that short
+//! operations cannot add long records faster than writes could.
+//!
 //! The bucket is one timestamp in the bank's row, changed by a record like any other state. A
 //! block's charge of at most one old read is not applied, so ordinary traffic adds few such records.
 //!
@@ -32,6 +35,9 @@ const QUERY_READ_COUNT: u64 = 25;
 const PAGE_RECORD_COUNT: u64 = 64;
 /// A later record in the page of the bank's previous hit costs this fraction of a recent read.
 const SAME_PAGE_COST_DIVISOR: u64 = 16;
+
+/// A repeat that copies this many bytes into its record costs one recent read more.
+const COPIED_BYTES_PER_READ: u64 = 256;
 
 /// One bank's reads in this block.
 #[derive(Clone, Copy, Default)]
@@ -121,6 +127,14 @@ impl ReadBudgets {
             self.parameters.old_read_cost_us
         };
         self.add_charge(bank_index, cost_us);
+    }
+
+    pub fn charge_repeat(&mut self, bank_index: u32, byte_count: usize) {
+        let cost_us = self
+            .parameters
+            .recent_read_cost_us
+            .saturating_mul(byte_count as u64);
+        self.add_charge(bank_index, cost_us / COPIED_BYTES_PER_READ);
     }
 
     pub fn charge_query(&mut self, bank_index: u32) {

@@ -11,8 +11,8 @@ mod keys;
 mod transfers;
 
 use heronfield_protocol::{
-    AccountId, BankId, ClusterId, Command, Detail, Event, Operation, Proposal, RequestHeader,
-    ResultCode, Timestamp, Transfer, Write,
+    AccountId, BankId, ClusterId, Command, Detail, Event, Operation, RequestHeader, ResultCode,
+    Timestamp, Write,
 };
 
 use crate::Tables;
@@ -83,6 +83,16 @@ impl<'a> Decider<'a> {
         )
     }
 
+    /// Checks that the `created_at` of a write with a used id may be recorded, and so raise the horizon.
+    pub fn check_repeat(&self, write: &Write<'_>) -> Verdict<()> {
+        let Command::Govern(governance) = &write.command else {
+            return self.check_write(write.created_at, false);
+        };
+        self.check_write(write.created_at, true)?;
+        self.check_approvals(write.id, write.created_at, governance)
+            .map(drop)
+    }
+
     /// Decides a write with an unused id. Fills in a currency that a transfer leaves out.
     pub fn decide_write<'text>(&self, write: &mut Write<'text>) -> Verdict<Acceptance<'text>> {
         self.check_write(
@@ -118,16 +128,7 @@ impl<'a> Decider<'a> {
             Command::AddKey(new_key) => self.decide_new_key(new_key)?.into(),
             Command::RetireKey { public_key, .. } => self.decide_retirement(*public_key)?.into(),
             Command::Govern(governance) => {
-                let (action, expires_at) = (governance.action, governance.expires_at);
-                self.decide_proposal(
-                    &Proposal {
-                        id,
-                        created_at,
-                        expires_at,
-                        action,
-                    },
-                    &governance.approvals,
-                )?
+                self.decide_proposal(&self.check_approvals(id, created_at, governance)?)?
             }
         })
     }
@@ -156,6 +157,7 @@ impl<'a> Decider<'a> {
             Operation::Write(_)
             | Operation::GetTransfer { .. }
             | Operation::RequireWrite { .. }
+            | Operation::RequireIndex { .. }
             | Operation::Query(_) => {
                 unreachable!("these need the history")
             }
@@ -186,39 +188,6 @@ impl<'a> Decider<'a> {
         )?;
         Ok(account)
     }
-}
-
-/// Returns whether `command` repeats the `recorded` one, rather than conflicting with it.
-///
-/// References, timeouts and the choice of approvals are not terms.
-pub(super) fn has_same_terms(recorded: &Command<'_>, command: &Command<'_>) -> bool {
-    use Command::{CreateHold, Govern, PostHold, TransferGroup};
-    match (recorded, command) {
-        (Command::Transfer(first), Command::Transfer(second)) => is_same_transfer(first, second),
-        (CreateHold(first), CreateHold(second)) => {
-            is_same_transfer(&first.transfer, &second.transfer)
-                && first.group_digest == second.group_digest
-        }
-        (
-            PostHold {
-                hold_id, amount, ..
-            },
-            PostHold {
-                hold_id: other_id,
-                amount: other_amount,
-                ..
-            },
-        ) => (hold_id, amount) == (other_id, other_amount),
-        (TransferGroup(first), TransferGroup(second)) => first.legs == second.legs,
-        (Govern(first), Govern(second)) => first.action == second.action,
-        _ => recorded == command,
-    }
-}
-
-fn is_same_transfer(first: &Transfer<'_>, second: &Transfer<'_>) -> bool {
-    (first.debit_account, first.credit_account, first.amount)
-        == (second.debit_account, second.credit_account, second.amount)
-        && (first.currency.zip(second.currency)).is_none_or(|(first, second)| first == second)
 }
 
 #[inline]

@@ -1,11 +1,12 @@
 //! Decodes the requests of a block, and probes the id index and the account look-up for them.
 
+use std::cmp::Reverse;
 use std::convert::Infallible;
 use std::ops::Range;
 
-use heronfield_protocol::operation::decode_operations;
+use heronfield_protocol::operation::decode_versioned_operations;
 use heronfield_protocol::prefetch::PREFETCH_BURST_SIZE;
-use heronfield_protocol::{AccountId, Command, Operation, OperationId, ResultCode, Timestamp};
+use heronfield_protocol::{AccountId, BlockContext, Command, Operation, OperationId, ResultCode};
 
 use super::RequestContent;
 use crate::tables::{RowHints, get_transfer_accounts};
@@ -20,7 +21,7 @@ pub(super) struct DecodedBlock<'a> {
     pub steps: Vec<Step>,
     /// One per operation.
     pub hints: Vec<RowHints>,
-    /// By ascending operation index.
+    /// By ascending operation index, and then newest first.
     pub candidates: Vec<Candidate>,
 }
 
@@ -41,7 +42,7 @@ pub(super) enum Step {
     NoId,
     /// No retained record has the id.
     Absent(KeyHash, ProbeEnd),
-    /// The record with the id, at `offset` in the plan's `found_records`.
+    /// The newest record with the id, at `offset` in the plan's `found_records`.
     Found { record_index: u64, offset: usize },
     /// The bank's read budget is exhausted.
     Throttled,
@@ -57,7 +58,7 @@ impl<'a> DecodedBlock<'a> {
     pub fn decode_requests(
         tables: &Tables,
         index: &HistoryIndex,
-        timestamp: Timestamp,
+        context: BlockContext,
         requests: &[RequestContent<'a>],
     ) -> Self {
         let operation_count = requests.iter().map(count_operations).sum();
@@ -69,7 +70,7 @@ impl<'a> DecodedBlock<'a> {
             candidates: Vec::new(),
         };
         for request in requests {
-            block.add_request(tables, index, timestamp, request);
+            block.add_request(tables, index, context, request);
         }
         let retained_indexes = tables.get_first_retained_index()..tables.get_record_count();
         for start in (0..block.steps.len()).step_by(PREFETCH_BURST_SIZE) {
@@ -86,6 +87,9 @@ impl<'a> DecodedBlock<'a> {
             );
             block.probe_index(index, burst, &retained_indexes);
         }
+        (block.candidates).sort_unstable_by_key(|candidate| {
+            (candidate.operation_index, Reverse(candidate.record_index))
+        });
         block
     }
 
@@ -93,15 +97,16 @@ impl<'a> DecodedBlock<'a> {
         &mut self,
         tables: &Tables,
         index: &HistoryIndex,
-        timestamp: Timestamp,
+        context: BlockContext,
         request: &RequestContent<'a>,
     ) {
         let (header, start) = (request.header, self.operations.len());
         let admission = tables
-            .authorize_key(header.bank_id, header.public_key, timestamp)
+            .authorize_key(header.bank_id, header.public_key, context.timestamp)
             .ok_or(ResultCode::Unauthorized)
             .and_then(|bank_index| {
-                decode_operations(
+                decode_versioned_operations(
+                    context.rules,
                     request.payload,
                     count_operations(request),
                     &mut self.operations,

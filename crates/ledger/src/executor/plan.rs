@@ -3,14 +3,16 @@
 use std::ops::Range;
 
 use heronfield_protocol::record::RecordHeader;
-use heronfield_protocol::{BankId, Operation, OperationId, Timestamp};
+use heronfield_protocol::{BlockContext, Operation};
 
 use super::budget::ReadBudgets;
 use super::decoded_block::{Candidate, DecodedBlock, Step, get_id, is_key_addition};
+use super::repeats::needs_record;
 use super::{ExecutionError, Executor, HistoryReader, RequestContent};
 use crate::Tables;
 
 pub(super) struct BlockPlan<'a> {
+    pub context: BlockContext,
     pub block: DecodedBlock<'a>,
     /// The records that the steps refer to.
     pub found_records: Vec<u8>,
@@ -20,15 +22,16 @@ pub(super) struct BlockPlan<'a> {
 impl<'a> BlockPlan<'a> {
     pub fn build_plan<R: HistoryReader>(
         executor: &Executor,
-        timestamp: Timestamp,
+        context: BlockContext,
         requests: &[RequestContent<'a>],
         reader: &R,
     ) -> Result<Self, ExecutionError<R::Error>> {
         let tables = &executor.tables;
         let mut plan = Self {
-            block: DecodedBlock::decode_requests(tables, &executor.index, timestamp, requests),
+            context,
+            block: DecodedBlock::decode_requests(tables, &executor.index, context, requests),
             found_records: Vec::new(),
-            budgets: ReadBudgets::new(executor.parameters, tables, timestamp),
+            budgets: ReadBudgets::new(executor.parameters, tables, context.timestamp),
         };
         let old_indexes = plan.select_old_reads(tables);
         if !old_indexes.is_empty() {
@@ -107,14 +110,22 @@ impl<'a> BlockPlan<'a> {
                 {
                     let (record_index, offset) = (candidate.record_index, self.found_records.len());
                     if matches!(step, Step::Absent(..))
-                        && read_id(reader, record_index, &mut self.found_records)?
-                            == get_id(operation).map(|id| (request.content.header.bank_id, id))
+                        && let Some((bank_id, id, created_at)) =
+                            read_header(reader, record_index, &mut self.found_records)?.write
+                        && (bank_id, Some(id))
+                            == (request.content.header.bank_id, get_id(operation))
                     {
                         *step = Step::Found {
                             record_index,
                             offset,
                         };
                         self.budgets.charge_read(bank_index, record_index);
+                        if let Operation::Write(write) = operation
+                            && needs_record(self.context.rules, write, created_at)
+                        {
+                            let byte_count = self.found_records.len() - offset;
+                            self.budgets.charge_repeat(bank_index, byte_count);
+                        }
                         debt_us = self.budgets.get_debt(tables, bank_index);
                     }
                 }
@@ -124,21 +135,19 @@ impl<'a> BlockPlan<'a> {
     }
 }
 
-/// Appends a record to `buffer` and returns its bank and id, if it is a write.
-fn read_id<R: HistoryReader>(
+/// Appends a record to `buffer` and returns its header.
+fn read_header<R: HistoryReader>(
     reader: &R,
     record_index: u64,
     buffer: &mut Vec<u8>,
-) -> Result<Option<(BankId, OperationId)>, ExecutionError<R::Error>> {
+) -> Result<RecordHeader, ExecutionError<R::Error>> {
     let offset = buffer.len();
     (reader.read_record(record_index, buffer)).map_err(|error| ExecutionError::Read {
         record_index,
         error,
     })?;
-    let header =
-        RecordHeader::decode_prefix(&buffer[offset..]).map_err(|error| ExecutionError::Format {
-            record_index,
-            error,
-        })?;
-    Ok(header.write.map(|(bank_id, id, _)| (bank_id, id)))
+    RecordHeader::decode_prefix(&buffer[offset..]).map_err(|error| ExecutionError::Format {
+        record_index,
+        error,
+    })
 }

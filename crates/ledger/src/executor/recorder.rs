@@ -11,7 +11,9 @@ use heronfield_protocol::{
 
 use super::plan::BlockPlan;
 use super::{BlockOutput, Executor, RequestContent};
-use crate::activity::{FeedBlockBuilder, FeedPosition, PageJob, ReadPosition, Subscription};
+use crate::activity::{
+    FeedBlockBuilder, FeedPosition, PageJob, ReadPosition, Subject, Subscription,
+};
 use crate::reply_address::ReplyAddress;
 use crate::tables::RowHints;
 use crate::{ApplyError, HistoryIndex, Tables};
@@ -144,7 +146,7 @@ impl<'a> Recorder<'a> {
         query: ActivityQuery,
         account: Option<AccountState>,
     ) {
-        let address = ReplyAddress::new(request);
+        let (address, bank_id) = (ReplyAddress::new(request), request.header.bank_id);
         let position = ReadPosition {
             sequence: self.tables.get_sequence(),
             timestamp: self.timestamp,
@@ -176,9 +178,20 @@ impl<'a> Recorder<'a> {
             } => PageJob::build_page_job(
                 address,
                 position,
-                account_id,
+                account_id.map_or(Subject::Bank(bank_id), Subject::Account),
                 start_index..end_index,
                 max_entry_count,
+            ),
+            ActivityQuery::ReadWrites {
+                start_index,
+                end_index,
+                max_entry_count,
+            } => PageJob::build_page_job(
+                address,
+                position,
+                Subject::Sender(bank_id),
+                start_index..end_index,
+                max_entry_count.max(1),
             ),
             ActivityQuery::GetReceipt { record_index } => {
                 PageJob::build_receipt_job(address, position, record_index)

@@ -1,24 +1,25 @@
 //! The second phase of a block: answer the operations in order, recording each new write.
 
+mod ids;
+
 use std::mem::ManuallyDrop;
-use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use heronfield_protocol::outcome::OutcomeEncoder;
 use heronfield_protocol::prefetch::{PREFETCH_BURST_SIZE, prefetch_lines};
 use heronfield_protocol::{
-    ActivityQuery, BankId, ClusterId, Command, Compact, Detail, Event, Operation, OperationId,
-    Outcome, Record, ResultCode, StoredWrite, Timestamp, Write, WriteEvent,
+    ActivityQuery, BlockContext, ClusterId, Command, Operation, Outcome, ResultCode, Timestamp,
+    WriteEvent,
 };
 
-use super::decide::{self, Decider, Sender};
+use super::decide::{Decider, Sender};
 use super::decoded_block::{RequestPlan, Step};
 use super::plan::BlockPlan;
 use super::recorder::Recorder;
+use super::repeats::PendingRepeats;
 use crate::ApplyError;
 use crate::reply_address::ReplyAddress;
 use crate::tables::RowHints;
-use crate::tag_table::KeyHash;
 
 /// Executes the requests of `plan` and adds their replies to `recorder`.
 pub(super) fn run_requests(
@@ -29,11 +30,14 @@ pub(super) fn run_requests(
     let mut runner = Runner {
         recorder,
         cluster_id,
+        context: plan.context,
         operations: &plan.block.operations,
         steps: &plan.block.steps,
         hints: &plan.block.hints,
         prefetched_count: 0,
         found_records: &plan.found_records,
+        repeats: PendingRepeats::default(),
+        unindexed_end: 0,
     };
     let mut payload = Vec::new();
     for request in &plan.block.requests {
@@ -46,60 +50,22 @@ pub(super) fn run_requests(
             runner.recorder.replies.push(reply);
         }
     }
-    Ok(())
+    runner.repeats.record_repeats(runner.recorder)
 }
 
 struct Runner<'a, 'state> {
     recorder: &'a mut Recorder<'state>,
     cluster_id: &'a ClusterId,
+    context: BlockContext,
     operations: &'a [Operation<'a>],
     steps: &'a [Step],
     hints: &'a [RowHints],
     /// The index of the first operation that has not been prefetched.
     prefetched_count: usize,
     found_records: &'a [u8],
-}
-
-/// The record of an earlier write.
-struct Original<'a> {
-    record_index: u64,
-    sequence: u64,
-    timestamp: Timestamp,
-    write: WriteEvent<'a>,
-}
-
-impl<'a> Original<'a> {
-    fn match_record(
-        record_index: u64,
-        record: Record<'a>,
-        bank_id: BankId,
-        id: OperationId,
-    ) -> Option<Self> {
-        match record.event {
-            Event::Write(write) if write.bank_id == bank_id && write.id == id => Some(Self {
-                record_index,
-                sequence: record.sequence,
-                timestamp: record.timestamp,
-                write,
-            }),
-            _ => None,
-        }
-    }
-
-    fn build_stored_write(self) -> StoredWrite {
-        let (transfer, held_transfer) = match self.write.command {
-            Command::Transfer(transfer) => (Some(transfer.into_owned()), None),
-            Command::CreateHold(hold) => (None, Some(hold.transfer.into_owned())),
-            _ => (None, None),
-        };
-        StoredWrite {
-            record_index: self.record_index,
-            sequence: self.sequence,
-            timestamp: self.timestamp,
-            transfer,
-            held_transfer,
-        }
-    }
+    repeats: PendingRepeats,
+    /// The index after the last operation that depends on a failed [`Operation::RequireIndex`].
+    unindexed_end: usize,
 }
 
 impl Runner<'_, '_> {
@@ -162,7 +128,7 @@ impl Runner<'_, '_> {
         };
         let (Some(slot), false) = (
             self.recorder.index.find_free_slot(hash, end),
-            self.is_too_old(sender, write.created_at),
+            self.is_too_old(sender, write.created_at) || operation_index < self.unindexed_end,
         ) else {
             return Ok(None);
         };
@@ -185,6 +151,7 @@ impl Runner<'_, '_> {
             age_us: WriteEvent::compute_age(write.created_at, self.recorder.timestamp),
             result: ResultCode::Ok,
             counterparty_id: Some(counterparty_id),
+            terms_digest: write.terms_digest,
             command: Command::Transfer(ManuallyDrop::into_inner(transfer)),
         };
         let record_index = self.recorder.record_transfer(event, hints)?;
@@ -201,38 +168,47 @@ impl Runner<'_, '_> {
         operation_index: usize,
         encoder: &mut OutcomeEncoder<'_>,
     ) -> Result<usize, ApplyError> {
-        let step = self.steps[operation_index];
+        let later_count = request.operation_indexes.end - operation_index - 1;
         match self.operations[operation_index].clone() {
             Operation::RequireWrite {
                 id,
                 dependent_count,
             } => {
-                // No horizon reaches this time, so an id that has expired is `not_found`.
-                let outcome = self.look_up_write(sender, id, Timestamp(u64::MAX), step);
-                let is_found = outcome.detail != Detail::None;
-                let result = if is_found {
-                    ResultCode::Ok
-                } else {
-                    outcome.result
+                let result = self.require_write(sender, id, operation_index);
+                encoder.push_outcome(&self.build_outcome(result));
+                let skipped_count = match result {
+                    ResultCode::Ok => 0,
+                    _ => later_count.min(dependent_count as usize),
                 };
-                encoder.push_outcome(&Outcome::new(result, outcome.sequence));
-                let later_count = request.operation_indexes.end - operation_index - 1;
-                let skipped_count = if is_found {
-                    0
-                } else {
-                    later_count.min(dependent_count as usize)
-                };
-                let skipped = Outcome::new(ResultCode::Throttled, outcome.sequence);
+                let skipped = self.build_outcome(ResultCode::Throttled);
                 (0..skipped_count).for_each(|_| encoder.push_outcome(&skipped));
                 return Ok(skipped_count);
             }
+            Operation::RequireIndex {
+                end_index,
+                dependent_count,
+            } => {
+                let tables = self.recorder.get_tables();
+                let result = if (tables.get_first_retained_index()..=tables.get_record_count())
+                    .contains(&end_index)
+                {
+                    ResultCode::Ok
+                } else {
+                    let end = operation_index + 1 + later_count.min(dependent_count as usize);
+                    self.unindexed_end = self.unindexed_end.max(end);
+                    ResultCode::IndexBehind
+                };
+                encoder.push_outcome(&self.build_outcome(result));
+            }
             Operation::Query(query) => {
+                let step = self.steps[operation_index];
                 if let Err(result) = self.run_query(request, sender, query, step) {
-                    let sequence = self.recorder.get_tables().get_sequence();
-                    encoder.push_outcome(&Outcome::new(result, sequence));
+                    encoder.push_outcome(&self.build_outcome(result));
                 }
             }
-            operation => encoder.push_outcome(&self.run_operation(sender, operation, step)?),
+            operation => {
+                encoder.push_outcome(&self.run_operation(sender, operation, operation_index)?)
+            }
         }
         Ok(0)
     }
@@ -290,13 +266,13 @@ impl Runner<'_, '_> {
         &mut self,
         sender: Sender<'_>,
         operation: Operation<'_>,
-        step: Step,
+        operation_index: usize,
     ) -> Result<Outcome, ApplyError> {
         let sequence = self.recorder.get_tables().get_sequence();
         let answer = match operation {
-            Operation::Write(write) => return self.run_write(sender, write, step),
+            Operation::Write(write) => return self.run_write(sender, write, operation_index),
             Operation::GetTransfer { id, created_at } => {
-                return Ok(self.look_up_write(sender, id, created_at, step));
+                return Ok(self.look_up_write(sender, id, created_at, operation_index));
             }
             read => self.build_decider(sender).answer_read(&read),
         };
@@ -320,109 +296,8 @@ impl Runner<'_, '_> {
         }
     }
 
-    fn run_write(
-        &mut self,
-        sender: Sender<'_>,
-        mut write: Write<'_>,
-        step: Step,
-    ) -> Result<Outcome, ApplyError> {
-        let (id, created_at) = (write.id, write.created_at);
-        let answer_duplicate = |original: Original<'_>| {
-            let is_retry = decide::has_same_terms(&original.write.command, &write.command);
-            let result = if is_retry {
-                original.write.result
-            } else {
-                ResultCode::IdConflict
-            };
-            Outcome::new(result, original.sequence)
-        };
-        let hash = match self.resolve_id(sender, id, created_at, step, answer_duplicate) {
-            ControlFlow::Break(outcome) => return Ok(outcome),
-            ControlFlow::Continue(hash) => hash,
-        };
-        let (result, acceptance) = match self.build_decider(sender).decide_write(&mut write) {
-            Ok(acceptance) => (ResultCode::Ok, acceptance),
-            Err(result) => (result, Default::default()),
-        };
-        if result.is_recorded() {
-            let record_index = self.recorder.record_event(Event::Write(WriteEvent {
-                bank_id: sender.header.bank_id,
-                id,
-                age_us: WriteEvent::compute_age(created_at, self.recorder.timestamp),
-                result,
-                counterparty_id: acceptance.counterparty_id,
-                command: write.command,
-            }))?;
-            self.recorder.index.insert_id(hash, record_index);
-            for effect in acceptance.effects {
-                self.recorder.record_event(effect)?;
-            }
-        }
-        Ok(Outcome::new(
-            result,
-            self.recorder.get_tables().get_sequence(),
-        ))
-    }
-
-    fn look_up_write(
-        &mut self,
-        sender: Sender<'_>,
-        id: OperationId,
-        created_at: Timestamp,
-        step: Step,
-    ) -> Outcome {
-        let sequence = self.recorder.get_tables().get_sequence();
-        let describe_original = |original: Original<'_>| Outcome {
-            result: original.write.result,
-            sequence,
-            detail: Detail::StoredWrite(Box::new(original.build_stored_write())),
-        };
-        (self
-            .resolve_id(sender, id, created_at, step, describe_original)
-            .break_value())
-        .unwrap_or(Outcome::new(ResultCode::NotFound, sequence))
-    }
-
-    /// Continues with the hash of `id` if the id is certainly unused. Otherwise breaks with the
-    /// outcome: `answer` of the original write, `throttled` or `too_old`.
-    fn resolve_id(
-        &mut self,
-        sender: Sender<'_>,
-        id: OperationId,
-        created_at: Timestamp,
-        step: Step,
-        answer: impl FnOnce(Original<'_>) -> Outcome,
-    ) -> ControlFlow<Outcome, KeyHash> {
-        let tables = self.recorder.get_tables();
-        let (sequence, record_count) = (tables.get_sequence(), tables.get_record_count());
-        let is_too_old = self.is_too_old(sender, created_at);
-        let bank_id = sender.header.bank_id;
-        let hash = match step {
-            Step::Absent(hash, _) => hash,
-            Step::Found {
-                record_index,
-                offset,
-            } => {
-                let original = (Record::decode_from(&mut &self.found_records[offset..]).ok())
-                    .and_then(|record| Original::match_record(record_index, record, bank_id, id));
-                return ControlFlow::Break(answer(
-                    original.expect("the plan confirmed the record"),
-                ));
-            }
-            Step::Throttled => {
-                return ControlFlow::Break(Outcome::new(ResultCode::Throttled, sequence));
-            }
-            Step::NoId => unreachable!("the plan hashes the id of every write and look-up"),
-        };
-        let Recorder { index, records, .. } = &mut *self.recorder;
-        let original =
-            index.find_candidate(hash, records.first_record_index..record_count, |index| {
-                Original::match_record(index, records.get_record(index), bank_id, id)
-            });
-        match original.ok() {
-            Some(original) => ControlFlow::Break(answer(original)),
-            None if is_too_old => ControlFlow::Break(Outcome::new(ResultCode::TooOld, sequence)),
-            None => ControlFlow::Continue(hash),
-        }
+    /// Returns an outcome with the sequence of the last write.
+    fn build_outcome(&self, result: ResultCode) -> Outcome {
+        Outcome::new(result, self.recorder.get_tables().get_sequence())
     }
 }

@@ -3,9 +3,9 @@
 //! The pieces are first parsed in parallel. Each thread then owns a partition of the shards and inserts
 //! that partition's entries from all pieces, so it needs no lock and touches few pages.
 
-use heronfield_protocol::FormatError;
 use heronfield_protocol::prefetch::PREFETCH_BURST_SIZE;
 use heronfield_protocol::record::{RecordHeader, take_record};
+use heronfield_protocol::{BankId, FormatError, OperationId};
 use rayon::prelude::*;
 
 use super::{HistoryIndex, SegmentSummaries, TYPICAL_RECORD_BYTES};
@@ -17,6 +17,8 @@ const MAX_PARTITION_COUNT: usize = 64;
 struct ParsedPiece {
     /// For each partition, the hashes of the ids with the low bits of their record indexes.
     entries: Vec<Vec<(KeyHash, u32)>>,
+    /// The ids of the repeats, which are not in `entries`, with their record indexes.
+    repeats: Vec<(BankId, OperationId, u64)>,
     summaries: SegmentSummaries,
 }
 
@@ -61,8 +63,28 @@ impl HistoryIndex {
         }
         for piece in parsed_pieces {
             self.summaries.merge_summaries(piece.summaries);
+            for (bank_id, id, record_index) in piece.repeats {
+                self.add_repeat(bank_id, id, record_index);
+            }
         }
         Ok(())
+    }
+
+    /// Frees the memory that only loading needs.
+    pub(crate) fn finish_loading(&mut self) {
+        self.loaded_repeats = self.seed.build_map();
+    }
+
+    /// Keeps one entry for all repeats of an id, which names the newest.
+    fn add_repeat(&mut self, bank_id: BankId, id: OperationId, record_index: u64) {
+        let newest_index = self
+            .loaded_repeats
+            .entry((bank_id, id))
+            .or_insert(record_index);
+        if *newest_index <= record_index {
+            let old_index = std::mem::replace(newest_index, record_index);
+            self.supersede_id(self.hash_id(bank_id, id), old_index, record_index);
+        }
     }
 
     /// Returns the number of consecutive shards in a partition.
@@ -79,18 +101,28 @@ impl HistoryIndex {
             .collect();
         let segment_record_count = self.summaries.get_segment_record_count();
         let mut summaries = SegmentSummaries::new(segment_record_count, self.seed);
-        let mut record_index = first_index;
+        let (mut record_index, mut repeats) = (first_index, Vec::new());
         while !bytes.is_empty() {
             let encoded = take_record(&mut bytes)?;
             let header = RecordHeader::decode_prefix(encoded)?;
             summaries.add_record(record_index, header, encoded.len());
-            if let Some((bank_id, id, _)) = header.write {
-                let hash = self.hash_id(bank_id, id);
-                let partition_index = hash.get_shard_index(shard_count) >> partition_bits;
-                entries[partition_index].push((hash, record_index as u32));
+            match header.write {
+                Some((bank_id, id, _)) if header.is_repeat => {
+                    repeats.push((bank_id, id, record_index))
+                }
+                Some((bank_id, id, _)) => {
+                    let hash = self.hash_id(bank_id, id);
+                    let partition_index = hash.get_shard_index(shard_count) >> partition_bits;
+                    entries[partition_index].push((hash, record_index as u32));
+                }
+                None => {}
             }
             record_index += 1;
         }
-        Ok(ParsedPiece { entries, summaries })
+        Ok(ParsedPiece {
+            entries,
+            repeats,
+            summaries,
+        })
     }
 }

@@ -139,6 +139,8 @@ pub struct TestLedger {
     pub history: MemoryHistory,
     /// The timestamp of the next block.
     pub now: Timestamp,
+    /// The rules of the next block.
+    pub rules: RulesVersion,
     last_id: u128,
 }
 
@@ -171,6 +173,7 @@ impl TestLedger {
             follower,
             history: MemoryHistory::default(),
             now: START_TIME,
+            rules: RulesVersion::CURRENT,
             last_id: 1 << 64,
         }
     }
@@ -223,6 +226,7 @@ impl TestLedger {
         Write {
             id: self.generate_id(),
             created_at: self.now,
+            terms_digest: None,
             command,
         }
     }
@@ -240,9 +244,13 @@ impl TestLedger {
                 should_reply: true,
             })
             .collect();
+        let context = BlockContext {
+            rules: self.rules,
+            ..self.now.into()
+        };
         let output = self
             .executor
-            .execute_requests(self.now, &contents, &self.history)?;
+            .execute_requests(context, &contents, &self.history)?;
         self.now.0 += 1000;
         assert_eq!(output.first_record_index, self.history.records.len() as u64);
         for record in split_records(&output.records).map(Result::unwrap) {

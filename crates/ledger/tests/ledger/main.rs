@@ -9,5 +9,6 @@ mod holds;
 mod images;
 mod live_feeds;
 mod properties;
+mod repeats;
 mod transfers;
 mod workload;

@@ -37,7 +37,17 @@ fn agree_with_the_model_through_expiry_and_restarts() {
         );
         for block_index in 0..150 {
             let requests = workload.generate_block(&ledger);
-            model.start_block(ledger.now);
+            // A quarter of the ledgers are upgraded after 50 blocks.
+            let is_before_upgrade = seed % 4 == 1 && block_index < 50;
+            ledger.rules = if is_before_upgrade {
+                RulesVersion::V1
+            } else {
+                RulesVersion::V2
+            };
+            model.start_block(BlockContext {
+                rules: ledger.rules,
+                ..ledger.now.into()
+            });
             for (request, outcomes) in requests.iter().zip(ledger.execute_block(&requests)) {
                 (model.check_request(&request.header, &request.payload, &outcomes))
                     .unwrap_or_else(|mismatch| panic!("seed={seed}: {mismatch}"));
@@ -50,13 +60,8 @@ fn agree_with_the_model_through_expiry_and_restarts() {
                 accounts.into_iter().eq(model.iterate_accounts()),
                 "seed={seed}, block_index={block_index}"
             );
-            if let Some(index) = ledger.follower.get_first_retained_index().checked_sub(1) {
-                model.expire_writes(
-                    Record::decode_exact(&ledger.history.records[index as usize])
-                        .unwrap()
-                        .sequence,
-                );
-            }
+            let expired_count = ledger.follower.get_first_retained_index() as usize;
+            model.expire_records(&ledger.history.records[..expired_count]);
             if workload.random.random_ratio(1, 20) {
                 ledger.restart_executor(workload.random.random());
             }

@@ -79,6 +79,10 @@ fn answer_reads_at_their_position_in_the_block() {
         record_index: 0,
         sequence: 1,
         timestamp: START_TIME,
+        created_at: START_TIME,
+        kind: WriteKind::Transfer,
+        terms_digest: None,
+        has_moved_money: true,
         held_transfer: None,
         transfer: Some(Transfer {
             currency: Some(Currency::EUR),

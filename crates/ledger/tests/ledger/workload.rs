@@ -10,6 +10,7 @@ use crate::harness::*;
 pub struct Workload {
     pub random: StdRng,
     now: Timestamp,
+    record_count: u64,
     /// Every write so far, by bank.
     writes: [Vec<Write<'static>>; BANK_COUNT as usize + 1],
     hold_ids: [Vec<OperationId>; BANK_COUNT as usize + 1],
@@ -22,6 +23,7 @@ impl Workload {
         Self {
             random: StdRng::seed_from_u64(seed),
             now: START_TIME,
+            record_count: 0,
             writes: Default::default(),
             hold_ids: Default::default(),
             groups: Vec::new(),
@@ -30,6 +32,7 @@ impl Workload {
 
     pub fn generate_block(&mut self, ledger: &TestLedger) -> Vec<TestRequest> {
         self.now = ledger.now;
+        self.record_count = ledger.follower.get_record_count();
         let mut requests = Vec::new();
         for _ in 0..self.random.random_range(0..6) {
             let bank_id = self.random.random_range(1..=BANK_COUNT);
@@ -49,7 +52,7 @@ impl Workload {
         let earlier_write = self.writes[bank_id as usize]
             .choose(&mut self.random)
             .cloned();
-        match (self.random.random_range(0..20), earlier_write) {
+        match (self.random.random_range(0..22), earlier_write) {
             (0, _) => Operation::GetAccount(self.choose_account(bank_id)),
             (1, Some(write)) => build_lookup(&write),
             (2..=3, Some(write)) => Operation::Write(write),
@@ -57,6 +60,15 @@ impl Workload {
                 command: Command::Transfer(self.generate_transfer(bank_id)),
                 ..write
             }),
+            (5..=6, Some(write)) => {
+                let write = self.generate_repeat(bank_id, write);
+                self.writes[bank_id as usize].push(write.clone());
+                Operation::Write(write)
+            }
+            (7, _) if self.random.random_ratio(1, 3) => Operation::RequireIndex {
+                end_index: self.random.random_range(0..=self.record_count + 20),
+                dependent_count: self.random.random_range(0..4),
+            },
             _ => {
                 let id = OperationId(self.random.random());
                 let created_at =
@@ -64,12 +76,37 @@ impl Workload {
                 let write = Write {
                     id,
                     created_at,
+                    terms_digest: self.choose_digest(),
                     command: self.generate_command(bank_id, id),
                 };
                 self.writes[bank_id as usize].push(write.clone());
                 Operation::Write(write)
             }
         }
+    }
+
+    /// Returns a recent write, or else `fallback`, with another date and sometimes other terms.
+    fn generate_repeat(&mut self, bank_id: u32, fallback: Write<'static>) -> Write<'static> {
+        let mut recent_writes = self.writes[bank_id as usize].iter().rev();
+        let mut write =
+            (recent_writes.nth(self.random.random_range(0..20)).cloned()).unwrap_or(fallback);
+        write.created_at = match self.random.random_range(0..10) {
+            0 => Timestamp(self.now.0 + 2_000_000),
+            _ => Timestamp(self.now.0 - self.random.random_range(0..25_000)),
+        };
+        match (self.random.random_range(0..6), &mut write.command) {
+            (0, _) => write.terms_digest = self.choose_digest(),
+            (1, Command::Transfer(transfer)) => transfer.reference = Reference::default(),
+            (1, Command::CreateHold(hold)) => hold.timeout_us += 1,
+            (2, command) => *command = Command::CancelId,
+            _ => {}
+        }
+        write
+    }
+
+    fn choose_digest(&mut self) -> Option<TermsDigest> {
+        let field = ["a", "b"].get(self.random.random_range(0..20))?;
+        Some(TermsDigest::hash_fields(&[field]))
     }
 
     fn generate_command(&mut self, bank_id: u32, id: OperationId) -> Command<'static> {

@@ -140,6 +140,7 @@ impl Proposal {
         Write {
             id: self.id,
             created_at: self.created_at,
+            terms_digest: None,
             command: Command::Govern(Box::new(governance)),
         }
     }

@@ -4,9 +4,9 @@
 //! Close times then take one to three bytes instead of eight.
 
 use super::Operation;
-use crate::Timestamp;
 use crate::compact::{Compact, FormatError, Output, require_end};
 use crate::prefetch::{LINE_BYTES, prefetch_address};
+use crate::{RulesVersion, Timestamp};
 
 /// How far decoding prefetches ahead.
 const PREFETCH_BYTES: usize = 768;
@@ -113,4 +113,21 @@ pub fn decode_operations<'a>(
         })
         .and_then(|()| require_end(payload))
         .inspect_err(|_| operations.truncate(original_length))
+}
+
+/// Like [`decode_operations`], but also fails on an operation that `rules` do not have.
+pub fn decode_versioned_operations<'a>(
+    rules: RulesVersion,
+    payload: &'a [u8],
+    operation_count: usize,
+    operations: &mut Vec<Operation<'a>>,
+) -> Result<(), FormatError> {
+    let original_length = operations.len();
+    decode_operations(payload, operation_count, operations)?;
+    let is_newer = |operation: &Operation<'_>| operation.get_min_rules() > rules;
+    if rules < RulesVersion::CURRENT && operations[original_length..].iter().any(is_newer) {
+        operations.truncate(original_length);
+        return FormatError::reject_value("operation for rules version", rules as u64);
+    }
+    Ok(())
 }

@@ -106,6 +106,8 @@ define_result_codes! {
     Malformed = 70 "malformed",
     /// The approvals are too few, or one is invalid, repeated or not an operator's.
     NotApproved = 71 "not_approved",
+    /// The id is not in the retained history, and the bank's own id index ends before that begins.
+    IndexBehind = 72 "index_behind",
 }
 
 impl ResultCode {
@@ -122,6 +124,7 @@ impl ResultCode {
                 | Self::Throttled
                 | Self::Malformed
                 | Self::NotApproved
+                | Self::IndexBehind
         )
     }
 

@@ -100,7 +100,8 @@ impl Record<'_> {
         })
     }
 
-    /// Returns the banks whose feeds hold this record, each once. A rejection or a marker is in none.
+    /// Returns the banks whose feeds hold this record, each once. A rejection, a marker or a repeat
+    /// is in none.
     #[inline]
     pub fn list_parties(&self) -> impl Iterator<Item = BankId> + use<> {
         let (first, second) = match &self.event {
@@ -116,9 +117,15 @@ impl Record<'_> {
         first.into_iter().chain(second.filter(|_| second != first))
     }
 
-    /// Returns whether a bank may see this record: it is a party, or sent the rejected write.
+    /// Returns the bank that sent the write or the repeat of this record.
+    #[inline]
+    pub fn get_sender(&self) -> Option<BankId> {
+        self.get_header().write.map(|(bank_id, ..)| bank_id)
+    }
+
+    /// Returns whether a bank may see this record: it is a party or the sender.
     pub fn is_visible_to(&self, bank_id: BankId) -> bool {
-        matches!(&self.event, Event::Write(write) if write.bank_id == bank_id)
+        self.get_sender() == Some(bank_id)
             || self.list_parties().any(|party_id| party_id == bank_id)
     }
 }

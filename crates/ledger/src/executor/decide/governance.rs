@@ -2,22 +2,32 @@
 
 use heronfield_protocol::operation::compute_approval_quorum;
 use heronfield_protocol::{
-    AccountAmount, Approval, BankId, DirectoryEntry, GovernanceAction, Proposal, ResultCode,
+    AccountAmount, Approval, BankId, DirectoryEntry, Governance, GovernanceAction, OperationId,
+    Proposal, ResultCode, Timestamp,
 };
 
 use super::{Acceptance, Decider, Verdict, require_condition};
 use crate::tables::rows::AccountRow;
 
 impl<'a> Decider<'a> {
-    pub(super) fn decide_proposal(
+    /// Returns the proposal of a write, if a quorum has approved it.
+    pub(super) fn check_approvals(
         &self,
-        proposal: &Proposal,
-        approvals: &[Approval],
-    ) -> Verdict<Acceptance<'static>> {
-        require_condition(
-            self.is_approved(proposal, approvals),
-            ResultCode::NotApproved,
-        )?;
+        id: OperationId,
+        created_at: Timestamp,
+        governance: &Governance,
+    ) -> Verdict<Proposal> {
+        let proposal = Proposal {
+            id,
+            created_at,
+            expires_at: governance.expires_at,
+            action: governance.action,
+        };
+        let is_approved = self.is_approved(&proposal, &governance.approvals);
+        require_condition(is_approved, ResultCode::NotApproved).map(|()| proposal)
+    }
+
+    pub(super) fn decide_proposal(&self, proposal: &Proposal) -> Verdict<Acceptance<'static>> {
         require_condition(
             self.timestamp <= proposal.expires_at,
             ResultCode::ProposalExpired,

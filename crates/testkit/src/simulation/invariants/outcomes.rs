@@ -82,22 +82,15 @@ impl OutcomeChecker {
         coverage: &mut Coverage,
     ) -> Result<Vec<Bytes>, Mismatch> {
         let payloads = self.execute_block(committed, coverage);
-        self.model.start_block(committed.block.timestamp);
+        self.model.start_block(committed.block.get_context());
         for (request, payload) in committed.requests.iter().zip(&payloads) {
             let outcomes =
                 decode_outcomes(payload, request.get_operation_count()).unwrap_or_default();
             (outcomes.iter()).for_each(|outcome| coverage.count_path(outcome.result.as_str()));
             (self.model).check_request(request.get_header(), request.get_payload(), &outcomes)?;
         }
-        if let Some(index) = self
-            .executor
-            .get_tables()
-            .get_first_retained_index()
-            .checked_sub(1)
-        {
-            self.model
-                .expire_writes(decode_record(&self.history.0[index as usize]).sequence);
-        }
+        let expired_count = self.executor.get_tables().get_first_retained_index() as usize;
+        self.model.expire_records(&self.history.0[..expired_count]);
         Ok(payloads)
     }
 
@@ -112,8 +105,11 @@ impl OutcomeChecker {
                     should_reply: true,
                 }
             }));
-        let output =
-            (self.executor).execute_requests(committed.block.timestamp, &contents, &self.history);
+        let output = (self.executor).execute_requests(
+            committed.block.get_context(),
+            &contents,
+            &self.history,
+        );
         let BlockOutput {
             records,
             mut replies,

@@ -1,0 +1,102 @@
+//! Writes with a used id: their answers, and the records that keep those answers true.
+//!
+//! Once the records of an id have expired, only the horizon stops a resend, and that covers only the
+//! dates that were recorded. So a repeat with a later date is recorded too. A block records each id
+//! once, after its last request, however many repeats of the id it has answered.
+
+use std::collections::BTreeMap;
+
+use heronfield_protocol::{
+    BankId, Compact, Event, OperationId, Outcome, Record, RecordedWrite, RepeatEvent, ResultCode,
+    RulesVersion, Timestamp, Write,
+};
+
+use super::recorder::Recorder;
+use crate::ApplyError;
+
+/// Returns whether the answer to `repeat` needs a record, given the highest recorded date of its id.
+pub(super) fn needs_record(
+    rules: RulesVersion,
+    repeat: &Write<'_>,
+    max_created_at: Timestamp,
+) -> bool {
+    rules >= RulesVersion::V2 && repeat.created_at > max_created_at
+}
+
+/// The newest record of an id.
+pub(super) struct IdRecord<'a> {
+    record_index: u64,
+    max_created_at: Timestamp,
+    pub first: RecordedWrite<'a>,
+}
+
+impl<'a> IdRecord<'a> {
+    /// Returns `None` unless `record` has `bank_id` and `id`.
+    pub fn match_record(
+        record_index: u64,
+        record: Record<'a>,
+        bank_id: BankId,
+        id: OperationId,
+    ) -> Option<Self> {
+        let (.., max_created_at) =
+            (record.get_header().write).filter(|write| (write.0, write.1) == (bank_id, id))?;
+        Some(Self {
+            record_index,
+            max_created_at,
+            first: record.into_recorded_write(record_index)?,
+        })
+    }
+
+    pub fn answer_repeat(&self, rules: RulesVersion, repeat: &Write<'_>) -> Outcome {
+        let RecordedWrite {
+            write, sequence, ..
+        } = &self.first;
+        match rules {
+            RulesVersion::V1 if write.command.has_same_core_terms(&repeat.command) => {
+                Outcome::new(write.result, *sequence)
+            }
+            RulesVersion::V1 => Outcome::new(ResultCode::IdConflict, *sequence),
+            RulesVersion::V2 => self.first.answer_repeat(repeat),
+        }
+    }
+}
+
+/// The repeats that the block must record, by the index of the record that each supersedes.
+#[derive(Default)]
+pub(super) struct PendingRepeats(BTreeMap<u64, PendingRepeat>);
+
+struct PendingRepeat {
+    created_at: Timestamp,
+    /// Encoded, because the buffer of the record may still grow.
+    first: Vec<u8>,
+}
+
+impl PendingRepeats {
+    /// Returns the highest date of the id of `record` that is recorded at the end of this block.
+    pub fn get_max_created_at(&self, record: &IdRecord<'_>) -> Timestamp {
+        (self.0.get(&record.record_index)).map_or(record.max_created_at, |repeat| repeat.created_at)
+    }
+
+    /// `created_at` must be above [`Self::get_max_created_at`].
+    pub fn add_repeat(&mut self, record: &IdRecord<'_>, created_at: Timestamp) {
+        let repeat = self
+            .0
+            .entry(record.record_index)
+            .or_insert_with(|| PendingRepeat {
+                created_at,
+                first: record.first.encode_to_vec(),
+            });
+        repeat.created_at = created_at;
+    }
+
+    pub fn record_repeats(self, recorder: &mut Recorder<'_>) -> Result<(), ApplyError> {
+        for (old_index, PendingRepeat { created_at, first }) in self.0 {
+            let first = RecordedWrite::decode_exact(&first)?;
+            let hash = recorder.index.hash_id(first.write.bank_id, first.write.id);
+            let repeat = Box::new(RepeatEvent { created_at, first });
+            let new_index = recorder.record_event(Event::Repeat(repeat))?;
+            recorder.index.supersede_id(hash, old_index, new_index);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,152 @@
+//! The operations that name an id: writes and look-ups.
+
+use heronfield_protocol::{
+    Compact, Event, OperationId, Outcome, Record, ResultCode, Timestamp, Write, WriteEvent,
+};
+
+use super::Runner;
+use crate::ApplyError;
+use crate::executor::decide::Sender;
+use crate::executor::decoded_block::Step;
+use crate::executor::recorder::Recorder;
+use crate::executor::repeats::{IdRecord, needs_record};
+
+impl Runner<'_, '_> {
+    pub(super) fn run_write(
+        &mut self,
+        sender: Sender<'_>,
+        write: Write<'_>,
+        operation_index: usize,
+    ) -> Result<Outcome, ApplyError> {
+        let (step, rules) = (self.steps[operation_index], self.context.rules);
+        let verdict = match find_record(self.recorder, self.found_records, sender, write.id, step) {
+            Ok(Some(record))
+                if needs_record(rules, &write, self.repeats.get_max_created_at(&record)) =>
+            {
+                self.build_decider(sender).check_repeat(&write).map(|()| {
+                    self.repeats.add_repeat(&record, write.created_at);
+                    record.answer_repeat(rules, &write)
+                })
+            }
+            Ok(Some(record)) => Ok(record.answer_repeat(rules, &write)),
+            Ok(None) => match self.check_unused(sender, write.created_at, operation_index) {
+                Ok(()) => return self.run_new_write(sender, write),
+                Err(result) => Err(result),
+            },
+            Err(result) => Err(result),
+        };
+        Ok(verdict.unwrap_or_else(|result| self.build_outcome(result)))
+    }
+
+    fn run_new_write(
+        &mut self,
+        sender: Sender<'_>,
+        mut write: Write<'_>,
+    ) -> Result<Outcome, ApplyError> {
+        let (bank_id, id) = (sender.header.bank_id, write.id);
+        let (result, acceptance) = match self.build_decider(sender).decide_write(&mut write) {
+            Ok(acceptance) => (ResultCode::Ok, acceptance),
+            Err(result) => (result, Default::default()),
+        };
+        if result.is_recorded() {
+            let record_index = self.recorder.record_event(Event::Write(WriteEvent {
+                bank_id,
+                id,
+                age_us: WriteEvent::compute_age(write.created_at, self.recorder.timestamp),
+                result,
+                counterparty_id: acceptance.counterparty_id,
+                terms_digest: write.terms_digest,
+                command: write.command,
+            }))?;
+            let hash = self.recorder.index.hash_id(bank_id, id);
+            self.recorder.index.insert_id(hash, record_index);
+            for effect in acceptance.effects {
+                self.recorder.record_event(effect)?;
+            }
+        }
+        Ok(self.build_outcome(result))
+    }
+
+    pub(super) fn look_up_write(
+        &self,
+        sender: Sender<'_>,
+        id: OperationId,
+        created_at: Timestamp,
+        operation_index: usize,
+    ) -> Outcome {
+        let step = self.steps[operation_index];
+        match find_record(self.recorder, self.found_records, sender, id, step) {
+            Ok(Some(record)) => record
+                .first
+                .answer_lookup(self.recorder.get_tables().get_sequence()),
+            Ok(None) => {
+                let verdict = self.check_unused(sender, created_at, operation_index);
+                self.build_outcome(verdict.err().unwrap_or(ResultCode::NotFound))
+            }
+            Err(result) => self.build_outcome(result),
+        }
+    }
+
+    pub(super) fn require_write(
+        &self,
+        sender: Sender<'_>,
+        id: OperationId,
+        operation_index: usize,
+    ) -> ResultCode {
+        let step = self.steps[operation_index];
+        match find_record(self.recorder, self.found_records, sender, id, step) {
+            Ok(Some(_)) => ResultCode::Ok,
+            Ok(None) => ResultCode::NotFound,
+            Err(result) => result,
+        }
+    }
+
+    /// Checks that an id without a retained record has no expired one either.
+    fn check_unused(
+        &self,
+        sender: Sender<'_>,
+        created_at: Timestamp,
+        operation_index: usize,
+    ) -> Result<(), ResultCode> {
+        if operation_index < self.unindexed_end {
+            Err(ResultCode::IndexBehind)
+        } else if self.is_too_old(sender, created_at) {
+            Err(ResultCode::TooOld)
+        } else {
+            Ok(())
+        }
+    }
+}
+
+/// Returns the newest retained record of `id`, from the plan's `found_records` or from this block.
+fn find_record<'a>(
+    recorder: &'a Recorder<'_>,
+    found_records: &'a [u8],
+    sender: Sender<'_>,
+    id: OperationId,
+    step: Step,
+) -> Result<Option<IdRecord<'a>>, ResultCode> {
+    let bank_id = sender.header.bank_id;
+    match step {
+        Step::Absent(hash, _) => {
+            let records = &*recorder.records;
+            let indexes = records.first_record_index..recorder.get_tables().get_record_count();
+            let match_record =
+                |index| IdRecord::match_record(index, records.get_record(index), bank_id, id);
+            Ok(recorder
+                .index
+                .find_candidate(hash, indexes, match_record)
+                .ok())
+        }
+        Step::Found {
+            record_index,
+            offset,
+        } => {
+            let record = (Record::decode_from(&mut &found_records[offset..]).ok())
+                .and_then(|record| IdRecord::match_record(record_index, record, bank_id, id));
+            Ok(Some(record.expect("the plan confirmed the record")))
+        }
+        Step::Throttled => Err(ResultCode::Throttled),
+        Step::NoId => unreachable!("the plan hashes the id of every write and look-up"),
+    }
+}

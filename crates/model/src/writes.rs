@@ -1,0 +1,143 @@
+//! Exactly-once execution: the first write with each id, its repeats and its expiry.
+
+use heronfield_protocol::record::RecordHeader;
+use heronfield_protocol::{
+    BankId, Command, Detail, OperationId, Outcome, RequestHeader, ResultCode, RulesVersion,
+    Timestamp, Write, WriteKind,
+};
+
+use crate::Model;
+use crate::books::{Verdict, require_condition};
+use crate::terms::Terms;
+
+/// The first execution of an id.
+#[derive(Clone)]
+pub struct FirstWrite {
+    pub terms: Terms,
+    pub kind: WriteKind,
+    pub created_at: Timestamp,
+    pub result: ResultCode,
+    pub sequence: u64,
+    pub has_moved_money: bool,
+    /// The highest `created_at` that got a definite answer. The horizon must reach it before the id
+    /// may be forgotten.
+    max_created_at: Timestamp,
+}
+
+impl Model {
+    /// Takes the encoding of every record that has left the retention since genesis.
+    pub fn expire_records(&mut self, records: &[Vec<u8>]) {
+        for record in &records[self.first_retained_index as usize..] {
+            let header = RecordHeader::decode_prefix(record).expect("the record is valid");
+            if let Some((bank_id, id, created_at)) = header.write {
+                self.expire_id(bank_id, id, created_at);
+            }
+        }
+        self.first_retained_index = records.len() as u64;
+    }
+
+    /// Notes that the record of `id` with `created_at` has left the retention.
+    pub fn expire_id(&mut self, bank_id: BankId, id: OperationId, created_at: Timestamp) {
+        let max_created_at = self.writes[&(bank_id, id)].max_created_at;
+        let horizon = self.horizons.entry(bank_id).or_default();
+        *horizon = created_at.min(max_created_at).max(*horizon);
+        if created_at >= max_created_at {
+            self.writes.remove(&(bank_id, id));
+        }
+    }
+
+    /// Returns the first execution of an id, or an error if it may have been forgotten.
+    pub(crate) fn find_write(
+        &self,
+        bank_id: BankId,
+        id: OperationId,
+        created_at: Timestamp,
+    ) -> Verdict<Option<&FirstWrite>> {
+        let write = self.writes.get(&(bank_id, id));
+        require_condition(
+            write.is_some() || !self.is_unindexed,
+            ResultCode::IndexBehind,
+        )?;
+        let is_new = (self.horizons.get(&bank_id)).is_none_or(|&horizon| created_at > horizon);
+        require_condition(write.is_some() || is_new, ResultCode::TooOld).map(|()| write)
+    }
+
+    pub(crate) fn execute_write(&mut self, header: &RequestHeader, write: &Write<'_>) -> Outcome {
+        let verdict = match self.find_write(header.bank_id, write.id, write.created_at) {
+            Ok(Some(_)) => self.answer_repeat(header, write),
+            Ok(None) => Ok(self.execute_first_write(header, write)),
+            Err(result) => Err(result),
+        };
+        verdict.unwrap_or_else(|result| Outcome::new(result, self.sequence))
+    }
+
+    fn answer_repeat(&mut self, header: &RequestHeader, write: &Write<'_>) -> Verdict<Outcome> {
+        let (key, has_dates) = ((header.bank_id, write.id), self.rules >= RulesVersion::V2);
+        if has_dates && write.created_at > self.writes[&key].max_created_at {
+            check_sender(header, write)?;
+            if let Command::Govern(governance) = &write.command {
+                self.books
+                    .check_approvals(self.cluster_id, write, governance)?;
+            }
+            (self.writes.entry(key)).and_modify(|first| first.max_created_at = write.created_at);
+        }
+        let first = &self.writes[&key];
+        let mut outcome = Outcome::new(first.result, first.sequence);
+        if !first.terms.is_repeated_by(&Terms::new(write), self.rules) {
+            outcome.result = ResultCode::IdConflict;
+        } else if has_dates && write.created_at != first.created_at {
+            outcome.detail = Detail::Repeat {
+                first_created_at: first.created_at,
+            };
+        }
+        Ok(outcome)
+    }
+
+    fn execute_first_write(&mut self, header: &RequestHeader, write: &Write<'_>) -> Outcome {
+        let (bank_id, mut terms) = (header.bank_id, Terms::new(write));
+        terms.infer_currency(|id| Some(self.books.get_own_account(bank_id, id).ok()?.currency));
+        let result = self
+            .execute_command(header, write)
+            .err()
+            .unwrap_or(ResultCode::Ok);
+        let has_moved_money = !self.books.changes.is_empty();
+        self.movements
+            .append_changes(self.books.now, self.books.changes.drain(..));
+        if result.is_recorded() {
+            self.sequence += 1;
+            let first = FirstWrite {
+                terms,
+                kind: write.command.get_kind(),
+                created_at: write.created_at,
+                result,
+                sequence: self.sequence,
+                has_moved_money,
+                max_created_at: write.created_at,
+            };
+            self.writes.insert((bank_id, write.id), first);
+        }
+        Outcome::new(result, self.sequence)
+    }
+
+    fn execute_command(&mut self, header: &RequestHeader, write: &Write<'_>) -> Verdict {
+        let bank_id = header.bank_id;
+        check_sender(header, write)?;
+        // A transfer changes nothing before its last check, and is too frequent to copy the books for.
+        if let Command::Transfer(transfer) = &write.command {
+            return self.books.execute_transfer(bank_id, transfer);
+        }
+        let mut books = self.books.clone();
+        books.execute_command(self.cluster_id, bank_id, write)?;
+        self.books = books;
+        Ok(())
+    }
+}
+
+fn check_sender(header: &RequestHeader, write: &Write<'_>) -> Verdict {
+    require_condition(write.created_at <= header.expires_at, ResultCode::TooNew)?;
+    let is_governance = matches!(write.command, Command::Govern(_));
+    require_condition(
+        is_governance == (header.bank_id == BankId::OPERATORS),
+        ResultCode::Unauthorized,
+    )
+}

@@ -1,12 +1,14 @@
 //! Currencies and amounts. Money is an integer number of minor units; no float ever holds it.
 
+mod exponents;
+
 use std::fmt;
 use std::str::FromStr;
-use std::sync::OnceLock;
 
 use borsh::BorshSerialize;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use self::exponents::find_exponent;
 use crate::compact::{Compact, FormatError, Output, implement_compact_newtypes};
 
 /// Why text is not a currency or an amount.
@@ -36,8 +38,8 @@ pub enum MoneyError {
 
 /// An ISO 4217 alphabetic code.
 ///
-/// Parsing text checks the ISO table. Decoding checks only for three capital letters, so that
-/// execution never depends on a replica's edition of that table.
+/// Parsing text checks the table of exponents. Decoding checks only for three capital letters, so
+/// that execution does not change when a code is added to that table.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize)]
 pub struct Currency([u8; 3]);
 
@@ -66,18 +68,7 @@ impl Currency {
 
     /// Returns the ISO 4217 exponent: 2 for EUR, 0 for JPY, and 0 for a code outside the table.
     pub fn get_decimal_places(self) -> usize {
-        self.find_exponent().unwrap_or(0).into()
-    }
-
-    fn find_exponent(self) -> Option<u16> {
-        // The library searches its table linearly, which would dominate the parsing of a large file.
-        const CODE_COUNT: usize = 26 * 26 * 26;
-        static EXPONENTS: [OnceLock<Option<u16>>; CODE_COUNT] =
-            [const { OnceLock::new() }; CODE_COUNT];
-        let index =
-            (self.0.iter()).fold(0, |index, letter| index * 26 + usize::from(letter - b'A'));
-        *EXPONENTS[index]
-            .get_or_init(|| iso_currency::Currency::from_code(self.as_str())?.exponent())
+        find_exponent(self.0).unwrap_or(0).into()
     }
 }
 
@@ -89,7 +80,7 @@ impl FromStr for Currency {
         <[u8; 3]>::try_from(text.as_bytes())
             .ok()
             .and_then(|bytes| Self::from_bytes(bytes.map(|byte| byte.to_ascii_uppercase())))
-            .filter(|currency| currency.find_exponent().is_some())
+            .filter(|currency| find_exponent(currency.0).is_some())
             .ok_or_else(|| MoneyError::Currency(text.to_owned()))
     }
 }

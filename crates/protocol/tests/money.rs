@@ -1,7 +1,7 @@
 //! Decimal parsing and formatting.
 
 use heronfield_protocol::money::MoneyError;
-use heronfield_protocol::{Amount, Currency};
+use heronfield_protocol::{Amount, Currency, Digest};
 
 fn parse_amount(text: &str, code: &str) -> Result<i64, MoneyError> {
     Amount::parse_decimal(text, code.parse()?).map(|amount| amount.0)
@@ -69,4 +69,26 @@ fn parse_every_formatted_amount() {
             assert_eq!(parse_amount(&text, code), Ok(value), "{text} {code}");
         }
     }
+}
+
+#[test]
+fn keep_exponent_of_every_released_currency() {
+    let mut table = String::new();
+    for index in 0..26_u32.pow(3) {
+        let code = [676, 26, 1].map(|weight| char::from(b'A' + (index / weight % 26) as u8));
+        if let Ok(currency) = String::from_iter(code).parse::<Currency>() {
+            table += &format!("{currency}{}", currency.get_decimal_places());
+        }
+    }
+    // Computed with version 0.1.0. Leave a code that was added since then out of `table`.
+    assert_eq!(
+        Digest::hash_bytes("currency-exponents", table.as_bytes()).to_string(),
+        "d15978c296c625810f8298185ae5ed07fda196b5c532459a253e60f169a9fa38"
+    );
+    assert_eq!(parse_amount("1200", "XAD"), Ok(120_000));
+}
+
+#[test]
+fn take_no_exponent_from_a_dependency() {
+    assert!(!include_str!("../Cargo.toml").contains("iso_currency"));
 }

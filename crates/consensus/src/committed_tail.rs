@@ -22,6 +22,7 @@ pub(crate) struct TailBlock {
 pub(crate) struct CommittedTail {
     tip: BlockRef,
     tip_timestamp: Timestamp,
+    calendar_time: Timestamp,
     blocks: VecDeque<TailBlock>,
     heights: HashMap<Digest, Height>,
     end_offset: u64,
@@ -32,6 +33,7 @@ impl CommittedTail {
         Self {
             tip,
             tip_timestamp,
+            calendar_time: tip_timestamp,
             blocks: VecDeque::new(),
             heights: HashMap::new(),
             end_offset: 0,
@@ -54,6 +56,11 @@ impl CommittedTail {
         self.tip_timestamp
     }
 
+    /// Returns the tip's calendar time, or its block time if the tip is only known from a checkpoint.
+    pub(crate) fn get_calendar_time(&self) -> Timestamp {
+        self.calendar_time
+    }
+
     /// Returns the height of the oldest block, or the height after the tip if there is none.
     pub(crate) fn get_start_height(&self) -> Height {
         Height(self.tip.height.get_next().0 - self.blocks.len() as u64)
@@ -73,6 +80,7 @@ impl CommittedTail {
     pub(crate) fn push_block(&mut self, full: FullBlock, is_logged: bool) {
         self.tip = full.block.get_ref();
         self.tip_timestamp = full.block.timestamp;
+        self.calendar_time = full.block.calendar_time;
         self.heights.insert(self.tip.digest, self.tip.height);
         let start_offset = self.end_offset;
         self.end_offset += full.get_memory_bytes() as u64;

@@ -12,8 +12,6 @@ pub(crate) const IDLE_BLOCK_INTERVAL: Duration = Duration::from_millis(100);
 pub(crate) const RESEND_INTERVAL: Duration = Duration::from_millis(250);
 /// The period of the pool scan that forwards overdue requests and drops expired ones.
 pub(crate) const POOL_SCAN_INTERVAL: Duration = Duration::from_millis(25);
-/// A fresh proposal further than this from the voter's clock gets no vote.
-pub(crate) const MAX_CLOCK_SKEW: Duration = Duration::from_secs(10);
 /// The WAL space that the appends of one block take beyond its requests.
 pub(crate) const WAL_BYTES_PER_BLOCK: usize = 16 << 10;
 

@@ -6,12 +6,14 @@
 //! here can cost progress, but cannot make the replica contradict itself.
 
 mod backlog;
+mod block_clock;
 mod block_tree;
 mod committed_tail;
 mod config;
 mod engine;
 mod fetcher;
 mod inline_policy;
+mod lag_detector;
 mod leader_monitor;
 mod link_window;
 mod log_entry;
@@ -23,6 +25,7 @@ pub mod validation;
 mod verification;
 mod vote_log;
 
+pub use block_clock::MAX_CLOCK_SKEW;
 pub use config::ConsensusConfig;
 pub use engine::{Consensus, ConsensusSetup, Outbox, Participation};
 pub use log_entry::{FullBlock, LogEntry};

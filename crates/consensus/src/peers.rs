@@ -29,6 +29,7 @@ const FORWARD_BURST: Duration = SILENCE_TIMEOUT;
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct PeerReport {
     pub(crate) is_ready: bool,
+    pub(crate) is_impaired: bool,
     pub(crate) tail_start: Height,
 }
 
@@ -183,7 +184,10 @@ impl Peers {
         let get_status = |(index, peer): (ReplicaIndex, &Peer)| PeerStatus {
             index,
             is_connected: peer.is_live(now),
-            is_ready: peer.is_live(now) && peer.report.is_some_and(|report| report.is_ready),
+            is_ready: peer.is_live(now)
+                && peer
+                    .report
+                    .is_some_and(|report| report.is_ready && !report.is_impaired),
             round_trip_us: peer
                 .round_trip
                 .map(heronfield_protocol::time::convert_to_microseconds),

@@ -5,10 +5,9 @@ use std::time::Duration;
 use heronfield_protocol::block::{MAX_BLOCK_BYTES, MAX_BLOCK_OPERATIONS};
 use heronfield_protocol::committee::EPOCH;
 use heronfield_protocol::request::{MAX_REQUEST_BYTES, MAX_REQUEST_OPERATIONS};
-use heronfield_protocol::{BlockRef, Request, Timestamp};
+use heronfield_protocol::{BlockRef, Request, RulesVersion, Timestamp};
 
-use crate::FullBlock;
-use crate::config::MAX_CLOCK_SKEW;
+use crate::{FullBlock, MAX_CLOCK_SKEW};
 
 /// Why a block gets no vote.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -16,6 +15,8 @@ use crate::config::MAX_CLOCK_SKEW;
 pub enum InvalidBlock {
     #[error("the epoch, view, height or parent digest does not follow the parent")]
     Parent,
+    #[error("a new block has the obsolete rules {0:?}")]
+    Rules(RulesVersion),
     #[error("timestamp {0} is not after the parent's")]
     TimestampOrder(Timestamp),
     #[error("timestamp {0} is more than {MAX_CLOCK_SKEW:?} from the local clock")]
@@ -25,7 +26,7 @@ pub enum InvalidBlock {
         operation_count: usize,
         byte_count: usize,
     },
-    #[error("a request has expires_at {0}, which the block's timestamp does not allow")]
+    #[error("a request has expires_at {0}, which the block's calendar_time does not allow")]
     Expiry(Timestamp),
 }
 
@@ -51,34 +52,10 @@ pub fn validate_block(
         });
     }
     let mut requests = full.requests.iter();
-    match requests.find(|request| !is_valid_at(request, block.timestamp, max_request_lifetime)) {
+    match requests.find(|request| !is_valid_at(request, block.calendar_time, max_request_lifetime))
+    {
         Some(request) => Err(InvalidBlock::Expiry(request.get_header().expires_at)),
         None => Ok(()),
-    }
-}
-
-/// Checks that an uncertified block does not move block time far ahead of `clock`. After a parent
-/// that is already ahead, the minimum step is allowed.
-pub fn check_not_ahead(
-    timestamp: Timestamp,
-    parent_timestamp: Timestamp,
-    clock: Timestamp,
-) -> Result<(), InvalidBlock> {
-    if timestamp.duration_since(clock) <= MAX_CLOCK_SKEW
-        || timestamp == get_min_timestamp(parent_timestamp)
-    {
-        Ok(())
-    } else {
-        Err(InvalidBlock::ClockSkew(timestamp))
-    }
-}
-
-/// Checks that a fresh proposal does not hold block time far behind `clock`.
-pub(crate) fn check_not_behind(timestamp: Timestamp, clock: Timestamp) -> Result<(), InvalidBlock> {
-    if clock.duration_since(timestamp) <= MAX_CLOCK_SKEW {
-        Ok(())
-    } else {
-        Err(InvalidBlock::ClockSkew(timestamp))
     }
 }
 
@@ -87,9 +64,9 @@ pub fn get_min_timestamp(parent_timestamp: Timestamp) -> Timestamp {
     parent_timestamp.saturating_add(Duration::from_micros(1))
 }
 
-/// Returns whether a block with `timestamp` may contain `request`.
-pub(crate) fn is_valid_at(request: &Request, timestamp: Timestamp, max_lifetime: Duration) -> bool {
-    (timestamp..=timestamp.saturating_add(max_lifetime)).contains(&request.get_header().expires_at)
+/// Returns whether a block with the calendar time `time` may contain `request`.
+pub(crate) fn is_valid_at(request: &Request, time: Timestamp, max_lifetime: Duration) -> bool {
+    (time..=time.saturating_add(max_lifetime)).contains(&request.get_header().expires_at)
 }
 
 /// Returns whether any request would have fitted into the block.

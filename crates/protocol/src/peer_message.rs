@@ -5,7 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::{
     Block, BlockRef, Certificate, Checkpoint, Commit, Digest, Evidence, Height, InlineRequests,
     Prepare, Request, Signed, SignedStatement, StableCertificate, Suspect, Timeout,
-    TimeoutCertificate, TimeoutMessage, View,
+    TimeoutCertificate, TimeoutMessage, Timestamp, View,
 };
 
 /// The largest encoded [`PeerMessage`].
@@ -91,10 +91,23 @@ pub struct Heartbeat {
     pub view: View,
     /// Whether the sender votes and answers banks.
     pub is_ready: bool,
+    /// Whether its clock is skewed, or its votes or execution lag. Only the peers' status shows it.
+    pub is_impaired: bool,
+    /// The sender's clocks.
+    pub clocks: ClockReport,
     /// The lowest height of the committed blocks that the sender still serves.
     pub tail_start: Height,
     /// The sender's newest certificates.
     pub certificates: LatestCertificates,
+}
+
+/// One reading of a replica's calendar clocks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ClockReport {
+    /// The wall clock.
+    pub wall: Timestamp,
+    /// The wall clock without a forward step that is not yet confirmed.
+    pub settled: Timestamp,
 }
 
 /// The newest certificates that a replica holds.

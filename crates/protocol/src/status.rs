@@ -32,6 +32,12 @@ pub enum Phase {
     Stopping,
     /// It would be ready, but reaches fewer than 2f peers, so nothing can commit through it.
     NoQuorum,
+    /// Its clock is too far from the other replicas' to vote for their blocks.
+    ClockSkewed,
+    /// Blocks commit without its votes, or long before them.
+    NotVoting,
+    /// Its execution is stalled, or far behind the commits.
+    NotExecuting,
 }
 
 impl Phase {
@@ -46,6 +52,9 @@ impl Phase {
             Self::Ready => "ready",
             Self::Stopping => "stopping",
             Self::NoQuorum => "no_quorum",
+            Self::ClockSkewed => "clock_skewed",
+            Self::NotVoting => "not_voting",
+            Self::NotExecuting => "not_executing",
         }
     }
 }
@@ -139,6 +148,8 @@ pub struct ReplicaStatus {
     pub pool_bytes: u64,
     /// Its archive, once that has been listed.
     pub archive: Option<ArchiveStatus>,
+    /// Its wall clock minus the median of all replicas.
+    pub clock_offset_us: i64,
     /// The other replicas.
     pub peers: Vec<PeerStatus>,
     /// Conditions that need an operator's attention, by kind.

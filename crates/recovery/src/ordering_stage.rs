@@ -194,7 +194,7 @@ impl OrderingStage {
     pub fn get_status(&self, now: Now) -> ReplicaStatus {
         let mut status = self.consensus.get_status(now);
         status.is_ready = self.is_ready;
-        status.progress = self.get_progress();
+        status.progress = self.get_progress(now);
         status.executed_height = self
             .feed
             .as_ref()
@@ -404,14 +404,18 @@ impl OrderingStage {
         }
     }
 
-    fn get_progress(&self) -> RecoveryProgress {
+    fn get_progress(&self, now: Now) -> RecoveryProgress {
         let Some(feed) = &self.feed else {
             return self.state_progress;
         };
         let (phase, completed, total) = if self.stop_deadline.is_some() {
             (Phase::Stopping, 0, 0)
         } else if self.is_ready {
-            (Phase::Ready, 0, 0)
+            (
+                self.consensus.find_impairment(now).unwrap_or(Phase::Ready),
+                0,
+                0,
+            )
         } else if !self.handshake.is_complete() {
             let (answer_count, required_count) = self.handshake.get_progress();
             (Phase::Handshake, answer_count as u64, required_count as u64)

@@ -95,6 +95,9 @@ fn describe_progress(progress: RecoveryProgress) -> String {
         Phase::Fenced => "voting record lost, waiting for a new view",
         Phase::Ready => "ready",
         Phase::Stopping => "stopping",
+        Phase::ClockSkewed => "not voting: its clock is wrong",
+        Phase::NotVoting => "not voting: blocks commit without it",
+        Phase::NotExecuting => "not executing: it is behind the commits",
         Phase::NoQuorum => "no quorum: too few peers are connected",
     });
     if let Some(percent) = progress

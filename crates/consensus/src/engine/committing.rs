@@ -64,6 +64,7 @@ impl Consensus {
 
     /// Notes that the blocks up to `height` are executed.
     pub fn record_execution(&mut self, height: Height, now: Now) {
+        self.execution_lag.record_progress(height);
         self.view
             .execution_backlog
             .record_progress(height, self.round_trip, now.monotonic);
@@ -159,6 +160,9 @@ impl Consensus {
             return;
         }
         self.commit_target = block;
+        for detector in [&mut self.vote_lag, &mut self.execution_lag] {
+            detector.record_commit(block.height, now.monotonic);
+        }
         self.tree.mark_decided(get_key(&block));
         if block.view >= self.get_view() {
             self.view.first_commit_at.get_or_insert(now.monotonic);

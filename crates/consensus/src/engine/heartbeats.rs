@@ -40,8 +40,10 @@ impl Consensus {
     ) {
         self.peers[sender].report = Some(PeerReport {
             is_ready: heartbeat.is_ready,
+            is_impaired: heartbeat.is_impaired,
             tail_start: heartbeat.tail_start,
         });
+        self.clock.record_report(sender, heartbeat.clocks, now);
         self.handle_certificates(sender, heartbeat.certificates, now);
         if self.reserve_small_response(sender, now) {
             self.outbox
@@ -151,6 +153,8 @@ impl Consensus {
             sent_at_us: convert_to_microseconds(now.monotonic),
             view: self.get_view(),
             is_ready: self.is_participating(),
+            is_impaired: self.find_impairment(now).is_some(),
+            clocks: self.clock.build_report(now),
             tail_start: self.tail.get_start_height(),
             certificates,
         }))

@@ -47,6 +47,7 @@ impl Consensus {
             if let PeerMessage::Prepare(vote) = &message
                 && vote.statement.0.view == self.get_view()
             {
+                self.vote_lag.record_progress(vote.statement.0.height);
                 let count = &mut self.view.unsynced_proposal_count;
                 *count = count.saturating_sub(1);
             }

@@ -21,6 +21,7 @@ use std::time::Duration;
 
 use heronfield_protocol::bank_message::AddressedMessage;
 use heronfield_protocol::statement::Equivocation;
+use heronfield_protocol::status::Phase;
 use heronfield_protocol::{
     BlockRef, Certificate, Checkpoint, Commit, Committee, Digest, Evidence, Genesis, Height,
     InlineRequests, Now, PeerMessage, Prepare, ReplicaIndex, ReplicaStatus, Signed, SigningKey,
@@ -29,11 +30,13 @@ use heronfield_protocol::{
 use heronfield_safety::{Signer, Verified, VotingRecord};
 
 use crate::backlog::Backlog;
+use crate::block_clock::BlockClock;
 use crate::block_tree::BlockTree;
 use crate::committed_tail::CommittedTail;
 use crate::config::WAL_BYTES_PER_BLOCK;
 use crate::fetcher::Fetcher;
 use crate::inline_policy::InlinePolicy;
+use crate::lag_detector::LagDetector;
 use crate::leader_monitor::LeaderMonitor;
 use crate::peers::Peers;
 use crate::recent_requests::RecentRequests;
@@ -144,6 +147,9 @@ pub struct Consensus {
     participation: Participation,
     signer: Signer,
     peers: Peers,
+    clock: BlockClock,
+    vote_lag: LagDetector,
+    execution_lag: LagDetector,
     /// The round trip to the 2f-th fastest peer.
     round_trip: Duration,
     pool: RequestPool,
@@ -218,6 +224,9 @@ impl Consensus {
             participation: Participation::Following,
             signer: Signer::new(index, committee.clone(), consensus_key, record),
             peers: Peers::new(index, &committee),
+            clock: BlockClock::new(index, &committee, now),
+            vote_lag: LagDetector::default(),
+            execution_lag: LagDetector::default(),
             round_trip: Duration::ZERO,
             pool: RequestPool::new(config.pool_bytes),
             recent_requests: RecentRequests::default(),
@@ -293,6 +302,7 @@ impl Consensus {
         let previous = std::mem::replace(&mut self.participation, participation);
         if (previous == Participation::Following) != (participation == Participation::Following) {
             self.pool.clear_requests();
+            (self.vote_lag, self.execution_lag) = Default::default();
             self.view.started_at = now.monotonic;
             self.view.monitor = LeaderMonitor::default();
             self.next_heartbeat_at = now.monotonic;
@@ -350,6 +360,8 @@ impl Consensus {
 
     /// Does everything that the inputs so far and the time allow.
     pub fn advance_protocol(&mut self, now: Now) {
+        self.clock
+            .observe_clocks(self.tail.get_tip_timestamp(), now);
         self.certify_checkpoints(now);
         self.commit_decided_blocks(now);
         self.run_view_change(now);
@@ -390,14 +402,26 @@ impl Consensus {
             voted_height: last_prepare.map(|vote| vote.0.height).unwrap_or_default(),
             committed_operation_count: self.committed_operation_count,
             pool_bytes: self.pool.get_memory_bytes() as u64,
+            clock_offset_us: self.clock.get_offset_us(now),
             peers: self.peers.list_statuses(now.monotonic),
             alarms: fork_alarm
                 .into_iter()
                 .chain(self.find_checkpoint_alarm())
+                .chain(self.clock.list_alarms(self.tail.get_tip_timestamp(), now))
                 .collect(),
             equivocations: self.equivocations.values().copied().collect(),
             ..ReplicaStatus::default()
         }
+    }
+
+    /// Returns why the other replicas cannot rely on this one although it takes part.
+    pub fn find_impairment(&self, now: Now) -> Option<Phase> {
+        let conditions = [
+            (self.clock.is_skewed(now), Phase::ClockSkewed),
+            (self.vote_lag.is_lagging(), Phase::NotVoting),
+            (self.execution_lag.is_lagging(), Phase::NotExecuting),
+        ];
+        (conditions.into_iter()).find_map(|(is_present, phase)| is_present.then_some(phase))
     }
 
     /// Returns the current view.

@@ -17,7 +17,7 @@ use crate::block_tree::{get_key, get_parent_key};
 use crate::config::IDLE_BLOCK_INTERVAL;
 use crate::link_window::SendKind;
 use crate::request_pool::{Batch, BatchRules, count_inline_bytes};
-use crate::validation::{get_min_timestamp, is_valid_at};
+use crate::validation::is_valid_at;
 
 /// Blocks that are not full are spaced by this fraction of the round trip: the wait is then a small
 /// part of the latency, and the signature cost per block stays small on slow networks.
@@ -82,14 +82,16 @@ impl Consensus {
             }
         }
         let view = self.get_view();
-        let timestamp = now.wall.max(get_min_timestamp(parent.timestamp));
+        let elapsed = now.monotonic - self.view.last_proposal_at.unwrap_or(now.monotonic);
+        let timestamp = self.clock.choose_timestamp(parent.timestamp, elapsed, now);
+        let calendar_time = self.clock.get_calendar_time(now);
         let lifetime = self.max_request_lifetime;
         let batch = if can_order {
             let policy = &self.view.inline_policy;
             self.pool.take_batch(
                 view,
                 BatchRules {
-                    is_valid: &|request| is_valid_at(request, timestamp, lifetime),
+                    is_valid: &|request| is_valid_at(request, calendar_time, lifetime),
                     is_often_fetched: &|request| {
                         policy.count_receivers(request, now.monotonic) > fault_limit
                     },
@@ -106,7 +108,7 @@ impl Consensus {
             height: parent.block.height.get_next(),
             parent_digest: parent.block.digest,
             timestamp,
-            calendar_time: timestamp,
+            calendar_time,
             request_digests: batch
                 .requests
                 .iter()

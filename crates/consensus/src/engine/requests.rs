@@ -53,9 +53,8 @@ impl Consensus {
         {
             return Err((request.into_request(), RefusalReason::NotLeader));
         }
-        // The next block is never older than the tip, even if the local clock has been set back.
-        let block_time = now.wall.max(self.tail.get_tip_timestamp());
-        if !is_valid_at(&request, block_time, self.max_request_lifetime) {
+        let calendar_time = self.clock.get_calendar_time(now);
+        if !is_valid_at(&request, calendar_time, self.max_request_lifetime) {
             return Err((request.into_request(), RefusalReason::InvalidExpiry));
         }
         // Execution replies whether or not the request has arrived here.
@@ -161,7 +160,7 @@ impl Consensus {
         }
         self.next_pool_scan_at = now.monotonic + POOL_SCAN_INTERVAL;
         self.pool
-            .drop_stale(self.tail.get_tip_timestamp(), now.monotonic);
+            .drop_stale(self.tail.get_calendar_time().min(now.wall), now.monotonic);
         self.view.inline_policy.drop_expired(now.monotonic);
         // A replica that lags cannot tell which requests the leader has ordered.
         if !self.is_participating() || self.is_leader() || self.is_behind() {
@@ -172,7 +171,7 @@ impl Consensus {
         let view = self.get_view();
         let fault = self.view.monitor.find_fault(
             |digest| self.pool.get_state(digest, view),
-            self.tail.get_tip_timestamp(),
+            self.tail.get_calendar_time(),
             self.tail.get_tip().height..self.commit_target.height,
             self.config.in_flight_bytes,
             self.round_trip,
@@ -190,14 +189,14 @@ impl Consensus {
 
     fn forward_inherited_requests(&mut self, now: Now) {
         let follower_count = 3 * self.committee.get_fault_limit();
-        let (monitor, block_time) = (&mut self.view.monitor, self.tail.get_tip_timestamp());
+        let (monitor, calendar_time) = (&mut self.view.monitor, self.tail.get_calendar_time());
         let digests = monitor.take_inherited_digests();
         let waiting = digests
             .iter()
             .filter_map(|digest| self.pool.get_bank_request(digest));
         let mut requests = Vec::from_iter(waiting.cloned());
         requests.retain(|request| {
-            is_valid_at(request, block_time, self.max_request_lifetime)
+            is_valid_at(request, calendar_time, self.max_request_lifetime)
                 && monitor
                     .admit_forward(
                         request,
@@ -220,9 +219,9 @@ impl Consensus {
         if now.monotonic < first_commit_at + delay {
             return;
         }
-        let (view, block_time) = (self.get_view(), self.tail.get_tip_timestamp());
+        let (view, calendar_time) = (self.get_view(), self.tail.get_calendar_time());
         let is_valid =
-            |request: &Request| is_valid_at(request, block_time, self.max_request_lifetime);
+            |request: &Request| is_valid_at(request, calendar_time, self.max_request_lifetime);
         let follower_count = 3 * self.committee.get_fault_limit();
         let mut forward_count = 0;
         let admit = |request: &Request, is_proposed| {

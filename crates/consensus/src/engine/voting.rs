@@ -3,7 +3,7 @@
 
 use heronfield_protocol::peer_message::Proposal;
 use heronfield_protocol::{
-    Block, BlockRef, Evidence, Height, Now, Prepare, ReplicaIndex, Signed, Timestamp,
+    Block, BlockRef, Evidence, Height, Now, Prepare, ReplicaIndex, RulesVersion, Signed, Timestamp,
 };
 use heronfield_safety::{Anchor, Verified};
 
@@ -11,7 +11,7 @@ use super::Consensus;
 use crate::block_tree::{BlockKey, get_key, get_parent_key};
 use crate::config::WAL_BYTES_PER_BLOCK;
 use crate::fetcher::HeaderPurpose;
-use crate::validation::{InvalidBlock, check_not_ahead, check_not_behind, validate_block};
+use crate::validation::{InvalidBlock, validate_block};
 
 /// The committed tip, or a block whose whole uncommitted chain is validated and logged.
 #[derive(Clone, Copy, Debug)]
@@ -130,14 +130,13 @@ impl Consensus {
         if !self.is_participating() || self.is_log_congested() || self.is_behind() {
             return false;
         }
-        let position = match self.accept_chain(key, now) {
-            Acceptance::Accepted(position) => {
-                check_not_behind(position.timestamp, now.wall).map(|()| position)
-            }
+        let verdict = match self.accept_chain(key, now) {
+            Acceptance::Accepted(_) => (self.tree.get_node(&key))
+                .map_or(Ok(()), |node| self.clock.check_fresh(&node.block, now)),
             Acceptance::Pending => return false,
             Acceptance::Invalid(error) => Err(error),
         };
-        if let Err(error) = position {
+        if let Err(error) = verdict {
             tracing::warn!(height = %key.0, %error, "refusing to vote for a proposal");
             return true;
         }
@@ -238,7 +237,12 @@ impl Consensus {
         if !is_certified {
             let is_logged = self.tree.get_node(key).is_some_and(|node| node.is_logged);
             let is_rival = !is_logged && key.0 <= self.view.uncertified_logged_height;
-            check_not_ahead(full.block.timestamp, parent.timestamp, now.wall)?;
+            if full.block.rules != RulesVersion::CURRENT {
+                return Err(InvalidBlock::Rules(full.block.rules));
+            }
+            if !(self.clock).check_uncertified(&full.block, parent.timestamp, now)? {
+                return Ok(None);
+            }
             let limit = match (
                 full.requests.is_empty(),
                 full.block.view > parent.block.view,

@@ -6,8 +6,8 @@
 
 use std::collections::BTreeMap;
 
-use heronfield_consensus::validation::{check_not_ahead, get_min_timestamp};
-use heronfield_consensus::{FullBlock, LogEntry};
+use heronfield_consensus::validation::get_min_timestamp;
+use heronfield_consensus::{FullBlock, LogEntry, MAX_CLOCK_SKEW};
 use heronfield_protocol::committee::EPOCH;
 use heronfield_protocol::peer_message::LatestCertificates;
 use heronfield_protocol::{
@@ -82,7 +82,7 @@ impl Plan {
 
         let tree = ReportedTree::build_tree(genesis, checkpoint, reports);
         let (locked, is_highest_lock) = choose_locked_block(locks, checkpoint.block, &tree);
-        check_report_times(reports, tree.get_timestamp(&locked))?;
+        check_report_times(reports, tree.get_calendar_time(&locked), clock)?;
         let last_block = tree.find_highest_valid_descendant(locked, last_view, clock);
 
         let last_timestamp = tree.get_timestamp(&last_block);
@@ -143,9 +143,14 @@ fn collect_nonces(
 }
 
 /// Refuses a report from an earlier incident, which would claim an intact record without the votes.
-fn check_report_times(reports: &[Report], block_time: Timestamp) -> Result<(), PlanError> {
-    let is_outdated =
-        |report: &&Report| check_not_ahead(block_time, block_time, report.created_at).is_err();
+fn check_report_times(
+    reports: &[Report],
+    calendar_time: Timestamp,
+    clock: Timestamp,
+) -> Result<(), PlanError> {
+    let is_earlier = |time| calendar_time.duration_since(time) > MAX_CLOCK_SKEW;
+    // A block from the future was dated by wrong clocks, and shows nothing about the reports.
+    let is_outdated = |report: &&Report| is_earlier(report.created_at) && !is_earlier(clock);
     match reports.iter().find(is_outdated) {
         Some(report) => Err(PlanError::OutdatedReport(report.index)),
         None => Ok(()),

@@ -2,8 +2,8 @@
 
 use std::collections::HashMap;
 
-use heronfield_consensus::FullBlock;
-use heronfield_consensus::validation::{check_not_ahead, validate_block};
+use heronfield_consensus::validation::validate_block;
+use heronfield_consensus::{FullBlock, MAX_CLOCK_SKEW};
 use heronfield_protocol::{
     Block, BlockRef, Checkpoint, ClusterId, Digest, Genesis, Timestamp, VerifiedRequest, View,
 };
@@ -54,6 +54,12 @@ impl<'a> ReportedTree<'a> {
         full.map_or(self.checkpoint.timestamp, |full| full.block.timestamp)
     }
 
+    /// Like [`Self::get_timestamp`] for the calendar time, for which a checkpoint's block time stands in.
+    pub fn get_calendar_time(&self, block: &BlockRef) -> Timestamp {
+        let full = self.blocks.get(&block.digest);
+        full.map_or(self.checkpoint.timestamp, |full| full.block.calendar_time)
+    }
+
     /// Returns the block with the highest slot that descends from `root` through blocks that a
     /// replica in `last_view` could have voted for. No certificate covers them.
     pub fn find_highest_valid_descendant(
@@ -62,13 +68,13 @@ impl<'a> ReportedTree<'a> {
         last_view: View,
         clock: Timestamp,
     ) -> BlockRef {
+        // Block time that was ahead at `root` has since advanced no faster than the clock.
+        let elapsed = clock.duration_since(self.get_calendar_time(&root));
+        let max_timestamp = clock.max(self.get_timestamp(&root).saturating_add(elapsed));
         let is_valid = |FullBlock { block, requests }: &FullBlock| {
-            let is_timely = |(_, parent_timestamp)| {
-                check_not_ahead(block.timestamp, parent_timestamp, clock).is_ok()
-            };
             let (_, invalid) = VerifiedRequest::verify_batch(requests.to_vec(), self.cluster_id);
             block.view <= last_view
-                && self.get_parent(block).is_some_and(is_timely)
+                && block.timestamp.duration_since(max_timestamp) <= MAX_CLOCK_SKEW
                 && invalid.is_empty()
         };
         let mut descendants = HashMap::from([(root.digest, root)]);

@@ -25,15 +25,15 @@ impl SharedStatus {
         }
     }
 
-    /// Publishes `status`, as not ready if the replica is cut off from a quorum. Ordering itself
-    /// stays ready, so that it votes as soon as the peers are back.
+    /// Publishes `status`, as not ready if the replica is impaired or cut off from a quorum. Ordering
+    /// itself stays ready, so that it votes as soon as it can.
     pub fn publish_status(&self, mut status: ReplicaStatus) {
         let connected_count = status.peers.iter().filter(|peer| peer.is_connected).count();
         // There are 3f peers.
         if status.progress.phase == Phase::Ready && 3 * connected_count < 2 * status.peers.len() {
-            status.is_ready = false;
             status.progress.phase = Phase::NoQuorum;
         }
+        status.is_ready &= matches!(status.progress.phase, Phase::Ready | Phase::Stopping);
         status.archive = self.archive.lock().clone();
         *self.published.lock() = (Arc::new(status), Instant::now());
     }

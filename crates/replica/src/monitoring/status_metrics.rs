@@ -31,6 +31,9 @@ pub(super) fn register_status(
     let help = "Expired segments that are damaged, or absent without having been pruned";
     let missing_count = status.archive.as_ref().map(|archive| archive.missing_count);
     register("archive_missing_segments", help, missing_count);
+    let help = "The wall clock minus the median of all replicas";
+    let clock_offset = ConstGauge::new(status.clock_offset_us as f64 / 1e6);
+    registry.register("clock_offset_seconds", help, clock_offset);
     let alarms = status.alarms.keys().map(|kind| (kind.clone(), 1.0));
     let help = "1 for each raised alarm";
     registry.register("alarm", help, build_family("kind", alarms));

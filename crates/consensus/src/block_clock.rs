@@ -1,0 +1,228 @@
+//! The two times of a block, and the local clocks that they are chosen by and checked against.
+//!
+//! *Calendar time* follows the wall clocks, in both directions, and decides only which requests are
+//! valid. *Block time* never decreases and expires holds, keys and ids, so it follows the *settled
+//! clock*: the wall clock without any step that is not yet confirmed. While block time is ahead of the
+//! settled clock, it runs at half speed.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use heronfield_protocol::peer_message::ClockReport;
+use heronfield_protocol::time::convert_to_microseconds;
+use heronfield_protocol::{Block, Committee, Now, ReplicaIndex, Timestamp};
+
+use crate::validation::{InvalidBlock, get_min_timestamp};
+
+/// How far a block's times may be from a voter's clocks. A smaller clock step needs no confirmation.
+pub const MAX_CLOCK_SKEW: Duration = Duration::from_secs(10);
+/// A clock step that nobody has corrected after this long is confirmed.
+const STEP_CONFIRMATION_DELAY: Duration = Duration::from_secs(15 * 60);
+
+/// A clock that runs at the rate of the local monotonic clock: its offset from that one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct RunningClock(i128);
+
+impl RunningClock {
+    fn new(time: Timestamp, monotonic: Duration) -> Self {
+        Self(i128::from(time.0) - i128::from(convert_to_microseconds(monotonic)))
+    }
+
+    fn read_time(self, monotonic: Duration) -> Timestamp {
+        let time = self.0 + i128::from(convert_to_microseconds(monotonic));
+        Timestamp(time.clamp(0, u64::MAX.into()) as u64)
+    }
+}
+
+/// See the module documentation.
+#[derive(Debug)]
+pub(crate) struct BlockClock {
+    own_index: ReplicaIndex,
+    fault_limit: usize,
+    settled: RunningClock,
+    /// Since when the wall clock has been more than [`MAX_CLOCK_SKEW`] from `settled`.
+    stepped_at: Option<Duration>,
+    /// The last wall and settled clock of each replica, including this one.
+    reports: BTreeMap<ReplicaIndex, [RunningClock; 2]>,
+    median_wall: RunningClock,
+    /// The highest settled clock that a quorum has reached. It includes f+1 honest replicas, so every
+    /// honest leader confirms the same step.
+    quorum_settled: RunningClock,
+    /// Committed block time, continued at three quarters of the monotonic rate. It bounds block time
+    /// that is ahead of the clocks, which therefore catch up under a faulty leader too.
+    slew_limit: RunningClock,
+}
+
+impl BlockClock {
+    /// Trusts the wall clock: without an earlier reading, a step looks like an outage.
+    pub(crate) fn new(own_index: ReplicaIndex, committee: &Committee, now: Now) -> Self {
+        let wall = RunningClock::new(now.wall, now.monotonic);
+        Self {
+            own_index,
+            fault_limit: committee.get_fault_limit(),
+            settled: wall,
+            stepped_at: None,
+            reports: BTreeMap::new(),
+            median_wall: wall,
+            quorum_settled: wall,
+            slew_limit: RunningClock(i128::MIN),
+        }
+    }
+
+    /// Makes the settled clock follow the wall clock, except across an unconfirmed step.
+    pub(crate) fn observe_clocks(&mut self, committed_timestamp: Timestamp, now: Now) {
+        let stepped_at = *self.stepped_at.get_or_insert(now.monotonic);
+        if is_within_skew(now.wall, self.settled.read_time(now.monotonic))
+            || now.monotonic >= stepped_at + STEP_CONFIRMATION_DELAY
+        {
+            self.settled = RunningClock::new(now.wall, now.monotonic);
+            self.stepped_at = None;
+        }
+        let committed = RunningClock::new(committed_timestamp, get_slewed_monotonic(now));
+        self.slew_limit = self.slew_limit.max(committed);
+    }
+
+    pub(crate) fn build_report(&self, now: Now) -> ClockReport {
+        ClockReport {
+            wall: now.wall,
+            settled: now.wall.min(self.settled.read_time(now.monotonic)),
+        }
+    }
+
+    /// Records a peer's clocks. A forward step is confirmed once f+1 replicas have settled on it.
+    pub(crate) fn record_report(&mut self, sender: ReplicaIndex, report: ClockReport, now: Now) {
+        for (index, report) in [(sender, report), (self.own_index, self.build_report(now))] {
+            let clocks = [report.wall, report.settled];
+            let clocks = clocks.map(|time| RunningClock::new(time, now.monotonic));
+            self.reports.insert(index, clocks);
+        }
+        let [walls, settled] = [0, 1].map(|kind| {
+            let mut clocks = Vec::from_iter(self.reports.values().map(|clocks| clocks[kind]));
+            clocks.sort_unstable_by(|first, second| second.cmp(first));
+            clocks
+        });
+        self.median_wall = walls[walls.len() / 2];
+        self.quorum_settled = settled[(2 * self.fault_limit).min(settled.len() - 1)];
+        if let Some(&confirmed) = settled.get(self.fault_limit) {
+            let wall = RunningClock::new(now.wall, now.monotonic);
+            self.settled = self.settled.max(confirmed.min(wall));
+        }
+    }
+
+    /// Returns the calendar time of a block proposed now: the wall clock, or the replicas' median if
+    /// they would refuse that.
+    pub(crate) fn get_calendar_time(&self, now: Now) -> Timestamp {
+        let median = self.median_wall.read_time(now.monotonic);
+        match is_within_skew(now.wall, median) {
+            true => now.wall,
+            false => median,
+        }
+    }
+
+    /// Returns the block time of a block proposed `elapsed` after its parent.
+    pub(crate) fn choose_timestamp(
+        &self,
+        parent_timestamp: Timestamp,
+        elapsed: Duration,
+        now: Now,
+    ) -> Timestamp {
+        let quorum_time = self.quorum_settled.read_time(now.monotonic);
+        (self.settled.read_time(now.monotonic))
+            .min(self.get_calendar_time(now))
+            .min(quorum_time.saturating_add(MAX_CLOCK_SKEW))
+            .max(parent_timestamp.saturating_add(elapsed / 2))
+            .max(get_min_timestamp(parent_timestamp))
+    }
+
+    /// Checks the times of a block that no certificate covers, which may have been proposed long ago.
+    /// Returns `false` if its block time is too far ahead for now.
+    pub(crate) fn check_uncertified(
+        &self,
+        block: &Block,
+        parent_timestamp: Timestamp,
+        now: Now,
+    ) -> Result<bool, InvalidBlock> {
+        let earliest_time = parent_timestamp.min(now.wall);
+        let nearest_time = block.calendar_time.clamp(earliest_time, now.wall);
+        if !is_within_skew(block.calendar_time, nearest_time) {
+            return Err(InvalidBlock::ClockSkew(block.calendar_time));
+        }
+        let max_timestamp = (self.build_report(now).settled)
+            .saturating_add(MAX_CLOCK_SKEW)
+            .max(self.slew_limit.read_time(get_slewed_monotonic(now)))
+            .max(get_min_timestamp(parent_timestamp));
+        Ok(block.timestamp <= max_timestamp)
+    }
+
+    /// Checks that the block of a vote holds neither time far behind.
+    pub(crate) fn check_fresh(&self, block: &Block, now: Now) -> Result<(), InvalidBlock> {
+        let quorum_time = self.quorum_settled.read_time(now.monotonic).min(now.wall);
+        let pairs = [
+            (block.calendar_time, now.wall),
+            (block.timestamp, quorum_time),
+        ];
+        match pairs
+            .into_iter()
+            .find(|&(time, clock)| clock.duration_since(time) > MAX_CLOCK_SKEW)
+        {
+            Some((time, _)) => Err(InvalidBlock::ClockSkew(time)),
+            None => Ok(()),
+        }
+    }
+
+    /// Returns the wall clock minus the replicas' median.
+    pub(crate) fn get_offset_us(&self, now: Now) -> i64 {
+        subtract_times(now.wall, self.median_wall.read_time(now.monotonic))
+    }
+
+    /// Returns whether this replica refuses the blocks of a leader with the median clock.
+    pub(crate) fn is_skewed(&self, now: Now) -> bool {
+        self.get_calendar_time(now) != now.wall
+    }
+
+    pub(crate) fn list_alarms(
+        &self,
+        committed_timestamp: Timestamp,
+        now: Now,
+    ) -> Vec<(String, String)> {
+        let mut alarms = Vec::new();
+        let mut check_offset = |kind: &str, offset_us: i64, limit: Duration, text: &str| {
+            if offset_us.unsigned_abs() > convert_to_microseconds(limit) {
+                let seconds = offset_us as f64 / 1e6;
+                alarms.push((kind.to_owned(), format!("{text} by {seconds:+.1} s")));
+            }
+        };
+        check_offset(
+            "clock_offset",
+            self.get_offset_us(now),
+            MAX_CLOCK_SKEW / 2,
+            "the wall clock differs from the median of the replicas",
+        );
+        check_offset(
+            "clock_step",
+            subtract_times(now.wall, self.build_report(now).settled),
+            MAX_CLOCK_SKEW,
+            "block time ignores for 15 minutes that the wall clock has stepped",
+        );
+        check_offset(
+            "block_time_ahead",
+            subtract_times(committed_timestamp, self.get_calendar_time(now)).max(0),
+            2 * MAX_CLOCK_SKEW,
+            "block time runs at half speed because it is ahead of the clocks",
+        );
+        alarms
+    }
+}
+
+fn get_slewed_monotonic(now: Now) -> Duration {
+    now.monotonic * 3 / 4
+}
+
+fn is_within_skew(first: Timestamp, second: Timestamp) -> bool {
+    first.0.abs_diff(second.0) <= convert_to_microseconds(MAX_CLOCK_SKEW)
+}
+
+fn subtract_times(first: Timestamp, second: Timestamp) -> i64 {
+    let difference = i128::from(first.0) - i128::from(second.0);
+    difference.clamp(i64::MIN.into(), i64::MAX.into()) as i64
+}

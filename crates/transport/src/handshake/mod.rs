@@ -4,6 +4,8 @@ mod destination;
 mod dialer;
 mod exchange;
 mod listener;
+#[cfg(test)]
+mod tests;
 
 use std::time::Duration;
 

@@ -409,6 +409,29 @@ fn refuse_a_second_execution_of_a_group() {
 }
 
 #[test]
+fn refuse_the_execution_of_an_answered_repeat() {
+    let mut scenario = Scenario::new();
+    let (id, first_created_at) = (
+        scenario.check_write(1, build_transfer(1, 2, 10), Ok),
+        scenario.now,
+    );
+    scenario.advance_time(1);
+    let [repeat, conflict] = [10, 11]
+        .map(|amount| Operation::build_write(id, scenario.now, build_transfer(1, 2, amount)));
+    let marked = Outcome {
+        detail: Detail::Repeat { first_created_at },
+        ..Outcome::new(Ok, 1)
+    };
+    let faulty = [Outcome::new(Ok, 1), Outcome::new(Ok, 2)];
+    scenario.check_outcomes(1, repeat.clone(), marked.clone(), &faulty);
+    scenario.model.expire_id(BankId(1), id, first_created_at);
+    scenario.check_outcomes(1, repeat.clone(), marked, &faulty);
+    scenario.check_outcomes(1, conflict, Outcome::new(IdConflict, 1), &faulty);
+    scenario.model.expire_id(BankId(1), id, scenario.now);
+    scenario.check_outcomes(1, repeat, Outcome::new(TooOld, 1), &faulty);
+}
+
+#[test]
 fn refuse_a_statement_with_a_wrong_balance_or_a_hidden_entry() {
     let mut scenario = Scenario::new();
     for amount in [1, 2, 4] {

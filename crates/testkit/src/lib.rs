@@ -7,5 +7,6 @@ pub mod check;
 pub mod faulty_replica;
 pub mod flood;
 pub mod lies;
+pub mod redating;
 pub mod settlement;
 pub mod simulation;

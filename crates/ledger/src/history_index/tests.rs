@@ -1,4 +1,7 @@
-use heronfield_protocol::{BankId, OperationId, Parameters};
+use heronfield_protocol::{
+    BankId, Command, Compact, Event, OperationId, Parameters, Record, RecordedWrite, RepeatEvent,
+    ResultCode, Timestamp, WriteEvent,
+};
 
 use super::HistoryIndex;
 use crate::HashSeed;
@@ -31,6 +34,54 @@ fn find_retained_records_across_the_32_bit_boundary() {
         }
     }
     assert!(index.get_memory_bytes() < 20 * 6000);
+}
+
+#[test]
+fn keep_one_entry_for_all_repeats_of_an_id() {
+    let (bank_id, id, timestamp) = (BankId(1), OperationId::default(), Timestamp(1));
+    let write = WriteEvent {
+        bank_id,
+        id,
+        age_us: 0,
+        result: ResultCode::Ok,
+        counterparty_id: None,
+        terms_digest: None,
+        command: Command::Marker,
+    };
+    let first = RecordedWrite {
+        record_index: 0,
+        sequence: 1,
+        timestamp,
+        write,
+    };
+    let event = Event::Repeat(Box::new(RepeatEvent {
+        created_at: timestamp,
+        first,
+    }));
+    let record = Record {
+        sequence: 1,
+        timestamp,
+        event,
+    }
+    .encode_to_vec();
+    let mut index = HistoryIndex::new(&Parameters::default(), HashSeed([1; 16]), 0..0);
+    let hash = index.hash_id(bank_id, id);
+    let list_candidates = |index: &HistoryIndex| {
+        let mut candidates = Vec::new();
+        let _ = index.find_candidate(hash, 0..2000, |record_index| {
+            candidates.push(record_index);
+            None::<()>
+        });
+        candidates
+    };
+    for record_index in (0..1000).map(|number| number * 7 % 1000) {
+        index
+            .add_records(&[(record_index, &record)], false)
+            .unwrap();
+    }
+    assert_eq!(list_candidates(&index), [999]);
+    index.supersede_id(hash, 999, 1000);
+    assert_eq!(list_candidates(&index), [1000]);
 }
 
 #[test]

@@ -18,20 +18,20 @@ use crate::workload::Workload;
 
 const SEGMENT_RECORD_COUNT: u64 = 512;
 
-struct TestSource {
+pub struct TestSource {
     records: Vec<Vec<u8>>,
     segment_record_count: u64,
     first_stored_index: u64,
-    indexes: BTreeMap<Span, Vec<u8>>,
+    pub indexes: BTreeMap<Span, Vec<u8>>,
     /// Covers half of the open segment.
     collector: Option<ActivityCollector>,
     read_record_count: AtomicU64,
     index_read_count: AtomicU64,
-    discarded_count: AtomicU64,
+    pub discarded_count: AtomicU64,
 }
 
 impl TestSource {
-    fn new(ledger: &TestLedger) -> Self {
+    pub fn new(ledger: &TestLedger) -> Self {
         let records = ledger.history.records.clone();
         let segment_record_count = ledger.parameters.segment_record_count;
         let segments = records.chunks_exact(segment_record_count as usize);
@@ -53,14 +53,20 @@ impl TestSource {
             index_read_count: AtomicU64::default(),
             discarded_count: AtomicU64::default(),
         };
+        source.merge_indexes();
+        source
+    }
+
+    /// Builds the index of each complete span from those of the segments.
+    pub fn merge_indexes(&mut self) {
+        let sealed_count = self.records.len() as u64 / self.segment_record_count;
         for level in 1..=Span::MAX_LEVEL {
             for number in 0..Span::from_segment(level, sealed_count).number {
                 let span = Span { level, number };
-                let index = merge_activity_indexes(&source, span).unwrap();
-                source.indexes.insert(span, index);
+                let index = merge_activity_indexes(self, span).unwrap();
+                self.indexes.insert(span, index);
             }
         }
-        source
     }
 }
 
@@ -160,7 +166,7 @@ pub fn unwrap_page(outcome: Outcome) -> Page {
     *page
 }
 
-fn read_pages(
+pub fn read_pages(
     ledger: &mut TestLedger,
     source: &TestSource,
     (bank_id, account_id): (u32, Option<AccountId>),
@@ -185,6 +191,52 @@ fn read_pages(
         pages.push(page);
     }
     pages
+}
+
+/// Requires identical pages from all `sources`, with exactly the records that the bank sent.
+/// Returns the number of pages.
+pub fn check_pages_of_writes(
+    ledger: &mut TestLedger,
+    sources: &[&TestSource],
+    bank_id: u32,
+    mut indexes: Range<u64>,
+    max_entry_count: u32,
+) -> usize {
+    let is_own = |record: &Record<'_>| match &record.event {
+        Event::Write(write) => write.bank_id.0 == bank_id,
+        Event::Repeat(repeat) => repeat.first.write.bank_id.0 == bank_id,
+        _ => false,
+    };
+    let decode_entry = |index| {
+        (
+            index,
+            Record::decode_exact(&sources[0].records[index as usize]).unwrap(),
+        )
+    };
+    let expected = Vec::from_iter(
+        indexes
+            .clone()
+            .map(decode_entry)
+            .filter(|entry| is_own(&entry.1)),
+    );
+    let mut pages = Vec::new();
+    while !indexes.is_empty() {
+        let query = ActivityQuery::ReadWrites {
+            start_index: indexes.start,
+            end_index: indexes.end,
+            max_entry_count,
+        };
+        let mut copies = sources
+            .iter()
+            .map(|source| unwrap_page(run_query(ledger, source, bank_id, query)));
+        let page = copies.next().unwrap();
+        assert!(page.start_index == indexes.start && page.end_index > indexes.start);
+        assert!(copies.all(|copy| copy == page));
+        indexes.start = page.end_index;
+        pages.push(page);
+    }
+    assert_eq!(list_entries(&pages), expected);
+    pages.len()
 }
 
 pub fn list_entries(pages: &[Page]) -> Vec<(u64, Record<'_>)> {
@@ -342,6 +394,13 @@ fn compare_pages_of_sources(segment_record_count: u64) {
             )
         });
         assert_eq!(others, [pages.clone(), pages.clone()]);
+        check_pages_of_writes(
+            &mut ledger,
+            &[&intact, &missing, &damaged],
+            subject.0,
+            indexes.clone(),
+            max_entry_count,
+        );
         if subject.1.is_none() && max_entry_count > 0 {
             assert_eq!(
                 list_entries(&pages),
@@ -351,6 +410,27 @@ fn compare_pages_of_sources(segment_record_count: u64) {
     }
     assert!(intact.read_record_count.load(Relaxed) < missing.read_record_count.load(Relaxed));
     assert!(intact.discarded_count.load(Relaxed) == 0 && damaged.discarded_count.load(Relaxed) > 0);
+}
+
+#[test]
+fn bound_the_reads_of_a_page_without_entries() {
+    let mut ledger = TestLedger::new(build_parameters());
+    // Each block of 64 records has one credit to bank 2, and markers of bank 3.
+    for _ in 0..600 {
+        let transfer = Operation::Write(ledger.build_write(build_transfer_command(1, 2, 1)));
+        let markers = [(); 63].map(|()| Operation::Write(ledger.build_write(Command::Marker)));
+        ledger.execute_block(&[
+            ledger.build_request(1, &[transfer]),
+            ledger.build_request(3, &markers),
+        ]);
+    }
+    let (source, indexes) = (
+        TestSource::new(&ledger),
+        0..ledger.follower.get_record_count(),
+    );
+    assert!(check_pages_of_writes(&mut ledger, &[&source], 2, indexes.clone(), 100) >= 3);
+    let feed_pages = read_pages(&mut ledger, &source, (3, None), indexes, 100);
+    assert!(feed_pages.len() >= 3 && list_entries(&feed_pages).is_empty());
 }
 
 #[test]

@@ -11,4 +11,5 @@ mod live_feeds;
 mod properties;
 mod repeats;
 mod transfers;
+mod version_1;
 mod workload;

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use heronfield::Output;
+use heronfield::accounts_file::read_accounts;
 use heronfield::bench::LoadOptions;
 use heronfield::cluster::{ClusterDirectory, InitOptions, PortReservation, init_cluster};
 use signal_hook::consts::{SIGINT, SIGTERM};
@@ -17,6 +18,7 @@ use super::random_schedule::draw_schedule;
 use super::run::{ChaosReport, ChaosSetup, LoadHandle, run_scenario};
 use super::schedule::{Fault, read_schedule};
 use super::{Action, ChaosCluster};
+use crate::redating::RedatingLoad;
 
 /// The length of a random schedule for a trace of unknown length. It ends with the load.
 const TRACE_SCHEDULE_DURATION: Duration = Duration::from_secs(3600);
@@ -104,8 +106,13 @@ fn run_in_directory(options: &ChaosOptions, root: &Path) -> Result<ChaosReport> 
         ),
     )?;
     let faults = read_faults(&path)?;
+    let account = read_accounts(&setup.directory.get_accounts_path(), Default::default())?[0];
     run_scenario(&setup, |cluster, load| {
-        run_schedule(cluster, load, &faults, true)
+        let accounts = (account, account.account_id);
+        let redating_load =
+            RedatingLoad::start_load(&setup.directory, load, accounts, setup.load.seed)?;
+        run_schedule(cluster, load, &faults, true)?;
+        redating_load.finish_load(cluster, load, &setup.get_history_path())
     })
 }
 

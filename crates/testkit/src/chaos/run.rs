@@ -32,6 +32,13 @@ pub struct ChaosSetup {
     pub is_interrupted: Arc<AtomicBool>,
 }
 
+impl ChaosSetup {
+    /// Returns the file in which the load records its calls.
+    pub(super) fn get_history_path(&self) -> PathBuf {
+        (self.load.history.clone()).unwrap_or_else(|| self.directory.get_root().join("history.csv"))
+    }
+}
+
 /// The result of a run.
 #[derive(Debug, Serialize)]
 pub struct ChaosReport {
@@ -75,10 +82,7 @@ pub fn run_scenario(
 ) -> Result<ChaosReport> {
     let root = setup.directory.get_root();
     let mut load = setup.load.clone();
-    let history_path = load
-        .history
-        .get_or_insert_with(|| root.join("history.csv"))
-        .clone();
+    let history_path = load.history.insert(setup.get_history_path()).clone();
     let mut cluster = ChaosCluster::new(setup)?;
     cluster.restore_replicas()?;
     let first_view = cluster.get_view();

@@ -15,5 +15,6 @@ mod lies;
 mod power_loss;
 mod probes;
 mod reads;
+mod repeats;
 mod restarts;
 mod settlement;

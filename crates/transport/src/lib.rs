@@ -26,7 +26,9 @@ pub mod timeouts;
 mod tls;
 
 pub use error::{CloseReason, TransportError};
-pub use event_loop::{ConnectionId, Connections, EventLoop, Handler, LoopAddress, LoopHandle};
+pub use event_loop::{
+    ConnectionId, Connections, EventLoop, Handler, LoopAddress, LoopHandle, MAX_CLIENT_READ_SIZE,
+};
 pub use file_limit::raise_file_limit;
 pub use handshake::{Admission, Authorizer, DialOptions, Dialer, Listener, ListenerOptions};
 pub use hello::{ConnectionKind, FORMAT_VERSION, Hello, MAX_INJECTED_DELAY, Refusal, Secret};

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use hashbrown::HashMap;
 use heronfield_client::session::Completion;
-use heronfield_client::{Limits, Session};
+use heronfield_client::{ClientError, Limits, Session};
 use heronfield_protocol::outcome::Detail;
 use heronfield_protocol::{
     AccountId, Amount, BankId, Command, Now, Operation, OperationId, Outcome, Reference, SessionId,
@@ -70,6 +71,10 @@ pub struct Bank {
     pub session: Session<usize>,
     pub calls: Vec<Call>,
     pub pending_call_count: usize,
+    /// When and how each call without an answer ended, by call index.
+    pub failures: HashMap<usize, (Duration, ClientError)>,
+    /// When the session refused a submission. Those are not in `calls`.
+    pub refusal_times: Vec<Duration>,
     /// The first attempt of each transfer.
     transfers: Vec<CallOperation>,
     /// When the newest call that has been answered was submitted.
@@ -90,6 +95,8 @@ impl Bank {
             session: Session::new(cluster, get_bank_id(index), SESSION_ID, key, limits),
             calls: Vec::new(),
             pending_call_count: 0,
+            failures: HashMap::new(),
+            refusal_times: Vec::new(),
             transfers: Vec::new(),
             last_answered_invoke_time: None,
             tick_time: Duration::MAX,
@@ -110,6 +117,8 @@ impl Bank {
                 operation,
                 answer: None,
             });
+        } else {
+            self.refusal_times.push(now);
         }
     }
 
@@ -119,6 +128,8 @@ impl Bank {
             self.pending_call_count -= 1;
             let outcome = results[0].as_ref();
             call.answer = outcome.ok().map(|outcome| build_answer(outcome, now));
+            self.failures
+                .extend(outcome.err().map(|&error| (call_index, (now, error))));
             // `too_old` leaves the outcome unknown, but it too comes from a committed block.
             if outcome
                 .err()

@@ -2,16 +2,19 @@
 
 use std::time::Duration;
 
-use heronfield_client::session::{Action, Input};
-use heronfield_protocol::{BankId, ReplicaIndex, Request};
-use heronfield_recovery::OrderingInput;
+use heronfield_client::session::{Action, Input, can_queue_request};
+use heronfield_protocol::authenticator::{SessionCredential, SessionKey};
+use heronfield_protocol::{BankId, ReplicaIndex, Request, SessionId};
 
-use super::bank::{get_bank_id, read_bank_clocks};
-use super::network::{Frame, Packet};
+use super::bank::{SESSION_ID, get_bank_id, read_bank_clocks};
+use super::network::{Channel, Frame, Packet};
 use super::{Event, NodeId, Simulation};
 
 /// A bank submits nothing while this many submissions of the largest size are unanswered.
 const MAX_PENDING_SUBMISSION_COUNT: u64 = 8;
+/// The nodes after those of the honest banks: the lying bank, the settlement bank, the session in which
+/// the lying bank is its partner, and the operators.
+pub const EXTRA_BANK_NODE_COUNT: usize = 4;
 
 impl Simulation {
     /// Lets the banks submit new calls, or stops them.
@@ -26,10 +29,14 @@ impl Simulation {
     }
 
     pub(super) fn start_banks(&mut self) {
-        for bank_index in 0..self.banks.len() {
-            self.network.start_node(self.get_bank_node(bank_index));
-            self.events
-                .push_event(self.now, Event::BankCall(bank_index));
+        for node in self.get_bank_node(0)..=self.get_extra_bank_node() {
+            self.network.start_node(node);
+        }
+        if self.settings.max_calls_per_submission > 0 {
+            for bank_index in 0..self.banks.len() {
+                self.events
+                    .push_event(self.now, Event::BankCall(bank_index));
+            }
         }
         if self.settings.has_lying_bank {
             self.events.push_event(self.now, Event::LyingBankCall);
@@ -37,7 +44,38 @@ impl Simulation {
         if self.settings.has_settlement_bank {
             self.events.push_event(self.now, Event::SettlementBankCall);
         }
-        self.network.start_node(self.get_extra_bank_node());
+    }
+
+    /// Returns the bank as which `node` connects.
+    pub(super) fn identify_bank(&self, node: NodeId) -> BankId {
+        let (index, honest_count) = (node - self.machines.len(), self.banks.len());
+        match index.checked_sub(honest_count) {
+            None | Some(0 | 1) => get_bank_id(index),
+            Some(2) => get_bank_id(honest_count),
+            Some(_) => BankId::OPERATORS,
+        }
+    }
+
+    /// Returns what a connection from `node` proves to `replica`.
+    pub(super) fn get_credential(&self, node: NodeId, replica: ReplicaIndex) -> SessionCredential {
+        let (index, honest_count) = (node - self.machines.len(), self.banks.len());
+        let (key, session_id) = match index.checked_sub(honest_count) {
+            None => return self.banks[index].session.get_credential(replica),
+            Some(0) => return self.lying_bank.get_credential(replica),
+            Some(1) => (&self.keys.bank_keys[index], SESSION_ID),
+            Some(2) => (
+                &self.keys.bank_keys[honest_count],
+                SessionId(SESSION_ID.0 + 1),
+            ),
+            Some(_) => (&self.keys.operator_keys[0], SESSION_ID),
+        };
+        SessionCredential {
+            bank_id: self.identify_bank(node),
+            session_id,
+            public_key: key.get_public_key(),
+            // These sessions only broadcast, so they use no MACs.
+            session_key: SessionKey([1; 32]),
+        }
     }
 
     pub(super) fn submit_random_calls(&mut self, bank_index: usize) {
@@ -65,19 +103,12 @@ impl Simulation {
 
     pub(super) fn deliver_to_bank(&mut self, bank_index: usize, machine: NodeId, packet: Packet) {
         let replica = self.machines[machine].index;
-        if matches!(packet, Packet::Opened) {
-            let credential = match self.banks.get(bank_index) {
-                Some(bank) => bank.session.get_credential(replica),
-                None => self.lying_bank.get_credential(replica),
-            };
-            self.queue_ordering_input(machine, OrderingInput::BankSession(credential));
-        }
         let input = match packet {
-            _ if bank_index == self.banks.len() => return,
+            _ if bank_index >= self.banks.len() => return,
             Packet::Opened => Input::Connected(replica),
             Packet::Closed => Input::Disconnected(replica),
             Packet::Frame(Frame::Reply(message)) => Input::Message(replica, message),
-            Packet::Frame(_) => unreachable!("banks receive only replies"),
+            Packet::Frame(_) | Packet::Readable => unreachable!("banks receive only replies"),
         };
         self.run_session(bank_index, input);
     }
@@ -99,12 +130,7 @@ impl Simulation {
             tracing::trace!(time = ?self.now, bank_index, ?action);
             match action {
                 Action::Send(replica, request) => {
-                    self.send_request(
-                        self.get_bank_node(bank_index),
-                        get_bank_id(bank_index),
-                        replica,
-                        &request,
-                    );
+                    self.send_request(self.get_bank_node(bank_index), replica, &request);
                 }
                 Action::Complete(completion) => {
                     self.banks[bank_index].record_completion(completion, self.now);
@@ -123,8 +149,7 @@ impl Simulation {
         let probability = self.random.draw_item(&[0.2, 0.5, 0.8, 1.0]);
         for replica in self.keys.committee.list_replicas() {
             if self.random.draw_bool(probability) {
-                let bank_id = get_bank_id(self.banks.len());
-                self.send_request(self.get_extra_bank_node(), bank_id, replica, &request);
+                self.send_request(self.get_bank_node(self.banks.len()), replica, &request);
             }
         }
     }
@@ -138,23 +163,22 @@ impl Simulation {
         let request = self
             .settlement_bank
             .draw_request(&self.keys, self.now, &mut self.random);
-        let bank_id = request.get_header().bank_id;
+        let mut nodes = self.get_bank_node(self.banks.len() + 1)..=self.get_extra_bank_node();
+        let node = nodes.find(|&node| self.identify_bank(node) == request.get_header().bank_id);
+        let node = node.expect("every sender has a node");
         for replica in self.keys.committee.list_replicas() {
-            self.send_request(self.get_extra_bank_node(), bank_id, replica, &request);
+            self.send_request(node, replica, &request);
         }
     }
 
-    fn send_request(
-        &mut self,
-        sender: NodeId,
-        bank_id: BankId,
-        replica: ReplicaIndex,
-        request: &Request,
-    ) {
+    fn send_request(&mut self, sender: NodeId, replica: ReplicaIndex, request: &Request) {
         for machine in self.list_machines_of(replica) {
-            let frame = Frame::Request(bank_id, request.as_bytes().to_vec());
-            self.network
-                .send_frame(sender, machine, frame, Duration::ZERO);
+            let queued_size = self.network.get_queued_size(sender, machine, Channel::Bank);
+            if queued_size.is_some_and(can_queue_request) {
+                let frame = Frame::Request(request.as_bytes().to_vec());
+                self.network
+                    .send_frame(sender, machine, frame, Duration::ZERO);
+            }
         }
     }
 }

@@ -35,16 +35,25 @@ impl Simulation {
         self.machines[machine].should_diverge = true;
     }
 
+    /// Counts the transfers of `block`, if no machine has executed it before.
+    pub(super) fn record_transfers(&mut self, block: &CommittedBlock) {
+        let height = block.block.height;
+        if height > self.counted_height {
+            self.counted_height = height;
+            for id in block.requests.iter().flat_map(list_transfer_ids) {
+                self.transfer_heights.entry(id).or_insert(height);
+                self.ordered_transfer_count += 1;
+            }
+        }
+    }
+
     pub(super) fn alter_block_if_scheduled(&mut self, machine: NodeId, block: &mut CommittedBlock) {
         let height = block.block.height;
         for request in &mut block.requests {
             // An altered duplicate would change only its reply, not the state.
-            let mut has_new_transfer = false;
-            for id in list_transfer_ids(request) {
-                has_new_transfer |= *self.transfer_heights.entry(id).or_insert(height) == height;
-            }
             if self.machines[machine].should_diverge
-                && has_new_transfer
+                && list_transfer_ids(request)
+                    .any(|id| self.transfer_heights.get(&id) == Some(&height))
                 && let Some(altered_request) = self.alter_amounts(request, 1 << machine)
             {
                 tracing::info!(%height, "altering a request");

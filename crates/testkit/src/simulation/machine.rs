@@ -10,6 +10,7 @@ use heronfield_storage::DataDirectory;
 
 use super::cluster_keys::{ClusterKeys, GENESIS_TIME};
 use super::faults::Crash;
+use super::hardware::Hardware;
 use super::process::{Process, STAGE_COUNT};
 use super::random::Random;
 use super::settings::Settings;
@@ -34,6 +35,7 @@ pub struct Machine {
     /// The largest latency of a step of each stage.
     pub stage_latencies: [Duration; STAGE_COUNT],
     pub sync_latency: Duration,
+    pub hardware: Option<Hardware>,
     /// What happens when the disk reaches the operation at which it crashes.
     pub scheduled_crash: Crash,
     /// Whether a sync failure or a full disk explains an exit.
@@ -83,6 +85,7 @@ impl Machine {
                 random.draw_duration(settings.max_stage_latency)
             }),
             sync_latency: random.draw_duration(settings.max_sync_latency),
+            hardware: settings.hardware,
             scheduled_crash: Crash::PowerLoss,
             has_disk_error: false,
             should_diverge: false,

@@ -7,6 +7,7 @@
 //! directly. [`run_seed`] draws the settings and a schedule of faults from a seed instead.
 
 mod bank;
+mod bank_loop;
 mod bank_traffic;
 mod campaign;
 mod cluster_keys;
@@ -16,10 +17,12 @@ mod disk_faults;
 mod divergence;
 mod event_queue;
 mod faults;
+mod hardware;
 mod invariants;
 mod lying_bank;
 mod machine;
 mod network;
+mod open_load;
 mod process;
 mod random;
 mod routing;
@@ -29,24 +32,28 @@ mod settings;
 mod settlement_bank;
 mod verification;
 
-use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
+use hashbrown::HashMap;
 use heronfield_protocol::{Height, OperationId, PeerMessage, ReplicaIndex, ReplicaStatus};
 
 use self::bank::Bank;
+use self::bank_traffic::EXTRA_BANK_NODE_COUNT;
 pub use self::campaign::{SeedReport, run_seed};
 use self::cluster_keys::ClusterKeys;
 pub use self::coverage::Coverage;
 pub use self::disk_faults::{Damage, DiskArea};
 use self::event_queue::EventQueue;
 pub use self::faults::Crash;
+pub use self::hardware::Hardware;
 use self::invariants::Invariants;
 use self::lying_bank::LyingBank;
 use self::machine::Machine;
-pub use self::network::NodeId;
 use self::network::{Channel, Network};
+pub use self::network::{LinkConditions, NodeId};
+pub use self::open_load::MONTH_END_EXPONENT;
+use self::open_load::OpenLoad;
 use self::process::{Stage, StageOutput};
 pub(crate) use self::random::Random;
 pub use self::settings::Settings;
@@ -55,6 +62,9 @@ use crate::check::Violations;
 
 /// Decides whether a message from a sender to a receiver is sent.
 pub type MessageFilter = Box<dyn FnMut(NodeId, NodeId, &PeerMessage) -> bool>;
+
+/// Returns how long a sender holds back a message to a receiver. Later messages can overtake it.
+pub type MessageDelay = Box<dyn FnMut(NodeId, NodeId, &PeerMessage) -> Duration>;
 
 /// One stage of one process. Events for a process that has ended are ignored.
 #[derive(Clone, Copy, Debug)]
@@ -73,8 +83,11 @@ enum Event {
     BankCall(usize),
     /// The deadline of the bank's session has come.
     BankTick(usize),
+    /// The next call of the open-loop load of a bank, with the generation of its rate.
+    OpenCall(usize, u64),
     LyingBankCall,
     SettlementBankCall,
+    Action(Box<dyn FnOnce(&mut Simulation)>),
 }
 
 /// A simulated cluster with its banks.
@@ -87,12 +100,18 @@ pub struct Simulation {
     network: Network,
     machines: Vec<Machine>,
     banks: Vec<Bank>,
+    /// By bank index.
+    open_loads: Vec<OpenLoad>,
     lying_bank: LyingBank,
     settlement_bank: SettlementBank,
     is_load_enabled: bool,
     /// The height of the first block with each transfer.
-    transfer_heights: BTreeMap<OperationId, Height>,
+    transfer_heights: HashMap<OperationId, Height>,
+    /// The transfers in the blocks up to `counted_height`, with every copy of each.
+    ordered_transfer_count: usize,
+    counted_height: Height,
     message_filter: Option<MessageFilter>,
+    message_delay: Option<MessageDelay>,
     /// The machine that released the latest signature.
     last_signer: NodeId,
     invariants: Invariants,
@@ -110,15 +129,25 @@ impl Simulation {
             .map(|index| Machine::new(index, &opening_disk, &settings, &keys, &mut random))
             .collect();
         let banks = (0..settings.bank_count).map(|index| Bank::new(index, &settings, &keys));
+        let node_count = machines.len() + settings.bank_count + EXTRA_BANK_NODE_COUNT;
         let mut simulation = Self {
             now: Duration::ZERO,
             events: EventQueue::default(),
-            network: Network::new(random.draw_seed()),
+            network: Network::new(
+                random.draw_seed(),
+                node_count,
+                settings.packet_bytes,
+                settings.hardware.is_some(),
+            ),
+            open_loads: vec![OpenLoad::default(); settings.bank_count],
             banks: banks.collect(),
             lying_bank: LyingBank::new(&settings, &keys),
             settlement_bank: SettlementBank::new(&settings, &keys),
             is_load_enabled: true,
-            transfer_heights: BTreeMap::new(),
+            transfer_heights: HashMap::new(),
+            ordered_transfer_count: 0,
+            counted_height: Height(0),
+            message_delay: None,
             message_filter: None,
             last_signer: 0,
             invariants: Invariants::new(&keys, &settings, &machines),
@@ -163,6 +192,12 @@ impl Simulation {
             }
         }
         false
+    }
+
+    /// Calls `action` once `delay` of simulated time has passed.
+    pub fn schedule_action(&mut self, delay: Duration, action: impl FnOnce(&mut Self) + 'static) {
+        self.events
+            .push_event(self.now + delay, Event::Action(Box::new(action)));
     }
 
     /// Returns the simulated time since the start.
@@ -227,6 +262,10 @@ impl Simulation {
             Event::StageEnd(address, outputs) => self.end_stage(address, outputs),
             Event::BankCall(bank_index) => self.submit_random_calls(bank_index),
             Event::BankTick(bank_index) => self.tick_bank(bank_index),
+            Event::OpenCall(bank_index, generation) => {
+                self.submit_open_call(bank_index, generation)
+            }
+            Event::Action(action) => action(self),
             Event::LyingBankCall => self.send_lying_request(),
             Event::SettlementBankCall => self.send_settlement_request(),
         }
@@ -237,9 +276,12 @@ impl Simulation {
         let machine_count = self.machines.len();
         self.network.jitter = self.settings.jitter;
         for first in 0..machine_count {
+            let hardware = self.settings.hardware;
+            self.set_bandwidth(first, hardware.map(|hardware| hardware.megabits_per_second));
             for second in first + 1..=self.get_extra_bank_node() {
-                let max_delay = self.settings.max_link_delay;
-                let delay = max_delay / 4 + self.random.draw_duration(max_delay * 3 / 4);
+                let delay = self
+                    .settings
+                    .draw_link_delay(first, second, &mut self.random);
                 let channels: &[Channel] = match self.machines.get(second) {
                     None => &[Channel::Bank],
                     Some(other) if other.index == self.machines[first].index => &[],
@@ -261,12 +303,13 @@ impl Simulation {
         original.into_iter().chain(twin)
     }
 
-    fn get_bank_node(&self, bank_index: usize) -> NodeId {
+    /// Returns the node of the bank `bank_index`.
+    pub fn get_bank_node(&self, bank_index: usize) -> NodeId {
         self.machines.len() + bank_index
     }
 
-    /// Returns the node of the lying bank, the settlement bank and the operators. It is the last.
+    /// Returns the last node. Those of the lying bank, the settlement bank and the operators come last.
     fn get_extra_bank_node(&self) -> NodeId {
-        self.get_bank_node(self.banks.len())
+        self.get_bank_node(self.banks.len() + EXTRA_BANK_NODE_COUNT - 1)
     }
 }

@@ -53,6 +53,11 @@ impl Random {
         Duration::from_micros(self.0.random_range(0..=limit.as_micros() as u64))
     }
 
+    /// Returns the time until the next event of a Poisson process with `events_per_second`.
+    pub fn draw_poisson_interval(&mut self, events_per_second: f64) -> Duration {
+        Duration::from_secs_f64((1.0 - self.0.random::<f64>()).ln().abs() / events_per_second)
+    }
+
     /// Returns a duration of at most `limit`, spread over three orders of magnitude.
     pub fn draw_skewed_duration(&mut self, limit: Duration) -> Duration {
         let divisor = 1 << self.0.random_range(0..8);

@@ -5,29 +5,46 @@ use std::time::Duration;
 
 use heronfield_protocol::bank_message::AddressedMessage;
 use heronfield_protocol::{
-    BankMessage, PeerMessage, RefusalReason, ReplicaIndex, StateCommand, StateEvent, decode_value,
-    encode_value,
+    BankId, BankMessage, PeerMessage, RefusalReason, ReplicaIndex, StateCommand, StateEvent,
+    decode_value, encode_value,
 };
 use heronfield_recovery::{OrderingAction, OrderingInput, Persisted};
+use heronfield_replica::policy::{
+    Charge, ConnectionTable, can_queue_peer_message, can_queue_transfer_message,
+    get_bank_loop_index,
+};
 use heronfield_state::{
-    StageId, StateAction, StateInput, TransferMessage, route_command, route_peer_message,
+    BankKeys, StageId, StateAction, StateInput, TransferMessage, route_command, route_peer_message,
 };
 
-use super::bank::{SESSION_ID, get_bank_id};
+use super::bank_loop::BankLoopInput;
 use super::network::{Channel, Frame, Packet, Route};
-use super::process::{Stage, StageOutput};
-use super::{Crash, NodeId, Simulation};
+use super::process::{Process, Stage, StageOutput};
+use super::{Crash, MessageDelay, NodeId, Simulation};
 
 impl Simulation {
+    /// Replaces the function that delays messages between replicas. It sees those that pass the filter.
+    pub fn set_message_delay(&mut self, get_delay: Option<MessageDelay>) {
+        self.message_delay = get_delay;
+    }
+
     pub(super) fn route_output(&mut self, machine: NodeId, output: StageOutput) {
         if !self.is_running(machine) {
             return;
         }
         match output {
-            StageOutput::Admission(output) => {
-                self.send_to_banks(machine, output.refusals);
-                self.queue_ordering_input(machine, OrderingInput::Requests(output.requests));
+            StageOutput::Requests(requests, charge) => {
+                self.queue_input(machine, Stage::Ordering, |process| {
+                    process
+                        .ordering_inputs
+                        .push(OrderingInput::Requests(requests));
+                    process.ordering_charges.push(charge);
+                });
             }
+            StageOutput::BankSession(credential) => {
+                self.queue_ordering_input(machine, OrderingInput::BankSession(credential));
+            }
+            StageOutput::BankMessage(node, message) => self.send_to_bank(machine, node, message),
             StageOutput::Ordering(action) => self.route_ordering_action(machine, action),
             StageOutput::Wal(persisted) => self.release_signatures(machine, persisted),
             StageOutput::Verifier(result) => {
@@ -44,14 +61,44 @@ impl Simulation {
         if route.sender < self.machines.len() {
             return self.deliver_from_peer(route, packet);
         }
-        let machine = route.receiver;
+        self.deliver_from_bank(route.receiver, route.sender, packet);
+    }
+
+    fn deliver_from_bank(&mut self, machine: NodeId, node: NodeId, packet: Packet) {
+        let bank_id = self.identify_bank(node);
         let liar = self.machines[machine].liar.as_ref();
-        if let Packet::Frame(Frame::Request(bank_id, frame)) = packet
-            && liar.is_none_or(|liar| liar.accepts_bank(bank_id))
-        {
-            self.queue_input(machine, Stage::Admission, |process| {
-                process.request_frames.push((bank_id, frame));
+        let input = match packet {
+            Packet::Opened => BankLoopInput::Opened(
+                node,
+                self.get_credential(node, self.machines[machine].index),
+            ),
+            Packet::Closed => BankLoopInput::Closed(node),
+            Packet::Readable if liar.is_some_and(|liar| !liar.accepts_bank(bank_id)) => {
+                let mut connections = self.network.get_connections(machine, Channel::Bank);
+                while connections.read_frame(node).is_some() {}
+                return;
+            }
+            Packet::Readable => BankLoopInput::Readable(node),
+            Packet::Frame(_) => unreachable!("a bank loop reads its own frames"),
+        };
+        self.queue_bank_input(machine, bank_id, input);
+    }
+
+    fn queue_bank_input(&mut self, machine: NodeId, bank_id: BankId, input: BankLoopInput) {
+        if let Some(process) = &self.machines[machine].process {
+            let index = get_bank_loop_index(bank_id, process.bank_loops.len());
+            self.queue_input(machine, Stage::BankLoop(index), |process| {
+                process.bank_loops[index].push_input(input);
             });
+        }
+    }
+
+    fn update_bank_keys(&mut self, machine: NodeId, updates: Vec<BankKeys>) {
+        for update in updates {
+            let (bank_id, process) = (update.bank_id, self.machines[machine].process.as_mut());
+            if process.is_some_and(|process| process.bank_keys.replace_keys(update)) {
+                self.queue_bank_input(machine, bank_id, BankLoopInput::CheckKeys(bank_id));
+            }
         }
     }
 
@@ -66,9 +113,13 @@ impl Simulation {
                 self.broadcast_message(machine, &message);
             }
             OrderingAction::Refuse(refusals) => self.send_to_banks(machine, refusals),
-            OrderingAction::Verify(job) => self.queue_input(machine, Stage::Verifier, |process| {
-                process.verification_jobs.push(job);
-            }),
+            OrderingAction::Verify(job) => {
+                let process = self.machines[machine].process.as_ref();
+                let index = process.map_or(0, Process::choose_verifier);
+                self.queue_input(machine, Stage::Verifier(index), |process| {
+                    process.verification_jobs[index].push_back(job);
+                });
+            }
             OrderingAction::Wal(command) => self.queue_input(machine, Stage::Wal, |process| {
                 process.wal_commands.push(*command);
             }),
@@ -77,6 +128,7 @@ impl Simulation {
                     StateCommand::Execute { block, .. } => {
                         self.invariants
                             .check_execution(machine, block, &mut self.coverage);
+                        self.record_transfers(block);
                         self.alter_block_if_scheduled(machine, block);
                     }
                     StateCommand::Synchronize { .. } => {
@@ -85,7 +137,7 @@ impl Simulation {
                     StateCommand::Stable(_) => {}
                 }
                 let (stage_id, input) = route_command(command);
-                self.queue_state_input(machine, stage_id, input);
+                self.queue_state_input(machine, (stage_id, input), None);
             }
             OrderingAction::Exit => {
                 self.coverage.count_path("graceful_exit");
@@ -96,7 +148,9 @@ impl Simulation {
 
     fn route_state_action(&mut self, machine: NodeId, action: StateAction) {
         match action {
-            StateAction::Stage(stage_id, input) => self.queue_state_input(machine, stage_id, input),
+            StateAction::Stage(stage_id, input) => {
+                self.queue_state_input(machine, (stage_id, input), None)
+            }
             StateAction::Event(event) => {
                 if !matches!(event, StateEvent::Executed { .. } | StateEvent::Progress(_)) {
                     tracing::debug!(?event);
@@ -113,19 +167,23 @@ impl Simulation {
             }
             StateAction::Archive(_) => {}
             StateAction::Count(counter) => self.coverage.count_path(counter.get_name()),
-            // Every simulated bank keeps its first key, so it may always connect.
-            StateAction::BankKeys(_) => {}
+            StateAction::BankKeys(updates) => self.update_bank_keys(machine, updates),
             // No simulated bank subscribes.
             StateAction::Publish(..) => {}
         }
     }
 
-    fn queue_state_input(&mut self, machine: NodeId, stage_id: StageId, input: StateInput) {
+    fn queue_state_input(
+        &mut self,
+        machine: NodeId,
+        (stage_id, input): (StageId, StateInput),
+        charge: Option<Charge>,
+    ) {
         if stage_id == StageId::Query {
             self.invariants.record_query_input(machine);
         }
         self.queue_input(machine, Stage::State(stage_id), |process| {
-            process.state_inputs[stage_id as usize].push_back(input);
+            process.state_inputs[stage_id as usize].push_back((input, charge));
         });
     }
 
@@ -187,16 +245,41 @@ impl Simulation {
             self.observe_block(&message);
             let filter = self.message_filter.as_mut();
             if filter.is_none_or(|filter| filter(machine, receiver, &message)) {
-                tracing::trace!(receiver, ?message);
-                // The only message that its encoding changes.
-                let frame = Frame::Peer(match message {
-                    PeerMessage::InlineRequests(_) => decode_value(&encode_value(&message))
-                        .expect("the requests are those of one block"),
-                    _ => message,
-                });
-                self.network.send_frame(machine, receiver, frame, delay);
+                let get_delay = self.message_delay.as_mut();
+                match get_delay.map(|get_delay| get_delay(machine, receiver, &message)) {
+                    None | Some(Duration::ZERO) => {
+                        self.queue_peer_message(machine, receiver, message, delay)
+                    }
+                    Some(hold_time) => self.schedule_action(hold_time, move |simulation| {
+                        simulation.queue_peer_message(machine, receiver, message, delay);
+                    }),
+                }
             }
         }
+    }
+
+    fn queue_peer_message(
+        &mut self,
+        machine: NodeId,
+        receiver: NodeId,
+        message: PeerMessage,
+        delay: Duration,
+    ) {
+        let queued_size = self
+            .network
+            .get_queued_size(machine, receiver, Channel::Consensus);
+        if !can_queue_peer_message(&message, queued_size.unwrap_or(0)) {
+            return self.coverage.count_path("bodies_dropped");
+        }
+        tracing::trace!(receiver, ?message);
+        // The only message that its encoding changes.
+        let frame = Frame::Peer(match message {
+            PeerMessage::InlineRequests(_) => {
+                decode_value(&encode_value(&message)).expect("the requests are those of one block")
+            }
+            _ => message,
+        });
+        self.network.send_frame(machine, receiver, frame, delay);
     }
 
     fn send_transfer_message(
@@ -210,7 +293,12 @@ impl Simulation {
             Some(liar) => liar.rewrite_transfer_message(message),
             None => Some((Duration::ZERO, message)),
         };
-        if let Some((receiver, (delay, message))) = receiver.zip(message) {
+        if let Some((receiver, (delay, message))) = receiver.zip(message)
+            && self
+                .network
+                .get_queued_size(machine, receiver, Channel::Transfer)
+                .is_some_and(can_queue_transfer_message)
+        {
             let frame = Frame::Transfer(encode_value(&message));
             self.network.send_frame(machine, receiver, frame, delay);
         }
@@ -218,27 +306,28 @@ impl Simulation {
 
     fn send_to_banks(&mut self, machine: NodeId, messages: Vec<AddressedMessage>) {
         for addressed in messages {
-            match &addressed.message {
-                BankMessage::Reply(reply) => self.invariants.check_reply(machine, reply),
-                BankMessage::Refusal {
-                    reason: RefusalReason::NotReady,
-                    ..
-                } => self.coverage.count_path("not_ready_refusal"),
-                BankMessage::Refusal { .. } => {}
+            if let BankMessage::Reply(reply) = &addressed.message {
+                self.invariants.check_reply(machine, reply);
             }
-            let mut bank_indexes = 0..self.banks.len();
-            let bank_index = bank_indexes.find(|&index| get_bank_id(index) == addressed.bank_id);
-            let message = match &mut self.machines[machine].liar {
-                Some(liar) => liar.rewrite_bank_message(addressed.message),
-                None => Some(addressed.message),
-            };
-            if let Some((bank_index, message)) = bank_index.zip(message)
-                && addressed.session_id == SESSION_ID
-            {
-                let (receiver, frame) = (self.get_bank_node(bank_index), Frame::Reply(message));
-                self.network
-                    .send_frame(machine, receiver, frame, Duration::ZERO);
-            }
+            self.queue_bank_input(machine, addressed.bank_id, BankLoopInput::Send(addressed));
+        }
+    }
+
+    fn send_to_bank(&mut self, machine: NodeId, node: NodeId, message: BankMessage) {
+        if let BankMessage::Refusal { reason, .. } = message {
+            self.coverage.count_path(match reason {
+                RefusalReason::NotReady => "not_ready_refusal",
+                RefusalReason::Busy => "busy_refusal",
+                _ => "other_refusal",
+            });
+        }
+        let message = match &mut self.machines[machine].liar {
+            Some(liar) => liar.rewrite_bank_message(message),
+            None => Some(message),
+        };
+        if let Some(message) = message {
+            self.network
+                .send_frame(machine, node, Frame::Reply(message), Duration::ZERO);
         }
     }
 
@@ -259,26 +348,40 @@ impl Simulation {
                 process.connections.remove(&key);
                 OrderingInput::PeerDisconnected(peer)
             }
-            Packet::Frame(frame) => return self.deliver_peer_frame(machine, peer, frame),
+            Packet::Readable => return self.read_transfer_frames(machine, route.sender),
+            Packet::Frame(Frame::Peer(message)) => {
+                match self.filter_inbound_message(machine, peer, message) {
+                    Some(message) => OrderingInput::Peer {
+                        sender: peer,
+                        message,
+                    },
+                    None => return,
+                }
+            }
+            Packet::Frame(_) => unreachable!("the transfer loop reads its own frames"),
         };
         if route.channel == Channel::Consensus {
             self.queue_ordering_input(machine, input);
         }
     }
 
-    fn deliver_peer_frame(&mut self, machine: NodeId, sender: ReplicaIndex, frame: Frame) {
-        match frame {
-            Frame::Peer(message) => {
-                if let Some(message) = self.filter_inbound_message(machine, sender, message) {
-                    self.queue_ordering_input(machine, OrderingInput::Peer { sender, message });
-                }
+    fn read_transfer_frames(&mut self, machine: NodeId, node: NodeId) {
+        let sender = self.machines[node].index;
+        while let Some(process) = &mut self.machines[machine].process {
+            let connections = &mut self.network.get_connections(machine, Channel::Transfer);
+            let Some(Frame::Transfer(frame)) = connections.read_frame(node) else {
+                return;
+            };
+            let Some(routed_input) = route_peer_message(sender, &frame) else {
+                return connections.close_connection(node);
+            };
+            if let Some(charge) =
+                process
+                    .transfer
+                    .admit_frame(connections, node, sender, frame.len())
+            {
+                self.queue_state_input(machine, routed_input, Some(charge));
             }
-            Frame::Transfer(frame) => {
-                if let Some((stage_id, input)) = route_peer_message(sender, &frame) {
-                    self.queue_state_input(machine, stage_id, input);
-                }
-            }
-            Frame::Request(..) | Frame::Reply(_) => unreachable!("only bank links carry these"),
         }
     }
 

@@ -1,13 +1,15 @@
 //! Runs each stage as if it had its own thread.
 //!
 //! A step takes all queued input at once. Its outputs take effect after a random latency, which
-//! grows with the syncs that it made, and the stage takes no input meanwhile.
+//! grows with the syncs that it made, and the stage takes no input meanwhile. On a machine with
+//! [`super::Hardware`] the step first computes, on an equal share of the cores, and waits for its disk.
 
 use std::time::Duration;
 
 use heronfield_recovery::{OrderingAction, OrderingInput};
 use heronfield_state::StageId;
 
+use super::hardware::Work;
 use super::machine::WAL_PATH;
 use super::process::{Process, Stage, StageOutput, ThreadState};
 use super::{Crash, Event, NodeId, Simulation, StageAddress};
@@ -19,6 +21,8 @@ const MIN_STEP_LATENCY: Duration = Duration::from_micros(5);
 const PREEMPTION_PROBABILITY: f64 = 0.02;
 /// The latency of a descheduled step, relative to a normal one.
 const PREEMPTION_FACTOR: u32 = 10;
+/// A computing thread's share of the cores is recalculated after this much processor time.
+const TIME_SLICE: Duration = Duration::from_micros(500);
 /// A step with at least this latency is logged.
 const LONG_STEP_LATENCY: Duration = Duration::from_millis(200);
 
@@ -34,7 +38,7 @@ impl Simulation {
             &self.machines[machine],
             &self.settings,
             &self.keys,
-            self.now,
+            (self.now, self.network.get_instant()),
             &mut self.random,
             &mut self.coverage,
         );
@@ -91,13 +95,20 @@ impl Simulation {
             self.invariants.record_query_step(machine);
         }
         let _span = self.enter_span(machine);
-        let sync_count = self.machines[machine].disk.get_statistics().sync_count;
-        match self.run_step(machine, stage) {
+        let statistics_before = self.machines[machine].disk.get_statistics();
+        let mut work = Work::new(self.settings.replica_count);
+        match self.run_step(machine, stage, &mut work) {
             Ok(outputs) => {
                 let statistics = self.machines[machine].disk.get_statistics();
-                let sync_count = statistics.sync_count - sync_count;
+                let sync_count = statistics.sync_count - statistics_before.sync_count;
                 self.check_step(machine, &outputs, sync_count);
                 let latency = self.draw_latency(machine, stage, sync_count);
+                if let Some(hardware) = self.machines[machine].hardware {
+                    outputs.iter().for_each(|output| work.add_output(output));
+                    let wait_time =
+                        latency + hardware.compute_disk_time(statistics_before, statistics);
+                    return self.run_time_slice(address, outputs, work.get_cpu_time(), wait_time);
+                }
                 if latency >= LONG_STEP_LATENCY {
                     tracing::debug!(?stage, sync_count, ?latency, "starting a long step");
                 }
@@ -109,13 +120,20 @@ impl Simulation {
 
     pub(super) fn end_stage(&mut self, address: StageAddress, mut outputs: Vec<StageOutput>) {
         let StageAddress { machine, stage, .. } = address;
-        if self.find_thread(address).is_none() {
+        let Some(&mut thread) = self.find_thread(address) else {
             return;
-        }
+        };
         let paused_until = self.machines[machine].paused_until;
         if paused_until > self.now {
             let event = Event::StageEnd(address, outputs);
             return self.events.push_event(paused_until, event);
+        }
+        if let ThreadState::Computing {
+            cpu_time,
+            wait_time,
+        } = thread
+        {
+            return self.run_time_slice(address, outputs, cpu_time, wait_time);
         }
         let mut later_outputs = Vec::new();
         if outputs.len() > 1 && self.random.draw_bool(PREEMPTION_PROBABILITY) {
@@ -139,6 +157,34 @@ impl Simulation {
         tracing::error_span!("simulation", time = ?self.now, machine).entered()
     }
 
+    /// Continues a step that needs `cpu_time` more and then waits for `wait_time`.
+    fn run_time_slice(
+        &mut self,
+        address: StageAddress,
+        outputs: Vec<StageOutput>,
+        cpu_time: Duration,
+        wait_time: Duration,
+    ) {
+        let machine = &mut self.machines[address.machine];
+        let (Some(process), Some(hardware)) = (&mut machine.process, machine.hardware) else {
+            return;
+        };
+        let thread = &mut process.threads[address.stage.get_thread_index()];
+        if cpu_time.is_zero() {
+            *thread = ThreadState::Busy;
+            return self.schedule_step_end(address, outputs, wait_time);
+        }
+        let slice = cpu_time.min(TIME_SLICE);
+        *thread = ThreadState::Computing {
+            cpu_time: cpu_time - slice,
+            wait_time,
+        };
+        let is_computing = |thread: &&ThreadState| matches!(thread, ThreadState::Computing { .. });
+        let thread_count = process.threads.iter().filter(is_computing).count();
+        let slowdown = (thread_count as f64 / hardware.core_count).max(1.0);
+        self.schedule_step_end(address, outputs, slice.mul_f64(slowdown));
+    }
+
     fn schedule_step_end(
         &mut self,
         address: StageAddress,
@@ -157,7 +203,7 @@ impl Simulation {
         let machine = &mut self.machines[address.machine];
         let process = machine.process.as_mut();
         let process = process.filter(|_| machine.process_number == address.process_number)?;
-        Some(&mut process.threads[address.stage.get_index()])
+        Some(&mut process.threads[address.stage.get_thread_index()])
     }
 
     /// Wakes the thread of `stage` when it next has work, unless it is busy or wakes earlier.
@@ -170,7 +216,7 @@ impl Simulation {
             .get_due_time(stage)
             .max(self.now)
             .max(machine.paused_until);
-        let thread = &mut process.threads[stage.get_index()];
+        let thread = &mut process.threads[stage.get_thread_index()];
         if matches!(*thread, ThreadState::WaitingUntil(time) if start_time < time) {
             *thread = ThreadState::WaitingUntil(start_time);
             let address = StageAddress {
@@ -183,12 +229,17 @@ impl Simulation {
         }
     }
 
-    fn run_step(&mut self, machine_id: NodeId, stage: Stage) -> anyhow::Result<Vec<StageOutput>> {
+    fn run_step(
+        &mut self,
+        machine_id: NodeId,
+        stage: Stage,
+        work: &mut Work,
+    ) -> anyhow::Result<Vec<StageOutput>> {
         let machine = &mut self.machines[machine_id];
         let now = machine.read_clocks(self.now);
         let process = machine.process.as_mut().expect("its thread exists");
         let was_ready = process.ordering.is_ready();
-        let outputs = process.run_step(stage, now)?;
+        let outputs = process.run_step(stage, now, (&mut self.network, machine_id), work)?;
         if process.ordering.is_ready() != was_ready {
             let status = process.ordering.get_status(now);
             if status.is_ready && machine.state_damage_process_number < Some(machine.process_number)

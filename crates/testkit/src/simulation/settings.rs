@@ -1,11 +1,16 @@
 //! The size, the parameters and the latencies of a simulated cluster.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
+use heronfield_client::Limits;
 use heronfield_protocol::{Parameters, ReplicaIndex};
 use heronfield_recovery::ConsensusConfig;
+use heronfield_state::StateConfig;
 use heronfield_storage::WalConfig;
 
+use super::hardware::Hardware;
+use super::network::{ETHERNET_PACKET_BYTES, NodeId};
 use super::random::Random;
 
 const MAX_SEGMENTS_PER_SECOND: f64 = 25.0;
@@ -27,7 +32,7 @@ pub struct Settings {
     pub accounts_per_bank: u64,
     /// The mean time between two submissions of one bank.
     pub call_interval: Duration,
-    /// The most operations in one submission.
+    /// The most operations in one submission. With 0, honest banks submit only at their open-loop rate.
     pub max_calls_per_submission: u64,
     /// The time after which the SDK reports an unknown outcome.
     pub call_timeout: Duration,
@@ -53,6 +58,17 @@ pub struct Settings {
     pub max_stage_latency: Duration,
     /// The largest time that one sync takes.
     pub max_sync_latency: Duration,
+    /// The resources of each machine. With them, a step also takes the time of its work and a frame
+    /// that of its size.
+    pub hardware: Option<Hardware>,
+    /// The round trips between sites, which replace `max_link_delay` unless empty. Machines and banks
+    /// are assigned to the sites in turn.
+    pub site_round_trips: Vec<Vec<Duration>>,
+    /// The largest payload of a packet, which is the unit of loss.
+    pub packet_bytes: usize,
+    /// Whether the model checks every outcome and the stages check their invariants at every step.
+    /// Both take time in proportion to the state. Otherwise the stages check at one step in 256.
+    pub has_exhaustive_checks: bool,
 }
 
 impl Settings {
@@ -102,6 +118,53 @@ impl Settings {
             jitter: Duration::from_millis(2),
             max_stage_latency: Duration::from_micros(500),
             max_sync_latency: Duration::from_millis(2),
+            hardware: None,
+            site_round_trips: Vec::new(),
+            packet_bytes: ETHERNET_PACKET_BYTES,
+            has_exhaustive_checks: true,
+        }
+    }
+
+    /// Returns the product's default settings for seven replicas on `hardware`, with 20 ms round
+    /// trips. The `bank_count` banks are idle until they are given a rate.
+    pub fn new_for_load(bank_count: usize, hardware: Hardware) -> Self {
+        let state = StateConfig::new(ReplicaIndex(0), PathBuf::new(), None, [0; 32]);
+        Self {
+            bank_count,
+            has_settlement_bank: false,
+            // The third account would have another currency.
+            accounts_per_bank: 2,
+            max_calls_per_submission: 0,
+            call_timeout: Limits::default().timeout,
+            parameters: Parameters::default(),
+            consensus: ConsensusConfig::default(),
+            wal: WalConfig {
+                segment_size: 1 << 20,
+                prewritten_segment_count: 2,
+            },
+            history_cache_bytes: state.history_cache_bytes,
+            scrub_bytes_per_second: state.scrub_bytes_per_second,
+            removal_delay: state.removal_delay,
+            jitter: Duration::from_micros(500),
+            max_stage_latency: Duration::from_micros(50),
+            max_sync_latency: Duration::from_micros(500),
+            hardware: Some(hardware),
+            site_round_trips: vec![vec![Duration::from_millis(20)]],
+            has_exhaustive_checks: false,
+            ..Self::new(7)
+        }
+    }
+
+    /// Returns the one-way delay of a new link between two nodes.
+    pub(super) fn draw_link_delay(
+        &self,
+        first: NodeId,
+        second: NodeId,
+        random: &mut Random,
+    ) -> Duration {
+        match self.site_round_trips.len() {
+            0 => self.max_link_delay / 4 + random.draw_duration(self.max_link_delay * 3 / 4),
+            site_count => self.site_round_trips[first % site_count][second % site_count] / 2,
         }
     }
 

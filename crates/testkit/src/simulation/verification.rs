@@ -119,6 +119,11 @@ impl Simulation {
                 .all(|bank| bank.pending_call_count == 0)
         });
         self.require_progress(is_complete, ViolationKind::CommitStall, "calls are pending");
+        self.check_answers();
+    }
+
+    /// Checks the answers so far against the model of the ledger, without waiting for pending calls.
+    pub fn check_answers(&mut self) {
         let mut checker = HistoryChecker::new(list_opening_accounts(&self.settings));
         let honest_calls = self.banks.iter().flat_map(|bank| &bank.calls);
         honest_calls

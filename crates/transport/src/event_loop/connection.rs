@@ -16,8 +16,9 @@ use crate::link::Link;
 
 /// The most plaintext that one connection writes per flush, so that bulk data delays no other.
 const MAX_FLUSH_SIZE: usize = 512 * 1024;
-/// A client's small frames cost far more per byte than a replica's, so its share is smaller.
-const MAX_CLIENT_READ_SIZE: usize = 32 * 1024;
+/// The most bytes that one iteration reads from a client, whose small frames cost far more per byte
+/// than a replica's.
+pub const MAX_CLIENT_READ_SIZE: usize = 32 * 1024;
 /// Reading stops while this much input waits for its injected delay.
 const MAX_DELAYED_SIZE: usize = 8 * 1024 * 1024;
 /// A bank chooses its own delay and has many connections, so its limit is smaller.

@@ -14,6 +14,7 @@ mod timer;
 
 use std::time::{Duration, Instant};
 
+pub use connection::MAX_CLIENT_READ_SIZE;
 pub use connections::{ConnectionId, Connections};
 pub use handle::{LoopAddress, LoopHandle};
 pub(crate) use timer::poll_events;

@@ -12,6 +12,7 @@ use std::fmt::Display;
 use std::time::Duration;
 
 use bytes::Bytes;
+use hashbrown::HashMap;
 use heronfield_protocol::{
     Block, BlockRef, Checkpoint, Committee, Digest, Height, ReplicaIndex, SignedStatement, Slot,
     Statement, View,
@@ -137,7 +138,7 @@ pub struct Invariants {
     /// The highest block of each view that has q commit votes.
     committed_blocks: BTreeMap<View, BlockRef>,
     executed_blocks: BTreeMap<Height, Digest>,
-    executed_requests: BTreeMap<Digest, RequestFacts>,
+    executed_requests: HashMap<Digest, RequestFacts>,
     outcome_checker: OutcomeChecker,
     computed_checkpoints: BTreeMap<u64, Checkpoint>,
     stable_checkpoints: BTreeMap<u64, Checkpoint>,
@@ -162,8 +163,12 @@ impl Invariants {
             checkpoint_votes: VoteCounts::new(committee),
             committed_blocks: BTreeMap::new(),
             executed_blocks: BTreeMap::new(),
-            executed_requests: BTreeMap::new(),
-            outcome_checker: OutcomeChecker::new(genesis, build_opening_tables(genesis, settings)),
+            executed_requests: HashMap::new(),
+            outcome_checker: OutcomeChecker::new(
+                genesis,
+                build_opening_tables(genesis, settings),
+                settings.has_exhaustive_checks,
+            ),
             computed_checkpoints: BTreeMap::new(),
             stable_checkpoints: BTreeMap::new(),
         }

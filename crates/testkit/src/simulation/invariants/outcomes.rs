@@ -7,6 +7,7 @@ use std::convert::Infallible;
 use std::ops::Range;
 
 use bytes::Bytes;
+use hashbrown::HashMap;
 use heronfield_ledger::{
     BlockOutput, Executor, HashSeed, HistoryIndex, HistoryReader, IndexSource, PageSource,
     RequestContent, Span, Tables,
@@ -51,11 +52,11 @@ impl PageSource for History {
 pub struct OutcomeChecker {
     executor: Executor,
     history: History,
-    model: Model,
+    model: Option<Model>,
 }
 
 impl OutcomeChecker {
-    pub fn new(genesis: &Genesis, tables: Tables) -> Self {
+    pub fn new(genesis: &Genesis, tables: Tables, has_model: bool) -> Self {
         let (cluster_id, parameters) = (genesis.compute_cluster_id(), genesis.parameters);
         let operator_keys = Vec::from_iter(genesis.replicas.iter().map(|keys| keys.operator_key));
         let accounts = tables.iterate_accounts();
@@ -71,7 +72,7 @@ impl OutcomeChecker {
             executor: Executor::new(tables, index, parameters, cluster_id)
                 .expect("the history is empty"),
             history: History::default(),
-            model,
+            model: has_model.then_some(model),
         }
     }
 
@@ -82,15 +83,18 @@ impl OutcomeChecker {
         coverage: &mut Coverage,
     ) -> Result<Vec<Bytes>, Mismatch> {
         let payloads = self.execute_block(committed, coverage);
-        self.model.start_block(committed.block.get_context());
+        let Some(model) = &mut self.model else {
+            return Ok(payloads);
+        };
+        model.start_block(committed.block.get_context());
         for (request, payload) in committed.requests.iter().zip(&payloads) {
             let outcomes =
                 decode_outcomes(payload, request.get_operation_count()).unwrap_or_default();
             (outcomes.iter()).for_each(|outcome| coverage.count_path(outcome.result.as_str()));
-            (self.model).check_request(request.get_header(), request.get_payload(), &outcomes)?;
+            model.check_request(request.get_header(), request.get_payload(), &outcomes)?;
         }
         let expired_count = self.executor.get_tables().get_first_retained_index() as usize;
-        self.model.expire_records(&self.history.0[..expired_count]);
+        model.expire_records(&self.history.0[..expired_count]);
         Ok(payloads)
     }
 
@@ -126,20 +130,17 @@ impl OutcomeChecker {
             let mut steps = std::iter::repeat_with(|| job.run_step(&self.history));
             replies.extend(steps.find_map(Result::transpose).and_then(Result::ok));
         }
-        let find_payload = |content: &RequestContent<'_>| {
-            replies
-                .iter()
-                .find_map(|addressed| match &addressed.message {
-                    BankMessage::Reply(reply) if reply.request_digest == content.digest => {
-                        Some(reply.payload.clone())
-                    }
-                    _ => None,
-                })
-        };
-        contents
-            .iter()
-            .map(|content| find_payload(content).unwrap_or_default())
-            .collect()
+        let mut payloads = HashMap::new();
+        for addressed in replies {
+            if let BankMessage::Reply(reply) = addressed.message {
+                payloads
+                    .entry(reply.request_digest)
+                    .or_insert(reply.payload);
+            }
+        }
+        let take_payload =
+            |content: &RequestContent<'_>| payloads.remove(&content.digest).unwrap_or_default();
+        contents.iter().map(take_payload).collect()
     }
 }
 

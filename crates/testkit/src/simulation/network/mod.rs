@@ -4,28 +4,66 @@
 //! it lasts beyond the silence timeout, the connection closes and those frames are lost. A closed
 //! connection is redialled once both nodes run and can reach each other.
 
+mod medium;
+mod queues;
+#[cfg(test)]
+mod tests;
+
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use heronfield_protocol::{BankId, BankMessage, PeerMessage};
+use borsh::BorshSerialize;
+use hashbrown::HashMap;
+use heronfield_protocol::{BankMessage, PeerMessage};
+use heronfield_replica::policy::get_limits;
+use heronfield_transport::ConnectionKind;
+use heronfield_transport::timeouts::{
+    DIAL_STEP_TIMEOUT, MAX_CLIENT_REDIAL_DELAY, MAX_REPLICA_REDIAL_DELAY, MIN_REDIAL_DELAY,
+    SILENCE_TIMEOUT,
+};
 
+pub use self::medium::{ETHERNET_PACKET_BYTES, LinkConditions};
+use self::medium::{Flow, Medium};
+pub use self::queues::NodeConnections;
+use self::queues::Queues;
 use super::event_queue::EventQueue;
+use super::hardware::HANDSHAKE_TIME;
 use super::random::Random;
 
-const SILENCE_TIMEOUT: Duration = Duration::from_millis(900);
-const MAX_REDIAL_DELAY: Duration = Duration::from_millis(160);
-/// A connection attempt that began during a cut can take this long to fail.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+/// The length that precedes each frame.
+const FRAME_HEADER_BYTES: usize = 4;
 
 /// A machine or a bank. Machines come first, and machine `i < n` runs replica `i`.
 pub type NodeId = usize;
 
 /// The kinds of connection between two nodes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Channel {
     Consensus,
     Transfer,
     Bank,
+}
+
+impl Channel {
+    /// Returns the size of a send queue at which the connection closes.
+    fn get_max_queued_size(self) -> usize {
+        let kind = match self {
+            Self::Consensus => ConnectionKind::Consensus,
+            Self::Transfer => ConnectionKind::StateTransfer,
+            Self::Bank => ConnectionKind::Bank {
+                bank_id: 0,
+                session_id: 0,
+            },
+        };
+        get_limits(kind).max_queued_size
+    }
+
+    fn get_max_redial_delay(self) -> Duration {
+        match self {
+            Self::Bank => MAX_CLIENT_REDIAL_DELAY,
+            Self::Consensus | Self::Transfer => MAX_REPLICA_REDIAL_DELAY,
+        }
+    }
 }
 
 /// What a connection carries.
@@ -33,12 +71,24 @@ pub enum Channel {
 pub enum Frame {
     Peer(PeerMessage),
     Transfer(Vec<u8>),
-    /// A request, with the bank that the connection has authenticated.
-    Request(BankId, Vec<u8>),
+    Request(Vec<u8>),
     Reply(BankMessage),
 }
 
+pub fn count_encoded_bytes(value: &impl BorshSerialize) -> usize {
+    borsh::object_length(value).expect("the length fits in usize")
+}
+
 impl Frame {
+    fn count_bytes(&self) -> usize {
+        let payload_bytes = match self {
+            Self::Peer(message) => count_encoded_bytes(message),
+            Self::Reply(message) => count_encoded_bytes(message),
+            Self::Transfer(bytes) | Self::Request(bytes) => bytes.len(),
+        };
+        FRAME_HEADER_BYTES + payload_bytes
+    }
+
     fn get_channel(&self) -> Channel {
         match self {
             Self::Peer(_) => Channel::Consensus,
@@ -53,11 +103,13 @@ impl Frame {
 pub enum Packet {
     Opened,
     Frame(Frame),
+    /// [`NodeConnections::read_frame`] has frames.
+    Readable,
     Closed,
 }
 
 /// One direction of a connection.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Route {
     pub sender: NodeId,
     pub receiver: NodeId,
@@ -74,20 +126,28 @@ impl Route {
     }
 }
 
+/// A packet with the number of its connection and its size.
+type Arrival = (u64, Packet, usize);
+
 #[derive(Default)]
 struct RouteState {
-    base_delay: Duration,
+    flow: Flow,
+    queues: Queues,
+    closed_at: Duration,
     /// The number of the established connection. Equal in both directions.
     connection: Option<u64>,
     /// The connection that the receiver considers open.
     receiver_connection: Option<u64>,
     last_arrival: Duration,
-    /// Packets that a cut holds back, with their connection numbers.
-    held_packets: Vec<(u64, Packet)>,
+    /// Packets that a cut holds back.
+    held_packets: Vec<Arrival>,
 }
 
 enum NetworkEvent {
-    Arrival(Route, u64, Packet),
+    Arrival(Route, Arrival),
+    BurstEnd(Route),
+    /// The receiver reads a paused connection again.
+    Resume(Route),
     /// The receiver gives up on a silent connection.
     Abandon(Route, u64),
     SilenceTimeout(Route),
@@ -96,9 +156,16 @@ enum NetworkEvent {
 
 pub struct Network {
     now: Duration,
+    /// The simulated time zero for code that takes an `Instant`. Only differences from it matter.
+    origin: Instant,
     random: Random,
     events: EventQueue<NetworkEvent>,
-    routes: BTreeMap<Route, RouteState>,
+    routes: HashMap<Route, RouteState>,
+    routes_by_sender: Vec<Vec<Route>>,
+    pub medium: Medium,
+    /// When each node has finished its handshakes. With `None` they take no time, and the delays of
+    /// dials are drawn to explore interleavings instead of following the back-off.
+    handshake_end_times: Option<Vec<Duration>>,
     running_nodes: BTreeSet<NodeId>,
     /// The time since which each (sender, receiver) pair has been cut.
     cut_times: BTreeMap<(NodeId, NodeId), Duration>,
@@ -110,12 +177,16 @@ pub struct Network {
 }
 
 impl Network {
-    pub fn new(seed: u64) -> Self {
+    pub fn new(seed: u64, node_count: usize, packet_bytes: usize, has_timed_dials: bool) -> Self {
         Self {
+            origin: Instant::now(),
             now: Duration::ZERO,
             random: Random::new(seed),
             events: EventQueue::default(),
-            routes: BTreeMap::new(),
+            routes: HashMap::new(),
+            routes_by_sender: vec![Vec::new(); node_count],
+            medium: Medium::new(node_count, packet_bytes),
+            handshake_end_times: has_timed_dials.then(|| vec![Duration::ZERO; node_count]),
             running_nodes: BTreeSet::new(),
             cut_times: BTreeMap::new(),
             disabled_pairs: BTreeSet::new(),
@@ -132,12 +203,33 @@ impl Network {
                 receiver,
                 channel,
             };
-            self.routes.entry(route).or_default().base_delay = delay;
+            self.routes.entry(route).or_default().flow.base_delay = delay;
+            self.routes_by_sender[sender].push(route);
         }
     }
 
     pub fn set_time(&mut self, now: Duration) {
         self.now = now;
+    }
+
+    pub fn get_instant(&self) -> Instant {
+        self.origin + self.now
+    }
+
+    /// Returns the bytes that `sender` could not write yet, or `None` if it has no open connection.
+    pub fn get_queued_size(
+        &self,
+        sender: NodeId,
+        receiver: NodeId,
+        channel: Channel,
+    ) -> Option<usize> {
+        let route = Route {
+            sender,
+            receiver,
+            channel,
+        };
+        self.routes.get(&route.get_reverse())?.receiver_connection?;
+        Some(self.routes[&route].queues.get_queued_size())
     }
 
     pub fn get_next_time(&self) -> Duration {
@@ -147,17 +239,17 @@ impl Network {
     /// Handles the next event, and returns the packet that a node receives through it, if any.
     pub fn run_next_event(&mut self) -> Option<(Route, Packet)> {
         match self.events.pop_event()? {
-            NetworkEvent::Arrival(route, connection, packet) => {
+            NetworkEvent::Arrival(route, arrival) => {
                 if self.cut_times.contains_key(&(route.sender, route.receiver)) {
-                    self.get_state(route)
-                        .held_packets
-                        .push((connection, packet));
+                    self.get_state(route).held_packets.push(arrival);
                     return None;
                 }
-                return self.accept_packet(route, connection, packet);
+                return self.accept_packet(route, arrival);
             }
+            NetworkEvent::BurstEnd(route) => self.continue_sending(route),
+            NetworkEvent::Resume(route) => return Some((route, Packet::Readable)),
             NetworkEvent::Abandon(route, connection) => {
-                return self.accept_packet(route, connection, Packet::Closed);
+                return self.accept_packet(route, (connection, Packet::Closed, 0));
             }
             NetworkEvent::SilenceTimeout(route) => {
                 let cut_time = self.cut_times.get(&(route.sender, route.receiver));
@@ -170,7 +262,8 @@ impl Network {
         None
     }
 
-    /// Sends `frame` after `extra_delay`, or drops it if `sender` has no open connection.
+    /// Sends `frame` after `extra_delay`, or drops it if `sender` has no open connection. A full send
+    /// queue closes the connection.
     pub fn send_frame(
         &mut self,
         sender: NodeId,
@@ -186,13 +279,16 @@ impl Network {
         let reverse_state = self.routes.get(&route.get_reverse());
         if let Some(connection) = reverse_state.and_then(|state| state.receiver_connection) {
             self.send_packet(route, connection, Packet::Frame(frame), extra_delay);
+            if self.routes[&route].queues.get_queued_size() > route.channel.get_max_queued_size() {
+                self.reset_connection(route);
+            }
         }
     }
 
     pub fn start_node(&mut self, node: NodeId) {
         self.running_nodes.insert(node);
-        for route in self.list_routes(|route| route.sender == node) {
-            self.schedule_dial(route, MAX_REDIAL_DELAY);
+        for route in self.routes_by_sender[node].clone() {
+            self.schedule_dial(route, route.channel.get_max_redial_delay());
         }
     }
 
@@ -200,7 +296,7 @@ impl Network {
     /// the silence.
     pub fn stop_node(&mut self, node: NodeId, is_silent: bool) {
         self.running_nodes.remove(&node);
-        for route in self.list_routes(|route| route.sender == node) {
+        for route in self.routes_by_sender[node].clone() {
             self.get_state(route.get_reverse()).receiver_connection = None;
             let Some(connection) = self.take_connection(route) else {
                 continue;
@@ -215,7 +311,7 @@ impl Network {
 
     /// Closes every connection between two nodes, and loses some of the frames in flight.
     pub fn reset_connections(&mut self, first: NodeId, second: NodeId) {
-        for route in self.list_routes(|route| (route.sender, route.receiver) == (first, second)) {
+        for route in self.list_routes_between(first, second) {
             self.reset_connection(route);
         }
     }
@@ -228,9 +324,9 @@ impl Network {
                 false => self.disabled_pairs.insert(pair),
             };
         }
-        for route in self.list_routes(|route| (route.sender, route.receiver) == (first, second)) {
+        for route in self.list_routes_between(first, second) {
             match is_enabled {
-                true => self.schedule_dial(route, MAX_REDIAL_DELAY),
+                true => self.schedule_dial(route, route.channel.get_max_redial_delay()),
                 false => self.reset_connection(route),
             }
         }
@@ -239,8 +335,7 @@ impl Network {
     /// Silently stops the traffic from `sender` to `receiver`.
     pub fn cut_direction(&mut self, sender: NodeId, receiver: NodeId) {
         self.cut_times.entry((sender, receiver)).or_insert(self.now);
-        for route in self.list_routes(|route| (route.sender, route.receiver) == (sender, receiver))
-        {
+        for route in self.list_routes_between(sender, receiver) {
             let event = NetworkEvent::SilenceTimeout(route);
             self.events.push_event(self.now + SILENCE_TIMEOUT, event);
         }
@@ -256,11 +351,10 @@ impl Network {
         let mut packets = Vec::new();
         for route in self.list_routes(|route| should_heal(route.sender, route.receiver)) {
             if self.cut_times.contains_key(&(route.sender, route.receiver)) {
-                for (connection, packet) in std::mem::take(&mut self.get_state(route).held_packets)
-                {
-                    packets.extend(self.accept_packet(route, connection, packet));
+                for arrival in std::mem::take(&mut self.get_state(route).held_packets) {
+                    packets.extend(self.accept_packet(route, arrival));
                 }
-                self.schedule_dial(route, CONNECT_TIMEOUT);
+                self.schedule_dial(route, DIAL_STEP_TIMEOUT);
             }
         }
         self.cut_times
@@ -272,41 +366,55 @@ impl Network {
         self.routes.get_mut(&route).expect("the link was added")
     }
 
-    fn list_routes(&self, predicate: impl Fn(&Route) -> bool) -> Vec<Route> {
-        self.routes.keys().copied().filter(predicate).collect()
+    pub fn list_routes(&self, predicate: impl Fn(&Route) -> bool) -> Vec<Route> {
+        let routes = self.routes_by_sender.iter().flatten();
+        routes.copied().filter(predicate).collect()
     }
 
-    fn send_packet(&mut self, route: Route, connection: u64, packet: Packet, delay: Duration) {
-        let departure = self.now + delay + self.random.draw_skewed_duration(self.jitter);
-        let state = self.get_state(route);
-        state.last_arrival = state.last_arrival.max(departure + state.base_delay);
-        let arrival = state.last_arrival;
-        let event = NetworkEvent::Arrival(route, connection, packet);
-        self.events.push_event(arrival, event);
+    fn list_routes_between(&self, sender: NodeId, receiver: NodeId) -> Vec<Route> {
+        let channels = [Channel::Consensus, Channel::Transfer, Channel::Bank];
+        let routes = channels.map(|channel| Route {
+            sender,
+            receiver,
+            channel,
+        });
+        Vec::from_iter(
+            routes
+                .into_iter()
+                .filter(|route| self.routes.contains_key(route)),
+        )
     }
 
     /// Returns `packet` unless it belongs to a connection that the receiver does not have open.
     fn accept_packet(
         &mut self,
         route: Route,
-        connection: u64,
-        packet: Packet,
+        (connection, packet, byte_count): Arrival,
     ) -> Option<(Route, Packet)> {
         let state = self.get_state(route);
         match packet {
             Packet::Opened if state.connection == Some(connection) => {
                 state.receiver_connection = Some(connection);
+                state.queues.clear_receiver();
             }
             _ if state.receiver_connection != Some(connection) => return None,
             Packet::Closed => state.receiver_connection = None,
-            Packet::Opened | Packet::Frame(_) => {}
+            Packet::Frame(frame) => {
+                return Some((route, state.queues.receive_frame(frame, byte_count)?));
+            }
+            Packet::Opened | Packet::Readable => {}
         }
         Some((route, packet))
     }
 
     fn take_connection(&mut self, route: Route) -> Option<u64> {
-        self.get_state(route.get_reverse()).connection = None;
-        self.get_state(route).connection.take()
+        let (connection, now) = (self.get_state(route).connection?, self.now);
+        for route in [route, route.get_reverse()] {
+            let state = self.get_state(route);
+            (state.connection, state.closed_at) = (None, now);
+            state.queues.clear_sender();
+        }
+        Some(connection)
     }
 
     fn reset_connection(&mut self, route: Route) {
@@ -316,17 +424,26 @@ impl Network {
         for route in [route, route.get_reverse()] {
             let state = self.get_state(route);
             state.held_packets.clear();
-            let max_delay = 2 * state.base_delay;
+            let max_delay = 2 * state.flow.base_delay;
             let time = self.now + self.random.draw_duration(max_delay);
             let event = NetworkEvent::Abandon(route, connection);
             self.events.push_event(time, event);
         }
-        self.schedule_dial(route, MAX_REDIAL_DELAY);
+        self.schedule_dial(route, route.channel.get_max_redial_delay());
     }
 
     fn schedule_dial(&mut self, route: Route, max_delay: Duration) {
-        let time = self.now + self.random.draw_skewed_duration(max_delay);
-        self.events.push_event(time, NetworkEvent::Dial(route));
+        let delay = match self.handshake_end_times {
+            None => self.random.draw_skewed_duration(max_delay),
+            // The back-off doubles, so it is about as long as the time without a connection.
+            Some(_) => {
+                let backoff = self.now - self.routes[&route].closed_at;
+                self.random
+                    .draw_duration(backoff.clamp(MIN_REDIAL_DELAY, max_delay))
+            }
+        };
+        self.events
+            .push_event(self.now + delay, NetworkEvent::Dial(route));
     }
 
     fn open_connection(&mut self, route: Route) {
@@ -341,9 +458,17 @@ impl Network {
             return;
         }
         self.connection_count += 1;
+        let mut delay = Duration::ZERO;
+        if let Some(end_times) = &mut self.handshake_end_times {
+            // TCP, TLS and the hello take a round trip each. Only a machine has many handshakes.
+            let end_time = &mut end_times[route.sender.min(route.receiver)];
+            *end_time = self.now.max(*end_time) + HANDSHAKE_TIME;
+            delay = *end_time - self.now + 5 * self.routes[&route].flow.base_delay;
+        }
         for route in routes {
             self.get_state(route).connection = Some(self.connection_count);
-            self.send_packet(route, self.connection_count, Packet::Opened, Duration::ZERO);
+            self.get_state(route).queues.clear_sender();
+            self.send_packet(route, self.connection_count, Packet::Opened, delay);
         }
     }
 }

@@ -1,0 +1,170 @@
+//! Runs the replica's [`BankStage`] on simulated connections, as a bank loop of the runtime does.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use heronfield_protocol::authenticator::SessionCredential;
+use heronfield_protocol::bank_message::AddressedMessage;
+use heronfield_protocol::{BankId, ClusterId};
+use heronfield_replica::policy::{
+    BankSession, BankStage, ConnectionTable, InputInterval, KeyDirectory,
+};
+use heronfield_transport::MAX_CLIENT_READ_SIZE;
+
+use super::hardware::Work;
+use super::network::{Frame, NodeConnections, NodeId};
+use super::process::StageOutput;
+
+pub enum BankLoopInput {
+    Opened(NodeId, SessionCredential),
+    Readable(NodeId),
+    Closed(NodeId),
+    Send(AddressedMessage),
+    CheckKeys(BankId),
+}
+
+pub struct BankLoop {
+    stage: BankStage<NodeId>,
+    sessions: BTreeMap<NodeId, BankSession>,
+    inputs: Vec<BankLoopInput>,
+    /// The banks whose connection has unread frames.
+    readable_nodes: BTreeSet<NodeId>,
+    pub input_interval: InputInterval,
+    next_read_time: Duration,
+    next_resume_time: Duration,
+}
+
+impl BankLoop {
+    pub fn new(cluster_id: ClusterId, now: Instant) -> Self {
+        Self {
+            stage: BankStage::new(cluster_id),
+            sessions: BTreeMap::new(),
+            inputs: Vec::new(),
+            readable_nodes: BTreeSet::new(),
+            input_interval: InputInterval::new(None, now),
+            next_read_time: Duration::ZERO,
+            next_resume_time: Duration::MAX,
+        }
+    }
+
+    /// Queues `input`. Frames wait for the input interval, and everything else is handled at once.
+    pub fn push_input(&mut self, input: BankLoopInput) {
+        match input {
+            BankLoopInput::Readable(node) => drop(self.readable_nodes.insert(node)),
+            _ => self.inputs.push(input),
+        }
+    }
+
+    /// Returns the simulated time from which the loop has work, or `Duration::MAX`.
+    pub fn get_due_time(&self) -> Duration {
+        if !self.inputs.is_empty() {
+            Duration::ZERO
+        } else if self.readable_nodes.is_empty() {
+            self.next_resume_time
+        } else {
+            self.next_read_time.min(self.next_resume_time)
+        }
+    }
+
+    pub fn run_iteration(
+        &mut self,
+        connections: &mut NodeConnections<'_>,
+        directory: &KeyDirectory,
+        work: &mut Work,
+    ) -> Vec<StageOutput> {
+        let mut outputs = Vec::new();
+        for input in std::mem::take(&mut self.inputs) {
+            match input {
+                BankLoopInput::Opened(node, credential) => {
+                    outputs.extend(self.open_session(connections, node, credential, directory));
+                }
+                BankLoopInput::Readable(_) => unreachable!("push_input does not queue it"),
+                BankLoopInput::Closed(node) => self.close_session(node),
+                BankLoopInput::Send(message) => {
+                    outputs.extend(self.send_message(connections, message))
+                }
+                BankLoopInput::CheckKeys(bank_id) => {
+                    self.stage
+                        .close_revoked_sessions(connections, bank_id, directory);
+                }
+            }
+        }
+        self.read_connections(connections, work);
+        let (batch, charge) = self.stage.flush_batch();
+        work.add_signature_batch(batch.requests.len());
+        outputs.extend(charge.map(|charge| StageOutput::Requests(batch.requests, charge)));
+        for refusal in batch.refusals {
+            outputs.extend(self.send_message(connections, refusal));
+        }
+        let resume_at = self.stage.resume_connections(connections);
+        self.next_resume_time =
+            resume_at.map_or(Duration::MAX, |time| connections.convert_time(time));
+        outputs
+    }
+
+    fn open_session(
+        &mut self,
+        connections: &mut NodeConnections<'_>,
+        node: NodeId,
+        credential: SessionCredential,
+        directory: &KeyDirectory,
+    ) -> Option<StageOutput> {
+        // A node's connections share one id, so the stage must not close the earlier one.
+        self.close_session(node);
+        let session = BankSession {
+            bank_id: credential.bank_id,
+            session_id: credential.session_id,
+            public_key: credential.public_key,
+        };
+        if !directory.is_bank_key(session.bank_id, &session.public_key) {
+            connections.close_connection(node);
+            return None;
+        }
+        self.sessions.insert(node, session);
+        self.stage
+            .add_session(connections, node, session, directory);
+        Some(StageOutput::BankSession(credential))
+    }
+
+    fn close_session(&mut self, node: NodeId) {
+        if let Some(session) = self.sessions.remove(&node) {
+            self.stage.remove_session(node, session.bank_id);
+        }
+    }
+
+    fn send_message(
+        &mut self,
+        connections: &mut NodeConnections<'_>,
+        addressed: AddressedMessage,
+    ) -> Option<StageOutput> {
+        let mut receiver = None;
+        self.stage
+            .send_message(connections, &addressed, |_, node| receiver = Some(node));
+        Some(StageOutput::BankMessage(receiver?, addressed.message))
+    }
+
+    fn read_connections(&mut self, connections: &mut NodeConnections<'_>, work: &mut Work) {
+        let now = connections.convert_time(connections.get_time());
+        if self.readable_nodes.is_empty() || now < self.next_read_time {
+            return;
+        }
+        self.next_read_time = now + self.input_interval.duration;
+        self.readable_nodes.retain(|&node| {
+            work.add_system_call();
+            let mut read_bytes = 0;
+            while read_bytes < MAX_CLIENT_READ_SIZE {
+                let Some(Frame::Request(frame)) = connections.read_frame(node) else {
+                    return false;
+                };
+                read_bytes += frame.len();
+                work.add_request_frame(frame.len());
+                if let Some(session) = self.sessions.get(&node) {
+                    self.stage.limit_request_rate(connections, session.bank_id);
+                    let sender = (session.bank_id, session.session_id);
+                    self.stage.handle_frame(connections, node, sender, &frame);
+                }
+            }
+            true
+        });
+    }
+}

@@ -29,6 +29,7 @@ struct ClientState {
     client_index: u32,
     shared: Arc<SharedSession>,
     bank_id: BankId,
+    time_zone: Option<String>,
     limits: Limits,
 }
 
@@ -45,14 +46,15 @@ impl Client {
         pool: ClientPool,
         client_index: u32,
         shared: Arc<SharedSession>,
-        bank_id: BankId,
+        config: &BankConfig,
         limits: Limits,
     ) -> Self {
         Self(Arc::new(ClientState {
             pool,
             client_index,
             shared,
-            bank_id,
+            bank_id: config.bank_id,
+            time_zone: config.time_zone.clone(),
             limits,
         }))
     }
@@ -173,6 +175,11 @@ impl Client {
     /// Returns the bank that this client acts for.
     pub fn get_bank_id(&self) -> BankId {
         self.0.bank_id
+    }
+
+    /// Returns [`BankConfig::time_zone`].
+    pub fn get_configured_time_zone(&self) -> Option<&str> {
+        self.0.time_zone.as_deref()
     }
 
     /// Returns the genesis file of the cluster.

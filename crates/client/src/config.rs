@@ -34,6 +34,9 @@ pub struct BankConfig {
     /// Each spare adds a third to the messages of a feed (`journal/live-feeds.md`).
     #[serde(default, skip_serializing_if = "is_zero")]
     pub spare_feed_replica_count: usize,
+    /// The IANA name of the business time zone, for a network whose genesis file names none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub time_zone: Option<String>,
     /// The replicas, in index order.
     pub replicas: Vec<ReplicaEndpoint>,
 }
@@ -130,6 +133,7 @@ mod tests {
             key_file: "bank.key".into(),
             genesis_file: "/etc/genesis.json".into(),
             spare_feed_replica_count: 0,
+            time_zone: None,
             replicas,
         };
         written.write_file(&path).unwrap();

@@ -112,7 +112,7 @@ impl ClientPool {
             self.clone(),
             client_index,
             shared,
-            config.bank_id,
+            config,
             limits,
         ))
     }

@@ -10,10 +10,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::merkle::FAN_OUT;
 use crate::{
-    AccountId, BankId, Checkpoint, ClusterId, Committee, Currency, Digest, FORMAT_VERSION,
-    Parameters, PublicKey, Timestamp,
+    AccountId, BankId, Checkpoint, ClusterId, Committee, Currency, Digest, Parameters, PublicKey,
+    Timestamp,
 };
 
+/// The newest format of the genesis file. Version 1 differs only in having no `time_zone`.
+const FORMAT_VERSION: u32 = 2;
 /// The largest supported number of replicas.
 pub const MAX_REPLICA_COUNT: usize = 100;
 /// The most Merkle levels between a record and its segment.
@@ -63,7 +65,7 @@ impl GenesisBank {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Genesis {
-    /// Must be [`FORMAT_VERSION`].
+    /// 2 with a `time_zone`, 1 without.
     pub format_version: u32,
     /// The timestamp of the genesis block.
     pub timestamp: Timestamp,
@@ -75,6 +77,15 @@ pub struct Genesis {
     pub replicas: Vec<GenesisReplica>,
     /// The founding banks.
     pub banks: Vec<GenesisBank>,
+    /// The IANA name of the business time zone, in which gateways read ISO 20022 dates and times.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[borsh(serialize_with = "serialize_if_present")]
+    pub time_zone: Option<String>,
+}
+
+/// Writes nothing for `None`, so that a version 1 file keeps its fingerprint.
+fn serialize_if_present(text: &Option<String>, writer: &mut impl io::Write) -> io::Result<()> {
+    (text.iter()).try_for_each(|text| BorshSerialize::serialize(text, writer))
 }
 
 /// Why a genesis file cannot be used.
@@ -89,8 +100,13 @@ pub enum GenesisError {
         error: io::Error,
     },
     /// The file is from another version of the software.
-    #[error("genesis format_version is {0}, but this program supports {FORMAT_VERSION}")]
+    #[error("genesis format_version is {0}, but this program supports 1 to {FORMAT_VERSION}")]
     FormatVersion(u32),
+    /// The presence of `time_zone` does not match the version.
+    #[error(
+        "genesis time_zone is required in format_version 2 and not allowed in format_version 1"
+    )]
+    TimeZone,
     /// The number of replicas is not 3f+1.
     #[error(
         "replica_count is {0}, expected 3f+1 between 4 and {MAX_REPLICA_COUNT} (4, 7, 10, ...)"
@@ -114,7 +130,7 @@ pub enum GenesisError {
 }
 
 impl Genesis {
-    /// Returns a genesis of the current format version. Its `state_root` is zero until the caller
+    /// Returns a genesis without a time zone. Its `state_root` is zero until the caller
     /// has built the opening state.
     pub fn new(
         timestamp: Timestamp,
@@ -123,13 +139,20 @@ impl Genesis {
         banks: Vec<GenesisBank>,
     ) -> Self {
         Self {
-            format_version: FORMAT_VERSION,
+            format_version: 1,
             timestamp,
             state_root: Digest::default(),
             parameters,
             replicas,
             banks,
+            time_zone: None,
         }
+    }
+
+    /// Names the business time zone, which changes the fingerprint.
+    pub fn set_time_zone(&mut self, name: String) {
+        self.format_version = FORMAT_VERSION;
+        self.time_zone = Some(name);
     }
 
     /// Reads and validates a genesis file.
@@ -167,6 +190,9 @@ impl Genesis {
     /// Checks the version, the replica count, the parameters and that keys and ids are unique.
     pub fn validate_fields(&self) -> Result<(), GenesisError> {
         check_format_version(self.format_version)?;
+        if self.time_zone.is_none() != (self.format_version == 1) {
+            return Err(GenesisError::TimeZone);
+        }
         let replica_count = self.replicas.len();
         if replica_count % 3 != 1 || !(4..=MAX_REPLICA_COUNT).contains(&replica_count) {
             return Err(GenesisError::ReplicaCount(replica_count));
@@ -239,7 +265,7 @@ impl Genesis {
 }
 
 fn check_format_version(format_version: u32) -> Result<(), GenesisError> {
-    if format_version == FORMAT_VERSION {
+    if (1..=FORMAT_VERSION).contains(&format_version) {
         Ok(())
     } else {
         Err(GenesisError::FormatVersion(format_version))

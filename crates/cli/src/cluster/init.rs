@@ -174,12 +174,13 @@ fn write_cluster(directory: &ClusterDirectory, options: &InitOptions) -> Result<
         )?;
         Ok(bank)
     });
-    let genesis = assemble_genesis(
+    let mut genesis = assemble_genesis(
         replicas.collect::<Result<_>>()?,
         banks.collect::<Result<_>>()?,
         parameters,
         &accounts,
     )?;
+    genesis.set_time_zone(options.parameters.time_zone.clone());
     drop(spinner);
 
     let history_bytes = options.history_size.map_or(0, |size| size.as_u64());

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::{Args, Subcommand};
+use heronfield_gateway::iso20022::BusinessTimeZone;
 use heronfield_gateway::time::format_time;
 use heronfield_protocol::{Genesis, GenesisBank, GenesisReplica, Parameters, Timestamp};
 use serde_json::json;
@@ -52,11 +53,19 @@ pub struct CreateArguments {
 }
 
 /// The options that set genesis parameters.
-#[derive(Clone, Debug, Default, Args)]
+#[derive(Clone, Debug, Args)]
 pub struct ParameterOptions {
     /// Set a genesis parameter, such as checkpoint_operation_count=256; repeatable
     #[arg(long = "parameter", value_name = "NAME=VALUE", value_parser = parse_override)]
     overrides: Vec<toml::Table>,
+    /// The business time zone of ISO 20022 messages, such as Europe/Berlin; it cannot be changed later
+    #[arg(long, value_name = "NAME", default_value = "UTC", value_parser = parse_time_zone)]
+    pub time_zone: String,
+}
+
+fn parse_time_zone(name: &str) -> Result<String> {
+    BusinessTimeZone::select_zone(Some(name), None)?;
+    Ok(name.to_owned())
 }
 
 impl ParameterOptions {
@@ -76,6 +85,7 @@ impl GenesisCommand {
         output.print_fields(&json!({
             "fingerprint": genesis.compute_cluster_id(),
             "created_at": format_time(genesis.timestamp).to_string(),
+            "time_zone": genesis.time_zone.as_deref().unwrap_or("UTC"),
             "replica_count": genesis.replicas.len(),
             "bank_count": genesis.banks.len(),
             "state_root": genesis.state_root,
@@ -100,6 +110,7 @@ fn create_genesis_file(arguments: &CreateArguments) -> Result<Genesis> {
         arguments.accounts_format.to_table_options(),
     )?;
     let mut genesis = assemble_genesis(replicas, banks, parameters, &accounts)?;
+    genesis.set_time_zone(arguments.parameters.time_zone.clone());
     genesis.state_root = compute_opening_root(&genesis, &accounts)?;
     genesis.write_file(&arguments.output)?;
     Ok(genesis)

@@ -200,6 +200,7 @@ pub fn write_replica_configs(
         key_file: OPERATOR_KEY_NAME.into(),
         genesis_file: config.genesis_file.clone(),
         spare_feed_replica_count: 0,
+        time_zone: None,
         replicas: endpoints.collect(),
     };
     operator_config.write_file(&directory.join(OPERATOR_CONFIG_NAME))?;
@@ -222,6 +223,7 @@ pub fn write_bank_config(
         key_file: BANK_KEY_NAME.into(),
         genesis_file: genesis_file.into(),
         spare_feed_replica_count: 0,
+        time_zone: None,
         replicas,
     };
     Ok(config.write_file(&directory.join(BANK_CONFIG_NAME))?)

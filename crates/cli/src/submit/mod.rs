@@ -12,7 +12,7 @@ use anyhow::{Context, Result};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use heronfield_client::Client;
 use heronfield_gateway::execution::{WriteStatus, get_result_name};
-use heronfield_gateway::iso20022::{self, DirectoryCache, Document};
+use heronfield_gateway::iso20022::{self, BusinessTimeZone, DirectoryCache, Document};
 use heronfield_gateway::table::TableOptions;
 use heronfield_gateway::text::decode_text;
 use heronfield_gateway::time::DateOrder;
@@ -63,11 +63,20 @@ pub fn run_submit(arguments: SubmitArguments, output: &Output) -> Result<()> {
             arguments.file.display()
         )
     };
-    let content = read_content(&arguments).with_context(describe_refusal)?;
-    let Some(connection) = arguments.connection.as_ref().filter(|_| !arguments.dry_run) else {
+    let connection = (arguments
+        .connection
+        .as_ref()
+        .map(ConnectionOptions::open_connection))
+    .transpose()?;
+    let time_zone = match &connection {
+        Some(connection) => BusinessTimeZone::from_client(&connection.client)?,
+        None => BusinessTimeZone::UTC,
+    };
+    let content = read_content(&arguments, &time_zone).with_context(describe_refusal)?;
+    let Some(connection) = connection.filter(|_| !arguments.dry_run) else {
         return listing::print_listing(&content, output);
     };
-    let client = connection.open_connection()?.client;
+    let client = connection.client;
     let suffix = match content {
         Content::Csv(_) => "results.csv",
         Content::Iso20022(_) => "pacs.002.xml",
@@ -92,16 +101,13 @@ pub fn run_submit(arguments: SubmitArguments, output: &Output) -> Result<()> {
     summary.require_all_applied()
 }
 
-fn read_content(arguments: &SubmitArguments) -> Result<Content> {
+fn read_content(arguments: &SubmitArguments, time_zone: &BusinessTimeZone) -> Result<Content> {
     let file = File::open(&arguments.file)?;
     let progress = start_byte_progress("Validating", file.metadata()?.len());
     let text = decode_text(progress.wrap_read(file), arguments.format.encoding);
     let mut text = BufReader::with_capacity(READ_BUFFER_BYTES, text);
     if text.fill_buf()?.trim_ascii_start().starts_with(b"<") {
-        return Ok(Content::Iso20022(iso20022::read_document(
-            text,
-            &iso20022::BusinessTimeZone::UTC,
-        )?));
+        return Ok(Content::Iso20022(iso20022::read_document(text, time_zone)?));
     }
     let options = TableOptions {
         encoding: None,

@@ -1,5 +1,7 @@
 //! `heronfield submit`.
 
+mod iso20022;
+
 use std::fmt::Write;
 use std::fs;
 

@@ -217,6 +217,7 @@ impl MockCluster {
             key_file: directory.path().join("bank.key"),
             genesis_file: directory.path().join("genesis.json"),
             spare_feed_replica_count: 0,
+            time_zone: None,
             replicas: replicas.iter().map(describe_endpoint).collect(),
         };
         SigningKey::generate_random()

@@ -9,7 +9,9 @@ use axum::response::{IntoResponse, Response};
 
 use super::problem::Problem;
 use super::{SharedGateway, run_blocking};
-use crate::iso20022::{IsoError, process_document, read_document, write_status_report};
+use crate::iso20022::{
+    BusinessTimeZone, IsoError, process_document, read_document, write_status_report,
+};
 use crate::text::decode_text;
 
 pub(super) const PATH: &str = "/v1/iso20022";
@@ -31,11 +33,10 @@ pub(super) async fn submit_iso20022(
     State(gateway): SharedGateway,
     body: Bytes,
 ) -> Result<Response, Problem> {
+    let time_zone =
+        BusinessTimeZone::from_client(&gateway.client).expect("serve_api checked the time zone");
     let document = run_blocking(move || {
-        read_document(
-            BufReader::new(decode_text(&body[..], None)),
-            &crate::iso20022::BusinessTimeZone::UTC,
-        )
+        read_document(BufReader::new(decode_text(&body[..], None)), &time_zone)
     })
     .await?;
     let statuses = process_document(&gateway.client, &gateway.directory, &document, |_| {}).await?;

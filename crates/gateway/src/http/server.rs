@@ -117,6 +117,7 @@ impl Server {
         can_change_keys: bool,
         shutdown: impl Future<Output = ()> + Send + 'static,
     ) -> io::Result<()> {
+        crate::iso20022::BusinessTimeZone::from_client(&client).map_err(io::Error::other)?;
         let handle = Handle::new();
         let mut server = axum_server::from_tcp(self.listener)?
             .handle(handle.clone())

@@ -7,6 +7,7 @@ use heronfield_protocol::Timestamp;
 use super::block::Block;
 use super::envelope::get_message_type;
 use super::fields::Fields;
+use super::terms::normalize_leaf;
 use super::{BusinessTimeZone, IsoError, SCHEME_NAME};
 use crate::text::Quoted;
 use crate::time::TimeOfDay;
@@ -189,6 +190,7 @@ fn find_contradiction(transaction: &Block, header: &Block) -> Option<String> {
                 block
                     .list_leaves()
                     .filter(|leaf| leaf.0.starts_with(name))
+                    .map(normalize_leaf)
                     .peekable()
             });
             let is_in_both = group_leaves.peek().is_some() && own_leaves.peek().is_some();

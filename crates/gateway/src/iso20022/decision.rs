@@ -226,3 +226,6 @@ impl<'a> Resolver<'a, '_> {
         })
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -110,10 +110,7 @@ impl<R: BufRead> MessageReader<R> {
     /// Returns the version of the message `default_name` that a namespace in scope names.
     fn start_message(&mut self, default_name: &str) -> Result<String, IsoError> {
         let (tag, message_type) = (&self.reader.tag, get_message_type(default_name));
-        if self
-            .find_declared_message()
-            .is_some_and(|name| !is_supported_message(name))
-        {
+        if self.find_unsupported_namespace().is_some() {
             return Err(IsoError::UnsupportedMessage(
                 self.describe_message(&tag.name),
             ));
@@ -133,26 +130,25 @@ impl<R: BufRead> MessageReader<R> {
             .to_owned())
     }
 
-    /// Returns the payment message that the namespace of the current element names.
-    fn find_declared_message(&self) -> Option<&str> {
+    /// Returns the unsupported payment message that the namespace of the current element names.
+    fn find_unsupported_namespace(&self) -> Option<&str> {
         let name = self.reader.tag.namespace.strip_prefix(NAMESPACE_PREFIX)?;
-        PAYMENT_AREAS
-            .iter()
-            .any(|area| name.starts_with(area))
-            .then_some(name)
+        let is_payment = PAYMENT_AREAS.iter().any(|area| name.starts_with(area));
+        (is_payment && !is_supported_message(name)).then_some(name)
     }
 
     fn describe_message(&self, root_name: &str) -> String {
-        match self.find_declared_message() {
-            Some(name) if !is_supported_message(name) => {
-                format!("{name:.20} {}", Quoted(root_name))
-            }
-            _ => Quoted(root_name).to_string(),
+        match self.find_unsupported_namespace() {
+            Some(name) => format!("{name:.20} {}", Quoted(root_name)),
+            None => Quoted(root_name).to_string(),
         }
     }
 
     fn check_envelope_element(&self) -> Result<(), IsoError> {
         let name = self.reader.tag.name.as_str();
+        if name != "Document" && self.find_unsupported_namespace().is_some() {
+            return Err(IsoError::UnsupportedMessage(self.describe_message(name)));
+        }
         let is_instruction = matches!(
             name,
             "CpyDplct" | "Rltd" | "SplmtryData" | "SttlmInf" | "SttlmTmReq" | "IntrBkSttlmDt"

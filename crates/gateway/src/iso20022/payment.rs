@@ -3,7 +3,7 @@
 use std::io::BufRead;
 use std::sync::Arc;
 
-use heronfield_protocol::{Amount, Currency, Digest, Reference};
+use heronfield_protocol::{Amount, Currency, Reference, TermsDigest};
 
 use super::block::Block;
 use super::conditions::{Condition, read_message_conditions, read_payment_conditions};
@@ -29,7 +29,7 @@ pub struct Payment {
     /// `EndToEndId` and the unstructured remittance information, shortened to fit.
     pub reference: Reference<'static>,
     /// The digest of the end-to-end id, the parties, their accounts and the remittance information.
-    pub terms_digest: Digest,
+    pub terms_digest: TermsDigest,
     pub(super) conditions: Box<[Condition]>,
     /// The debited side.
     pub payer: Party,

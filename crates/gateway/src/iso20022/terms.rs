@@ -4,7 +4,7 @@
 //! to either, a resent payment would conflict with itself.
 
 use heronfield_protocol::operation::MAX_REFERENCE_BYTES;
-use heronfield_protocol::{Amount, Currency, Digest, Reference, Transfer};
+use heronfield_protocol::{Amount, Currency, Reference, TermsDigest, Transfer};
 
 use super::IsoError;
 use super::block::Block;
@@ -31,7 +31,7 @@ const DIGEST_ELEMENTS: [&str; 14] = [
 const EXCLUDED_ELEMENTS: [&str; 3] = ["PstlAdr", "CtctDtls", "CtryOfRes"];
 
 /// Hashes the end-to-end id, the parties, their accounts and the remittance information.
-pub(super) fn compute_terms_digest(block: &Block, end_to_end_id: Option<&str>) -> Digest {
+pub(super) fn compute_terms_digest(block: &Block, end_to_end_id: Option<&str>) -> TermsDigest {
     let mut leaves = Vec::from_iter(
         block
             .list_leaves()
@@ -48,7 +48,7 @@ pub(super) fn compute_terms_digest(block: &Block, end_to_end_id: Option<&str>) -
     leaves.sort_by_key(|&(path, _)| path);
     let mut fields = vec![end_to_end_id.unwrap_or_default()];
     fields.extend(leaves.into_iter().flat_map(<[_; 2]>::from));
-    Digest::compute_encoded("heronfield/payment-terms", &fields)
+    TermsDigest::hash_fields(&fields)
 }
 
 /// Maps the spellings of one BIC or member id to one leaf.
@@ -105,5 +105,85 @@ impl OriginalTerms {
                 .is_some_and(|suffix| suffix.is_empty() || suffix.starts_with(' '))
         };
         self.amount.is_none_or(has_amount) && self.reference_prefix.as_ref().is_none_or(has_prefix)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use heronfield_protocol::AccountId;
+
+    use super::*;
+    use crate::iso20022::{BusinessTimeZone, Instruction, Transaction, read_document};
+
+    const MESSAGE: &str = include_str!("../../tests/fixtures/pacs.008.xml");
+
+    fn read_transaction(text: &str) -> Transaction {
+        let document = read_document(text.as_bytes(), &BusinessTimeZone::UTC);
+        document.unwrap().transactions.remove(0)
+    }
+
+    #[test]
+    fn keep_the_digest_stable_for_one_payment_only() {
+        for (original, replacement, is_same_payment) in [
+            ("BATCH-1", "BATCH-2", true),
+            ("T10:30", "T11:45", true),
+            ("I-1", "I-2", true),
+            ("\n", "", true),
+            ("BICFI", "BIC", true),
+            ("DEFFXXX", "DEFF", true),
+            ("<MmbId>2", "<MmbId>002", true),
+            ("</Cdtr>", "<PstlAdr><Ctry>FR</Ctry></PstlAdr></Cdtr>", true),
+            ("E-1", "E-9", false),
+            ("Bleu", "Vert", false),
+            ("Müller", "Maier", false),
+            ("<Id>4", "<Id>04", false),
+            (
+                "</RmtInf>",
+                "<Strd><CdtrRefInf><Ref>RF1</Ref></CdtrRefInf></Strd></RmtInf>",
+                false,
+            ),
+        ] {
+            assert!(MESSAGE.contains(original), "{original}");
+            let transaction = read_transaction(&MESSAGE.replace(original, replacement));
+            let digest = transaction.get_payment().unwrap().terms_digest.to_string();
+            assert_eq!(
+                digest == "f4ee6b55302471f6",
+                is_same_payment,
+                "{replacement}: {digest}"
+            );
+        }
+    }
+
+    #[test]
+    fn compare_the_terms_that_a_status_request_states() {
+        let transfer = Transfer {
+            debit_account: AccountId(1),
+            credit_account: AccountId(2),
+            amount: Amount(850),
+            currency: Some(Currency::EUR),
+            reference: Reference::new("E-12 Rent").unwrap(),
+        };
+        for (end_to_end_id, details, expected) in [
+            ("", "", true),
+            (
+                "E-12",
+                "<IntrBkSttlmAmt Ccy='EUR'>8.5</IntrBkSttlmAmt>",
+                true,
+            ),
+            ("E-12", "<RmtInf><Ustrd>Rent</Ustrd></RmtInf>", true),
+            ("E-12", "<RmtInf><Ustrd>Tax</Ustrd></RmtInf>", false),
+            ("E-1", "", false),
+            ("", "<IntrBkSttlmAmt Ccy='EUR'>9</IntrBkSttlmAmt>", false),
+            ("", "<IntrBkSttlmAmt Ccy='USD'>8.5</IntrBkSttlmAmt>", false),
+        ] {
+            let text = format!(
+                "<FIToFIPmtStsReq><TxInf><OrgnlEndToEndId>{end_to_end_id}</OrgnlEndToEndId>\
+                 <OrgnlTxId>T</OrgnlTxId><OrgnlTxRef>{details}</OrgnlTxRef></TxInf></FIToFIPmtStsReq>"
+            );
+            let Instruction::StatusRequest(terms) = read_transaction(&text).instruction else {
+                panic!("expected a status request");
+            };
+            assert_eq!(terms.matches_transfer(&transfer), expected, "{text}");
+        }
     }
 }

@@ -1,8 +1,9 @@
 //! The network's business time zone, in which a date or time without an offset is read.
 
+use heronfield_client::Client;
 use heronfield_protocol::Timestamp;
 use jiff::civil::Date;
-use jiff::tz::{Disambiguation, Offset, TimeZone, TimeZoneDatabase};
+use jiff::tz::{Disambiguation, Offset, TimeZone};
 
 use crate::text::Quoted;
 use crate::time::{CivilTime, format_time};
@@ -40,6 +41,14 @@ impl BusinessTimeZone {
         has_utc_history: false,
     };
 
+    /// Returns the time zone of the bank that `client` acts for.
+    pub fn from_client(client: &Client) -> Result<Self, TimeZoneError> {
+        Self::select_zone(
+            client.get_genesis().time_zone.as_deref(),
+            client.get_configured_time_zone(),
+        )
+    }
+
     /// Returns the time zone that the genesis file names, else the one that the bank configured,
     /// else UTC.
     pub fn select_zone(
@@ -54,7 +63,7 @@ impl BusinessTimeZone {
                 expected: name.into(),
             });
         }
-        let time_zone = (TimeZoneDatabase::bundled().get(name).ok())
+        let time_zone = (jiff::tz::db().get(name).ok())
             .filter(|time_zone| !time_zone.is_unknown())
             .ok_or_else(|| TimeZoneError::Unknown(name.into()))?;
         Ok(Self {
@@ -105,5 +114,54 @@ impl BusinessTimeZone {
 
     fn apply_offset(&self, offset: Option<Offset>) -> TimeZone {
         offset.map_or_else(|| self.time_zone.clone(), TimeZone::fixed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::time::parse_civil_time;
+
+    #[test]
+    fn never_date_a_message_later_by_a_bank_setting() {
+        for (genesis_name, configured_name, text, expected) in [
+            (None, None, "2026-12-01T12:00:00", "12:00"),
+            (None, Some("Asia/Tokyo"), "2026-12-01T12:00:00", "03:00"),
+            (None, Some("Asia/Tokyo"), "2026-12-01T12:00:00Z", "12:00"),
+            (
+                None,
+                Some("America/New_York"),
+                "2026-12-01T12:00:00",
+                "12:00",
+            ),
+            (
+                Some("America/New_York"),
+                None,
+                "2026-12-01T12:00:00",
+                "17:00",
+            ),
+            (Some("Europe/Berlin"), None, "2026-10-25T02:30:00", "00:30"),
+        ] {
+            let time_zone = BusinessTimeZone::select_zone(genesis_name, configured_name).unwrap();
+            let created_at = time_zone.resolve_creation_time(parse_civil_time(text, None).unwrap());
+            assert_eq!(
+                format_time(created_at).strftime("%R").to_string(),
+                expected,
+                "{time_zone:?}"
+            );
+        }
+    }
+
+    #[test]
+    fn refuse_an_unknown_or_contradicting_name() {
+        let select_zone = BusinessTimeZone::select_zone;
+        assert!(matches!(
+            select_zone(Some("Asia/Tokio"), None),
+            Err(TimeZoneError::Unknown(_))
+        ));
+        assert!(matches!(
+            select_zone(Some("UTC"), Some("Asia/Tokyo")),
+            Err(TimeZoneError::Mismatch { .. })
+        ));
     }
 }

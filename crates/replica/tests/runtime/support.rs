@@ -4,8 +4,8 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::Duration;
 
 use heronfield_protocol::{
-    BankId, BankMessage, Digest, FORMAT_VERSION, Genesis, GenesisBank, GenesisReplica, Parameters,
-    ReplicaIndex, Request, RequestHeader, Route, SessionId, SigningKey, Timestamp, decode_value,
+    BankId, BankMessage, Digest, Genesis, GenesisBank, GenesisReplica, Parameters, ReplicaIndex,
+    Request, RequestHeader, Route, SessionId, SigningKey, Timestamp, decode_value,
 };
 use heronfield_replica::{
     Environment, Replica, ReplicaAddress, ReplicaConfig, initialize_data_directory,
@@ -41,7 +41,8 @@ fn build_genesis() -> Genesis {
     let banks = (1..=2)
         .map(|bank_id| GenesisBank::new(BankId(bank_id), build_bank_key(bank_id).get_public_key()));
     Genesis {
-        format_version: FORMAT_VERSION,
+        format_version: 1,
+        time_zone: None,
         timestamp: Timestamp::read_clock(),
         state_root: Digest([1; 32]),
         parameters: Parameters::default(),

@@ -77,7 +77,8 @@ pub fn write_opening_state(
         operator_key: build_key(3, index).get_public_key(),
     };
     Genesis {
-        format_version: FORMAT_VERSION,
+        format_version: 1,
+        time_zone: None,
         timestamp: GENESIS_TIME,
         state_root: writer.finish_state().unwrap().state_root,
         parameters,

@@ -1,0 +1,153 @@
+//! ISO 20022 payments that must not settle, or not yet, on a running cluster.
+
+use std::fs;
+use std::time::Duration;
+
+use heronfield_gateway::time::format_time;
+use heronfield_protocol::{Amount, Currency, Timestamp};
+
+use crate::membership::enact_action;
+use crate::support::{OPENING_BALANCE, TestCluster, wait_until};
+
+/// Pays 100.00 EUR from bank 1 to bank 2.
+const MESSAGE: &str = include_str!("../../../../gateway/tests/fixtures/pacs.008.single.xml");
+const CREATION_TIME: &str = "2026-12-01T09:30:00Z";
+const HOUR: Duration = Duration::from_secs(3600);
+
+fn build_message() -> String {
+    MESSAGE.replace(
+        CREATION_TIME,
+        &format_time(Timestamp::read_clock()).to_string(),
+    )
+}
+
+/// Submits `text` as bank 1, and checks that the report has `status` and contains `reason`.
+#[track_caller]
+fn assert_status(cluster: &TestCluster, text: &str, status: &str, reason: &str) {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("message.xml");
+    fs::write(&path, text).unwrap();
+    let result = cluster.run_command(&format!(
+        "submit {} --config bank-1/bank.toml",
+        path.display()
+    ));
+    match status {
+        "ACSC" => _ = result.expect_success(),
+        "RJCT" => _ = result.expect_failure("rejected"),
+        _ => _ = result.expect_failure(reason),
+    }
+    let report = fs::read_to_string(path.with_added_extension("pacs.002.xml")).unwrap();
+    assert!(
+        report.contains(&format!("<TxSts>{status}<")) && report.contains(reason),
+        "{report}"
+    );
+}
+
+#[track_caller]
+fn assert_payment_count(cluster: &TestCluster, account_id: u64, payment_count: i64) {
+    let expected = Amount(OPENING_BALANCE + 10_000 * payment_count);
+    assert_eq!(
+        cluster.read_balance(account_id),
+        expected.format_decimal(Currency::EUR)
+    );
+}
+
+#[test]
+fn leave_the_id_of_an_announcement_to_the_cover() {
+    let cluster = TestCluster::start_cluster("");
+    let cover = build_message();
+    let announcement = cover
+        .replace("CLRG", "COVE")
+        .replace("<MmbId>2", "<MmbId>3")
+        .replace("E-1", "E-0");
+    let copy = format!("<E><AppHdr><CpyDplct>COPY</CpyDplct></AppHdr>{cover}</E>");
+    let advice = cover.replace("CLRG", "INDA");
+    for (text, reason) in [(&announcement, "COVE"), (&copy, "COPY"), (&advice, "INDA")] {
+        assert_status(&cluster, text, "PDNG", reason);
+    }
+    assert_payment_count(&cluster, 2, 0);
+    for text in [&cover, &copy, &advice] {
+        assert_status(&cluster, text, "ACSC", "");
+    }
+    assert_status(&cluster, &announcement, "PDNG", "COVE");
+    assert_payment_count(&cluster, 2, 1);
+    assert_payment_count(&cluster, 3, 0);
+}
+
+#[test]
+fn settle_only_between_the_requested_times() {
+    let cluster = TestCluster::start_cluster("");
+    let boundary = Timestamp::read_clock().saturating_add(Duration::from_secs(8));
+    let boundary_text = format_time(boundary).to_string();
+    let (date, time) = boundary_text.split_once('T').unwrap();
+    let [early, punctual, late] = [("T-1", "FrTm"), ("T-2", "RjctTm"), ("T-3", "RjctTm")].map(|(id, name)| {
+        let request = format!("<IntrBkSttlmDt>{date}</IntrBkSttlmDt><SttlmTmReq><{name}>{time}</{name}></SttlmTmReq><ChrgBr>");
+        build_message().replace("T-1", id).replace("<ChrgBr>", &request)
+    });
+    assert_status(&cluster, &early, "PDNG", "FrTm");
+    assert_status(&cluster, &punctual, "ACSC", "");
+    assert_payment_count(&cluster, 2, 1);
+    wait_until("the requested time has passed", || {
+        Timestamp::read_clock() > boundary
+    });
+    assert_status(&cluster, &early, "ACSC", "");
+    assert_status(&cluster, &punctual, "ACSC", "");
+    for _ in 0..2 {
+        assert_status(&cluster, &late, "RJCT", "TM01");
+    }
+    assert_status(
+        &cluster,
+        &late.replace("RjctTm", "FrTm"),
+        "RJCT",
+        "cancelled",
+    );
+    assert_payment_count(&cluster, 2, 2);
+}
+
+#[test]
+fn read_local_times_in_the_time_zone_of_the_genesis_file() {
+    let cluster = TestCluster::start_cluster("--time-zone Asia/Tokyo");
+    let format_local_time = |delay: Duration, format: &str| {
+        format_time(Timestamp::read_clock().saturating_add(9 * HOUR + delay))
+            .strftime(format)
+            .to_string()
+    };
+    let text = MESSAGE.replace(CREATION_TIME, &format_local_time(Duration::ZERO, "%FT%T"));
+    let add_date = |delay| {
+        text.replace(
+            "<ChrgBr>",
+            &format!(
+                "<IntrBkSttlmDt>{}</IntrBkSttlmDt><ChrgBr>",
+                format_local_time(delay, "%F")
+            ),
+        )
+    };
+    assert_status(&cluster, &add_date(25 * HOUR), "PDNG", "T15:00:00Z");
+    assert_status(&cluster, &add_date(Duration::ZERO), "ACSC", "");
+    assert_payment_count(&cluster, 2, 1);
+}
+
+#[test]
+fn identify_banks_by_clearing_system_ids() {
+    let cluster = TestCluster::start_cluster("");
+    let name_system = |code: &str| {
+        build_message().replace(
+            "<MmbId>",
+            &format!("<ClrSysId><Cd>{code}</Cd></ClrSysId><MmbId>00000000"),
+        )
+    };
+    let non_member = build_message().replace(
+        "<ClrSysMmbId><MmbId>2",
+        "<BICFI>HSBCHKHH</BICFI><ClrSysMmbId><MmbId>002",
+    );
+    assert_status(&cluster, &name_system("CACPA"), "PDNG", "CACPA");
+    assert_status(&cluster, &non_member, "PDNG", "HSBCHKHH");
+    assert_status(&cluster, &name_system("USABA"), "ACSC", "");
+    enact_action(
+        &cluster,
+        "listing",
+        "set-directory-entry --bank-id 2 --bic BBBBFRPP --settlement-account 2",
+    );
+    assert_status(&cluster, &non_member.replace("T-1", "T-2"), "RJCT", "CNOR");
+    assert_payment_count(&cluster, 2, 1);
+}

@@ -1,38 +1,47 @@
 //! The `simulate` command.
 
-use std::cell::Cell;
 use std::fmt::{self, Display};
-use std::panic::catch_unwind;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::num::NonZeroUsize;
 use std::time::{Duration, Instant};
-use std::{iter, thread};
 
 use anyhow::{Result, ensure};
-use clap::Args;
+use clap::{Args, ValueEnum};
 use heronfield::Output;
 use heronfield::progress::start_item_progress;
 use parking_lot::Mutex;
 use serde::Serialize;
-use tracing::subscriber::{NoSubscriber, set_default};
 
+use super::cases::{Case, CaseOptions, CaseSummary};
+use super::parallel::{catch_panic, get_core_count, install_panic_hook, run_jobs};
 use super::{Coverage, SeedReport, run_seed};
 
 /// A run of at least this many seeds must reach every recovery path.
 pub const MIN_COVERAGE_SEED_COUNT: u64 = 1_000;
+/// A case with the default options needs several gigabytes of memory.
+const MAX_DEFAULT_CASE_JOB_COUNT: usize = 2;
 
-/// Simulates a whole cluster under random faults. A seed replays exactly.
+/// Simulates a whole cluster under random faults, or under load with a named fault. A seed replays exactly.
 #[derive(Args, Debug)]
 #[command(after_help = "Examples:
   heronfield-testkit simulate --seed 1 --count 1000
-  RUST_LOG=debug heronfield-testkit simulate --seed 17")]
+  RUST_LOG=debug heronfield-testkit simulate --seed 17
+  heronfield-testkit simulate --seed 1 --cases delayed-leader,leader-power-loss")]
 pub struct SimulateOptions {
     /// The first seed.
     #[arg(long)]
     seed: u64,
-    /// The number of consecutive seeds, run on all cores. From 1000 on, a recovery path that no seed
+    /// The number of consecutive seeds. From 1000 on, a recovery path that no seed
     /// reaches fails the run.
     #[arg(long, default_value_t = 1)]
     count: u64,
+    /// How many runs proceed at one time [default: one per core; 2 with --cases]
+    #[arg(long)]
+    jobs: Option<NonZeroUsize>,
+    /// Run these cases, or all, with each seed instead of random faults. A missed target fails the run.
+    #[arg(long, value_name = "CASE", value_delimiter = ',', num_args = 0.., help_heading = "Cases")]
+    cases: Option<Vec<Case>>,
+    #[command(flatten)]
+    case_options: CaseOptions,
 }
 
 /// A seed that broke a promise or panicked.
@@ -63,21 +72,20 @@ pub struct Summary {
 impl Summary {
     /// Runs the `count` seeds from `first_seed` on all cores, and calls `report_progress` after each.
     pub fn run_seeds(first_seed: u64, count: u64, report_progress: impl Fn() + Sync) -> Self {
-        // Not rayon: a seed that waits for a parallel sort would start other seeds on its own stack.
-        let next_offset = AtomicU64::new(0);
+        Self::run_on_threads(first_seed, count, get_core_count(), report_progress)
+    }
+
+    fn run_on_threads(
+        first_seed: u64,
+        count: u64,
+        thread_count: usize,
+        report_progress: impl Fn() + Sync,
+    ) -> Self {
         let shared_summary = Mutex::new(Self::default());
-        let run_worker = || {
-            let offsets = iter::repeat_with(|| next_offset.fetch_add(1, Ordering::Relaxed));
-            for offset in offsets.take_while(|&offset| offset < count) {
-                let summary = Self::run_one_seed(first_seed.wrapping_add(offset));
-                shared_summary.lock().add_summary(summary);
-                report_progress();
-            }
-        };
-        thread::scope(|scope| {
-            for _ in 0..thread::available_parallelism().map_or(1, usize::from) {
-                scope.spawn(run_worker);
-            }
+        run_jobs(count, thread_count, |offset| {
+            let summary = Self::run_one_seed(first_seed.wrapping_add(offset));
+            shared_summary.lock().add_summary(summary);
+            report_progress();
         });
         let mut summary = shared_summary.into_inner();
         summary.failed_seeds.sort_by_key(|failed| failed.seed);
@@ -88,12 +96,10 @@ impl Summary {
     }
 
     fn run_one_seed(seed: u64) -> Self {
-        CURRENT_SEED.set(Some(seed));
-        let _muted_log = (!is_log_requested()).then(|| set_default(NoSubscriber::default()));
-        let (mut summary, message) = match catch_unwind(|| run_seed(seed)) {
-            Ok(report) if report.violations.is_empty() => (Self::from(&report), None),
-            Ok(report) => (Self::from(&report), Some(report.violations.to_string())),
-            Err(_) => (Self::default(), Some("panicked".to_owned())),
+        let (mut summary, message) = match catch_panic(seed, || run_seed(seed)) {
+            Some(report) if report.violations.is_empty() => (Self::from(&report), None),
+            Some(report) => (Self::from(&report), Some(report.violations.to_string())),
+            None => (Self::default(), Some("panicked".to_owned())),
         };
         summary.seed_count = 1;
         summary
@@ -148,30 +154,51 @@ impl Display for Summary {
     }
 }
 
-thread_local! {
-    static CURRENT_SEED: Cell<Option<u64>> = const { Cell::new(None) };
-}
-
-fn is_log_requested() -> bool {
-    std::env::var_os("RUST_LOG").is_some()
-}
-
-/// Names the seed in panic messages, which matters where a panic aborts the process.
-fn install_panic_hook() {
-    let default_hook = std::panic::take_hook();
-    std::panic::set_hook(Box::new(move |panic| match CURRENT_SEED.get() {
-        Some(seed) if !is_log_requested() => eprintln!("seed {seed} {panic}"),
-        _ => default_hook(panic),
-    }));
-}
-
 impl SimulateOptions {
-    /// Runs the seeds and prints their summary. Fails if a seed fails or a path is never reached.
+    /// Runs the seeds and prints their summary. Fails if a seed fails, a path is never reached or a
+    /// case misses a target.
     pub fn run_command(self, output: &Output) -> Result<()> {
         install_panic_hook();
+        match self.cases.as_deref() {
+            None => self.run_random_faults(output),
+            Some([]) => self.run_cases(Case::value_variants(), output),
+            Some(cases) => self.run_cases(cases, output),
+        }
+    }
+
+    fn run_cases(&self, cases: &[Case], output: &Output) -> Result<()> {
+        let seeds = (0..self.count).map(|offset| self.seed.wrapping_add(offset));
+        let runs =
+            Vec::from_iter(seeds.flat_map(|seed| cases.iter().map(move |&case| (case, seed))));
+        let thread_count = self.jobs.map_or(
+            get_core_count().min(MAX_DEFAULT_CASE_JOB_COUNT),
+            usize::from,
+        );
+        let start_time = Instant::now();
+        let progress_bar = start_item_progress("Simulating", runs.len() as u64);
+        let summary = CaseSummary::run_cases(&runs, &self.case_options, thread_count, || {
+            progress_bar.inc(1)
+        });
+        progress_bar.finish_and_clear();
+        output.print_result(
+            &summary,
+            format_args!("{summary}, in {:.1?}", start_time.elapsed()),
+        )?;
+        let failed_count = summary.count_failures();
+        ensure!(
+            failed_count == 0,
+            "{failed_count} of {} runs missed a target or broke a promise",
+            runs.len()
+        );
+        Ok(())
+    }
+
+    fn run_random_faults(&self, output: &Output) -> Result<()> {
+        let thread_count = self.jobs.map_or_else(get_core_count, usize::from);
         let start_time = Instant::now();
         let progress_bar = start_item_progress("Simulating", self.count);
-        let summary = Summary::run_seeds(self.seed, self.count, || progress_bar.inc(1));
+        let summary =
+            Summary::run_on_threads(self.seed, self.count, thread_count, || progress_bar.inc(1));
         progress_bar.finish_and_clear();
         let elapsed = Duration::from_millis(start_time.elapsed().as_millis() as u64);
         output.print_result(&summary, format_args!("{summary}, in {elapsed:?}"))?;

@@ -10,6 +10,7 @@ mod bank;
 mod bank_loop;
 mod bank_traffic;
 mod campaign;
+pub mod cases;
 mod cluster_keys;
 pub mod command;
 mod coverage;
@@ -19,10 +20,12 @@ mod event_queue;
 mod faults;
 mod hardware;
 mod invariants;
+mod load_report;
 mod lying_bank;
 mod machine;
 mod network;
 mod open_load;
+mod parallel;
 mod process;
 mod random;
 mod routing;
@@ -48,6 +51,7 @@ use self::event_queue::EventQueue;
 pub use self::faults::Crash;
 pub use self::hardware::Hardware;
 use self::invariants::Invariants;
+pub use self::load_report::{CounterSnapshot, LoadReport};
 use self::lying_bank::LyingBank;
 use self::machine::Machine;
 use self::network::{Channel, Network};
@@ -247,6 +251,11 @@ impl Simulation {
     pub fn get_leader(&self) -> NodeId {
         let view = self.invariants.get_highest_view();
         self.keys.committee.get_leader(view).into()
+    }
+
+    /// Returns the machine that leads `distance` views after [`Self::get_leader`].
+    pub fn get_follower(&self, distance: usize) -> NodeId {
+        (self.get_leader() + distance) % self.settings.replica_count
     }
 
     fn run_network_event(&mut self) {

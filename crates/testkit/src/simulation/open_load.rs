@@ -9,6 +9,7 @@ use crate::check::CallOperation;
 /// With 1,800 banks, this exponent gives the largest a quarter of the traffic, as `month-end` does.
 pub const MONTH_END_EXPONENT: f64 = 1.23;
 const READS_PER_TRANSFER: f64 = 0.15;
+pub const CALLS_PER_TRANSFER: f64 = 1.0 + READS_PER_TRANSFER;
 const REFERENCE_LENGTH: u128 = 35;
 
 /// The Poisson process of one bank.
@@ -53,7 +54,7 @@ impl Simulation {
     fn schedule_open_call(&mut self, bank_index: usize) {
         let load = self.open_loads[bank_index];
         if load.transfers_per_second > 0.0 {
-            let rate = load.transfers_per_second * (1.0 + READS_PER_TRANSFER);
+            let rate = load.transfers_per_second * CALLS_PER_TRANSFER;
             let time = self.now + self.random.draw_poisson_interval(rate);
             self.events
                 .push_event(time, Event::OpenCall(bank_index, load.generation));
@@ -66,7 +67,7 @@ impl Simulation {
             bank_index,
             random.draw_number(0..settings.accounts_per_bank),
         );
-        if random.draw_bool(READS_PER_TRANSFER / (1.0 + READS_PER_TRANSFER)) {
+        if random.draw_bool(READS_PER_TRANSFER / CALLS_PER_TRANSFER) {
             return CallOperation::GetAccount { account_id };
         }
         let credit_bank_index = random.draw_index(settings.bank_count);

@@ -35,8 +35,6 @@ pub trait Scenario {
     fn require_status(&self, machine: NodeId) -> ReplicaStatus;
     /// Returns the highest view of the running replicas.
     fn get_view(&self) -> View;
-    /// Returns the machine that leads `distance` views after the current one.
-    fn get_follower(&self, distance: usize) -> NodeId;
     fn list_machines(&self) -> std::ops::Range<NodeId>;
     fn restart_replicas(&mut self, machines: impl IntoIterator<Item = NodeId>, crash: Crash);
     /// Records the messages between replicas from now on.
@@ -88,10 +86,6 @@ impl Scenario for Simulation {
             .list_machines()
             .filter_map(|machine| self.get_status(machine));
         statuses.map(|status| status.view).max().unwrap_or_default()
-    }
-
-    fn get_follower(&self, distance: usize) -> NodeId {
-        (self.get_leader() + distance) % self.list_machines().len()
     }
 
     fn list_machines(&self) -> std::ops::Range<NodeId> {

@@ -31,6 +31,17 @@ impl PowerLoss {
     }
 }
 
+/// Which calls on a file fail. The fault belongs to the inode, so replacing the file ends it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReadFault {
+    /// A read of the byte at this offset fails with `EIO`.
+    Byte(u64),
+    /// Opening fails with `EIO`.
+    Inode,
+    /// Opening fails with `EACCES`.
+    Permission,
+}
+
 #[derive(Clone, Debug)]
 enum Change {
     Write { offset: usize, data: Vec<u8> },
@@ -42,6 +53,7 @@ pub struct FileContents {
     cached: Vec<u8>,
     synced: Vec<u8>,
     unsynced_changes: Vec<Change>,
+    pub read_fault: Option<ReadFault>,
 }
 
 fn write_bytes(bytes: &mut Vec<u8>, offset: usize, data: &[u8]) {

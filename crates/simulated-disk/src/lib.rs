@@ -28,7 +28,7 @@ use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
 
-pub use contents::PowerLoss;
+pub use contents::{PowerLoss, ReadFault};
 use tree::Tree;
 
 /// A handle for injecting faults into a disk. Clones refer to the same disk.
@@ -182,6 +182,19 @@ impl SimulatedDisk {
         match tree.find_file(path) {
             Ok(file_id) => tree.get_file(file_id).contents.flip_bit(bit_index),
             Err(error) => panic!("cannot flip a bit in {}: {error}", path.display()),
+        }
+    }
+
+    /// Sets or clears the read fault of the file `path`.
+    ///
+    /// # Panics
+    ///
+    /// If the file does not exist.
+    pub fn set_read_fault(&self, path: &Path, fault: Option<ReadFault>) {
+        let tree = &mut self.state.lock().tree;
+        match tree.find_file(path) {
+            Ok(file_id) => tree.get_file(file_id).contents.read_fault = fault,
+            Err(error) => panic!("cannot set a read fault of {}: {error}", path.display()),
         }
     }
 

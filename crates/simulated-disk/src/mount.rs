@@ -10,10 +10,12 @@ use parking_lot::Mutex;
 
 use crate::contents::FileContents;
 use crate::tree::FileId;
-use crate::{DiskState, PowerLoss};
+use crate::{DiskState, PowerLoss, ReadFault};
 
 /// The free space reported by a disk without a capacity limit.
 const UNLIMITED_FREE_SPACE: u64 = 1 << 50;
+/// The same on every Unix.
+const EIO: i32 = 5;
 
 impl DiskState {
     /// Counts an operation that changes or syncs the disk, and fails if the crash is due.
@@ -112,7 +114,12 @@ impl FileSystem for Mount {
             } else {
                 state.tree.find_file(path)?
             };
-            state.tree.get_file(file_id).handle_count += 1;
+            let inode = state.tree.get_file(file_id);
+            match inode.contents.read_fault {
+                Some(ReadFault::Inode) => return Err(io::Error::from_raw_os_error(EIO)),
+                Some(ReadFault::Permission) => return Err(ErrorKind::PermissionDenied.into()),
+                _ => inode.handle_count += 1,
+            }
             Ok(file_id)
         })?;
         Ok(Arc::new(OpenFile {
@@ -237,7 +244,13 @@ impl File for OpenFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<(), IoError> {
         let read_bytes = |state: &mut DiskState| {
             state.statistics.read_bytes += buffer.len() as u64;
-            let bytes = self.get_contents(state).get_cached_bytes();
+            let contents = self.get_contents(state);
+            if let Some(ReadFault::Byte(fault_offset)) = contents.read_fault
+                && (offset..offset + buffer.len() as u64).contains(&fault_offset)
+            {
+                return Err(io::Error::from_raw_os_error(EIO));
+            }
+            let bytes = contents.get_cached_bytes();
             let rest = bytes.get(offset as usize..).unwrap_or_default();
             buffer.copy_from_slice(rest.get(..buffer.len()).ok_or(ErrorKind::UnexpectedEof)?);
             Ok(())

@@ -164,11 +164,11 @@ impl Directory {
         Ok(files.collect())
     }
 
-    /// Opens `file` for reading, if it exists.
+    /// Opens `file` for reading. Returns `None` if it is missing or too damaged to open.
     pub fn open_file(&self, file: StateFile) -> Result<Option<Arc<dyn File>>, IoError> {
         let path = self.get_path(file);
         match self.file_system.open_file(&path, OpenMode::Read) {
-            Err(error) if error.is_not_found() => Ok(None),
+            Err(error) if error.is_not_found() || error.is_damage() => Ok(None),
             result => result.map(Some),
         }
     }
@@ -189,8 +189,11 @@ impl Directory {
     ) -> Result<(), IoError> {
         buffer.set_length(0);
         if let Some(handle) = self.open_file(file)? {
-            buffer.set_length(handle.get_length()?.min(max_length) as usize);
-            if let Err(error) = self.read_aligned(&*handle, 0, buffer) {
+            let result = handle.get_length().and_then(|length| {
+                buffer.set_length(length.min(max_length) as usize);
+                self.read_aligned(&*handle, 0, buffer)
+            });
+            if let Err(error) = result {
                 tracing::warn!(%error, "treating an unreadable file as damaged");
                 buffer.set_length(0);
             }

@@ -16,7 +16,7 @@ pub enum ChecksummedFile<T> {
     Intact(T),
     /// The file does not exist.
     Missing,
-    /// The checksum does not match, or the contents do not decode.
+    /// The file is unreadable, the checksum does not match, or the contents do not decode.
     Damaged,
     /// The file is intact but has the given format version instead of the expected one.
     UnsupportedVersion(u32),
@@ -102,8 +102,11 @@ pub fn read_checksummed_file<T: BorshDeserialize>(
     path: &Path,
     expected_version: u32,
 ) -> Result<ChecksummedFile<T>, IoError> {
-    let Some(contents) = read_file_prefix(file_system, path, MAX_CHECKSUMMED_FILE_SIZE)? else {
-        return Ok(ChecksummedFile::Missing);
+    let contents = match read_file_prefix(file_system, path, MAX_CHECKSUMMED_FILE_SIZE) {
+        Ok(Some(contents)) => contents,
+        Ok(None) => return Ok(ChecksummedFile::Missing),
+        Err(error) if error.is_damage() => return Ok(ChecksummedFile::Damaged),
+        Err(error) => return Err(error),
     };
     Ok(decode_checksummed(&contents, expected_version).unwrap_or(ChecksummedFile::Damaged))
 }

@@ -12,6 +12,30 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use rustix::io::Errno;
+
+/// How a device or a file system reports that it cannot return what it stored.
+const MEDIA_ERRORS: &[Errno] = &[
+    Errno::IO,
+    // A failed checksum in ext4 and XFS.
+    Errno::BADMSG,
+    // A medium error and an integrity error of the block layer, which direct reads pass on.
+    Errno::NODATA,
+    Errno::ILSEQ,
+    // Corrupt metadata in ext4, XFS and Btrfs.
+    #[cfg(target_os = "linux")]
+    Errno::UCLEAN,
+    // A failed checksum in ZFS.
+    #[cfg(target_os = "linux")]
+    Errno::BADE,
+];
+
+/// Returns whether `error` means that stored data is unreadable. A denied permission, a lost mount
+/// or an exhausted resource says nothing about the data.
+pub fn is_media_error(error: &io::Error) -> bool {
+    Errno::from_io_error(error).is_some_and(|errno| MEDIA_ERRORS.contains(&errno))
+}
+
 /// A hierarchy of files and directories. Every method blocks.
 pub trait FileSystem: Debug + Send + Sync {
     /// Opens the file at `path`.
@@ -127,6 +151,13 @@ impl IoError {
     /// Returns whether the file or directory does not exist.
     pub fn is_not_found(&self) -> bool {
         self.cause.kind() == ErrorKind::NotFound
+    }
+
+    /// Returns whether opening or reading a file failed with a [media error](is_media_error), so that
+    /// the file counts as damaged. A failed write or sync never does.
+    pub fn is_damage(&self) -> bool {
+        use IoOperation::{GetLength, Open, Read};
+        matches!(self.operation, Open | Read | GetLength) && is_media_error(&self.cause)
     }
 
     /// Returns whether a read went past the end of the file.

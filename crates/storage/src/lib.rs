@@ -16,6 +16,6 @@ pub use atomic_file::{
     replace_checksummed_file, replace_file,
 };
 pub use data_directory::{DataDirectory, DataDirectoryError, Identity};
-pub use file_system::{File, FileLock, FileSystem, IoError, IoOperation, OpenMode};
+pub use file_system::{File, FileLock, FileSystem, IoError, IoOperation, OpenMode, is_media_error};
 pub use os_file_system::OsFileSystem;
 pub use wal::{Wal, WalAppend, WalConfig, WalError, WalLoss, WalRecovery};

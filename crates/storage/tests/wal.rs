@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use heronfield_simulated_disk::{PowerLoss, SimulatedDisk};
+use heronfield_simulated_disk::{PowerLoss, ReadFault, SimulatedDisk};
 use heronfield_storage::{
     OpenMode, SECTOR_SIZE, Wal, WalAppend, WalConfig, WalError, WalLoss, WalRecovery, read_file,
     replace_checksummed_file,
@@ -367,4 +367,35 @@ fn refuse_unknown_format_version() {
     replace_checksummed_file(&*disk.mount_file_system(), &path, 99, &()).unwrap();
     let error = open_wal(&disk).unwrap_err();
     assert!(error.to_string().contains("format version 99"), "{error}");
+}
+
+#[test]
+fn report_a_loss_for_any_unreadable_sector_but_not_for_a_denied_permission() {
+    let disk = SimulatedDisk::new(1);
+    let (mut wal, _) = create_filled_wal(&disk, &[9000; 5]);
+    // The first files become unused.
+    wal.truncate_through(4);
+    write_append(&mut wal, &make_append(6, 10)).unwrap();
+    let (_, expected_appends) = open_intact_wal(&disk);
+    for (path, length) in disk.list_files(DIRECTORY.as_ref()) {
+        let faults = (0..length).step_by(SECTOR_SIZE).map(ReadFault::Byte);
+        for fault in faults.chain([ReadFault::Inode]) {
+            disk.set_read_fault(&path, Some(fault));
+            let loss = open_lost_wal(&disk);
+            assert!(
+                matches!(
+                    loss,
+                    WalLoss::UnreadableSegment { .. } | WalLoss::DamagedManifest
+                ),
+                "path={path:?} fault={fault:?}: {loss}"
+            );
+        }
+        disk.set_read_fault(&path, Some(ReadFault::Permission));
+        assert!(
+            matches!(open_wal(&disk), Err(WalError::Io(_))),
+            "path={path:?}"
+        );
+        disk.set_read_fault(&path, None);
+        assert_eq!(open_intact_wal(&disk).1, expected_appends);
+    }
 }

@@ -60,7 +60,11 @@ impl Expiry {
         files.truncate(BATCH_FILE_COUNT);
         if let Some(archive) = context.archive.as_ref().filter(|_| !files.is_empty()) {
             for &file in &files {
-                archive_file(context, archive, &summary, file)?;
+                match archive_file(context, archive, &summary, file) {
+                    // A segment is then fetched as a gap of the archive, and an index is rebuilt.
+                    Err(error) if is_unreadable_source(context, file, &error)? => {}
+                    result => result?,
+                }
             }
             archive.sync_entries()?;
         }
@@ -83,6 +87,19 @@ impl Expiry {
     }
 }
 
+/// Returns whether `error` arose because `file` in the state directory is missing or unreadable.
+fn is_unreadable_source(
+    context: &Context,
+    file: StateFile,
+    error: &IoError,
+) -> Result<bool, IoError> {
+    let directory = &context.directory;
+    Ok(
+        (error.is_damage() && error.path == directory.get_path(file))
+            || directory.open_file(file)?.is_none(),
+    )
+}
+
 fn get_bounds(context: &Context, summary: &StateSummary) -> (u64, u64) {
     let first_segment = (context.geometry).get_segment_number(summary.get_first_stored_index());
     (first_segment, summary.images[1].record_count)
@@ -97,16 +114,8 @@ fn archive_file(
 ) -> Result<(), IoError> {
     let number = match file {
         StateFile::Segment(number) => number,
-        // The query stage may have discarded it since the directory was listed.
         StateFile::Index(_) => {
-            let result = context.directory.share_file(file, archive, file);
-            return result.or_else(|error| {
-                if error.is_not_found() {
-                    Ok(())
-                } else {
-                    Err(error)
-                }
-            });
+            return context.directory.share_file(file, archive, file);
         }
         _ => return Ok(()),
     };

@@ -11,7 +11,7 @@ use super::disk_monitor::DiskMonitor;
 use super::expiry::Expiry;
 use super::repair::Repair;
 use super::scrubber::Scrubber;
-use crate::certified::CertifiedState;
+use crate::certified::{CertifiedState, CheckpointWriter};
 use crate::context::Context;
 use crate::directory::StateFile;
 use crate::image::{ImageWriter, NewImage};
@@ -54,7 +54,7 @@ impl Maintenance {
             next_image: None,
             image_pacer: Pacer::default(),
             expiry,
-            scrubber: Scrubber::new(&context, now),
+            scrubber: Scrubber::new(&context, stored.summary, now),
             repair,
             disk_monitor: DiskMonitor::new(&stored.summary, now),
             matched: stored,
@@ -105,14 +105,22 @@ impl Maintenance {
         if is_due(self.get_store_deadline()) {
             resources.store_state(&self.matched)?;
             self.is_stored = true;
+            self.scrubber.stored_summary = summary;
             self.next_store = now + self.context.config.certificate_interval;
             self.expiry.schedule_removal(&self.context, summary, now);
             let event = StateEvent::Durable(self.matched.checkpoint);
             actions.push(StateAction::Event(event));
         }
         self.expiry.remove_files(&self.context, now, actions)?;
-        if let Some(file) = self.scrubber.scrub_next(&self.context, now) {
-            self.add_damaged_file(file, actions);
+        match self.scrubber.scrub_next(&self.context, now) {
+            // A new writer replaces the file with the roots in memory.
+            Some(StateFile::SegmentRoots) => {
+                tracing::error!("segment-roots is damaged and will be rewritten");
+                resources.checkpoint_writer = CheckpointWriter::default();
+                self.is_stored = false;
+            }
+            Some(file) => self.add_damaged_file(file, actions),
+            None => {}
         }
         resources.downloads.verify_answers(now, actions)?;
         self.repair.advance_repair(resources, &summary, actions)?;

@@ -1,8 +1,12 @@
-//! Re-reads the sealed segments and the base images at a low rate, to find damage before a read does.
+//! Re-reads the sealed segments, their roots and the base images at a low rate, to find damage
+//! before a read does.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use heronfield_protocol::StateSummary;
+
+use crate::certified::read_segment_roots;
 use crate::context::Context;
 use crate::directory::StateFile;
 use crate::history::ReadError;
@@ -25,11 +29,13 @@ enum Cursor {
 pub struct Scrubber {
     cursor: Cursor,
     pacer: Pacer,
+    /// The summary in the checkpoint file.
+    pub stored_summary: StateSummary,
 }
 
 impl Scrubber {
     /// Starts with the oldest segment, after one step's delay.
-    pub fn new(context: &Context, now: Duration) -> Self {
+    pub fn new(context: &Context, stored_summary: StateSummary, now: Duration) -> Self {
         let mut pacer = Pacer::default();
         pacer.charge_work(
             MIN_STEP_COST_BYTES,
@@ -39,6 +45,7 @@ impl Scrubber {
         Self {
             cursor: Cursor::Records { first_index: 0 },
             pacer,
+            stored_summary,
         }
     }
 
@@ -85,6 +92,15 @@ impl Scrubber {
         }
     }
 
+    fn scrub_roots(&self, context: &Context) -> Result<usize, StateFile> {
+        let summary = &self.stored_summary;
+        let count = context.geometry.get_segment_number(summary.record_count);
+        match read_segment_roots(&context.directory, count, summary.sealed_root) {
+            Ok(Some(roots)) => Ok(size_of_val(&roots[..])),
+            _ => Err(StateFile::SegmentRoots),
+        }
+    }
+
     fn scrub_chunk(
         &mut self,
         context: &Context,
@@ -94,7 +110,7 @@ impl Scrubber {
         let is_next = |layout: &&Arc<ImageLayout>| layout.image.record_count >= min_record_count;
         let Some(layout) = context.images.read().values().find(is_next).cloned() else {
             self.cursor = Cursor::Records { first_index: 0 };
-            return Ok(0);
+            return self.scrub_roots(context);
         };
         let record_count = layout.image.record_count;
         let is_at_end = index >= layout.get_chunk_count();

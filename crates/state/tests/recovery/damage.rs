@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use heronfield_simulated_disk::SimulatedDisk;
+use heronfield_simulated_disk::{ReadFault, SimulatedDisk};
 use heronfield_state::StateCounter;
 use heronfield_storage::OpenMode;
 
@@ -16,12 +16,16 @@ enum Damage {
     FlipMiddleBit,
     Truncate,
     Remove,
+    FailRead,
+    FailOpen,
 }
 
 fn damage_file(disk: &SimulatedDisk, path: &Path, length: u64, damage: Damage) {
     match damage {
         Damage::FlipFirstBit => disk.flip_bit(path, 0),
         Damage::FlipMiddleBit => disk.flip_bit(path, length * 4),
+        Damage::FailRead => disk.set_read_fault(path, Some(ReadFault::Byte(length / 2))),
+        Damage::FailOpen => disk.set_read_fault(path, Some(ReadFault::Inode)),
         Damage::Remove => disk.mount_file_system().remove_file(path).unwrap(),
         Damage::Truncate => {
             let file = disk
@@ -52,6 +56,8 @@ fn fetch_only_the_damaged_file_at_start() {
             Damage::FlipMiddleBit,
             Damage::Truncate,
             Damage::Remove,
+            Damage::FailRead,
+            Damage::FailOpen,
         ] {
             let replica = &mut cluster.replicas[1];
             replica.kill_process();
@@ -138,6 +144,10 @@ fn scrub_and_repair_without_leaving_service() {
         (&segments[9], Damage::Truncate),
         (&image, Damage::FlipMiddleBit),
         (&image, Damage::FlipFirstBit),
+        (&segments[3], Damage::FailRead),
+        (&segments[4], Damage::FailOpen),
+        (&image, Damage::FailRead),
+        (&image, Damage::FailOpen),
     ];
     for (repair_count, ((path, length), damage)) in (1..).zip(damages) {
         let disk = cluster.replicas[1].disk.clone();
@@ -201,4 +211,26 @@ fn discard_a_divergence_that_no_certificate_has_exposed() {
     }
     cluster.run_blocks(100);
     assert_eq!(cluster.replicas[1].get_count(StateCounter::Diverged), 20);
+}
+
+#[test]
+fn rewrite_damaged_segment_roots_while_running() {
+    let mut cluster = start_idle_cluster(4);
+    cluster.replicas[1].kill_process();
+    cluster.replicas[1].config.scrub_bytes_per_second = 50_000_000;
+    cluster.start_replica(1);
+    cluster.wait_until_caught_up(1);
+    let (disk, path) = (
+        cluster.replicas[1].disk.clone(),
+        Path::new(STATE_PATH).join("segment-roots"),
+    );
+    let expected_contents = read_synced_file(&disk, &path);
+    for damage in [Damage::FailRead, Damage::FlipMiddleBit, Damage::Remove] {
+        damage_file(&disk, &path, expected_contents.len() as u64, damage);
+        cluster.run_blocks(100);
+        assert!(
+            read_synced_file(&disk, &path) == expected_contents,
+            "{damage:?}"
+        );
+    }
 }

@@ -53,6 +53,8 @@ pub enum WalLoss {
     },
     #[error("the synced WAL sector at position {position} is damaged")]
     DamagedSector { position: u64 },
+    #[error("a WAL segment is unreadable: {reason}")]
+    UnreadableSegment { reason: String },
 }
 
 /// Why recovery ends early.
@@ -84,6 +86,11 @@ pub(super) fn recover_wal(
     match recover_appends(Wal::new(file_system, directory, manifest)) {
         Ok(recovery) => Ok(recovery),
         Err(RecoveryFailure::Lost(loss)) => Ok(WalRecovery::Lost(loss)),
+        // Only its contents tell that a file is unused, and an unreadable append is no torn tail.
+        Err(RecoveryFailure::Io(error)) if error.is_damage() => {
+            let reason = error.to_string();
+            Ok(WalRecovery::Lost(WalLoss::UnreadableSegment { reason }))
+        }
         Err(RecoveryFailure::Io(error)) => Err(error.into()),
     }
 }

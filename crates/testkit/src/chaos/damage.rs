@@ -1,14 +1,18 @@
 //! Changes to the files of a replica's data directory.
 
-use std::fs::{self, File};
+use std::fs::{self, File, Permissions};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use rand::RngExt;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use walkdir::WalkDir;
+
+/// The sticky bit marks a file on which the faulty replica's reads fail. Like a bad sector, it stays
+/// with the inode.
+pub(crate) const UNREADABLE_MODE_BIT: u32 = 0o1000;
 
 /// What happens to a file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -19,6 +23,8 @@ pub enum Damage {
     Truncate,
     /// The file disappears.
     Remove,
+    /// Every read of the file fails with `EIO`, until it is replaced.
+    FailRead,
 }
 
 /// Returns the non-empty files below `directory`, relative to it and sorted.
@@ -67,6 +73,9 @@ pub(super) fn damage_file(
             file.write_all_at(&[byte[0] ^ (1 << random.random_range(0..8))], offset)?;
         }
         Damage::Truncate => file.set_len(offset)?,
+        Damage::FailRead => file.set_permissions(Permissions::from_mode(
+            metadata.mode() | UNREADABLE_MODE_BIT,
+        ))?,
         Damage::Remove => fs::remove_file(&path)?,
     }
     Ok(Some(relative_path.clone()))

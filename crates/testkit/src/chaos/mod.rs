@@ -22,6 +22,7 @@ mod tests;
 
 pub use self::cluster::{ChaosCluster, Recovery};
 pub use self::command::{ChaosOptions, run_chaos};
+pub(crate) use self::damage::UNREADABLE_MODE_BIT;
 pub use self::damage::{Damage, copy_directory, list_files};
 pub use self::run::{ChaosReport, ChaosSetup, LoadHandle, run_scenario};
 pub use self::schedule::{Action, Target};

@@ -209,6 +209,7 @@ impl ScheduleBuilder {
             "flip_bit",
             "truncate_file",
             "remove_file",
+            "fail_read",
         ]) {
             "wipe_disk" => self.add_row("wipe_disk", target, ""),
             "restore_disk" => {

@@ -102,6 +102,7 @@ impl Action {
             ("restore_disk", "") => Self::RestoreDisk,
             ("flip_bit", _) => Self::DamageFile(Damage::FlipBit, pattern),
             ("truncate_file", _) => Self::DamageFile(Damage::Truncate, pattern),
+            ("fail_read", _) => Self::DamageFile(Damage::FailRead, pattern),
             ("remove_file", _) => Self::DamageFile(Damage::Remove, pattern),
             ("power_loss_at", _) => set_disk_fault(DiskFault::Crash(pattern)),
             ("fail_sync", _) => set_disk_fault(DiskFault::FailSync(pattern)),

@@ -3,6 +3,7 @@
 use std::path::Path;
 use std::time::Duration;
 
+use heronfield_simulated_disk::ReadFault;
 use heronfield_storage::OpenMode;
 
 use super::machine::{STATE_PATH, WAL_PATH};
@@ -26,6 +27,8 @@ pub enum Damage {
     Truncate,
     /// It is deleted.
     Remove,
+    /// Reading one random byte fails with `EIO`.
+    FailRead,
 }
 
 impl Simulation {
@@ -124,6 +127,9 @@ impl Simulation {
         let file_system = disk.mount_file_system();
         let result = match damage {
             Damage::FlipBit => return disk.flip_bit(path, bit_index),
+            Damage::FailRead => {
+                return disk.set_read_fault(path, Some(ReadFault::Byte(bit_index / 8)));
+            }
             Damage::Truncate => file_system
                 .open_file(path, OpenMode::ReadWrite)
                 .and_then(|file| file.set_length(bit_index / 8)),

@@ -101,3 +101,27 @@ fn stop_answering_and_repair_after_divergence() {
         cluster.wait_for_checkpoints(3)
     });
 }
+
+#[test]
+fn start_with_read_errors_on_every_kind_of_file() {
+    check_scenario(
+        "--history-size 1MB --parameter retention_bytes=2000000",
+        |cluster, _| {
+            let index = FOLLOWERS[0];
+            for pattern in [
+                "wal/segment-000000",
+                "wal/segment-000001",
+                "wal/manifest",
+                "identity",
+            ] {
+                assert_view_is_fenced(cluster, index, &format!("fail_read {pattern}"))?;
+            }
+            for pattern in ["checkpoint", "segment-roots", "segment-0", "image", "index"] {
+                let step = format!("fail_read state/{pattern}");
+                cluster.inject_steps(&["kill", &step, "start", "wait_ready"], &[index])?;
+            }
+            cluster.inject_steps(&["kill"], &FOLLOWERS[1..])?;
+            cluster.wait_for_checkpoints(3)
+        },
+    );
+}

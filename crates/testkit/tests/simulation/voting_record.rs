@@ -156,7 +156,12 @@ fn fence_a_view_that_only_the_wiped_replica_had_entered() {
 
 #[test]
 fn rejoin_after_damage_to_the_wal_of_two_replicas() {
-    for (seed, damage) in (0..).zip([Damage::FlipBit, Damage::Truncate, Damage::Remove]) {
+    for (seed, damage) in (0..).zip([
+        Damage::FlipBit,
+        Damage::Truncate,
+        Damage::Remove,
+        Damage::FailRead,
+    ]) {
         let mut cluster = start_cluster(seed);
         cluster.run_for(Duration::from_millis(300));
         for machine in [cluster.get_leader(), cluster.get_follower(1)] {

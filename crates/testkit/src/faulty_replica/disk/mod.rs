@@ -10,6 +10,7 @@ mod power_loss;
 #[cfg(test)]
 mod tests;
 mod undo_log;
+mod unreadable_file;
 
 use std::io;
 use std::path::Path;
@@ -84,7 +85,7 @@ impl FileSystem for FaultyFileSystem {
             })?;
             mode = OpenMode::ReadWrite;
         }
-        let inner = OsFileSystem.open_file(path, mode)?;
+        let inner = unreadable_file::wrap_if_marked(OsFileSystem.open_file(path, mode)?, path);
         let journal = self.journal.open_file(path, mode != OpenMode::Read);
         let Some(journal) = convert_error(IoOperation::Open, path, journal)? else {
             return Ok(inner);

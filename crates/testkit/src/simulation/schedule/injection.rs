@@ -155,6 +155,7 @@ impl FaultSchedule {
             Damage::FlipBit,
             Damage::Truncate,
             Damage::Remove,
+            Damage::FailRead,
         ];
         let damage = self.random.draw_item(&damage);
         match fault {

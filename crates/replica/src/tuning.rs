@@ -41,6 +41,8 @@ pub struct StateTuning {
     pub serve_bytes_per_second: Option<NonZeroU64>,
     /// See [`StateConfig::catch_up_bytes_per_second`].
     pub catch_up_bytes_per_second: Option<NonZeroU64>,
+    /// See [`StateConfig::archive_refill_bytes_per_second`].
+    pub archive_refill_bytes_per_second: Option<NonZeroU64>,
     /// See [`StateConfig::scrub_bytes_per_second`].
     pub scrub_bytes_per_second: Option<u64>,
     /// See [`StateConfig::index_bytes_per_second`].
@@ -76,6 +78,10 @@ impl StateTuning {
             (
                 self.index_bytes_per_second,
                 &mut config.index_bytes_per_second,
+            ),
+            (
+                self.archive_refill_bytes_per_second.map(Into::into),
+                &mut config.archive_refill_bytes_per_second,
             ),
             (self.history_cache_bytes, &mut config.history_cache_bytes),
             (self.low_disk_bytes, &mut config.low_disk_bytes),

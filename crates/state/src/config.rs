@@ -26,7 +26,10 @@ pub struct StateConfig {
     pub serve_bytes_per_second: u64,
     /// The limit on fetching the records that a loaded state has missed. A refill is not limited.
     pub catch_up_bytes_per_second: u64,
-    /// The limit on re-reading files to find damage. Zero disables scrubbing.
+    /// The limit on fetching the segments that the archive lacks.
+    pub archive_refill_bytes_per_second: u64,
+    /// The limit on re-reading files to find damage, for the state and again for the archive.
+    /// Zero disables scrubbing.
     pub scrub_bytes_per_second: u64,
     /// The limit on reading segments to index them for statements. Indexing pauses while the history
     /// grows faster than this. With zero, a query that needs the index of a segment builds it.
@@ -62,6 +65,7 @@ impl StateConfig {
             image_bytes_per_second: 40_000_000,
             serve_bytes_per_second: 200_000_000,
             catch_up_bytes_per_second: 350_000_000,
+            archive_refill_bytes_per_second: 32_000_000,
             scrub_bytes_per_second: 4_000_000,
             index_bytes_per_second: 32_000_000,
             history_cache_bytes: 128 << 20,

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use heronfield_ledger::{ActivityCollector, HashSeed};
 use heronfield_protocol::merkle::MerkleTree;
+use heronfield_protocol::status::ArchiveStatus;
 use heronfield_protocol::{
     Checkpoint, Committee, Genesis, ImageRef, Parameters, ReplicaIndex, StateSummary,
 };
@@ -33,6 +34,8 @@ pub struct Context {
     pub opening: Checkpoint,
     pub directory: Directory,
     pub archive: Option<Directory>,
+    /// What the archive holds, once it has been listed.
+    pub archive_status: RwLock<Option<ArchiveStatus>>,
     pub history: Arc<HistoryStore>,
     pub index_files: IndexFiles,
     /// The activity in the newest certified records, which no index file covers yet.
@@ -68,6 +71,7 @@ impl Context {
             index_files: IndexFiles::new(geometry, directory.clone(), archive.clone()),
             activity_collector: RwLock::default(),
             archive,
+            archive_status: RwLock::default(),
             history: Arc::new(HistoryStore::new(geometry, directory.clone())),
             directory,
             images: RwLock::default(),
@@ -129,6 +133,13 @@ impl Context {
             record_count,
             root,
         })
+    }
+
+    /// Returns segment `number`, if it is sealed in the newest certified state.
+    pub fn find_sealed_target(&self, number: u64) -> Option<SegmentTarget> {
+        let summary = self.get_certified()?.summary;
+        let sealed_count = self.geometry.get_segment_number(summary.record_count);
+        (number < sealed_count).then(|| self.find_segment_target(&summary, number))?
     }
 
     /// Returns the key of the in-memory hash tables.

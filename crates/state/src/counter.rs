@@ -25,6 +25,8 @@ pub enum StateCounter {
     SynchronizedInMemory,
     /// A damaged file was replaced while execution continued.
     Repaired,
+    /// An absent or damaged segment of the archive was fetched from peers.
+    ArchiveRefilled,
     /// The replica's own state root differed from a stable certificate.
     Diverged,
 }
@@ -41,6 +43,7 @@ impl StateCounter {
         Self::Retargeted,
         Self::SynchronizedInMemory,
         Self::Repaired,
+        Self::ArchiveRefilled,
         Self::Diverged,
     ];
 
@@ -56,6 +59,7 @@ impl StateCounter {
             Self::Retargeted => "retargeted",
             Self::SynchronizedInMemory => "synchronized_in_memory",
             Self::Repaired => "repaired",
+            Self::ArchiveRefilled => "archive_refilled",
             Self::Diverged => "diverged",
         }
     }

@@ -11,6 +11,7 @@
 //! side owns the tables, the index and the open segment at any time. [`StateStage`] describes how a
 //! runtime drives the stages, and `docs/state.md` describes the files and the recovery.
 
+mod archive_inventory;
 mod bulk_io;
 mod certified;
 mod config;
@@ -36,6 +37,7 @@ use std::sync::Arc;
 use heronfield_protocol::Genesis;
 use heronfield_storage::FileSystem;
 
+pub use archive_inventory::ArchiveInventory;
 pub use config::StateConfig;
 pub use counter::StateCounter;
 pub use error::StateError;

@@ -1,6 +1,6 @@
 //! The state-transfer protocol.
 //!
-//! Every request but the first names content that is the same on all honest replicas, whatever
+//! Every request but the first and the last names content that is the same on all honest replicas, whatever
 //! checkpoint they are at, so any peer can answer and an answer outlives a change of target. Each
 //! answer is verified against a hash from an earlier one:
 //!
@@ -74,6 +74,8 @@ pub enum TransferRequest {
         /// The number of records.
         record_count: u32,
     },
+    /// The ranges of segment numbers that the peer claims to store. The answer is only a hint.
+    StoredSegments,
 }
 
 impl TransferRequest {

@@ -3,6 +3,7 @@
 //! [`Loader`] runs while the replica has no usable state and [`Maintenance`] while it has one. Both
 //! verify local files against certified hashes and use [`Downloads`] for what is missing or wrong.
 
+mod archive;
 mod builder;
 mod checkpoint_poll;
 mod disk_monitor;
@@ -36,6 +37,8 @@ use crate::context::Context;
 pub struct Resources {
     pub context: Arc<Context>,
     pub downloads: Downloads,
+    /// Separate, so that a gap in the archive never delays a repair of the state.
+    pub archive_downloads: Downloads,
     checkpoint_writer: CheckpointWriter,
     /// The segments below this number are known to be synced.
     synced_segment_count: u64,
@@ -44,7 +47,8 @@ pub struct Resources {
 impl Resources {
     pub fn new(context: Arc<Context>) -> Self {
         Self {
-            downloads: Downloads::new(Arc::clone(&context)),
+            downloads: Downloads::new(Arc::clone(&context), 0),
+            archive_downloads: Downloads::new(Arc::clone(&context), 1 << 63),
             checkpoint_writer: CheckpointWriter::default(),
             synced_segment_count: 0,
             context,

@@ -38,6 +38,11 @@ impl PageHasher {
             || (!self.index.is_sealed() && self.unparsed_bytes.len() <= MAX_RECORD_BYTES)
     }
 
+    /// Returns the root of the segment, if it is complete.
+    pub(crate) fn compute_root(&self) -> Option<Digest> {
+        self.index.is_sealed().then(|| self.index.compute_root())
+    }
+
     /// Returns the hashes of the complete pages.
     pub fn get_page_hashes(&self) -> &[Digest] {
         let page_count = self.index.get_record_count() / self.geometry.get_page_size();

@@ -5,6 +5,7 @@
 //! against the segment's root, and an activity index has its own checksums. A missing or damaged
 //! file is rebuilt. An index lies in the directory of its last segment.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -26,7 +27,9 @@ pub struct IndexFiles {
     directories: Vec<Directory>,
     /// Two writers of one index would share its temporary file.
     write_lock: Mutex<()>,
-    has_discarded: AtomicBool,
+    has_missing_index: AtomicBool,
+    /// The numbers of the archived segments that await their repair.
+    pub damaged_segments: Mutex<BTreeSet<u64>>,
     /// A failed write or removal, which [`IndexSource`] has no way to report.
     fatal_error: Mutex<Option<IoError>>,
 }
@@ -38,7 +41,8 @@ impl IndexFiles {
             geometry,
             directories: [directory].into_iter().chain(archive).collect(),
             write_lock: Mutex::default(),
-            has_discarded: AtomicBool::default(),
+            has_missing_index: AtomicBool::default(),
+            damaged_segments: Mutex::default(),
             fatal_error: Mutex::default(),
         }
     }
@@ -48,9 +52,14 @@ impl IndexFiles {
         self.fatal_error.lock().take().map_or(Ok(()), Err)
     }
 
-    /// Returns whether an index was discarded since the last call.
-    pub fn take_discard_flag(&self) -> bool {
-        self.has_discarded.swap(false, Ordering::Relaxed)
+    /// Makes the index stage search for spans without an index.
+    pub fn report_missing_index(&self) {
+        self.has_missing_index.store(true, Ordering::Relaxed);
+    }
+
+    /// Returns whether [`Self::report_missing_index`] was called since the last call.
+    pub fn take_missing_index_flag(&self) -> bool {
+        self.has_missing_index.swap(false, Ordering::Relaxed)
     }
 
     /// Returns the files of both directories.
@@ -80,13 +89,24 @@ impl IndexFiles {
         self.write_index(Span::from_segment(0, number), &contents);
     }
 
+    /// Reads a whole sealed segment. One that is found damaged is not read again until its repair.
+    pub fn read_intact_segment(&self, target: SegmentTarget) -> Option<Segment> {
+        if self.damaged_segments.lock().contains(&target.number) {
+            return None;
+        }
+        self.read_existing(StateFile::Segment(target.number), |directory| {
+            let segment = Segment::read_file(directory, self.geometry, target).ok()?;
+            let is_intact = segment.matches_target(target);
+            if !is_intact && directory.path != self.directories[0].path {
+                self.damaged_segments.lock().insert(target.number);
+            }
+            is_intact.then_some(segment)
+        })
+    }
+
     /// Indexes a sealed segment from its file. Returns `None` if no directory holds it intact.
     pub fn build_segment_index(&self, target: SegmentTarget) -> Option<SegmentIndex> {
-        let Segment { bytes, index } =
-            self.read_existing(StateFile::Segment(target.number), |directory| {
-                let segment = Segment::read_file(directory, self.geometry, target).ok();
-                segment.filter(|segment| segment.matches_target(target))
-            })?;
+        let Segment { bytes, index } = self.read_intact_segment(target)?;
         let activity = build_activity_index(target.number, target.record_count, &bytes).ok()?;
         self.write_segment_index(target.number, &index, &activity);
         Some(index)
@@ -160,6 +180,6 @@ impl IndexSource for IndexFiles {
         for directory in &self.directories {
             self.store_error(directory.remove_file(StateFile::Index(span)));
         }
-        self.has_discarded.store(true, Ordering::Relaxed);
+        self.report_missing_index();
     }
 }

@@ -1,23 +1,19 @@
 //! The history as queries see it: recent, stored and archived records behind one interface.
 
-use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use heronfield_ledger::{Activity, IndexSource, PageSource, Span, Subject};
 use heronfield_protocol::Receipt;
-use parking_lot::Mutex;
 use rayon::iter::{IntoParallelRefIterator, ParallelIterator};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
+use super::ArchiveReader;
 use super::receipt::build_receipt;
 use crate::context::Context;
-use crate::directory::StateFile;
-use crate::history::{ReadError, SegmentIndex, SegmentTarget, read_verified_records};
+use crate::history::{ReadError, SegmentIndex};
 
-/// The page tables of archived segments that stay in memory, about 150 kB each.
-const CACHED_TABLE_COUNT: usize = 64;
 /// The disk reads of one query that overlap.
 const READ_THREAD_COUNT: usize = 8;
 
@@ -25,7 +21,7 @@ const READ_THREAD_COUNT: usize = 8;
 #[derive(Debug)]
 pub struct HistorySource {
     pub(super) context: Arc<Context>,
-    archived_tables: Mutex<VecDeque<(u64, Arc<SegmentIndex>)>>,
+    archive: ArchiveReader,
     /// Started by the first query. Its threads block on the disk, so it is not the global pool,
     /// which execution and checkpoints wait for.
     read_pool: OnceLock<Option<ThreadPool>>,
@@ -34,54 +30,15 @@ pub struct HistorySource {
 impl HistorySource {
     pub fn new(context: Arc<Context>) -> Self {
         Self {
+            archive: ArchiveReader::new(Arc::clone(&context)),
             context,
-            archived_tables: Mutex::default(),
             read_pool: OnceLock::new(),
         }
     }
 
     /// Returns the page table of segment `number`, whether it is stored or archived.
     pub(super) fn get_page_table(&self, number: u64) -> Option<Arc<SegmentIndex>> {
-        (self.context.history.get_segment(number)).or_else(|| self.get_archived_table(number))
-    }
-
-    fn get_archived_table(&self, number: u64) -> Option<Arc<SegmentIndex>> {
-        if let Some((_, table)) = self
-            .archived_tables
-            .lock()
-            .iter()
-            .find(|entry| entry.0 == number)
-        {
-            return Some(Arc::clone(table));
-        }
-        let (target, files) = (self.find_sealed_target(number)?, &self.context.index_files);
-        let table = files.read_page_table(number, target.root);
-        let table = Arc::new(table.or_else(|| files.build_segment_index(target))?);
-        let mut tables = self.archived_tables.lock();
-        tables.truncate(CACHED_TABLE_COUNT - 1);
-        tables.push_front((number, Arc::clone(&table)));
-        Some(table)
-    }
-
-    fn find_sealed_target(&self, number: u64) -> Option<SegmentTarget> {
-        let summary = self.context.get_certified()?.summary;
-        let sealed_count = (self.context.geometry).get_segment_number(summary.record_count);
-        (number < sealed_count).then(|| self.context.find_segment_target(&summary, number))?
-    }
-
-    /// After a restart, an expired segment is in the state directory until it has moved.
-    fn read_archived_records(&self, indexes: Range<u64>) -> Option<Bytes> {
-        let (geometry, files) = (self.context.geometry, &self.context.index_files);
-        let number = geometry.get_segment_number(indexes.start);
-        let table = self.get_archived_table(number)?;
-        let records = files.read_existing(StateFile::Segment(number), |directory| {
-            read_verified_records(directory, geometry, &table, indexes.clone()).ok()
-        });
-        if records.is_none() {
-            // The offsets in the page table may be what is damaged.
-            self.discard_activity_index(Span::from_segment(0, number));
-        }
-        records
+        (self.context.history.get_segment(number)).or_else(|| self.archive.get_page_table(number))
     }
 
     /// Returns `None` if the stage may start no thread, or cannot.
@@ -101,8 +58,7 @@ impl IndexSource for HistorySource {
     }
 
     fn discard_activity_index(&self, span: Span) {
-        (self.archived_tables.lock()).retain(|entry| Span::from_segment(0, entry.0) != span);
-        self.context.index_files.discard_activity_index(span);
+        self.archive.discard_index(span);
     }
 }
 
@@ -117,7 +73,7 @@ impl PageSource for HistorySource {
             {
                 Err(error)
             }
-            Err(_) => Ok(self.read_archived_records(indexes)),
+            Err(_) => Ok(self.archive.read_records(indexes)),
             Ok(bytes) => Ok(Some(bytes)),
         }
     }
@@ -130,7 +86,7 @@ impl PageSource for HistorySource {
     }
 
     fn build_activity_index(&self, number: u64) {
-        if let Some(target) = self.find_sealed_target(number) {
+        if let Some(target) = self.context.find_sealed_target(number) {
             self.context.index_files.build_segment_index(target);
         }
     }

@@ -38,6 +38,11 @@ impl DiskMonitor {
         self.next_check
     }
 
+    /// Returns whether the last check found enough free space.
+    pub fn has_free_space(&self) -> bool {
+        self.is_alarm_raised == Some(false)
+    }
+
     /// Raises, updates or clears the `disk_space` alarm if a check is due.
     pub fn check_space(
         &mut self,

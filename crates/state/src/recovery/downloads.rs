@@ -52,10 +52,12 @@ pub struct Downloads {
 }
 
 impl Downloads {
-    pub fn new(context: Arc<Context>) -> Self {
+    /// The request ids start within 2^32 above `request_id_base`.
+    pub fn new(context: Arc<Context>, request_id_base: u64) -> Self {
         // An answer to an earlier process must not be taken for a lie.
         let random = Digest::hash_bytes("heronfield/request_id", &context.config.hash_seed);
-        let first_request_id = u64::from(u32::from_le_bytes(random.0.as_chunks().0[0])) + 1;
+        let first_request_id =
+            u64::from(u32::from_le_bytes(random.0.as_chunks().0[0])) + 1 + request_id_base;
         let timeout = context.config.request_timeout;
         Self {
             fetcher: Fetcher::new(&context.list_peers(), timeout, first_request_id),
@@ -123,6 +125,14 @@ impl Downloads {
     /// Returns whether segment `number` is being fetched.
     pub(super) fn has_segment(&self, number: u64) -> bool {
         self.segments.contains_key(&number)
+    }
+
+    /// Returns the size of the verified pages of all unfinished segments.
+    pub(super) fn count_buffered_bytes(&self) -> usize {
+        self.segments
+            .values()
+            .map(SegmentDownload::get_byte_count)
+            .sum()
     }
 
     /// Removes and returns the segments whose pages have all arrived.
@@ -230,7 +240,9 @@ impl Downloads {
     ) -> Result<bool, IoError> {
         const MESSAGE: &str = "a request is cancelled with its download";
         Ok(match request {
-            TransferRequest::Checkpoint => unreachable!("polls bypass the fetcher"),
+            TransferRequest::Checkpoint | TransferRequest::StoredSegments => {
+                unreachable!("polls bypass the fetcher")
+            }
             TransferRequest::SegmentRoots { group, .. } => {
                 (self.roots.as_mut().expect(MESSAGE)).add_group(group, payload)
             }
@@ -295,8 +307,7 @@ impl Downloads {
     fn take_request(&mut self) -> Option<TransferRequest> {
         let image_request = self.image.as_mut().and_then(ImageDownload::take_request);
         image_request.or_else(|| {
-            let sizes = self.segments.values().map(SegmentDownload::get_byte_count);
-            let is_full = sizes.sum::<usize>() > MAX_BUFFERED_BYTES;
+            let is_full = self.count_buffered_bytes() > MAX_BUFFERED_BYTES;
             let segments = self.segments.values_mut();
             let mut segments = segments.take(if is_full { 1 } else { usize::MAX });
             segments.find_map(SegmentDownload::take_request)

@@ -1,12 +1,13 @@
-//! The background work on a loaded state: images, the stored certificate, expiry and repair.
+//! The background work on a loaded state: images, the stored certificate, expiry, repair and the archive.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use heronfield_protocol::StateEvent;
+use heronfield_protocol::{ReplicaIndex, StateEvent};
 use heronfield_storage::IoError;
 
 use super::Resources;
+use super::archive::ArchiveMaintenance;
 use super::disk_monitor::DiskMonitor;
 use super::expiry::Expiry;
 use super::repair::Repair;
@@ -33,6 +34,8 @@ pub struct Maintenance {
     scrubber: Scrubber,
     repair: Repair,
     disk_monitor: DiskMonitor,
+    /// `None` if expired segments are deleted.
+    archive: Option<ArchiveMaintenance>,
 }
 
 impl Maintenance {
@@ -57,6 +60,7 @@ impl Maintenance {
             scrubber: Scrubber::new(&context, stored.summary, now),
             repair,
             disk_monitor: DiskMonitor::new(&stored.summary, now),
+            archive: ArchiveMaintenance::new(&context, &stored.summary),
             matched: stored,
             context,
         }
@@ -78,9 +82,18 @@ impl Maintenance {
         self.repair.add_file(&self.context, file, actions);
     }
 
+    /// Considers a peer's response that may belong to no download.
+    pub fn handle_response(&mut self, sender: ReplicaIndex, request_id: u64, payload: &[u8]) {
+        if let Some(archive) = &mut self.archive {
+            archive.refill.handle_response(sender, request_id, payload);
+        }
+    }
+
     /// Returns when [`Self::advance_jobs`] must next run, apart from the downloads' deadline.
-    pub fn get_deadline(&self) -> Duration {
+    pub fn get_deadline(&self, resources: &Resources) -> Duration {
         let deadlines = [
+            (self.archive.as_ref())
+                .map(|archive| archive.get_deadline(&resources.archive_downloads)),
             self.get_image_deadline(),
             self.get_store_deadline(),
             self.expiry.get_deadline(),
@@ -111,6 +124,9 @@ impl Maintenance {
             let event = StateEvent::Durable(self.matched.checkpoint);
             actions.push(StateAction::Event(event));
         }
+        if let Some(archive) = &self.archive {
+            archive.restore_directory()?;
+        }
         self.expiry.remove_files(&self.context, now, actions)?;
         match self.scrubber.scrub_next(&self.context, now) {
             // A new writer replaces the file with the roots in memory.
@@ -125,7 +141,18 @@ impl Maintenance {
         resources.downloads.verify_answers(now, actions)?;
         self.repair.advance_repair(resources, &summary, actions)?;
         resources.downloads.send_requests(now, actions);
-        (self.disk_monitor).check_space(&self.context, &summary, now, actions)
+        (self.disk_monitor).check_space(&self.context, &summary, now, actions)?;
+        if let Some(archive) = &mut self.archive {
+            let has_free_space = self.disk_monitor.has_free_space();
+            archive.advance_jobs(
+                &mut resources.archive_downloads,
+                &summary,
+                has_free_space,
+                now,
+                actions,
+            )?;
+        }
+        Ok(())
     }
 
     /// A certificate is stored only when a restart could load it.

@@ -74,7 +74,7 @@ impl Indexer {
             return Ok(());
         }
         let sealed_count = context.geometry.get_segment_number(summary.record_count);
-        if context.index_files.take_discard_flag() || !self.is_listed {
+        if context.index_files.take_missing_index_flag() || !self.is_listed {
             self.list_backlog(context, sealed_count)?;
         }
         if self.collect_records(context, summary.record_count)? {

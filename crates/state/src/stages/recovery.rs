@@ -72,6 +72,7 @@ impl RecoveryStage {
             Message::Damaged(file) => maintenance.add_damaged_file(file, actions),
             Message::Suspend(suspension) => {
                 self.resources.downloads.cancel_all();
+                self.resources.archive_downloads.cancel_all();
                 let loader = Loader::from_suspension(&self.resources.context, suspension, now);
                 self.mode = Mode::Loading(Box::new(loader));
             }
@@ -92,8 +93,13 @@ impl RecoveryStage {
                 loader.handle_checkpoint(&self.resources.context, sender, payload);
             }
         }
-        let downloads = &mut self.resources.downloads;
-        downloads.add_response(sender, request_id, payload, now);
+        if let (Mode::Maintaining(maintenance), Some(payload)) = (&mut self.mode, &payload) {
+            maintenance.handle_response(sender, request_id, payload);
+        }
+        let resources = &mut self.resources;
+        for downloads in [&mut resources.downloads, &mut resources.archive_downloads] {
+            downloads.add_response(sender, request_id, payload.clone(), now);
+        }
     }
 }
 
@@ -125,7 +131,7 @@ impl StateStage for RecoveryStage {
         let deadline = match &self.mode {
             Mode::Starting => Duration::ZERO,
             Mode::Loading(loader) => loader.get_deadline(),
-            Mode::Maintaining(maintenance) => maintenance.get_deadline(),
+            Mode::Maintaining(maintenance) => maintenance.get_deadline(&self.resources),
         };
         let download_deadline = self.resources.downloads.get_deadline();
         Some(download_deadline.map_or(deadline, |time| time.min(deadline)))

@@ -1,4 +1,4 @@
-//! Answers peers' transfer requests from whatever the replica has verified.
+//! Answers peers' transfer requests from whatever the replica has verified or archived.
 //!
 //! The server keeps no state per transfer and pins no file, so a peer that stalls costs it nothing.
 //! Peers take turns, each with a bounded queue, and answers are paced.
@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
-use heronfield_protocol::{Now, ReplicaIndex, encode_value};
+use heronfield_protocol::{Digest, Now, ReplicaIndex, encode_value};
 
 use crate::context::Context;
 use crate::directory::StateFile;
@@ -17,6 +17,7 @@ use crate::history::ReadError;
 use crate::internal::Message;
 use crate::message::{FULL_ANSWER_BYTES, MAX_REQUEST_PAGES, MAX_REQUESTS_IN_FLIGHT, RootGroup};
 use crate::pacer::Pacer;
+use crate::query::ArchiveReader;
 use crate::{
     StageId, StateAction, StateError, StateInput, StateStage, TransferMessage, TransferRequest,
 };
@@ -31,6 +32,7 @@ type Lookup = Result<Option<Bytes>, StateFile>;
 /// See the module documentation.
 pub struct ServerStage {
     context: Arc<Context>,
+    archive: ArchiveReader,
     /// Only peers with waiting requests have an entry.
     queues: BTreeMap<ReplicaIndex, VecDeque<(u64, TransferRequest)>>,
     next_peer: ReplicaIndex,
@@ -43,6 +45,7 @@ pub struct ServerStage {
 impl ServerStage {
     pub fn new(context: Arc<Context>) -> Self {
         Self {
+            archive: ArchiveReader::new(Arc::clone(&context)),
             context,
             queues: BTreeMap::new(),
             next_peer: ReplicaIndex(0),
@@ -105,6 +108,12 @@ impl ServerStage {
                 let certified = context.get_certified();
                 return Ok(certified.map(|state| encode_value(&state.to_claim()).into()));
             }
+            TransferRequest::StoredSegments => {
+                let status = context.archive_status.read();
+                return Ok(status
+                    .as_ref()
+                    .map(|status| encode_value(&status.stored_segments).into()));
+            }
             TransferRequest::SegmentRoots {
                 sealed_count,
                 group,
@@ -124,10 +133,9 @@ impl ServerStage {
             TransferRequest::PageHashes {
                 number,
                 record_count,
-            } => (context
-                .history
-                .read_page_hashes(number, record_count.into()))
-            .map(|hashes| hashes.iter().flat_map(|hash| hash.0).collect()),
+            } => self
+                .read_page_hashes(number, record_count.into())
+                .map(|hashes| hashes.iter().flat_map(|hash| hash.0).collect()),
             TransferRequest::Records {
                 first_index,
                 record_count,
@@ -151,15 +159,27 @@ impl ServerStage {
         Some(encode_value(&answer).into())
     }
 
+    fn read_page_hashes(&self, number: u64, record_count: u64) -> Result<Vec<Digest>, ReadError> {
+        match self.context.history.read_page_hashes(number, record_count) {
+            Err(error @ ReadError::Missing(_))
+                if record_count == self.context.geometry.get_segment_size() =>
+            {
+                let table = self.archive.get_page_table(number).ok_or(error)?;
+                Ok(table.get_page_hashes().to_vec())
+            }
+            result => result,
+        }
+    }
+
     fn read_records(&self, first_index: u64, record_count: u64) -> Result<Bytes, ReadError> {
         let geometry = self.context.geometry;
         let page_size = geometry.get_page_size();
         let offset = geometry.get_record_offset(first_index);
         let number = geometry.get_segment_number(first_index);
-        let index = self
-            .context
-            .history
-            .get_covering_segment(number, offset + record_count)?;
+        let index = (self.context.history.get_segment(number))
+            .or_else(|| self.archive.get_page_table(number))
+            .filter(|index| record_count > 0 && offset + record_count <= index.get_record_count())
+            .ok_or(ReadError::Missing(number))?;
         let first_page = (offset / page_size) as usize;
         let is_full = |&page_count: &usize| {
             let bytes = index.get_byte_range(first_page..first_page + page_count);
@@ -168,7 +188,12 @@ impl ServerStage {
         let max_page_count = MAX_REQUEST_PAGES.min(record_count.div_ceil(page_size) as usize);
         let page_count = (1..max_page_count).find(is_full).unwrap_or(max_page_count);
         let end = first_index + record_count.min(page_count as u64 * page_size);
-        self.context.history.read_records(first_index..end)
+        match self.context.history.read_records(first_index..end) {
+            Err(error @ ReadError::Missing(_)) => {
+                self.archive.read_records(first_index..end).ok_or(error)
+            }
+            result => result,
+        }
     }
 }
 

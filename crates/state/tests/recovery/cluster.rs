@@ -16,6 +16,7 @@ use crate::workload::{Chain, build_key, build_parameters, write_opening_state};
 
 const STEP: Duration = Duration::from_micros(500);
 const NETWORK_DELAY: Duration = Duration::from_millis(2);
+const FIRST_ARCHIVE_REQUEST_ID: u64 = 1 << 63;
 const STEPS_PER_BLOCK: u64 = 20;
 const TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -122,7 +123,11 @@ impl Cluster {
             std::mem::replace(&mut self.network, later_messages).into_values()
         {
             let replica = &mut self.replicas[usize::from(receiver)];
-            replica.received_bytes += frame.len();
+            let (TransferMessage::Request { request_id, .. }
+            | TransferMessage::Response { request_id, .. }) = decode_value(&frame).unwrap();
+            if request_id < FIRST_ARCHIVE_REQUEST_ID {
+                replica.received_bytes += frame.len();
+            }
             replica.queue_input(route_peer_message(sender, &frame).unwrap());
         }
         for index in 0..self.replicas.len() {
@@ -174,7 +179,8 @@ impl Cluster {
             StateAction::Peer { receiver, message } => self.send_message(index, receiver, message),
             StateAction::Count(counter) => *replica.counters.entry(counter).or_default() += 1,
             StateAction::BankKeys(banks) => assert!(banks.iter().any(|bank| bank.keys.len() == 1)),
-            StateAction::Publish(..) | StateAction::Archive(_) => {}
+            StateAction::Archive(status) => replica.archive = Some(status),
+            StateAction::Publish(..) => {}
             StateAction::Replies(_) if replica.may_diverge => {}
             StateAction::Replies(replies) => {
                 for addressed in replies {
@@ -262,6 +268,10 @@ impl Cluster {
         {
             match self.replicas[index].behavior {
                 Behavior::Honest => {}
+                Behavior::ClaimingEverySegment => {
+                    *payload = (*request_id == u64::MAX)
+                        .then(|| encode_value(&vec![(0_u64, u64::MAX)]).into())
+                }
                 Behavior::Silent => return,
                 Behavior::Slow => delay = Duration::from_millis(400),
                 Behavior::Refusing => *payload = None,

@@ -11,7 +11,7 @@ use crate::replica::read_synced_file;
 use crate::workload::STATE_PATH;
 
 #[derive(Clone, Copy, Debug)]
-enum Damage {
+pub enum Damage {
     FlipFirstBit,
     FlipMiddleBit,
     Truncate,
@@ -20,7 +20,7 @@ enum Damage {
     FailOpen,
 }
 
-fn damage_file(disk: &SimulatedDisk, path: &Path, length: u64, damage: Damage) {
+pub fn damage_file(disk: &SimulatedDisk, path: &Path, length: u64, damage: Damage) {
     match damage {
         Damage::FlipFirstBit => disk.flip_bit(path, 0),
         Damage::FlipMiddleBit => disk.flip_bit(path, length * 4),

@@ -1,5 +1,6 @@
 //! The state stages of several replicas on simulated disks, under a model of ordering.
 
+mod archive;
 mod cluster;
 mod damage;
 mod offline;

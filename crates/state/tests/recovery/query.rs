@@ -34,7 +34,7 @@ fn get_receipt(cluster: &mut Cluster, record_index: u64) -> Option<Receipt> {
     }
 }
 
-fn read_statement(cluster: &mut Cluster, end_index: u64) -> Vec<Outcome> {
+pub fn read_statement(cluster: &mut Cluster, end_index: u64) -> Vec<Outcome> {
     let query = ActivityQuery::ReadPage {
         account_id: Some(AccountId(7)),
         start_index: 0,

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use bytes::Bytes;
+use heronfield_protocol::status::ArchiveStatus;
 use heronfield_protocol::{Digest, Genesis, Now, ReplicaIndex};
 use heronfield_simulated_disk::SimulatedDisk;
 use heronfield_state::*;
@@ -26,6 +27,8 @@ pub enum Behavior {
     Replaying,
     /// Claims to have nothing.
     Refusing,
+    /// Claims to store every segment, and serves none.
+    ClaimingEverySegment,
     /// Answers after 400 ms.
     Slow,
 }
@@ -46,7 +49,9 @@ pub struct Replica {
     pub last_stable_number: Option<u64>,
     pub durable_number: Option<u64>,
     pub alarms: BTreeMap<&'static str, String>,
+    pub archive: Option<ArchiveStatus>,
     pub counters: BTreeMap<StateCounter, u64>,
+    /// The traffic of loading and repairing the state, without that of refilling the archive.
     pub received_bytes: usize,
     pub replies: BTreeMap<Digest, Bytes>,
     pub error: Option<StateError>,
@@ -77,6 +82,7 @@ impl Replica {
             last_stable_number: None,
             durable_number: None,
             alarms: BTreeMap::new(),
+            archive: None,
             counters: BTreeMap::new(),
             received_bytes: 0,
             replies: BTreeMap::new(),
@@ -95,6 +101,7 @@ impl Replica {
         (self.received_bytes, self.error) = (0, None);
         self.counters.clear();
         self.alarms.clear();
+        self.archive = None;
     }
 
     pub fn lose_power(&mut self) {
@@ -156,5 +163,7 @@ impl Replica {
 pub fn read_synced_file(disk: &SimulatedDisk, path: &Path) -> Vec<u8> {
     let contents =
         heronfield_storage::read_file(&*disk.copy_synced_state().mount_file_system(), path);
-    contents.unwrap().expect("the file exists")
+    contents
+        .unwrap()
+        .unwrap_or_else(|| panic!("{path:?} does not exist"))
 }

@@ -66,7 +66,7 @@ fn catch_up_from_any_distance() {
     cluster.run_blocks(10);
     assert!(cluster.replicas[1].get_count(StateCounter::ImageFetched) > 0);
     assert!(cluster.replicas[1].get_count(StateCounter::SynchronizedInMemory) > 0);
-    for (path, _) in cluster.replicas[1].list_files(ARCHIVE_PATH, "") {
+    for (path, _) in cluster.replicas[1].list_files(ARCHIVE_PATH, "segment-") {
         if path.extension().unwrap() != "partial" {
             let read = |index: usize| read_synced_file(&cluster.replicas[index].disk, &path);
             assert!(read(1) == read(0), "{path:?}");

@@ -1,0 +1,220 @@
+//! Keeps the archive complete: finds absent and damaged segments, reports them and fetches them.
+
+mod refill;
+mod scrubber;
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use heronfield_protocol::status::ArchiveStatus;
+use heronfield_protocol::{StateEvent, StateSummary};
+use heronfield_storage::IoError;
+use rangemap::RangeSet;
+
+use self::refill::Refill;
+use self::scrubber::ArchiveScrubber;
+use super::Downloads;
+use crate::archive_inventory::{ArchiveInventory, build_unit_range};
+use crate::context::Context;
+use crate::directory::{Directory, StateFile};
+use crate::{StateAction, StateCounter};
+
+const MIN_LISTING_INTERVAL: Duration = Duration::from_secs(1);
+/// Keeps listing a small fraction of the stage's time: 90 s for an archive of 1 TB.
+const LISTING_INTERVAL_PER_FILE: Duration = Duration::from_millis(1);
+
+/// See the module documentation.
+pub struct ArchiveMaintenance {
+    context: Arc<Context>,
+    archive: Directory,
+    inventory: Option<ArchiveInventory>,
+    /// The expiring segments that may turn out to be incomplete.
+    unverified: Vec<u64>,
+    next_listing: Duration,
+    /// Whether a segment was fetched since the last listing.
+    has_refilled: bool,
+    scrubber: ArchiveScrubber,
+    pub refill: Refill,
+}
+
+impl ArchiveMaintenance {
+    /// Returns `None` if the replica keeps no archive.
+    pub fn new(context: &Arc<Context>, summary: &StateSummary) -> Option<Self> {
+        let archive = context.archive.clone()?;
+        Some(Self {
+            context: Arc::clone(context),
+            inventory: None,
+            unverified: Vec::new(),
+            next_listing: Duration::ZERO,
+            has_refilled: false,
+            scrubber: ArchiveScrubber::new(context, count_expired_segments(context, summary)),
+            refill: Refill::new(Arc::clone(context), archive.clone()),
+            archive,
+        })
+    }
+
+    /// Returns when [`Self::advance_jobs`] must next run.
+    pub fn get_deadline(&self, downloads: &Downloads) -> Duration {
+        let has_segments =
+            (self.inventory.as_ref()).is_some_and(|inventory| !inventory.archived.is_empty());
+        let deadlines = [
+            self.scrubber
+                .get_deadline(&self.context)
+                .filter(|_| has_segments),
+            self.refill.get_deadline(),
+            downloads.get_deadline(),
+        ];
+        deadlines
+            .into_iter()
+            .flatten()
+            .fold(self.next_listing, Duration::min)
+    }
+
+    /// Creates the directory again if it was deleted. That fails for a link to a missing mount.
+    pub fn restore_directory(&self) -> Result<(), IoError> {
+        match self.archive.file_system.get_free_space(&self.archive.path) {
+            Err(error) if error.is_not_found() => self.archive.prepare_directory(),
+            result => result.map(drop),
+        }
+    }
+
+    /// Does one step of each job that is due. Nothing is fetched without `has_free_space`, because
+    /// a full disk stops the replica.
+    pub fn advance_jobs(
+        &mut self,
+        downloads: &mut Downloads,
+        summary: &StateSummary,
+        has_free_space: bool,
+        now: Duration,
+        actions: &mut Vec<StateAction>,
+    ) -> Result<(), IoError> {
+        let mut inventory = match self.inventory.take() {
+            Some(inventory) if now < self.next_listing => inventory,
+            _ => self.list_segments(summary, now)?,
+        };
+        (self.scrubber).scrub_next(&self.context, &self.archive, &inventory.archived, now);
+        downloads.verify_answers(now, actions)?;
+        let needed = match has_free_space {
+            true => self.find_missing_segments(&inventory),
+            false => RangeSet::new(),
+        };
+        if let Some(number) = self
+            .refill
+            .advance_refill(downloads, &needed, now, actions)?
+        {
+            inventory.archived.insert(build_unit_range(number));
+            self.scrubber.skip_segment(number);
+            self.has_refilled = true;
+            actions.push(StateAction::Count(StateCounter::ArchiveRefilled));
+        }
+        downloads.send_requests(now, actions);
+        self.publish_status(self.build_status(&inventory), actions);
+        self.inventory = Some(inventory);
+        Ok(())
+    }
+
+    fn list_segments(
+        &mut self,
+        summary: &StateSummary,
+        now: Duration,
+    ) -> Result<ArchiveInventory, IoError> {
+        let (context, archive) = (&self.context, &self.archive);
+        let mut inventory = ArchiveInventory::read_directories(
+            &archive.file_system,
+            &context.directory.path,
+            &archive.path,
+            count_expired_segments(context, summary),
+        )?;
+        if !inventory.has_pruned_list {
+            inventory.record_pruned_segments(&[])?;
+        }
+        let is_archived = |number: &u64| inventory.archived.contains(number);
+        for number in inventory.partial.iter().copied().filter(is_archived) {
+            archive.remove_file(StateFile::PartialSegment(number))?;
+        }
+        context
+            .index_files
+            .damaged_segments
+            .lock()
+            .retain(is_archived);
+        let is_unverified = |&number: &u64| {
+            (context.history.get_segment(number)).is_none_or(|index| !index.is_sealed())
+        };
+        self.unverified = inventory
+            .expiring
+            .iter()
+            .copied()
+            .filter(is_unverified)
+            .collect();
+        // The spans above the fetched segments need their indexes.
+        if std::mem::take(&mut self.has_refilled) {
+            context.index_files.report_missing_index();
+        }
+        let interval = LISTING_INTERVAL_PER_FILE * inventory.file_count as u32;
+        self.next_listing = now + interval.max(MIN_LISTING_INTERVAL);
+        Ok(inventory)
+    }
+
+    fn find_missing_segments(&self, inventory: &ArchiveInventory) -> RangeSet<u64> {
+        let mut missing = inventory.find_gaps();
+        let damaged = self.context.index_files.damaged_segments.lock();
+        missing.extend(damaged.iter().copied().map(build_unit_range));
+        missing
+    }
+
+    fn build_status(&self, inventory: &ArchiveInventory) -> ArchiveStatus {
+        let missing = self.find_missing_segments(inventory);
+        let mut stored = inventory.archived.clone();
+        stored.extend(inventory.expiring.iter().copied().map(build_unit_range));
+        stored.insert(inventory.expired_count..u64::MAX);
+        (self.unverified.iter()).for_each(|&number| stored.remove(build_unit_range(number)));
+        ArchiveStatus {
+            stored_segments: list_newest_ranges(&stored),
+            missing_segments: list_newest_ranges(&missing),
+            missing_count: missing.iter().map(|range| range.end - range.start).sum(),
+            unverified_count: self.unverified.len() as u64,
+        }
+    }
+
+    fn publish_status(&self, status: ArchiveStatus, actions: &mut Vec<StateAction>) {
+        let previous = self.context.archive_status.write().replace(status.clone());
+        if previous.as_ref() == Some(&status) {
+            return;
+        }
+        let (previous_text, text) = (
+            previous.and_then(|status| describe_gaps(&status)),
+            describe_gaps(&status),
+        );
+        match (&previous_text, &text) {
+            (None, Some(text)) => tracing::warn!("{text}"),
+            (Some(_), None) => tracing::info!("the archive has no gap any more"),
+            _ => {}
+        }
+        if text != previous_text {
+            let kind = "archive_incomplete";
+            actions.push(StateAction::Event(StateEvent::Alarm { kind, text }));
+        }
+        actions.push(StateAction::Archive(status));
+    }
+}
+
+fn count_expired_segments(context: &Context, summary: &StateSummary) -> u64 {
+    context
+        .geometry
+        .get_segment_number(summary.get_first_stored_index())
+}
+
+fn list_newest_ranges(numbers: &RangeSet<u64>) -> Vec<Range<u64>> {
+    let skipped_count = numbers.len().saturating_sub(ArchiveStatus::MAX_RANGE_COUNT);
+    numbers.iter().skip(skipped_count).cloned().collect()
+}
+
+fn describe_gaps(status: &ArchiveStatus) -> Option<String> {
+    Some(format!(
+        "the archive lacks {} segments between numbers {} and {}; they are fetched if a peer has them and the disk has space",
+        status.missing_count,
+        status.missing_segments.first()?.start,
+        status.missing_segments.last()?.end - 1,
+    ))
+}

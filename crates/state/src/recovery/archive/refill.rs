@@ -1,0 +1,243 @@
+//! Fetches the segments that the archive lacks, one at a time and newest first.
+//!
+//! Peers report what they store, and take turns in selecting the next segment, whose pages then come
+//! from all of them. So segments that nobody has cost no request, and a peer that claims them falsely
+//! wastes only its own turn.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use heronfield_ledger::build_activity_index;
+use heronfield_protocol::record::MAX_RECORD_BYTES;
+use heronfield_protocol::status::ArchiveStatus;
+use heronfield_protocol::{ReplicaIndex, decode_value};
+use heronfield_storage::{AlignedBuffer, IoError};
+use rangemap::RangeSet;
+
+use crate::context::Context;
+use crate::directory::{Directory, StateFile};
+use crate::history::{Segment, SegmentTarget};
+use crate::recovery::Downloads;
+use crate::{StateAction, TransferMessage, TransferRequest};
+
+/// The id of every [`TransferRequest::StoredSegments`].
+const POLL_REQUEST_ID: u64 = u64::MAX;
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_POLL_ANSWER_BYTES: usize =
+    size_of::<u32>() + ArchiveStatus::MAX_RANGE_COUNT * size_of::<Range<u64>>();
+/// A download is abandoned after this many request timeouts without a valid page.
+const STALL_TIMEOUT_FACTOR: u32 = 8;
+/// The peer that selected it then has no turn for this many request timeouts.
+const EXCLUSION_FACTOR: u32 = 40;
+
+struct Source {
+    peer: ReplicaIndex,
+    stored_segments: Vec<Range<u64>>,
+    /// The peer's last selection. The next is older, so an unobtainable segment blocks no other.
+    last_number: u64,
+    excluded_until: Duration,
+}
+
+impl Source {
+    fn select_segment(&mut self, needed: &RangeSet<u64>) -> Option<u64> {
+        let find_newest = |end: u64| {
+            let ranges = self
+                .stored_segments
+                .iter()
+                .rev()
+                .map(|range| range.start..range.end.min(end));
+            ranges.filter(|range| !range.is_empty()).find_map(|range| {
+                Some(needed.overlapping(&range).next_back()?.end.min(range.end) - 1)
+            })
+        };
+        self.last_number = find_newest(self.last_number).or_else(|| find_newest(u64::MAX))?;
+        Some(self.last_number)
+    }
+}
+
+struct CurrentDownload {
+    number: u64,
+    byte_count: usize,
+    last_progress_at: Duration,
+}
+
+/// See the module documentation.
+pub struct Refill {
+    context: Arc<Context>,
+    archive: Directory,
+    /// In the order of their turns. The last has selected the current download.
+    sources: VecDeque<Source>,
+    current: Option<CurrentDownload>,
+    /// `None` while no segment is needed.
+    next_poll: Option<Duration>,
+    /// Whether a download may be ready to start.
+    has_changed: bool,
+}
+
+impl Refill {
+    pub fn new(context: Arc<Context>, archive: Directory) -> Self {
+        let create_source = |peer| Source {
+            peer,
+            stored_segments: Vec::new(),
+            last_number: u64::MAX,
+            excluded_until: Duration::ZERO,
+        };
+        Self {
+            sources: context
+                .list_peers()
+                .into_iter()
+                .map(create_source)
+                .collect(),
+            context,
+            archive,
+            current: None,
+            next_poll: None,
+            has_changed: false,
+        }
+    }
+
+    /// Keeps `payload` if it answers a poll.
+    pub fn handle_response(&mut self, sender: ReplicaIndex, request_id: u64, payload: &[u8]) {
+        if request_id == POLL_REQUEST_ID
+            && payload.len() <= MAX_POLL_ANSWER_BYTES
+            && self.next_poll.is_some()
+            && let Some(source) = self.sources.iter_mut().find(|source| source.peer == sender)
+        {
+            source.stored_segments = decode_value(payload).unwrap_or_default();
+            self.has_changed = true;
+        }
+    }
+
+    /// Returns when [`Self::advance_refill`] must next run, apart from the downloads' deadline.
+    pub fn get_deadline(&self) -> Option<Duration> {
+        self.has_changed
+            .then_some(Duration::ZERO)
+            .or(self.next_poll)
+    }
+
+    /// Starts, abandons or completes the download of a `needed` segment. Returns its number once it
+    /// is stored.
+    pub fn advance_refill(
+        &mut self,
+        downloads: &mut Downloads,
+        needed: &RangeSet<u64>,
+        now: Duration,
+        actions: &mut Vec<StateAction>,
+    ) -> Result<Option<u64>, IoError> {
+        self.has_changed = false;
+        self.poll_peers(!needed.is_empty(), now, actions);
+        if (self
+            .current
+            .take_if(|current| !needed.contains(&current.number)))
+        .is_some()
+        {
+            downloads.cancel_all();
+        }
+        if let Some(download) = downloads.take_segments().pop() {
+            let target = download.target;
+            let segment = download.finish_download(&self.archive, AlignedBuffer::default())?;
+            self.publish_segment(target, &segment)?;
+            (self.current, self.has_changed) = (None, true);
+            return Ok(Some(target.number));
+        }
+        self.abandon_if_stalled(downloads, now);
+        if self.current.is_none() {
+            self.start_download(downloads, needed, now);
+        }
+        Ok(None)
+    }
+
+    fn poll_peers(&mut self, is_needed: bool, now: Duration, actions: &mut Vec<StateAction>) {
+        if !is_needed {
+            self.next_poll = None;
+            (self.sources.iter_mut()).for_each(|source| source.stored_segments.clear());
+        } else if self.next_poll.is_none_or(|time| time <= now) {
+            self.next_poll = Some(now + POLL_INTERVAL);
+            actions.extend(self.sources.iter().map(|source| StateAction::Peer {
+                receiver: source.peer,
+                message: TransferMessage::Request {
+                    request_id: POLL_REQUEST_ID,
+                    request: TransferRequest::StoredSegments,
+                },
+            }));
+        }
+    }
+
+    fn abandon_if_stalled(&mut self, downloads: &mut Downloads, now: Duration) {
+        let Some((current, source)) = self.current.as_mut().zip(self.sources.back_mut()) else {
+            return;
+        };
+        let (byte_count, timeout) = (
+            downloads.count_buffered_bytes(),
+            self.context.config.request_timeout,
+        );
+        // An inactive download waits for the rate limit.
+        if byte_count > current.byte_count || !downloads.is_active() {
+            (current.byte_count, current.last_progress_at) = (byte_count, now);
+        } else if now >= current.last_progress_at + timeout * STALL_TIMEOUT_FACTOR {
+            source.stored_segments.clear();
+            source.excluded_until = now + timeout * EXCLUSION_FACTOR;
+            self.current = None;
+            downloads.cancel_all();
+        }
+    }
+
+    fn start_download(&mut self, downloads: &mut Downloads, needed: &RangeSet<u64>, now: Duration) {
+        let number = (0..self.sources.len()).find_map(|_| {
+            self.sources.rotate_left(1);
+            let source = self
+                .sources
+                .back_mut()
+                .filter(|source| source.excluded_until <= now)?;
+            source.select_segment(needed)
+        });
+        let target = number.and_then(|number| self.context.find_sealed_target(number));
+        let Some((target, certified)) = target.zip(self.context.get_certified()) else {
+            return;
+        };
+        let record_size = certified
+            .summary
+            .history_bytes
+            .div_ceil(certified.summary.record_count);
+        downloads.records_per_second =
+            Some(self.context.config.archive_refill_bytes_per_second / record_size);
+        downloads.start_segment(target, self.read_local_pages(target));
+        self.current = Some(CurrentDownload {
+            number: target.number,
+            byte_count: 0,
+            last_progress_at: now,
+        });
+    }
+
+    /// Returns what a damaged or partial file holds. Whatever cannot be read is fetched.
+    fn read_local_pages(&self, target: SegmentTarget) -> Segment {
+        let max_length = target.record_count * MAX_RECORD_BYTES as u64;
+        let files = [
+            StateFile::Segment(target.number),
+            StateFile::PartialSegment(target.number),
+        ];
+        let bytes = files.into_iter().find_map(|file| {
+            let mut bytes = AlignedBuffer::default();
+            self.archive.read_file(file, max_length, &mut bytes).ok()?;
+            (!bytes.is_empty()).then_some(bytes)
+        });
+        Segment::scan_bytes(self.context.geometry, target, bytes.unwrap_or_default())
+    }
+
+    /// Makes the written `segment` durable and available to queries.
+    fn publish_segment(&self, target: SegmentTarget, segment: &Segment) -> Result<(), IoError> {
+        let (number, files) = (target.number, &self.context.index_files);
+        self.archive.sync_entries()?;
+        self.archive
+            .remove_file(StateFile::PartialSegment(number))?;
+        files.damaged_segments.lock().remove(&number);
+        if self.context.config.index_bytes_per_second > 0
+            && let Ok(activity) = build_activity_index(number, target.record_count, &segment.bytes)
+        {
+            files.write_segment_index(number, &segment.index, &activity);
+        }
+        files.check_writes()
+    }
+}

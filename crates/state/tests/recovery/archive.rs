@@ -1,0 +1,251 @@
+//! Refilling and scrubbing the archive.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use heronfield_protocol::ResultCode;
+use heronfield_simulated_disk::ReadFault;
+use heronfield_state::{ArchiveInventory, StateCounter, format_index_name, format_segment_name};
+
+use crate::cluster::Cluster;
+use crate::damage::{Damage, damage_file};
+use crate::query::read_statement;
+use crate::replica::{Behavior, read_synced_file};
+use crate::workload::{ARCHIVE_PATH, STATE_PATH};
+
+const ALARM_KIND: &str = "archive_incomplete";
+
+/// Returns idle replicas that scrub and index, and have archived more than 32 segments.
+fn start_archiving_cluster(replica_count: usize) -> Cluster {
+    let mut cluster = Cluster::start_replicas(replica_count);
+    for index in 0..replica_count {
+        let config = &mut cluster.replicas[index].config;
+        (config.scrub_bytes_per_second, config.index_bytes_per_second) = (50_000_000, 100_000_000);
+        restart_replica(&mut cluster, index);
+    }
+    cluster.run_blocks(300);
+    cluster.has_load = false;
+    cluster.run_blocks(110);
+    assert!(read_segments(&cluster, 0).len() > 32);
+    cluster
+}
+
+fn restart_replica(cluster: &mut Cluster, index: usize) {
+    cluster.replicas[index].kill_process();
+    cluster.start_replica(index);
+}
+
+fn replace_disk(cluster: &mut Cluster, index: usize) {
+    cluster.replicas[index].disk.wipe_contents();
+    cluster.replicas[index].durable_number = None;
+    restart_replica(cluster, index);
+}
+
+fn get_segment_path(number: u64) -> PathBuf {
+    Path::new(ARCHIVE_PATH).join(format_segment_name(number))
+}
+
+/// Removes the segments `numbers` of replica `index` with their indexes, as pruning does.
+fn remove_segments(cluster: &Cluster, index: usize, numbers: impl IntoIterator<Item = u64>) {
+    let file_system = cluster.replicas[index].disk.mount_file_system();
+    for name in (numbers.into_iter())
+        .flat_map(|number| [format_segment_name(number), format_index_name(number)])
+    {
+        file_system
+            .remove_file(&Path::new(ARCHIVE_PATH).join(name))
+            .unwrap();
+    }
+}
+
+fn read_segments(cluster: &Cluster, index: usize) -> Vec<(PathBuf, Vec<u8>)> {
+    let replica = &cluster.replicas[index];
+    let files = replica.list_files(ARCHIVE_PATH, "segment-").into_iter();
+    files
+        .map(|(path, _)| (path.clone(), read_synced_file(&replica.disk, &path)))
+        .collect()
+}
+
+#[track_caller]
+fn wait_for_missing_count(cluster: &mut Cluster, index: usize, expected_count: u64) {
+    cluster.run_until(|cluster| {
+        (cluster.replicas[index].archive.as_ref()).is_some_and(|status| {
+            (status.missing_count, status.unverified_count) == (expected_count, 0)
+        })
+    });
+    assert_eq!(
+        cluster.replicas[index].alarms.contains_key(ALARM_KIND),
+        expected_count > 0
+    );
+}
+
+#[test]
+fn refill_and_index_the_archive_of_a_replaced_disk_despite_two_faulty_peers() {
+    for behavior in [
+        Behavior::Silent,
+        Behavior::Corrupting,
+        Behavior::CorruptingRecords,
+        Behavior::Refusing,
+        Behavior::Slow,
+    ] {
+        let mut cluster = start_archiving_cluster(7);
+        [2, 3]
+            .into_iter()
+            .for_each(|index| cluster.replicas[index].behavior = behavior);
+        replace_disk(&mut cluster, 1);
+        cluster.run_until(|cluster| cluster.replicas[1].alarms.contains_key(ALARM_KIND));
+        wait_for_missing_count(&mut cluster, 1, 0);
+        assert!(
+            read_segments(&cluster, 1) == read_segments(&cluster, 0),
+            "{behavior:?}"
+        );
+        let expected_indexes = cluster.replicas[0].list_files(ARCHIVE_PATH, "index-");
+        cluster.run_until(|cluster| {
+            cluster.replicas[1].list_files(ARCHIVE_PATH, "index-") == expected_indexes
+        });
+        cluster.wait_until_caught_up(1);
+        let outcomes = read_statement(&mut cluster, u64::MAX);
+        assert_eq!(
+            (outcomes[1].result, &outcomes[1]),
+            (ResultCode::Ok, &outcomes[0])
+        );
+    }
+}
+
+#[test]
+fn refill_the_gap_and_the_partial_segment_of_a_long_outage() {
+    let mut cluster = start_archiving_cluster(4);
+    cluster.replicas[1].lose_power();
+    cluster.has_load = true;
+    cluster.run_blocks(400);
+    cluster.has_load = false;
+    cluster.start_replica(1);
+    cluster.run_until(|cluster| {
+        let files = cluster.replicas[1].list_files(ARCHIVE_PATH, "segment-");
+        files
+            .iter()
+            .any(|(path, _)| path.extension().unwrap() == "partial")
+    });
+    wait_for_missing_count(&mut cluster, 1, 0);
+    assert!(read_segments(&cluster, 1) == read_segments(&cluster, 0));
+}
+
+#[test]
+fn repair_every_kind_of_damage_to_the_archive_while_running() {
+    let mut cluster = start_archiving_cluster(4);
+    let (disk, expected_segments) = (cluster.replicas[1].disk.clone(), read_segments(&cluster, 0));
+    let damages = [
+        Damage::FlipFirstBit,
+        Damage::FlipMiddleBit,
+        Damage::Truncate,
+        Damage::Remove,
+        Damage::FailRead,
+        Damage::FailOpen,
+    ];
+    for ((path, contents), damage) in expected_segments.iter().zip(damages) {
+        damage_file(&disk, path, contents.len() as u64, damage);
+        wait_for_missing_count(&mut cluster, 1, 1);
+        wait_for_missing_count(&mut cluster, 1, 0);
+        assert!(
+            read_segments(&cluster, 1) == expected_segments,
+            "{damage:?}"
+        );
+    }
+    disk.set_read_fault(&get_segment_path(9), Some(ReadFault::Permission));
+    cluster.run_blocks(200);
+    assert!(cluster.replicas[1].is_running());
+    assert_eq!(
+        cluster.replicas[1].get_count(StateCounter::ArchiveRefilled),
+        damages.len() as u64
+    );
+}
+
+#[test]
+fn fetch_from_a_single_holder_while_two_peers_claim_lost_segments() {
+    let mut cluster = start_archiving_cluster(7);
+    for index in 0..7 {
+        remove_segments(&cluster, index, if index == 6 { 3..30 } else { 0..30 });
+    }
+    for index in [0, 2, 3, 4, 5] {
+        cluster.replicas[index].behavior = if index < 3 {
+            Behavior::ClaimingEverySegment
+        } else {
+            Behavior::Refusing
+        };
+    }
+    wait_for_missing_count(&mut cluster, 1, 30);
+    wait_for_missing_count(&mut cluster, 1, 27);
+    assert!(read_segments(&cluster, 1) == read_segments(&cluster, 6));
+}
+
+#[test]
+fn limit_the_rate_of_a_refill_and_suspend_it_without_disk_space() {
+    const BYTES_PER_SECOND: u64 = 10_000;
+    let mut cluster = start_archiving_cluster(4);
+    let segments = read_segments(&cluster, 0);
+    let config = &mut cluster.replicas[1].config;
+    (
+        config.archive_refill_bytes_per_second,
+        config.low_disk_bytes,
+    ) = (BYTES_PER_SECOND, 1 << 60);
+    replace_disk(&mut cluster, 1);
+    cluster.run_blocks(300);
+    wait_for_missing_count(&mut cluster, 1, segments.len() as u64);
+
+    cluster.replicas[1].config.low_disk_bytes = 0;
+    restart_replica(&mut cluster, 1);
+    let started_at = cluster.now.monotonic;
+    wait_for_missing_count(&mut cluster, 1, 0);
+    let byte_count: usize = segments.iter().map(|(_, contents)| contents.len()).sum();
+    let expected_duration = Duration::from_secs_f64(byte_count as f64 / BYTES_PER_SECOND as f64);
+    let ratio = (cluster.now.monotonic - started_at).div_duration_f64(expected_duration);
+    assert!((0.9..1.2).contains(&ratio), "ratio={ratio}");
+}
+
+#[test]
+fn refill_no_pruned_segment_whether_or_not_a_list_records_it() {
+    let mut cluster = start_archiving_cluster(4);
+    // Replica 1 was pruned by a version that kept no list.
+    cluster.replicas[1].kill_process();
+    remove_segments(&cluster, 1, 0..20);
+    let file_system = cluster.replicas[1].disk.mount_file_system();
+    file_system
+        .remove_file(&Path::new(STATE_PATH).join("pruned-segments"))
+        .unwrap();
+    cluster.start_replica(1);
+    let file_system = cluster.replicas[2].disk.mount_file_system();
+    ArchiveInventory::read_directories(
+        &file_system,
+        STATE_PATH.as_ref(),
+        ARCHIVE_PATH.as_ref(),
+        20,
+    )
+    .and_then(|mut inventory| inventory.record_pruned_segments(&Vec::from_iter(0..20)))
+    .unwrap();
+    remove_segments(&cluster, 2, 0..20);
+    cluster.run_blocks(300);
+    for index in [1, 2] {
+        assert_eq!(cluster.replicas[index].alarms.get(ALARM_KIND), None);
+        remove_segments(&cluster, index, [20]);
+        wait_for_missing_count(&mut cluster, index, 1);
+        wait_for_missing_count(&mut cluster, index, 0);
+        assert!(read_segments(&cluster, index) == read_segments(&cluster, 0)[20..]);
+    }
+}
+
+#[test]
+fn complete_a_refill_after_a_power_loss_at_each_operation_on_a_segment() {
+    let mut cluster = start_archiving_cluster(4);
+    replace_disk(&mut cluster, 1);
+    for operation_count in 0..20 {
+        cluster
+            .run_until(|cluster| cluster.replicas[1].get_count(StateCounter::ArchiveRefilled) > 0);
+        cluster.replicas[1]
+            .disk
+            .crash_after_operations(operation_count);
+        cluster.run_until(|cluster| !cluster.replicas[1].is_running());
+        cluster.replicas[1].lose_power();
+        cluster.start_replica(1);
+    }
+    wait_for_missing_count(&mut cluster, 1, 0);
+    assert!(read_segments(&cluster, 1) == read_segments(&cluster, 0));
+}

@@ -12,6 +12,7 @@ mod demo;
 mod exactly_once;
 mod formats;
 mod gateway;
+mod gateway_bodies;
 mod lifecycle;
 mod membership;
 mod permissions;

@@ -1,28 +1,21 @@
 //! What happens to every request before its handler: the token check and the size limits.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::Router;
-use axum::body::{Body, Bytes, HttpBody};
+use axum::body::Body;
 use axum::extract::{DefaultBodyLimit, Request, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::Response;
 use heronfield_protocol::Digest;
-use http_body_util::{BodyExt, LengthLimitError, Limited};
-use tokio::sync::Semaphore;
 use tower_service::Service;
 
+use super::body::BodyBudget;
 use super::problem::{Problem, convert_to_problem};
 
 const MIN_TOKEN_LENGTH: usize = 16;
 const MAX_JSON_BYTES: u32 = 8 << 20;
 const MAX_XML_BYTES: u32 = 32 << 20;
-/// The total size of the requests in progress.
-const MAX_ADMITTED_BYTES: usize = 256 << 20;
-/// What a request counts for beyond its body.
-const REQUEST_OVERHEAD_BYTES: u32 = 8 << 10;
-const BODY_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The bearer token of the API. Only its hash is kept and compared, so the time that a comparison
 /// takes reveals nothing about the token.
@@ -68,7 +61,7 @@ impl Token {
 pub(super) struct Admission {
     router: Router,
     token: Token,
-    available_bytes: Semaphore,
+    budget: BodyBudget,
 }
 
 impl Admission {
@@ -76,7 +69,7 @@ impl Admission {
         Self {
             router,
             token,
-            available_bytes: Semaphore::new(MAX_ADMITTED_BYTES),
+            budget: BodyBudget::default(),
         }
     }
 }
@@ -99,56 +92,9 @@ pub(super) async fn admit_request(
         super::iso20022::PATH => MAX_XML_BYTES,
         _ => MAX_JSON_BYTES,
     };
-    let declared_bytes = body.size_hint().exact().unwrap_or(max_bytes.into());
-    let byte_count = u32::try_from(declared_bytes)
-        .ok()
-        .filter(|&count| count <= max_bytes);
-    let byte_count = byte_count.ok_or_else(|| create_size_problem(max_bytes))?;
-    let Ok(_permit) = admission
-        .available_bytes
-        .try_acquire_many(byte_count + REQUEST_OVERHEAD_BYTES)
-    else {
-        let detail =
-            format!("the requests in progress reach the limit of {MAX_ADMITTED_BYTES} bytes");
-        return Err(Problem::new(
-            StatusCode::SERVICE_UNAVAILABLE,
-            "busy",
-            detail,
-        ));
-    };
-    let body = Body::from(read_body(body, max_bytes).await?);
-    let mut request = Request::from_parts(parts, body);
+    let (contents, _permit) = admission.budget.read_body(body, max_bytes).await?;
+    let mut request = Request::from_parts(parts, Body::from(contents));
     DefaultBodyLimit::disable().apply(&mut request);
     let Ok(response) = admission.router.clone().call(request).await;
     Ok(convert_to_problem(response).await)
-}
-
-async fn read_body(body: Body, max_bytes: u32) -> Result<Bytes, Problem> {
-    match tokio::time::timeout(
-        BODY_TIMEOUT,
-        Limited::new(body, max_bytes as usize).collect(),
-    )
-    .await
-    {
-        Ok(Ok(collected)) => Ok(collected.to_bytes()),
-        Ok(Err(error)) if error.is::<LengthLimitError>() => Err(create_size_problem(max_bytes)),
-        Ok(Err(error)) => Err(Problem::new(
-            StatusCode::BAD_REQUEST,
-            "invalid_request",
-            error,
-        )),
-        Err(_) => {
-            let detail = format!("the body did not arrive within {BODY_TIMEOUT:?}");
-            Err(Problem::new(
-                StatusCode::REQUEST_TIMEOUT,
-                "invalid_request",
-                detail,
-            ))
-        }
-    }
-}
-
-fn create_size_problem(max_bytes: u32) -> Problem {
-    let detail = format!("the body exceeds the limit of {max_bytes} bytes");
-    Problem::new(StatusCode::PAYLOAD_TOO_LARGE, "invalid_request", detail)
 }

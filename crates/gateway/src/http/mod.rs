@@ -5,6 +5,7 @@
 
 mod accounts;
 mod admission;
+mod body;
 mod feed;
 mod feed_event;
 mod governance;

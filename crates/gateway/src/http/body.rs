@@ -1,0 +1,102 @@
+//! Reads request bodies within one memory budget.
+//!
+//! A body reserves its declared length at once, and one without a length reserves its bytes as they
+//! arrive. No request waits for the budget, so partly read bodies cannot block each other.
+
+use std::time::Duration;
+
+use axum::body::{Body, HttpBody};
+use axum::http::StatusCode;
+use http_body_util::BodyExt;
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::timeout;
+
+use super::problem::Problem;
+
+/// The total size of the requests in progress.
+const MAX_ADMITTED_BYTES: usize = 256 << 20;
+/// What a request counts for beyond its body.
+const REQUEST_OVERHEAD_BYTES: u32 = 8 << 10;
+const BODY_TIMEOUT: Duration = Duration::from_secs(60);
+/// The rest of a refused body is discarded until its sender is silent for this time.
+const LINGER_TIMEOUT: Duration = Duration::from_millis(500);
+
+pub(super) struct BodyBudget(Semaphore);
+
+impl Default for BodyBudget {
+    fn default() -> Self {
+        Self(Semaphore::new(MAX_ADMITTED_BYTES))
+    }
+}
+
+impl BodyBudget {
+    /// Reads a `body` of at most `max_bytes`. It counts against the budget until the permit is dropped.
+    pub(super) async fn read_body(
+        &self,
+        mut body: Body,
+        max_bytes: u32,
+    ) -> Result<(Vec<u8>, SemaphorePermit<'_>), Problem> {
+        let Ok(result) = timeout(BODY_TIMEOUT, self.collect_frames(&mut body, max_bytes)).await
+        else {
+            let detail = format!("the body did not arrive within {BODY_TIMEOUT:?}");
+            return Err(Problem::new(
+                StatusCode::REQUEST_TIMEOUT,
+                "invalid_request",
+                detail,
+            ));
+        };
+        if result.is_err() {
+            tokio::spawn(timeout(BODY_TIMEOUT, discard_frames(body)));
+        }
+        result
+    }
+
+    async fn collect_frames(
+        &self,
+        body: &mut Body,
+        max_bytes: u32,
+    ) -> Result<(Vec<u8>, SemaphorePermit<'_>), Problem> {
+        let mut reserved_bytes = check_size(body.size_hint().lower(), max_bytes)?;
+        let mut permit = self.reserve_bytes(reserved_bytes + REQUEST_OVERHEAD_BYTES)?;
+        // Frames are copied, because a short one would keep its whole receive buffer alive.
+        let mut contents = Vec::with_capacity(reserved_bytes as usize);
+        while let Some(frame) = body.frame().await {
+            let frame = frame
+                .map_err(|error| Problem::new(StatusCode::BAD_REQUEST, "invalid_request", error))?;
+            let Some(data) = frame.data_ref() else {
+                continue;
+            };
+            let received_bytes = check_size((contents.len() + data.len()) as u64, max_bytes)?;
+            if received_bytes > reserved_bytes {
+                permit.merge(self.reserve_bytes(received_bytes - reserved_bytes)?);
+                reserved_bytes = received_bytes;
+            }
+            contents.extend_from_slice(data);
+        }
+        Ok((contents, permit))
+    }
+
+    fn reserve_bytes(&self, byte_count: u32) -> Result<SemaphorePermit<'_>, Problem> {
+        self.0.try_acquire_many(byte_count).map_err(|_| {
+            let detail =
+                format!("the requests in progress reach the limit of {MAX_ADMITTED_BYTES} bytes");
+            Problem::new(StatusCode::SERVICE_UNAVAILABLE, "busy", detail)
+        })
+    }
+}
+
+fn check_size(byte_count: u64, max_bytes: u32) -> Result<u32, Problem> {
+    let byte_count = u32::try_from(byte_count).ok();
+    byte_count
+        .filter(|&count| count <= max_bytes)
+        .ok_or_else(|| {
+            let detail = format!("the body exceeds the limit of {max_bytes} bytes");
+            Problem::new(StatusCode::PAYLOAD_TOO_LARGE, "invalid_request", detail)
+        })
+}
+
+/// Closing a connection with unread input resets it, and a client that is still sending would
+/// never see the refusal.
+async fn discard_frames(mut body: Body) {
+    while let Ok(Some(Ok(_))) = timeout(LINGER_TIMEOUT, body.frame()).await {}
+}

@@ -11,7 +11,7 @@ use heronfield_gateway::http::{self, Server, TlsFiles, Token};
 
 use crate::Output;
 use crate::bank::ConnectionOptions;
-use crate::system::{raise_file_limit, watch_termination_signals};
+use crate::system::{ignore_reload_signals, raise_file_limit, watch_termination_signals};
 
 const MIN_OPEN_FILE_COUNT: u64 = 256;
 
@@ -50,6 +50,7 @@ pub fn run_gateway(arguments: GatewayArguments, output: &Output) -> Result<()> {
         let document = http::build_openapi();
         return output.print_result(&document, document.to_pretty_json()?);
     };
+    ignore_reload_signals()?;
     raise_file_limit(MIN_OPEN_FILE_COUNT)?;
     let client = connection.open_connection()?.client;
     let token_file = arguments

@@ -55,6 +55,8 @@ impl GlobalOptions {
             .from_env_lossy();
         let builder = tracing_subscriber::fmt()
             .with_env_filter(filter)
+            // The report of a failed write would panic once the terminal or the pipe has closed.
+            .log_internal_errors(false)
             .with_writer(io::stderr);
         match self.log_format {
             LogFormat::Text => builder.with_ansi(io::stderr().is_terminal()).init(),

@@ -7,6 +7,7 @@ use clap::Subcommand;
 use heronfield_replica::{Environment, ReplicaConfig, run_replica};
 use serde_json::json;
 
+use crate::system::ignore_reload_signals;
 use crate::{Output, setup, status};
 
 /// The subcommands of `replica`.
@@ -29,7 +30,7 @@ pub enum ReplicaCommand {
     },
     /// Succeed only if the other replicas keep a quorum without this one
     #[command(
-        after_help = "Example:\n  heronfield replica can-stop --config replica.toml --spare 1 && systemctl stop heronfield"
+        after_help = "Example:\n  heronfield replica can-stop --config replica.toml --spare 1 && systemctl stop heronfield-replica"
     )]
     CanStop(status::CanStopArguments),
 }
@@ -40,6 +41,7 @@ impl ReplicaCommand {
         match self {
             Self::Init(arguments) => setup::run_replica_init(&arguments, output),
             Self::Run { config } => {
+                ignore_reload_signals()?;
                 let config = ReplicaConfig::read_file(&config)?;
                 run_replica(&config, Environment::default())?;
                 let index = config.index;

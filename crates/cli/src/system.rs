@@ -6,7 +6,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, Result};
 pub use heronfield_transport::raise_file_limit;
-use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGUSR1, SIGUSR2};
+use signal_hook::iterator::Signals;
+use signal_hook::low_level::signal_name;
 use tokio::signal::unix::{SignalKind, signal};
 
 /// Runs `future` to completion on a new multi-threaded runtime.
@@ -28,7 +30,34 @@ pub fn watch_termination_signals() -> Result<impl Future<Output = ()>> {
     })
 }
 
-/// Records SIGINT and SIGTERM for blocking code that must clean up. A second signal ends the process.
+/// Keeps a service running when its terminal closes, or when it is asked to reload or to reopen its log.
+pub fn ignore_reload_signals() -> Result<()> {
+    let mut signals = Signals::new([SIGHUP, SIGUSR1, SIGUSR2]).context("cannot handle SIGHUP")?;
+    let log_signals = move || {
+        for signal in signals.forever().filter_map(signal_name) {
+            tracing::info!(
+                signal,
+                "signal ignored; the configuration is read only at the start"
+            );
+        }
+    };
+    let thread = std::thread::Builder::new().name("signals".into());
+    thread.spawn(log_signals).context("cannot start a thread")?;
+    Ok(())
+}
+
+/// Returns whether SIGHUP is ignored, as it is under `nohup`.
+fn is_hangup_ignored() -> bool {
+    // SAFETY: all zeros is a valid `sigaction`, and without a new action the call only writes to it.
+    unsafe {
+        let mut action: libc::sigaction = std::mem::zeroed();
+        libc::sigaction(SIGHUP, std::ptr::null(), &mut action) == 0
+            && action.sa_sigaction == libc::SIG_IGN
+    }
+}
+
+/// Records SIGINT, SIGTERM and SIGHUP for blocking code that must clean up. A second signal ends the
+/// process, unless it is SIGHUP, which a closing terminal sends twice.
 #[derive(Debug)]
 pub struct TerminationFlag(Arc<AtomicBool>);
 
@@ -40,6 +69,9 @@ impl TerminationFlag {
             signal_hook::flag::register_conditional_default(signal, flag.clone())
                 .and_then(|_| signal_hook::flag::register(signal, flag.clone()))
                 .with_context(|| format!("cannot handle signal {signal}"))?;
+        }
+        if !is_hangup_ignored() {
+            signal_hook::flag::register(SIGHUP, flag.clone()).context("cannot handle SIGHUP")?;
         }
         Ok(Self(flag))
     }

@@ -124,6 +124,9 @@ impl Summary {
 }
 
 fn run_export(arguments: &ExportArguments, output: &Output) -> Result<()> {
+    if arguments.follow.is_some() {
+        crate::system::ignore_reload_signals()?;
+    }
     let files = ReplicaFiles::read_config(&arguments.config)?;
     let store = arguments.store.open_for_export(&files.directory)?;
     let source = files.get_archive_path().display().to_string();

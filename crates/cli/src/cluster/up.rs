@@ -14,7 +14,7 @@ use crate::system::TerminationFlag;
 const SUPERVISION_INTERVAL: Duration = Duration::from_millis(100);
 const STOP_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// Starts the replicas, reports each exit, and stops the rest on SIGINT or SIGTERM.
+/// Starts the replicas, reports each exit, and stops the rest on SIGINT, SIGTERM or SIGHUP.
 ///
 /// It keeps running when replicas exit, even all of them, unless they all fail by themselves.
 pub(super) fn run_cluster(directory: &ClusterDirectory, output: &Output) -> Result<()> {

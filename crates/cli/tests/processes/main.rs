@@ -19,6 +19,7 @@ mod permissions;
 mod runtime;
 mod sdk_queries;
 mod setup;
+mod signals;
 mod submit;
 mod support;
 mod view_reset;

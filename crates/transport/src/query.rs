@@ -9,10 +9,14 @@ use crate::{
     Peer, ThreadGuard, TransportError,
 };
 
+/// The one-way trips of TCP, TLS and the hello. An injected delay does not apply to a handshake, which
+/// is most of a query's time, so a query dials that much later.
+const HANDSHAKE_TRIP_COUNT: u32 = 6;
+
 /// Why a listener gave no answer.
 #[derive(Debug, thiserror::Error)]
 pub enum QueryError {
-    /// The first connection attempt failed, or the connection closed.
+    /// No address of the host accepted a connection, or the connection closed.
     #[error(transparent)]
     Closed(CloseReason),
     /// The time limit passed.
@@ -23,7 +27,7 @@ pub enum QueryError {
 type Answer = Result<Vec<u8>, QueryError>;
 
 /// Sends `question` to all `targets` in parallel and returns the first frame from each, in the
-/// order of `targets`. It makes one connection attempt per target and blocks for at most `timeout`.
+/// order of `targets`. It tries each address of a target once, and blocks for at most `timeout`.
 pub fn query_each(
     targets: Vec<DialOptions>,
     question: &[u8],
@@ -78,7 +82,10 @@ impl QueryLoop {
         let (answer_sender, answers) = mpsc::channel();
         let event_loop = EventLoop::new(&Dialer::start_threads(1)?)?;
         let handler = QueryHandler {
-            targets,
+            targets: Vec::from_iter(
+                (targets.into_iter().zip(0..)).map(|(options, tag)| DialOptions { tag, ..options }),
+            ),
+            first_asked_at: None,
             is_answer_due: BTreeMap::new(),
             question: Vec::new(),
             answer_sender,
@@ -92,8 +99,9 @@ impl QueryLoop {
 }
 
 struct QueryHandler {
-    /// Dialled at the first question.
+    /// Not yet dialled.
     targets: Vec<DialOptions>,
+    first_asked_at: Option<Instant>,
     /// Has an entry for each open connection.
     is_answer_due: BTreeMap<ConnectionId, bool>,
     question: Vec<u8>,
@@ -111,14 +119,26 @@ impl Handler for QueryHandler {
     type Command = Vec<u8>;
 
     fn handle_command(&mut self, connections: &mut Connections, question: Vec<u8>) {
-        for (options, tag) in self.targets.drain(..).zip(0..) {
-            connections.dial_destination(DialOptions { tag, ..options });
-        }
+        self.first_asked_at.get_or_insert_with(Instant::now);
         for (&id, is_answer_due) in &mut self.is_answer_due {
             *is_answer_due = true;
             connections.send_frame(id, &question);
         }
         self.question = question;
+    }
+
+    fn finish_iteration(&mut self, connections: &mut Connections) -> Option<Instant> {
+        let (asked_at, now) = (self.first_asked_at?, Instant::now());
+        let get_dial_time = |options: &DialOptions| {
+            asked_at + HANDSHAKE_TRIP_COUNT * options.hello.get_injected_delay()
+        };
+        for options in self
+            .targets
+            .extract_if(.., |options| get_dial_time(options) <= now)
+        {
+            connections.dial_destination(options);
+        }
+        self.targets.iter().map(get_dial_time).min()
     }
 
     fn handle_connected(&mut self, connections: &mut Connections, id: ConnectionId, _: &Peer) {

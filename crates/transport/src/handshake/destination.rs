@@ -16,7 +16,7 @@ const RESOLUTION_LIFETIME: Duration = Duration::from_secs(2);
 #[derive(Default)]
 pub(super) struct Destination {
     pub waiting_requests: VecDeque<DialRequest>,
-    /// The first address is the one in use; a failed connect rotates the list.
+    /// The address that last worked comes first.
     socket_addresses: VecDeque<SocketAddr>,
     resolved_at: Option<Instant>,
     is_resolving: bool,
@@ -38,33 +38,34 @@ impl Destination {
     pub fn finish_resolution(&mut self, socket_addresses: Vec<SocketAddr>, now: Instant) -> bool {
         (self.is_resolving, self.resolved_at) = (false, Some(now));
         if !socket_addresses.is_empty() {
-            let current_address = self.socket_addresses.front();
-            let current_index = socket_addresses
-                .iter()
-                .position(|address| Some(address) == current_address);
+            let preferred_address = self.socket_addresses.front().copied();
             self.socket_addresses = socket_addresses.into();
-            self.socket_addresses
-                .rotate_left(current_index.unwrap_or(0));
+            self.prefer_address(preferred_address);
         }
         !self.socket_addresses.is_empty()
     }
 
-    /// Returns the next request that may start its handshake, and the address to connect to.
-    pub fn start_handshake(&mut self) -> Option<(DialRequest, SocketAddr)> {
-        let socket_address = *self.socket_addresses.front()?;
-        if self.handshake_count >= MAX_HANDSHAKE_COUNT {
+    /// Returns the next request that may start its handshake, and the addresses to try.
+    pub fn start_handshake(&mut self) -> Option<(DialRequest, VecDeque<SocketAddr>)> {
+        if self.socket_addresses.is_empty() || self.handshake_count >= MAX_HANDSHAKE_COUNT {
             return None;
         }
         let request = self.waiting_requests.pop_front()?;
         self.handshake_count += 1;
-        Some((request, socket_address))
+        Some((request, self.socket_addresses.clone()))
     }
 
-    /// Records the end of a handshake with `socket_address`.
-    pub fn finish_handshake(&mut self, socket_address: SocketAddr, is_success: bool) {
+    /// Records the end of a handshake, and the address at which it succeeded.
+    pub fn finish_handshake(&mut self, working_address: Option<SocketAddr>) {
         self.handshake_count -= 1;
-        if !is_success && self.socket_addresses.front() == Some(&socket_address) {
-            self.socket_addresses.rotate_left(1);
-        }
+        self.prefer_address(working_address);
+    }
+
+    fn prefer_address(&mut self, preferred_address: Option<SocketAddr>) {
+        let index = self
+            .socket_addresses
+            .iter()
+            .position(|&address| Some(address) == preferred_address);
+        self.socket_addresses.rotate_left(index.unwrap_or(0));
     }
 }

@@ -6,29 +6,49 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use mio::net::TcpStream;
+use mio::{Interest, Registry, Token};
 use socket2::{Domain, Socket, Type};
 
-use super::{DialOptions, DialRequest};
+use super::DialOptions;
 use crate::handshake::exchange::Exchange;
 use crate::handshake::{CLIENT_SERVER_NAME, HANDSHAKE_TIMEOUT, REPLICA_SERVER_NAME};
 use crate::timeouts::DIAL_STEP_TIMEOUT;
 use crate::{CloseReason, Refusal};
 
 pub(super) struct Attempt {
-    pub(super) request: DialRequest,
     pub(super) socket_address: SocketAddr,
     pub(super) stream: TcpStream,
     /// `None` until TCP is connected, so a refused connect costs no key generation.
     pub(super) exchange: Option<Exchange>,
     pub(super) started_at: Instant,
     /// When the attempt started, TCP connected or bytes last arrived.
-    pub(super) progress_at: Instant,
+    progress_at: Instant,
 }
 
 impl Attempt {
+    pub(super) fn start_attempt(
+        socket_address: SocketAddr,
+        registry: &Registry,
+        token: Token,
+    ) -> io::Result<Self> {
+        let mut stream = start_connect(socket_address)?;
+        registry.register(&mut stream, token, Interest::READABLE | Interest::WRITABLE)?;
+        let started_at = Instant::now();
+        Ok(Self {
+            socket_address,
+            stream,
+            exchange: None,
+            started_at,
+            progress_at: started_at,
+        })
+    }
+
+    pub(super) fn is_connected(&self) -> bool {
+        self.exchange.is_some()
+    }
+
     /// Returns whether the listener has accepted the hello.
-    pub(super) fn advance_handshake(&mut self) -> Result<bool, CloseReason> {
-        let options = &self.request.options;
+    pub(super) fn advance_handshake(&mut self, options: &DialOptions) -> Result<bool, CloseReason> {
         if !options.build_link().is_open() {
             return Ok(false);
         }

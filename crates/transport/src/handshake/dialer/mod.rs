@@ -1,6 +1,7 @@
 //! Threads that resolve addresses and schedule outbound connection attempts.
 
 mod attempt;
+mod dial;
 
 use std::collections::HashMap;
 use std::io::{self};
@@ -9,10 +10,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
-use mio::{Events, Interest, Poll, Token};
+use mio::{Events, Poll, Token};
 use slab::Slab;
 
-use self::attempt::{Attempt, start_connect};
+use self::attempt::Attempt;
+use self::dial::Dial;
 use super::destination::Destination;
 use super::{EXPIRY_INTERVAL, Established};
 use crate::link::Link;
@@ -65,7 +67,7 @@ struct DialThreads {
     request_count: AtomicUsize,
 }
 
-/// One connection attempt. Exactly one result is sent to `event_loop`.
+/// One pass over the addresses of a host. Exactly one result is sent to `event_loop`.
 pub(crate) struct DialRequest {
     pub id: ConnectionId,
     pub options: Arc<DialOptions>,
@@ -90,7 +92,7 @@ impl Dialer {
                 poll,
                 mailbox: mailbox.clone(),
                 destinations: HashMap::new(),
-                attempts: Slab::new(),
+                dials: Slab::new(),
             };
             let guard = mailbox.spawn_receiver(&format!("dial-{index}"), || worker.run_loop())?;
             Ok((mailbox, guard))
@@ -116,7 +118,7 @@ struct DialWorker {
     poll: Poll,
     mailbox: Arc<Mailbox<Message>>,
     destinations: HashMap<String, Destination>,
-    attempts: Slab<Attempt>,
+    dials: Slab<Dial>,
 }
 
 impl DialWorker {
@@ -124,7 +126,7 @@ impl DialWorker {
         let (mut events, mut messages) = (Events::with_capacity(256), Vec::new());
         loop {
             let timeout = match self.mailbox.prepare_sleep() {
-                true => (!self.attempts.is_empty()).then_some(EXPIRY_INTERVAL),
+                true => (!self.dials.is_empty()).then_some(EXPIRY_INTERVAL),
                 false => Some(Duration::ZERO),
             };
             crate::event_loop::poll_events(&mut self.poll, &mut events, timeout)?;
@@ -134,13 +136,12 @@ impl DialWorker {
                 return Ok(());
             }
             for event in &events {
-                self.advance_attempt(event.token().0);
+                self.advance_dial(event.token().0);
             }
             for message in messages.drain(..) {
                 self.handle_message(message);
             }
-            self.expire_attempts(polled_at);
-            self.start_attempts();
+            self.schedule_dials(polled_at);
         }
     }
 
@@ -198,78 +199,47 @@ impl DialWorker {
         }
     }
 
-    fn start_attempts(&mut self) {
-        for destination in self.destinations.values_mut() {
-            while let Some((request, socket_address)) = destination.start_handshake() {
-                let token = Token(self.attempts.vacant_key());
-                let connect_result = start_connect(socket_address).and_then(|mut stream| {
-                    self.poll.registry().register(
-                        &mut stream,
-                        token,
-                        Interest::READABLE | Interest::WRITABLE,
-                    )?;
-                    Ok(stream)
-                });
-                match connect_result {
-                    Ok(stream) => {
-                        let started_at = Instant::now();
-                        self.attempts.insert(Attempt {
-                            request,
-                            socket_address,
-                            stream,
-                            exchange: None,
-                            started_at,
-                            progress_at: started_at,
-                        });
-                    }
-                    Err(error) => {
-                        destination.finish_handshake(socket_address, false);
-                        request
-                            .event_loop
-                            .send_dial_result(request.id, Err(error.into()));
-                    }
+    fn advance_dial(&mut self, index: usize) {
+        if let Some(attempt) = self.dials.get_mut(index).and_then(Dial::advance_attempts) {
+            self.finish_dial(index, Ok(attempt));
+        }
+    }
+
+    fn schedule_dials(&mut self, now: Instant) {
+        loop {
+            for destination in self.destinations.values_mut() {
+                while let Some((request, socket_addresses)) = destination.start_handshake() {
+                    let token = Token(self.dials.vacant_key());
+                    self.dials
+                        .insert(Dial::new(request, socket_addresses, token));
                 }
+            }
+            let registry = self.poll.registry();
+            let failures = Vec::from_iter(self.dials.iter_mut().filter_map(|(index, dial)| {
+                Some((index, dial.schedule_attempts(registry, now).err()?))
+            }));
+            if failures.is_empty() {
+                return;
+            }
+            // Each failure lets a waiting request start.
+            for (index, reason) in failures {
+                self.finish_dial(index, Err(reason));
             }
         }
     }
 
-    fn advance_attempt(&mut self, index: usize) {
-        match self.attempts.get_mut(index).map(Attempt::advance_handshake) {
-            None | Some(Ok(false)) => {}
-            Some(result) => self.finish_attempt(index, result.map(drop)),
-        }
-    }
-
-    fn expire_attempts(&mut self, now: Instant) {
-        let expired_attempts: Vec<_> = self
-            .attempts
-            .iter()
-            .filter_map(|(index, attempt)| Some((index, attempt.find_expired_timeout(now)?)))
-            .collect();
-        for (index, timeout) in expired_attempts {
-            self.finish_attempt(index, Err(CloseReason::HandshakeTimeout(timeout)));
-        }
-    }
-
-    fn finish_attempt(&mut self, index: usize, result: Result<(), CloseReason>) {
-        let Attempt {
-            request,
-            socket_address,
-            mut stream,
-            exchange,
-            ..
-        } = self.attempts.remove(index);
+    fn finish_dial(&mut self, index: usize, result: Result<Attempt, CloseReason>) {
+        let request = self.dials.remove(index).request;
         if let Some(destination) = self.destinations.get_mut(&request.options.address) {
-            destination.finish_handshake(socket_address, result.is_ok());
+            destination
+                .finish_handshake(result.as_ref().ok().map(|attempt| attempt.socket_address));
         }
-        let result = result.and_then(|()| {
-            self.poll.registry().deregister(&mut stream)?;
-            let session = exchange
-                .expect("an accepted attempt has an exchange")
-                .session;
+        let result = result.and_then(|mut attempt| {
+            self.poll.registry().deregister(&mut attempt.stream)?;
+            let exchange = attempt.exchange.expect("an accepted attempt has one");
             Ok(Box::new(Established {
-                stream,
-                session,
+                stream: attempt.stream,
+                session: exchange.session,
                 link: request.options.build_link(),
             }))
         });

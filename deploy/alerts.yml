@@ -1,31 +1,46 @@
-# Prometheus rules for one operator's replica, scraped as job "heronfield".
+# Prometheus rules for one operator's replica, scraped as job "heronfield" every 5 to 60 s.
+# Durations of 65 s, 70 s and 130 s exceed one or two of the longest scrape interval.
 groups:
   - name: heronfield
     rules:
       - alert: HeronfieldReplicaDown
         expr: up{job="heronfield"} == 0
-        for: 1m
+        for: 70s
         labels: { severity: page }
         annotations: { summary: "{{ $labels.instance }} does not answer scrapes" }
       - alert: HeronfieldReplicaNotReady
-        expr: heronfield_ready == 0
+        # A scrape that fails during a restart must not reset the duration.
+        expr: last_over_time(heronfield_ready[5m]) == 0
         for: 10m
         labels: { severity: page }
-        annotations: { summary: "{{ $labels.instance }} is still recovering; see heronfield_phase" }
+        annotations: { summary: "{{ $labels.instance }} is not ready; see heronfield_phase" }
+      - alert: HeronfieldReplicaRestarting
+        expr: changes(heronfield_start_time_seconds[15m]) > 3
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} restarted more than 3 times in 15 minutes" }
+      - alert: HeronfieldReplicaImpaired
+        expr: max without (phase) (heronfield_phase{phase=~"clock_skewed|not_voting|not_executing"}) == 1
+        for: 70s
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} runs but does not vote or execute; see heronfield_phase" }
       - alert: HeronfieldNoQuorum
-        expr: heronfield_phase{phase="no_quorum"} == 1
+        expr: heronfield_phase{phase="no_quorum"} == 1 and sum_over_time(heronfield_phase{phase="no_quorum"}[130s]) > 1
         for: 30s
         labels: { severity: page }
         annotations: { summary: "{{ $labels.instance }} is cut off, or more than f replicas are down" }
       - alert: HeronfieldNoCommits
         # An idle leader commits empty blocks, so the height always rises.
-        expr: changes(heronfield_committed_height[1m]) == 0 and heronfield_ready == 1
+        # The second line ensures that the first compares two different scrapes.
+        expr: >-
+          heronfield_committed_height == heronfield_committed_height offset 70s
+          and present_over_time(heronfield_committed_height[65s])
+          and heronfield_ready == 1 and heronfield_ready offset 70s == 1
         labels: { severity: page }
         annotations: { summary: "{{ $labels.instance }} has committed no block for a minute" }
       - alert: HeronfieldQuorumAtRisk
         # Fires when f or more peers are not ready; n - 1 = 3f.
         expr: 3 * sum without (peer) (heronfield_peer_ready * heronfield_peer_connected) <= 2 * count without (peer) (heronfield_peer_ready)
-        for: 1m
+        for: 70s
         labels: { severity: page }
         annotations: { summary: "One more failure stops commits; do not restart {{ $labels.instance }}" }
       - alert: HeronfieldEquivocation
@@ -33,11 +48,19 @@ groups:
         labels: { severity: page }
         annotations: { summary: "{{ $labels.instance }} holds proof that a replica signed conflicting messages" }
       - alert: HeronfieldAlarm
-        expr: heronfield_alarm == 1
+        expr: heronfield_alarm{kind!="archive_incomplete"} == 1
         labels: { severity: page }
         annotations: { summary: "{{ $labels.instance }} raised {{ $labels.kind }}; the status page has the text" }
+      - alert: HeronfieldArchiveIncomplete
+        # A replica refills its archive by itself, so only a gap that does not shrink needs an operator.
+        expr: heronfield_archive_missing_segments >= (heronfield_archive_missing_segments offset 10m > 0)
+        labels: { severity: page }
+        annotations: { summary: "The archive of {{ $labels.instance }} has had a gap for 10 minutes that is not being refilled" }
       - alert: HeronfieldCheckpointStalled
-        expr: changes(heronfield_stable_checkpoint[2m]) == 0 and heronfield_ready == 1
+        expr: >-
+          heronfield_stable_checkpoint == heronfield_stable_checkpoint offset 2m
+          and present_over_time(heronfield_stable_checkpoint[65s])
+          and heronfield_ready == 1 and heronfield_ready offset 2m == 1
         labels: { severity: page }
         annotations: { summary: "No new stable checkpoint on {{ $labels.instance }}, so its WAL cannot be truncated" }
       - alert: HeronfieldDiskFilling
@@ -46,7 +69,8 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "The disk of {{ $labels.instance }} fills within a day" }
       - alert: HeronfieldFrequentViewChanges
-        expr: changes(heronfield_view[10m]) > 5
+        # Counts views and not scrapes. A replica that is starting reports view 0.
+        expr: heronfield_view - min_over_time((heronfield_view unless heronfield_ready == 0)[10m:15s]) > 5
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.instance }} saw more than 5 view changes in 10 minutes" }
       - alert: HeronfieldSlowWalSync

@@ -2,13 +2,18 @@
 
 use std::time::Duration;
 
-use heronfield_protocol::{DecodeError, Genesis, ReplicaStatus, SigningKey, decode_value};
+use heronfield_protocol::{
+    Committee, DecodeError, Genesis, ReplicaStatus, SigningKey, decode_value,
+};
 use heronfield_transport::{
-    ConnectionKind, ConnectionLimits, Hello, QueryError, TransportError, query_each,
+    ConnectionKind, ConnectionLimits, DialOptions, Hello, QueryError, TransportError, query_each,
 };
 
-use crate::list_dial_options;
+use crate::{ReplicaAddress, list_dial_options};
 
+/// Covers a resolver's fall-back to its second server, or four round trips of a second each. A stopped
+/// or cut-off replica fails sooner, at a timeout of the handshake.
+pub const STATUS_TIMEOUT: Duration = Duration::from_secs(7);
 const LIMITS: ConnectionLimits = ConnectionLimits {
     max_frame_size: 1 << 20,
     max_queued_size: 1 << 10,
@@ -25,21 +30,102 @@ pub enum StatusQueryError {
     Malformed(#[from] DecodeError),
 }
 
+impl From<&str> for ReplicaAddress {
+    fn from(address: &str) -> Self {
+        Self {
+            address: address.into(),
+            injected_delay_us: 0,
+        }
+    }
+}
+
 /// Asks every replica for its status, in parallel, and blocks for at most `timeout`.
 ///
 /// `addresses` and the results are in index order. `key` is a bank's key, an operator's key or a
 /// replica's TLS key.
 pub fn query_statuses(
     genesis: &Genesis,
-    addresses: impl IntoIterator<Item = impl Into<String>>,
+    addresses: impl IntoIterator<Item = impl Into<ReplicaAddress>>,
     key: &SigningKey,
     timeout: Duration,
 ) -> Result<Vec<Result<ReplicaStatus, StatusQueryError>>, TransportError> {
+    query_targets(list_status_targets(genesis, addresses, key)?, timeout)
+}
+
+pub(crate) fn list_status_targets(
+    genesis: &Genesis,
+    addresses: impl IntoIterator<Item = impl Into<ReplicaAddress>>,
+    key: &SigningKey,
+) -> Result<Vec<DialOptions>, TransportError> {
+    let replicas = Vec::from_iter(addresses.into_iter().map(Into::into));
     let hello = Hello::new(genesis.compute_cluster_id().0.0, ConnectionKind::Status);
-    let targets = list_dial_options(genesis, addresses, key, hello, LIMITS)?;
+    let addresses = replicas.iter().map(|replica| &replica.address);
+    let mut targets = list_dial_options(genesis, addresses, key, hello, LIMITS)?;
+    for (target, replica) in targets.iter_mut().zip(&replicas) {
+        target.hello = hello.with_injected_delay(replica.get_injected_delay());
+    }
+    Ok(targets)
+}
+
+/// Returns the index of the leader among `statuses`, which are in index order.
+///
+/// A restarting, lagging or faulty replica may also claim to lead. The claim whose view the most
+/// replicas share counts, unless f+1 have left that view.
+pub fn find_leader_index(
+    statuses: &[Option<&ReplicaStatus>],
+    committee: &Committee,
+) -> Option<usize> {
+    let views = statuses.iter().flatten().map(|status| status.view);
+    let claims = statuses.iter().enumerate().filter_map(|(index, status)| {
+        let view = status
+            .filter(|status| status.is_ready && status.is_leader)?
+            .view;
+        let ahead_count = views.clone().filter(|&other| other > view).count();
+        let member_count = views.clone().filter(|&other| other == view).count();
+        (usize::from(committee.get_leader(view)) == index
+            && ahead_count <= committee.get_fault_limit())
+        .then_some((member_count, view, index))
+    });
+    claims.max().map(|(_, _, index)| index)
+}
+
+pub(crate) fn query_targets(
+    targets: Vec<DialOptions>,
+    timeout: Duration,
+) -> Result<Vec<Result<ReplicaStatus, StatusQueryError>>, TransportError> {
     let answers = query_each(targets, &[0], timeout)?;
     Ok(answers
         .into_iter()
         .map(|answer| Ok(decode_value(&answer?)?))
         .collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use heronfield_protocol::{ClusterId, View};
+
+    use super::*;
+
+    #[test]
+    fn find_one_leader_among_conflicting_claims() {
+        let keys = (0..4).map(|seed| SigningKey::from_seed([seed; 32]).get_public_key());
+        let committee = Committee::new(ClusterId::default(), keys.collect());
+        // Every replica claims to lead its view, and replica 2 is not ready.
+        for (views, expected) in [
+            ([0, 1, 1, 1], Some(1)),
+            ([1, 1, 1, 99], Some(1)),
+            ([0, 2, 2, 2], None),
+        ] {
+            let statuses = [0, 1, 2, 3].map(|index| ReplicaStatus {
+                view: View(views[index]),
+                is_leader: true,
+                is_ready: index != 2,
+                ..ReplicaStatus::default()
+            });
+            assert_eq!(
+                find_leader_index(&statuses.each_ref().map(Some), &committee),
+                expected
+            );
+        }
+    }
 }

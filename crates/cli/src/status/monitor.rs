@@ -7,14 +7,14 @@ use std::{fs, thread};
 use anyhow::{Context, Result};
 use heronfield_client::BankConfig;
 use heronfield_protocol::{Committee, Genesis, SigningKey};
-use heronfield_replica::{ReplicaConfig, query_statuses};
+use heronfield_replica::{
+    ReplicaAddress, ReplicaConfig, STATUS_TIMEOUT, find_leader_index, query_statuses,
+};
 
 use super::{ReplicaReport, StatusReport};
 use crate::cluster::ClusterDirectory;
 use crate::progress::start_spinner;
 
-/// A replica that does not answer in this time is reported as unreachable.
-const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The addresses of a cluster's replicas, and a member's key with which to query them.
@@ -22,7 +22,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 pub struct ClusterMonitor {
     genesis: Genesis,
     committee: Committee,
-    addresses: Vec<String>,
+    addresses: Vec<ReplicaAddress>,
     key: SigningKey,
 }
 
@@ -40,24 +40,27 @@ impl ClusterMonitor {
             return Self::open_replica(&ReplicaConfig::read_file(path)?);
         }
         let config = BankConfig::load_file(path)?;
-        let addresses = config.replicas.into_iter().map(|replica| replica.address);
+        let addresses = config.replicas.into_iter().map(|replica| ReplicaAddress {
+            address: replica.address,
+            injected_delay_us: replica.delay_us,
+        });
         Self::read_files(&config.genesis_file, &config.key_file, addresses.collect())
     }
 
     /// Monitors the cluster of the replica `config`.
     pub fn open_replica(config: &ReplicaConfig) -> Result<Self> {
-        let addresses = config
-            .replicas
-            .iter()
-            .map(|replica| replica.address.clone());
         Self::read_files(
             &config.genesis_file,
             &config.tls_key_file,
-            addresses.collect(),
+            config.replicas.clone(),
         )
     }
 
-    fn read_files(genesis_path: &Path, key_path: &Path, addresses: Vec<String>) -> Result<Self> {
+    fn read_files(
+        genesis_path: &Path,
+        key_path: &Path,
+        addresses: Vec<ReplicaAddress>,
+    ) -> Result<Self> {
         let genesis = Genesis::read_file(genesis_path)?;
         anyhow::ensure!(
             addresses.len() == genesis.replicas.len(),
@@ -76,10 +79,20 @@ impl ClusterMonitor {
 
     /// Queries every replica once, in parallel.
     pub fn fetch_report(&self) -> Result<StatusReport> {
-        let answers = query_statuses(&self.genesis, &self.addresses, &self.key, QUERY_TIMEOUT)?;
+        let answers = query_statuses(
+            &self.genesis,
+            self.addresses.clone(),
+            &self.key,
+            STATUS_TIMEOUT,
+        )?;
+        let statuses = Vec::from_iter(answers.iter().map(|answer| answer.as_ref().ok()));
+        let leader_index = find_leader_index(&statuses, &self.committee);
         let replicas = (answers.into_iter().zip(&self.addresses).enumerate()).map(
-            |(index, (answer, address))| match answer {
-                Ok(status) => ReplicaReport::from_status(index, address, status, &self.committee),
+            |(index, (answer, ReplicaAddress { address, .. }))| match answer {
+                Ok(status) => ReplicaReport {
+                    is_leader: leader_index == Some(index),
+                    ..ReplicaReport::from_status(index, address, status, &self.committee)
+                },
                 Err(error) => ReplicaReport::from_error(index, address, error),
             },
         );

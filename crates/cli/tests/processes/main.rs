@@ -16,6 +16,7 @@ mod gateway_bodies;
 mod lifecycle;
 mod membership;
 mod permissions;
+mod reachability;
 mod runtime;
 mod sdk_queries;
 mod setup;

@@ -1,17 +1,27 @@
 //! The JSON behind the status page: what every replica says about itself.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use heronfield_protocol::status::RecoveryProgress;
-use heronfield_protocol::{ClusterId, Digest, Height, ReplicaIndex, ReplicaStatus, View};
-use heronfield_transport::TransportError;
+use heronfield_protocol::{
+    ClusterId, Committee, Digest, Height, ReplicaIndex, ReplicaStatus, View,
+};
+use heronfield_transport::{DialOptions, TransportError};
 use serde::Serialize;
+use tokio::sync::{Mutex, watch};
 
 use super::MonitoringSources;
-use crate::query_statuses;
+use crate::status_query::{list_status_targets, query_targets};
+use crate::{STATUS_TIMEOUT, find_leader_index};
 
-const QUERY_TIMEOUT: Duration = Duration::from_millis(700);
+/// All viewers share one answer of a replica within this time.
+const ANSWER_LIFETIME: Duration = Duration::from_millis(500);
+/// A replica that takes longer is shown with its previous answer, so that it delays no other row.
+const REFRESH_TIMEOUT: Duration = Duration::from_millis(500);
+/// An older answer is not shown; the view waits for the next.
+const MAX_ANSWER_AGE: Duration = STATUS_TIMEOUT.saturating_add(Duration::from_secs(3));
 
 #[derive(Serialize)]
 pub(super) struct ClusterView {
@@ -58,27 +68,106 @@ impl From<ReplicaStatus> for ReplicaRow {
     }
 }
 
-/// Queries every replica. It blocks for at most [`QUERY_TIMEOUT`].
-pub(super) fn query_cluster(sources: &MonitoringSources) -> Result<ClusterView, TransportError> {
-    let addresses = sources
-        .config
-        .replicas
-        .iter()
-        .map(|replica| &replica.address);
-    let results = query_statuses(&sources.genesis, addresses, &sources.tls_key, QUERY_TIMEOUT)?;
-    let replicas = results.into_iter().map(|result| {
-        result.map_or_else(
-            |error| ReplicaRow::Unreachable {
-                error: error.to_string(),
-            },
-            Into::into,
-        )
-    });
-    let committee = sources.genesis.build_committee();
-    Ok(ClusterView {
-        cluster_id: committee.get_cluster_id(),
-        local_index: sources.config.index,
-        quorum_size: committee.get_quorum_size(),
-        replicas: replicas.collect(),
-    })
+type Answer = Result<ReplicaStatus, String>;
+
+/// Queries one replica, never twice at a time.
+struct ReplicaPoller {
+    target: DialOptions,
+    query_lock: Arc<Mutex<()>>,
+    last_answer: watch::Sender<Option<(Instant, Answer)>>,
+}
+
+impl ReplicaPoller {
+    fn start_query(&self) {
+        let is_fresh = (self.last_answer.borrow().as_ref())
+            .is_some_and(|(received_at, _)| received_at.elapsed() < ANSWER_LIFETIME);
+        if !is_fresh && let Ok(guard) = self.query_lock.clone().try_lock_owned() {
+            let (target, last_answer) = (self.target.clone(), self.last_answer.clone());
+            tokio::task::spawn_blocking(move || {
+                let answer = match query_targets(vec![target], STATUS_TIMEOUT) {
+                    Ok(mut answers) => answers.remove(0).map_err(|error| error.to_string()),
+                    Err(error) => Err(error.to_string()),
+                };
+                last_answer.send_replace(Some((Instant::now(), answer)));
+                drop(guard);
+            });
+        }
+    }
+
+    /// Waits for an answer that was at most `max_age` old at `requested_at`.
+    async fn wait_for_answer(&self, requested_at: Instant, max_age: Duration) -> Answer {
+        let mut receiver = self.last_answer.subscribe();
+        loop {
+            if let Some((received_at, answer)) = &*receiver.borrow_and_update()
+                && *received_at + max_age >= requested_at
+            {
+                return answer.clone();
+            }
+            receiver.changed().await.expect("self holds the sender");
+        }
+    }
+}
+
+/// Queries the replicas while somebody views the page.
+pub(super) struct ClusterPoller {
+    committee: Committee,
+    local_index: ReplicaIndex,
+    replicas: Vec<ReplicaPoller>,
+}
+
+impl ClusterPoller {
+    pub(super) fn new(sources: &MonitoringSources) -> Result<Self, TransportError> {
+        let MonitoringSources {
+            genesis,
+            config,
+            tls_key,
+            ..
+        } = sources;
+        let targets = list_status_targets(genesis, config.replicas.clone(), tls_key)?;
+        Ok(Self {
+            committee: genesis.build_committee(),
+            local_index: config.index,
+            replicas: Vec::from_iter(targets.into_iter().map(|target| ReplicaPoller {
+                target,
+                query_lock: Arc::default(),
+                last_answer: watch::Sender::default(),
+            })),
+        })
+    }
+
+    pub(super) async fn fetch_view(&self) -> ClusterView {
+        let requested_at = Instant::now();
+        self.replicas.iter().for_each(ReplicaPoller::start_query);
+        let collect_answers = async |max_age| {
+            let mut answers = Vec::new();
+            for replica in &self.replicas {
+                answers.push(replica.wait_for_answer(requested_at, max_age).await);
+            }
+            answers
+        };
+        let answers =
+            match tokio::time::timeout(REFRESH_TIMEOUT, collect_answers(ANSWER_LIFETIME)).await {
+                Ok(answers) => answers,
+                Err(_) => collect_answers(MAX_ANSWER_AGE).await,
+            };
+        let statuses = Vec::from_iter(answers.iter().map(|answer| answer.as_ref().ok()));
+        let leader_index = find_leader_index(&statuses, &self.committee);
+        let rows = answers
+            .into_iter()
+            .enumerate()
+            .map(|(index, answer)| match answer {
+                Ok(status) => ReplicaStatus {
+                    is_leader: leader_index == Some(index),
+                    ..status
+                }
+                .into(),
+                Err(error) => ReplicaRow::Unreachable { error },
+            });
+        ClusterView {
+            cluster_id: self.committee.get_cluster_id(),
+            local_index: self.local_index,
+            quorum_size: self.committee.get_quorum_size(),
+            replicas: rows.collect(),
+        }
+    }
 }

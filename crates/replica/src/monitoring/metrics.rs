@@ -1,12 +1,13 @@
 //! The metrics that the threads update as they work. Each update covers a batch, not a transfer.
 
 use std::f64::consts::SQRT_2;
+use std::time::UNIX_EPOCH;
 
 use heronfield_protocol::RefusalReason;
 use heronfield_state::StateCounter;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
@@ -17,6 +18,7 @@ pub(crate) struct Metrics {
     pub bank_connections: Gauge,
     pub request_seconds: Histogram,
     pub wal_size_bytes: Gauge,
+    start_time_seconds: f64,
     refused_requests: Family<Label, Counter>,
     state_events: Family<Label, Counter>,
     stage_seconds: Family<Label, Histogram>,
@@ -27,12 +29,14 @@ impl Default for Metrics {
         Self {
             admitted_requests: Counter::default(),
             bank_connections: Gauge::default(),
-            request_seconds: Histogram::new(exponential_buckets(0.0005, SQRT_2, 29)),
+            request_seconds: Histogram::new(exponential_buckets(0.0005, SQRT_2.sqrt(), 81)),
             wal_size_bytes: Gauge::default(),
+            start_time_seconds: UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64(),
             refused_requests: Family::default(),
             state_events: Family::default(),
             stage_seconds: Family::new_with_constructor(|| {
-                Histogram::new(exponential_buckets(0.000_032, 2.0, 18))
+                // One bound is 20 ms, the threshold of the alert on WAL syncs.
+                Histogram::new(exponential_buckets(0.02 / 512.0, 2.0, 18))
             }),
         }
     }
@@ -65,6 +69,11 @@ impl Metrics {
     }
 
     pub fn register_all(&self, registry: &mut Registry) {
+        registry.register(
+            "start_time_seconds",
+            "When the process started, since the Unix epoch",
+            ConstGauge::new(self.start_time_seconds),
+        );
         registry.register(
             "state_events",
             "Images, fetches, repairs and invalid answers",

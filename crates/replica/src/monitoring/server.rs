@@ -4,7 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::thread::JoinHandle;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use axum::extract::State;
 use axum::http::StatusCode;
@@ -19,9 +19,9 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use prometheus_client::registry::Registry;
 use tokio::net::TcpListener;
-use tokio::sync::{Mutex, Semaphore, oneshot};
+use tokio::sync::{Semaphore, oneshot};
 
-use super::cluster_view::{ClusterView, query_cluster};
+use super::cluster_view::ClusterPoller;
 use super::status_metrics::register_status;
 use super::{Metrics, SharedStatus};
 use crate::{ReplicaConfig, ReplicaError};
@@ -33,8 +33,6 @@ const HEADER_TIMEOUT: Duration = Duration::from_secs(10);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// The ordering loop publishes the status at least ten times a second unless it is stuck.
 const MAX_STATUS_AGE: Duration = Duration::from_secs(10);
-/// All viewers share one query of the peers within this time.
-const CLUSTER_VIEW_LIFETIME: Duration = Duration::from_millis(500);
 const OPEN_METRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 /// What the server reads.
@@ -49,7 +47,7 @@ pub(crate) struct MonitoringSources {
 
 struct ServerState {
     sources: MonitoringSources,
-    cluster_view: Mutex<Option<(Instant, Arc<ClusterView>)>>,
+    cluster_poller: ClusterPoller,
 }
 
 /// Dropping it closes the socket and stops the thread.
@@ -79,7 +77,7 @@ impl MonitoringServer {
             let _context = runtime.enter();
             TcpListener::from_std(listener)?
         };
-        runtime.spawn(serve_connections(listener, build_routes(sources)));
+        runtime.spawn(serve_connections(listener, build_routes(sources)?));
         let (stop_sender, stop_receiver) = oneshot::channel();
         let thread = std::thread::Builder::new()
             .name("monitoring".into())
@@ -127,8 +125,9 @@ async fn serve_connections(listener: TcpListener, routes: Router) {
     }
 }
 
-fn build_routes(sources: MonitoringSources) -> Router {
-    Router::new()
+fn build_routes(sources: MonitoringSources) -> io::Result<Router> {
+    let cluster_poller = ClusterPoller::new(&sources).map_err(io::Error::other)?;
+    Ok(Router::new()
         .route(
             "/",
             serve_asset("text/html; charset=utf-8", include_str!("page/index.html")),
@@ -147,8 +146,8 @@ fn build_routes(sources: MonitoringSources) -> Router {
         .route("/readyz", get(get_readiness))
         .with_state(Arc::new(ServerState {
             sources,
-            cluster_view: Mutex::default(),
-        }))
+            cluster_poller,
+        })))
 }
 
 fn serve_asset(
@@ -179,8 +178,7 @@ async fn get_liveness(State(state): State<Arc<ServerState>>) -> (StatusCode, Str
 
 async fn get_readiness(State(state): State<Arc<ServerState>>) -> (StatusCode, String) {
     let status = state.sources.status.get_status();
-    let is_ready = status.is_ready && state.sources.status.get_age() < MAX_STATUS_AGE;
-    let code = if is_ready {
+    let code = if status.is_ready {
         StatusCode::OK
     } else {
         StatusCode::SERVICE_UNAVAILABLE
@@ -208,20 +206,8 @@ async fn get_metrics(State(state): State<Arc<ServerState>>) -> Result<Response, 
     Ok(([(CONTENT_TYPE, OPEN_METRICS_TYPE)], text).into_response())
 }
 
-async fn get_cluster_view(State(state): State<Arc<ServerState>>) -> Result<Response, StatusCode> {
-    // The lock is held on the blocking thread, so a client that disconnects starts no second query.
-    let query = tokio::task::spawn_blocking(move || {
-        let mut cache = state.cluster_view.blocking_lock();
-        match &*cache {
-            Some((queried_at, view)) if queried_at.elapsed() < CLUSTER_VIEW_LIFETIME => {
-                Ok(view.clone())
-            }
-            _ => query_cluster(&state.sources)
-                .map(|view| cache.insert((Instant::now(), Arc::new(view))).1.clone()),
-        }
-    });
-    let view = query.await.map_err(report_error)?.map_err(report_error)?;
-    Ok(Json(&*view).into_response())
+async fn get_cluster_view(State(state): State<Arc<ServerState>>) -> Response {
+    Json(state.cluster_poller.fetch_view().await).into_response()
 }
 
 fn report_error(error: impl std::fmt::Display) -> StatusCode {

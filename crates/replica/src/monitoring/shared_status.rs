@@ -7,6 +7,9 @@ use heronfield_protocol::status::{ArchiveStatus, Phase};
 use heronfield_protocol::{ReplicaIndex, ReplicaStatus};
 use parking_lot::Mutex;
 
+/// The ordering loop publishes at least ten times a second, and does not vote while it is stuck.
+const READY_LIFETIME: Duration = Duration::from_secs(3);
+
 pub(crate) struct SharedStatus {
     published: Mutex<(Arc<ReplicaStatus>, Instant)>,
     archive: Mutex<Option<ArchiveStatus>>,
@@ -43,12 +46,34 @@ impl SharedStatus {
         *self.archive.lock() = Some(archive);
     }
 
+    /// Returns the last publication, as not ready if it is older than [`READY_LIFETIME`].
     pub fn get_status(&self) -> Arc<ReplicaStatus> {
-        self.published.lock().0.clone()
+        let (mut status, published_at) = self.published.lock().clone();
+        if status.is_ready && published_at.elapsed() >= READY_LIFETIME {
+            let status = Arc::make_mut(&mut status);
+            (status.is_ready, status.progress.phase) = (false, Phase::NotVoting);
+        }
+        status
     }
 
     /// Returns the time since the last publication.
     pub fn get_age(&self) -> Duration {
         self.published.lock().1.elapsed()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn report_stuck_ordering_loop_as_not_ready() {
+        let shared = SharedStatus::new(ReplicaIndex(0));
+        let mut status = ReplicaStatus::default();
+        (status.is_ready, status.progress.phase) = (true, Phase::Ready);
+        shared.publish_status(status);
+        assert!(shared.get_status().is_ready);
+        shared.published.lock().1 -= READY_LIFETIME;
+        assert!(!shared.get_status().is_ready);
     }
 }

@@ -19,8 +19,9 @@ pub(super) fn register_status(
     let mut register = |name, help, value| register_gauge(registry, name, help, value);
     let help = "Whether the replica votes and answers banks";
     register("ready", help, Some(status.is_ready.into()));
-    let help = "Whether the replica leads its view";
-    register("leader", help, Some(status.is_leader.into()));
+    let help = "Whether the replica is ready and leads its view";
+    let is_leader = status.is_ready && status.is_leader;
+    register("leader", help, Some(is_leader.into()));
     let help = "Memory in requests that wait to be ordered";
     register("pool_bytes", help, Some(status.pool_bytes));
     let help = "Replicas proven to have signed conflicting messages";

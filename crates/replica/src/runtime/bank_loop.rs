@@ -49,15 +49,12 @@ impl BankLoop {
 
     fn send_messages(&mut self, connections: &mut Connections, messages: Vec<AddressedMessage>) {
         for addressed in messages {
+            self.latency_sampler
+                .record_answer(&addressed.message, connections.get_time());
             let endpoint = Endpoint::Bank(addressed.bank_id, addressed.session_id);
             let send_frame = |connections: &mut Connections, id| {
-                match &addressed.message {
-                    BankMessage::Reply(reply) => self
-                        .latency_sampler
-                        .record_reply(&reply.request_digest, connections.get_time()),
-                    BankMessage::Refusal { reason, .. } => {
-                        self.router.metrics.count_refusal(*reason)
-                    }
+                if let BankMessage::Refusal { reason, .. } = addressed.message {
+                    self.router.metrics.count_refusal(reason);
                 }
                 self.frame.clear();
                 encode_into(&addressed.message, &mut self.frame);
@@ -69,10 +66,9 @@ impl BankLoop {
 
     fn forward_requests(&mut self, connections: &mut Connections) {
         let (AdmissionOutput { requests, refusals }, charge) = self.stage.flush_batch();
-        if let Some((first_request, charge)) = requests.first().zip(charge) {
+        if let Some(charge) = charge.filter(|_| !requests.is_empty()) {
             let started_at = connections.get_time();
-            self.latency_sampler
-                .record_request(first_request.get_digest(), started_at);
+            self.latency_sampler.record_requests(&requests, started_at);
             let request_count = requests.len();
             self.router
                 .ordering_loop

@@ -1,12 +1,25 @@
-// Polls cluster.json and metrics once a second. Text from replicas is only ever set as text nodes.
+// Polls cluster.json and metrics about once a second. Text from replicas is only ever set as text nodes.
 
 const POLL_INTERVAL_MS = 1000;
+const FETCH_TIMEOUT_MS = 10_000;
+// Older figures are marked as stale, and no line joins samples that are further apart.
+const MAX_AGE_SECONDS = 3.5;
+// An idle leader commits empty blocks, and a change of leader takes less time.
+const MAX_COMMIT_GAP_SECONDS = 5;
 const PLOT_SECONDS = 120;
 const PLOT_AREA = { left: 62, right: 492, top: 12, bottom: 168 };
 
 const samples = [];
 let previousCounters;
+// The last cluster.json, with its time, the network's height and the time at which that last changed.
+let cluster;
+let fetchError;
+// The last counters whose height had not risen.
+let stalledCounters;
 
+const readClock = () => Date.now() / 1000;
+const sleepFor = (durationMs) => new Promise((resolve) => setTimeout(resolve, durationMs));
+const isRecent = (record) => record !== undefined && Math.abs(readClock() - record.seconds) < MAX_AGE_SECONDS;
 const findElement = (id) => document.getElementById(id);
 const formatNumber = (value) => value?.toLocaleString("en-US", { maximumFractionDigits: value < 100 ? 1 : 0 }) ?? "–";
 
@@ -23,8 +36,11 @@ function createSvgElement(name, attributes, text = "") {
   return element;
 }
 
+// A replica that is handing over still votes, but nobody should count on it.
+const isReady = (replica) => replica.is_ready && replica.progress.phase === "ready";
+
 function createStateCell({ is_ready, progress }) {
-  const className = is_ready ? "ok" : "warning";
+  const className = isReady({ is_ready, progress }) ? "ok" : "warning";
   const cell = createElement("td", { className }, progress.phase.replaceAll("_", " "));
   if (!is_ready && progress.total > 0) {
     cell.append(createElement("progress", { max: progress.total, value: progress.completed }));
@@ -56,25 +72,72 @@ function listAlarms(replica, index) {
   return texts.map((text) => createElement("li", {}, `Replica ${index}, ${text}`));
 }
 
-function renderCluster({ cluster_id, local_index, quorum_size, replicas }) {
-  const readyCount = replicas.filter((replica) => replica.is_ready).length;
+// Returns the summary's class and text.
+function summarizeCluster({ quorum_size, replicas, seconds, heightChangedAt }) {
+  const readyCount = replicas.filter(isReady).length;
   const spareCount = readyCount - quorum_size;
-  const verdict = spareCount < 0 ? `Commits need ${quorum_size}.` : `Commits continue if ${spareCount} more stop.`;
-  Object.assign(findElement("summary"), {
-    textContent: `${readyCount} of ${replicas.length} replicas are ready. ${spareCount === 0 ? "None may stop." : verdict}`,
-    className: readyCount === replicas.length ? "ok" : spareCount < 0 ? "error" : "warning",
-  });
+  if (spareCount < 0) {
+    const voterCount = readyCount + replicas.filter((replica) => replica.progress?.phase === "no_quorum").length;
+    const missingCount = quorum_size - voterCount;
+    const remedy = missingCount > 0 ? `The quorum returns with ${missingCount} more.` : "They do not all reach each other.";
+    return ["error", `${voterCount} of ${replicas.length} replicas are reachable and can vote. Commits need ${quorum_size}. ${remedy}`];
+  }
+  const count = `${readyCount} of ${replicas.length} replicas are ready`;
+  const gapSeconds = Math.floor(seconds - heightChangedAt);
+  if (gapSeconds >= MAX_COMMIT_GAP_SECONDS) return ["error", `${count}, but no block has committed for ${gapSeconds} s.`];
+  const isHealthy = readyCount === replicas.length && replicas.flatMap(listAlarms).length === 0;
+  const margin = spareCount === 0 ? "None may stop." : `Commits continue if ${spareCount} more stop${spareCount === 1 ? "s" : ""}.`;
+  return [isHealthy ? "ok" : "warning", `${count}. ${margin}`];
+}
+
+function renderSummary([className, textContent]) {
+  const summary = findElement("summary");
+  summary.className = className;
+  // A screen reader announces every assignment.
+  if (summary.textContent !== textContent) summary.textContent = textContent;
+}
+
+function recordCluster(view) {
+  // Of the f+1 highest reports, one is honest.
+  const heights = view.replicas.flatMap((replica) => replica.height ?? []).sort((first, second) => second - first);
+  const height = heights.slice(0, view.replicas.length - view.quorum_size + 1).at(-1);
+  const seconds = readClock();
+  cluster = { ...view, seconds, height, heightChangedAt: cluster && height === cluster.height ? cluster.heightChangedAt : seconds };
+}
+
+function renderCluster() {
+  const { cluster_id, local_index, replicas } = cluster;
+  document.body.classList.remove("stale");
+  renderSummary(summarizeCluster(cluster));
   findElement("source").textContent = `Cluster ${cluster_id.slice(0, 16)}, seen from replica ${local_index}`;
   findElement("replicas").replaceChildren(...replicas.map(createReplicaRow));
   findElement("alarms").replaceChildren(...replicas.flatMap(listAlarms));
 }
 
+function renderStaleness() {
+  if (fetchError === undefined && (cluster === undefined || isRecent(cluster))) return;
+  const cause = fetchError ? ` (${fetchError.message})` : "";
+  const age = cluster ? ` The figures below are stale: ${Math.round(readClock() - cluster.seconds)} s old.` : "";
+  renderSummary(["error", `This replica does not answer${cause}.${age}`]);
+  document.body.classList.add("stale");
+  for (const { cells, sectionRowIndex } of findElement("replicas").rows) {
+    cells[0].textContent = sectionRowIndex;
+    Object.assign(cells[1], { className: "", textContent: "unknown" });
+  }
+}
+
 function parseCounters(text) {
-  const buckets = [...text.matchAll(/^heronfield_request_seconds_bucket\{le="([\d.e-]+)"\} (\d+)/gm)];
+  const readMetric = (name) => Number(text.match(new RegExp(`^heronfield_${name} (.+)`, "m"))[1]);
+  const buckets = [...text.matchAll(/^heronfield_request_seconds_bucket\{le="(.+)"\} (\d+)/gm)];
+  const hasRecovered = /^heronfield_phase\{phase="(ready|no_quorum|clock_skewed|not_voting)"\}/m.test(text);
   return {
-    seconds: performance.now() / 1000,
-    operationCount: Number(text.match(/^heronfield_committed_operations_total (\d+)/m)[1]),
-    buckets: buckets.map(([, bound, count]) => ({ boundMs: 1000 * bound, count: Number(count) })),
+    seconds: readClock(),
+    startTime: readMetric("start_time_seconds"),
+    // What a replica commits while it catches up is earlier load. A resumed one calls itself ready meanwhile.
+    isCurrent: hasRecovered && isRecent(cluster) && readMetric("committed_height") >= cluster.height,
+    height: readMetric("committed_height"),
+    operationCount: readMetric("committed_operations_total"),
+    buckets: buckets.map(([, bound, count]) => ({ boundMs: bound === "+Inf" ? Infinity : 1000 * bound, count: Number(count) })),
   };
 }
 
@@ -84,25 +147,30 @@ function computeQuantile(buckets, quantile) {
   if (rank <= 0) return undefined;
   const index = buckets.findIndex(({ count }) => count >= rank);
   const [lower, upper] = [buckets[index - 1] ?? { boundMs: 0, count: 0 }, buckets[index]];
+  if (upper.boundMs === Infinity) return lower.boundMs;
   return lower.boundMs + ((upper.boundMs - lower.boundMs) * (rank - lower.count)) / (upper.count - lower.count);
 }
 
 function recordSample(counters) {
   const previous = previousCounters;
   previousCounters = counters;
-  if (previous === undefined || counters.operationCount < previous.operationCount) return;
+  if (!isRecent(previous) || counters.startTime !== previous.startTime) return;
   const buckets = counters.buckets.map(({ boundMs, count }, index) => ({ boundMs, count: count - previous.buckets[index].count }));
-  const rate = (counters.operationCount - previous.operationCount) / (counters.seconds - previous.seconds);
-  samples.push({ seconds: counters.seconds, rate, p50: computeQuantile(buckets, 0.5), p99: computeQuantile(buckets, 0.99) });
-  while (samples[0].seconds < counters.seconds - PLOT_SECONDS) samples.shift();
+  if (counters.height === previous.height) stalledCounters = counters;
+  // The first blocks after a stall hold the backlog and every retry of it.
+  const hasBacklog = stalledCounters !== counters && isRecent(stalledCounters);
+  const isLoad = previous.isCurrent && counters.isCurrent && !hasBacklog;
+  const rate = isLoad ? (counters.operationCount - previous.operationCount) / (counters.seconds - previous.seconds) : undefined;
+  const [p50, p99] = [0.5, 0.99].map((quantile) => computeQuantile(buckets, quantile));
+  samples.push({ startSeconds: previous.seconds, seconds: counters.seconds, rate, p50, p99, maxMs: buckets.at(-2).boundMs });
 }
 
-function renderPlot(id, keys) {
+function renderPlot(id, keys, now) {
   const { left, right, top, bottom } = PLOT_AREA;
   const maxValue = Math.max(1, ...samples.flatMap((sample) => keys.map((key) => sample[key] ?? 0)));
   const magnitude = 10 ** Math.floor(Math.log10(maxValue));
   const axisMax = Math.ceil(maxValue / magnitude) * magnitude;
-  const computeX = (seconds) => right - ((right - left) * (samples.at(-1).seconds - seconds)) / PLOT_SECONDS;
+  const computeX = (seconds) => right - ((right - left) * (now - seconds)) / PLOT_SECONDS;
   const computeY = (value) => bottom - ((bottom - top) * value) / axisMax;
   const gridLines = [0, axisMax / 2, axisMax].flatMap((value) => [
     createSvgElement("line", { x1: left, x2: right, y1: computeY(value), y2: computeY(value) }),
@@ -112,7 +180,8 @@ function renderPlot(id, keys) {
     const commands = samples.map((sample, index) => {
       if (sample[key] === undefined) return "";
       const point = `${computeX(sample.seconds)},${computeY(sample[key])}`;
-      return samples[index - 1]?.[key] === undefined ? `M${point}h0` : `L${point}`;
+      const previous = samples[index - 1];
+      return previous?.[key] !== undefined && previous.seconds === sample.startSeconds ? `L${point}` : `M${point}h0`;
     });
     return createSvgElement("path", { d: commands.join(""), class: `series-${seriesIndex}` });
   });
@@ -122,31 +191,41 @@ function renderPlot(id, keys) {
 }
 
 function renderSamples() {
-  const { rate, p50, p99 } = samples.at(-1) ?? {};
+  const now = readClock();
+  while (samples[0]?.seconds < now - PLOT_SECONDS) samples.shift();
+  const { rate, p50, p99, maxMs } = fetchError === undefined && isRecent(samples.at(-1)) ? samples.at(-1) : {};
+  const formatLatency = (valueMs) => `${valueMs >= maxMs ? "> " : ""}${formatNumber(valueMs)}`;
   findElement("rate").textContent = formatNumber(rate);
-  findElement("p50").textContent = `p50 ${formatNumber(p50)}`;
-  findElement("p99").textContent = `p99 ${formatNumber(p99)}`;
-  renderPlot("rate-plot", ["rate"]);
-  renderPlot("latency-plot", ["p50", "p99"]);
+  findElement("p50").textContent = `p50 ${formatLatency(p50)}`;
+  findElement("p99").textContent = `p99 ${formatLatency(p99)}`;
+  renderPlot("rate-plot", ["rate"], now);
+  renderPlot("latency-plot", ["p50", "p99"], now);
 }
 
 async function fetchPath(path) {
-  const response = await fetch(path, { signal: AbortSignal.timeout(5 * POLL_INTERVAL_MS) });
+  const response = await fetch(path, { signal: AbortSignal.timeout(FETCH_TIMEOUT_MS) });
   if (!response.ok) throw new Error(`${path}: HTTP ${response.status}`);
   return response;
 }
 
+// The two requests alternate, so a replica that keeps up has reached the height of the last cluster.json.
 async function refreshPage() {
+  const intervalEnd = sleepFor(POLL_INTERVAL_MS);
   try {
+    recordCluster(await (await fetchPath("cluster.json")).json());
+    fetchError = undefined;
+    renderCluster();
+    await sleepFor(POLL_INTERVAL_MS / 2);
     recordSample(parseCounters(await (await fetchPath("metrics")).text()));
-    renderSamples();
-    renderCluster(await (await fetchPath("cluster.json")).json());
   } catch (error) {
-    previousCounters = undefined;
-    const textContent = `This replica does not answer (${error.message}). The figures below are stale.`;
-    Object.assign(findElement("summary"), { textContent, className: "error" });
+    [fetchError, previousCounters] = [error, undefined];
   }
-  setTimeout(refreshPage, POLL_INTERVAL_MS);
+  intervalEnd.then(refreshPage);
 }
 
 refreshPage();
+// Independent of the requests, which hang while the replica is paused or cut off.
+setInterval(() => {
+  renderStaleness();
+  renderSamples();
+}, POLL_INTERVAL_MS / 4);

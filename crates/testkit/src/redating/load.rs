@@ -109,7 +109,7 @@ impl Sender {
             debit_account,
             credit_account,
             amount,
-        } = attempt.transfer
+        } = attempt.call
         else {
             unreachable!("this load sends only transfers")
         };

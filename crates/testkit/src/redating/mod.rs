@@ -16,10 +16,10 @@ use crate::simulation::Random;
 /// Few enough that each is resent soon after the first record of its id has expired.
 const MAX_ANSWERED_COUNT: usize = 16;
 
-/// A transfer under one date.
+/// A call under one date.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Attempt {
-    pub transfer: CallOperation,
+    pub call: CallOperation,
     /// `None` for the date of the first use of the id.
     created_at: Option<Timestamp>,
     /// Whether the attempt has had a definite answer.
@@ -27,9 +27,9 @@ pub(crate) struct Attempt {
 }
 
 impl From<CallOperation> for Attempt {
-    fn from(transfer: CallOperation) -> Self {
+    fn from(call: CallOperation) -> Self {
         Self {
-            transfer,
+            call,
             created_at: None,
             is_answered: false,
         }
@@ -37,7 +37,7 @@ impl From<CallOperation> for Attempt {
 }
 
 impl Attempt {
-    /// Returns the submission of the attempt, given the `operation` of its transfer, which comes last.
+    /// Returns the submission of the attempt, given the `operation` of its call, which comes last.
     pub fn build_operations(self, mut operation: Operation<'static>) -> Vec<Operation<'static>> {
         let mut requirement = None;
         if let (Operation::Write(write), Some(created_at)) = (&mut operation, self.created_at) {
@@ -59,7 +59,7 @@ pub(crate) struct RedatingTraffic(Vec<Attempt>);
 impl RedatingTraffic {
     /// Notes the `result` of any attempt, drawn or not.
     pub fn record_result(&mut self, attempt: Attempt, result: &CallResult) {
-        let is_transfer = matches!(attempt.transfer, CallOperation::Transfer { .. });
+        let is_transfer = matches!(attempt.call, CallOperation::Transfer { .. });
         let max_count = MAX_ANSWERED_COUNT / if attempt.created_at.is_some() { 1 } else { 2 };
         match result {
             Ok(_) if is_transfer && !attempt.is_answered && self.0.len() < max_count => {
@@ -81,9 +81,9 @@ impl RedatingTraffic {
         let mut transfer = match self.0[index] {
             Attempt {
                 created_at: None, ..
-            } => self.0.swap_remove(index).transfer,
+            } => self.0.swap_remove(index).call,
             attempt if random.draw_bool(0.98) => return Some(attempt),
-            attempt => attempt.transfer,
+            attempt => attempt.call,
         };
         if let CallOperation::Transfer { amount, .. } = &mut transfer {
             *amount += i64::from(random.draw_bool(0.3));

@@ -314,9 +314,17 @@ impl SettlementTraffic {
             (false, _) => {}
         }
         let index_limit = random.draw_item(&[20, 300, 3_000]);
+        let start_index = random.draw_number(0..index_limit);
+        if account_id.is_none() && start_index.is_multiple_of(2) {
+            return ActivityQuery::ReadWrites {
+                start_index,
+                end_index: u64::MAX,
+                max_entry_count,
+            };
+        }
         ActivityQuery::ReadPage {
             account_id,
-            start_index: random.draw_number(0..index_limit),
+            start_index,
             end_index: u64::MAX,
             max_entry_count,
         }
@@ -403,6 +411,7 @@ pub fn classify_event(event: &Event<'_>) -> Option<&'static str> {
             reason: ReleaseReason::Expired,
             ..
         } => Some("hold_expired"),
+        Event::Repeat(_) => Some("repeat_recorded"),
         Event::Write(write) if write.result == ResultCode::Ok => match &write.command {
             Command::TransferGroup(group) if group.legs.iter().any(|leg| leg.hold_id.is_some()) => {
                 Some("consented_group")

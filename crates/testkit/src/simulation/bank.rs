@@ -15,6 +15,7 @@ use super::cluster_keys::{ClusterKeys, GENESIS_TIME};
 use super::random::Random;
 use super::settings::Settings;
 use crate::check::{Answer, Call, CallOperation};
+use crate::redating::{Attempt, RedatingTraffic};
 
 /// Each simulated bank has one session.
 pub const SESSION_ID: SessionId = SessionId(1);
@@ -67,8 +68,8 @@ pub fn draw_id(now: Duration, random: &mut Random) -> u128 {
 
 pub struct Bank {
     index: usize,
-    /// The token of a submission is the index of its call.
-    pub session: Session<usize>,
+    /// The token of a submission is the index of its call, with its date.
+    pub session: Session<(usize, Attempt)>,
     pub calls: Vec<Call>,
     pub pending_call_count: usize,
     /// When and how each call without an answer ended, by call index.
@@ -77,6 +78,7 @@ pub struct Bank {
     pub refusal_times: Vec<Duration>,
     /// The first attempt of each transfer.
     transfers: Vec<CallOperation>,
+    redating: RedatingTraffic,
     /// When the newest call that has been answered was submitted.
     pub last_answered_invoke_time: Option<Duration>,
     /// The time of the earliest scheduled tick.
@@ -98,16 +100,33 @@ impl Bank {
             failures: HashMap::new(),
             refusal_times: Vec::new(),
             transfers: Vec::new(),
+            redating: RedatingTraffic::default(),
             last_answered_invoke_time: None,
             tick_time: Duration::MAX,
         }
     }
 
     pub fn submit_call(&mut self, operation: CallOperation, now: Duration) {
-        let call_index = self.calls.len();
+        self.submit_attempt(operation.into(), now);
+    }
+
+    pub fn submit_random_call(&mut self, settings: &Settings, now: Duration, random: &mut Random) {
+        let resend = (settings.has_redated_resends && random.draw_bool(0.3)).then(|| {
+            self.redating
+                .draw_attempt(read_bank_clocks(now).wall, random)
+        });
+        let attempt = resend
+            .flatten()
+            .unwrap_or_else(|| self.draw_call(settings, now, random).into());
+        self.submit_attempt(attempt, now);
+    }
+
+    fn submit_attempt(&mut self, attempt: Attempt, now: Duration) {
+        let (call_index, operation) = (self.calls.len(), attempt.call);
+        let operations = attempt.build_operations(build_operation(operation));
         if self
             .session
-            .submit_operations(&[build_operation(operation)], call_index, now)
+            .submit_operations(&operations, (call_index, attempt), now)
             .is_ok()
         {
             self.pending_call_count += 1;
@@ -122,11 +141,13 @@ impl Bank {
         }
     }
 
-    pub fn record_completion(&mut self, completion: Completion<usize>, now: Duration) {
-        completion.deliver_results(|call_index, results| {
+    pub fn record_completion(&mut self, completion: Completion<(usize, Attempt)>, now: Duration) {
+        completion.deliver_results(|(call_index, attempt), results| {
             let call = &mut self.calls[call_index];
             self.pending_call_count -= 1;
-            let outcome = results[0].as_ref();
+            let result = &results[results.len() - 1];
+            self.redating.record_result(attempt, result);
+            let outcome = result.as_ref();
             call.answer = outcome.ok().map(|outcome| build_answer(outcome, now));
             self.failures
                 .extend(outcome.err().map(|&error| (call_index, (now, error))));

@@ -87,8 +87,7 @@ impl Simulation {
         let pending_limit = MAX_PENDING_SUBMISSION_COUNT * settings.max_calls_per_submission;
         if self.is_load_enabled && (bank.pending_call_count as u64) < pending_limit {
             for _ in 0..=random.draw_number(0..settings.max_calls_per_submission) {
-                let call = bank.draw_call(settings, self.now, random);
-                bank.submit_call(call, self.now);
+                bank.submit_random_call(settings, self.now, random);
             }
             self.run_session(bank_index, Input::Tick);
         }

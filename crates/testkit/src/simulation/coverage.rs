@@ -30,6 +30,7 @@ const REQUIRED_PATHS: &[&str] = &[
     "proposal_enacted",
     "quota_exceeded",
     "record_recovered",
+    "repeat_recorded",
     "request_forward",
     "inline_requests",
     "state_synchronization",

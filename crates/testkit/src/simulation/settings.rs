@@ -28,6 +28,8 @@ pub struct Settings {
     pub has_lying_bank: bool,
     /// Whether one more bank and the operators send every other kind of operation.
     pub has_settlement_bank: bool,
+    /// Whether the honest banks resend transfers under later dates.
+    pub has_redated_resends: bool,
     /// The number of accounts of each bank.
     pub accounts_per_bank: u64,
     /// The mean time between two submissions of one bank.
@@ -80,6 +82,7 @@ impl Settings {
             bank_count: 3,
             has_lying_bank: false,
             has_settlement_bank: true,
+            has_redated_resends: false,
             accounts_per_bank: 4,
             call_interval: Duration::from_millis(60),
             max_calls_per_submission: 12,
@@ -182,6 +185,7 @@ impl Settings {
         self.bank_count = random.draw_item(&[2, 3]);
         self.has_lying_bank = random.draw_bool(0.3);
         self.has_settlement_bank = random.draw_bool(0.5);
+        self.has_redated_resends = random.draw_bool(0.5);
         self.accounts_per_bank = random.draw_item(&[3, 4, 20, 300]);
         self.call_interval = Duration::from_millis(random.draw_item(&[50, 150, 150, 1_000]));
         self.max_calls_per_submission = random.draw_item(&[1, 12, 40]);

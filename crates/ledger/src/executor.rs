@@ -11,6 +11,7 @@ mod budget;
 mod decide;
 mod decoded_block;
 mod expiry;
+mod genesis_time;
 mod plan;
 mod recorder;
 mod repeats;
@@ -19,7 +20,7 @@ mod run;
 use heronfield_protocol::bank_message::AddressedMessage;
 use heronfield_protocol::{
     BankMessage, BlockContext, ClusterId, CommittedBlock, Digest, FormatError, Parameters,
-    RequestHeader,
+    RequestHeader, Timestamp,
 };
 use plan::BlockPlan;
 use recorder::{BlockRecords, Recorder};
@@ -100,6 +101,7 @@ pub struct Executor {
     index: HistoryIndex,
     parameters: Parameters,
     cluster_id: ClusterId,
+    genesis_time: Timestamp,
     feed_builder: FeedBlockBuilder,
     records: BlockRecords,
 }
@@ -124,7 +126,16 @@ impl Executor {
             index,
             parameters,
             cluster_id,
+            genesis_time: Timestamp(0),
         })
+    }
+
+    /// Makes an unknown id that is dated before `genesis_time` `too_old`.
+    pub fn with_genesis_time(self, genesis_time: Timestamp) -> Self {
+        Self {
+            genesis_time,
+            ..self
+        }
     }
 
     /// Returns the tables after the last block.
@@ -201,12 +212,15 @@ impl Executor {
         plan: BlockPlan<'_>,
         context: BlockContext,
     ) -> Result<BlockOutput, ApplyError> {
-        let (parameters, cluster_id) = (self.parameters, self.cluster_id);
+        let (parameters, cluster_id, genesis_time) =
+            (self.parameters, self.cluster_id, self.genesis_time);
         let mut recorder = Recorder::new(self, context.timestamp, &plan);
         expiry::expire_holds_and_keys(&mut recorder)?;
         plan.budgets.record_charges(&mut recorder)?;
-        run::run_requests(plan, &mut recorder, &cluster_id)?;
-        expiry::expire_segments(&mut recorder, &parameters)?;
+        let genesis_time =
+            genesis_time::resolve_genesis_time(&mut recorder, &plan, genesis_time, &parameters)?;
+        run::run_requests(plan, &mut recorder, &cluster_id, genesis_time)?;
+        expiry::expire_segments(&mut recorder, &parameters, context)?;
         Ok(recorder.finish_block())
     }
 }

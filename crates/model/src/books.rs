@@ -30,6 +30,7 @@ pub struct Bank {
 pub struct Books {
     pub parameters: Parameters,
     pub now: Timestamp,
+    pub calendar_time: Timestamp,
     pub accounts: BTreeMap<AccountId, (BankId, AccountState)>,
     pub banks: BTreeMap<BankId, Bank>,
     pub holds: BTreeMap<(BankId, OperationId), HoldState>,

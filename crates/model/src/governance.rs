@@ -22,7 +22,7 @@ impl Books {
         governance: &Governance,
     ) -> Verdict {
         self.check_approvals(cluster_id, write, governance)?;
-        require_condition(self.now <= governance.expires_at, ProposalExpired)?;
+        require_condition(self.calendar_time <= governance.expires_at, ProposalExpired)?;
         self.execute_action(governance.action)
     }
 

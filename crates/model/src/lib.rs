@@ -55,6 +55,7 @@ pub struct Model {
     writes: BTreeMap<(BankId, OperationId), FirstWrite>,
     first_retained_index: u64,
     horizons: BTreeMap<BankId, Timestamp>,
+    genesis_time: Timestamp,
 }
 
 impl Model {
@@ -79,6 +80,15 @@ impl Model {
             writes: BTreeMap::new(),
             first_retained_index: 0,
             horizons: BTreeMap::new(),
+            genesis_time: Timestamp(0),
+        }
+    }
+
+    /// Sets the timestamp of the genesis file.
+    pub fn with_genesis_time(self, genesis_time: Timestamp) -> Self {
+        Self {
+            genesis_time,
+            ..self
         }
     }
 
@@ -91,6 +101,7 @@ impl Model {
     pub fn start_block(&mut self, context: impl Into<BlockContext>) {
         let context = context.into();
         (self.rules, self.books.now) = (context.rules, context.timestamp);
+        self.books.calendar_time = context.calendar_time;
         self.books.expire_holds();
         self.books.expire_keys();
         self.block_keys = self.books.list_usable_keys().collect();
@@ -109,6 +120,13 @@ impl Model {
         outcomes: &[Outcome],
     ) -> Result<(), Mismatch> {
         let operations = self.admit_request(header, payload);
+        if operations.is_ok()
+            && self.rules > RulesVersion::V1
+            && self.books.calendar_time < self.genesis_time
+        {
+            let lifetime = self.books.parameters.get_max_request_lifetime();
+            self.genesis_time = self.books.calendar_time.saturating_sub(lifetime);
+        }
         (self.skipped_count, self.unindexed_count) = (0, 0);
         for index in 0..usize::from(header.operation_count) {
             let operation = operations.as_ref().map(|operations| &operations[index]);

@@ -51,19 +51,22 @@ impl Model {
         &self,
         bank_id: BankId,
         id: OperationId,
-        created_at: Timestamp,
+        created_at: Option<Timestamp>,
     ) -> Verdict<Option<&FirstWrite>> {
         let write = self.writes.get(&(bank_id, id));
         require_condition(
             write.is_some() || !self.is_unindexed,
             ResultCode::IndexBehind,
         )?;
-        let is_new = (self.horizons.get(&bank_id)).is_none_or(|&horizon| created_at > horizon);
+        let is_new = (self.horizons.get(&bank_id))
+            .is_none_or(|&horizon| created_at > Some(horizon))
+            && (self.rules == RulesVersion::V1
+                || created_at.is_none_or(|time| time >= self.genesis_time));
         require_condition(write.is_some() || is_new, ResultCode::TooOld).map(|()| write)
     }
 
     pub(crate) fn execute_write(&mut self, header: &RequestHeader, write: &Write<'_>) -> Outcome {
-        let verdict = match self.find_write(header.bank_id, write.id, write.created_at) {
+        let verdict = match self.find_write(header.bank_id, write.id, Some(write.created_at)) {
             Ok(Some(_)) => self.answer_repeat(header, write),
             Ok(None) => Ok(self.execute_first_write(header, write)),
             Err(result) => Err(result),

@@ -74,6 +74,8 @@ pub enum Event<'a> {
     KeyExpired(PublicKey),
     /// A used id was answered under a later `created_at`. Nothing took effect.
     Repeat(Box<RepeatEvent<'a>>),
+    /// The genesis file was dated in the future. Writes may be dated from this time instead.
+    GenesisTimeCorrected(Timestamp),
 }
 
 implement_compact_enum!(<'a> Event<'a> {
@@ -85,6 +87,7 @@ implement_compact_enum!(<'a> Event<'a> {
     5 => HoldReleased { hold, reason },
     6 => KeyExpired(public_key),
     7 => Repeat(repeat),
+    8 => GenesisTimeCorrected(time),
 });
 
 /// Why a hold ended.

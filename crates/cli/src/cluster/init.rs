@@ -8,7 +8,7 @@ use bytesize::ByteSize;
 use clap::Args;
 use heronfield_files::create_private_directories;
 use heronfield_protocol::genesis::MAX_REPLICA_COUNT;
-use heronfield_protocol::{BankId, Genesis, Parameters, ReplicaIndex};
+use heronfield_protocol::{BankId, Genesis, Parameters, ReplicaIndex, Timestamp};
 use heronfield_replica::{ArchivePolicy, ReplicaConfig, initialize_data_directory};
 use rayon::prelude::*;
 
@@ -58,6 +58,9 @@ pub struct InitOptions {
     /// Keep this much history whatever its age, and discard the rest [default: 60GB and one hour, then archive]
     #[arg(long, value_name = "SIZE")]
     pub retention: Option<ByteSize>,
+    /// The date of the genesis file; a write dated earlier is too_old
+    #[arg(long, value_name = "TIME", default_value = "2000-01-01T00:00:00Z", value_parser = crate::parsers::parse_timestamp)]
+    pub genesis_time: Timestamp,
     /// Genesis parameters.
     #[command(flatten)]
     pub parameters: ParameterOptions,
@@ -181,6 +184,7 @@ fn write_cluster(directory: &ClusterDirectory, options: &InitOptions) -> Result<
         &accounts,
     )?;
     genesis.set_time_zone(options.parameters.time_zone.clone());
+    genesis.timestamp = options.genesis_time;
     drop(spinner);
 
     let history_bytes = options.history_size.map_or(0, |size| size.as_u64());

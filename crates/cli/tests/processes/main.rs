@@ -13,6 +13,7 @@ mod exactly_once;
 mod formats;
 mod gateway;
 mod gateway_bodies;
+mod genesis_time;
 mod lifecycle;
 mod membership;
 mod permissions;

@@ -31,6 +31,7 @@ pub(super) struct Decider<'a> {
     pub tables: &'a Tables,
     pub sender: Sender<'a>,
     pub timestamp: Timestamp,
+    pub calendar_time: Timestamp,
     pub cluster_id: &'a ClusterId,
 }
 

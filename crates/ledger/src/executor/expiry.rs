@@ -1,6 +1,6 @@
 //! The events that block time and the growth of the history cause, without any request.
 
-use heronfield_protocol::{Event, Parameters, ReleaseReason};
+use heronfield_protocol::{BlockContext, Event, Parameters, ReleaseReason, RulesVersion};
 
 use super::recorder::Recorder;
 use crate::ApplyError;
@@ -33,10 +33,16 @@ pub(super) fn expire_holds_and_keys(recorder: &mut Recorder<'_>) -> Result<(), A
 pub(super) fn expire_segments(
     recorder: &mut Recorder<'_>,
     parameters: &Parameters,
+    context: BlockContext,
 ) -> Result<(), ApplyError> {
     // Expiry appends records. Counting only the earlier ones guarantees that the loop ends.
     let record_count = recorder.get_tables().get_record_count();
     let segment_record_count = parameters.segment_record_count;
+    // Only a write from a time when all clocks were fast is dated later. As a horizon, its date would
+    // make its bank's new writes `too_old`.
+    let max_horizon = (context.calendar_time.0)
+        .saturating_add(parameters.max_request_lifetime_us)
+        .saturating_sub(parameters.min_retention_us);
     loop {
         let first_retained_index = recorder.get_tables().get_first_retained_index();
         let retained_count = record_count - first_retained_index;
@@ -50,7 +56,12 @@ pub(super) fn expire_segments(
         let age_us = recorder.timestamp.0.saturating_sub(oldest.last_timestamp.0);
         let is_surplus = summaries.get_byte_count() - oldest.byte_count
             >= parameters.retention_bytes
-            && age_us >= parameters.min_retention_us;
+            && age_us >= parameters.min_retention_us
+            && (context.rules == RulesVersion::V1
+                || oldest
+                    .horizons
+                    .iter()
+                    .all(|horizon| horizon.created_at.0 <= max_horizon));
         if !is_surplus && retained_count <= MAX_RETAINED_RECORD_COUNT {
             return Ok(());
         }

@@ -26,10 +26,12 @@ pub(super) fn run_requests(
     plan: BlockPlan<'_>,
     recorder: &mut Recorder<'_>,
     cluster_id: &ClusterId,
+    genesis_time: Timestamp,
 ) -> Result<(), ApplyError> {
     let mut runner = Runner {
         recorder,
         cluster_id,
+        genesis_time,
         context: plan.context,
         operations: &plan.block.operations,
         steps: &plan.block.steps,
@@ -57,6 +59,7 @@ struct Runner<'a, 'state> {
     recorder: &'a mut Recorder<'state>,
     cluster_id: &'a ClusterId,
     context: BlockContext,
+    genesis_time: Timestamp,
     operations: &'a [Operation<'a>],
     steps: &'a [Step],
     hints: &'a [RowHints],
@@ -128,7 +131,7 @@ impl Runner<'_, '_> {
         };
         let (Some(slot), false) = (
             self.recorder.index.find_free_slot(hash, end),
-            self.is_too_old(sender, write.created_at) || operation_index < self.unindexed_end,
+            self.is_too_old(sender, Some(write.created_at)) || operation_index < self.unindexed_end,
         ) else {
             return Ok(None);
         };
@@ -256,10 +259,12 @@ impl Runner<'_, '_> {
         prefetch_lines(&self.hints[next_indexes]);
     }
 
+    /// `created_at` is `None` for a look-up that does not know it.
     #[inline(always)]
-    fn is_too_old(&self, sender: Sender<'_>, created_at: Timestamp) -> bool {
+    fn is_too_old(&self, sender: Sender<'_>, created_at: Option<Timestamp>) -> bool {
         let bank = self.recorder.get_tables().get_bank(sender.bank_index);
-        bank.is_within_horizon(created_at)
+        bank.is_within_horizon(created_at.unwrap_or_default())
+            || created_at.is_some_and(|time| time < self.genesis_time)
     }
 
     fn run_operation(
@@ -292,6 +297,7 @@ impl Runner<'_, '_> {
             tables: self.recorder.get_tables(),
             sender,
             timestamp: self.recorder.timestamp,
+            calendar_time: self.context.calendar_time,
             cluster_id: self.cluster_id,
         }
     }

@@ -158,6 +158,10 @@ impl Tables {
                 bank.min_created_at = bank.min_created_at.max(horizon.0.saturating_add(1));
                 Ok(())
             }
+            Event::GenesisTimeCorrected(time) => {
+                self.get_bank_mut(BankId::OPERATORS)?.corrected_genesis_time = time.0;
+                Ok(())
+            }
             Event::RetentionAdvanced {
                 first_retained_index: index,
             } => {

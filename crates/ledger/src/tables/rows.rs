@@ -76,7 +76,9 @@ pub(crate) struct BankRow {
     pub is_suspended: u8,
     /// Zeros if the bank has no BIC.
     pub bic: [u8; 11],
-    pub reserved: [u8; 16],
+    /// In the operators' row: the time that replaces the genesis timestamp, or 0.
+    pub corrected_genesis_time: u64,
+    pub reserved: [u8; 8],
 }
 
 impl BankRow {

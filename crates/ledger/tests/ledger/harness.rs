@@ -141,6 +141,10 @@ pub struct TestLedger {
     pub now: Timestamp,
     /// The rules of the next block.
     pub rules: RulesVersion,
+    /// How far the calendar time of the next block is behind `now`.
+    pub calendar_lag_us: u64,
+    /// Takes effect at the next restart.
+    pub genesis_time: Timestamp,
     last_id: u128,
 }
 
@@ -174,6 +178,8 @@ impl TestLedger {
             history: MemoryHistory::default(),
             now: START_TIME,
             rules: RulesVersion::CURRENT,
+            calendar_lag_us: 0,
+            genesis_time: Timestamp(0),
             last_id: 1 << 64,
         }
     }
@@ -197,7 +203,9 @@ impl TestLedger {
         }
         let mut tables = self.follower.fork_tables();
         self.mirror = tables.split_mirror();
-        self.executor = Executor::new(tables, index, self.parameters, CLUSTER_ID).unwrap();
+        self.executor = Executor::new(tables, index, self.parameters, CLUSTER_ID)
+            .unwrap()
+            .with_genesis_time(self.genesis_time);
     }
 
     pub fn build_request(&self, bank_id: u32, operations: &[Operation<'_>]) -> TestRequest {
@@ -246,7 +254,8 @@ impl TestLedger {
             .collect();
         let context = BlockContext {
             rules: self.rules,
-            ..self.now.into()
+            timestamp: self.now,
+            calendar_time: Timestamp(self.now.0 - self.calendar_lag_us),
         };
         let output = self
             .executor

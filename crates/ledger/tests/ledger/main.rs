@@ -2,6 +2,7 @@
 
 mod accounts;
 mod activity;
+mod clocks;
 mod exactly_once;
 mod governance;
 mod harness;

@@ -75,7 +75,8 @@ impl ExecutionStage {
         let execution = self.loaded.insert(Execution {
             generation: state.generation,
             executor: Executor::new(tables, index, self.context.parameters, cluster_id)
-                .expect("recovery has indexed every retained record"),
+                .expect("recovery has indexed every retained record")
+                .with_genesis_time(self.context.opening.timestamp),
             height: checkpoint.block.height,
             reported_height: checkpoint.block.height,
             reported_key_version: None,

@@ -29,7 +29,7 @@ impl<'a> Decider<'a> {
 
     pub(super) fn decide_proposal(&self, proposal: &Proposal) -> Verdict<Acceptance<'static>> {
         require_condition(
-            self.timestamp <= proposal.expires_at,
+            self.calendar_time <= proposal.expires_at,
             ResultCode::ProposalExpired,
         )?;
         let bank_id = match proposal.action {

@@ -29,7 +29,7 @@ impl Runner<'_, '_> {
                 })
             }
             Ok(Some(record)) => Ok(record.answer_repeat(rules, &write)),
-            Ok(None) => match self.check_unused(sender, write.created_at, operation_index) {
+            Ok(None) => match self.check_unused(sender, Some(write.created_at), operation_index) {
                 Ok(()) => return self.run_new_write(sender, write),
                 Err(result) => Err(result),
             },
@@ -80,6 +80,7 @@ impl Runner<'_, '_> {
                 .first
                 .answer_lookup(self.recorder.get_tables().get_sequence()),
             Ok(None) => {
+                let created_at = Some(created_at).filter(|time| time.0 != 0);
                 let verdict = self.check_unused(sender, created_at, operation_index);
                 self.build_outcome(verdict.err().unwrap_or(ResultCode::NotFound))
             }
@@ -105,7 +106,7 @@ impl Runner<'_, '_> {
     fn check_unused(
         &self,
         sender: Sender<'_>,
-        created_at: Timestamp,
+        created_at: Option<Timestamp>,
         operation_index: usize,
     ) -> Result<(), ResultCode> {
         if operation_index < self.unindexed_end {

@@ -66,11 +66,13 @@ impl OutcomeChecker {
             &operator_keys,
             &genesis.banks,
             accounts,
-        );
+        )
+        .with_genesis_time(genesis.timestamp);
         let index = HistoryIndex::new(&parameters, HashSeed([0; 16]), 0..0);
         Self {
             executor: Executor::new(tables, index, parameters, cluster_id)
-                .expect("the history is empty"),
+                .expect("the history is empty")
+                .with_genesis_time(genesis.timestamp),
             history: History::default(),
             model: has_model.then_some(model),
         }

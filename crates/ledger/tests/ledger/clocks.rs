@@ -1,0 +1,98 @@
+//! The genesis time, and blocks whose block time is ahead of their calendar time.
+
+use heronfield_protocol::ResultCode::{NotFound, Ok, TooOld};
+use heronfield_protocol::*;
+
+use crate::harness::*;
+
+const DAY_US: u64 = 86_400_000_000;
+
+fn start_ledger(genesis_time: Timestamp) -> TestLedger {
+    let mut ledger = TestLedger::default();
+    ledger.genesis_time = genesis_time;
+    ledger.restart_executor(1);
+    ledger
+}
+
+fn build_dated_write(ledger: &mut TestLedger, created_at: u64) -> Write<'static> {
+    Write {
+        created_at: Timestamp(created_at),
+        ..ledger.build_write(build_transfer_command(1, 2, 1))
+    }
+}
+
+fn submit_dated_write(ledger: &mut TestLedger, created_at: u64) -> ResultCode {
+    let write = build_dated_write(ledger, created_at);
+    ledger.submit_write(1, &write).result
+}
+
+#[test]
+fn refuse_an_unknown_id_from_before_genesis() {
+    let mut ledger = start_ledger(START_TIME);
+    ledger.rules = RulesVersion::V1;
+    let paid_write = build_dated_write(&mut ledger, START_TIME.0 - 1);
+    let expected = ledger.submit_write(1, &paid_write);
+    assert_eq!(expected.result, Ok);
+    ledger.rules = RulesVersion::V2;
+    assert_eq!(ledger.submit_write(1, &paid_write), expected);
+    let dates = [0, START_TIME.0 - 1, START_TIME.0];
+    assert_eq!(
+        dates.map(|date| submit_dated_write(&mut ledger, date)),
+        [TooOld, TooOld, Ok]
+    );
+    let lookups = dates.map(|date| build_lookup(&build_dated_write(&mut ledger, date)));
+    assert_eq!(
+        list_results(&ledger.submit_operations(1, &lookups)),
+        [NotFound, TooOld, NotFound]
+    );
+}
+
+#[test]
+fn correct_a_genesis_time_in_the_future_for_good() {
+    let mut ledger = start_ledger(Timestamp(START_TIME.0 + DAY_US));
+    for _ in 0..2 {
+        assert_eq!(submit_dated_write(&mut ledger, START_TIME.0 - 1), Ok);
+        assert_eq!(
+            submit_dated_write(&mut ledger, START_TIME.0 - DAY_US),
+            TooOld
+        );
+        ledger.now.0 += 2 * DAY_US;
+        ledger.restart_executor(2);
+    }
+}
+
+#[test]
+fn keep_the_genesis_time_while_only_the_replicas_clocks_are_slow() {
+    let mut ledger = start_ledger(START_TIME);
+    ledger.calendar_lag_us = DAY_US;
+    ledger.execute_block(&[]);
+    ledger.calendar_lag_us = 0;
+    assert_eq!(submit_dated_write(&mut ledger, START_TIME.0 - 1), TooOld);
+}
+
+#[test]
+fn accept_new_writes_and_proposals_after_the_clocks_of_replicas_and_banks_were_fast() {
+    let mut ledger = TestLedger::new(Parameters {
+        retention_bytes: 100,
+        min_retention_us: 0,
+        segment_record_count: 4,
+        ..Parameters::default()
+    });
+    assert_eq!(submit_dated_write(&mut ledger, START_TIME.0), Ok);
+    ledger.calendar_lag_us = DAY_US;
+    for offset_us in 0..20 {
+        assert_eq!(
+            submit_dated_write(&mut ledger, START_TIME.0 - DAY_US + offset_us),
+            Ok
+        );
+    }
+    let mut proposal = ledger.build_proposal(GovernanceAction::AddCurrency("CHF".parse().unwrap()));
+    proposal.expires_at = Timestamp(START_TIME.0 - DAY_US / 2);
+    assert_eq!(
+        ledger.submit_write(0, &approve_proposal(&proposal)).result,
+        Ok
+    );
+    ledger.calendar_lag_us = 0;
+    ledger.execute_block(&[]);
+    assert!(ledger.executor.get_tables().get_first_retained_index() > 0);
+}

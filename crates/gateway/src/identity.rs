@@ -2,9 +2,12 @@
 //!
 //! The mapping is part of the format: after a change to it, an old file would pay a second time.
 
+mod spelling;
+
 use std::num::NonZeroU32;
 
 use heronfield_protocol::{BankId, Digest, OperationId, PublicKey};
+pub use spelling::{SpellingError, check_id_characters, check_spreadsheet_id};
 
 /// Returns the UUID that `text` spells, or else the hash of `text`.
 pub fn derive_id(text: &str) -> OperationId {

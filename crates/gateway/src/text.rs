@@ -6,6 +6,10 @@ use std::io::Read;
 
 pub use encoding_rs::Encoding;
 use encoding_rs_io::{DecodeReaderBytes, DecodeReaderBytesBuilder};
+use icu_properties::props::{
+    BinaryProperty, DefaultIgnorableCodePoint, EnumeratedProperty, GeneralCategory,
+    GeneralCategoryGroup,
+};
 
 /// The number of characters of a value that an error message quotes.
 const MAX_QUOTED_CHARACTERS: usize = 60;
@@ -22,6 +26,14 @@ pub fn decode_text<R: Read>(
         .strip_bom(true)
         .utf8_passthru(true)
         .build(input)
+}
+
+/// Returns whether `character` has no glyph: a control, format, private or unassigned code point.
+pub(crate) fn is_invisible(character: char) -> bool {
+    const BLANK_BRAILLE_PATTERN: char = '\u{2800}';
+    GeneralCategoryGroup::Other.contains(GeneralCategory::for_char(character))
+        || DefaultIgnorableCodePoint::for_char(character)
+        || character == BLANK_BRAILLE_PATTERN
 }
 
 /// Displays a value in an error message: in quotes, escaped and shortened.

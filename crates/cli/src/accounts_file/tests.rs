@@ -42,6 +42,24 @@ fn read_spreadsheet_export_like_canonical_file() {
 }
 
 #[test]
+fn ignore_only_descriptive_columns() {
+    let parse_with_column = |name| parse_text(&format!("{name},{HEADER}x,1,1,EUR,1,0"));
+    for name in ["Account name", "Account type", "IBAN", "BIC", "Opened on"] {
+        assert_eq!(parse_with_column(name).unwrap().len(), 1);
+    }
+    for name in [
+        "Status",
+        "Dr/Cr",
+        "Blocked",
+        "Overdraft",
+        "Available balance",
+    ] {
+        let message = parse_with_column(name).unwrap_err().to_string();
+        assert!(message.contains(&format!("column {name:?}")), "{message}");
+    }
+}
+
+#[test]
 fn name_row_and_column_of_invalid_value() {
     for (rows, expected_message) in [
         (
@@ -55,6 +73,11 @@ fn name_row_and_column_of_invalid_value() {
         ("1,1,JPY,0.5,0\n", "row 2, column balance"),
         ("1,1,EUR,,0\n", "row 2, column balance"),
         ("1,1,EUR,1,-5\n", "row 2, column credit_limit"),
+        (
+            "1,1,EUR,1,50",
+            "column credit_limit: \"50\" may be truncated",
+        ),
+        ("9007199254740992.0,1,EUR,1,0\n", "may have lost digits"),
         ("", "no row below the header"),
     ] {
         let message = parse_text(&format!("{HEADER}{rows}"))

@@ -73,6 +73,9 @@ fn parse_leg(
         credit_account: AccountId(credit_account.parse_u64()?),
         amount: amount.parse_amount(currency)?,
         currency,
-        hold_id: hold_id.to_non_empty().map(parse_id).transpose()?,
+        // It may end a file without a line break. A leg that has lost it moves the same money or none.
+        hold_id: (!hold_id.text.is_empty())
+            .then(|| parse_id(hold_id))
+            .transpose()?,
     })
 }

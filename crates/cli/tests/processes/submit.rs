@@ -64,7 +64,7 @@ fn send_nothing_from_an_invalid_file() {
         ),
     ] {
         let text = format!(
-            "id,created_at,debit_account,credit_account,amount\na,2026-12-15,1,2,1\n{last_row}"
+            "id,created_at,debit_account,credit_account,amount\na,2026-12-15,1,2,1\n{last_row}\n"
         );
         write_file(&cluster, "invalid.csv", &text);
         cluster

@@ -5,10 +5,19 @@ use std::fmt::Display;
 
 use heronfield_protocol::{Amount, Currency, Timestamp};
 
+use super::currency_labels::CurrencyLabels;
 use super::number::{self, DecimalSeparator, NumberError, remove_trailing_zeros};
 use super::{TableError, TableOptions};
 use crate::text::Quoted;
 use crate::time;
+
+/// Follows a value in an error message.
+pub(crate) const TRUNCATION_REASON: &str =
+    "may be truncated; if the row is complete, give it every field and end it with a line break";
+/// The decimal places that are assumed while the currency of an amount is unknown.
+pub(crate) const DEFAULT_DECIMAL_PLACES: usize = 2;
+/// From here on, a 64-bit float does not hold every integer.
+const MIN_INEXACT_INTEGER: u64 = 1 << f64::MANTISSA_DIGITS;
 
 /// One value of a row. Errors of its conversions name the row, the column and the value.
 #[derive(Clone, Copy, Debug)]
@@ -18,6 +27,10 @@ pub struct Cell<'a> {
     /// The row number that a spreadsheet displays.
     pub row_number: u64,
     pub(super) column_name: &'static str,
+    /// The currency code or symbol in the name of the column, or nothing.
+    pub(super) unit: &'a str,
+    /// Whether the value ends a row that lacks fields or a line break.
+    pub(crate) may_be_truncated: bool,
     pub(super) separator: u8,
     pub(super) options: &'a TableOptions,
 }
@@ -31,9 +44,18 @@ impl<'a> Cell<'a> {
         Ok(())
     }
 
-    /// Returns `None` for an empty cell.
-    pub fn to_non_empty(self) -> Option<Self> {
-        (!self.text.is_empty()).then_some(self)
+    /// Returns `None` for an empty cell, or an error if its value may be lost to truncation.
+    pub fn to_non_empty(self) -> Result<Option<Self>, TableError> {
+        self.check_complete(|text| !text.is_empty())?;
+        Ok((!self.text.is_empty()).then_some(self))
+    }
+
+    /// Refuses a value that may be truncated, unless `is_complete` holds for its text.
+    pub fn check_complete(self, is_complete: impl FnOnce(&str) -> bool) -> Result<(), TableError> {
+        match self.may_be_truncated && !is_complete(self.text) {
+            true => Err(self.create_error(TRUNCATION_REASON)),
+            false => Ok(()),
+        }
     }
 
     /// Returns the text, or an error if the cell is empty.
@@ -61,12 +83,18 @@ impl<'a> Cell<'a> {
     /// Parses an identifier such as `1001`, or `1001.0` as data frame libraries export it.
     pub fn parse_u64(self) -> Result<u64, TableError> {
         let text = self.require_text()?;
+        self.check_complete(|_| false)?;
         let decimal = number::normalize_decimal(text, self.options.decimal_separator);
         let integer = match &decimal {
             Ok(decimal) => remove_trailing_zeros(decimal).parse().ok(),
             Err(NumberError::Malformed) => None,
             Err(error) => return Err(self.create_error(error)),
         };
+        if integer >= Some(MIN_INEXACT_INTEGER) && decimal.is_ok_and(|text| text.contains('.')) {
+            return Err(self.create_error(
+                "is a floating-point number, which may have lost digits; format the column as text",
+            ));
+        }
         integer.ok_or_else(|| {
             self.create_error(format_args!("is not an integer from 0 to {}", u64::MAX))
         })
@@ -74,6 +102,13 @@ impl<'a> Cell<'a> {
 
     /// Parses a date and time with [`parse_time`](time::parse_time).
     pub fn parse_time(self) -> Result<Timestamp, TableError> {
+        // Only a time zone at its full length shows where a time ends.
+        self.check_complete(|text| {
+            matches!(
+                text.as_bytes(),
+                [.., b'Z'] | [.., b'U', b'T', b'C'] | [.., b'+' | b'-', _, _, b':', _, _]
+            )
+        })?;
         time::parse_time(self.require_text()?, self.options.date_order)
             .map_err(|error| self.create_error(error))
     }
@@ -95,21 +130,31 @@ impl<'a> Cell<'a> {
     ///
     /// The value may carry the code or symbol of `currency`.
     pub fn normalize_amount(self, currency: Option<Currency>) -> Result<Cow<'a, str>, TableError> {
-        let currency =
-            currency.and_then(|currency| iso_currency::Currency::from_code(currency.as_str()));
-        let (is_negative, text) = number::split_sign(self.require_text()?);
-        let text = currency.map_or(text, |currency| remove_currency(text, currency));
-        let (is_negative, text) = if is_negative {
-            (true, text)
-        } else {
-            number::split_sign(text)
-        };
+        let labels = CurrencyLabels(currency);
+        if !self.unit.is_empty() && !labels.contains_label(self.unit) {
+            return Err(self.create_bare_error(match currency {
+                Some(currency) => format!(
+                    "the header states the unit {}, but the currency is {currency}",
+                    Quoted(self.unit)
+                ),
+                None => format!(
+                    "the unit {} in the header identifies no currency; add a currency column",
+                    Quoted(self.unit)
+                ),
+            }));
+        }
+        let (is_negative, text) = (labels.extract_magnitude(self.require_text()?))
+            .map_err(|error| self.create_error(error))?;
+        let decimal_places = currency.map_or(DEFAULT_DECIMAL_PLACES, Currency::get_decimal_places);
+        self.check_complete(|whole_text| {
+            !whole_text.ends_with(text) || self.has_complete_fraction(text, decimal_places)
+        })?;
 
-        // `1.250` is the canonical form in a three-decimal currency, and spreadsheets that group
-        // thousands with a point do not separate fields with a comma.
-        let has_three_decimals = currency.is_some_and(|currency| currency.exponent() >= Some(3));
+        // `1.250` is the canonical form in a three-decimal currency.
         let decimal = match number::normalize_decimal(text, self.options.decimal_separator) {
-            Err(NumberError::Ambiguous('.')) if has_three_decimals && self.separator == b',' => {
+            Err(NumberError::Ambiguous(mark))
+                if decimal_places >= 3 && self.is_decimal_mark(mark) =>
+            {
                 number::normalize_decimal(text, Some(DecimalSeparator::Point))
             }
             result => result,
@@ -125,19 +170,27 @@ impl<'a> Cell<'a> {
             },
         )
     }
-}
 
-/// Removes the code or symbol of `currency` from the start or the end of `text`.
-fn remove_currency(text: &str, currency: iso_currency::Currency) -> &str {
-    let is_digit = |character: char| character.is_ascii_digit();
-    if text.starts_with(is_digit) && text.ends_with(is_digit) {
-        return text;
+    /// Spreadsheets that group thousands with a point do not separate fields with a comma.
+    fn is_decimal_mark(self, mark: char) -> bool {
+        mark == '.' && self.separator == b','
     }
-    [currency.code(), &currency.symbol().symbol]
-        .into_iter()
-        .find_map(|label| {
-            text.strip_prefix(label)
-                .or_else(|| text.strip_suffix(label))
-        })
-        .map_or(text, str::trim)
+
+    /// Returns whether no further digit could turn `magnitude` into another valid amount.
+    fn has_complete_fraction(self, magnitude: &str, decimal_places: usize) -> bool {
+        let Some((_, fraction)) = magnitude.rsplit_once(['.', ',']) else {
+            return false;
+        };
+        // With three digits after it, the mark may turn out to separate thousands.
+        let extended = format!(
+            "{magnitude}{}",
+            "0".repeat(3_usize.saturating_sub(fraction.len()))
+        );
+        fraction.len() >= decimal_places.max(1)
+            && match number::normalize_decimal(&extended, self.options.decimal_separator) {
+                Ok(decimal) => decimal.contains('.'),
+                Err(NumberError::Ambiguous(mark)) => self.is_decimal_mark(mark),
+                Err(_) => false,
+            }
+    }
 }

@@ -18,10 +18,49 @@ pub enum TableError {
         row_number: u64,
         missing_columns: String,
     },
-    #[error("row {row_number}: the header names column {column_name} more than once")]
+    #[error("row {row_number}: the header names column {column_name} more than once: {names}")]
     DuplicateColumn {
         row_number: u64,
         column_name: &'static str,
+        names: String,
+    },
+    #[error(
+        "row {row_number}, column {name}: {value} may state {topic}, but this column is not \
+         supported; remove it if the rows are valid without it"
+    )]
+    UnsupportedColumn {
+        row_number: u64,
+        name: String,
+        value: String,
+        topic: &'static str,
+    },
+    #[error(
+        "row {row_number}: the title {title} may state {topic}, which is not supported; \
+         remove it if the rows are valid without it"
+    )]
+    UnsupportedTitle {
+        row_number: u64,
+        title: String,
+        topic: &'static str,
+    },
+    #[error("row {row_number} holds data but is above the header in row {header_row_number}")]
+    DataAboveHeader {
+        row_number: u64,
+        header_row_number: u64,
+    },
+    #[error(
+        "row {row_number}: the quoted value {value} contains another row; \
+         remove the stray quote, or double it and quote the value"
+    )]
+    RowInsideQuotes { row_number: u64, value: String },
+    #[error(
+        "row {row_number} has {field_count} fields but the header has {header_field_count}, \
+         and no line break follows it; the file may be truncated"
+    )]
+    TruncatedRow {
+        row_number: u64,
+        field_count: usize,
+        header_field_count: usize,
     },
     #[error("row {row_number}: a quoted value is never closed")]
     UnclosedQuote { row_number: u64 },

@@ -1,7 +1,9 @@
 //! Finds the header row and the separator.
 
 use super::record::RecordReader;
+use super::vocabulary::Words;
 use super::{Column, TableError};
+use crate::text::Quoted;
 
 const SEPARATORS: [u8; 4] = *b",;\t|";
 
@@ -9,10 +11,14 @@ const SEPARATORS: [u8; 4] = *b",;\t|";
 pub(super) struct Header<const N: usize> {
     pub(super) separator: u8,
     pub(super) row_number: u64,
-    pub(super) field_count: usize,
+    /// The text of each field.
+    pub(super) names: Vec<String>,
     /// The field index of each requested column.
     pub(super) field_indexes: [Option<usize>; N],
-    duplicate_column_name: Option<&'static str>,
+    /// The code or symbol in the name of each requested column, as in `amount (EUR)`, or nothing.
+    pub(super) units: [String; N],
+    /// A requested column and two field indexes that name it.
+    duplicate_column: Option<(&'static str, [usize; 2])>,
 }
 
 impl<const N: usize> Header<N> {
@@ -25,7 +31,7 @@ impl<const N: usize> Header<N> {
             .filter(|header| header.field_indexes.iter().any(Option::is_some))
             .min_by_key(|header| {
                 (
-                    header.list_missing_columns(columns).len(),
+                    header.list_missing_columns(columns).count(),
                     header.row_number,
                 )
             });
@@ -37,17 +43,23 @@ impl<const N: usize> Header<N> {
             });
         };
         let row_number = header.row_number;
-        let missing_columns = header.list_missing_columns(columns).join(", ");
+        let missing_columns = header.list_missing_columns(columns);
+        let missing_columns =
+            Vec::from_iter(missing_columns.map(|name| header.describe_missing_column(name)))
+                .join(", ");
         if !missing_columns.is_empty() {
             return Err(TableError::MissingColumns {
                 row_number,
                 missing_columns,
             });
         }
-        match header.duplicate_column_name {
-            Some(column_name) => Err(TableError::DuplicateColumn {
+        match header.duplicate_column {
+            Some((column_name, indexes)) => Err(TableError::DuplicateColumn {
                 row_number,
                 column_name,
+                names: indexes
+                    .map(|index| Quoted(&header.names[index]).to_string())
+                    .join(" and "),
             }),
             None => Ok(header),
         }
@@ -72,34 +84,40 @@ impl<const N: usize> Header<N> {
         let mut header = Self {
             separator,
             row_number: record.get_row_number(),
-            field_count: record.get_field_count(),
+            names: Vec::new(),
             field_indexes: [None; N],
-            duplicate_column_name: None,
+            units: [const { String::new() }; N],
+            duplicate_column: None,
         };
-        for field_index in 0..record.get_field_count() {
-            let field = record.get_field(field_index);
-            for (column, column_field_index) in columns.iter().zip(&mut header.field_indexes) {
-                if normalize_name(field).eq(normalize_name(column.name.as_bytes()))
-                    && column_field_index.replace(field_index).is_some()
-                {
-                    header.duplicate_column_name = Some(column.name);
+        for (field_index, field) in record.iterate_fields().enumerate() {
+            let name = String::from_utf8_lossy(field);
+            let words = Words::split_text(&name);
+            for (column_index, column) in columns.iter().enumerate() {
+                let Some(unit) = words.match_column(column) else {
+                    continue;
+                };
+                header.units[column_index] = unit;
+                if let Some(first_index) = header.field_indexes[column_index].replace(field_index) {
+                    header.duplicate_column = Some((column.name, [first_index, field_index]));
                 }
             }
+            header.names.push(name.into_owned());
         }
         header
     }
 
-    fn list_missing_columns(&self, columns: &[Column; N]) -> Vec<&'static str> {
+    fn list_missing_columns(&self, columns: &[Column; N]) -> impl Iterator<Item = &'static str> {
         (columns.iter().zip(self.field_indexes))
             .filter(|(column, field_index)| column.is_required && field_index.is_none())
             .map(|(column, _)| column.name)
-            .collect()
     }
-}
 
-/// Reduces `Debit Account`, `debit-account` and `debitAccount` to `debitaccount`.
-fn normalize_name(name: &[u8]) -> impl Iterator<Item = u8> {
-    name.iter()
-        .filter(|byte| byte.is_ascii_alphanumeric())
-        .map(u8::to_ascii_lowercase)
+    /// Adds the field that resembles the column, such as `amount (cents)`.
+    fn describe_missing_column(&self, column_name: &str) -> String {
+        let term = column_name.replace('_', "");
+        match (self.names.iter()).find(|name| Words::split_text(name).contains_term(&term)) {
+            Some(name) => format!("{column_name} ({} is not supported)", Quoted(name)),
+            None => column_name.to_owned(),
+        }
+    }
 }

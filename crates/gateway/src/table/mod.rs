@@ -1,9 +1,11 @@
 //! A streaming reader for CSV tables as spreadsheets save them.
 //!
 //! The header is the first row that names every required column. Rows above it, empty rows and
-//! unknown columns are ignored. Column names match regardless of case, spaces and punctuation.
+//! unknown columns are ignored, unless they may bear on whether, when, to whom or how much money
+//! moves. Column names match regardless of case, spaces and punctuation.
+//!
 //! The separator is whichever of `,`, `;`, tab and `|` yields a header. Row numbers are those that
-//! a spreadsheet displays. A value that has two plausible readings is refused.
+//! a spreadsheet displays. A value that has two plausible readings, or may be truncated, is refused.
 //!
 //! ```
 //! use heronfield_gateway::table::{Column, TableOptions, TableReader};
@@ -18,23 +20,30 @@
 //! ```
 
 mod cell;
+mod currency_labels;
 mod error;
 mod header;
+mod ignored_text;
 mod number;
 mod record;
 #[cfg(test)]
 mod tests;
+mod vocabulary;
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{BufReader, Chain, Cursor, Read};
 use std::path::Path;
 
 pub use cell::Cell;
+pub(crate) use cell::{DEFAULT_DECIMAL_PLACES, TRUNCATION_REASON};
 use encoding_rs_io::DecodeReaderBytes;
 pub use error::TableError;
 use header::Header;
+use heronfield_protocol::Currency;
+use ignored_text::IgnoredText;
 pub use number::DecimalSeparator;
-pub(crate) use number::{is_digits, remove_trailing_zeros};
+pub(crate) use number::{is_digits, is_leading_group, remove_trailing_zeros};
 use record::RecordReader;
 
 use crate::text::{Encoding, decode_text};
@@ -87,6 +96,13 @@ pub struct TableReader<R, const N: usize> {
     records: RecordReader<DecodedInput<R>>,
     columns: [Column; N],
     header: Header<N>,
+    ignored_text: IgnoredText,
+    /// The currency in the name of an amount column. It is the default of the column `currency`.
+    header_currency: Option<Currency>,
+    /// The fewest fields in a row so far, at most `named_field_count`.
+    min_field_count: usize,
+    /// The number of fields in the header up to its last name.
+    named_field_count: usize,
     options: TableOptions,
 }
 
@@ -109,13 +125,32 @@ impl<R: Read, const N: usize> TableReader<R, N> {
 
         let text = BufReader::with_capacity(READ_BUFFER_BYTES, Cursor::new(prefix).chain(decoder));
         let mut records = RecordReader::new(text, header.separator);
-        while records.get_row_number() < header.row_number && records.read_record()? {}
+        let mut ignored_text = IgnoredText::new(&header, &columns);
+        while records.get_row_number() < header.row_number && records.read_record()? {
+            ignored_text.check_quoted_values(&records)?;
+            if records.get_row_number() < header.row_number {
+                ignored_text.read_title(&records, &columns)?;
+            }
+        }
+        let last_named_index = header.names.iter().rposition(|name| !name.is_empty());
+        let named_field_count = last_named_index.map_or(0, |index| index + 1);
         Ok(Self {
             records,
             columns,
+            header_currency: (header.units.iter())
+                .find_map(|unit| vocabulary::find_unit_currency(unit)),
             header,
+            ignored_text,
+            min_field_count: named_field_count,
+            named_field_count,
             options,
         })
+    }
+
+    /// Returns the currency codes in the rows above the header. They may apply to any amount that
+    /// has no currency.
+    pub fn get_title_currencies(&self) -> &BTreeSet<Currency> {
+        self.ignored_text.get_title_currencies()
     }
 
     /// Returns the cells of the next non-empty row in the order of the requested columns, or
@@ -130,27 +165,61 @@ impl<R: Read, const N: usize> TableReader<R, N> {
                 break;
             }
         }
-        let row_number = self.records.get_row_number();
-        // An unquoted separator inside a value shifts every later value into the wrong column.
-        if self.records.get_field_count() > self.header.field_count {
-            return Err(TableError::TooManyFields {
-                row_number,
-                field_count: self.records.get_field_count(),
-                header_field_count: self.header.field_count,
-                separator: char::from(self.header.separator),
-            });
-        }
-        let mut cells = self.columns.map(|column| Cell {
+        self.ignored_text.check_quoted_values(&self.records)?;
+        let open_field_index = self.check_field_count()?;
+        let mut cells = std::array::from_fn(|index| Cell {
             text: "",
-            row_number,
-            column_name: column.name,
+            row_number: self.records.get_row_number(),
+            column_name: self.columns[index].name,
+            unit: &self.header.units[index],
+            may_be_truncated: false,
             separator: self.header.separator,
             options: &self.options,
         });
         for (cell, field_index) in cells.iter_mut().zip(self.header.field_indexes) {
-            let bytes = field_index.map_or(&[][..], |index| self.records.get_field(index));
-            cell.set_text(bytes)?;
+            if let Some(index) = field_index {
+                cell.set_text(self.records.get_field(index))?;
+                cell.may_be_truncated = field_index == open_field_index;
+            }
         }
+        let mut has_currency = false;
+        if let Some(cell) = cells.iter_mut().find(|cell| cell.column_name == "currency") {
+            if let ("", Some(currency)) = (cell.text, &self.header_currency) {
+                cell.text = currency.as_str();
+            }
+            has_currency = !cell.text.is_empty();
+        }
+        self.ignored_text
+            .check_columns(&self.records, has_currency)?;
         Ok(Some(cells))
+    }
+
+    /// Returns the index of the last field if the layout does not show that it is complete.
+    fn check_field_count(&mut self) -> Result<Option<usize>, TableError> {
+        let record = &self.records;
+        let (row_number, field_count) = (record.get_row_number(), record.get_field_count());
+        let header_field_count = self.header.names.len();
+        // An unquoted separator inside a value shifts every later value into the wrong column.
+        if field_count > header_field_count {
+            return Err(TableError::TooManyFields {
+                row_number,
+                field_count,
+                header_field_count,
+                separator: char::from(self.header.separator),
+            });
+        }
+        let is_full_row = record.has_terminator() && field_count >= self.named_field_count;
+        if is_full_row || !vocabulary::has_amounts(&self.columns) {
+            return Ok(None);
+        }
+        if !record.has_terminator() && field_count < self.min_field_count {
+            return Err(TableError::TruncatedRow {
+                row_number,
+                field_count,
+                header_field_count,
+            });
+        }
+        self.min_field_count = self.min_field_count.min(field_count);
+        Ok((!record.ends_with_quote()).then(|| field_count - 1))
     }
 }

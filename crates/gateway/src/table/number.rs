@@ -31,6 +31,16 @@ pub(super) enum NumberError {
     Ambiguous(char),
     #[error("is in scientific notation, which may have lost digits; format the column as text")]
     Scientific,
+    #[error(
+        "is ambiguous: the mark after the currency may end an abbreviation or start the decimals; \
+         write the value without the currency"
+    )]
+    MarkAfterLabel,
+    #[error(
+        "is ambiguous: the letter may be a currency symbol or a multiplier; \
+         write the value in full without it"
+    )]
+    Multiplier,
 }
 
 /// Group separators that are never decimal separators.
@@ -122,7 +132,7 @@ fn remove_group_separators(integer: &str) -> Result<String, NumberError> {
         .ok_or(NumberError::Malformed)
 }
 
-fn is_leading_group(text: &str) -> bool {
+pub(crate) fn is_leading_group(text: &str) -> bool {
     is_digits(text) && text.len() <= 3 && !text.starts_with('0')
 }
 

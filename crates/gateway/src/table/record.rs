@@ -21,6 +21,8 @@ pub(super) struct RecordReader<R> {
     field_count: usize,
     row_number: u64,
     is_after_carriage_return: bool,
+    has_terminator: bool,
+    ends_with_quote: bool,
 }
 
 impl<R: BufRead> RecordReader<R> {
@@ -33,6 +35,8 @@ impl<R: BufRead> RecordReader<R> {
             field_count: 0,
             row_number: 0,
             is_after_carriage_return: false,
+            has_terminator: false,
+            ends_with_quote: false,
         }
     }
 
@@ -58,6 +62,10 @@ impl<R: BufRead> RecordReader<R> {
             byte_count += written_count;
             self.field_count += field_count;
             self.is_after_carriage_return = input[..read_count].last() == Some(&b'\r');
+            self.has_terminator = !is_at_end;
+            if let Some(&last_byte) = input[..read_count].trim_ascii_end().last() {
+                self.ends_with_quote = last_byte == b'"';
+            }
             if !is_at_end {
                 self.input.consume(read_count);
             }
@@ -114,8 +122,25 @@ impl<R: BufRead> RecordReader<R> {
         &self.field_bytes[start..self.field_ends[index]]
     }
 
+    /// Returns the fields without surrounding ASCII white space.
+    pub(super) fn iterate_fields(
+        &self,
+    ) -> impl DoubleEndedIterator<Item = &[u8]> + ExactSizeIterator {
+        (0..self.field_count).map(|index| self.get_field(index).trim_ascii())
+    }
+
     /// Whether every field holds only white space.
     pub(super) fn is_blank(&self) -> bool {
-        (0..self.field_count).all(|index| self.get_field(index).trim_ascii().is_empty())
+        self.iterate_fields().all(<[u8]>::is_empty)
+    }
+
+    /// Whether a line break follows the record.
+    pub(super) fn has_terminator(&self) -> bool {
+        self.has_terminator
+    }
+
+    /// Whether a quote closes the last field.
+    pub(super) fn ends_with_quote(&self) -> bool {
+        self.ends_with_quote
     }
 }

@@ -87,7 +87,7 @@ fn number_rows_as_a_spreadsheet_does() {
             "1,1,\"a\nb\"",
             "",
             "",
-            "x,1",
+            "x,1,",
         ];
         assert_error(text.join(terminator), "row 8, column account_id: \"x\"");
     }
@@ -194,7 +194,7 @@ fn resolve_ambiguous_amount_by_option() {
             ..Default::default()
         };
         assert_eq!(
-            read_rows_with(b"account_id;amount\n1;1,250", options).unwrap(),
+            read_rows_with(b"account_id;amount\n1;1,250\n", options).unwrap(),
             [expected]
         );
     }

@@ -1,5 +1,6 @@
 //! CSV files of transfers: `id,created_at,debit_account,credit_account,amount,currency,reference`.
 
+mod amount;
 mod submission;
 #[cfg(test)]
 mod tests;
@@ -8,10 +9,11 @@ use std::collections::HashMap;
 use std::fmt;
 use std::io::Read;
 
-use heronfield_protocol::{AccountId, Amount, Currency, OperationId, Reference, Timestamp};
+pub use amount::{RowAmount, UnresolvedAmount};
+use heronfield_protocol::{AccountId, Currency, OperationId, Reference, Timestamp};
 pub use submission::{SubmitError, prepare_rows, submit_rows, write_results};
 
-use crate::identity::derive_id;
+use crate::identity::{check_spreadsheet_id, derive_id};
 use crate::table::{Cell, Column, TableError, TableOptions, TableReader};
 
 /// The largest number of transfers in one file. All of them are held in memory.
@@ -47,36 +49,6 @@ pub struct TransferRow {
     pub amount: RowAmount,
     /// Text for the receiver.
     pub reference: Reference<'static>,
-}
-
-/// The amount of a row.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum RowAmount {
-    /// Minor units of a known currency.
-    Resolved(Amount, Currency),
-    /// A plain decimal in the currency of the debit account, which has not been read yet.
-    Unresolved(Box<str>),
-}
-
-impl RowAmount {
-    /// Returns the currency, if it is known.
-    pub fn get_currency(&self) -> Option<Currency> {
-        match self {
-            Self::Resolved(_, currency) => Some(*currency),
-            Self::Unresolved(_) => None,
-        }
-    }
-
-    /// Formats the amount in major units; with at least two decimals if the currency is unknown.
-    pub fn format_decimal(&self) -> String {
-        match self {
-            Self::Resolved(amount, currency) => amount.format_decimal(*currency),
-            Self::Unresolved(decimal) => {
-                let (integer, fraction) = decimal.split_once('.').unwrap_or((decimal, ""));
-                format!("{integer}.{fraction:0<2}")
-            }
-        }
-    }
 }
 
 /// The first errors of a file, and the number of all.
@@ -131,12 +103,13 @@ impl fmt::Display for FileErrors {
 /// Reads and validates a whole file. One invalid row refuses all of them.
 pub fn read_rows(input: impl Read, options: TableOptions) -> Result<Vec<TransferRow>, FileErrors> {
     let mut reader = TableReader::new(input, COLUMNS, options)?;
+    let title_currencies = Vec::from_iter(reader.get_title_currencies().iter().copied());
     let mut rows = Vec::new();
     let mut row_numbers = HashMap::new();
     let mut errors = FileErrors::default();
     loop {
         let result = match reader.read_row() {
-            Ok(Some(cells)) => parse_row(cells, &mut row_numbers),
+            Ok(Some(cells)) => parse_row(cells, &title_currencies, &mut row_numbers),
             Ok(None) => break,
             Err(error) => Err(error),
         };
@@ -161,6 +134,7 @@ pub fn read_rows(input: impl Read, options: TableOptions) -> Result<Vec<Transfer
 /// `row_numbers` maps the ids seen so far to their rows.
 fn parse_row(
     cells: [Cell; 7],
+    title_currencies: &[Currency],
     row_numbers: &mut HashMap<OperationId, u64>,
 ) -> Result<TransferRow, TableError> {
     let [
@@ -177,7 +151,7 @@ fn parse_row(
         row_number: id_cell.row_number,
         source_id: id_cell.text.into(),
         id,
-        created_at: match created_at.to_non_empty() {
+        created_at: match created_at.to_non_empty()? {
             Some(cell) => cell.parse_time()?,
             None => id.get_created_at().ok_or_else(|| {
                 created_at.create_bare_error("a value is required unless id is a UUIDv7".into())
@@ -185,7 +159,7 @@ fn parse_row(
         },
         debit_account: AccountId(debit_account.parse_u64()?),
         credit_account: AccountId(credit_account.parse_u64()?),
-        amount: parse_amount(amount, currency)?,
+        amount: RowAmount::parse_cells(amount, currency, title_currencies)?,
         reference: Reference::new(reference.text.to_owned())
             .map_err(|error| reference.create_bare_error(error.to_string()))?,
     };
@@ -200,39 +174,11 @@ fn parse_row(
 
 fn parse_id(cell: Cell) -> Result<OperationId, TableError> {
     let text = cell.require_text()?;
-    // A spreadsheet rewrites a long numeric id like this, and the new text would pay a second time.
-    if text.contains("E+") && text.replace(',', ".").parse::<f64>().is_ok() {
-        return Err(cell.create_error(
-            "is in scientific notation, which may have lost digits; format the column as text",
-        ));
-    }
-    // An invisible character would give a row that looks unchanged another id.
-    if text.contains(|character: char| {
-        character.is_control() || matches!(character, '\u{200b}'..='\u{200f}' | '\u{feff}')
-    }) {
-        return Err(cell.create_error("contains an invisible character"));
-    }
+    cell.check_complete(|text| text.parse::<uuid::fmt::Hyphenated>().is_ok())?;
+    check_spreadsheet_id(text).map_err(|error| {
+        cell.create_error(format_args!(
+            "{error}. Another spelling is another id: look this one up before changing it"
+        ))
+    })?;
     Ok(derive_id(text))
-}
-
-fn parse_amount(amount: Cell, currency: Cell) -> Result<RowAmount, TableError> {
-    let (row_amount, is_positive) = match currency.to_non_empty() {
-        Some(cell) => {
-            let currency = cell.parse_currency()?;
-            let minor_units = amount.parse_amount(currency)?;
-            (
-                RowAmount::Resolved(minor_units, currency),
-                minor_units.0 > 0,
-            )
-        }
-        None => {
-            let decimal = amount.normalize_amount(None)?;
-            let is_positive =
-                !decimal.starts_with('-') && decimal.contains(|digit| matches!(digit, '1'..='9'));
-            (RowAmount::Unresolved(decimal.into()), is_positive)
-        }
-    };
-    is_positive
-        .then_some(row_amount)
-        .ok_or_else(|| amount.create_error("is not positive"))
 }

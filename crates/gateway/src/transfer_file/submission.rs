@@ -5,8 +5,8 @@ use std::io::{self, Write};
 
 use heronfield_client::{CallResult, Client, ClientError};
 use heronfield_protocol::{
-    AccountId, Amount, Command, Currency, Detail, Operation, OperationId, Reference, ResultCode,
-    Timestamp, Transfer,
+    AccountId, Command, Currency, Detail, Operation, OperationId, Reference, ResultCode, Timestamp,
+    Transfer,
 };
 use serde::Serialize;
 
@@ -72,9 +72,10 @@ fn prepare_row(
             format!("{} is not an account of this bank", row.debit_account),
         ));
     };
-    if let RowAmount::Unresolved(decimal) = &row.amount {
-        let amount = Amount::parse_decimal(decimal, currency)
-            .map_err(|error| ("amount", error.to_string()))?;
+    if let RowAmount::Unresolved(amount) = &row.amount {
+        let amount = amount
+            .resolve_amount(currency)
+            .map_err(|reason| ("amount", reason))?;
         row.amount = RowAmount::Resolved(amount, currency);
     }
     Ok(())

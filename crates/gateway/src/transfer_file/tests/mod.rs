@@ -1,16 +1,48 @@
+mod amounts;
+mod columns;
+mod ids;
+mod rows;
+
 use heronfield_client::{ClientError, NotSent, OutcomeUnknown};
-use heronfield_protocol::{Outcome, ResultCode};
+use heronfield_protocol::{Amount, Outcome, ResultCode};
 
 use super::*;
 
 const HEADER: &str = "id,created_at,debit_account,credit_account,amount,currency,reference\n";
 
 fn read_text(rows: &str) -> Result<Vec<TransferRow>, String> {
-    read_rows(
-        format!("{HEADER}{rows}").as_bytes(),
-        TableOptions::default(),
-    )
-    .map_err(|errors| errors.to_string())
+    read_file(format!("{HEADER}{rows}"))
+}
+
+fn read_file(bytes: impl AsRef<[u8]>) -> Result<Vec<TransferRow>, String> {
+    read_rows(bytes.as_ref(), TableOptions::default()).map_err(|errors| errors.to_string())
+}
+
+#[track_caller]
+fn assert_refusal(bytes: impl AsRef<[u8]>, expected: &str) {
+    let result = read_file(&bytes);
+    assert!(
+        result
+            .as_ref()
+            .is_err_and(|message| message.contains(expected)),
+        "expected {expected:?} for {:?}: {result:?}",
+        String::from_utf8_lossy(bytes.as_ref())
+    );
+}
+
+#[track_caller]
+fn assert_amount(text: &str, minor_units: i64, currency_code: &str) {
+    let expected = RowAmount::Resolved(Amount(minor_units), currency_code.parse().unwrap());
+    let amount = read_file(text).map(|rows| rows[0].amount.clone());
+    assert_eq!(amount, Ok(expected), "{text:?}");
+}
+
+/// Converts the first amount of a file without currencies, for a debit account in `currency_code`.
+fn resolve_first_amount(text: &str, currency_code: &str) -> Result<Amount, String> {
+    match &read_file(text)?[0].amount {
+        RowAmount::Unresolved(amount) => amount.resolve_amount(currency_code.parse().unwrap()),
+        amount => panic!("amount={amount:?} has a currency"),
+    }
 }
 
 #[test]
@@ -32,7 +64,7 @@ fn read_complete_row() {
 #[test]
 fn read_row_without_optional_columns() {
     let text =
-        "ID;Debit account;Credit account;Amount\n01a3185c-5000-7000-8000-000000000001;1;2;12,5";
+        "ID;Debit account;Credit account;Amount\n01a3185c-5000-7000-8000-000000000001;1;2;12,5\n";
     let rows = read_rows(text.as_bytes(), TableOptions::default()).unwrap();
     assert_eq!(rows[0].created_at, Timestamp(1_800_000_000_000_000));
     assert_eq!(rows[0].amount.format_decimal(), "12.50");
@@ -101,7 +133,7 @@ fn limit_listed_errors() {
 #[test]
 fn write_results_without_formulas_or_false_rejections() {
     let rows = ["=1+1", "b", "c", "d"]
-        .map(|id| format!("{id},2027-01-15,1,2,1\n"))
+        .map(|id| format!("{id},2027-01-15,1,2,1,,\n"))
         .concat();
     let rows = read_text(&rows).unwrap();
     let answers = [

@@ -1,0 +1,150 @@
+//! Recognizes text ids that a spreadsheet, an editor or a wrong encoding has rewritten.
+//!
+//! Such a text hashes to another id than its original, and would pay a second time. It is refused
+//! and not normalized, because an earlier file may have been paid under either spelling.
+
+use icu_normalizer::ComposingNormalizerBorrowed;
+use icu_properties::props::{BinaryProperty, Dash, EnumeratedProperty, QuotationMark, Script};
+
+use crate::table::{is_digits, is_leading_group};
+use crate::text::is_invisible;
+
+/// What exports write for a missing value or a failed formula.
+const PLACEHOLDERS: [&str; 15] = [
+    "nan",
+    "null",
+    "none",
+    "n/a",
+    "<na>",
+    "undefined",
+    "#n/a",
+    "#ref!",
+    "#value!",
+    "#name?",
+    "#div/0!",
+    "#num!",
+    "#null!",
+    "#spill!",
+    "#error!",
+];
+/// Typed as such in `Nº 7`, although Unicode maps them to ASCII letters.
+const ORDINAL_SIGNS: [char; 3] = ['º', 'ª', '№'];
+
+/// Why a text may not be the id that its author wrote. The message follows the text.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum SpellingError {
+    #[error("contains an invisible character, U+{:04X}", u32::from(*.0))]
+    Invisible(char),
+    #[error("contains U+{:04X}, which looks like an ASCII character", u32::from(*.0))]
+    Confusable(char),
+    #[error("mixes Latin, Greek or Cyrillic letters in one word")]
+    MixedScripts,
+    #[error("is not in Unicode normalization form C, as when an accent is a separate character")]
+    Decomposed,
+    #[error("contains bytes that are invalid in the file's encoding, or were decoded with another")]
+    Undecodable,
+    #[error("is in scientific notation, which may have lost digits; format the column as text")]
+    Scientific,
+    #[error("is an integer with decimals or thousands separators; format the column as text")]
+    FormattedNumber,
+    #[error("includes the quote that marks it as text")]
+    Quoted,
+    #[error("is the placeholder of a missing value")]
+    Placeholder,
+}
+
+/// Refuses characters with which two ids look equal but differ.
+pub fn check_id_characters(text: &str) -> Result<(), SpellingError> {
+    if text.bytes().all(|byte| matches!(byte, b' '..=b'~')) {
+        return Ok(());
+    }
+    let mut words = text.split(|character: char| !character.is_alphabetic());
+    if let Some(character) = text.chars().find(|&character| is_invisible(character)) {
+        Err(SpellingError::Invisible(character))
+    } else if text.contains(char::REPLACEMENT_CHARACTER) || is_misdecoded_utf8(text) {
+        Err(SpellingError::Undecodable)
+    } else if let Some(character) = text.chars().find(|&character| resembles_ascii(character)) {
+        Err(SpellingError::Confusable(character))
+    } else if !ComposingNormalizerBorrowed::new_nfc().is_normalized(text) {
+        Err(SpellingError::Decomposed)
+    } else if words.any(has_mixed_scripts) {
+        Err(SpellingError::MixedScripts)
+    } else {
+        Ok(())
+    }
+}
+
+/// Like [`check_id_characters`], and also refuses the forms in which a spreadsheet exports a cell
+/// that it did not treat as text.
+pub fn check_spreadsheet_id(text: &str) -> Result<(), SpellingError> {
+    check_id_characters(text)?;
+    if is_scientific(text) {
+        Err(SpellingError::Scientific)
+    } else if is_formatted_integer(text.strip_prefix('-').unwrap_or(text)) {
+        Err(SpellingError::FormattedNumber)
+    } else if text.starts_with(['\'', '"']) || text.starts_with("=\"") {
+        Err(SpellingError::Quoted)
+    } else if is_placeholder(text) {
+        Err(SpellingError::Placeholder)
+    } else {
+        Ok(())
+    }
+}
+
+/// Recognizes `Ã©`, which is the UTF-8 of `é` decoded as windows-1252.
+fn is_misdecoded_utf8(text: &str) -> bool {
+    let (bytes, _, has_unmappable_character) = encoding_rs::WINDOWS_1252.encode(text);
+    !has_unmappable_character && str::from_utf8(&bytes).is_ok()
+}
+
+fn resembles_ascii(character: char) -> bool {
+    if character.is_ascii() || ORDINAL_SIGNS.contains(&character) {
+        return false;
+    }
+    let normalizer = ComposingNormalizerBorrowed::new_nfkc();
+    character.is_whitespace()
+        || Dash::for_char(character)
+        || QuotationMark::for_char(character)
+        || matches!(character, '\u{2044}' | '\u{2215}')
+        || (normalizer.normalize_iter(std::iter::once(character))).all(|mapped| mapped.is_ascii())
+}
+
+fn has_mixed_scripts(word: &str) -> bool {
+    let is_used = |script: &Script| {
+        word.chars()
+            .any(|letter| Script::for_char(letter) == *script)
+    };
+    let scripts = [Script::Latin, Script::Greek, Script::Cyrillic];
+    scripts.into_iter().filter(is_used).count() > 1
+}
+
+/// A hexadecimal id such as `12e45` has neither a decimal separator nor a plus sign.
+fn is_scientific(text: &str) -> bool {
+    text.bytes().all(|byte| b"0123456789eE.,+-".contains(&byte))
+        && text.contains(['e', 'E'])
+        && text.contains(['.', ',', '+'])
+        && text.replace(',', ".").parse::<f64>().is_ok()
+}
+
+/// Recognizes `1001.0`, `1,001` and `1 001,00`.
+fn is_formatted_integer(text: &str) -> bool {
+    let is_grouped = |integer: &str| {
+        let mut groups = integer.split([',', '.', ' ', '\'']);
+        integer.len() > 3
+            && groups.next().is_some_and(is_leading_group)
+            && groups.all(|group| group.len() == 3 && is_digits(group))
+    };
+    is_grouped(text)
+        || text
+            .rsplit_once(['.', ','])
+            .is_some_and(|(integer, fraction)| {
+                fraction.bytes().all(|digit| digit == b'0')
+                    && (is_digits(integer) || is_grouped(integer))
+            })
+}
+
+fn is_placeholder(text: &str) -> bool {
+    text.bytes().all(|byte| byte == b'#')
+        || (PLACEHOLDERS.iter()).any(|placeholder| placeholder.eq_ignore_ascii_case(text))
+}

@@ -1,0 +1,157 @@
+//! Checks that no payment, and no term of one, is in the text that the reader does not interpret:
+//! title rows, other columns and the inside of quoted values.
+
+use std::collections::BTreeSet;
+use std::io::BufRead;
+
+use heronfield_protocol::Currency;
+
+use super::header::Header;
+use super::record::RecordReader;
+use super::vocabulary::{Words, find_currency_code};
+use super::{Column, TableError};
+use crate::text::Quoted;
+
+/// A row that moves or holds money has at least this many numbers: an account and an amount.
+const MIN_NUMBER_COUNT: usize = 2;
+
+pub(super) struct IgnoredText {
+    separator: u8,
+    header_row_number: u64,
+    required_indexes: Vec<usize>,
+    columns: Vec<IgnoredColumn>,
+    title_currencies: BTreeSet<Currency>,
+}
+
+struct IgnoredColumn {
+    field_index: usize,
+    name: String,
+    /// What the name suggests, if that bears on money.
+    topic: Option<&'static str>,
+    /// Whether it has no name and follows a requested column, whose value may overflow into it.
+    may_hold_overflow: bool,
+}
+
+impl IgnoredText {
+    pub(super) fn new<const N: usize>(header: &Header<N>, columns: &[Column; N]) -> Self {
+        let is_requested = |index| header.field_indexes.contains(&Some(index));
+        let ignored_columns = (header.names.iter().enumerate())
+            .filter(|&(field_index, _)| !is_requested(field_index))
+            .map(|(field_index, name)| IgnoredColumn {
+                field_index,
+                name: match name.as_str() {
+                    "" => format!("{} (unnamed)", field_index + 1),
+                    name => Quoted(name).to_string(),
+                },
+                topic: Words::split_text(name).find_column_topic(columns),
+                may_hold_overflow: name.is_empty()
+                    && header.separator == b','
+                    && field_index.checked_sub(1).is_some_and(is_requested),
+            });
+        Self {
+            separator: header.separator,
+            header_row_number: header.row_number,
+            required_indexes: (columns.iter().zip(header.field_indexes))
+                .filter_map(|(column, field_index)| field_index.filter(|_| column.is_required))
+                .collect(),
+            columns: ignored_columns.collect(),
+            title_currencies: BTreeSet::new(),
+        }
+    }
+
+    /// Returns the currency codes in the title rows.
+    pub(super) fn get_title_currencies(&self) -> &BTreeSet<Currency> {
+        &self.title_currencies
+    }
+
+    /// Checks a row above the header, and collects its currency codes.
+    pub(super) fn read_title(
+        &mut self,
+        record: &RecordReader<impl BufRead>,
+        columns: &[Column],
+    ) -> Result<(), TableError> {
+        let row_number = record.get_row_number();
+        // Sorting a sheet together with its header moves rows above the header.
+        let values = (self.required_indexes.iter()).map(|&index| record.get_field(index));
+        if values.clone().all(|value| !value.is_empty()) && has_numbers_of_row(values) {
+            return Err(TableError::DataAboveHeader {
+                row_number,
+                header_row_number: self.header_row_number,
+            });
+        }
+        let title = Vec::from_iter(record.iterate_fields()).join(&b' ');
+        let title = String::from_utf8_lossy(title.trim_ascii());
+        let words = Words::split_text(&title);
+        self.title_currencies.extend(words.list_currencies());
+        words.find_title_topic(columns).map_or(Ok(()), |topic| {
+            Err(TableError::UnsupportedTitle {
+                row_number,
+                title: Quoted(&title).to_string(),
+                topic,
+            })
+        })
+    }
+
+    /// Refuses a value with line breaks that has the separators and the numbers of a row. Two stray
+    /// quotes make one such value of everything between them.
+    pub(super) fn check_quoted_values(
+        &self,
+        record: &RecordReader<impl BufRead>,
+    ) -> Result<(), TableError> {
+        let is_line_break = |byte: &u8| matches!(byte, b'\r' | b'\n');
+        let contains_row = |value: &&[u8]| {
+            let parts = value.split(|byte| *byte == self.separator || is_line_break(byte));
+            let field_count = value.split(|byte| *byte == self.separator).count();
+            self.required_indexes
+                .iter()
+                .all(|&index| index < field_count)
+                && has_numbers_of_row(parts)
+        };
+        let mut values = (0..record.get_field_count())
+            .map(|index| record.get_field(index))
+            .filter(|value| value.iter().any(is_line_break));
+        values.find(contains_row).map_or(Ok(()), |value| {
+            Err(TableError::RowInsideQuotes {
+                row_number: record.get_row_number(),
+                value: quote_bytes(value),
+            })
+        })
+    }
+
+    /// Checks the values in the other columns of a data row.
+    pub(super) fn check_columns(
+        &self,
+        record: &RecordReader<impl BufRead>,
+        has_currency: bool,
+    ) -> Result<(), TableError> {
+        for column in &self.columns {
+            let value = record.get_field(column.field_index).trim_ascii();
+            let topic = match (value.first(), column.topic) {
+                (Some(_), Some(topic)) => topic,
+                (Some(b'0'..=b'9'), _) if column.may_hold_overflow => {
+                    "the digits after an unquoted comma in the previous column"
+                }
+                _ if !has_currency && find_currency_code(value).is_some() => "a currency",
+                _ => continue,
+            };
+            return Err(TableError::UnsupportedColumn {
+                row_number: record.get_row_number(),
+                name: column.name.clone(),
+                value: quote_bytes(value),
+                topic,
+            });
+        }
+        Ok(())
+    }
+}
+
+fn has_numbers_of_row<'a>(values: impl Iterator<Item = &'a [u8]>) -> bool {
+    let is_number = |value: &&[u8]| {
+        value.iter().any(u8::is_ascii_digit) && !value.iter().any(u8::is_ascii_alphabetic)
+    };
+    values.filter(is_number).count() >= MIN_NUMBER_COUNT
+}
+
+fn quote_bytes(value: &[u8]) -> String {
+    Quoted(&String::from_utf8_lossy(value)).to_string()
+}

@@ -5,7 +5,7 @@ use std::path::Path;
 use heronfield_ledger::{HashSeed, Tables};
 use heronfield_protocol::{
     AccountId, Amount, BankId, Committee, Currency, Genesis, GenesisBank, GenesisReplica,
-    PublicKey, ReplicaIndex, SigningKey, Timestamp,
+    ReplicaIndex, SigningKey, Timestamp,
 };
 use heronfield_simulated_disk::{DiskSnapshot, SimulatedDisk};
 use heronfield_state::OpeningWriter;
@@ -26,6 +26,7 @@ pub struct ClusterKeys {
     pub genesis: Genesis,
     pub committee: Committee,
     pub consensus_keys: Vec<SigningKey>,
+    pub tls_keys: Vec<SigningKey>,
     pub operator_keys: Vec<SigningKey>,
     /// The honest banks' keys, then the lying bank's and the settlement bank's.
     pub bank_keys: Vec<SigningKey>,
@@ -37,14 +38,12 @@ impl ClusterKeys {
         let consensus_keys = draw_keys(settings.replica_count, random);
         let operator_keys = draw_keys(settings.replica_count, random);
         let bank_keys = draw_keys(settings.bank_count + 2, random);
-        let replicas = consensus_keys
-            .iter()
-            .zip(&operator_keys)
-            .map(|(key, operator_key)| GenesisReplica {
-                consensus_key: key.get_public_key(),
-                tls_key: PublicKey(random.draw_bytes()),
-                operator_key: operator_key.get_public_key(),
-            });
+        let tls_keys = draw_keys(settings.replica_count, random);
+        let replicas = (0..settings.replica_count).map(|index| GenesisReplica {
+            consensus_key: consensus_keys[index].get_public_key(),
+            tls_key: tls_keys[index].get_public_key(),
+            operator_key: operator_keys[index].get_public_key(),
+        });
         let banks = bank_keys
             .iter()
             .enumerate()
@@ -61,6 +60,7 @@ impl ClusterKeys {
             committee: genesis.build_committee(),
             genesis,
             consensus_keys,
+            tls_keys,
             operator_keys,
             bank_keys,
         };

@@ -31,9 +31,11 @@ mod random;
 mod routing;
 mod schedule;
 mod scheduling;
+mod scripting;
 mod settings;
 mod settlement_bank;
 mod verification;
+mod view_reset;
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
@@ -60,15 +62,13 @@ pub use self::open_load::MONTH_END_EXPONENT;
 use self::open_load::OpenLoad;
 use self::process::{Stage, StageOutput};
 pub(crate) use self::random::Random;
+pub use self::scripting::{ActionObserver, Hooks, MessageDelay, StateEventDelay};
 pub use self::settings::Settings;
 use self::settlement_bank::SettlementBank;
 use crate::check::Violations;
 
 /// Decides whether a message from a sender to a receiver is sent.
 pub type MessageFilter = Box<dyn FnMut(NodeId, NodeId, &PeerMessage) -> bool>;
-
-/// Returns how long a sender holds back a message to a receiver. Later messages can overtake it.
-pub type MessageDelay = Box<dyn FnMut(NodeId, NodeId, &PeerMessage) -> Duration>;
 
 /// One stage of one process. Events for a process that has ended are ignored.
 #[derive(Clone, Copy, Debug)]
@@ -115,7 +115,8 @@ pub struct Simulation {
     ordered_transfer_count: usize,
     counted_height: Height,
     message_filter: Option<MessageFilter>,
-    message_delay: Option<MessageDelay>,
+    /// The functions through which a scenario observes and delays events.
+    pub hooks: Hooks,
     /// The machine that released the latest signature.
     last_signer: NodeId,
     invariants: Invariants,
@@ -151,7 +152,7 @@ impl Simulation {
             transfer_heights: HashMap::new(),
             ordered_transfer_count: 0,
             counted_height: Height(0),
-            message_delay: None,
+            hooks: Hooks::default(),
             message_filter: None,
             last_signer: 0,
             invariants: Invariants::new(&keys, &settings, &machines),

@@ -20,14 +20,9 @@ use heronfield_state::{
 use super::bank_loop::BankLoopInput;
 use super::network::{Channel, Frame, Packet, Route};
 use super::process::{Process, Stage, StageOutput};
-use super::{Crash, MessageDelay, NodeId, Simulation};
+use super::{Crash, NodeId, Simulation};
 
 impl Simulation {
-    /// Replaces the function that delays messages between replicas. It sees those that pass the filter.
-    pub fn set_message_delay(&mut self, get_delay: Option<MessageDelay>) {
-        self.message_delay = get_delay;
-    }
-
     pub(super) fn route_output(&mut self, machine: NodeId, output: StageOutput) {
         if !self.is_running(machine) {
             return;
@@ -103,6 +98,9 @@ impl Simulation {
     }
 
     fn route_ordering_action(&mut self, machine: NodeId, action: OrderingAction) {
+        if let Some(observe_action) = &mut self.hooks.action_observer {
+            observe_action(self.now, &action);
+        }
         match action {
             OrderingAction::Send { peer, message } => {
                 self.observe_unreleased_message(machine, &message);
@@ -159,7 +157,7 @@ impl Simulation {
                     self.coverage.count_path("state_unavailable");
                 }
                 self.invariants.check_state_event(machine, &event);
-                self.queue_ordering_input(machine, OrderingInput::State(event));
+                self.deliver_state_event(machine, event);
             }
             StateAction::Replies(replies) => self.send_to_banks(machine, replies),
             StateAction::Peer { receiver, message } => {
@@ -245,9 +243,12 @@ impl Simulation {
             self.observe_block(&message);
             let filter = self.message_filter.as_mut();
             if filter.is_none_or(|filter| filter(machine, receiver, &message)) {
-                let get_delay = self.message_delay.as_mut();
-                match get_delay.map(|get_delay| get_delay(machine, receiver, &message)) {
-                    None | Some(Duration::ZERO) => {
+                let get_delay = self.hooks.message_delay.as_mut();
+                match get_delay.map_or(Some(Duration::ZERO), |get_delay| {
+                    get_delay(machine, receiver, &message)
+                }) {
+                    None => {}
+                    Some(Duration::ZERO) => {
                         self.queue_peer_message(machine, receiver, message, delay)
                     }
                     Some(hold_time) => self.schedule_action(hold_time, move |simulation| {

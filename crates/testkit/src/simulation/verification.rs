@@ -143,7 +143,7 @@ impl Simulation {
     /// Sometimes checks P7 directly: the voting record that would survive a power loss now must
     /// hold the last statement of each kind in `messages`.
     pub(super) fn probe_voting_record(&mut self, machine: NodeId, messages: &[PeerMessage]) {
-        if !self.random.draw_bool(PROBE_PROBABILITY) {
+        if !self.settings.has_exhaustive_checks || !self.random.draw_bool(PROBE_PROBABILITY) {
             return;
         }
         let file_system = self.machines[machine]

@@ -48,15 +48,15 @@ pub(super) fn feign_overload(options: &CaseOptions, seed: u64) -> Trial {
         cluster
             .network
             .set_pair_enabled(leader, cluster.get_bank_node(0), false);
-        cluster.set_message_delay(Some(Box::new(move |sender, receiver, message| {
-            Duration::from_millis(match message {
+        cluster.hooks.message_delay = Some(Box::new(move |sender, receiver, message| {
+            Some(Duration::from_millis(match message {
                 PeerMessage::Requests(_) if receiver == leader => 600,
                 PeerMessage::InlineRequests(_) | PeerMessage::Bodies { .. } if sender == leader => {
                     100
                 }
                 _ => 0,
-            })
-        })));
+            }))
+        }));
     });
     trial
 }

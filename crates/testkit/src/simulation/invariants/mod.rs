@@ -14,16 +14,16 @@ use std::time::Duration;
 use bytes::Bytes;
 use hashbrown::HashMap;
 use heronfield_protocol::{
-    Block, BlockRef, Checkpoint, Committee, Digest, Height, ReplicaIndex, SignedStatement, Slot,
-    Statement, View,
+    Block, BlockRef, Checkpoint, CommittedBlock, Committee, Digest, Height, ReplicaIndex,
+    SignedStatement, Slot, Statement, View,
 };
 use heronfield_safety::VotingRecord;
 
 use self::outcomes::OutcomeChecker;
-use super::NodeId;
 use super::cluster_keys::{ClusterKeys, build_opening_tables};
 use super::machine::Machine;
 use super::settings::Settings;
+use super::{Coverage, NodeId};
 use crate::check::{ViolationKind, Violations};
 
 /// See [`Statement::get_position`].
@@ -138,15 +138,22 @@ pub struct Invariants {
     /// The highest block of each view that has q commit votes.
     committed_blocks: BTreeMap<View, BlockRef>,
     executed_blocks: BTreeMap<Height, Digest>,
+    /// The executed blocks, if a view reset may have to replay them.
+    executed_chain: Option<Vec<CommittedBlock>>,
     executed_requests: HashMap<Digest, RequestFacts>,
     outcome_checker: OutcomeChecker,
     computed_checkpoints: BTreeMap<u64, Checkpoint>,
     stable_checkpoints: BTreeMap<u64, Checkpoint>,
 }
 
+fn create_outcome_checker(keys: &ClusterKeys, settings: &Settings) -> OutcomeChecker {
+    let tables = build_opening_tables(&keys.genesis, settings);
+    OutcomeChecker::new(&keys.genesis, tables, settings.has_exhaustive_checks)
+}
+
 impl Invariants {
     pub fn new(keys: &ClusterKeys, settings: &Settings, machines: &[Machine]) -> Self {
-        let (committee, genesis) = (&keys.committee, &keys.genesis);
+        let committee = &keys.committee;
         let create_facts = |machine: &Machine| MachineFacts {
             index: machine.index,
             is_byzantine: machine.is_byzantine,
@@ -163,12 +170,9 @@ impl Invariants {
             checkpoint_votes: VoteCounts::new(committee),
             committed_blocks: BTreeMap::new(),
             executed_blocks: BTreeMap::new(),
+            executed_chain: settings.has_exhaustive_checks.then(Vec::new),
             executed_requests: HashMap::new(),
-            outcome_checker: OutcomeChecker::new(
-                genesis,
-                build_opening_tables(genesis, settings),
-                settings.has_exhaustive_checks,
-            ),
+            outcome_checker: create_outcome_checker(keys, settings),
             computed_checkpoints: BTreeMap::new(),
             stable_checkpoints: BTreeMap::new(),
         }
@@ -205,6 +209,28 @@ impl Invariants {
 
     pub fn record_divergence(&mut self, machine: NodeId) {
         self.machines[machine].has_diverged = true;
+    }
+
+    /// Returns to the facts as of the block at `height`.
+    pub fn forget_blocks_above(&mut self, height: Height, keys: &ClusterKeys, settings: &Settings) {
+        self.executed_blocks.split_off(&height.get_next());
+        self.committed_blocks
+            .retain(|_, block| block.height <= height);
+        for checkpoints in [&mut self.computed_checkpoints, &mut self.stable_checkpoints] {
+            checkpoints.retain(|_, checkpoint| checkpoint.block.height <= height);
+        }
+        let chain = self
+            .executed_chain
+            .as_mut()
+            .expect("settings.has_exhaustive_checks is set");
+        chain.retain(|committed| committed.block.height <= height);
+        self.outcome_checker = create_outcome_checker(keys, settings);
+        for committed in chain {
+            let result = self
+                .outcome_checker
+                .check_block(committed, &mut Coverage::default());
+            result.expect("the block has passed this check before");
+        }
     }
 
     /// Notes a block that a leader, honest or not, has proposed.

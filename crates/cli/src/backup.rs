@@ -15,6 +15,7 @@ use heronfield_storage::{FileSystem, OsFileSystem, create_directory_durably};
 use serde_json::json;
 
 use crate::Output;
+use crate::archive::ensure_outside;
 use crate::progress::start_item_progress;
 use crate::replica_files::ReplicaFiles;
 
@@ -76,6 +77,7 @@ fn create_backup(replica: &ReplicaFiles, backup: &ReplicaFiles) -> Result<Checkp
         "{} is neither empty nor an earlier backup",
         directory.display()
     );
+    ensure_separate_backup(backup, replica)?;
     for path in [directory.clone(), backup.get_state_path()] {
         if path.exists()
             && let Err(error) = restrict_directory(&path)
@@ -90,6 +92,16 @@ fn create_backup(replica: &ReplicaFiles, backup: &ReplicaFiles) -> Result<Checkp
         )
     })?;
     copy_state(replica, backup)
+}
+
+/// A backup removes the segments that its checkpoint does not need, which may not be archived yet.
+fn ensure_separate_backup(backup: &ReplicaFiles, replica: &ReplicaFiles) -> Result<()> {
+    let path = backup.get_state_path();
+    if path.exists() {
+        ensure_outside(&path, &replica.get_state_path())?;
+        ensure_outside(&path, &replica.get_archive_path())?;
+    }
+    Ok(())
 }
 
 fn restore_backup(

@@ -3,23 +3,29 @@
 //! A store is a directory or an S3 prefix with one object per segment and a `cluster-id` object.
 //! No source is trusted: every segment that is read is verified against the replica's certified state.
 
+mod export;
+mod overlap;
 mod peers;
 mod s3;
+mod status;
 mod store;
 
-use std::collections::BTreeSet;
 use std::ops::Range;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use clap::{Args, Subcommand};
 use heronfield_replica::ReplicaConfig;
-use heronfield_state::{StoredState, format_index_name, format_segment_name};
+use heronfield_state::{StoredState, format_segment_name};
+use heronfield_storage::is_media_error;
 use serde::Serialize;
 
+use self::export::run_export;
+pub(crate) use self::overlap::ensure_outside;
 use self::peers::PeerSources;
+use self::status::{StatusArguments, run_status};
 use self::store::{DirectoryStore, Store, StoreOptions, read_prefix};
 use crate::Output;
 use crate::parsers::parse_seconds;
@@ -37,7 +43,7 @@ pub enum ArchiveCommand {
     /// Copy the replica's archived segments to a store, and verify the copies
     #[command(
         after_help = "Example:\n  heronfield archive export https://s3.example.net/ledger/replica-2 \\\n    \
-        --config replica.toml --prune-above 1TB --follow 60"
+        --config replica.toml --prune-above 2TB --follow 60"
     )]
     Export(ExportArguments),
     /// Copy the segments that the replica's archive lacks from a store or from the other replicas
@@ -46,6 +52,11 @@ pub enum ArchiveCommand {
         heronfield archive fetch --peers --config replica.toml"
     )]
     Fetch(FetchArguments),
+    /// Succeed if the running replica's archive has no gap
+    #[command(
+        after_help = "Example:\n  heronfield archive status --config replica.toml --wait 86400"
+    )]
+    Status(StatusArguments),
 }
 
 /// The arguments of `archive export`.
@@ -94,6 +105,7 @@ impl ArchiveCommand {
     pub fn run_command(self, output: &Output) -> Result<()> {
         match self {
             Self::Export(arguments) => run_export(&arguments, output),
+            Self::Status(arguments) => run_status(&arguments, output),
             Self::Fetch(arguments) => run_fetch(&arguments, output),
         }
     }
@@ -121,63 +133,6 @@ impl Summary {
         }
         Ok(())
     }
-}
-
-fn run_export(arguments: &ExportArguments, output: &Output) -> Result<()> {
-    if arguments.follow.is_some() {
-        crate::system::ignore_reload_signals()?;
-    }
-    let files = ReplicaFiles::read_config(&arguments.config)?;
-    let store = arguments.store.open_for_export(&files.directory)?;
-    let source = files.get_archive_path().display().to_string();
-    loop {
-        let result = export_segments(&files, &*store, arguments.prune_above)
-            .and_then(|summary| summary.print_summary(&source, output));
-        let Some(interval) = arguments.follow else {
-            return result;
-        };
-        if let Err(error) = result {
-            tracing::error!("{error:#}");
-        }
-        std::thread::sleep(interval);
-    }
-}
-
-fn export_segments(
-    files: &ReplicaFiles,
-    store: &dyn Store,
-    size_limit: Option<ByteSize>,
-) -> Result<Summary> {
-    let archive = DirectoryStore(files.get_archive_path());
-    // Listed before the checkpoint is read, so that the checkpoint covers every listed segment.
-    let local_numbers = archive.list_segments()?;
-    let state = files.read_state(&[], Ok)?;
-    claim_store(store, files)?;
-    let stored_numbers = store.list_segments()?;
-    let first_kept_number = find_first_kept_segment(&archive.0, &local_numbers, size_limit)?;
-    let numbers = Vec::from_iter(
-        local_numbers
-            .into_iter()
-            .filter(|number| *number < first_kept_number || !stored_numbers.contains(number)),
-    );
-    let progress = start_item_progress("Exporting segments", numbers.len() as u64);
-    let mut summary = Summary::default();
-    for number in progress.wrap_iter(numbers.into_iter()) {
-        if read_intact_segment(&state, store, number)?.is_none() {
-            let Some(contents) = read_intact_segment(&state, &archive, number)? else {
-                summary.failed_segments.push(number);
-                continue;
-            };
-            write_segment(store, number, &contents)?;
-            summary.copied_count += 1;
-        }
-        if number < first_kept_number {
-            archive.remove_object(&format_index_name(number))?;
-            archive.remove_object(&format_segment_name(number))?;
-            summary.pruned_count += 1;
-        }
-    }
-    Ok(summary)
 }
 
 fn run_fetch(arguments: &FetchArguments, output: &Output) -> Result<()> {
@@ -228,48 +183,6 @@ fn fetch_segments(
     Ok(summary)
 }
 
-/// Marks `store` as this cluster's. Another cluster's segments have the same names, and an export
-/// would replace them as damaged.
-fn claim_store(store: &dyn Store, files: &ReplicaFiles) -> Result<()> {
-    let cluster_id = files.genesis.compute_cluster_id().to_string();
-    let Some(is_same_cluster) = store.compare_object(CLUSTER_ID_NAME, cluster_id.as_bytes())?
-    else {
-        ensure!(
-            store.list_segments()?.is_empty(),
-            "the store has segments but no {CLUSTER_ID_NAME} object"
-        );
-        return store.write_object(CLUSTER_ID_NAME, cluster_id.as_bytes());
-    };
-    ensure!(
-        is_same_cluster,
-        "the store belongs to another cluster: its {CLUSTER_ID_NAME} is not {cluster_id}"
-    );
-    Ok(())
-}
-
-/// Returns the lowest number from which the segments `numbers` of `archive` fit in `size_limit`.
-fn find_first_kept_segment(
-    archive: &Path,
-    numbers: &BTreeSet<u64>,
-    size_limit: Option<ByteSize>,
-) -> Result<u64> {
-    let Some(ByteSize(max_bytes)) = size_limit else {
-        return Ok(0);
-    };
-    let mut kept_bytes = 0;
-    for &number in numbers.iter().rev() {
-        let path = archive.join(format_segment_name(number));
-        kept_bytes += path
-            .metadata()
-            .with_context(|| format!("cannot read {}", path.display()))?
-            .len();
-        if kept_bytes > max_bytes {
-            return Ok(number + 1);
-        }
-    }
-    Ok(0)
-}
-
 /// Writes segment `number` and reads the copy back.
 fn write_segment(destination: &dyn Store, number: u64, contents: &[u8]) -> Result<()> {
     let name = format_segment_name(number);
@@ -281,19 +194,24 @@ fn write_segment(destination: &dyn Store, number: u64, contents: &[u8]) -> Resul
     Ok(())
 }
 
+/// Returns `None` if the object is absent, unreadable or not the certified segment.
 fn read_intact_segment(
     state: &StoredState,
     store: &dyn Store,
     number: u64,
 ) -> Result<Option<Vec<u8>>> {
     let name = &format_segment_name(number);
-    state.hash_and_collect_segment(number, MAX_UNVERIFIED_BYTES, || {
+    let result: Result<_> = state.hash_and_collect_segment(number, MAX_UNVERIFIED_BYTES, || {
         let mut reader = store.open_object(name)?;
         Ok(std::iter::from_fn(move || {
             let chunk = read_prefix(reader.as_mut()?, name, CHUNK_BYTES);
             (!chunk.as_ref().is_ok_and(Vec::is_empty)).then_some(chunk)
         }))
-    })
+    });
+    match result {
+        Err(error) if error.downcast_ref().is_some_and(is_media_error) => Ok(None),
+        result => result,
+    }
 }
 
 #[cfg(test)]

@@ -6,12 +6,13 @@ use std::io::{ErrorKind, Read};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use clap::Args;
 use heronfield_files::restrict_directory;
 use heronfield_state::parse_segment_name;
-use heronfield_storage::{FileSystem, OsFileSystem, create_directory_durably, replace_file};
+use heronfield_storage::{FileSystem, OpenMode, OsFileSystem, create_directory_durably};
 
+use super::overlap::{ensure_outside, get_file_id};
 use super::s3::S3Store;
 
 /// A flat collection of named objects.
@@ -24,6 +25,11 @@ pub trait Store {
 
     /// Replaces the object `name`, atomically and durably.
     fn write_object(&self, name: &str, contents: &[u8]) -> Result<()>;
+
+    /// Returns whether the object `name` is a symbolic link, or the same file as `local_path`.
+    fn is_link(&self, _name: &str, _local_path: &Path) -> Result<bool> {
+        Ok(false)
+    }
 
     /// Returns whether the object `name` is `expected_contents`, or `None` if there is none.
     fn compare_object(&self, name: &str, expected_contents: &[u8]) -> Result<Option<bool>> {
@@ -81,16 +87,7 @@ impl StoreOptions {
     pub fn open_for_export(&self, data_directory: &Path) -> Result<Box<dyn Store>> {
         if let Some(directory) = self.get_directory() {
             create_directory_durably(&OsFileSystem, directory)?;
-            let resolve_path = |path: &Path| {
-                path.canonicalize()
-                    .with_context(|| format!("cannot open {}", path.display()))
-            };
-            ensure!(
-                !resolve_path(directory)?.starts_with(resolve_path(data_directory)?),
-                "the store {} is inside the data directory {}",
-                directory.display(),
-                data_directory.display()
-            );
+            ensure_outside(directory, data_directory)?;
             restrict_store(directory)?;
         }
         self.open_store()
@@ -143,6 +140,21 @@ impl Store for DirectoryStore {
     }
 
     fn write_object(&self, name: &str, contents: &[u8]) -> Result<()> {
-        Ok(replace_file(&OsFileSystem, &self.0.join(name), contents)?)
+        // A running replica may be writing the same segment of its archive, through `NAME.tmp`.
+        let temporary_path = self.0.join(format!("{name}.tmp.tmp"));
+        let file = OsFileSystem.open_file(&temporary_path, OpenMode::Create)?;
+        file.write_bulk_at(0, contents)?;
+        file.sync_data()?;
+        OsFileSystem.rename_file(&temporary_path, &self.0.join(name))?;
+        Ok(OsFileSystem.sync_directory(&self.0)?)
+    }
+
+    fn is_link(&self, name: &str, local_path: &Path) -> Result<bool> {
+        let path = self.0.join(name);
+        let stored =
+            (path.symlink_metadata()).with_context(|| format!("cannot read {}", path.display()))?;
+        let local = (local_path.metadata())
+            .with_context(|| format!("cannot read {}", local_path.display()))?;
+        Ok(stored.is_symlink() || get_file_id(&stored) == get_file_id(&local))
     }
 }

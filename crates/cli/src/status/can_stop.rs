@@ -1,14 +1,14 @@
-//! `replica can-stop`: whether the other replicas keep a quorum without this one.
+//! `replica can-stop`: whether the other replicas keep a quorum and the history without this one.
 
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use clap::Args;
 use heronfield_replica::ReplicaConfig;
 use serde::Serialize;
 
-use super::{ClusterMonitor, StatusReport};
+use super::{ClusterMonitor, ReplicaReport, StatusReport};
 use crate::Output;
 use crate::parsers::parse_seconds;
 
@@ -32,9 +32,13 @@ struct Verdict {
     /// The other replicas that are ready and connected to a quorum without this one.
     healthy_count: usize,
     required_count: usize,
+    /// The replicas whose archives have a gap.
+    incomplete_archives: Vec<usize>,
+    /// A segment that another replica has yet to fetch, and that too few hold besides this one.
+    endangered_segment: Option<u64>,
 }
 
-/// Succeeds if the replica can stop now without costing the quorum.
+/// Succeeds if the replica can stop now without costing the quorum or any history.
 pub fn run_can_stop(arguments: &CanStopArguments, output: &Output) -> Result<()> {
     let config = ReplicaConfig::read_file(&arguments.config)?;
     let index = config.index.into();
@@ -42,16 +46,27 @@ pub fn run_can_stop(arguments: &CanStopArguments, output: &Output) -> Result<()>
         |report: &StatusReport| compute_verdict(report, index, arguments.spare.into());
     let monitor = ClusterMonitor::open_replica(&config)?;
     let report = monitor.poll_until(arguments.wait, |report| evaluate_report(report).can_stop)?;
-    let verdict @ Verdict {
+    let verdict = evaluate_report(&report);
+    let Verdict {
         can_stop,
         healthy_count,
         required_count,
-    } = evaluate_report(&report);
+        ..
+    } = verdict;
+    let gap_text = match &verdict.incomplete_archives[..] {
+        [] => String::new(),
+        indexes => format!("; the archives of replicas {indexes:?} have gaps"),
+    };
     let answer = if can_stop { "yes" } else { "no" };
     output.print_result(
         &verdict,
-        format!("{answer}: {healthy_count} other replicas are ready and reach a quorum without this one, {required_count} are required"),
+        format!("{answer}: {healthy_count} other replicas are ready and reach a quorum without this one, {required_count} are required{gap_text}"),
     )?;
+    if let Some(number) = verdict.endangered_segment {
+        bail!(
+            "replica {index} must keep running: too few other replicas hold archived segment {number}{gap_text}"
+        );
+    }
     ensure!(
         can_stop,
         "replica {index} must keep running: {}",
@@ -80,20 +95,58 @@ fn compute_verdict(report: &StatusReport, own_index: usize, spare_count: usize) 
         })
         .count();
     let required_count = quorum_size + spare_count;
+    let endangered_segment = find_endangered_segment(report, own_index, spare_count);
+    let has_gap = |replica: &&ReplicaReport| {
+        (replica.archive.as_ref()).is_some_and(|archive| archive.missing_count > 0)
+    };
     Verdict {
-        can_stop: healthy_count >= required_count,
+        can_stop: healthy_count >= required_count && endangered_segment.is_none(),
+        incomplete_archives: (report.replicas.iter().filter(has_gap))
+            .map(|replica| replica.index)
+            .collect(),
+        endangered_segment,
         healthy_count,
         required_count,
     }
 }
 
+/// Statements need f+1 holders. Only a gap counts, because a refill from this replica closes it:
+/// what the others have pruned is in their stores, and waiting would not bring it back.
+fn find_endangered_segment(
+    report: &StatusReport,
+    own_index: usize,
+    spare_count: usize,
+) -> Option<u64> {
+    let own_archive = report.replicas[own_index].archive.as_ref()?;
+    let others = (report.replicas.iter()).filter(|replica| replica.index != own_index);
+    let archives = Vec::from_iter(others.filter_map(|replica| replica.archive.as_ref()));
+    let required_count = report.replicas.len() / 3 + 1 + spare_count;
+    // The holders change only at the bounds of a range.
+    (archives.iter().chain([&own_archive]))
+        .flat_map(|archive| {
+            archive
+                .stored_segments
+                .iter()
+                .chain(&archive.missing_segments)
+        })
+        .flat_map(|range| [range.start, range.end])
+        .find(|&number| {
+            let holders = archives
+                .iter()
+                .filter(|archive| archive.has_segment(number));
+            own_archive.has_segment(number)
+                && archives.iter().any(|archive| archive.is_missing(number))
+                && holders.count() < required_count
+        })
+}
+
 #[cfg(test)]
 mod tests {
     use heronfield_protocol::ReplicaIndex;
-    use heronfield_protocol::status::PeerStatus;
+    use heronfield_protocol::status::{ArchiveStatus, PeerStatus};
 
     use super::*;
-    use crate::status::{ReplicaReport, ReplicaState};
+    use crate::status::ReplicaState;
 
     /// Builds seven ready replicas, of which the pairs with `is_connected` reach each other.
     fn build_report(is_connected: impl Fn(u16, u16) -> bool) -> StatusReport {
@@ -123,6 +176,42 @@ mod tests {
         report.replicas[2].state = ReplicaState::Unreachable;
         assert!(!compute_verdict(&report, 0, 0).can_stop);
         assert!(compute_verdict(&report, 1, 0).can_stop);
+    }
+
+    #[test]
+    fn refuse_while_too_few_others_hold_a_segment_that_is_being_refilled() {
+        let build_holder_report = |holder_count: usize, is_pruned: bool| {
+            let mut report = build_report(|_, _| true);
+            for replica in &mut report.replicas {
+                let first_number = if replica.index < holder_count { 0 } else { 5 };
+                let missing_count = if is_pruned { 0 } else { first_number };
+                replica.archive = Some(ArchiveStatus {
+                    stored_segments: std::iter::once(first_number..u64::MAX).collect(),
+                    missing_segments: std::iter::once(0..missing_count).collect(),
+                    missing_count,
+                    unverified_count: 0,
+                });
+            }
+            report
+        };
+        for (holder_count, is_pruned, own_index, spare_count, expected) in [
+            (1, false, 0, 0, false),
+            (3, false, 0, 0, false),
+            (3, false, 6, 0, true),
+            (3, true, 0, 0, true),
+            (4, false, 0, 0, true),
+            (4, false, 0, 1, false),
+        ] {
+            let verdict = compute_verdict(
+                &build_holder_report(holder_count, is_pruned),
+                own_index,
+                spare_count,
+            );
+            assert_eq!(
+                verdict.can_stop, expected,
+                "holder_count={holder_count}: {verdict:?}"
+            );
+        }
     }
 
     #[test]

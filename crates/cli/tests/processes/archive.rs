@@ -1,5 +1,8 @@
 //! Export, pruning and fetching of expired history, and the audit that reaches into it.
 
+mod only_copy;
+mod refill;
+
 use std::fs;
 
 use heronfield_state::parse_segment_name;

@@ -1,0 +1,147 @@
+//! Expired history through disk replacements, deletions and uneven pruning.
+
+use std::fs;
+
+use serde_json::{Value, json};
+
+use super::{CONFIG, FIRST_SEGMENT_NAME, start_expiring_cluster};
+use crate::support::{TestCluster, wait_until};
+
+const STATEMENT: &str = "statement 1 --from 2020-01-01T00:00:00Z --config bank-1/bank.toml";
+const RECEIPT: &str = "receipt get --record-index 0 --config bank-1/bank.toml";
+
+/// Returns an idle cluster whose replicas have all archived the first transfer, and its statement.
+fn start_idle_cluster() -> (TestCluster, Value) {
+    let (mut cluster, _) = start_expiring_cluster();
+    cluster.wait_for_new_checkpoint();
+    wait_until("every replica has archived the first segment", || {
+        (0..7).all(|index| has_first_segment(&cluster, index))
+    });
+    let statement = cluster.run_command(STATEMENT).expect_success();
+    assert_eq!(statement["entries"][0]["amount"], "-7.25");
+    (cluster, statement)
+}
+
+fn has_first_segment(cluster: &TestCluster, index: usize) -> bool {
+    let directory = cluster.directory.get_data_directory(index);
+    directory.join("archive").join(FIRST_SEGMENT_NAME).exists()
+}
+
+#[track_caller]
+fn run_on_replica(cluster: &TestCluster, index: usize, arguments: &str) -> Value {
+    cluster
+        .run_command(&format!(
+            "{arguments} --config replica-{index}/replica.toml"
+        ))
+        .expect_success()
+}
+
+#[test]
+fn keep_every_transfer_when_all_disks_are_replaced_in_turn() {
+    let (mut cluster, expected_statement) = start_idle_cluster();
+    run_on_replica(&cluster, 0, "backup create backup");
+    for index in 0..7 {
+        run_on_replica(&cluster, index, "replica can-stop --spare 1 --wait 50");
+        cluster.stop_replica(index);
+        fs::remove_dir_all(cluster.directory.get_data_directory(index)).unwrap();
+        if index % 2 == 1 {
+            run_on_replica(&cluster, index, "backup restore backup");
+        }
+        cluster.restart_replicas([index]);
+        run_on_replica(&cluster, index, "archive status --wait 50");
+    }
+    assert_eq!(
+        cluster.run_command(STATEMENT).expect_success(),
+        expected_statement
+    );
+    cluster.run_command(RECEIPT).expect_success();
+    for index in 0..7 {
+        let audit = run_on_replica(&cluster, index, "audit --accounts-file accounts.csv");
+        assert_eq!(audit["verified_record_count"], audit["record_count"]);
+    }
+}
+
+#[test]
+fn serve_statements_from_three_holders_and_receipts_from_one() {
+    let (mut cluster, expected_statement) = start_idle_cluster();
+    for index in 0..6 {
+        run_on_replica(
+            &cluster,
+            index,
+            &format!("archive export store-{index} --prune-above 0"),
+        );
+        // A running replica may still answer from memory.
+        cluster.stop_replica(index);
+        cluster.restart_replicas([index]);
+        for _ in 0..3 {
+            let result = cluster.run_command(STATEMENT);
+            match index {
+                0..4 => assert_eq!(result.expect_success(), expected_statement),
+                _ => _ = result.expect_failure("too_old"),
+            }
+            cluster.run_command(RECEIPT).expect_success();
+        }
+    }
+    wait_until("the replica has noticed the pruning", || {
+        run_on_replica(&cluster, 0, "archive status")["stored_segments"][0]["start"] != 0
+    });
+    assert!(!has_first_segment(&cluster, 0));
+}
+
+#[test]
+fn report_a_gap_until_a_store_or_a_peer_fills_it() {
+    let (mut cluster, expected_statement) = start_idle_cluster();
+    for index in 1..7 {
+        run_on_replica(
+            &cluster,
+            index,
+            &format!("archive export store-{index} --prune-above 0"),
+        );
+    }
+    let root = cluster.directory.get_root().to_owned();
+    fs::rename(root.join("replica-0/data/archive"), root.join("lost")).unwrap();
+    cluster.wait_for_status("the alarm is raised", |report| {
+        report.replicas[0].alarms.contains_key("archive_incomplete")
+    });
+    let status = cluster.run_command(&format!("archive status {CONFIG}"));
+    let missing_count = &status.expect_failure("incomplete").parse_json()["missing_count"];
+    let metrics = cluster.fetch_monitoring_path(0, "/metrics");
+    assert!(metrics.contains(&format!(
+        "heronfield_archive_missing_segments {missing_count}"
+    )));
+    assert_eq!(
+        run_on_replica(&cluster, 1, "replica can-stop")["incomplete_archives"],
+        json!([0])
+    );
+    cluster
+        .run_command(&format!("archive export store-0 {CONFIG}"))
+        .expect_failure(FIRST_SEGMENT_NAME);
+
+    for index in [1, 2] {
+        run_on_replica(&cluster, index, &format!("archive fetch store-{index}"));
+    }
+    run_on_replica(&cluster, 0, "archive status --wait 50");
+    assert_eq!(
+        cluster.run_command(STATEMENT).expect_success(),
+        expected_statement
+    );
+}
+
+#[test]
+fn record_earlier_pruning_at_the_next_export() {
+    let (mut cluster, _) = start_idle_cluster();
+    cluster.stop_replica(0);
+    let prune = "archive export store --prune-above 0";
+    run_on_replica(&cluster, 0, prune);
+    fs::remove_file(
+        cluster
+            .directory
+            .get_data_directory(0)
+            .join("state/pruned-segments"),
+    )
+    .unwrap();
+    run_on_replica(&cluster, 0, prune);
+    cluster.restart_replicas([0]);
+    run_on_replica(&cluster, 0, "archive status --wait 50");
+    assert!(!has_first_segment(&cluster, 0));
+}

@@ -30,7 +30,7 @@ pub enum TimeError {
 
 /// A creation time that the ledger would answer with `too_new`.
 #[derive(Debug, thiserror::Error)]
-#[error("{} is in the future; a time without an offset is read as UTC", format_time(*.0))]
+#[error("{} is in the future; a time without an offset is read as UTC, or in ISO 20022 in the time_zone of the genesis file or bank.toml", format_time(*.0))]
 pub struct FutureTimeError(Timestamp);
 
 /// A date and time as it was written.

@@ -11,7 +11,8 @@ use super::fields::Fields;
 use super::payment::read_payments;
 use super::status_request::read_status_requests;
 use super::{BusinessTimeZone, IsoError, OriginalTerms, Payment};
-use crate::identity::{derive_end_to_end_id, derive_id};
+use crate::identity::{check_id_characters, derive_end_to_end_id, derive_id};
+use crate::text::Quoted;
 use crate::transfer_file::MAX_TRANSFER_COUNT;
 
 /// The transactions of all messages in a document, in order.
@@ -130,6 +131,20 @@ impl References {
                     self.end_to_end_id.as_ref()?,
                 ))
             })
+    }
+
+    /// Describes a character that makes the source of [`Self::derive_id`] look like another text.
+    pub(super) fn find_ambiguous_id(&self) -> Option<String> {
+        let check_text = |name, text: &str| {
+            let error = check_id_characters(text).err()?;
+            Some(format!("{name} {} {error}", Quoted(text)))
+        };
+        match (self.uetr, &self.transaction_id) {
+            (Some(_), _) => None,
+            (None, Some(text)) => check_text("TxId", text),
+            (None, None) => check_text("MsgId", &self.message.as_ref()?.id)
+                .or_else(|| check_text("EndToEndId", self.end_to_end_id.as_ref()?)),
+        }
     }
 
     pub(super) fn into_transaction(self, id: OperationId, instruction: Instruction) -> Transaction {

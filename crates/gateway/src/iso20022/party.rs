@@ -119,6 +119,35 @@ impl PartyElements {
     }
 }
 
+/// A `MmbId` without a `ClrSysId` belongs to the message's `ClrSys`. If that is a public system, the
+/// payee's number is a member id only if the sender names itself by its member id too.
+pub(super) fn find_foreign_member_id(
+    header: Fields,
+    payer: &Party,
+    payee: &Party,
+) -> Result<Option<String>, IsoError> {
+    let is_unverified = payee.ledger_account.is_none()
+        && matches!(
+            payee.agent,
+            Agent {
+                bic: None,
+                member_id: Some(_),
+                has_ledger_scheme: false,
+                ..
+            }
+        )
+        && payer.agent.member_id.is_none();
+    let system = header
+        .find_text("SttlmInf/ClrSys/Cd")?
+        .filter(|_| is_unverified);
+    Ok(system.map(|code| {
+        format!(
+            "the credited MmbId may belong to ClrSys {}; expected ClrSysId {SCHEME_NAME}",
+            Quoted(code)
+        )
+    }))
+}
+
 /// Also returns why the element `name` cannot identify a member, whatever the directory holds.
 fn read_agent(fields: Fields, name: &str) -> Result<(Agent, Option<String>), IsoError> {
     let current_bic = fields.find_child(name, "FinInstnId/BICFI")?;

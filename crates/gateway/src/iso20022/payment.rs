@@ -10,7 +10,7 @@ use super::conditions::{Condition, read_message_conditions, read_payment_conditi
 use super::document::{MessageIdentity, References};
 use super::envelope::MessageReader;
 use super::fields::Fields;
-use super::party::{PAYEE_ELEMENTS, PAYER_ELEMENTS};
+use super::party::{PAYEE_ELEMENTS, PAYER_ELEMENTS, find_foreign_member_id};
 use super::schema::PAYMENT_MESSAGE;
 use super::terms::{build_reference, compute_terms_digest};
 use super::{BusinessTimeZone, Document, Instruction, IsoError, Party, Transaction};
@@ -104,14 +104,18 @@ fn parse_payment(
     let id = fields.require_element("PmtId/EndToEndId", references.derive_id())?;
     let created_at = message.created_at.unwrap_or_default();
     read_payment_conditions(fields, header, created_at, &mut conditions)?;
+    let payer = PAYER_ELEMENTS.read_party(fields, header, currency, &mut conditions)?;
+    let payee = PAYEE_ELEMENTS.read_party(fields, header, currency, &mut conditions)?;
+    conditions.extend(find_foreign_member_id(header, &payer, &payee)?.map(Condition::from));
+    conditions.extend(references.find_ambiguous_id().map(Condition::from));
     let end_to_end_id = references.end_to_end_id.as_deref();
     let payment = Payment {
         amount,
         currency,
         reference: build_reference(fields.block, end_to_end_id, "RmtInf"),
         terms_digest: compute_terms_digest(fields.block, end_to_end_id),
-        payer: PAYER_ELEMENTS.read_party(fields, header, currency, &mut conditions)?,
-        payee: PAYEE_ELEMENTS.read_party(fields, header, currency, &mut conditions)?,
+        payer,
+        payee,
         conditions: conditions.as_slice().into(),
     };
     Ok(references.into_transaction(id, Instruction::Payment(payment)))

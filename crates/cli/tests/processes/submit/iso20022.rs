@@ -151,3 +151,29 @@ fn identify_banks_by_clearing_system_ids() {
     assert_status(&cluster, &non_member.replace("T-1", "T-2"), "RJCT", "CNOR");
     assert_payment_count(&cluster, 2, 1);
 }
+
+#[test]
+fn bind_the_time_zone_to_the_fingerprint() {
+    let cluster = TestCluster::init_cluster("--time-zone Asia/Tokyo");
+    let edit_file = |name: &str, original: &str, replacement: &str| {
+        let text = cluster.read_file(name).replacen(original, replacement, 1);
+        super::write_file(&cluster, name, &text);
+    };
+    super::write_file(&cluster, "message.xml", MESSAGE);
+    edit_file("bank-1/bank.toml", "", "time_zone = 'Asia/Dubai'\n");
+    (cluster.run_command("submit message.xml --config bank-1/bank.toml"))
+        .expect_failure("\"Asia/Tokyo\" in the genesis file");
+    let show_genesis = || cluster.run_command("genesis show genesis.json");
+    let original = show_genesis().expect_success();
+    edit_file("genesis.json", "Asia/Tokyo", "Asia/Dubai");
+    assert_ne!(
+        show_genesis().expect_success()["fingerprint"],
+        original["fingerprint"]
+    );
+    edit_file(
+        "genesis.json",
+        "\"format_version\": 2",
+        "\"format_version\": 1",
+    );
+    show_genesis().expect_failure("not allowed in format_version 1");
+}

@@ -578,3 +578,22 @@ fn refuse_an_ambiguous_ledger_account() {
         assert_decision(&append_to_element("CdtTrfTxInf", &content), expected);
     }
 }
+
+#[test]
+fn refuse_a_member_id_of_the_clearing_system_that_the_message_names() {
+    let text = append_to_element("SttlmInf", "<ClrSys><Cd>CHT</Cd></ClrSys>");
+    assert_decision(
+        &text.replace(PAYER, "<BICFI>AAAADEFF</BICFI>"),
+        "refused: ClrSys \"CHT\"",
+    );
+}
+
+#[test]
+fn refuse_an_invisible_character_in_the_source_of_the_id() {
+    assert_decision(&edit_message("T-1", "T-&#xAD;1"), "refused: U+00AD");
+    for (original, expected) in [("M-1", "refused: MsgId"), ("E-1", "refused: EndToEndId")] {
+        let text = edit_message(original, "A\u{200b}1");
+        assert_decision(&text, SETTLED);
+        assert_decision(&text.replace("T-1", ""), expected);
+    }
+}

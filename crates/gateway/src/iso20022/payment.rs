@@ -16,6 +16,8 @@ use super::terms::{build_reference, compute_terms_digest};
 use super::{BusinessTimeZone, Document, Instruction, IsoError, Party, Transaction};
 use crate::table::remove_trailing_zeros;
 
+/// Each transaction searches `GrpHdr`, so an unbounded one would make reading quadratic.
+const MAX_HEADER_VALUE_COUNT: usize = 500;
 /// The most decimal places of an ISO 20022 amount.
 const TOTAL_DECIMAL_PLACES: usize = 5;
 
@@ -60,6 +62,11 @@ pub(super) fn read_payments(
     if !reader.read_block(PAYMENT_MESSAGE, &mut header_block)? || header_block.name != "GrpHdr" {
         return Err(IsoError::Inconsistent(format!(
             "{message_name} does not start with GrpHdr"
+        )));
+    }
+    if header_block.list_leaves().count() > MAX_HEADER_VALUE_COUNT {
+        return Err(IsoError::Inconsistent(format!(
+            "GrpHdr has more than {MAX_HEADER_VALUE_COUNT} values"
         )));
     }
     let header = Fields::new(&header_block, time_zone);

@@ -328,6 +328,15 @@ fn check_the_control_sum_across_currencies() {
 }
 
 #[test]
+fn refuse_an_oversized_group_header() {
+    let levels = "<SvcLvl><Cd>SEPA</Cd></SvcLvl>".repeat(500);
+    assert_decision(
+        &append_to_element("GrpHdr", &format!("<PmtTpInf>{levels}</PmtTpInf>")),
+        "invalid: more than 500 values",
+    );
+}
+
+#[test]
 fn refuse_an_endless_node() {
     use std::io::{BufReader, Read, repeat};
     for prefix in [

@@ -3,7 +3,7 @@
 use heronfield_client::Client;
 use heronfield_protocol::Timestamp;
 use jiff::civil::Date;
-use jiff::tz::{Disambiguation, Offset, TimeZone};
+use jiff::tz::{Disambiguation, Offset, TimeZone, TimeZoneDatabase};
 
 use crate::text::Quoted;
 use crate::time::{CivilTime, format_time};
@@ -63,7 +63,7 @@ impl BusinessTimeZone {
                 expected: name.into(),
             });
         }
-        let time_zone = (jiff::tz::db().get(name).ok())
+        let time_zone = (TimeZoneDatabase::bundled().get(name).ok())
             .filter(|time_zone| !time_zone.is_unknown())
             .ok_or_else(|| TimeZoneError::Unknown(name.into()))?;
         Ok(Self {

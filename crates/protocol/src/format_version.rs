@@ -22,9 +22,9 @@ impl RulesVersion {
 }
 
 /// The version of receipts, proposals and member descriptors that this program reads and writes.
-pub const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 1;
 
-/// The `format_version` field of a JSON file. It is written as [`FORMAT_VERSION`], and any other
+/// The `format_version` field of a JSON file. It is written as `FORMAT_VERSION`, and any other
 /// value fails to parse.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(into = "u32", try_from = "u32")]

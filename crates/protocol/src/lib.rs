@@ -48,7 +48,7 @@ pub use compact::{Compact, FormatError};
 pub use digest::Digest;
 pub use directory::{BankName, Bic, DirectoryEntry};
 pub use encoding::{DecodeError, decode_value, encode_value};
-pub use format_version::{FORMAT_VERSION, RulesVersion, SupportedVersion};
+pub use format_version::{RulesVersion, SupportedVersion};
 pub use genesis::{Genesis, GenesisBank, GenesisReplica};
 pub use identifiers::{BankId, ClusterId, Height, ReplicaIndex, SessionId, View};
 pub use keys::{PublicKey, Signature, SigningKey};

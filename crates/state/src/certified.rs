@@ -4,15 +4,16 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use heronfield_protocol::merkle::compute_root;
-use heronfield_protocol::{
-    Checkpoint, Committee, Digest, FORMAT_VERSION, StableCertificate, StateSummary,
-};
+use heronfield_protocol::{Checkpoint, Committee, Digest, StableCertificate, StateSummary};
 use heronfield_storage::{
     AlignedBuffer, ChecksummedFile, File, IoError, read_checksummed_file, replace_checksummed_file,
 };
 
 use crate::StateError;
 use crate::directory::{Directory, StateFile};
+
+/// Version 2 has the layout of version 1, and marks a state that may hold records of rules version 2.
+const FORMAT_VERSION: u32 = 2;
 
 /// A [`CertifiedState`] as it is stored and sent, before verification.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -63,9 +64,11 @@ impl ClaimedState {
         match read_checksummed_file(&*directory.file_system, &path, FORMAT_VERSION)? {
             ChecksummedFile::Intact(state) => Ok(Some(state)),
             ChecksummedFile::Missing | ChecksummedFile::Damaged => Ok(None),
-            ChecksummedFile::UnsupportedVersion(version) => {
-                Err(StateError::FormatVersion { path, version })
-            }
+            ChecksummedFile::UnsupportedVersion(version) => Err(StateError::FormatVersion {
+                path,
+                version,
+                max_version: FORMAT_VERSION,
+            }),
         }
     }
 }

@@ -20,13 +20,15 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use heronfield_ledger::Span;
-use heronfield_protocol::FORMAT_VERSION;
 use heronfield_storage::{
     AlignedBuffer, File, FileSystem, IoError, OpenMode, SECTOR_SIZE, create_directory_durably,
 };
 
 use crate::StateError;
 use crate::bulk_io::{IoPermit, IoSize};
+
+/// The version in the names of segments, images and indexes.
+const FORMAT_VERSION: u32 = 1;
 
 /// Shorter reads go through the page cache.
 const MIN_BULK_READ_BYTES: usize = 64 << 10;
@@ -146,7 +148,11 @@ impl Directory {
                 && version != FORMAT_VERSION
             {
                 let path = self.path.join(name);
-                return Err(StateError::FormatVersion { path, version });
+                return Err(StateError::FormatVersion {
+                    path,
+                    version,
+                    max_version: FORMAT_VERSION,
+                });
             }
         }
         Ok(())

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use heronfield_ledger::ApplyError;
-use heronfield_protocol::{Digest, FORMAT_VERSION};
+use heronfield_protocol::Digest;
 use heronfield_storage::IoError;
 
 /// Why the replica must stop. Damaged or missing data is not an error: it is repaired.
@@ -13,12 +13,14 @@ pub enum StateError {
     #[error(transparent)]
     Io(#[from] IoError),
     /// The state directory was written by another version of the software.
-    #[error("{path} has format version {version}, but this program supports {FORMAT_VERSION}")]
+    #[error("{path} has format version {version}, but this program supports 1 to {max_version}")]
     FormatVersion {
         /// The checkpoint file, a segment or an image.
         path: PathBuf,
         /// Its version.
         version: u32,
+        /// The highest version of this kind of file that the program reads.
+        max_version: u32,
     },
     /// The checkpoint file is intact, but this cluster did not certify it.
     #[error("{0} belongs to another cluster: it does not verify against the genesis file")]

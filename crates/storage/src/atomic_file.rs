@@ -18,7 +18,7 @@ pub enum ChecksummedFile<T> {
     Missing,
     /// The file is unreadable, the checksum does not match, or the contents do not decode.
     Damaged,
-    /// The file is intact but has the given format version instead of the expected one.
+    /// The file is intact but has the given format version, which is not supported.
     UnsupportedVersion(u32),
 }
 
@@ -96,11 +96,12 @@ pub fn replace_checksummed_file(
     replace_file(file_system, path, &contents)
 }
 
-/// Reads a file of at most 16 MiB that [`replace_checksummed_file`] wrote.
+/// Reads a file of at most 16 MiB that [`replace_checksummed_file`] wrote. `T` must be the layout
+/// of every version from 1 to `max_version`.
 pub fn read_checksummed_file<T: BorshDeserialize>(
     file_system: &dyn FileSystem,
     path: &Path,
-    expected_version: u32,
+    max_version: u32,
 ) -> Result<ChecksummedFile<T>, IoError> {
     let contents = match read_file_prefix(file_system, path, MAX_CHECKSUMMED_FILE_SIZE) {
         Ok(Some(contents)) => contents,
@@ -108,12 +109,12 @@ pub fn read_checksummed_file<T: BorshDeserialize>(
         Err(error) if error.is_damage() => return Ok(ChecksummedFile::Damaged),
         Err(error) => return Err(error),
     };
-    Ok(decode_checksummed(&contents, expected_version).unwrap_or(ChecksummedFile::Damaged))
+    Ok(decode_checksummed(&contents, max_version).unwrap_or(ChecksummedFile::Damaged))
 }
 
 fn decode_checksummed<T: BorshDeserialize>(
     contents: &[u8],
-    expected_version: u32,
+    max_version: u32,
 ) -> Option<ChecksummedFile<T>> {
     let (body, checksum) = contents.split_last_chunk()?;
     if compute_checksum(body) != *checksum {
@@ -121,7 +122,7 @@ fn decode_checksummed<T: BorshDeserialize>(
     }
     let (version, value) = body.split_first_chunk()?;
     match u32::from_le_bytes(*version) {
-        version if version != expected_version => {
+        version if !(1..=max_version).contains(&version) => {
             Some(ChecksummedFile::UnsupportedVersion(version))
         }
         _ => borsh::from_slice(value).ok().map(ChecksummedFile::Intact),

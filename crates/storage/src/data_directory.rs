@@ -19,7 +19,9 @@ use crate::{
     read_checksummed_file, replace_checksummed_file, wal,
 };
 
-const FORMAT_VERSION: u32 = 1;
+/// Version 2 has the layout of version 1, and may hold blocks and records of rules version 2. Opening a
+/// directory raises its version, so that an older program refuses it before reading those.
+const FORMAT_VERSION: u32 = 2;
 const LOCK_NAME: &str = "lock";
 const IDENTITY_NAME: &str = "identity";
 const WAL_NAME: &str = "wal";
@@ -56,7 +58,7 @@ pub enum DataDirectoryError {
         actual: Identity,
     },
     #[error(
-        "data directory {} has format version {version}, but this program supports {FORMAT_VERSION}",
+        "data directory {} has format version {version}, but this program supports 1 to {FORMAT_VERSION}",
         path.display()
     )]
     UnsupportedVersion { path: PathBuf, version: u32 },
@@ -110,8 +112,17 @@ impl DataDirectory {
         identity: Identity,
     ) -> Result<Self, DataDirectoryError> {
         let mut directory = Self::lock_directory(file_system, path)?;
-        match read_checksummed_file(file_system, &path.join(IDENTITY_NAME), FORMAT_VERSION)? {
-            ChecksummedFile::Intact(actual) if actual == identity => {}
+        let read_identity = |max_version| {
+            read_checksummed_file::<Identity>(file_system, &path.join(IDENTITY_NAME), max_version)
+        };
+        match read_identity(FORMAT_VERSION)? {
+            ChecksummedFile::Intact(actual) if actual == identity => {
+                if read_identity(FORMAT_VERSION - 1)?
+                    != ChecksummedFile::UnsupportedVersion(FORMAT_VERSION)
+                {
+                    directory.write_identity(file_system, identity)?;
+                }
+            }
             ChecksummedFile::Intact(actual) => {
                 return Err(DataDirectoryError::ForeignIdentity {
                     path: directory.path,

@@ -46,6 +46,15 @@ fn start_replica_from_fixture() {
 }
 
 #[test]
+fn raise_version_of_opened_data_directory() {
+    let fixture = Fixture::copy_files();
+    let read_version = || fs::read(fixture.get_root().join("data/identity")).unwrap()[0];
+    assert_eq!(read_version(), 1);
+    fixture.load_replica();
+    assert_eq!(read_version(), 2);
+}
+
+#[test]
 fn refuse_unknown_version_in_binary_file() {
     for name in ["identity", "wal/manifest", "state/checkpoint"] {
         let fixture = Fixture::copy_files();

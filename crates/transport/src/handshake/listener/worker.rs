@@ -189,7 +189,14 @@ impl AcceptWorker {
     }
 }
 
-/// Logs at debug level only: anyone can cause a failure, and must not be able to fill the log.
+/// Warns once of a member with another version, and otherwise logs at debug level: anyone can cause a
+/// failure, and must not be able to fill the log.
 fn report_failure(handshake: &Handshake, reason: &CloseReason) {
-    tracing::debug!(address = ?handshake.stream.peer_addr().ok(), %reason, "inbound handshake failed");
+    static VERSION_WARNING: std::sync::Once = std::sync::Once::new();
+    let address = handshake.stream.peer_addr().ok();
+    if let CloseReason::Refused(crate::Refusal::UnsupportedVersion { .. }) = reason {
+        VERSION_WARNING
+            .call_once(|| tracing::warn!(?address, %reason, "a member runs another version"));
+    }
+    tracing::debug!(?address, %reason, "inbound handshake failed");
 }

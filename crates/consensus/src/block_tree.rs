@@ -136,6 +136,8 @@ pub(crate) struct BlockTree {
     decided: BTreeMap<Height, Digest>,
     /// The decided blocks whose header is missing.
     unlinked: BTreeSet<BlockKey>,
+    /// The block that was last fetched at each height.
+    fetched: BTreeMap<Height, Digest>,
     /// Nothing at or below this height is kept.
     floor: Height,
 }
@@ -159,6 +161,23 @@ impl BlockTree {
             first_missing_index: 0,
         };
         self.insert_node(block, bodies, false);
+    }
+
+    /// Inserts `block` in place of the one that was last fetched at its height, unless that is logged,
+    /// certified or decided. A faulty leader can give each of its proposals other ancestors.
+    pub(crate) fn insert_fetched_header(&mut self, block: Block) {
+        if let Some(digest) = self.fetched.insert(block.height, block.get_digest())
+            && digest != block.get_digest()
+            && let rival = (block.height, digest)
+            && !self.is_decided(&rival)
+            && self
+                .get_node(&rival)
+                .is_some_and(|node| !node.is_logged && !node.is_certified)
+        {
+            self.nodes.remove(&rival);
+            self.heights.remove(&digest);
+        }
+        self.insert_header(block);
     }
 
     pub(crate) fn insert_full_block(&mut self, full: FullBlock, is_logged: bool) {
@@ -215,6 +234,9 @@ impl BlockTree {
     /// Drops everything at or below `height`.
     pub(crate) fn raise_floor(&mut self, height: Height) {
         self.floor = height;
+        self.fetched
+            .extract_if(..=height, |_, _| true)
+            .for_each(drop);
         while let Some(entry) = self
             .nodes
             .first_entry()

@@ -108,8 +108,9 @@ struct Forward {
     sent_at: Duration,
     /// The end of the commit timeout, without the round trips.
     due_at: Duration,
-    /// Whether the leader was throttled within [`MAX_THROTTLE_DELAY`] after `sent_at`.
-    was_throttled: bool,
+    /// The committed height at which the leader was first throttled, if that was within
+    /// [`MAX_THROTTLE_DELAY`] after `sent_at`.
+    throttled_height: Option<Height>,
     /// [`LeaderMonitor::stalled_time`] and [`LeaderMonitor::committed_bytes`] at `sent_at`.
     stalled_time: Duration,
     committed_bytes: usize,
@@ -232,7 +233,7 @@ impl LeaderMonitor {
             expires_at: header.expires_at,
             sent_at: now,
             due_at: now + kind.get_timeout(),
-            was_throttled: false,
+            throttled_height: None,
             stalled_time: self.stalled_time,
             committed_bytes: self.committed_bytes,
         });
@@ -262,12 +263,12 @@ impl LeaderMonitor {
         }
     }
 
-    /// Suspends the timeout of every forward during a long `sync_time`, and while the leader
-    /// `is_throttled`. A leader can throttle itself with large blocks, so that counts only if the
-    /// stable checkpoint is also old, and the leader could not have ordered the oldest forward before.
+    /// Suspends the timeout of every forward during a long `sync_time`, and while the blocks at
+    /// `unstable_heights` throttle the leader. It can throttle itself, so only blocks that it ordered
+    /// before the oldest forward count, and only if the stable checkpoint is also old.
     pub(crate) fn record_stall(
         &mut self,
-        is_throttled: bool,
+        unstable_heights: Option<Range<Height>>,
         checkpoint_age: Duration,
         sync_time: Duration,
         now: Duration,
@@ -275,21 +276,23 @@ impl LeaderMonitor {
         if self.is_stalled {
             self.stalled_time += now - self.last_stalled_at;
         }
-        if is_throttled {
+        if let Some(heights) = &unstable_heights {
             let forwards = self.forwards.iter_mut().rev();
             forwards
                 .take_while(|forward| {
-                    !forward.was_throttled && now <= forward.sent_at + MAX_THROTTLE_DELAY
+                    forward.throttled_height.is_none()
+                        && now <= forward.sent_at + MAX_THROTTLE_DELAY
                 })
-                .for_each(|forward| forward.was_throttled = true);
+                .for_each(|forward| forward.throttled_height = Some(heights.end));
         }
         let is_exempt = self
             .forwards
             .front()
-            .is_some_and(|oldest| oldest.was_throttled);
+            .zip(unstable_heights)
+            .is_some_and(|(oldest, heights)| oldest.throttled_height > Some(heights.start));
         let was_stalled = self.is_stalled;
-        self.is_stalled = is_throttled && is_exempt && checkpoint_age >= OVERDUE_CHECKPOINT_AGE
-            || sync_time >= STALLED_SYNC_TIME;
+        self.is_stalled =
+            is_exempt && checkpoint_age >= OVERDUE_CHECKPOINT_AGE || sync_time >= STALLED_SYNC_TIME;
         if was_stalled || self.is_stalled {
             self.last_stalled_at = now;
         }

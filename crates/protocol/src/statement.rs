@@ -24,7 +24,7 @@ pub trait Statement: BorshSerialize + Copy + Eq + Debug {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Prepare(pub BlockRef);
 
-/// The signer holds a prepare certificate for the block.
+/// The signer holds a prepare certificate for the block, or for a descendant in the same view.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Commit(pub BlockRef);
 

@@ -2,8 +2,8 @@
 //!
 //! Within a view a replica changes branch only to a certificate at least as high as its last vote,
 //! so the certificates of a view form one chain. A commit leaves f+1 honest replicas with a high
-//! certificate at or above it, every later timeout certificate includes one of them, and so every
-//! later view extends the commit.
+//! certificate of its view for it or a descendant, every later timeout certificate includes one of
+//! them, and so every later view extends the commit.
 
 use std::sync::Arc;
 
@@ -196,12 +196,35 @@ impl Signer {
         &mut self,
         certificate: &Verified<Certificate<Prepare>>,
     ) -> Result<(), RuleViolation> {
+        self.vote_commit_with_ancestors(certificate, &[])
+    }
+
+    /// Like [`Self::vote_commit`], but first votes for the blocks of `chain` above the last commit vote.
+    /// Unless it is empty, `chain` must lie in the certificate's view and end at its block.
+    pub fn vote_commit_with_ancestors(
+        &mut self,
+        certificate: &Verified<Certificate<Prepare>>,
+        chain: &[Block],
+    ) -> Result<(), RuleViolation> {
         let commit = Commit(certificate.statement.0);
         self.check_voting(commit.0.view)?;
         check_above(commit, self.record.last_commit)?;
+        if let (Some(first), Some(last)) = (chain.first(), chain.last())
+            && (first.view != commit.0.view || last.get_ref() != commit.0 || !is_linked(chain))
+        {
+            return Err(RuleViolation::Unanchored);
+        }
         self.raise_high_certificate(certificate);
-        self.record.last_commit = Some(commit);
-        self.withhold_statement(Withheld::Commit(commit));
+        for commit in chain
+            .iter()
+            .map(|block| Commit(block.get_ref()))
+            .chain([commit])
+        {
+            if is_above(commit, self.record.last_commit) {
+                self.record.last_commit = Some(commit);
+                self.withhold_statement(Withheld::Commit(commit));
+            }
+        }
         Ok(())
     }
 
@@ -249,10 +272,7 @@ impl Signer {
         let view = prepare.0.view;
         self.check_voting(view)?;
         check_above(prepare, self.record.last_prepare)?;
-        let is_linked = chain
-            .windows(2)
-            .all(|pair| pair[1].is_child_of(&pair[0].get_ref()));
-        if first.view != view || !is_linked || !self.is_anchored(first, anchor) {
+        if first.view != view || !is_linked(chain) || !self.is_anchored(first, anchor) {
             return Err(RuleViolation::Unanchored);
         }
         self.record.last_prepare = Some(prepare);
@@ -342,6 +362,11 @@ impl Signer {
         self.withheld.push(statement);
         self.has_unsaved_changes = true;
     }
+}
+
+fn is_linked(chain: &[Block]) -> bool {
+    let mut pairs = chain.windows(2);
+    pairs.all(|pair| pair[1].is_child_of(&pair[0].get_ref()))
 }
 
 fn check_above<S: Statement>(statement: S, last: Option<S>) -> Result<(), RuleViolation> {

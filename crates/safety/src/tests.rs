@@ -392,3 +392,30 @@ fn reject_view_proof_that_hides_highest_certificate() {
         Err(CertificateError::Evidence(View(0)))
     );
 }
+
+#[test]
+fn vote_to_commit_only_ancestors_in_the_view_of_the_certificate() {
+    let mut signer = start_unused_signer();
+    let (chain, rival) = (build_chain(3, 0), build_chain(3, 1));
+    let certificate = certify_block(&chain[2]);
+    for invalid in [&rival[..], &[rival[1].clone(), chain[2].clone()]] {
+        let result = signer.vote_commit_with_ancestors(&certificate, invalid);
+        assert_eq!(result, Err(RuleViolation::Unanchored));
+    }
+    signer.vote_commit(&certify_block(&chain[0])).unwrap();
+    signer
+        .vote_commit_with_ancestors(&certificate, &chain)
+        .unwrap();
+    let (messages, record) = persist_record(&mut signer);
+    let build_vote =
+        |block: &Block| PeerMessage::Commit(sign_statement(Commit(block.get_ref()), 1));
+    assert_eq!(messages, Vec::from_iter(chain.iter().map(build_vote)));
+    assert_eq!(record.get_high_certificate(), &*certificate);
+
+    let mut signer = start_unused_signer();
+    signer.enter_view(&build_view_proof(1, Some(&chain[2])));
+    let child = build_child(&chain[2].get_ref(), 1, 0);
+    let result =
+        signer.vote_commit_with_ancestors(&certify_block(&child), &[chain[2].clone(), child]);
+    assert_eq!(result, Err(RuleViolation::Unanchored));
+}

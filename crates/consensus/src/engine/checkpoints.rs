@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use heronfield_protocol::{Checkpoint, Height, Now, Signed, StableCertificate, Statement};
+use heronfield_protocol::{
+    Checkpoint, Height, Now, ReplicaIndex, Signed, StableCertificate, Statement,
+};
 use heronfield_safety::{RuleViolation, Verified};
 
 use super::Consensus;
@@ -81,6 +83,28 @@ impl Consensus {
 
     pub(super) fn get_stable_checkpoint(&self) -> Option<Checkpoint> {
         Some(self.stable_certificate.as_ref()?.statement)
+    }
+
+    /// Returns whether over f replicas, and so an honest one, have signed no checkpoint within half of
+    /// the run-ahead bound. Only then may that bound suspend a timer. A ready peer whose prepares are
+    /// as old does not count: the leader may be excluding it, and another leader would not.
+    pub(super) fn is_honest_checkpoint_late(&self, now: Now) -> bool {
+        let tip = self.get_tip_position();
+        let is_old = |height: Option<Height>| {
+            self.count_wal_bytes(height.unwrap_or_default(), &tip) > self.config.run_ahead_bytes / 2
+        };
+        let is_late = |&replica: &ReplicaIndex| {
+            let peer = &self.peers[replica];
+            let (prepare, checkpoint) = (
+                self.prepares.get_latest(replica),
+                self.checkpoints.get_latest(replica),
+            );
+            let is_excluded = peer.is_live(now.monotonic)
+                && peer.report.is_some_and(|report| report.is_ready)
+                && is_old(prepare.map(|vote| vote.statement.0.height));
+            !is_excluded && is_old(checkpoint.map(|vote| vote.statement.block.height))
+        };
+        self.committee.list_replicas().filter(is_late).count() > self.committee.get_fault_limit()
     }
 
     /// Returns an alarm if blocks commit but checkpoints do not become stable.

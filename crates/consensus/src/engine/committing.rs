@@ -95,6 +95,8 @@ impl Consensus {
         let tip = self.get_tip_position();
         let is_throttled = self.compute_run_ahead(&tip) > self.config.run_ahead_bytes / 2;
         let sync_time = self.measure_sync_time(now);
+        let unstable_heights = (is_throttled && self.is_honest_checkpoint_late(now))
+            .then(|| self.get_stable_height()..tip.block.height);
         let checkpoint_age = self
             .get_stable_checkpoint()
             .map_or(Duration::MAX, |stable| {
@@ -102,13 +104,10 @@ impl Consensus {
             });
         self.view
             .monitor
-            .record_stall(is_throttled, checkpoint_age, sync_time, now.monotonic);
+            .record_stall(unstable_heights, checkpoint_age, sync_time, now.monotonic);
         is_throttled
     }
 
-    /// Commits on q matching votes without verifying a signature: the connections prove who sent
-    /// them, and so that f+1 honest replicas hold the prepare certificate. Signatures matter only to
-    /// a third party, so [`Self::certify_commit`] verifies them for heartbeats.
     pub(super) fn handle_commit(&mut self, vote: Signed<Commit>, now: Now) {
         let block = vote.statement.0;
         if self
@@ -119,19 +118,19 @@ impl Consensus {
             && self.has_quorum(&self.commits, vote.statement)
         {
             self.commit_quorums.insert(block.height, vote.statement);
-            self.raise_commit_target(block, now);
         }
     }
 
     /// Builds the certificate of the highest quorum with valid signatures. It commits the lower
-    /// blocks too.
+    /// blocks too. Unverified votes would be safe to commit on, but would convince no peer that the
+    /// faulty voters have left out.
     pub(super) fn certify_commit(&mut self, now: Now) {
         while let Some((_, commit)) = self.commit_quorums.pop_last() {
             if self.is_new_commit(&commit)
                 && let Some(certificate) =
                     self.build_certificate(|consensus| &mut consensus.commits, commit, now)
             {
-                self.commit_certificate = Some(certificate);
+                self.adopt_commit_certificate(certificate, now);
             }
         }
     }

@@ -154,7 +154,7 @@ impl Consensus {
             }
             expected_key = get_parent_key(&block);
             byte_count += count_header_bytes(&block);
-            self.tree.insert_header(block);
+            self.tree.insert_fetched_header(block);
         }
         // A peer that sends a few blocks at a time would make the catch-up arbitrarily slow.
         if expected_key.0 >= min_height && byte_count < MAX_HEADER_RESPONSE_BYTES {

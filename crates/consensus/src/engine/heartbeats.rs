@@ -91,10 +91,10 @@ impl Consensus {
         if sender != self.index {
             certificates.retain_blocks(|block| !self.precedes_reset(block));
         }
-        if let Some(commit) = certificates.commit.filter(|commit| {
-            self.is_new_commit(&commit.statement)
-                && !self.commit_quorums.contains_key(&commit.statement.0.height)
-        }) && let Some(commit) = self.verify_from(sender, commit, now)
+        if let Some(commit) = certificates
+            .commit
+            .filter(|commit| self.is_new_commit(&commit.statement))
+            && let Some(commit) = self.verify_from(sender, commit, now)
         {
             self.adopt_commit_certificate(commit, now);
         }
@@ -122,7 +122,6 @@ impl Consensus {
             return;
         }
         self.next_heartbeat_at = now.monotonic + HEARTBEAT_INTERVAL;
-        self.certify_commit(now);
         let heartbeat = self.build_heartbeat(self.get_latest_certificates(), now);
         self.outbox.broadcast_message(heartbeat);
         let last_commit_at = self.view.last_commit_at.unwrap_or_default();

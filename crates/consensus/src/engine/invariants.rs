@@ -32,13 +32,13 @@ impl Consensus {
             tip.height <= target.height,
             "{tip:?} is above commit_target {target:?}"
         );
-        if let Some(certificate) = &self.commit_certificate {
-            let block = certificate.statement.0;
-            assert!(
-                block.height <= target.height,
-                "commit_certificate for {block:?} is above commit_target {target:?}"
-            );
-        }
+        let certified_height = (self.commit_certificate.iter())
+            .map(|certificate| certificate.statement.0.height)
+            .fold(self.get_stable_height(), Ord::max);
+        assert_eq!(
+            target.height, certified_height,
+            "commit_target differs from what the certificates prove"
+        );
     }
 
     fn check_view_state(&self) {

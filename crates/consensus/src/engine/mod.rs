@@ -177,7 +177,7 @@ pub struct Consensus {
 
     commit_certificate: Option<Verified<Certificate<Commit>>>,
     stable_certificate: Option<Verified<StableCertificate>>,
-    /// The highest block that is known to be committed.
+    /// The higher of the blocks of these two certificates, which every heartbeat carries.
     commit_target: BlockRef,
     /// A local checkpoint that the signer has not accepted yet.
     unsigned_checkpoint: Option<Checkpoint>,
@@ -362,6 +362,7 @@ impl Consensus {
     pub fn advance_protocol(&mut self, now: Now) {
         self.clock
             .observe_clocks(self.tail.get_tip_timestamp(), now);
+        self.certify_commit(now);
         self.certify_checkpoints(now);
         self.commit_decided_blocks(now);
         self.run_view_change(now);

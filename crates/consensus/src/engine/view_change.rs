@@ -211,10 +211,11 @@ impl Consensus {
         if leader.report.is_some_and(|report| !report.is_ready) {
             return Some("it is not ready");
         }
-        // At the run-ahead bound no leader could propose, so the timer starts again.
+        // No leader could propose until an honest replica signs, so the timer starts again.
         let slack = self.config.window_block_count as usize * WAL_BYTES_PER_BLOCK;
         if self.compute_run_ahead(&self.get_tip_position()) + slack
             >= self.get_idle_run_ahead_limit()
+            && self.is_honest_checkpoint_late(now)
         {
             self.view.started_at = now.monotonic;
         }

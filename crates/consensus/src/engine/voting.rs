@@ -51,7 +51,11 @@ impl Consensus {
         if block.view != self.get_view() {
             return;
         }
-        let max_height = self.get_certified_height().0 + 2 * self.config.window_block_count + 1;
+        let start_height = (self.view.leader_proof.as_deref())
+            .or(self.get_record().get_view_proof())
+            .map_or(Height(0), |proof| proof.high_certificate.statement.0.height);
+        let max_height =
+            self.commit_target.height.max(start_height).0 + 2 * self.config.window_block_count + 1;
         let last_vote = self.get_last_vote_in_view().unwrap_or(self.tail.get_tip());
         if block.height.0 > max_height
             || block.height <= last_vote.height.max(self.view.settled_height)
@@ -103,11 +107,32 @@ impl Consensus {
             if let Some(certificate) =
                 self.build_certificate(|consensus| &mut consensus.prepares, prepare, now)
             {
+                let chain = self.list_skipped_chain(&prepare.0);
                 // The signer refuses after a timeout, and repeats no vote from before a restart.
-                let _ = self.signer.vote_commit(&certificate);
+                let _ = self.signer.vote_commit_with_ancestors(&certificate, &chain);
                 self.view.prepared = Some(certificate);
             }
         }
+    }
+
+    /// Returns the stored chain up to `block` from the last commit vote in the view, without committed
+    /// blocks. Faulty voters choose the heights that each replica certifies first, so commit votes for
+    /// only those heights might never match.
+    fn list_skipped_chain(&self, block: &BlockRef) -> Vec<Block> {
+        let prepared = self.view.prepared.as_ref();
+        let base_height = prepared
+            .map_or(Height(0), |prepared| prepared.statement.0.height)
+            .max(self.commit_target.height);
+        let get_block = |key| Some(&self.tree.get_node(&key)?.block);
+        let ancestors = std::iter::successors(get_block(get_key(block)), |child| {
+            get_block(get_parent_key(child))
+        });
+        let mut chain: Vec<_> = ancestors
+            .take_while(|ancestor| ancestor.view == block.view && ancestor.height > base_height)
+            .cloned()
+            .collect();
+        chain.reverse();
+        chain
     }
 
     pub(super) fn vote_on_proposals(&mut self, now: Now) {
@@ -181,6 +206,7 @@ impl Consensus {
     /// Validates and logs the block at `key` and its uncommitted ancestors, fetching what is missing.
     pub(super) fn accept_chain(&mut self, mut key: BlockKey, now: Now) -> Acceptance {
         let tip_height = self.tail.get_tip().height;
+        let view = self.get_view();
         let mut path = Vec::new();
         let mut is_certified = false;
         let mut position = loop {
@@ -196,6 +222,10 @@ impl Consensus {
                     .request_headers(HeaderPurpose::Voting, key, tip_height.get_next());
                 return Acceptance::Pending;
             };
+            // Its requests would count as proposed in that view, which this replica may lead.
+            if node.block.view > view {
+                return Acceptance::Invalid(InvalidBlock::Parent);
+            }
             node.is_certified |= is_certified;
             path.push((key, is_certified));
             key = get_parent_key(&node.block);
@@ -298,11 +328,15 @@ impl Consensus {
 
     /// Returns the WAL bytes from the stable checkpoint up to `position`.
     pub(super) fn compute_run_ahead(&self, position: &ChainPosition) -> usize {
-        let stable_height = self.get_stable_height();
+        self.count_wal_bytes(self.get_stable_height(), position)
+    }
+
+    /// Returns the WAL bytes of the blocks above `base_height` up to `position`.
+    pub(super) fn count_wal_bytes(&self, base_height: Height, position: &ChainPosition) -> usize {
         let memory_bytes = position
             .offset
-            .saturating_sub(self.tail.get_offset_after(stable_height));
-        let block_count = position.block.height.count_since(stable_height);
+            .saturating_sub(self.tail.get_offset_after(base_height));
+        let block_count = position.block.height.count_since(base_height);
         memory_bytes as usize + block_count as usize * WAL_BYTES_PER_BLOCK
     }
 

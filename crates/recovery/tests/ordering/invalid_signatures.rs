@@ -55,9 +55,9 @@ fn mute_peer_that_shows_invalid_signature_as_forgotten_vote() {
     assert!(cluster.get_status(receiver).is_ready);
 }
 
-/// Three honest commit votes and two invalid signatures commit blocks that have no certificate.
-#[test]
-fn keep_blocks_committed_without_certificate_across_power_loss() {
+/// Gives three honest replicas the commit votes of two faulty ones, and then restarts only the five
+/// honest replicas. Returns whether a request committed before the restart.
+fn commit_with_faulty_votes_and_cut_power(are_signatures_valid: bool) -> bool {
     let mut cluster = Cluster::start_replicas();
     let faulty = [1, 2].map(|distance| get_follower(&cluster, distance));
     let excluded = [3, 4].map(|distance| get_follower(&cluster, distance));
@@ -74,11 +74,12 @@ fn keep_blocks_committed_without_certificate_across_power_loss() {
         _ => Some(Duration::ZERO),
     });
     let digest = cluster.submit_request(1, &ALL);
-    while !cluster.commit_times.contains_key(&digest) {
-        assert!(cluster.time < 2 * SECOND, "the request did not commit");
+    while !cluster.commit_times.contains_key(&digest) && cluster.time < 2 * SECOND {
         cluster.run_for(Duration::from_millis(1));
         for (receiver, mut vote) in intercepted.take() {
-            vote.signature = INVALID_SIGNATURE;
+            if !are_signatures_valid {
+                vote.signature = INVALID_SIGNATURE;
+            }
             let (sender, message) = (vote.signer, PeerMessage::Commit(vote));
             cluster.schedule_input(
                 Duration::ZERO,
@@ -87,6 +88,7 @@ fn keep_blocks_committed_without_certificate_across_power_loss() {
             );
         }
     }
+    let has_committed = cluster.commit_times.contains_key(&digest);
     ALL.into_iter().for_each(|index| cluster.cut_power(index));
     cluster.link_filter = Box::new(|_, _, _| Some(Duration::ZERO));
     for index in ALL.into_iter().filter(|index| !faulty.contains(index)) {
@@ -95,4 +97,15 @@ fn keep_blocks_committed_without_certificate_across_power_loss() {
     // The cluster asserts that every height executes the same block as before.
     cluster.run_for(SECOND);
     assert_max_latency(&cluster.run_load(SECOND / 5, &ALL), 42);
+    has_committed
+}
+
+#[test]
+fn keep_blocks_committed_with_faulty_votes_across_power_loss() {
+    assert!(commit_with_faulty_votes_and_cut_power(true));
+}
+
+#[test]
+fn commit_nothing_on_invalid_signatures() {
+    assert!(!commit_with_faulty_votes_and_cut_power(false));
 }

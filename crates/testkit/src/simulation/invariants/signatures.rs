@@ -159,7 +159,9 @@ impl Invariants {
             ancestor.view == block.view && ancestor.height >= last_vote.height
         });
         let is_anchored = ancestors.any(|ancestor| {
-            ancestor == last_vote || self.prepare_votes.has_quorum(ancestor.digest)
+            ancestor == last_vote
+                || self.prepare_votes.has_quorum(ancestor.digest)
+                || self.commit_votes.has_quorum(ancestor.digest)
         });
         (!is_anchored).then_some("which follows neither its last vote nor a higher certificate")
     }

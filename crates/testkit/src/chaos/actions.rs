@@ -244,9 +244,8 @@ fn is_fatal(settings: &FaultSettings) -> bool {
 fn is_signed_lie(lie: Lie) -> bool {
     use Lie::*;
     match lie {
-        Equivocate | AlternateChains | WrongCheckpoint | Flood | RevertChain | InvalidProposal => {
-            true
-        }
+        Equivocate | AlternateChains | WrongCheckpoint | Flood | RevertChain | InvalidProposal
+        | EvictCommitVotes => true,
         WrongReply
         | BadState
         | Censor
@@ -259,6 +258,8 @@ fn is_signed_lie(lie: Lie) -> bool {
         | Replay
         | InvalidSignatures
         | InvalidRequestSignatures
-        | Corrupt => false,
+        | Corrupt
+        | AlternatePrepares
+        | FutureAncestors => false,
     }
 }

@@ -30,7 +30,7 @@ pub struct Forks {
     replacements: VecDeque<(Digest, Block)>,
 }
 
-fn push_bounded<T>(items: &mut VecDeque<T>, item: T) {
+pub(super) fn push_bounded<T>(items: &mut VecDeque<T>, item: T) {
     if items.len() == MAX_ITEM_COUNT {
         items.pop_front();
     }

@@ -3,12 +3,14 @@
 //! A [`Liar`] sits between the real stages and the network and holds a copy of the consensus key.
 //! It performs no I/O, so the simulator and the chaos harness share it.
 
+mod ancestors;
 mod corruption;
 mod flood;
 mod forks;
 mod history;
 #[cfg(test)]
 mod tests;
+mod votes;
 
 use std::time::Duration;
 
@@ -23,8 +25,10 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use serde::{Deserialize, Serialize};
 
+use self::ancestors::FutureAncestors;
 use self::forks::{ForkKind, Forks};
 use self::history::RecentItems;
+use self::votes::VoteEviction;
 
 /// How long [`Lie::SlowLeader`] delays a proposal: just below the default view timeout.
 const PROPOSAL_DELAY: Duration = Duration::from_millis(400);
@@ -74,6 +78,14 @@ pub enum Lie {
     InvalidRequestSignatures,
     /// Changes random bytes of its messages.
     Corrupt,
+    /// Sends nothing to f peers and no checkpoint votes or certificates to the others, and evicts each
+    /// commit vote from their vote logs as soon as it has completed a quorum.
+    EvictCommitVotes,
+    /// Sends half of its peers the prepare votes of even heights, the others those of odd heights, and
+    /// no commit votes.
+    AlternatePrepares,
+    /// Proposes a block whose parent names waiting requests in a view that the receiver will lead.
+    FutureAncestors,
 }
 
 impl std::str::FromStr for Lie {
@@ -148,6 +160,8 @@ pub struct Liar {
     signer: Signer,
     random: Xoshiro256PlusPlus,
     forks: Forks,
+    vote_eviction: VoteEviction,
+    future_ancestors: FutureAncestors,
     /// For each peer, the votes to send with the next message.
     echoed_votes: Vec<Vec<PeerMessage>>,
     old_messages: RecentItems<PeerMessage>,
@@ -169,6 +183,8 @@ impl Liar {
             lie,
             random: Xoshiro256PlusPlus::seed_from_u64(seed),
             forks: Forks::default(),
+            vote_eviction: VoteEviction::new(committee.get_replica_count()),
+            future_ancestors: FutureAncestors::default(),
             echoed_votes: vec![Vec::new(); committee.get_replica_count()],
             old_messages: RecentItems::default(),
             old_responses: RecentItems::default(),
@@ -180,6 +196,12 @@ impl Liar {
                 key: consensus_key,
             },
         }
+    }
+
+    /// Adapts the lies to peers whose `window_block_count` is not the default.
+    pub fn with_window(mut self, window_block_count: u64) -> Self {
+        self.vote_eviction.window_block_count = window_block_count;
+        self
     }
 
     /// Returns whether the stages receive the requests of `bank_id`.
@@ -211,6 +233,10 @@ impl Liar {
             (Lie::HideProposals, PeerMessage::GetBlocks { .. } | PeerMessage::GetBodies { .. }) => {
                 return None;
             }
+            (Lie::EvictCommitVotes, message) => {
+                self.vote_eviction
+                    .observe_message(sender, message, &self.signer);
+            }
             (Lie::Replay, _) => self
                 .old_messages
                 .add_item(message.clone(), &mut self.random),
@@ -229,6 +255,24 @@ impl Liar {
         let messages = match (self.lie, message) {
             (Lie::SlowLeader, message @ PeerMessage::Proposal(_)) => {
                 return vec![(PROPOSAL_DELAY, message)];
+            }
+            (Lie::EvictCommitVotes, message) => {
+                return self
+                    .vote_eviction
+                    .rewrite_message(receiver, message, &self.signer);
+            }
+            (Lie::FutureAncestors, message) => {
+                let committee = &self.signer.committee;
+                Vec::from_iter(
+                    self.future_ancestors
+                        .rewrite_message(receiver, message, committee),
+                )
+            }
+            (Lie::AlternatePrepares, PeerMessage::Commit(_)) => vec![],
+            (Lie::AlternatePrepares, PeerMessage::Prepare(vote))
+                if vote.statement.0.height.0 % 2 != u64::from(receiver.0 % 2) =>
+            {
+                vec![]
             }
             (Lie::Silent, _) | (Lie::WithholdCheckpoints, PeerMessage::Checkpoint(_)) => vec![],
             (Lie::HideProposals, PeerMessage::Proposal(_))

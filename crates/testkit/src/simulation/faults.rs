@@ -104,7 +104,9 @@ impl Simulation {
         let machine = &mut self.machines[machine_id];
         let key = self.keys.consensus_keys[usize::from(machine.index)].clone();
         let (committee, seed) = (self.keys.committee.clone(), self.random.draw_seed());
-        machine.liar = lie.map(|lie| Liar::new(lie, committee, machine.index, key, seed));
+        let liar = lie.map(|lie| Liar::new(lie, committee, machine.index, key, seed));
+        machine.liar =
+            liar.map(|liar| liar.with_window(self.settings.consensus.window_block_count));
         machine.is_byzantine = true;
         self.invariants.record_lie(machine_id);
     }

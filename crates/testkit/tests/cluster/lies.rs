@@ -74,6 +74,8 @@ fn keep_committing_despite_other_lies() {
             "corrupt",
             "invalid_proposal",
             "revert_chain",
+            "alternate_prepares",
+            "future_ancestors",
         ] {
             start_lying(cluster, lie)?;
             cluster.wait_for_checkpoints(6)?;
@@ -81,4 +83,16 @@ fn keep_committing_despite_other_lies() {
         }
         Ok(())
     });
+}
+
+/// The small run-ahead bound stops commits within seconds unless the excluded replicas execute.
+#[test]
+fn keep_checkpoints_stable_although_liars_evict_their_commit_votes() {
+    let options =
+        "--parameter checkpoint_block_count=16 --replica-setting consensus.run_ahead_bytes=1";
+    let report = check_scenario(options, |cluster, _| {
+        start_lying(cluster, "evict_commit_votes")?;
+        cluster.wait_for_checkpoints(20)
+    });
+    assert_eq!(report.bench.unanswered, 0);
 }

@@ -144,3 +144,22 @@ fn change_branch_only_to_a_certificate_as_high_as_the_last_vote() {
     cluster.set_message_filter(None);
     cluster.verify_promises();
 }
+
+#[test]
+fn execute_everywhere_although_two_liars_evict_their_commit_votes() {
+    let mut cluster = start_cluster(1);
+    for distance in [0, 1] {
+        cluster.set_lie(cluster.get_follower(distance), Some(Lie::EvictCommitVotes));
+    }
+    let [included, excluded] = [2, 3].map(|distance| cluster.get_follower(distance));
+    for _ in 0..10 {
+        let height = cluster.require_status(included).height;
+        cluster.run_for(SECOND);
+        let executed_height = cluster.require_status(excluded).executed_height;
+        assert!(
+            executed_height > height,
+            "executed_height={executed_height}, height={height}"
+        );
+    }
+    cluster.verify_promises();
+}

@@ -45,3 +45,9 @@ is ordinary where that script is.
 Pinning `iso_currency` would hold only until someone needs a new code. The 170 exponents of its version
 0.7.1 are now a table in `protocol`, and a test holds a digest computed with the released code. The library
 still supplies symbols, which decide only whether a label is accepted.
+
+## Cost
+
+Validating a million rows took 1.37 to 2.00 s of CPU before these checks and 1.57 to 2.31 s with them (medians
+1.78 and 2.06; dev profile, seven alternating runs, load average about 50 on 32 cores). Scanning a record for
+line breaks once, and not each field, made no measurable difference at that noise.

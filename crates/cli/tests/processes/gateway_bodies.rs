@@ -88,6 +88,28 @@ fn accept_concurrent_chunked_bodies() {
 }
 
 #[test]
+fn refuse_write_with_terms_outside_body() {
+    let cluster = TestCluster::start_cluster("");
+    let gateway = RawGateway::start_gateway(&cluster);
+    let id = WriteId::generate_unique().id;
+    let body = json!({ "id": id, "debit_account": "1", "credit_account": "2", "amount": "1.00", "currency": "EUR" });
+    let agent = ureq::Agent::from(ureq::Agent::config_builder().proxy(None).build());
+    let result = agent
+        .post(format!(
+            "http://127.0.0.1:{}/v1/transfers?dry_run=true",
+            gateway.port
+        ))
+        .header("Authorization", format!("Bearer {}", gateway.token))
+        .content_type("application/json")
+        .send(body.to_string());
+    assert!(
+        matches!(result, Err(ureq::Error::StatusCode(422))),
+        "{result:?}"
+    );
+    assert_eq!(cluster.read_balance(2), "1000000000.00");
+}
+
+#[test]
 fn answer_bodies_beyond_limits_and_release_their_memory() {
     let cluster = TestCluster::start_cluster("");
     let gateway = RawGateway::start_gateway(&cluster);

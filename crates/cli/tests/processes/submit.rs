@@ -1,5 +1,6 @@
 //! `heronfield submit`.
 
+mod csv;
 mod iso20022;
 
 use std::fmt::Write;

@@ -12,6 +12,7 @@ use tower_service::Service;
 
 use super::body::BodyBudget;
 use super::problem::{Problem, convert_to_problem};
+use crate::text::Quoted;
 
 const MIN_TOKEN_LENGTH: usize = 16;
 const MAX_JSON_BYTES: u32 = 8 << 20;
@@ -86,6 +87,17 @@ pub(super) async fn admit_request(
             StatusCode::UNAUTHORIZED,
             "invalid_token",
             detail,
+        ));
+    }
+    // No write reads the query, so a parameter such as `dry_run=true` would be ignored and money would move.
+    let query = parts.uri.query().unwrap_or_default();
+    if !parts.method.is_safe() && !query.is_empty() {
+        return Err(Problem::from_field(
+            "query",
+            format_args!(
+                "{} is not supported; a write takes its terms only from the body",
+                Quoted(query)
+            ),
         ));
     }
     let max_bytes = match parts.uri.path() {

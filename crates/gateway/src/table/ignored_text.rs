@@ -98,6 +98,9 @@ impl IgnoredText {
         &self,
         record: &RecordReader<impl BufRead>,
     ) -> Result<(), TableError> {
+        if !record.contains_line_break() {
+            return Ok(());
+        }
         let is_line_break = |byte: &u8| matches!(byte, b'\r' | b'\n');
         let contains_row = |value: &&[u8]| {
             let parts = value.split(|byte| *byte == self.separator || is_line_break(byte));
@@ -124,7 +127,8 @@ impl IgnoredText {
         record: &RecordReader<impl BufRead>,
         has_currency: bool,
     ) -> Result<(), TableError> {
-        for column in &self.columns {
+        let is_present = |column: &&IgnoredColumn| column.field_index < record.get_field_count();
+        for column in self.columns.iter().take_while(is_present) {
             let value = record.get_field(column.field_index).trim_ascii();
             let topic = match (value.first(), column.topic) {
                 (Some(_), Some(topic)) => topic,

@@ -134,6 +134,13 @@ impl<R: BufRead> RecordReader<R> {
         self.iterate_fields().all(<[u8]>::is_empty)
     }
 
+    /// Whether any field contains a line break.
+    pub(super) fn contains_line_break(&self) -> bool {
+        let byte_count = self.field_ends[..self.field_count].last().copied();
+        let bytes = &self.field_bytes[..byte_count.unwrap_or(0)];
+        bytes.contains(&b'\n') || bytes.contains(&b'\r')
+    }
+
     /// Whether a line break follows the record.
     pub(super) fn has_terminator(&self) -> bool {
         self.has_terminator

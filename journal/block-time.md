@@ -1,0 +1,51 @@
+# Block time under wrong clocks, and the rules version
+
+## The problem
+
+Release 0.1 had one time per block. It had to increase, it decided which requests were valid, and it expired
+holds, keys and ids. With libfaketime on seven real processes, five clocks a day ahead for 3 s left every later
+request `invalid_expiry`; a restart did not help, and a genesis file from a fast clock did the same. All seven
+showed `ready` with no alarm. Two followers 30 s fast refused every vote and `can-stop --spare 1` said yes.
+
+## Options
+
+Only the last was built. The others failed on paper.
+
+| Option | Why not |
+|---|---|
+| The SDK learns block time from refusals and signs against it | Block time then advances 1 µs per block for a day: read budgets never refill and no hold expires. Other clients would not learn it. The step still releases holds |
+| Cap block time at twice the monotonic rate | A 10-minute step costs every hold 10 minutes, and a suspended network dates records wrongly for as long as it slept. It does not help a future genesis |
+| Bound the step of block time by the step of calendar time in the headers, with no local state | A faulty leader alternates its calendar time by ±10 s and gains 10 s every two blocks |
+| Voters adopt each committed timestamp as their own clock | The same ratchet: each block uses the 10 s of skew again |
+| Voters use the median of the replicas' clocks | Two wrong clocks would keep voting, but one wrong honest clock and two liars then move everybody. Only the leader uses the median, where voters still check it |
+| Each replica confirms steps alone, by duration | With three or four suspended machines neither group votes for the other's blocks until the delay ends, which the release survived. Hence confirmation by f+1 peers, and a lower bound that only q replicas can raise |
+| **Two times per block, and a settled clock** (`docs/clocks.md`) | Chosen: 8 bytes per block and 17 per heartbeat |
+
+The 15 minutes are a judgement: long enough for an alarm to be answered, short enough for dates after a suspension.
+
+## Measured
+
+Seven processes under libfaketime, one run each, on a busy machine. The time is that of one `transfer` command begun at the correction.
+
+| Case | Release | Now |
+|---|---|---|
+| Five clocks +1 day for 3 s | No answer in 8 s | 0.46 s; the one-hour hold is open |
+| All restart at +1 day, then corrected | No answer in 8 s | 0.10 s; the hold has expired, as after an outage |
+| Genesis a day ahead | No answer in 8 s | 0.08 s |
+| Two followers +30 s, `can-stop --spare 1` | Yes | No; both are `clock_skewed` |
+
+## Siblings
+
+- A governance proposal expired by block time, so every proposal would have been `proposal_expired` while that was ahead.
+- If a bank's clock steps with the replicas', its writes are dated a day ahead. Seven hours later that date became its horizon,
+  and all its writes were `too_old` for 17 hours. Such a segment now stays retained.
+- Refusing writes from before genesis conflicts with a genesis in the future. Ignoring the floor until the clocks reach it
+  would refuse the writes in flight at that moment, so the first request records a corrected time instead.
+- `ready` also held for a replica with a hung WAL disk, a hung state disk, or no proposals. One lag detector covers votes and execution.
+
+## The rules version
+
+Blocks beyond the last checkpoint are executed again after an upgrade, and must give the answers that banks already hold.
+An activation height would need agreement among replicas that stopped at different heights. A version in each header needs
+none: a voter accepts version 1 only in a block that a certificate covers. The released header starts with an epoch that is
+always 0, so a first word of 2 marks the new layout and old digests stay valid.

@@ -1,11 +1,11 @@
 //! The options that every command accepts, and the process set-up that they control.
 
+use std::fmt;
 use std::io::{self, IsTerminal};
 use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{Args, ValueEnum};
-use heronfield_client::ClientError;
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::EnvFilter;
 
@@ -13,6 +13,16 @@ use crate::Output;
 
 /// Tells a script that a write may have been applied. 1 is any other failure and 2 a usage error.
 const EXIT_CODE_OUTCOME_UNKNOWN: u8 = 3;
+
+/// As an error or the context of one, selects [`EXIT_CODE_OUTCOME_UNKNOWN`].
+#[derive(Debug)]
+pub(crate) struct UnknownOutcome(pub String);
+
+impl fmt::Display for UnknownOutcome {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
 
 /// Output and logging options.
 #[derive(Debug, Args)]
@@ -41,9 +51,9 @@ impl GlobalOptions {
             Ok(()) => ExitCode::SUCCESS,
             Err(error) => {
                 output.print_error(&error);
-                match error.downcast_ref() {
-                    Some(ClientError::OutcomeUnknown(_)) => EXIT_CODE_OUTCOME_UNKNOWN.into(),
-                    _ => ExitCode::FAILURE,
+                match error.is::<UnknownOutcome>() {
+                    true => EXIT_CODE_OUTCOME_UNKNOWN.into(),
+                    false => ExitCode::FAILURE,
                 }
             }
         }

@@ -1,24 +1,24 @@
 //! Executes any number of operations in order, and classifies what the bank knows about each.
 
+mod batch;
+
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use heronfield_client::{CallResult, Client, ClientError, OutcomeUnknown, WriteId};
-use heronfield_protocol::operation::PayloadEncoder;
-use heronfield_protocol::request::{
-    MAX_REQUEST_BYTES, MAX_REQUEST_OPERATIONS, REQUEST_OVERHEAD_BYTES,
-};
-use heronfield_protocol::{Command, Compact, Detail, Operation, OperationId, ResultCode};
+use heronfield_client::{CallResult, Client};
+use heronfield_protocol::{Detail, Operation, ResultCode, Timestamp};
 use serde::Serialize;
-use tokio::sync::oneshot;
+
+use self::batch::PendingBatch;
+use crate::id_index::IndexedClient;
 
 const THROTTLE_DELAY: Duration = Duration::from_millis(50);
 /// How long `throttled` may prevent all progress before it is reported.
-const THROTTLE_TIMEOUT: Duration = Duration::from_secs(30);
+pub(crate) const THROTTLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Enough to fill the SDK's window.
 const MAX_IN_FLIGHT_COUNT: usize = 8;
-/// Above the encoded size of a requirement and a marker.
-const ORDERING_BYTES: usize = 64;
+/// How often in a row the retention may overtake the id index before `index_behind` is reported.
+const MAX_INDEX_UPDATE_COUNT: u32 = 32;
 
 /// What the bank knows about a write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, utoipa::ToSchema)]
@@ -68,8 +68,16 @@ pub fn get_sequence(answer: &CallResult) -> Option<u64> {
     }
 }
 
+/// Returns the `created_at` of the first write, if `answer` is to a repetition under another one.
+pub fn get_first_created_at(answer: &CallResult) -> Option<Timestamp> {
+    match answer.as_ref().ok()?.detail {
+        Detail::Repeat { first_created_at } => Some(first_created_at),
+        _ => None,
+    }
+}
+
 /// Executes `operations` and returns one answer each. `report_progress` receives the number of
-/// answers so far.
+/// answers so far. Ids that may have been used before need [`IndexedClient::execute_in_order`].
 ///
 /// The ledger may reorder concurrent requests, and a transfer may spend what an earlier one
 /// received. So each request requires the marker that ends the one in flight before it, and is sent
@@ -80,33 +88,48 @@ pub async fn execute_in_order(
     operations: &[Operation<'_>],
     report_progress: impl Fn(usize),
 ) -> Vec<CallResult> {
+    run_operations(client, None, operations, THROTTLE_TIMEOUT, report_progress).await
+}
+
+/// Implements [`execute_in_order`]. If `index` cannot be updated, the remaining known ids are still
+/// answered, and the others are `index_behind`.
+pub(crate) async fn run_operations(
+    client: &Client,
+    index: Option<&IndexedClient>,
+    operations: &[Operation<'_>],
+    throttle_timeout: Duration,
+    report_progress: impl Fn(usize),
+) -> Vec<CallResult> {
     let mut answers = Vec::with_capacity(operations.len());
     let (mut progressed_at, mut window) = (Instant::now(), MAX_IN_FLIGHT_COUNT);
+    let (mut can_use_new_ids, mut update_count) = (true, 0);
     let mut in_flight = VecDeque::<PendingBatch>::new();
     while answers.len() < operations.len() {
-        let mut sent_count =
-            answers.len() + in_flight.iter().map(|batch| batch.length).sum::<usize>();
+        let mut sent_count = answers.len()
+            + in_flight
+                .iter()
+                .map(PendingBatch::get_length)
+                .sum::<usize>();
         while in_flight.len() < window && sent_count < operations.len() {
-            let batch = select_batch(&operations[sent_count..]);
-            sent_count += batch.len();
             let required_id = in_flight.back().and_then(|batch| batch.marker_id);
-            let marker = (sent_count < operations.len()).then(WriteId::generate_unique);
-            in_flight.push_back(PendingBatch::submit_operations(
-                client,
-                batch,
-                required_id,
-                marker,
-            ));
+            let unsent = &operations[sent_count..];
+            let batch =
+                PendingBatch::submit_prefix(client, index, unsent, required_id, can_use_new_ids)
+                    .await;
+            sent_count += batch.get_length();
+            in_flight.push_back(batch);
         }
         let batch = in_flight.pop_front().expect("an operation is unanswered");
-        let (mut batch_answers, has_overtaken) = batch.receive_answers().await;
-        let is_interruption = |answer: &CallResult| {
-            matches!(get_result_code(answer), None | Some(ResultCode::Throttled))
+        let end_index = batch.get_end_index();
+        let (mut batch_answers, has_overtaken) = batch.receive_answers(client).await;
+        let is_interruption = |answer: &CallResult| match get_result_code(answer) {
+            None | Some(ResultCode::Throttled) => true,
+            Some(result) => result == ResultCode::IndexBehind && can_use_new_ids,
         };
         let answered_count =
             (batch_answers.iter().position(is_interruption)).unwrap_or(batch_answers.len());
         if answered_count > 0 {
-            progressed_at = Instant::now();
+            (progressed_at, update_count) = (Instant::now(), 0);
         }
         answers.extend(batch_answers.drain(..answered_count));
         report_progress(answers.len());
@@ -117,7 +140,13 @@ pub async fn execute_in_order(
         // The later requests cannot overtake what is sent again, and repeating them is harmless.
         in_flight.clear();
         window = 1;
-        if get_result_code(interruption).is_none() || progressed_at.elapsed() >= THROTTLE_TIMEOUT {
+        let result = get_result_code(interruption);
+        if let (Some(ResultCode::IndexBehind), Some(index)) = (result, index) {
+            update_count += 1;
+            can_use_new_ids =
+                update_count <= MAX_INDEX_UPDATE_COUNT && index.advance_index(end_index).await;
+            progressed_at = Instant::now();
+        } else if result.is_none() || progressed_at.elapsed() >= throttle_timeout {
             answers.resize(operations.len(), interruption.clone());
         } else if !has_overtaken {
             // The rows of a file that is submitted again exceed the bank's budget of history reads.
@@ -127,64 +156,15 @@ pub async fn execute_in_order(
     answers
 }
 
-/// Returns the longest prefix of `operations` that fits in one request with a requirement and a
-/// marker, and at least one of them.
-fn select_batch<'a, 'b>(operations: &'a [Operation<'b>]) -> &'a [Operation<'b>] {
-    let mut payload = PayloadEncoder::default();
-    let has_capacity = |operation: &&Operation| {
-        operation.encode_into(&mut payload);
-        REQUEST_OVERHEAD_BYTES + ORDERING_BYTES + payload.as_bytes().len() <= MAX_REQUEST_BYTES
-    };
-    let count = operations
-        .iter()
-        .take(MAX_REQUEST_OPERATIONS - 2)
-        .take_while(has_capacity)
-        .count();
-    &operations[..count.max(1)]
-}
-
-/// One request whose answers have not been read.
-struct PendingBatch {
-    length: usize,
-    has_requirement: bool,
-    /// A row cannot serve as the marker, because an earlier submission may have recorded it.
-    marker_id: Option<OperationId>,
-    receiver: oneshot::Receiver<Vec<CallResult>>,
-}
-
-impl PendingBatch {
-    fn submit_operations(
-        client: &Client,
-        batch: &[Operation<'_>],
-        required_id: Option<OperationId>,
-        marker: Option<WriteId>,
-    ) -> Self {
-        let dependent_count = batch.len() as u32 + u32::from(marker.is_some());
-        let mut operations = Vec::from_iter(required_id.map(|id| Operation::RequireWrite {
-            id,
-            dependent_count,
-        }));
-        operations.extend_from_slice(batch);
-        operations.extend(marker.map(|marker| marker.build_write(Command::Marker)));
-        let (sender, receiver) = oneshot::channel();
-        client.submit_operations(&operations, move |answers| {
-            drop(sender.send(answers.to_vec()))
-        });
-        Self {
-            length: batch.len(),
-            has_requirement: required_id.is_some(),
-            marker_id: marker.map(|marker| marker.id),
-            receiver,
-        }
-    }
-
-    /// Also returns whether the required marker had no outcome.
-    async fn receive_answers(self) -> (Vec<CallResult>, bool) {
-        let closed = |_| vec![Err(ClientError::from(OutcomeUnknown::Closed)); self.length + 1];
-        let mut answers = self.receiver.await.unwrap_or_else(closed);
-        let requirement = self.has_requirement.then(|| answers.remove(0));
-        answers.truncate(self.length);
-        let result = requirement.and_then(|answer| get_result_code(&answer));
-        (answers, result == Some(ResultCode::NotFound))
+/// Runs a long computation without delaying the other tasks of a worker thread.
+pub(crate) async fn run_blocking<T: Send + 'static>(
+    compute: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    let result = tokio::task::spawn_blocking(compute).await;
+    match result.map_err(tokio::task::JoinError::try_into_panic) {
+        Ok(value) => value,
+        Err(Ok(panic)) => std::panic::resume_unwind(panic),
+        // The runtime is shutting down, and drops this task next.
+        Err(Err(_)) => std::future::pending().await,
     }
 }

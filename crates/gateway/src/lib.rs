@@ -2,11 +2,12 @@
 //!
 //! Every way in derives a write's id and `created_at` from the input alone, never from a clock or
 //! a random source. Repeating an input therefore repeats the same writes, which the ledger applies
-//! at most once, and nothing here needs to keep state.
+//! at most once. The only state is the [index of ids](id_index), which is derived from the history.
 
 pub mod execution;
 pub mod governance;
 pub mod http;
+pub mod id_index;
 pub mod identity;
 pub mod iso20022;
 pub mod statement_export;

@@ -2,8 +2,8 @@
 
 use std::io;
 
-use heronfield_client::{QueryError, Statement, StatementEntry};
-use heronfield_protocol::Timestamp;
+use heronfield_client::{Client, QueryError, Statement, StatementEntry};
+use heronfield_protocol::{AccountId, ResultCode, Timestamp};
 
 use crate::iso20022::StatementWriter;
 use crate::text::escape_formula;
@@ -11,6 +11,43 @@ use crate::time::format_time;
 
 const CSV_HEADER: &str = "executed_at,record_index,sequence,id,counterparty_account,\
     counterparty_bank_id,amount,currency,balance,reference\n";
+
+/// Why a statement cannot be opened.
+#[derive(Debug, thiserror::Error)]
+pub enum StatementError {
+    /// The period starts at records that the replicas lack.
+    #[error("too_old: the replicas no longer hold the start of the period; set `from` to {} or later", format_time(*.0))]
+    StartUnavailable(Timestamp),
+    /// The query failed for another reason.
+    #[error(transparent)]
+    Query(#[from] QueryError),
+}
+
+/// Opens the statement of the block times `from..to`. Without `from` it starts at the first record of
+/// the ledger, not at the oldest retained one.
+pub async fn open_statement(
+    client: &Client,
+    account_id: AccountId,
+    from: Option<Timestamp>,
+    to: Option<Timestamp>,
+) -> Result<Statement, StatementError> {
+    match client
+        .open_statement(account_id, Some(from.unwrap_or_default()), to)
+        .await
+    {
+        Err(QueryError::Refused(ResultCode::TooOld)) => {
+            let mut retained = client.open_statement(account_id, None, None).await?;
+            let entries = retained.read_entries().await?;
+            let oldest_time =
+                entries.map_or(retained.range.timestamp, |entries| entries[0].timestamp);
+            // The start of that block may have expired.
+            Err(StatementError::StartUnavailable(Timestamp(
+                oldest_time.0 + 1,
+            )))
+        }
+        result => Ok(result?),
+    }
+}
 
 /// The file format of a statement.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

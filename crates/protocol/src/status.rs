@@ -148,6 +148,8 @@ pub struct ReplicaStatus {
     pub pool_bytes: u64,
     /// Its archive, once that has been listed.
     pub archive: Option<ArchiveStatus>,
+    /// Whether it is configured to keep no archive.
+    pub is_archive_discarded: bool,
     /// Its wall clock minus the median of all replicas.
     pub clock_offset_us: i64,
     /// The other replicas.

@@ -1,15 +1,19 @@
 //! A blocking client for commands that make a few calls.
 
-use std::path::PathBuf;
+use std::env;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Result, bail};
 use clap::Args;
 use heronfield_client::{BankConfig, Client, ClientError, Limits};
+use heronfield_gateway::id_index::IndexedClient;
 use heronfield_protocol::{AccountId, AccountState, Detail, Operation, Outcome, ResultCode};
 
 use crate::parsers::parse_seconds;
 use crate::progress::start_spinner;
+use crate::status::ClusterMonitor;
+use crate::system::run_async;
 
 /// How a command reaches the ledger.
 #[derive(Debug, Args)]
@@ -20,6 +24,9 @@ pub struct ConnectionOptions {
     /// How long to wait for matching replies
     #[arg(long, value_name = "SECONDS", default_value = "10", value_parser = parse_seconds)]
     timeout: Duration,
+    /// The directory of the index of the bank's ids [default: id-index beside --config, or else in the user's cache]
+    #[arg(long = "id-index", value_name = "DIR")]
+    index_directory: Option<PathBuf>,
 }
 
 impl ConnectionOptions {
@@ -30,14 +37,50 @@ impl ConnectionOptions {
             ..Limits::default()
         };
         let client = Client::connect_with_limits(&BankConfig::load_file(&self.config)?, limits)?;
-        Ok(BankConnection { client })
+        let config_path = self.config.clone();
+        let is_archive_discarded = move || is_archive_discarded(&config_path).unwrap_or(false);
+        Ok(BankConnection {
+            indexed_client: IndexedClient::new(
+                client.clone(),
+                self.list_index_directories(),
+                is_archive_discarded,
+            ),
+            client,
+        })
     }
+
+    /// Returns the candidates in order of preference, since the configuration may be read-only.
+    fn list_index_directories(&self) -> Vec<PathBuf> {
+        if let Some(directory) = &self.index_directory {
+            return vec![directory.clone()];
+        }
+        let cache_directory = (env::var_os("XDG_CACHE_HOME").map(PathBuf::from))
+            .or_else(|| Some(env::home_dir()?.join(".cache")));
+        let user_id = rustix::process::geteuid().as_raw();
+        let mut directories = vec![self.config.with_file_name("id-index")];
+        directories.extend(cache_directory.map(|directory| directory.join("heronfield/id-index")));
+        directories.push(env::temp_dir().join(format!("heronfield-id-index-{user_id}")));
+        directories
+    }
+}
+
+/// Returns whether 2f+1 replicas state that they keep no archive.
+fn is_archive_discarded(config_path: &Path) -> Result<bool> {
+    let replicas = ClusterMonitor::open_config(config_path)?
+        .fetch_report()?
+        .replicas;
+    let discarding_replicas = replicas
+        .iter()
+        .filter(|replica| replica.is_archive_discarded);
+    Ok(3 * discarding_replicas.count() > 2 * replicas.len())
 }
 
 /// One bank's connections to every replica.
 pub struct BankConnection {
     /// The asynchronous client.
     pub client: Client,
+    /// The client for ids that may have been used before.
+    pub indexed_client: IndexedClient,
 }
 
 impl BankConnection {
@@ -46,6 +89,15 @@ impl BankConnection {
         let _spinner = start_spinner("Waiting for matching replies");
         pollster::block_on(self.client.execute_operation(operation))
             .map_err(|error| self.explain_error(error))
+    }
+
+    /// Like [`Self::execute_operation`], for a write or look-up whose id may have left the ledger's state.
+    pub fn execute_with_index(&self, operation: Operation<'_>) -> Result<Outcome> {
+        let _spinner = start_spinner("Waiting for matching replies");
+        run_async(async {
+            let answer = self.indexed_client.execute_operation(operation).await;
+            answer.map_err(|error| self.explain_error(error))
+        })
     }
 
     /// Executes a read. It has no effect, so an indeterminate result is an outcome like any other,

@@ -40,7 +40,14 @@ pub async fn run_feed(arguments: &FeedArguments, output: &Output) -> Result<()> 
 }
 
 async fn print_past_events(client: &Client, cursor: Option<u64>) -> Result<u64> {
-    let mut reader = client.open_page_reader(None, client.find_feed_range(cursor).await?);
+    let record_indexes = client.find_feed_range(cursor).await?;
+    if cursor.is_none() && record_indexes.start > 0 {
+        eprintln!(
+            "Starting at cursor {}; --cursor 0 includes the archive",
+            record_indexes.start
+        );
+    }
+    let mut reader = client.open_page_reader(None, record_indexes);
     while let Some(page) = (reader.read_page().await)
         .with_context(|| format!("feed at cursor {}", reader.get_next_index()))?
     {

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use clap::Subcommand;
 use heronfield_gateway::time::format_time;
 use heronfield_protocol::time::convert_to_microseconds;
@@ -13,7 +13,7 @@ use heronfield_protocol::{
 use serde_json::json;
 
 use super::group::read_group;
-use super::write::{ReferenceOption, WriteOptions, execute_write};
+use super::write::{FailedRead, ReferenceOption, WriteOptions};
 use super::{BankConnection, ConnectionOptions, TransferArguments};
 use crate::Output;
 use crate::parsers::parse_seconds;
@@ -112,19 +112,19 @@ impl HoldCommand {
                 reference,
                 options,
             } => {
-                let (connection, write_id) = options.prepare_write()?;
-                let parse_amount = |text: String| {
-                    anyhow::Ok(Amount::parse_decimal(
-                        &text,
-                        read_hold_currency(&connection, hold_id)?,
-                    )?)
+                let build_command = |connection: &BankConnection| {
+                    let parse_amount = |text: String| {
+                        let currency =
+                            read_hold_currency(connection, hold_id).context(FailedRead(None))?;
+                        anyhow::Ok(Amount::parse_decimal(&text, currency)?)
+                    };
+                    Ok(Command::PostHold {
+                        hold_id,
+                        reference: reference.parse_reference()?,
+                        amount: amount.map(parse_amount).transpose()?,
+                    })
                 };
-                let command = Command::PostHold {
-                    hold_id,
-                    reference: reference.parse_reference()?,
-                    amount: amount.map(parse_amount).transpose()?,
-                };
-                execute_write(&connection, write_id, command, output)
+                options.execute_after_reads(build_command, output)
             }
             Self::Void { hold_id, options } => {
                 options.execute_command(Command::VoidHold(hold_id), output)
@@ -154,7 +154,7 @@ fn read_hold_currency(connection: &BankConnection, hold_id: OperationId) -> Resu
     if let Detail::Hold(hold) = connection.execute_read(Operation::GetHold(hold_id))?.detail {
         return Ok(hold.currency);
     }
-    let creation = connection.execute_read(Operation::GetTransfer {
+    let creation = connection.execute_with_index(Operation::GetTransfer {
         id: hold_id,
         created_at: Timestamp(u64::MAX),
     })?;

@@ -1,6 +1,6 @@
 //! `lookup`: the outcome of an earlier write.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use heronfield_client::WriteId;
 use heronfield_gateway::time::format_time;
@@ -10,11 +10,12 @@ use serde_json::{Value, json};
 use super::ConnectionOptions;
 use super::connection::find_result_code;
 use crate::Output;
+use crate::global_options::UnknownOutcome;
 use crate::parsers::{parse_id, parse_timestamp};
 
 /// Stands in for an unknown `created_at`: a missing id is then `too_old`, not `not_found`, as soon
 /// as any record of the bank has left the state.
-pub(super) const EARLIEST_CREATED_AT: Timestamp = Timestamp(1);
+pub(super) const EARLIEST_CREATED_AT: Timestamp = Timestamp(0);
 
 /// The arguments of `lookup`.
 #[derive(Debug, Args)]
@@ -38,13 +39,14 @@ pub fn run_lookup(arguments: &LookupArguments, output: &Output) -> Result<()> {
         .unwrap_or(EARLIEST_CREATED_AT);
     let connection = arguments.connection.open_connection()?;
     let outcome = connection
-        .execute_operation(WriteId { id, created_at }.build_lookup())
+        .execute_with_index(WriteId { id, created_at }.build_lookup())
         .or_else(|error| {
             if let Some(result) = find_result_code(&error) {
                 output.print_fields(&json!({ "id": id, "result": result, "sequence": null }))?;
             }
             Err(error)
-        })?;
+        })
+        .with_context(|| describe_failed_lookup(id))?;
     let mut fields = json!({ "id": id, "result": outcome.result, "sequence": null });
     if let Detail::StoredWrite(write) = &outcome.detail {
         add_stored_fields(&mut fields, write);
@@ -57,10 +59,16 @@ pub fn run_lookup(arguments: &LookupArguments, output: &Output) -> Result<()> {
     Ok(())
 }
 
+pub(super) fn describe_failed_lookup(id: OperationId) -> UnknownOutcome {
+    UnknownOutcome(format!("id {id} may have been applied"))
+}
+
 fn add_stored_fields(fields: &mut Value, write: &StoredWrite) {
     fields["sequence"] = write.sequence.into();
     fields["record_index"] = write.record_index.into();
     fields["executed_at"] = format_time(write.timestamp).to_string().into();
+    fields["created_at"] = format_time(write.created_at).to_string().into();
+    fields["kind"] = write.kind.as_str().into();
     if let Some(transfer) = &write.transfer {
         fields["debit_account"] = transfer.debit_account.0.into();
         fields["credit_account"] = transfer.credit_account.0.into();

@@ -10,7 +10,7 @@ use heronfield_protocol::{Detail, Genesis, Operation, OperationId, Receipt};
 use serde_json::{Value, json};
 
 use super::ConnectionOptions;
-use super::lookup::EARLIEST_CREATED_AT;
+use super::lookup::{EARLIEST_CREATED_AT, describe_failed_lookup};
 use crate::Output;
 use crate::parsers::parse_id;
 use crate::progress::start_spinner;
@@ -41,10 +41,10 @@ pub enum ReceiptCommand {
 /// The arguments of `receipt get`.
 #[derive(Debug, Args)]
 pub struct GetArguments {
-    /// The id of one of the bank's retained writes
+    /// The id of one of the bank's writes
     #[arg(value_parser = parse_id, required_unless_present = "record_index")]
     id: Option<OperationId>,
-    /// The record_index in a statement or the feed, for incoming money and archived records
+    /// The record_index in a statement or the feed, for incoming money and writes older than the id index
     #[arg(long, value_name = "INDEX", conflicts_with = "id")]
     record_index: Option<u64>,
     /// The file to write [default: print the receipt]
@@ -76,7 +76,9 @@ fn fetch_receipt(arguments: &GetArguments, output: &Output) -> Result<()> {
         (Some(record_index), _) => record_index,
         (None, Some(id)) => {
             let created_at = id.get_created_at().unwrap_or(EARLIEST_CREATED_AT);
-            let outcome = connection.execute_read(Operation::GetTransfer { id, created_at })?;
+            let outcome = (connection
+                .execute_with_index(Operation::GetTransfer { id, created_at }))
+            .with_context(|| describe_failed_lookup(id))?;
             let Detail::StoredWrite(write) = outcome.detail else {
                 bail!("id {id}: {}", outcome.result)
             };

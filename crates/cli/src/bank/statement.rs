@@ -8,7 +8,7 @@ use clap::{Args, ValueEnum};
 use heronfield_client::Statement;
 use heronfield_files::{Access, OutputFile};
 use heronfield_gateway::http::StatementEntry;
-use heronfield_gateway::statement_export::{StatementExport, StatementFormat};
+use heronfield_gateway::statement_export::{StatementExport, StatementFormat, open_statement};
 use heronfield_protocol::{AccountId, Timestamp};
 use serde_json::{Value, json};
 
@@ -23,7 +23,7 @@ pub struct StatementArguments {
     /// The account, which must be the bank's
     #[arg(value_name = "ACCOUNT")]
     account_id: AccountId,
-    /// The start of the period, which may lie in the archive [default: the oldest retained record]
+    /// The start of the period, which may lie in the archive [default: the start of the ledger]
     #[arg(long, value_name = "TIME", value_parser = parse_timestamp)]
     from: Option<Timestamp>,
     /// The end of the period, exclusive [default: now]
@@ -59,7 +59,7 @@ pub async fn run_statement(arguments: &StatementArguments, output: &Output) -> R
     );
     let client = arguments.connection.open_connection()?.client;
     let spinner = start_spinner("Reading the statement");
-    let statement = (client.open_statement(account_id, from, to).await)
+    let statement = (open_statement(&client, account_id, from, to).await)
         .with_context(|| format!("statement of account {account_id}"))?;
     let currency = statement.currency;
     let mut summary = json!({

@@ -1,12 +1,11 @@
 //! `transfer`: one transfer.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
-use heronfield_client::WriteId;
 use heronfield_protocol::{AccountId, Amount, Command, Currency, ResultCode, Transfer};
 
 use super::BankConnection;
-use super::write::{ReferenceOption, WriteOptions, WriteReport, execute_write};
+use super::write::{FailedRead, ReferenceOption, WriteOptions};
 use crate::Output;
 
 /// The arguments of `transfer` and `hold create`.
@@ -43,38 +42,37 @@ impl TransferArguments {
         output: &Output,
     ) -> Result<()> {
         let reference = self.reference.parse_reference()?;
-        let (connection, write_id) = self.options.prepare_write()?;
-        let currency = match self.currency {
-            Some(currency) => currency,
-            None => read_currency(&connection, self.from, write_id, output)?,
+        let build_command = |connection: &BankConnection| {
+            let currency = match self.currency {
+                Some(currency) => currency,
+                None => read_currency(connection, self.from)?,
+            };
+            let amount = Amount::parse_decimal(&self.amount, currency)?;
+            ensure!(amount.0 > 0, "amount {:?} is not positive", self.amount);
+            let transfer = Transfer {
+                debit_account: self.from,
+                credit_account: self.to,
+                amount,
+                // The ledger checks this, so the amount is never applied with another number of decimals.
+                currency: Some(currency),
+                reference,
+            };
+            Ok(build_command(transfer))
         };
-        let amount = Amount::parse_decimal(&self.amount, currency)?;
-        ensure!(amount.0 > 0, "amount {:?} is not positive", self.amount);
-        let transfer = Transfer {
-            debit_account: self.from,
-            credit_account: self.to,
-            amount,
-            // The ledger checks this, so the amount is never applied with another number of decimals.
-            currency: Some(currency),
-            reference,
-        };
-        execute_write(&connection, write_id, build_command(transfer), output)
+        self.options.execute_after_reads(build_command, output)
     }
 }
 
-fn read_currency(
-    connection: &BankConnection,
-    account_id: AccountId,
-    write_id: WriteId,
-    output: &Output,
-) -> Result<Currency> {
-    match connection.read_account(account_id)? {
+fn read_currency(connection: &BankConnection, account_id: AccountId) -> Result<Currency> {
+    match connection
+        .read_account(account_id)
+        .context(FailedRead(None))?
+    {
         Ok(account) => Ok(account.currency),
         // Any currency will do: the transfer is sent so that its rejection is recorded and final.
         Err(ResultCode::UnknownAccount) => Ok(Currency::EUR),
-        Err(result) => {
-            WriteReport::from_unresolved(write_id, Some(result)).print_report(output)?;
-            Err(connection.describe_refused_read(account_id, result))
-        }
+        Err(result) => Err(connection
+            .describe_refused_read(account_id, result)
+            .context(FailedRead(Some(result)))),
     }
 }

@@ -1,16 +1,22 @@
 //! What all writes share: their id, their result and their exit code.
 
+use std::fmt;
+
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use heronfield_client::WriteId;
 use heronfield_gateway::time::format_time;
-use heronfield_protocol::{Command, OperationId, Reference, ResultCode, Timestamp};
+use heronfield_protocol::{
+    Command, Detail, Operation, OperationId, Outcome, Reference, ResultCode, Timestamp,
+};
 use serde::Serialize;
 
 use super::connection::find_result_code;
 use super::{BankConnection, ConnectionOptions};
 use crate::Output;
+use crate::global_options::UnknownOutcome;
 use crate::parsers::parse_timestamp;
+use crate::system::run_async;
 
 /// The connection and the identity of a write. The same identity takes effect at most once.
 #[derive(Debug, Args)]
@@ -26,19 +32,54 @@ pub struct WriteOptions {
 }
 
 impl WriteOptions {
-    /// Opens the connection, and returns it with the given identity or a new one.
-    pub fn prepare_write(&self) -> Result<(BankConnection, WriteId)> {
+    /// Executes the command that `build_command` returns, which may read from the ledger first.
+    pub fn execute_after_reads<'a>(
+        &self,
+        build_command: impl FnOnce(&BankConnection) -> Result<Command<'a>>,
+        output: &Output,
+    ) -> Result<()> {
         let write_id = match self.id {
             Some(id) => WriteId::from_parts(id, self.created_at).context("missing --created-at")?,
             None => WriteId::generate_unique(),
         };
-        Ok((self.connection.open_connection()?, write_id))
+        let connection = self.connection.open_connection()?;
+        let command = build_command(&connection).map_err(|error| match error.downcast_ref() {
+            // Nothing was sent now, but an earlier run with the given id may have been applied.
+            Some(&FailedRead(result)) if self.id.is_some() => {
+                report_unknown(write_id, result, error, output)
+            }
+            Some(&FailedRead(result @ Some(_))) => {
+                let printed = WriteReport::from_unresolved(write_id, result).print_report(output);
+                printed.err().unwrap_or(error)
+            }
+            _ => error,
+        })?;
+        let execute = |operation| {
+            let outcome = match self.id {
+                Some(_) => connection.execute_with_index(operation)?,
+                None => connection.execute_operation(operation)?,
+            };
+            run_async(async {
+                connection.indexed_client.save_recent_writes().await;
+                Ok(outcome)
+            })
+        };
+        run_write(write_id, command, execute, output)
     }
 
-    /// Runs [`execute_write`] for a command that needs no earlier read.
+    /// Executes a command that needs no earlier read.
     pub fn execute_command(&self, command: Command<'_>, output: &Output) -> Result<()> {
-        let (connection, write_id) = self.prepare_write()?;
-        execute_write(&connection, write_id, command, output)
+        self.execute_after_reads(|_| Ok(command), output)
+    }
+}
+
+/// The context of the error of a read that a write depends on, with the ledger's result if there is one.
+#[derive(Debug)]
+pub(super) struct FailedRead(pub Option<ResultCode>);
+
+impl fmt::Display for FailedRead {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("this attempt was not sent")
     }
 }
 
@@ -61,72 +102,108 @@ impl ReferenceOption {
 
 /// The JSON result of a write.
 #[derive(Serialize)]
-pub struct WriteReport {
+struct WriteReport {
     id: OperationId,
     created_at: String,
     /// `unknown` if no replies matched in time.
     result: &'static str,
     sequence: Option<u64>,
+    /// The `created_at` of the first write with this id, if it is another.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    repeat_of: Option<String>,
 }
 
 impl WriteReport {
     /// Describes a write that has no final outcome.
-    pub fn from_unresolved(write_id: WriteId, result: Option<ResultCode>) -> Self {
+    fn from_unresolved(write_id: WriteId, result: Option<ResultCode>) -> Self {
         Self {
             id: write_id.id,
             created_at: format_time(write_id.created_at).to_string(),
             result: result.map_or("unknown", ResultCode::as_str),
             sequence: None,
+            repeat_of: None,
         }
     }
 
     /// Prints the report as the result of the command.
-    pub fn print_report(&self, output: &Output) -> Result<()> {
+    fn print_report(&self, output: &Output) -> Result<()> {
         let sequence = self
             .sequence
             .map(|sequence| format!(", sequence {sequence}"));
+        let repeat_note = (self.repeat_of.as_ref())
+            .map(|time| format!("; a repeat of the write created at {time}, not executed again"));
         output.print_result(
             self,
             format!(
-                "{}: id {}{}",
+                "{}: id {}{}{}",
                 self.result,
                 self.id,
-                sequence.unwrap_or_default()
+                sequence.unwrap_or_default(),
+                repeat_note.unwrap_or_default()
             ),
         )
     }
 }
 
-/// Executes `command`, prints its result, and fails unless the result is `ok`.
+/// Executes a write whose `created_at` cannot change between attempts, and so needs no id index.
 pub fn execute_write(
     connection: &BankConnection,
     write_id: WriteId,
     command: Command<'_>,
     output: &Output,
 ) -> Result<()> {
+    let execute = |operation| connection.execute_operation(operation);
+    run_write(write_id, command, execute, output)
+}
+
+/// Passes the write to `execute`, prints its result, and fails unless the result is `ok`.
+fn run_write<'a>(
+    write_id: WriteId,
+    command: Command<'a>,
+    execute: impl FnOnce(Operation<'a>) -> Result<Outcome>,
+    output: &Output,
+) -> Result<()> {
     let id = write_id.id;
     // Whoever interrupts the command still has the id with which to retry.
     eprintln!("Sending id {id}");
-    let outcome = match connection.execute_operation(write_id.build_write(command)) {
-        Ok(outcome) => outcome,
-        Err(error) => {
-            let report = WriteReport::from_unresolved(write_id, find_result_code(&error));
-            report.print_report(output)?;
-            return Err(error.context(format!(
-                "a retry must repeat --id {id} --created-at {}",
-                report.created_at
-            )));
-        }
-    };
+    let outcome = execute(write_id.build_write(command))
+        .map_err(|error| report_unknown(write_id, find_result_code(&error), error, output))?;
     let report = WriteReport {
         sequence: Some(outcome.sequence),
+        repeat_of: match outcome.detail {
+            Detail::Repeat { first_created_at } => Some(format_time(first_created_at).to_string()),
+            _ => None,
+        },
         ..WriteReport::from_unresolved(write_id, Some(outcome.result))
     };
-    report.print_report(output)?;
+    report
+        .print_report(output)
+        .with_context(|| describe_retry(write_id))?;
     ensure!(
         outcome.result == ResultCode::Ok,
         "the ledger rejected id {id}: {}",
         outcome.result
     );
     Ok(())
+}
+
+/// Prints that the write has no known outcome because of `error`, and returns the error of the command.
+fn report_unknown(
+    write_id: WriteId,
+    result: Option<ResultCode>,
+    error: anyhow::Error,
+    output: &Output,
+) -> anyhow::Error {
+    let printed = WriteReport::from_unresolved(write_id, result).print_report(output);
+    printed
+        .err()
+        .unwrap_or(error)
+        .context(describe_retry(write_id))
+}
+
+fn describe_retry(WriteId { id, created_at }: WriteId) -> UnknownOutcome {
+    let created_at = format_time(created_at);
+    UnknownOutcome(format!(
+        "a retry must repeat --id {id} --created-at {created_at}"
+    ))
 }

@@ -51,6 +51,8 @@ pub struct ReplicaReport {
     pub recovery: Option<RecoveryProgress>,
     /// The segments that it holds and lacks.
     pub archive: Option<ArchiveStatus>,
+    /// Whether it is configured to keep no archive.
+    pub is_archive_discarded: bool,
     /// Its view of the other replicas.
     pub peers: Vec<PeerStatus>,
     /// Conditions that need an operator's attention, by kind.
@@ -143,6 +145,7 @@ impl ReplicaReport {
             recovery: Some(status.progress),
             evidence: evidence.collect(),
             archive: status.archive,
+            is_archive_discarded: status.is_archive_discarded,
             peers: status.peers,
             alarms: status.alarms,
             error: None,

@@ -10,17 +10,18 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use heronfield_client::Client;
-use heronfield_gateway::execution::{WriteStatus, get_result_name};
+use heronfield_gateway::execution::{WriteStatus, get_first_created_at, get_result_name};
+use heronfield_gateway::id_index::IndexedClient;
 use heronfield_gateway::iso20022::{self, BusinessTimeZone, DirectoryCache, Document};
 use heronfield_gateway::table::TableOptions;
 use heronfield_gateway::text::decode_text;
 use heronfield_gateway::time::DateOrder;
-use heronfield_gateway::transfer_file::{self, TransferRow};
+use heronfield_gateway::transfer_file::{self, SubmitError, TransferRow};
 use result_file::ResultFile;
 use summary::Summary;
 
 use crate::bank::ConnectionOptions;
+use crate::global_options::UnknownOutcome;
 use crate::progress::{start_byte_progress, start_item_progress};
 use crate::system::run_async;
 use crate::{Output, TextFormat};
@@ -76,7 +77,7 @@ pub fn run_submit(arguments: SubmitArguments, output: &Output) -> Result<()> {
     let Some(connection) = connection.filter(|_| !arguments.dry_run) else {
         return listing::print_listing(&content, output);
     };
-    let client = connection.client;
+    let client = connection.indexed_client;
     let suffix = match content {
         Content::Csv(_) => "results.csv",
         Content::Iso20022(_) => "pacs.002.xml",
@@ -87,17 +88,25 @@ pub fn run_submit(arguments: SubmitArguments, output: &Output) -> Result<()> {
         &arguments.file,
     )?;
     let summary = run_async(async {
-        match content {
+        let summary = match content {
             Content::Csv(mut rows) => {
-                transfer_file::prepare_rows(&client, &mut rows)
-                    .await
-                    .with_context(describe_refusal)?;
+                match transfer_file::prepare_rows(client.get_client(), &mut rows).await {
+                    result @ Err(SubmitError::Client(_)) => result.context(UnknownOutcome(
+                        "nothing was sent, and the outcome of any earlier submission is unknown"
+                            .into(),
+                    ))?,
+                    result => result.with_context(describe_refusal)?,
+                }
                 submit_rows(&client, &rows, result_file).await
             }
             Content::Iso20022(document) => submit_document(&client, &document, result_file).await,
-        }
+        };
+        client.save_recent_writes().await;
+        summary
     })?;
-    output.print_result(&summary, &summary)?;
+    output
+        .print_result(&summary, &summary)
+        .context(UnknownOutcome("the file was submitted".into()))?;
     summary.require_all_applied()
 }
 
@@ -118,23 +127,30 @@ fn read_content(arguments: &SubmitArguments, time_zone: &BusinessTimeZone) -> Re
 }
 
 async fn submit_rows(
-    client: &Client,
+    client: &IndexedClient,
     rows: &[TransferRow],
     result_file: ResultFile,
 ) -> Result<Summary> {
     let progress = start_item_progress("Submitting", rows.len() as u64);
     let answers =
         transfer_file::submit_rows(client, rows, |count| progress.set_position(count as u64)).await;
-    let path =
-        result_file.write_content(|output| transfer_file::write_results(output, rows, &answers))?;
-    let results = answers
-        .iter()
-        .map(|answer| (WriteStatus::from_answer(answer), get_result_name(answer)));
+    let path = result_file.write_content(
+        answers.iter().any(Result::is_err),
+        |output| transfer_file::write_results(output, rows, &answers),
+        transfer_file::read_results,
+    )?;
+    let results = answers.iter().map(|answer| {
+        (
+            WriteStatus::from_answer(answer),
+            get_result_name(answer),
+            get_first_created_at(answer).is_some(),
+        )
+    });
     Ok(Summary::count_results(results, path))
 }
 
 async fn submit_document(
-    client: &Client,
+    client: &IndexedClient,
     document: &Document,
     result_file: ResultFile,
 ) -> Result<Summary> {
@@ -145,10 +161,19 @@ async fn submit_document(
     })
     .await
     .context("the document was refused and nothing was sent")?;
-    let path = result_file
-        .write_content(|output| iso20022::write_status_report(output, document, &statuses))?;
-    let results = statuses
-        .iter()
-        .map(|status| (status.status, status.reason_code.unwrap_or("ok")));
+    let path = result_file.write_content(
+        statuses
+            .iter()
+            .any(|status| status.status == WriteStatus::Unknown),
+        |output| iso20022::write_status_report(output, document, &statuses),
+        iso20022::read_status_report,
+    )?;
+    let results = statuses.iter().map(|status| {
+        (
+            status.status,
+            status.reason_code.unwrap_or("ok"),
+            status.repeat_of.is_some(),
+        )
+    });
     Ok(Summary::count_results(results, path).count_refusals(&statuses))
 }

@@ -1,10 +1,17 @@
 //! The file that receives the result of each transfer.
 
-use std::io::{self, BufWriter};
+use std::collections::HashSet;
+use std::fs::File;
+use std::io::{self, BufRead, BufReader, BufWriter, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use heronfield_files::{Access, OutputFile};
+
+use crate::global_options::UnknownOutcome;
+
+/// Passes each id in a result file to a visitor, and whether its result is known.
+type ResultReader = fn(&mut dyn BufRead, &mut dyn FnMut(&str, bool)) -> io::Result<()>;
 
 /// A result file whose location is checked before anything is sent, and which replaces an earlier
 /// one only when it is complete.
@@ -38,21 +45,60 @@ impl ResultFile {
         OutputFile::start_file(&self.path, Access::Private)
     }
 
+    /// Writes the results and returns their path. If that would replace a known result with an
+    /// unknown one, they go to a numbered file instead, such as `FILE.results.2.csv`.
     pub(super) fn write_content(
-        self,
-        write: impl FnOnce(&mut BufWriter<OutputFile>) -> io::Result<()>,
+        mut self,
+        has_unknown_results: bool,
+        write: impl Fn(&mut dyn Write) -> io::Result<()>,
+        read: ResultReader,
     ) -> Result<PathBuf> {
-        let replace_file = || -> io::Result<()> {
+        let mut replace_file = || -> io::Result<()> {
+            if has_unknown_results && self.path.exists() {
+                self.path = choose_path(&self.path, &list_unknown_ids(&write, read)?, read);
+            }
             let mut writer = BufWriter::new(self.create_temporary_file()?);
             write(&mut writer)?;
             writer.into_inner()?.commit_replacement()
         };
         replace_file().with_context(|| {
-            format!(
+            UnknownOutcome(format!(
                 "cannot write {}; submit the same file again to get the results",
                 self.path.display()
-            )
+            ))
         })?;
         Ok(self.path)
     }
+}
+
+fn list_unknown_ids(
+    write: impl Fn(&mut dyn Write) -> io::Result<()>,
+    read: ResultReader,
+) -> io::Result<HashSet<String>> {
+    let (mut content, mut ids) = (Vec::new(), HashSet::new());
+    write(&mut content)?;
+    read(&mut content.as_slice(), &mut |id, is_known| {
+        ids.extend((!is_known).then(|| id.to_owned()))
+    })?;
+    Ok(ids)
+}
+
+/// Returns the first of `path` and its numbered variants that has no known result for `unknown_ids`.
+fn choose_path(path: &Path, unknown_ids: &HashSet<String>, read: ResultReader) -> PathBuf {
+    let is_replaceable = |path: &PathBuf| {
+        let mut loses_result = false;
+        let mut visit = |id: &str, is_known| loses_result |= is_known && unknown_ids.contains(id);
+        // A file that is missing or has another format holds no further results.
+        let _ = File::open(path).and_then(|file| read(&mut BufReader::new(file), &mut visit));
+        !loses_result
+    };
+    let extension = path.extension().unwrap_or_default();
+    let variants = (2_u64..).map(|number| {
+        path.with_extension(number.to_string())
+            .with_added_extension(extension)
+    });
+    let mut paths = [path.to_owned()].into_iter().chain(variants);
+    paths
+        .find(is_replaceable)
+        .expect("a missing file is replaceable")
 }

@@ -9,12 +9,16 @@ use heronfield_gateway::execution::WriteStatus;
 use heronfield_gateway::iso20022::TransactionStatus;
 use serde::Serialize;
 
+use crate::global_options::UnknownOutcome;
+
 #[derive(Default, Serialize)]
 pub(super) struct Summary {
     transfer_count: u64,
     applied_count: u64,
     rejected_count: u64,
     unknown_count: u64,
+    /// The applied and rejected transfers that repeat a write with another `created_at`.
+    repeat_count: u64,
     /// ISO 20022 payments that were not sent, and whose ids remain unused.
     refused_count: u64,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -25,15 +29,17 @@ pub(super) struct Summary {
 }
 
 impl Summary {
+    /// Each result has its status, its name and whether it is a repeat.
     pub(super) fn count_results(
-        results: impl Iterator<Item = (WriteStatus, &'static str)>,
+        results: impl Iterator<Item = (WriteStatus, &'static str, bool)>,
         result_file: PathBuf,
     ) -> Self {
         let mut summary = Self {
             result_file: result_file.display().to_string(),
             ..Self::default()
         };
-        for (status, result_name) in results {
+        for (status, result_name, is_repeat) in results {
+            summary.repeat_count += u64::from(is_repeat);
             summary.transfer_count += 1;
             *summary.results.entry(result_name).or_default() += 1;
             *match status {
@@ -69,8 +75,10 @@ impl Summary {
         } = self;
         ensure!(
             *unknown_count == 0,
-            "the outcome of {unknown_count} of {transfer_count} transfers is unknown (see {result_file}); \
+            UnknownOutcome(format!(
+                "the outcome of {unknown_count} of {transfer_count} transfers is unknown (see {result_file}); \
              submitting the unchanged file again is safe"
+            ))
         );
         if let Some(refusal) = &self.first_refusal {
             let count = self.refused_count;
@@ -93,6 +101,13 @@ impl fmt::Display for Summary {
             "{} transfers: {} applied, {} rejected, {} unknown",
             self.transfer_count, self.applied_count, self.rejected_count, self.unknown_count
         )?;
+        if self.repeat_count > 0 {
+            writeln!(
+                formatter,
+                "{} repeat earlier transfers under another date, and were not executed again",
+                self.repeat_count
+            )?;
+        }
         if self.refused_count > 0 {
             writeln!(
                 formatter,

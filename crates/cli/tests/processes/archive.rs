@@ -79,10 +79,7 @@ fn export_continuously_and_audit_expired_transfer() {
     let (mut cluster, load) = start_expiring_cluster();
     let root = cluster.directory.get_root().to_owned();
     let resend = cluster.run_command(EXPIRING_TRANSFER);
-    assert_eq!(
-        resend.expect_failure("outcome unknown").parse_json()["result"],
-        "too_old"
-    );
+    assert_eq!(resend.expect_success()["sequence"], 1);
 
     let exporter = BackgroundCommand::start_program(
         &root,

@@ -69,6 +69,6 @@ fn take_a_new_bank_from_its_key_to_a_verified_receipt() {
     let (_, rest) = guide_script.split_once("enact_proposal() {").unwrap();
     let (body, _) = rest.split_once("\n}").unwrap();
     run_script(&format!("enact_proposal() {{{body}\n}}\n{script}"));
-    let report = fs::read_to_string(root.join("payment.xml.pacs.002.xml")).unwrap();
+    let report = fs::read_to_string(root.join("payment.xml.pacs.002.2.xml")).unwrap();
     assert!(report.contains("AM05"), "{report}");
 }

@@ -1,5 +1,8 @@
 //! A resent transfer applies once, and every result reaches the user.
 
+mod expired_ids;
+mod reused_ids;
+
 use serde_json::json;
 
 use crate::support::TestCluster;
@@ -19,7 +22,8 @@ fn apply_resent_transfer_once_across_restart() {
         (&json!("ok"), &json!(1))
     );
     let id = first["id"].as_str().unwrap();
-    let resend = format!("{TRANSFER} --from 1 --to 2 --amount 12.5 --id {id}");
+    let resend =
+        format!("{TRANSFER} --from 1 --to 2 --amount 12.5 --reference invoice-7 --id {id}");
     assert_eq!(cluster.run_command(&resend).expect_success(), first);
 
     cluster.processes.kill_all_replicas();

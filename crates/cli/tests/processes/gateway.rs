@@ -15,7 +15,7 @@ use crate::support::{PROGRAM, TIMEOUT, TestCluster};
 const FUNDING: &str = "fund --account 1 --amount 5 --currency EUR";
 
 /// A running gateway, which is killed when dropped.
-struct Gateway {
+pub struct Gateway {
     process: Child,
     agent: ureq::Agent,
     url: String,
@@ -23,7 +23,7 @@ struct Gateway {
 }
 
 impl Gateway {
-    fn start_gateway(cluster: &TestCluster, bank_id: u32, extra_options: &str) -> Self {
+    pub fn start_gateway(cluster: &TestCluster, bank_id: u32, extra_options: &str) -> Self {
         Self::start_with_config(cluster, &format!("bank-{bank_id}/bank.toml"), extra_options)
     }
 
@@ -69,11 +69,11 @@ impl Gateway {
             .unwrap()
     }
 
-    fn get_json(&self, path: &str) -> (u16, Value) {
+    pub fn get_json(&self, path: &str) -> (u16, Value) {
         parse_response(self.send_get(path))
     }
 
-    fn post_json(&self, path: &str, body: &Value) -> (u16, Value) {
+    pub fn post_json(&self, path: &str, body: &Value) -> (u16, Value) {
         let request = self
             .agent
             .post(format!("{}{path}", self.url))

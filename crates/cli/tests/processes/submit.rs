@@ -174,8 +174,8 @@ fn keep_iso_statuses_final_across_directory_changes() {
     let cluster = TestCluster::start_cluster("");
     write_file(&cluster, "payments.xml", PACS_008);
     let check_submission = |expected: [&str; 4]| {
-        cluster.run_command("submit payments.xml --config bank-1/bank.toml");
-        let report = cluster.read_file("payments.xml.pacs.002.xml");
+        let result = cluster.run_command("submit payments.xml --config bank-1/bank.toml");
+        let report = cluster.read_file(result.parse_json()["result_file"].as_str().unwrap());
         assert_eq!(list_values(&report, "TxSts"), expected);
         assert_eq!(
             [2, 5].map(|account_id| cluster.read_balance(account_id)),

@@ -13,7 +13,7 @@ use utoipa::{PartialSchema, ToSchema};
 use super::SharedGateway;
 use super::problem::Problem;
 use super::values::{KeyText, SignatureText};
-use super::writes::{WriteResponse, WriteResult, execute_write};
+use super::writes::{WriteResponse, WriteResult, build_response};
 use crate::governance::{ProposalFile, build_approved_write};
 use crate::versioned_file::VersionedFile;
 
@@ -79,5 +79,7 @@ pub(super) async fn submit_proposal(
         id: write.id,
         created_at: write.created_at,
     };
-    execute_write(client, write_id, write.command).await
+    // The approvals sign `created_at`, so the ledger's horizon suffices and no index is needed.
+    let operation = write_id.build_write(write.command);
+    build_response(write_id, client.execute_operation(operation).await)
 }

@@ -60,7 +60,7 @@ pub(super) async fn create_hold(
         group_digest,
     };
     execute_write(
-        &gateway.client,
+        &gateway.indexed_client,
         write_id,
         Command::CreateHold(Box::new(hold)),
     )
@@ -188,7 +188,7 @@ pub(super) async fn post_hold(
         (Some(_), None) => return Err(FieldError::new("currency", "required with amount").into()),
     };
     execute_write(
-        &gateway.client,
+        &gateway.indexed_client,
         write_id,
         Command::PostHold {
             hold_id,
@@ -231,7 +231,7 @@ pub(super) async fn void_hold(
     Json(request): Json<WriteIdentity>,
 ) -> WriteResponse {
     execute_write(
-        &gateway.client,
+        &gateway.indexed_client,
         request.parse_write_id()?,
         Command::VoidHold(hold_id),
     )

@@ -7,8 +7,9 @@ use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 
+use super::SharedGateway;
 use super::problem::Problem;
-use super::{SharedGateway, run_blocking};
+use crate::execution::run_blocking;
 use crate::iso20022::{
     BusinessTimeZone, IsoError, process_document, read_document, write_status_report,
 };
@@ -39,7 +40,13 @@ pub(super) async fn submit_iso20022(
         read_document(BufReader::new(decode_text(&body[..], None)), &time_zone)
     })
     .await?;
-    let statuses = process_document(&gateway.client, &gateway.directory, &document, |_| {}).await?;
+    let statuses = process_document(
+        &gateway.indexed_client,
+        &gateway.directory,
+        &document,
+        |_| {},
+    )
+    .await?;
     let report = run_blocking(move || {
         let mut report = Vec::new();
         write_status_report(&mut report, &document, &statuses).expect("writing to memory succeeds");

@@ -1,7 +1,7 @@
 //! The bank's HTTP API. The OpenAPI document is generated from the handlers and their types.
 //!
-//! The gateway keeps no state: every write carries the caller's id, so a request may be repeated
-//! against any gateway of the bank.
+//! Every write carries the caller's id, and the id index is derived from the history, so a request
+//! may be repeated against any gateway of the bank.
 
 mod accounts;
 mod admission;
@@ -38,6 +38,7 @@ pub use server::{Server, ServerError, TlsFiles};
 pub use statements::StatementEntry;
 
 use self::problem::Problem;
+use crate::id_index::IndexedClient;
 use crate::iso20022::DirectoryCache;
 
 const MAX_STREAM_COUNT: usize = 256;
@@ -45,6 +46,7 @@ const MAX_STREAM_COUNT: usize = 256;
 /// What the handlers share.
 struct Gateway {
     client: Client,
+    indexed_client: Arc<IndexedClient>,
     /// Off by default: a key that the holder of a stolen token adds would outlast that token.
     can_change_keys: bool,
     directory: DirectoryCache,
@@ -124,26 +126,25 @@ pub fn build_openapi() -> utoipa::openapi::OpenApi {
     document
 }
 
-/// Builds the API of the bank of `client`.
+/// Builds the API of the bank of `client`, and starts the updates of its id index.
 fn build_router(
-    client: Client,
+    client: IndexedClient,
     can_change_keys: bool,
     is_stopping: watch::Receiver<bool>,
 ) -> Router {
+    let timeout = client.get_client().get_limits().timeout;
+    let indexed_client = Arc::new(client.with_update_timeout(timeout));
+    let follower = indexed_client.clone();
+    tokio::spawn(async move { follower.follow_history().await });
     let directory = DirectoryCache::default();
     Router::from(list_routes())
         .route("/openapi.json", get(|| async { Json(build_openapi()) }))
         .with_state(Arc::new(Gateway {
-            client,
+            client: indexed_client.get_client().clone(),
+            indexed_client,
             can_change_keys,
             directory,
             stream_permits: Arc::new(Semaphore::new(MAX_STREAM_COUNT)),
             is_stopping,
         }))
-}
-
-/// Runs a long computation without delaying the other requests of a worker thread.
-async fn run_blocking<T: Send + 'static>(compute: impl FnOnce() -> T + Send + 'static) -> T {
-    let result = tokio::task::spawn_blocking(compute).await;
-    result.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
 }

@@ -32,7 +32,7 @@ pub(super) struct Problem {
     /// What is known about the write, if the request was a valid one.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
-    write: Option<WriteResult>,
+    write: Option<Box<WriteResult>>,
 }
 
 impl Problem {
@@ -72,6 +72,7 @@ impl Problem {
         let status = match result {
             ResultCode::Unauthorized => StatusCode::FORBIDDEN,
             ResultCode::Throttled => StatusCode::TOO_MANY_REQUESTS,
+            ResultCode::IndexBehind => StatusCode::SERVICE_UNAVAILABLE,
             ResultCode::TooOld => StatusCode::GONE,
             ResultCode::TooNew => StatusCode::UNPROCESSABLE_ENTITY,
             ResultCode::Malformed => StatusCode::BAD_GATEWAY,
@@ -82,7 +83,7 @@ impl Problem {
 
     pub(super) fn with_write(self, write: WriteResult) -> Self {
         Self {
-            write: Some(write),
+            write: Some(Box::new(write)),
             ..self
         }
     }
@@ -180,7 +181,10 @@ pub(super) fn add_problem_responses(document: &mut OpenApi) {
             "The bank's budget of history reads is used up. Repeat the request.",
         ),
         (502, "The replicas cannot decode the request."),
-        (503, "The gateway is overloaded. Repeat the request."),
+        (
+            503,
+            "The gateway is overloaded, or its id index is behind. Repeat the request.",
+        ),
         (
             504,
             "No quorum answered in time. The outcome of a write is unknown. Repeat the request.",

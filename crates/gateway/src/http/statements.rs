@@ -5,7 +5,7 @@ use std::str::FromStr;
 use axum::Json;
 use axum::body::Body;
 use axum::extract::{Path, Query, State};
-use axum::http::header;
+use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use heronfield_client::{Client, QueryError};
 use heronfield_protocol::{AccountId, Amount, Currency, Receipt, Timestamp};
@@ -15,12 +15,21 @@ use utoipa::{IntoParams, ToSchema};
 use super::problem::Problem;
 use super::values::{AccountNumber, CurrencyCode, Decimal, Id, Time};
 use super::{Gateway, SharedGateway};
-use crate::statement_export::{StatementExport, StatementFormat};
+use crate::statement_export::{StatementError, StatementExport, StatementFormat, open_statement};
+
+impl From<StatementError> for Problem {
+    fn from(error: StatementError) -> Self {
+        match error {
+            StatementError::StartUnavailable(_) => Self::new(StatusCode::GONE, "too_old", error),
+            StatementError::Query(error) => error.into(),
+        }
+    }
+}
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 pub(super) struct PeriodQuery {
-    /// The first time included. The default is that of the oldest retained record.
+    /// The first time included. The default is the start of the ledger.
     #[param(nullable = false)]
     from: Option<Time>,
     /// The first time excluded. The default is now.
@@ -185,7 +194,7 @@ pub(super) async fn get_statement(
     Query(period): Query<PeriodQuery>,
 ) -> Result<Json<Statement>, Problem> {
     let [from, to] = period.to_timestamps()?;
-    let mut statement = gateway.client.open_statement(account_id, from, to).await?;
+    let mut statement = open_statement(&gateway.client, account_id, from, to).await?;
     let currency = statement.currency;
     let entries = statement.read_entries().await?.into_iter().flatten();
     let entries = entries.map(|entry| StatementEntry::new(entry, currency));
@@ -255,7 +264,7 @@ async fn stream_statement(
     let permit = gateway.acquire_stream_permit()?;
     let [from, to] = period.to_timestamps()?;
     let export = StatementExport::new(
-        gateway.client.open_statement(account_id, from, to).await?,
+        open_statement(&gateway.client, account_id, from, to).await?,
         from,
         to,
         format,

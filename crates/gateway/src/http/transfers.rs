@@ -11,7 +11,6 @@ use super::SharedGateway;
 use super::problem::Problem;
 use super::values::{AccountNumber, CurrencyCode, Decimal, FieldError, Id, Time, parse_reference};
 use super::writes::{WriteResponse, WriteResult, execute_write, parse_write_id};
-use crate::execution::execute_in_order;
 
 const MAX_BATCH_LENGTH: usize = 10_000;
 
@@ -63,7 +62,12 @@ pub(super) async fn create_transfer(
     Json(request): Json<TransferRequest>,
 ) -> WriteResponse {
     let (write_id, transfer) = request.parse_transfer()?;
-    execute_write(&gateway.client, write_id, Command::Transfer(transfer)).await
+    execute_write(
+        &gateway.indexed_client,
+        write_id,
+        Command::Transfer(transfer),
+    )
+    .await
 }
 
 /// Independent transfers, executed in order.
@@ -102,7 +106,10 @@ pub(super) async fn create_transfer_batch(
             .map_err(|error| error.into_element_problem("transfers", index))?;
         operations.push(write_id.build_write(Command::Transfer(transfer)));
     }
-    let answers = execute_in_order(&gateway.client, &operations, |_| {}).await;
+    let answers = gateway
+        .indexed_client
+        .execute_in_order(&operations, |_| {})
+        .await;
     let results = (request.transfers.iter().zip(&answers))
         .map(|(request, answer)| WriteResult::from_answer(request.id.0, answer));
     Ok(Json(BatchResult {
@@ -173,6 +180,11 @@ pub(super) struct RecordedWrite {
     /// The position in the history, by which a receipt is requested.
     record_index: u64,
     executed_at: Time,
+    /// The `created_at` of the write.
+    created_at: Time,
+    /// The command of the write. Not every kind moves money.
+    #[schema(examples("transfer", "create_hold"))]
+    kind: &'static str,
     /// The terms, if the write is a transfer.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
@@ -191,7 +203,7 @@ pub(super) async fn get_transfer(
 ) -> Result<Json<RecordedWrite>, Problem> {
     let write_id = query.build_write_id(id);
     let answer = gateway
-        .client
+        .indexed_client
         .execute_operation(write_id.build_lookup())
         .await;
     let write = WriteResult::from_answer(write_id.id, &answer);
@@ -206,6 +218,8 @@ pub(super) async fn get_transfer(
         write,
         record_index: stored.record_index,
         executed_at: Time(stored.timestamp),
+        created_at: Time(stored.created_at),
+        kind: stored.kind.as_str(),
         transfer: stored
             .transfer
             .as_ref()

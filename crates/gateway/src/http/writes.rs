@@ -2,14 +2,15 @@
 
 use axum::Json;
 use axum::http::StatusCode;
-use heronfield_client::{CallResult, Client, WriteId};
+use heronfield_client::{CallResult, WriteId};
 use heronfield_protocol::{Command, OperationId, Timestamp};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::problem::Problem;
 use super::values::{FieldError, Id, Time};
-use crate::execution::{WriteStatus, get_result_name, get_sequence};
+use crate::execution::{WriteStatus, get_first_created_at, get_result_name, get_sequence};
+use crate::id_index::IndexedClient;
 use crate::time::check_not_in_future;
 
 /// What is known about one write.
@@ -24,6 +25,11 @@ pub(super) struct WriteResult {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     sequence: Option<u64>,
+    /// Present if the write repeats one with this other `created_at`. The outcome is that of the first
+    /// write, and the repetition had no effect.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    repeat_of: Option<Time>,
 }
 
 impl WriteResult {
@@ -33,6 +39,7 @@ impl WriteResult {
             status: WriteStatus::from_answer(answer),
             result: get_result_name(answer),
             sequence: get_sequence(answer),
+            repeat_of: get_first_created_at(answer).map(Time),
         }
     }
 }
@@ -64,16 +71,19 @@ pub(super) fn parse_write_id(id: &Id, created_at: &Option<Time>) -> Result<Write
     Ok(write_id)
 }
 
-/// Executes one write. Only an applied write is a success, so that a caller that checks nothing
-/// but the HTTP status cannot mistake a rejection for a payment.
+/// Executes one write.
 pub(super) async fn execute_write(
-    client: &Client,
+    client: &IndexedClient,
     write_id: WriteId,
     command: Command<'_>,
 ) -> WriteResponse {
-    let answer = client
-        .execute_operation(write_id.build_write(command))
-        .await;
+    let operation = write_id.build_write(command);
+    build_response(write_id, client.execute_operation(operation).await)
+}
+
+/// Only an applied write is a success, so that a caller that checks nothing but the HTTP status
+/// cannot mistake a rejection for a payment.
+pub(super) fn build_response(write_id: WriteId, answer: CallResult) -> WriteResponse {
     let write = WriteResult::from_answer(write_id.id, &answer);
     let problem = match answer {
         Ok(_) if write.status == WriteStatus::Applied => return Ok(Json(write)),

@@ -15,6 +15,7 @@ mod fields;
 mod party;
 mod payment;
 mod processing;
+mod reused_ids;
 mod schema;
 mod statement;
 mod status_report;
@@ -32,7 +33,7 @@ pub use party::Party;
 pub use payment::Payment;
 pub use processing::{TransactionStatus, process_document};
 pub(crate) use statement::StatementWriter;
-pub use status_report::write_status_report;
+pub use status_report::{read_status_report, write_status_report};
 pub use terms::OriginalTerms;
 pub use time_zone::{BusinessTimeZone, TimeZoneError};
 

@@ -2,13 +2,17 @@
 
 use std::borrow::Cow;
 
-use heronfield_client::{CallResult, Client};
-use heronfield_protocol::{Command, Detail, Operation, Outcome, ResultCode, Timestamp, Transfer};
+use heronfield_client::CallResult;
+use heronfield_protocol::{
+    Command, Detail, Operation, Outcome, ResultCode, StoredWrite, Timestamp, Transfer, WriteKind,
+};
 
 use super::decision::{Denial, decide_payment};
 use super::directory::BankDirectory;
+use super::reused_ids::{record_reused_ids, verify_status_requests};
 use super::{DirectoryCache, Document, IsoError, Payment, Transaction};
-use crate::execution::{WriteStatus, execute_in_order, get_result_code, get_sequence};
+use crate::execution::{WriteStatus, get_first_created_at, get_result_code, get_sequence};
+use crate::id_index::IndexedClient;
 use crate::time::check_not_in_future;
 
 /// The content of one `TxInfAndSts`.
@@ -24,6 +28,8 @@ pub struct TransactionStatus {
     pub sequence: Option<u64>,
     /// Whether the payment is known not to be settled, and was refused without using its id.
     pub is_refused: bool,
+    /// The `CreDtTm` of the first message with this payment, if that is another.
+    pub repeat_of: Option<Timestamp>,
 }
 
 impl TransactionStatus {
@@ -34,8 +40,14 @@ impl TransactionStatus {
             reason_code: Some(reason_code),
             description: description.into(),
             sequence: None,
+            repeat_of: None,
             is_refused: false,
         }
+    }
+
+    /// Builds the status of a payment whose id belongs to the other write at `sequence`.
+    pub(super) fn from_conflict(sequence: u64) -> Self {
+        Self::from_answer(&Ok(Outcome::new(ResultCode::IdConflict, sequence)))
     }
 
     pub(super) fn from_answer(answer: &CallResult) -> Self {
@@ -48,6 +60,7 @@ impl TransactionStatus {
             reason_code: get_result_code(answer).map_or(Some("NARR"), get_reason_code),
             description,
             sequence: get_sequence(answer),
+            repeat_of: get_first_created_at(answer),
             is_refused: false,
         }
     }
@@ -74,14 +87,14 @@ fn get_reason_code(result: ResultCode) -> Option<&'static str> {
 /// Executes the transactions of `document` in order and returns one status each.
 /// `report_progress` receives the number of transactions that the ledger has answered.
 pub async fn process_document(
-    client: &Client,
+    client: &IndexedClient,
     cache: &DirectoryCache,
     document: &Document,
     report_progress: impl Fn(usize),
 ) -> Result<Vec<TransactionStatus>, IsoError> {
     let now = Timestamp::read_clock();
     check_document(document, now)?;
-    let directory = match cache.read_directory(client, document).await {
+    let directory = match cache.read_directory(client.get_client(), document).await {
         Ok(directory) => directory,
         Err(error) => {
             let status = TransactionStatus::from_answer(&Err(error));
@@ -103,27 +116,59 @@ pub async fn process_document(
             }
         })
         .unzip();
-    let mut answers = execute_in_order(client, &operations, report_progress).await;
+    let mut answers = client.execute_in_order(&operations, report_progress).await;
     look_up_conflicts(client, &document.transactions, &mut answers).await;
-    Ok((document.transactions.iter().zip(answers).zip(denials))
-        .map(
+    let mut statuses = Vec::from_iter(
+        (document.transactions.iter().zip(&answers).zip(denials)).map(
             |((transaction, answer), denial)| match (denial, transaction.get_payment()) {
-                (Some(denial), Some(payment)) => build_denied_status(*denial, answer, payment),
-                (_, payment) => build_status(answer, payment),
+                (Some(denial), Some(payment)) => {
+                    build_denied_status(*denial, answer.clone(), payment, transaction.created_at)
+                }
+                (_, payment) => build_status(answer.clone(), payment),
             },
-        )
-        .collect())
+        ),
+    );
+    record_reused_ids(client, &document.transactions, &mut statuses).await;
+    verify_status_requests(client, &document.transactions, &answers, &mut statuses).await;
+    Ok(statuses)
+}
+
+/// Returns the write that the look-up `answer` has found.
+pub(super) fn get_stored_write(answer: &CallResult) -> Option<&StoredWrite> {
+    match &answer.as_ref().ok()?.detail {
+        Detail::StoredWrite(write) => Some(write),
+        _ => None,
+    }
+}
+
+/// Returns the transfer of `write`, unless its digest shows that it is not for `payment`.
+fn get_candidate_transfer<'a>(
+    write: &'a StoredWrite,
+    payment: &Payment,
+) -> Option<&'a Transfer<'a>> {
+    let has_same_digest = write
+        .terms_digest
+        .is_none_or(|digest| digest == payment.terms_digest);
+    write.transfer.as_ref().filter(|_| has_same_digest)
 }
 
 /// `answer` is that to the cancellation or the look-up of the id. The outcome of an earlier
 /// submission of `payment` takes precedence over `denial`.
-fn build_denied_status(denial: Denial, answer: CallResult, payment: &Payment) -> TransactionStatus {
-    let stored_transfer = match answer.as_ref().map(|outcome| &outcome.detail) {
-        Ok(Detail::StoredWrite(write)) => write.transfer.as_ref(),
-        _ => None,
-    };
+fn build_denied_status(
+    denial: Denial,
+    answer: CallResult,
+    payment: &Payment,
+    created_at: Timestamp,
+) -> TransactionStatus {
+    let write = get_stored_write(&answer);
+    let stored_transfer = write.and_then(|write| get_candidate_transfer(write, payment));
     if stored_transfer.is_some() && stored_transfer == denial.transfer.as_ref() {
-        return TransactionStatus::from_answer(&answer);
+        return TransactionStatus {
+            repeat_of: write
+                .map(|write| write.created_at)
+                .filter(|&first| first != created_at),
+            ..TransactionStatus::from_answer(&answer)
+        };
     }
     let may_be_settled = answer.is_err()
         || stored_transfer.is_some_and(|transfer| can_resolve_to(payment, transfer));
@@ -145,7 +190,7 @@ fn build_denied_status(denial: Denial, answer: CallResult, payment: &Payment) ->
 
 /// Replaces each `id_conflict` among `answers` with the look-up of the earlier write.
 async fn look_up_conflicts(
-    client: &Client,
+    client: &IndexedClient,
     transactions: &[Transaction],
     answers: &mut [CallResult],
 ) {
@@ -153,7 +198,7 @@ async fn look_up_conflicts(
         .filter(|(answer, _)| get_result_code(answer) == Some(ResultCode::IdConflict))
         .map(|(answer, transaction)| (answer, build_lookup(transaction)))
         .unzip();
-    let earlier_writes = execute_in_order(client, &lookups, |_| {}).await;
+    let earlier_writes = client.execute_in_order(&lookups, |_| {}).await;
     for (answer, earlier_write) in conflicts.into_iter().zip(earlier_writes) {
         *answer = earlier_write;
     }
@@ -161,25 +206,25 @@ async fn look_up_conflicts(
 
 /// `payment` is `None` for a status request. Otherwise a stored write in `answer` conflicts with it.
 pub(super) fn build_status(answer: CallResult, payment: Option<&Payment>) -> TransactionStatus {
-    let Ok(Outcome {
-        result,
-        detail: Detail::StoredWrite(write),
-        ..
-    }) = &answer
-    else {
-        return TransactionStatus::from_answer(&answer);
+    let status = TransactionStatus::from_answer(&answer);
+    let Some(write) = get_stored_write(&answer) else {
+        return status;
     };
-    let conflict =
-        TransactionStatus::from_answer(&Ok(Outcome::new(ResultCode::IdConflict, write.sequence)));
-    match (payment, &write.transfer, result) {
-        (Some(payment), Some(transfer), ResultCode::Ok) if can_resolve_to(payment, transfer) => TransactionStatus {
+    let conflict = TransactionStatus::from_conflict(write.sequence);
+    let may_be_settled = |payment| {
+        status.status == WriteStatus::Applied
+            && get_candidate_transfer(write, payment)
+                .is_some_and(|transfer| can_resolve_to(payment, transfer))
+    };
+    match (payment, write.kind) {
+        (Some(payment), _) if may_be_settled(payment) => TransactionStatus {
             status: WriteStatus::Unknown,
-            description: "this id is settled between other accounts; the directory may have changed since".into(),
+            description:
+                "this id is settled between other accounts; the directory may have changed since"
+                    .into(),
             ..conflict
         },
-        // A hold with the payment's id is `ok` too, but has settled nothing.
-        _ if write.held_transfer.is_some() => conflict,
-        (None, ..) | (.., ResultCode::Cancelled) => TransactionStatus::from_answer(&answer),
+        (None, WriteKind::Transfer) | (_, WriteKind::CancelId) => status,
         _ => conflict,
     }
 }
@@ -218,5 +263,6 @@ pub(super) fn build_operation<'a>(
         id,
         created_at,
         Command::Transfer(decide_payment(payment, directory, now)?),
-    ))
+    )
+    .with_terms_digest(Some(payment.terms_digest)))
 }

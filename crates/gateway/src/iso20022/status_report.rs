@@ -1,6 +1,8 @@
 //! Writes pacs.002.001.10, the payment status report.
 
-use std::io::{self, Write};
+use std::io::{self, BufRead, Write};
+
+use quick_xml::events::Event;
 
 use super::document::References;
 use super::xml_writer::{MAX_IDENTIFIER_LENGTH, XmlWriter};
@@ -72,7 +74,57 @@ fn write_status(writer: &mut XmlWriter<impl Write>, status: &TransactionStatus) 
         )?;
         writer.close_path("StsRsnInf")?;
     }
+    if let Some(created_at) = status.repeat_of {
+        let created_at = format_time(created_at);
+        let note = format_args!(
+            "duplicate: a repeat of the payment created at {created_at}, not executed again"
+        );
+        writer.write_value("StsRsnInf/AddtlInf", note)?;
+    }
     status
         .sequence
         .map_or(Ok(()), |sequence| writer.write_value("ClrSysRef", sequence))
+}
+
+/// Reads a report of [`write_status_report`]. Passes the identifiers of each transaction to `visit`,
+/// and whether its status is final.
+pub fn read_status_report(
+    input: &mut dyn BufRead,
+    visit: &mut dyn FnMut(&str, bool),
+) -> io::Result<()> {
+    const NAMES: [&str; 5] = [
+        "OrgnlUETR",
+        "OrgnlTxId",
+        "OrgnlMsgId",
+        "OrgnlEndToEndId",
+        "TxSts",
+    ];
+    let (mut reader, mut buffer) = (quick_xml::Reader::from_reader(input), Vec::new());
+    let mut values = NAMES.map(|_| String::new());
+    loop {
+        buffer.clear();
+        match reader
+            .read_event_into(&mut buffer)
+            .map_err(io::Error::other)?
+        {
+            Event::Start(start) => {
+                if let Some(index) = NAMES
+                    .iter()
+                    .position(|&name| name == start.name().into_inner())
+                {
+                    let mut content = Vec::new();
+                    let text = reader
+                        .read_text_into(start.name(), &mut content)
+                        .map_err(io::Error::other)?;
+                    values[index] = text.to_string();
+                }
+            }
+            Event::End(end) if end.name().into_inner() == "TxInfAndSts" => {
+                let [identifiers @ .., status] = std::mem::take(&mut values);
+                visit(&identifiers.join("<"), status != "PDNG");
+            }
+            Event::Eof => return Ok(()),
+            _ => {}
+        }
+    }
 }

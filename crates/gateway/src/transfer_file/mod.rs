@@ -11,7 +11,7 @@ use std::io::Read;
 
 pub use amount::{RowAmount, UnresolvedAmount};
 use heronfield_protocol::{AccountId, Currency, OperationId, Reference, Timestamp};
-pub use submission::{SubmitError, prepare_rows, submit_rows, write_results};
+pub use submission::{SubmitError, prepare_rows, read_results, submit_rows, write_results};
 
 use crate::identity::{check_spreadsheet_id, derive_id};
 use crate::table::{Cell, Column, TableError, TableOptions, TableReader};

@@ -1,7 +1,7 @@
 //! Sends the rows of a transfer file and writes their results.
 
 use std::collections::{BTreeSet, HashMap};
-use std::io::{self, Write};
+use std::io::{self, BufRead, Write};
 
 use heronfield_client::{CallResult, Client, ClientError};
 use heronfield_protocol::{
@@ -11,10 +11,13 @@ use heronfield_protocol::{
 use serde::Serialize;
 
 use super::{FileErrors, RowAmount, TransferRow};
-use crate::execution::{WriteStatus, execute_in_order, get_result_name, get_sequence};
+use crate::execution::{
+    WriteStatus, execute_in_order, get_first_created_at, get_result_name, get_sequence,
+};
+use crate::id_index::IndexedClient;
 use crate::table::TableError;
 use crate::text::escape_formula;
-use crate::time::check_not_in_future;
+use crate::time::{check_not_in_future, format_time};
 
 /// Why no row of a file was sent.
 #[derive(Debug, thiserror::Error)]
@@ -86,12 +89,12 @@ fn prepare_row(
 /// # Panics
 /// If [`prepare_rows`] has not accepted `rows`.
 pub async fn submit_rows(
-    client: &Client,
+    client: &IndexedClient,
     rows: &[TransferRow],
     report_progress: impl Fn(usize),
 ) -> Vec<CallResult> {
     let operations: Vec<_> = rows.iter().map(build_operation).collect();
-    execute_in_order(client, &operations, report_progress).await
+    client.execute_in_order(&operations, report_progress).await
 }
 
 fn build_operation(row: &TransferRow) -> Operation<'_> {
@@ -119,16 +122,21 @@ struct ResultRow<'a> {
     status: WriteStatus,
     result: &'static str,
     sequence: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    repeat_of: Option<String>,
 }
 
-/// Writes one CSV row per transfer: `row,source_id,id,status,result,sequence`.
+/// Writes one CSV row per transfer: `row,source_id,id,status,result,sequence`. If any row repeats a
+/// write with another `created_at`, the column `repeat_of` follows with that time.
 pub fn write_results(
     output: impl Write,
     rows: &[TransferRow],
     answers: &[CallResult],
 ) -> io::Result<()> {
     let mut writer = csv::Writer::from_writer(output);
+    let has_repeats = answers.iter().find_map(get_first_created_at).is_some();
     for (row, answer) in rows.iter().zip(answers) {
+        let repeat_of = get_first_created_at(answer).map(|time| format_time(time).to_string());
         writer.serialize(ResultRow {
             row: row.row_number,
             source_id: &escape_formula(&row.source_id),
@@ -136,7 +144,19 @@ pub fn write_results(
             status: WriteStatus::from_answer(answer),
             result: get_result_name(answer),
             sequence: get_sequence(answer),
+            repeat_of: has_repeats.then(|| repeat_of.unwrap_or_default()),
         })?;
     }
     writer.flush()
+}
+
+/// Reads a file of [`write_results`]. Passes the id of each row to `visit`, and whether its status is final.
+pub fn read_results(input: &mut dyn BufRead, visit: &mut dyn FnMut(&str, bool)) -> io::Result<()> {
+    for record in csv::Reader::from_reader(input).records() {
+        let record = record?;
+        if let (Some(id), Some(status)) = (record.get(2), record.get(3)) {
+            visit(id, status != "unknown");
+        }
+    }
+    Ok(())
 }

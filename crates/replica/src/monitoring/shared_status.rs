@@ -13,6 +13,7 @@ const READY_LIFETIME: Duration = Duration::from_secs(3);
 pub(crate) struct SharedStatus {
     published: Mutex<(Arc<ReplicaStatus>, Instant)>,
     archive: Mutex<Option<ArchiveStatus>>,
+    pub is_archive_discarded: bool,
 }
 
 impl SharedStatus {
@@ -25,6 +26,7 @@ impl SharedStatus {
         Self {
             published: Mutex::new((Arc::new(status), Instant::now())),
             archive: Mutex::default(),
+            is_archive_discarded: false,
         }
     }
 
@@ -38,6 +40,7 @@ impl SharedStatus {
         }
         status.is_ready &= matches!(status.progress.phase, Phase::Ready | Phase::Stopping);
         status.archive = self.archive.lock().clone();
+        status.is_archive_discarded = self.is_archive_discarded;
         *self.published.lock() = (Arc::new(status), Instant::now());
     }
 

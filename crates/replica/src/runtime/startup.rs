@@ -158,6 +158,8 @@ fn build_router(
         state_queues,
         outcome_queue,
     };
+    let mut status = SharedStatus::new(config.index);
+    status.is_archive_discarded = config.archive == ArchivePolicy::Discard;
     let router = Router {
         index: config.index,
         cluster_id: genesis.compute_cluster_id(),
@@ -167,7 +169,7 @@ fn build_router(
             .map(|replica| replica.tls_key)
             .collect(),
         bank_keys: RwLock::new(KeyDirectory::from_genesis(genesis)),
-        status: Arc::new(SharedStatus::new(config.index)),
+        status: Arc::new(status),
         metrics: Arc::new(Metrics::default()),
         traffic_filter: environment.traffic_filter.clone(),
         origin: Instant::now(),

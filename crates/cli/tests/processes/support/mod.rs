@@ -3,6 +3,7 @@
 mod cluster;
 mod command;
 mod load;
+mod payments;
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -11,6 +12,7 @@ use std::time::{Duration, Instant};
 pub use cluster::{ACCOUNT_COUNT, BANK_COUNT, ClusterPermit, OPENING_BALANCE, TestCluster};
 pub use command::{BackgroundCommand, CommandResult, PROGRAM, run_command};
 pub use load::Load;
+pub use payments::{CSV_HEADER, IsoPayment};
 
 /// Bounds every wait. It detects a stall and is far above any expected duration.
 pub const TIMEOUT: Duration = Duration::from_secs(60);

@@ -1,0 +1,344 @@
+//! Ids that have left the ledger's state, which the bank's id index answers.
+
+use std::fmt::Write;
+use std::fs;
+
+use heronfield_client::WriteId;
+use heronfield_gateway::time::format_time;
+use heronfield_protocol::{Command, Operation, Timestamp};
+use pollster::block_on;
+use serde_json::json;
+
+use crate::gateway::Gateway;
+use crate::support::{
+    BackgroundCommand, CSV_HEADER, IsoPayment, TestCluster, list_entries, wait_until,
+};
+
+const CONFIG: &str = "--config bank-1/bank.toml";
+const ID: &str = "8a562c67-ca16-48ba-b074-65581be6f011";
+const OTHER_ID: &str = "0d6f2b7e-5c1a-4e0b-9a43-7be1c2d94f55";
+const FIRST_DATE: &str = IsoPayment::FIRST.created_at;
+const LATER_DATE: &str = IsoPayment::REGENERATED.created_at;
+
+fn start_cluster(archive_policy: &str) -> TestCluster {
+    TestCluster::start_cluster(&format!(
+        "--retention 50KB --replica-setting archive=\"{archive_policy}\""
+    ))
+}
+
+/// Writes as bank 3 until every present record has left the state.
+fn expire_records(cluster: &TestCluster) {
+    let client = cluster.connect_bank(3);
+    let read_range = || block_on(client.find_range(None, None, None)).unwrap();
+    let record_count = read_range().record_count;
+    wait_until("the records have expired", || {
+        let markers = (0..2048).map(|_| WriteId::generate_unique().build_write(Command::Marker));
+        block_on(client.execute_batch(&Vec::from_iter(markers)));
+        read_range().start_index >= record_count
+    });
+}
+
+fn format_transfer(id: &str, created_at: &str) -> String {
+    format!("transfer --from 1 --to 2 --amount 1 --id {id} --created-at {created_at} {CONFIG}")
+}
+
+#[test]
+fn answer_expired_id_under_later_date_in_commands() {
+    let cluster = start_cluster("keep");
+    let version_7_id = WriteId::generate_unique().id;
+    let commands = [
+        format!("transfer --from 1 --to 2 --amount 1 --id {version_7_id}"),
+        format!("hold create --from 1 --to 2 --amount 4 --expires-in 600 --id {ID}"),
+        format!("hold post {ID} --amount 2 --id {OTHER_ID}"),
+    ];
+    let run_commands = |date: &str| {
+        commands.each_ref().map(|command| {
+            cluster
+                .run_command(&format!("{command} --created-at {date} {CONFIG}"))
+                .expect_success()
+        })
+    };
+    let first_results = run_commands(FIRST_DATE);
+    expire_records(&cluster);
+    let now = format_time(Timestamp::read_clock()).to_string();
+    for (first, repeat) in first_results.iter().zip(run_commands(&now)) {
+        assert_eq!(repeat["sequence"], first["sequence"]);
+        assert_eq!(repeat["repeat_of"], FIRST_DATE);
+    }
+    assert_eq!(cluster.read_balance(2), "1000000003.00");
+}
+
+#[test]
+fn answer_expired_ids_under_later_date_in_files() {
+    let cluster = start_cluster("keep");
+    cluster
+        .run_command(&format!(
+            "account open 1001 --currency EUR --id {ID} --created-at {FIRST_DATE} {CONFIG}"
+        ))
+        .expect_success();
+    // The last row funds the second, which is rejected before it.
+    let rows = format!("{CSV_HEADER}a,DATE,1,2,1,\nb,DATE,1001,2,5,\nc,DATE,1,1001,5,\n");
+    cluster.submit_content("rows.csv", &rows.replace("DATE", FIRST_DATE));
+    cluster.expect_status_report(&IsoPayment::FIRST.format_payment(), 0, &["ACSC"]);
+    expire_records(&cluster);
+    let summary = cluster
+        .submit_content("rows.csv", &rows.replace("DATE", LATER_DATE))
+        .parse_json();
+    assert_eq!(
+        summary["results"],
+        json!({ "ok": 2, "insufficient_funds": 1 })
+    );
+    cluster.expect_status_report(
+        &IsoPayment::REGENERATED.format_payment(),
+        0,
+        &["ACSC", "repeat"],
+    );
+    let other_payment = IsoPayment {
+        creditor: "Shop Three",
+        ..IsoPayment::REGENERATED
+    };
+    cluster.expect_status_report(&other_payment.format_payment(), 1, &["RJCT", "AM05"]);
+    assert_eq!(cluster.read_balance(2), "1000000009.50");
+}
+
+#[test]
+fn answer_expired_ids_through_old_and_new_gateway() {
+    let cluster = start_cluster("keep");
+    let terms =
+        json!({ "debit_account": "1", "credit_account": "2", "amount": "1", "currency": "EUR" });
+    let send_writes = |gateway: &Gateway, date: &str| {
+        let mut transfer = terms.clone();
+        (transfer["id"], transfer["created_at"]) = (ID.into(), date.into());
+        let group = json!({ "id": OTHER_ID, "created_at": date, "legs": [terms] });
+        let batch = json!({ "transfers": [transfer] });
+        [
+            gateway.post_json("/v1/transfers", &transfer).1,
+            gateway.post_json("/v1/groups", &group).1,
+            gateway.post_json("/v1/transfer-batches", &batch).1["results"][0].take(),
+        ]
+    };
+    let old_gateway = Gateway::start_gateway(&cluster, 1, "");
+    let mut expected = send_writes(&old_gateway, FIRST_DATE);
+    expected
+        .iter_mut()
+        .for_each(|result| result["repeat_of"] = FIRST_DATE.into());
+    expire_records(&cluster);
+    for gateway in [
+        old_gateway,
+        Gateway::start_gateway(&cluster, 1, "--id-index new"),
+    ] {
+        assert_eq!(send_writes(&gateway, LATER_DATE), expected);
+        assert_eq!(
+            gateway.get_json(&format!("/v1/transfers/{ID}")).1["write"]["sequence"],
+            1
+        );
+    }
+    assert_eq!(cluster.read_balance(2), "1000000002.00");
+}
+
+#[test]
+fn report_outcome_of_expired_id() {
+    let cluster = start_cluster("keep");
+    let rows = format!("{CSV_HEADER}a,{FIRST_DATE},1,2,1,\n");
+    cluster.submit_content("rows.csv", &rows).expect_success();
+    let expected_results = cluster.read_file("rows.csv.results.csv");
+    cluster.expect_status_report(&IsoPayment::FIRST.format_payment(), 0, &["ACSC"]);
+    expire_records(&cluster);
+    let run_command = |command: &str| {
+        cluster
+            .run_command(&format!("{command} {CONFIG}"))
+            .expect_success()
+    };
+    for command in [
+        "lookup a",
+        &format!("lookup a --created-at {LATER_DATE}"),
+        "receipt get a --output receipt.json",
+    ] {
+        assert_eq!(run_command(command)["sequence"], 1, "{command}");
+    }
+    cluster.expect_status_report(&IsoPayment::FIRST.format_status_request(true), 0, &["ACSC"]);
+    cluster.submit_content("rows.csv", &rows).expect_success();
+    assert_eq!(cluster.read_file("rows.csv.results.csv"), expected_results);
+}
+
+#[test]
+fn include_archive_in_statement_without_start() {
+    let cluster = start_cluster("keep");
+    cluster
+        .run_command(&format_transfer(ID, FIRST_DATE))
+        .expect_success();
+    expire_records(&cluster);
+    let statement = cluster
+        .run_command(&format!("statement 1 {CONFIG}"))
+        .expect_success();
+    assert_eq!(statement["entries"][0]["id"], ID);
+    let gateway = Gateway::start_gateway(&cluster, 1, "");
+    let (_, response) = gateway.get_json("/v1/accounts/1/statement");
+    assert_eq!(response["first_page"]["entries"], statement["entries"]);
+}
+
+/// Account 1001 starts empty, so every second row needs the one before it. The file is larger than the
+/// retention, and its second revision alternates between expired and new pairs.
+#[test]
+fn keep_row_order_in_concurrent_submissions_with_damaged_index() {
+    const PAIR_COUNT: u64 = 2500;
+    let cluster = start_cluster("keep");
+    let root = cluster.directory.get_root();
+    for revision in 0..2 {
+        expire_records(&cluster);
+        let now = Timestamp::read_clock();
+        let mut text = String::from(CSV_HEADER);
+        for index in 0..PAIR_COUNT {
+            let suffix = index % 2 * revision;
+            let [first_date, second_date] =
+                [0, 1].map(|offset| format_time(Timestamp(now.0 + 2 * index + offset)));
+            writeln!(text, "in-{index}-{suffix},{first_date},1,1001,1,").unwrap();
+            writeln!(text, "out-{index}-{suffix},{second_date},1001,2,1,").unwrap();
+        }
+        fs::write(root.join("chain.csv"), text).unwrap();
+        cluster
+            .run_command(&format!(
+                "account open 1001 --currency EUR --id {ID} --created-at {FIRST_DATE} {CONFIG}"
+            ))
+            .expect_success();
+        let commands = [(); 3].map(|()| {
+            BackgroundCommand::start_program(root, &format!("submit chain.csv {CONFIG}"))
+        });
+        let [killed, first, second] = commands;
+        let balance = cluster.read_balance(2);
+        wait_until("rows are applied", || {
+            cluster.read_balance(2) != balance || root.join("chain.csv.results.csv").exists()
+        });
+        drop(killed);
+        for command in [first, second] {
+            command.wait_for_exit().expect_success();
+        }
+        for path in list_entries(&root.join("bank-1/id-index")) {
+            let mut content = fs::read(&path).unwrap();
+            content
+                .iter_mut()
+                .skip(20_000)
+                .step_by(1000)
+                .for_each(|byte| *byte ^= 1);
+            fs::write(path, content).unwrap();
+        }
+        fs::remove_file(root.join("chain.csv.results.csv")).unwrap();
+    }
+    assert_eq!(cluster.read_balance(2), "1000003750.00");
+}
+
+#[test]
+fn execute_no_given_id_while_archives_have_gap() {
+    let mut cluster = start_cluster("keep");
+    cluster
+        .run_command(&format_transfer(ID, FIRST_DATE))
+        .expect_success();
+    expire_records(&cluster);
+    let archives = Vec::from_iter(
+        (0..7).map(|index| cluster.directory.get_data_directory(index).join("archive")),
+    );
+    wait_until("the first segment is archived", || {
+        archives
+            .iter()
+            .all(|archive| archive.join("segment-0000000000.v1").exists())
+    });
+    let rename_archives = |cluster: &mut TestCluster, from: &str, to: &str| {
+        cluster.kill_replicas(0..7);
+        for archive in &archives {
+            let _ = fs::remove_dir_all(archive.with_file_name(to));
+            fs::rename(archive.with_file_name(from), archive.with_file_name(to)).unwrap();
+        }
+        cluster.restart_replicas(0..7);
+    };
+    rename_archives(&mut cluster, "archive", "../saved");
+    let attempt = cluster.run_command(&format_transfer(ID, LATER_DATE));
+    assert_eq!(
+        attempt.expect_failure("archives lack records").exit_code,
+        Some(3)
+    );
+    cluster
+        .run_command(&format!("statement 1 {CONFIG}"))
+        .expect_failure("set `from` to");
+    cluster
+        .run_command(&format!("transfer --from 1 --to 2 --amount 2 {CONFIG}"))
+        .expect_success();
+    rename_archives(&mut cluster, "../saved", "archive");
+    assert_eq!(
+        cluster
+            .run_command(&format_transfer(ID, LATER_DATE))
+            .expect_success()["sequence"],
+        1
+    );
+    assert_eq!(cluster.read_balance(2), "1000000003.00");
+}
+
+#[test]
+fn pay_new_file_once_on_network_without_archive() {
+    let mut cluster = start_cluster("discard");
+    let genesis = cluster.connect_bank(1).get_genesis().clone();
+    for (offset, date) in [(1, FIRST_DATE), (2, LATER_DATE)] {
+        let unindexed_write = Operation::build_write(
+            WriteId::generate_unique().id,
+            Timestamp(genesis.timestamp.0 + offset),
+            Command::Marker,
+        );
+        block_on(cluster.connect_bank(1).execute_operation(unindexed_write)).unwrap();
+        expire_records(&cluster);
+        let range = block_on(cluster.connect_bank(3).find_range(None, None, None)).unwrap();
+        let name = format!(
+            "state/segment-{:010}.v1",
+            range.start_index / genesis.parameters.segment_record_count - 1
+        );
+        wait_until("the expired segments are deleted", || {
+            (0..7).all(|index| {
+                !cluster
+                    .directory
+                    .get_data_directory(index)
+                    .join(&name)
+                    .exists()
+            })
+        });
+        // A running replica may still read a discarded segment from memory.
+        (0..7).for_each(|index| cluster.stop_replica(index));
+        cluster.restart_replicas(0..7);
+        let result = cluster.submit_content("rows.csv", &format!("{CSV_HEADER}a,{date},1,2,1,\n"));
+        result.expect_success();
+        assert!(result.stderr.contains("keep no archive"), "{result:#?}");
+    }
+    assert_eq!(cluster.read_balance(2), "1000000001.00");
+}
+
+#[test]
+fn rebuild_index_of_another_history() {
+    let mut cluster =
+        TestCluster::init_cluster("--retention 50KB --replica-setting archive=\"keep\"");
+    let directories =
+        Vec::from_iter((0..7).map(|index| cluster.directory.get_data_directory(index)));
+    for directory in &directories {
+        let mut copy = std::process::Command::new("cp");
+        assert!(
+            copy.arg("-r")
+                .args([directory, &directory.with_file_name("initial")])
+                .status()
+                .unwrap()
+                .success()
+        );
+    }
+    // The same id has another sequence number in the second history.
+    for (ids, expected_sequence) in [([ID, OTHER_ID], 1), ([OTHER_ID, ID], 2)] {
+        cluster.restart_replicas(0..7);
+        for id in ids {
+            cluster
+                .run_command(&format_transfer(id, FIRST_DATE))
+                .expect_success();
+        }
+        (0..expected_sequence).for_each(|_| expire_records(&cluster));
+        let lookup = cluster.run_command(&format!("lookup {ID} {CONFIG}"));
+        assert_eq!(lookup.expect_success()["sequence"], expected_sequence);
+        cluster.kill_replicas(0..7);
+        for directory in directories.iter().filter(|_| expected_sequence == 1) {
+            fs::remove_dir_all(directory).unwrap();
+            fs::rename(directory.with_file_name("initial"), directory).unwrap();
+        }
+    }
+}

@@ -1,0 +1,99 @@
+//! Single payments of bank 1, as files.
+
+use std::fs;
+
+use super::{CommandResult, TestCluster};
+
+pub const CSV_HEADER: &str = "id,created_at,debit_account,credit_account,amount,reference\n";
+
+/// A pacs.008 transaction from bank 1 to bank 2.
+#[derive(Clone, Copy)]
+pub struct IsoPayment {
+    pub message_id: &'static str,
+    pub created_at: &'static str,
+    /// `TxId` or `UETR`, and its value.
+    pub identifier: (&'static str, &'static str),
+    pub end_to_end_id: &'static str,
+    pub amount: &'static str,
+    pub creditor: &'static str,
+}
+
+impl IsoPayment {
+    pub const FIRST: Self = Self {
+        message_id: "M-1",
+        created_at: "2026-12-01T09:00:00Z",
+        identifier: ("TxId", "TILL01"),
+        end_to_end_id: "E-1",
+        amount: "8.50",
+        creditor: "Shop Two",
+    };
+    /// The same payment in a new message.
+    pub const REGENERATED: Self = Self {
+        message_id: "M-2",
+        created_at: "2026-12-02T09:00:00Z",
+        ..Self::FIRST
+    };
+
+    pub fn format_payment(&self) -> String {
+        let Self {
+            message_id,
+            created_at,
+            identifier: (name, id),
+            end_to_end_id,
+            amount,
+            creditor,
+        } = self;
+        let [payer, payee] = [1, 2].map(|id| {
+            format!("<FinInstnId><ClrSysMmbId><MmbId>{id}</MmbId></ClrSysMmbId></FinInstnId>")
+        });
+        format!(
+            r#"<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.008.001.08"><FIToFICstmrCdtTrf>
+            <GrpHdr><MsgId>{message_id}</MsgId><CreDtTm>{created_at}</CreDtTm><NbOfTxs>1</NbOfTxs>
+            <SttlmInf><SttlmMtd>CLRG</SttlmMtd></SttlmInf></GrpHdr><CdtTrfTxInf>
+            <PmtId><EndToEndId>{end_to_end_id}</EndToEndId><{name}>{id}</{name}></PmtId>
+            <IntrBkSttlmAmt Ccy="EUR">{amount}</IntrBkSttlmAmt><ChrgBr>SLEV</ChrgBr>
+            <Dbtr><Nm>Customer</Nm></Dbtr><DbtrAgt>{payer}</DbtrAgt><CdtrAgt>{payee}</CdtrAgt>
+            <Cdtr><Nm>{creditor}</Nm></Cdtr></CdtTrfTxInf></FIToFICstmrCdtTrf></Document>"#
+        )
+    }
+
+    /// Returns a pacs.028 that names only the message and the identifier.
+    pub fn format_status_request(&self, has_date: bool) -> String {
+        let Self {
+            message_id,
+            created_at,
+            identifier: (name, id),
+            ..
+        } = self;
+        let date = match has_date {
+            true => format!("<OrgnlCreDtTm>{created_at}</OrgnlCreDtTm>"),
+            false => String::new(),
+        };
+        format!(
+            r#"<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.028.001.03"><FIToFIPmtStsReq>
+            <GrpHdr><MsgId>Q-1</MsgId><CreDtTm>2026-12-20T00:00:00Z</CreDtTm></GrpHdr><OrgnlGrpInf>
+            <OrgnlMsgId>{message_id}</OrgnlMsgId><OrgnlMsgNmId>pacs.008.001.08</OrgnlMsgNmId>{date}
+            </OrgnlGrpInf><TxInf><Orgnl{name}>{id}</Orgnl{name}></TxInf></FIToFIPmtStsReq></Document>"#
+        )
+    }
+}
+
+impl TestCluster {
+    /// Writes `content` to the file `name` and submits it as bank 1.
+    pub fn submit_content(&self, name: &str, content: &str) -> CommandResult {
+        fs::write(self.directory.get_root().join(name), content).unwrap();
+        self.run_command(&format!("submit {name} --config bank-1/bank.toml"))
+    }
+
+    /// Submits `document`, and asserts the exit code and that the pacs.002 contains `expected_texts`.
+    #[track_caller]
+    pub fn expect_status_report(&self, document: &str, exit_code: i32, expected_texts: &[&str]) {
+        let result = self.submit_content("message.xml", document);
+        assert_eq!(result.exit_code, Some(exit_code), "{result:#?}");
+        let report = self.read_file("message.xml.pacs.002.xml");
+        assert!(
+            expected_texts.iter().all(|text| report.contains(text)),
+            "{report}"
+        );
+    }
+}

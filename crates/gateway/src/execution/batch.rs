@@ -1,0 +1,203 @@
+//! One request: a prefix of the operations, with the requirements that keep it in order and that
+//! keep an expired id from being executed again.
+
+use heronfield_client::{CallResult, Client, ClientError, OutcomeUnknown, WriteId};
+use heronfield_protocol::operation::PayloadEncoder;
+use heronfield_protocol::request::{
+    MAX_REQUEST_BYTES, MAX_REQUEST_OPERATIONS, REQUEST_OVERHEAD_BYTES,
+};
+use heronfield_protocol::{Command, Compact, Operation, OperationId, ResultCode};
+use tokio::sync::oneshot;
+
+use super::get_result_code;
+use crate::id_index::{IndexEntry, IndexSearch, IndexedClient};
+
+/// Above the encoded size of a `RequireIndex`.
+const INDEX_REQUIREMENT_BYTES: usize = 16;
+/// A `RequireWrite`, a marker and the marker's `RequireIndex`.
+const ORDERING_OPERATION_COUNT: usize = 3;
+/// Above their encoded size.
+const ORDERING_BYTES: usize = 64 + INDEX_REQUIREMENT_BYTES;
+
+/// Returns the length of the longest prefix of `operations` that fits in one request, at least 1.
+/// `starts_run` tells whether a `RequireIndex` precedes the operation at an index.
+fn measure_prefix(operations: &[Operation<'_>], starts_run: impl Fn(usize) -> bool) -> usize {
+    if operations.len() == 1 {
+        return 1;
+    }
+    let (mut payload, mut run_count) = (PayloadEncoder::default(), 0);
+    let has_capacity = |&(index, operation): &(usize, &Operation)| {
+        operation.encode_into(&mut payload);
+        run_count += usize::from(starts_run(index));
+        let overhead_bytes =
+            REQUEST_OVERHEAD_BYTES + ORDERING_BYTES + run_count * INDEX_REQUIREMENT_BYTES;
+        index + run_count + ORDERING_OPERATION_COUNT < MAX_REQUEST_OPERATIONS
+            && overhead_bytes + payload.as_bytes().len() <= MAX_REQUEST_BYTES
+    };
+    operations
+        .iter()
+        .enumerate()
+        .take_while(has_capacity)
+        .count()
+        .max(1)
+}
+
+/// A run is consecutive operations whose ids are all in the index, or all absent from it.
+fn is_same_run(first: &Option<IndexEntry>, second: &Option<IndexEntry>) -> bool {
+    first.is_some() == second.is_some()
+}
+
+/// One request whose answers have not been read.
+pub(super) struct PendingBatch<'a> {
+    operations: &'a [Operation<'a>],
+    search: Option<IndexSearch>,
+    /// Whether each operation of the request is one of `operations`.
+    is_reported: Vec<bool>,
+    has_required_write: bool,
+    /// A row cannot serve as the marker, because an earlier submission may have recorded it.
+    pub marker_id: Option<OperationId>,
+    receiver: oneshot::Receiver<Vec<CallResult>>,
+}
+
+impl<'a> PendingBatch<'a> {
+    /// Submits as many of `unsent` as fit, to be executed after the write `required_id`.
+    pub async fn submit_prefix(
+        client: &Client,
+        index: Option<&IndexedClient>,
+        unsent: &'a [Operation<'a>],
+        required_id: Option<OperationId>,
+        can_use_new_ids: bool,
+    ) -> Self {
+        let mut operations = &unsent[..measure_prefix(unsent, |index| index == 0)];
+        let mut search = None;
+        if let Some(index) = index {
+            let entries = &mut search.insert(index.search_index(operations).await).entries;
+            if entries.iter().any(Option::is_some) {
+                entries.truncate(measure_prefix(operations, |index| {
+                    index == 0 || !is_same_run(&entries[index - 1], &entries[index])
+                }));
+            }
+            operations = &operations[..entries.len()];
+        }
+        let marker = (operations.len() < unsent.len()).then(WriteId::generate_unique);
+        let marker_write = marker.map(|marker| marker.build_write(Command::Marker));
+        let mut request = Vec::with_capacity(operations.len() + 1 + ORDERING_OPERATION_COUNT);
+        match &search {
+            None => request.extend(operations.iter().cloned().chain(marker_write)),
+            Some(search) => {
+                let new_id_index = if can_use_new_ids { search.end_index } else { 0 };
+                let mut remaining = operations;
+                for run in search.entries.chunk_by(is_same_run) {
+                    // The ledger answers a known id while it retains it, and refuses it afterwards.
+                    let record_indexes = run
+                        .iter()
+                        .flatten()
+                        .map(|entry| entry.decode_write().record_index);
+                    let end_index = record_indexes.min().unwrap_or(new_id_index);
+                    push_run(&mut request, end_index, &remaining[..run.len()]);
+                    remaining = &remaining[run.len()..];
+                }
+                // If the new ids are refused, so is the marker, and then the next request.
+                push_run(&mut request, new_id_index, marker_write.as_slice());
+            }
+        }
+        if let Some(id) = required_id {
+            let dependent_count = request.len() as u32;
+            request.insert(
+                0,
+                Operation::RequireWrite {
+                    id,
+                    dependent_count,
+                },
+            );
+        }
+        let is_reported = request.iter().map(|operation| {
+            !matches!(
+                operation,
+                Operation::RequireWrite { .. } | Operation::RequireIndex { .. }
+            )
+        });
+        let (sender, receiver) = oneshot::channel();
+        client.submit_operations(&request, move |answers| drop(sender.send(answers.to_vec())));
+        Self {
+            operations,
+            search,
+            is_reported: is_reported.collect(),
+            has_required_write: required_id.is_some(),
+            marker_id: marker.map(|marker| marker.id),
+            receiver,
+        }
+    }
+
+    pub fn get_length(&self) -> usize {
+        self.operations.len()
+    }
+
+    /// Returns how far the index had read the history when the request was built.
+    pub fn get_end_index(&self) -> u64 {
+        self.search.as_ref().map_or(0, |search| search.end_index)
+    }
+
+    /// Also returns whether the required marker had no outcome.
+    pub async fn receive_answers(self, client: &Client) -> (Vec<CallResult>, bool) {
+        let closed =
+            |_| vec![Err(ClientError::from(OutcomeUnknown::Closed)); self.is_reported.len()];
+        let mut answers = self.receiver.await.unwrap_or_else(closed);
+        let has_overtaken =
+            self.has_required_write && get_result_code(&answers[0]) == Some(ResultCode::NotFound);
+        let mut is_reported = self.is_reported.iter();
+        answers.retain(|_| is_reported.next() == Some(&true));
+        answers.truncate(self.operations.len());
+        if let Some(search) = &self.search {
+            answer_expired_ids(client, self.operations, &search.entries, &mut answers).await;
+        }
+        (answers, has_overtaken)
+    }
+}
+
+fn push_run<'a>(request: &mut Vec<Operation<'a>>, end_index: u64, run: &[Operation<'a>]) {
+    if !run.is_empty() {
+        let dependent_count = run.len() as u32;
+        request.push(Operation::RequireIndex {
+            end_index,
+            dependent_count,
+        });
+        request.extend_from_slice(run);
+    }
+}
+
+/// Replaces the answers to the ids that only the index knows.
+async fn answer_expired_ids(
+    client: &Client,
+    operations: &[Operation<'_>],
+    entries: &[Option<IndexEntry>],
+    answers: &mut [CallResult],
+) {
+    let mut latest_created_at = None;
+    for ((operation, entry), answer) in operations.iter().zip(entries).zip(answers) {
+        let (Some(entry), Some(ResultCode::IndexBehind | ResultCode::TooOld)) =
+            (entry, get_result_code(answer))
+        else {
+            continue;
+        };
+        let first = entry.decode_write();
+        *answer = Ok(match operation {
+            Operation::Write(write) => {
+                if write.created_at > first.write.get_created_at(first.timestamp) {
+                    latest_created_at = latest_created_at.max(Some(write.created_at));
+                }
+                first.answer_repeat(write)
+            }
+            _ => first.answer_lookup(first.sequence),
+        });
+    }
+    // The ledger has no record of these repetitions. When this marker expires, the bank's horizon rises
+    // to their date, so they stay `too_old` after the index has pruned their ids.
+    if let Some(created_at) = latest_created_at {
+        let marker =
+            Operation::build_write(WriteId::generate_unique().id, created_at, Command::Marker);
+        if let Err(error) = client.execute_operation(marker).await {
+            tracing::warn!(%error, "cannot record the created_at of a repeated id");
+        }
+    }
+}

@@ -1,0 +1,259 @@
+//! The bank's index of its own ids, which answers for the writes that have left the ledger's state.
+//!
+//! The index is derived from the history that f+1 replicas confirm, so it can be deleted at any time.
+//! Each request states how far the index reaches, and the ledger executes a new id only if its own
+//! state covers the rest. An index that is stale, empty or unreadable therefore never pays twice.
+
+mod store;
+mod tables;
+#[cfg(test)]
+mod tests;
+mod updater;
+
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use heronfield_client::{CallResult, Client, QueryError};
+use heronfield_protocol::{Operation, OperationId, Parameters, Timestamp};
+use rusqlite::ErrorCode;
+
+use self::store::Store;
+pub(crate) use self::tables::IndexEntry;
+use self::updater::Updater;
+use crate::execution::{THROTTLE_TIMEOUT, run_blocking, run_operations};
+
+/// More ids than this are looked up outside the async worker threads.
+const MAX_INLINE_ID_COUNT: usize = 16;
+/// The shortest time between two background updates, and between a failed update and the next.
+const MIN_UPDATE_INTERVAL: Duration = Duration::from_millis(250);
+/// Background updates per `min_retention_us`: by default, one in 15 s.
+const UPDATES_PER_RETENTION: u32 = 240;
+
+/// Why the index cannot be read or updated.
+#[derive(Debug, thiserror::Error)]
+enum IndexError {
+    #[error("cannot read the history: {0}")]
+    Query(#[from] QueryError),
+    #[error(
+        "the replicas' archives lack records from record_index={0}; the operators must restore them"
+    )]
+    Gap(u64),
+    #[error("no usable directory ({0})")]
+    NoDirectory(String),
+    #[error("{0}")]
+    Damaged(&'static str),
+    #[error(transparent)]
+    Database(#[from] rusqlite::Error),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+impl IndexError {
+    /// Returns whether the cause lies in the files, so that a rebuild removes it.
+    fn is_damage(&self) -> bool {
+        use ErrorCode::{CannotOpen, DatabaseBusy, DiskFull, OutOfMemory};
+        match self {
+            Self::Damaged(_) => true,
+            Self::Database(error) => !matches!(
+                error.sqlite_error_code(),
+                Some(CannotOpen | DatabaseBusy | DiskFull | OutOfMemory)
+            ),
+            _ => false,
+        }
+    }
+}
+
+/// What the index knows about the ids of some operations.
+pub(crate) struct IndexSearch {
+    /// The index has read the history up to this record index.
+    pub end_index: u64,
+    /// One per operation.
+    pub entries: Vec<Option<IndexEntry>>,
+}
+
+/// A client whose writes and look-ups also find the ids that have left the ledger's state. Its calls
+/// need a Tokio runtime, and answer `index_behind` for a new id while the index cannot be updated.
+pub struct IndexedClient {
+    client: Client,
+    store: Arc<Store>,
+    updater: tokio::sync::Mutex<UpdateState>,
+    /// Until this is set, requests state an empty index, which suffices while no record has expired.
+    is_index_in_use: Arc<AtomicBool>,
+    update_timeout: Duration,
+}
+
+struct UpdateState {
+    updater: Updater,
+    failed_at: Option<Instant>,
+}
+
+impl UpdateState {
+    /// Reads the history up to the block time `to`, or else all of it. Returns whether it succeeded.
+    async fn update_index(&mut self, to: Option<Timestamp>) -> bool {
+        if (self.failed_at).is_none_or(|time| time.elapsed() >= MIN_UPDATE_INTERVAL) {
+            self.failed_at = self.updater.read_history(to).await.err().map(|error| {
+                tracing::warn!(%error, "cannot update the id index");
+                Instant::now()
+            });
+        }
+        self.failed_at.is_none()
+    }
+}
+
+impl IndexedClient {
+    /// The index is created on first use, in the first of `directories` that is writable.
+    ///
+    /// `is_archive_discarded`, which may block, tells whether the replicas declare that they keep no
+    /// archive. The index then skips the records that they lack; otherwise those are a gap.
+    pub fn new(
+        client: Client,
+        directories: Vec<PathBuf>,
+        is_archive_discarded: impl Fn() -> bool + Send + Sync + 'static,
+    ) -> Self {
+        let cluster_id = client.get_genesis().compute_cluster_id();
+        let file_name = format!("{cluster_id}-bank-{}.v1.sqlite", client.get_bank_id());
+        let store = Arc::new(Store::new(directories, file_name));
+        let updater = Updater::new(
+            client.clone(),
+            store.clone(),
+            Arc::new(is_archive_discarded),
+        );
+        Self {
+            is_index_in_use: updater.is_index_in_use.clone(),
+            updater: tokio::sync::Mutex::new(UpdateState {
+                updater,
+                failed_at: None,
+            }),
+            client,
+            store,
+            update_timeout: Duration::MAX,
+        }
+    }
+
+    /// Limits how long a call waits for the index. By default it waits even for a rebuild.
+    pub fn with_update_timeout(self, update_timeout: Duration) -> Self {
+        Self {
+            update_timeout,
+            ..self
+        }
+    }
+
+    /// Returns the client for calls that need no index.
+    pub fn get_client(&self) -> &Client {
+        &self.client
+    }
+
+    /// Like [`Client::execute_operation`].
+    pub async fn execute_operation(&self, operation: Operation<'_>) -> CallResult {
+        let timeout = self.client.get_limits().timeout;
+        let mut answers =
+            run_operations(&self.client, Some(self), &[operation], timeout, |_| {}).await;
+        answers.remove(0)
+    }
+
+    /// Like [`execute_in_order`](crate::execution::execute_in_order).
+    pub async fn execute_in_order(
+        &self,
+        operations: &[Operation<'_>],
+        report_progress: impl Fn(usize),
+    ) -> Vec<CallResult> {
+        run_operations(
+            &self.client,
+            Some(self),
+            operations,
+            THROTTLE_TIMEOUT,
+            report_progress,
+        )
+        .await
+    }
+
+    /// Keeps the index ahead of the retention, so that no call waits for it. Never returns.
+    ///
+    /// A record is read halfway through `min_retention_us`, before which it cannot expire.
+    pub async fn follow_history(&self) {
+        let retention =
+            Duration::from_micros(self.client.get_genesis().parameters.min_retention_us);
+        loop {
+            let to = Timestamp::read_clock().saturating_sub(retention / 2);
+            self.updater.lock().await.update_index(Some(to)).await;
+            tokio::time::sleep(MIN_UPDATE_INTERVAL.max(retention / UPDATES_PER_RETENTION)).await;
+        }
+    }
+
+    /// Updates the index if the replicas may discard the newest writes before another process reads
+    /// them, as those of `cluster init --retention` do.
+    pub async fn save_recent_writes(&self) {
+        let mut state = self.updater.lock().await;
+        if self.client.get_genesis().parameters.min_retention_us
+            < Parameters::default().min_retention_us
+            && state.updater.is_archive_discarded().await
+        {
+            state.update_index(None).await;
+        }
+    }
+
+    /// Handles `index_behind` for a request that stated `end_index`. Returns whether to send it again.
+    pub(crate) async fn advance_index(&self, end_index: u64) -> bool {
+        let has_advanced = async || {
+            let store = self.store.clone();
+            let coverage = run_blocking(move || store.read_snapshot(tables::read_coverage)).await;
+            self.is_index_in_use.load(Ordering::Acquire)
+                && coverage.is_ok_and(|coverage| coverage.end > end_index)
+        };
+        let update_index = async {
+            let mut state = self.updater.lock().await;
+            // Another process may have updated the index.
+            if !self.is_index_in_use.load(Ordering::Acquire) {
+                let _ = state.updater.verify_index(None).await;
+            }
+            has_advanced().await || state.update_index(None).await
+        };
+        has_advanced().await
+            || tokio::time::timeout(self.update_timeout, update_index).await == Ok(true)
+    }
+
+    /// Looks up the id of each write and look-up among `operations`.
+    pub(crate) async fn search_index(&self, operations: &[Operation<'_>]) -> IndexSearch {
+        if self.is_index_in_use.load(Ordering::Acquire) {
+            let (store, ids) = (
+                self.store.clone(),
+                Vec::from_iter(operations.iter().map(get_id)),
+            );
+            let result = match ids.len() {
+                ..=MAX_INLINE_ID_COUNT => search_store(&store, &ids),
+                _ => run_blocking(move || search_store(&store, &ids)).await,
+            };
+            match result {
+                Ok(search) => return search,
+                Err(error) => tracing::warn!(%error, "cannot read the id index"),
+            }
+        }
+        IndexSearch {
+            end_index: 0,
+            entries: vec![None; operations.len()],
+        }
+    }
+}
+
+fn get_id(operation: &Operation<'_>) -> Option<OperationId> {
+    match operation {
+        Operation::Write(write) => Some(write.id),
+        Operation::GetTransfer { id, .. } => Some(*id),
+        _ => None,
+    }
+}
+
+fn search_store(store: &Store, ids: &[Option<OperationId>]) -> Result<IndexSearch, IndexError> {
+    store.read_snapshot(|connection| {
+        let coverage = tables::read_coverage(connection)?;
+        let find_entry = |id| tables::find_entry(connection, id, coverage.start);
+        let entries = ids.iter().map(|id| id.map_or(Ok(None), find_entry));
+        Ok(IndexSearch {
+            end_index: coverage.end,
+            entries: entries.collect::<Result<_, _>>()?,
+        })
+    })
+}

@@ -1,0 +1,204 @@
+//! The SQLite files of an index, which the processes of one machine share, and their replacement
+//! after damage.
+
+use std::fs::{self, DirBuilder, File};
+use std::io;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rusqlite::{Connection, OpenFlags};
+use tempfile::NamedTempFile;
+
+use super::IndexError;
+use super::tables::{self, Update};
+
+const READER_COUNT: usize = 4;
+/// How long an update waits for that of another process.
+const BUSY_TIMEOUT: Duration = Duration::from_secs(30);
+/// A power loss may undo the last updates, which are then read from the history again.
+const SETTINGS: &str = "PRAGMA synchronous = NORMAL; PRAGMA cell_size_check = ON; \
+    PRAGMA wal_autocheckpoint = 16384; PRAGMA journal_size_limit = 268435456";
+
+/// Opens the database on first use. Every call may block.
+pub(super) struct Store {
+    /// The first that is writable holds the database.
+    directories: Vec<PathBuf>,
+    file_name: String,
+    database: Mutex<Option<Arc<Database>>>,
+}
+
+impl Store {
+    pub fn new(directories: Vec<PathBuf>, file_name: String) -> Self {
+        Self {
+            directories,
+            file_name,
+            database: Mutex::default(),
+        }
+    }
+
+    /// Runs `read` on one snapshot.
+    pub fn read_snapshot<T>(
+        &self,
+        read: impl Fn(&Connection) -> Result<T, IndexError>,
+    ) -> Result<T, IndexError> {
+        self.access_database(|Database { readers, .. }| {
+            let idle_reader = readers.iter().find_map(Mutex::try_lock);
+            let mut reader = idle_reader.unwrap_or_else(|| readers[0].lock());
+            read(&*reader.transaction()?)
+        })
+    }
+
+    /// Returns the end of the coverage, which is 0 if damage was found.
+    pub fn apply_update(&self, update: &Update) -> Result<u64, IndexError> {
+        // Processes that no longer share all files must not write to one of them.
+        if let Some(database) = (self.database.lock()).take_if(|database| database.is_unlinked()) {
+            database.remove_files()?;
+        }
+        self.access_database(|database| tables::apply_update(&mut database.writer.lock(), update))
+    }
+
+    /// Replaces the database with an empty one.
+    pub fn clear_database(&self) -> Result<(), IndexError> {
+        self.discard_database(&self.get_database()?)
+    }
+
+    /// Runs `access`, and again on an empty database if it finds damage.
+    fn access_database<T>(
+        &self,
+        access: impl Fn(&Database) -> Result<T, IndexError>,
+    ) -> Result<T, IndexError> {
+        let database = self.get_database()?;
+        match access(&database) {
+            Err(error) if error.is_damage() => {
+                report_damage(&database.path, &error);
+                self.discard_database(&database)?;
+                access(&*self.get_database()?)
+            }
+            result => result,
+        }
+    }
+
+    fn discard_database(&self, database: &Arc<Database>) -> Result<(), IndexError> {
+        let mut current = self.database.lock();
+        current.take_if(|current| Arc::ptr_eq(current, database));
+        Ok(database.remove_files()?)
+    }
+
+    fn get_database(&self) -> Result<Arc<Database>, IndexError> {
+        let mut current = self.database.lock();
+        if let Some(database) = &*current {
+            return Ok(database.clone());
+        }
+        let mut causes = Vec::new();
+        for directory in &self.directories {
+            match Database::open_or_create(&directory.join(&self.file_name)) {
+                Ok(database) => return Ok(current.insert(Arc::new(database)).clone()),
+                Err(error) => causes.push(format!("{}: {error}", directory.display())),
+            }
+        }
+        Err(IndexError::NoDirectory(causes.join("; ")))
+    }
+}
+
+fn report_damage(path: &Path, error: &IndexError) {
+    tracing::warn!(path = %path.display(), %error, "rebuilding the id index");
+}
+
+/// Connections that were opened together, and so to the same files.
+struct Database {
+    path: PathBuf,
+    inodes: [Option<u64>; 3],
+    writer: Mutex<Connection>,
+    readers: Vec<Mutex<Connection>>,
+}
+
+impl Database {
+    fn open_or_create(path: &Path) -> Result<Self, IndexError> {
+        let _lock = lock_directory(path)?;
+        // The file has mode 600, which SQLite copies. Creating it proves that the directory is writable.
+        let new_path = NamedTempFile::new_in(path.with_file_name(""))?.into_temp_path();
+        // The owner of the directory could forge outcomes.
+        let directory = fs::metadata(path.with_file_name(""))?;
+        if ![0, fs::metadata(&new_path)?.uid()].contains(&directory.uid()) {
+            return Err(io::Error::other("the directory belongs to another user").into());
+        }
+        if path.try_exists()? {
+            match Self::open_connections(path) {
+                Err(error) if error.is_damage() => report_damage(path, &error),
+                result => return result,
+            }
+        }
+        remove_files(path)?;
+        let connection = Connection::open(&new_path)?;
+        connection.execute_batch("PRAGMA synchronous = OFF; PRAGMA journal_mode = WAL")?;
+        tables::create_tables(&connection)?;
+        connection.close().map_err(|(_, error)| error)?;
+        new_path.persist(path).map_err(io::Error::from)?;
+        Self::open_connections(path)
+    }
+
+    fn open_connections(path: &Path) -> Result<Self, IndexError> {
+        let open_connection = || {
+            let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
+            let connection = Connection::open_with_flags(path, flags)?;
+            connection.busy_timeout(BUSY_TIMEOUT)?;
+            connection.execute_batch(SETTINGS)?;
+            tables::read_coverage(&connection).map(|_| Mutex::new(connection))
+        };
+        Ok(Self {
+            writer: open_connection()?,
+            readers: (0..READER_COUNT)
+                .map(|_| open_connection())
+                .collect::<Result<_, _>>()?,
+            inodes: read_inodes(path),
+            path: path.to_owned(),
+        })
+    }
+
+    fn is_unlinked(&self) -> bool {
+        read_inodes(&self.path) != self.inodes
+    }
+
+    /// Does nothing if another process has replaced the database.
+    fn remove_files(&self) -> io::Result<()> {
+        let _lock = lock_directory(&self.path)?;
+        match read_inodes(&self.path)[0] == self.inodes[0] {
+            true => remove_files(&self.path),
+            false => Ok(()),
+        }
+    }
+}
+
+/// Creates the directory of `path`, and keeps other processes from opening or removing its databases.
+fn lock_directory(path: &Path) -> io::Result<File> {
+    let directory = path.with_file_name("");
+    DirBuilder::new()
+        .recursive(true)
+        .mode(0o700)
+        .create(&directory)?;
+    let file = File::open(directory)?;
+    file.lock().map(|()| file)
+}
+
+/// Returns the paths of the database, its write-ahead log and its shared memory.
+fn list_files(path: &Path) -> [PathBuf; 3] {
+    ["", "-wal", "-shm"].map(|suffix| {
+        let mut path = path.to_owned();
+        path.as_mut_os_string().push(suffix);
+        path
+    })
+}
+
+fn read_inodes(path: &Path) -> [Option<u64>; 3] {
+    list_files(path).map(|path| Some(fs::metadata(path).ok()?.ino()))
+}
+
+fn remove_files(path: &Path) -> io::Result<()> {
+    (list_files(path).iter()).try_for_each(|path| match fs::remove_file(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result,
+    })
+}

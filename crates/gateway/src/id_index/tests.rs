@@ -1,0 +1,150 @@
+use std::fs;
+use std::ops::Range;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use heronfield_protocol::{BankId, Command, RecordedWrite, ResultCode, WriteEvent};
+
+use super::tables::Update;
+use super::*;
+
+const FILE_NAME: &str = "index.sqlite";
+
+fn open_store(directory: &Path) -> Store {
+    Store::new(vec![directory.to_owned()], FILE_NAME.into())
+}
+
+fn build_id(record_index: u64) -> OperationId {
+    OperationId::from_u128(record_index.into())
+}
+
+fn build_entry(record_index: u64) -> IndexEntry {
+    let write = RecordedWrite {
+        record_index,
+        sequence: record_index + 1,
+        timestamp: Timestamp(1),
+        write: WriteEvent {
+            bank_id: BankId(1),
+            id: build_id(record_index),
+            age_us: 0,
+            result: ResultCode::Ok,
+            counterparty_id: None,
+            terms_digest: None,
+            command: Command::Marker,
+        },
+    };
+    IndexEntry::new(record_index, &write)
+}
+
+fn append_entries(store: &Store, record_indexes: Range<u64>, first_kept_index: u64) -> u64 {
+    let entries = record_indexes.clone().map(build_entry).collect();
+    let update = Update {
+        record_indexes,
+        entries,
+        first_kept_index,
+    };
+    store.apply_update(&update).unwrap()
+}
+
+/// Searches for the ids of `0..id_count`, asserts that exactly those from `start_index` to the end of
+/// the coverage are found, and returns that end.
+#[track_caller]
+fn verify_entries(store: &Store, start_index: u64, id_count: u64) -> u64 {
+    let ids = Vec::from_iter((0..id_count).map(build_id).map(Some));
+    let IndexSearch { end_index, entries } = search_store(store, &ids).unwrap();
+    for (record_index, entry) in (0..).zip(entries) {
+        let is_expected = (start_index..end_index).contains(&record_index);
+        assert_eq!(entry, is_expected.then(|| build_entry(record_index)));
+    }
+    end_index
+}
+
+#[test]
+fn share_private_files_between_stores() {
+    let directory = tempfile::tempdir().unwrap();
+    let [first, second] = [(); 2].map(|()| open_store(directory.path()));
+    assert_eq!(append_entries(&first, 0..3000, 0), 3000);
+    assert_eq!(append_entries(&second, 1000..5000, 0), 5000);
+    assert_eq!(append_entries(&first, 3000..4000, 0), 5000);
+    assert_eq!(append_entries(&first, 5001..6000, 0), 5000);
+    assert_eq!(verify_entries(&first, 0, 6000), 5000);
+    let modes = (fs::read_dir(&directory).unwrap())
+        .map(|entry| entry.unwrap().metadata().unwrap().permissions().mode() & 0o777);
+    assert_eq!(Vec::from_iter(modes), [0o600; 3]);
+}
+
+#[test]
+fn bound_file_size_by_pruning() {
+    let directory = tempfile::tempdir().unwrap();
+    let measure_size = |rounds: Range<u64>| {
+        let store = open_store(directory.path());
+        for start_index in rounds.map(|round| round * 1000) {
+            append_entries(
+                &store,
+                start_index..start_index + 1000,
+                start_index.saturating_sub(2000),
+            );
+        }
+        drop(store);
+        fs::metadata(directory.path().join(FILE_NAME))
+            .unwrap()
+            .len()
+    };
+    let (early_size, late_size) = (measure_size(0..5), measure_size(5..50));
+    assert!(
+        late_size < early_size * 3 / 2,
+        "early_size={early_size}, late_size={late_size}"
+    );
+    assert_eq!(
+        verify_entries(&open_store(directory.path()), 47_000, 50_000),
+        50_000
+    );
+}
+
+#[test]
+fn hide_no_id_after_damage() {
+    const ID_COUNT: u64 = 200;
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join(FILE_NAME);
+    append_entries(&open_store(directory.path()), 0..ID_COUNT, 0);
+    let intact = fs::read(&path).unwrap();
+    // The start of a page holds its header and its cell pointers.
+    let offsets = (0..intact.len()).filter(|offset| offset % 4096 < 14 || offset % 331 == 0);
+    let flipped = offsets.map(|offset| {
+        let mut content = intact.clone();
+        content[offset] ^= 1 << (offset % 3);
+        content
+    });
+    let truncated = (0..intact.len())
+        .step_by(3000)
+        .map(|length| intact[..length].to_vec());
+    let mut rebuild_count = 0;
+    for content in flipped.chain(truncated) {
+        fs::write(&path, content).unwrap();
+        let store = open_store(directory.path());
+        rebuild_count += u32::from(verify_entries(&store, 0, ID_COUNT) == 0);
+        append_entries(&store, 0..ID_COUNT + 50, 0);
+        verify_entries(&store, 0, ID_COUNT + 50);
+    }
+    assert!(rebuild_count > 50, "rebuild_count={rebuild_count}");
+}
+
+#[test]
+fn start_empty_after_deletion_while_open() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = open_store(directory.path());
+    for suffix in ["", "-wal", "-shm"] {
+        assert_eq!(append_entries(&store, 0..100, 0), 100);
+        fs::remove_file(directory.path().join(format!("{FILE_NAME}{suffix}"))).unwrap();
+        assert_eq!(append_entries(&store, 100..200, 0), 0);
+    }
+}
+
+#[test]
+fn use_next_directory_if_first_is_unusable() {
+    let root = tempfile::tempdir().unwrap();
+    let directories = ["file", "directory"].map(|name| root.path().join(name));
+    fs::write(&directories[0], "").unwrap();
+    append_entries(&Store::new(directories.to_vec(), FILE_NAME.into()), 0..1, 0);
+    assert!(directories[1].join(FILE_NAME).exists());
+}

@@ -1,0 +1,146 @@
+//! Decides whether the stored write with an id is the payment that a pacs.028 names.
+//!
+//! A request may name no more than an id and a message, and the ledger stores no message id. So a
+//! message that reuses or repeats an id leaves markers, whose ids a request can derive.
+
+use std::collections::BTreeSet;
+
+use heronfield_client::CallResult;
+use heronfield_protocol::{
+    Command, Digest, Operation, OperationId, ResultCode, StoredWrite, Timestamp,
+};
+
+use super::processing::get_stored_write;
+use super::{Instruction, Transaction, TransactionStatus};
+use crate::execution::{WriteStatus, execute_in_order, get_result_code};
+use crate::id_index::IndexedClient;
+
+const MICROSECONDS_PER_SECOND: u64 = 1_000_000;
+
+fn convert_to_id(digest: Digest) -> OperationId {
+    OperationId(*digest.0.first_chunk().expect("a digest has 32 bytes"))
+}
+
+fn get_message_id(transaction: &Transaction) -> Option<&str> {
+    Some(&transaction.references.message.as_ref()?.id)
+}
+
+/// Returns the id of the marker which says that the message had another payment under a used id.
+fn derive_conflict_id(transaction: &Transaction, end_to_end_id: Option<&str>) -> OperationId {
+    let fields = (transaction.id.0, get_message_id(transaction), end_to_end_id);
+    convert_to_id(Digest::compute_encoded("heronfield/conflict-id", &fields))
+}
+
+/// Returns the id of the marker which says that the message repeated payments, and that all of its
+/// conflicts have markers.
+fn derive_repeat_id(transaction: &Transaction) -> OperationId {
+    let fields = (
+        get_message_id(transaction),
+        transaction.created_at.0 / MICROSECONDS_PER_SECOND,
+    );
+    convert_to_id(Digest::compute_encoded("heronfield/repeat-id", &fields))
+}
+
+/// Writes the markers of the payments among `transactions`. A conflict whose marker may be missing
+/// becomes unknown, so that the bank sends it again.
+pub(super) async fn record_reused_ids(
+    client: &IndexedClient,
+    transactions: &[Transaction],
+    statuses: &mut [TransactionStatus],
+) {
+    let is_conflict = |transaction: &Transaction, status: &TransactionStatus| {
+        transaction.get_payment().is_some()
+            && (status.status, status.reason_code) == (WriteStatus::Rejected, Some("AM05"))
+    };
+    let (mut marker_ids, mut repeat_ids) = (Vec::new(), BTreeSet::new());
+    for (transaction, status) in transactions.iter().zip(&*statuses) {
+        if is_conflict(transaction, status) {
+            let end_to_end_ids = [None, transaction.references.end_to_end_id.as_deref()];
+            marker_ids.extend(end_to_end_ids.map(|id| derive_conflict_id(transaction, id)));
+        } else if status.repeat_of.is_some() {
+            repeat_ids.insert(derive_repeat_id(transaction));
+        }
+    }
+    if (statuses.iter()).all(|status| status.status != WriteStatus::Unknown) {
+        marker_ids.extend(repeat_ids);
+    }
+    let now = Timestamp::read_clock();
+    let markers = Vec::from_iter(
+        marker_ids
+            .into_iter()
+            .map(|id| Operation::build_write(id, now, Command::Marker)),
+    );
+    let answers = execute_in_order(client.get_client(), &markers, |_| {}).await;
+    if let Some(failure) = answers.iter().find(|answer| answer.is_err()) {
+        for (transaction, status) in transactions.iter().zip(statuses) {
+            if is_conflict(transaction, status) {
+                *status = TransactionStatus::from_answer(failure);
+            }
+        }
+    }
+}
+
+/// Corrects the status of each request whose look-up, in `answers`, may have found another payment.
+pub(super) async fn verify_status_requests(
+    client: &IndexedClient,
+    transactions: &[Transaction],
+    answers: &[CallResult],
+    statuses: &mut [TransactionStatus],
+) {
+    let (mut requests, mut lookups) = (Vec::new(), Vec::new());
+    for ((transaction, answer), status) in transactions.iter().zip(answers).zip(statuses) {
+        let (Instruction::StatusRequest(terms), Some(write)) =
+            (&transaction.instruction, get_stored_write(answer))
+        else {
+            continue;
+        };
+        match &write.transfer {
+            Some(transfer) if !terms.matches_transfer(transfer) => {
+                *status = TransactionStatus::from_conflict(write.sequence);
+            }
+            // Under an id that is rejected, every payment is rejected.
+            _ if status.status != WriteStatus::Applied => {}
+            _ => {
+                let end_to_end_id = transaction.references.end_to_end_id.as_deref();
+                let ids = [
+                    derive_conflict_id(transaction, end_to_end_id),
+                    derive_repeat_id(transaction),
+                ];
+                let created_at = Timestamp(u64::MAX);
+                lookups.extend(ids.map(|id| Operation::GetTransfer { id, created_at }));
+                requests.push((transaction, write, status));
+            }
+        }
+    }
+    let markers = client.execute_in_order(&lookups, |_| {}).await;
+    for ((transaction, write, status), markers) in requests.into_iter().zip(markers.as_chunks().0) {
+        verify_settlement(transaction, write, markers, status);
+    }
+}
+
+/// `write` is a settled transfer that has every term that `request` states.
+fn verify_settlement(
+    request: &Transaction,
+    write: &StoredWrite,
+    [conflict_marker, repeat_marker]: &[CallResult; 2],
+    status: &mut TransactionStatus,
+) {
+    // A request may drop the fraction of a second.
+    let truncated_time = write.created_at.0 - write.created_at.0 % MICROSECONDS_PER_SECOND;
+    let has_other_date = ![0, write.created_at.0, truncated_time].contains(&request.created_at.0);
+    // Unlike a `TxId`, a UETR names one payment in any message.
+    let is_repeat = request.references.uetr.is_some() || get_stored_write(repeat_marker).is_some();
+    if conflict_marker.is_err() {
+        *status = TransactionStatus::from_answer(conflict_marker);
+    } else if get_result_code(conflict_marker) != Some(ResultCode::NotFound)
+        || (has_other_date && !is_repeat)
+    {
+        *status = TransactionStatus {
+            status: WriteStatus::Unknown,
+            description: "this id is settled, but possibly for another payment; send the original again for its outcome".into(),
+            ..TransactionStatus::from_conflict(write.sequence)
+        };
+    } else {
+        status.repeat_of = has_other_date.then_some(write.created_at);
+    }
+}

@@ -111,6 +111,7 @@ fn restore_backup(
 ) -> Result<Checkpoint> {
     // Checked first, so that a wrong path leaves the data directory untouched.
     backup.read_state(&[], |_| Ok(()))?;
+    ensure_separate_backup(backup, replica)?;
     let _lock = open_data_directory(
         &OsFileSystem,
         &ReplicaConfig::read_file(config_path)?,

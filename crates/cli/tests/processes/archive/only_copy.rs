@@ -69,7 +69,9 @@ fn never_prune_the_only_copy_through_a_link() {
     cluster.run_command(&backup).expect_success();
     fs::remove_dir_all(root.join("backup/state")).unwrap();
     symlink(root.join("replica-0/data/state"), root.join("backup/state")).unwrap();
-    cluster
-        .run_command(&backup)
-        .expect_failure("no second copy");
+    for command in [backup.replace("create", "restore"), backup] {
+        cluster
+            .run_command(&command)
+            .expect_failure("no second copy");
+    }
 }

@@ -11,6 +11,8 @@ use heronfield_transport::{
     TransportError,
 };
 
+use crate::ReplicaAddress;
+
 /// The size of every chunk but the last of a segment.
 pub(crate) const CHUNK_SIZE: usize = 2 << 20;
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
@@ -61,14 +63,16 @@ impl PeerArchive {
     pub fn connect_peer(
         genesis: &Genesis,
         index: ReplicaIndex,
-        address: &str,
+        address: impl Into<ReplicaAddress>,
         tls_key: &SigningKey,
     ) -> Result<Self, ArchiveQueryError> {
+        let replica: ReplicaAddress = address.into();
         Ok(Self(QueryConnection::start_dial(DialOptions {
-            address: address.to_owned(),
+            address: replica.address.clone(),
             identity: Identity::from_seed(&tls_key.expose_seed())?,
             remote_key: genesis.replicas[usize::from(index)].tls_key.0,
-            hello: Hello::new(genesis.compute_cluster_id().0.0, ConnectionKind::Archive),
+            hello: Hello::new(genesis.compute_cluster_id().0.0, ConnectionKind::Archive)
+                .with_injected_delay(replica.get_injected_delay()),
             limits: LIMITS,
             tag: 0,
             gate: None,

@@ -21,8 +21,7 @@ impl PeerSources {
         let mut peers = VecDeque::new();
         for (index, replica) in (0..).map(ReplicaIndex).zip(&config.replicas) {
             if index != config.index {
-                let archive =
-                    PeerArchive::connect_peer(genesis, index, &replica.address, &tls_key)?;
+                let archive = PeerArchive::connect_peer(genesis, index, replica.clone(), &tls_key)?;
                 peers.push_back((index, archive));
             }
         }

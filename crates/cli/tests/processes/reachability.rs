@@ -6,6 +6,7 @@ use std::os::fd::AsRawFd;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
+use heronfield_protocol::status::Phase;
 use serde_json::Value;
 
 use crate::support::{BackgroundCommand, PROGRAM, TestCluster, wait_until};
@@ -36,35 +37,34 @@ fn fill_backlog(listener: TcpListener) -> (TcpListener, TcpStream) {
 #[test]
 #[cfg(target_os = "linux")]
 fn reach_replicas_at_last_address_of_their_name() {
-    let cluster = TestCluster::init_cluster("");
+    let cluster = TestCluster::init_cluster("--hosts 127.128.0.1");
     let root = cluster.directory.get_root();
     let mut hosts = String::from("::1 replica.test\n");
     let (mut full_listeners, mut silent_listeners) = (Vec::new(), Vec::new());
-    for number in (1..=10).rev() {
+    for number in 1..=9 {
         let host = format!("127.0.0.{number}");
         hosts += &format!("{host} replica.test\n");
         let listeners =
             (0..7).map(|index| TcpListener::bind((&*host, cluster.base_port + index)).unwrap());
         match number {
-            1 => {}
-            2 => silent_listeners.extend(listeners),
+            9 => silent_listeners.extend(listeners),
             _ => full_listeners.extend(listeners.map(fill_backlog)),
         }
     }
-    fs::write(root.join("hosts"), hosts).unwrap();
+    fs::write(root.join("hosts"), hosts + "127.128.0.1 replica.test\n").unwrap();
     for name in ["replica-0/replica.toml", "bank-1/bank.toml"] {
         let text = cluster
             .read_file(name)
-            .replace("\naddress = \"127.0.0.1:", "\naddress = \"replica.test:");
+            .replace("\naddress = \"127.128.0.1:", "\naddress = \"replica.test:");
         assert_eq!(text.matches("replica.test").count(), 7);
         fs::write(root.join(name), text).unwrap();
     }
     let start_program = |arguments: &str| {
-        let mut command = Command::new(PROGRAM);
-        // Debian's package libnss-wrapper.
-        command
-            .env("LD_PRELOAD", "libnss_wrapper.so")
-            .env("NSS_WRAPPER_HOSTS", root.join("hosts"));
+        // The program sees the file `hosts` as /etc/hosts, in a mount namespace of its own.
+        let script = "mount --bind hosts /etc/hosts && exec \"$0\" \"$@\"";
+        let mut command = Command::new("unshare");
+        command.args(["--map-root-user", "--mount", "sh", "-c", script, PROGRAM]);
+        command.env("RESOLV_MULTI", "on");
         BackgroundCommand::start_command(
             command
                 .current_dir(root)
@@ -81,6 +81,28 @@ fn reach_replicas_at_last_address_of_their_name() {
         start_program(arguments).wait_for_exit().expect_success();
     }
     wait_for_healthy_page(&cluster);
+    for listener in silent_listeners {
+        listener.set_nonblocking(true).unwrap();
+        listener
+            .accept()
+            .expect("the resolver lists the working address last");
+    }
+}
+
+#[test]
+fn show_no_leader_that_reaches_no_peer() {
+    let mut cluster = TestCluster::init_cluster("");
+    cluster.start_replicas([0]);
+    cluster.wait_for_status("replica 0 waits for its peers", |report| {
+        (report.replicas[0].recovery).is_some_and(|progress| progress.phase == Phase::Handshake)
+    });
+    for (path, expected) in [
+        ("/cluster.json", "\"is_leader\":false"),
+        ("/metrics", "\nheronfield_leader 0"),
+    ] {
+        let response = cluster.fetch_monitoring_path(0, path);
+        assert!(response.contains(expected), "{response}");
+    }
 }
 
 #[test]

@@ -99,8 +99,8 @@ fn register_peers(registry: &mut Registry, peers: &[PeerStatus]) {
     );
     register(
         "peer_round_trip_seconds",
-        "The smoothed round trip to the peer",
-        |peer| Some(peer.round_trip_us? as f64 / 1e6),
+        "The smoothed round trip to the peer, while it is connected",
+        |peer| Some(peer.round_trip_us.filter(|_| peer.is_connected)? as f64 / 1e6),
     );
 }
 

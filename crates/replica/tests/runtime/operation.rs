@@ -131,7 +131,7 @@ fn serve_archived_segments_of_several_chunks() {
     let archive = PeerArchive::connect_peer(
         &single.genesis,
         single.config.index,
-        &address.to_string(),
+        address.to_string().as_str(),
         &key,
     );
     let archive = archive.unwrap();

@@ -36,11 +36,8 @@ function createSvgElement(name, attributes, text = "") {
   return element;
 }
 
-// A replica that is handing over still votes, but nobody should count on it.
-const isReady = (replica) => replica.is_ready && replica.progress.phase === "ready";
-
 function createStateCell({ is_ready, progress }) {
-  const className = isReady({ is_ready, progress }) ? "ok" : "warning";
+  const className = is_ready ? "ok" : "warning";
   const cell = createElement("td", { className }, progress.phase.replaceAll("_", " "));
   if (!is_ready && progress.total > 0) {
     cell.append(createElement("progress", { max: progress.total, value: progress.completed }));
@@ -74,7 +71,7 @@ function listAlarms(replica, index) {
 
 // Returns the summary's class and text.
 function summarizeCluster({ quorum_size, replicas, seconds, heightChangedAt }) {
-  const readyCount = replicas.filter(isReady).length;
+  const readyCount = replicas.filter((replica) => replica.is_ready).length;
   const spareCount = readyCount - quorum_size;
   if (spareCount < 0) {
     const voterCount = readyCount + replicas.filter((replica) => replica.progress?.phase === "no_quorum").length;

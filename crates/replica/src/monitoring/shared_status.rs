@@ -30,7 +30,7 @@ impl SharedStatus {
         }
     }
 
-    /// Publishes `status`, as not ready if the replica is impaired or cut off from a quorum. Ordering
+    /// Publishes `status`, as not ready if the replica is stopping, impaired or cut off from a quorum. Ordering
     /// itself stays ready, so that it votes as soon as it can.
     pub fn publish_status(&self, mut status: ReplicaStatus) {
         let connected_count = status.peers.iter().filter(|peer| peer.is_connected).count();
@@ -38,7 +38,7 @@ impl SharedStatus {
         if status.progress.phase == Phase::Ready && 3 * connected_count < 2 * status.peers.len() {
             status.progress.phase = Phase::NoQuorum;
         }
-        status.is_ready &= matches!(status.progress.phase, Phase::Ready | Phase::Stopping);
+        status.is_ready &= status.progress.phase == Phase::Ready;
         status.archive = self.archive.lock().clone();
         status.is_archive_discarded = self.is_archive_discarded;
         *self.published.lock() = (Arc::new(status), Instant::now());
@@ -68,6 +68,15 @@ impl SharedStatus {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn report_stopping_replica_as_not_ready() {
+        let shared = SharedStatus::new(ReplicaIndex(0));
+        let mut status = ReplicaStatus::default();
+        (status.is_ready, status.progress.phase) = (true, Phase::Stopping);
+        shared.publish_status(status);
+        assert!(!shared.get_status().is_ready);
+    }
 
     #[test]
     fn report_stuck_ordering_loop_as_not_ready() {

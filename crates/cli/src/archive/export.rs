@@ -20,6 +20,9 @@ use crate::progress::start_item_progress;
 use crate::replica_files::ReplicaFiles;
 
 pub fn run_export(arguments: &ExportArguments, output: &Output) -> Result<()> {
+    if arguments.follow.is_some() {
+        crate::system::ignore_reload_signals()?;
+    }
     let files = ReplicaFiles::read_config(&arguments.config)?;
     let policy = ReplicaConfig::read_file(&arguments.config)?.archive;
     let store = arguments.store.open_for_export(&files.directory)?;

@@ -43,6 +43,8 @@ pub enum ViolationKind {
     UnexpectedExit,
     /// A replica was not ready and voting after the faults had ended.
     NotRecovered,
+    /// An honest leader lost its view although no fault was left.
+    LeaderReplaced,
     /// The load generator's own verification failed.
     LoadNotVerified,
 }
@@ -60,7 +62,7 @@ impl ViolationKind {
             Self::TruncationBeforeStable => "P6",
             Self::SignatureBeforeSync => "P7",
             Self::DuplicateExecution | Self::UnexplainedWrites | Self::LoadNotVerified => "P8",
-            Self::UnexpectedExit | Self::NotRecovered => "recovery",
+            Self::UnexpectedExit | Self::NotRecovered | Self::LeaderReplaced => "recovery",
         }
     }
 }

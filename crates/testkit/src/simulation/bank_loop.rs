@@ -168,3 +168,71 @@ impl BankLoop {
         });
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use heronfield_protocol::{Request, RequestHeader, Route, Timestamp};
+    use heronfield_state::BankKeys;
+
+    use super::*;
+    use crate::simulation::bank::{SESSION_ID, get_bank_id};
+    use crate::simulation::{Hardware, Settings, Simulation};
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    fn start_cluster() -> Simulation {
+        let mut cluster =
+            Simulation::start_cluster(Settings::new_for_load(1, Hardware::default()), 1);
+        cluster.run_for(SECOND);
+        cluster
+    }
+
+    #[test]
+    fn disconnect_a_bank_while_its_key_is_revoked() {
+        let mut cluster = start_cluster();
+        cluster.set_bank_rate(0, 100.0);
+        for keys in [Vec::new(), vec![cluster.keys.bank_keys[0].get_public_key()]] {
+            let update = BankKeys {
+                bank_id: get_bank_id(0),
+                keys,
+            };
+            for machine in 0..cluster.machines.len() {
+                cluster.update_bank_keys(machine, vec![update.clone()]);
+            }
+            cluster.run_for(2 * SECOND);
+            assert_eq!(cluster.count_answered_calls() == 0, update.keys.is_empty());
+        }
+    }
+
+    /// A bank may send 10,000 requests per second, after a burst of 1,000.
+    #[test]
+    fn leave_a_flood_of_refused_requests_in_its_connection() {
+        let mut cluster = start_cluster();
+        let key = &cluster.keys.bank_keys[0];
+        let header = RequestHeader {
+            bank_id: get_bank_id(0),
+            public_key: key.get_public_key(),
+            session_id: SESSION_ID,
+            route: Route::BROADCAST,
+            nonce: 0,
+            expires_at: Timestamp(1),
+            operation_count: 1,
+        };
+        let cluster_id = cluster.keys.committee.get_cluster_id();
+        let request = Request::build_signed(header, &[], cluster_id, key).unwrap();
+        for _ in 0..20_000 {
+            let frame = Frame::Request(request.as_bytes().to_vec());
+            cluster
+                .network
+                .send_frame(cluster.get_bank_node(0), 0, frame, Duration::ZERO);
+        }
+        cluster.run_for(SECOND);
+        let refusal_count = cluster.coverage.get_count("other_refusal");
+        assert!(
+            (5_000..11_500).contains(&refusal_count),
+            "refusal_count={refusal_count}"
+        );
+        cluster.run_for(3 * SECOND);
+        assert_eq!(cluster.coverage.get_count("other_refusal"), 20_000);
+    }
+}

@@ -35,6 +35,7 @@ const REQUIRED_PATHS: &[&str] = &[
     "inline_requests",
     "state_synchronization",
     "state_unavailable",
+    "steady_period",
     "timeout_on_equivocation",
     "timeout_on_handover",
     "timeout_on_suspects",

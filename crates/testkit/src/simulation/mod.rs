@@ -37,11 +37,12 @@ mod settlement_bank;
 mod verification;
 mod view_reset;
 
+use std::collections::BTreeSet;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
 use hashbrown::HashMap;
-use heronfield_protocol::{Height, OperationId, PeerMessage, ReplicaIndex, ReplicaStatus};
+use heronfield_protocol::{Height, OperationId, PeerMessage, ReplicaIndex, ReplicaStatus, View};
 
 use self::bank::Bank;
 use self::bank_traffic::EXTRA_BANK_NODE_COUNT;
@@ -57,7 +58,7 @@ pub use self::load_report::{CounterSnapshot, LoadReport};
 use self::lying_bank::LyingBank;
 use self::machine::Machine;
 use self::network::{Channel, Network};
-pub use self::network::{LinkConditions, NodeId};
+pub use self::network::{DialTiming, LinkConditions, NodeId};
 pub use self::open_load::MONTH_END_EXPONENT;
 use self::open_load::OpenLoad;
 use self::process::{Stage, StageOutput};
@@ -119,6 +120,8 @@ pub struct Simulation {
     pub hooks: Hooks,
     /// The machine that released the latest signature.
     last_signer: NodeId,
+    /// The views that a replica has asked its peers to end, because of a real or feigned lost record.
+    requested_view_ends: BTreeSet<View>,
     invariants: Invariants,
     coverage: Coverage,
     trace: DefaultHasher,
@@ -142,7 +145,7 @@ impl Simulation {
                 random.draw_seed(),
                 node_count,
                 settings.packet_bytes,
-                settings.hardware.is_some(),
+                settings.dial_timing,
             ),
             open_loads: vec![OpenLoad::default(); settings.bank_count],
             banks: banks.collect(),
@@ -155,6 +158,7 @@ impl Simulation {
             hooks: Hooks::default(),
             message_filter: None,
             last_signer: 0,
+            requested_view_ends: BTreeSet::new(),
             invariants: Invariants::new(&keys, &settings, &machines),
             coverage: Coverage::default(),
             trace: DefaultHasher::new(),

@@ -88,7 +88,7 @@ impl Simulation {
         }
     }
 
-    fn update_bank_keys(&mut self, machine: NodeId, updates: Vec<BankKeys>) {
+    pub(super) fn update_bank_keys(&mut self, machine: NodeId, updates: Vec<BankKeys>) {
         for update in updates {
             let (bank_id, process) = (update.bank_id, self.machines[machine].process.as_mut());
             if process.is_some_and(|process| process.bank_keys.replace_keys(update)) {
@@ -241,6 +241,9 @@ impl Simulation {
         };
         for (delay, message) in messages {
             self.observe_block(&message);
+            if let PeerMessage::ViewChangeRequest(view) = message {
+                self.requested_view_ends.insert(view);
+            }
             let filter = self.message_filter.as_mut();
             if filter.is_none_or(|filter| filter(machine, receiver, &message)) {
                 let get_delay = self.hooks.message_delay.as_mut();

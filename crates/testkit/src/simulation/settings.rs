@@ -10,7 +10,7 @@ use heronfield_state::StateConfig;
 use heronfield_storage::WalConfig;
 
 use super::hardware::Hardware;
-use super::network::{ETHERNET_PACKET_BYTES, NodeId};
+use super::network::{DialTiming, ETHERNET_PACKET_BYTES, NodeId};
 use super::random::Random;
 
 const MAX_SEGMENTS_PER_SECOND: f64 = 25.0;
@@ -68,8 +68,10 @@ pub struct Settings {
     pub site_round_trips: Vec<Vec<Duration>>,
     /// The largest payload of a packet, which is the unit of loss.
     pub packet_bytes: usize,
-    /// Whether the model checks every outcome and the stages check their invariants at every step.
-    /// Both take time in proportion to the state. Otherwise the stages check at one step in 256.
+    /// How long connections take to open.
+    pub dial_timing: DialTiming,
+    /// Whether the checks run that take time in proportion to the state: the model of every outcome,
+    /// the read-back of the voting record, and ordering's invariants at every step, not one in 256.
     pub has_exhaustive_checks: bool,
 }
 
@@ -124,6 +126,7 @@ impl Settings {
             hardware: None,
             site_round_trips: Vec::new(),
             packet_bytes: ETHERNET_PACKET_BYTES,
+            dial_timing: DialTiming::Random,
             has_exhaustive_checks: true,
         }
     }
@@ -139,7 +142,12 @@ impl Settings {
             accounts_per_bank: 2,
             max_calls_per_submission: 0,
             call_timeout: Limits::default().timeout,
-            parameters: Parameters::default(),
+            // The disks are in memory.
+            parameters: Parameters {
+                retention_bytes: 128 << 20,
+                min_retention_us: 0,
+                ..Parameters::default()
+            },
             consensus: ConsensusConfig::default(),
             wal: WalConfig {
                 segment_size: 1 << 20,
@@ -153,6 +161,7 @@ impl Settings {
             max_sync_latency: Duration::from_micros(500),
             hardware: Some(hardware),
             site_round_trips: vec![vec![Duration::from_millis(20)]],
+            dial_timing: DialTiming::Realistic,
             has_exhaustive_checks: false,
             ..Self::new(7)
         }

@@ -4,21 +4,39 @@ use heronfield_protocol::Height;
 use heronfield_recovery::WalStage;
 use heronfield_recovery::view_reset::{Report, StoppedReplica};
 use heronfield_state::StoredState;
+use heronfield_storage::{
+    DataDirectory, IoError, create_directory_durably, read_file, replace_file,
+};
 
-use super::machine::{STATE_PATH, WAL_PATH};
+use super::machine::{DATA_PATH, STATE_PATH};
 use super::{NodeId, Simulation};
 
 impl Simulation {
+    /// Copies the state of the stopped replica on `source` to the wiped disk of `machine`, as the
+    /// restore of a backup does.
+    pub fn copy_state(&mut self, source: NodeId, machine: NodeId) -> Result<(), IoError> {
+        let [source_files, files] =
+            [source, machine].map(|node| self.machines[node].disk.mount_file_system());
+        create_directory_durably(&*files, STATE_PATH.as_ref())?;
+        for (path, _) in self.machines[source].disk.list_files(STATE_PATH.as_ref()) {
+            replace_file(
+                &*files,
+                &path,
+                &read_file(&*source_files, &path)?.unwrap_or_default(),
+            )?;
+        }
+        Ok(())
+    }
+
     /// Opens the WAL of the stopped replica on `machine`.
     pub fn open_stopped_replica(&self, machine: NodeId) -> StoppedReplica {
         let (machine, keys) = (&self.machines[machine], &self.keys);
         let file_system = machine.disk.mount_file_system();
-        let log = WalStage::open_log(
-            file_system,
-            WAL_PATH.as_ref(),
-            self.settings.wal,
-            &keys.committee,
-        );
+        let identity = keys.get_identity(machine.index);
+        let directory =
+            DataDirectory::open_for_replica(&*file_system, DATA_PATH.as_ref(), identity);
+        let wal_path = directory.expect("the replica is stopped").get_wal_path();
+        let log = WalStage::open_log(file_system, &wal_path, self.settings.wal, &keys.committee);
         let key = keys.consensus_keys[usize::from(machine.index)].clone();
         StoppedReplica::new(
             &keys.genesis,

@@ -4,6 +4,7 @@
 
 mod byzantine;
 mod liveness;
+mod load;
 mod power_loss;
 mod scenario;
 mod seeds;

@@ -39,7 +39,14 @@ pub(super) fn flood_from_three_banks(options: &CaseOptions, seed: u64) -> Trial 
 
 pub(super) fn saturate_links(options: &CaseOptions, seed: u64) -> Trial {
     let mbit = options.mbit / 4.0;
-    let capacity = measure_capacity(&CaseOptions { mbit, ..*options }, seed);
+    let capacity = measure_capacity(
+        &CaseOptions {
+            mbit,
+            capacity: None,
+            ..*options
+        },
+        seed,
+    );
     let mut trial = Trial::start_load(options, seed);
     let cluster = &mut trial.cluster;
     for machine in 0..cluster.machines.len() {
@@ -171,6 +178,7 @@ fn require_full_service(trial: &mut Trial, report: &LoadReport, max_view_changes
 
 /// Requires that an overloaded cluster divides nearly all of its `capacity` fairly.
 fn require_capacity(mut trial: Trial, capacity: f64) -> Trial {
+    trial.capacity = Some(capacity);
     let start = trial.cluster.run_period(2 * SECOND).start;
     let period = trial.cluster.run_period(3 * SECOND);
     let (_, report) = trial.measure_now(&period);

@@ -89,6 +89,9 @@ pub struct CaseOptions {
     /// For how long the quorum is lost.
     #[arg(long, default_value_t = 25, requires = "cases", value_parser = clap::value_parser!(u16).range(1..=240))]
     pub outage_seconds: u16,
+    /// The calls per second that the cluster can answer [default: measured by another simulation]
+    #[arg(long, requires = "cases", value_parser = clap::value_parser!(u32).range(100..=10_000_000))]
+    pub capacity: Option<u32>,
 }
 
 fn parse_resource(text: &str) -> Result<f64, String> {

@@ -46,6 +46,7 @@ fn measure_outage(
         ..build_settings(options)
     };
     let mut trial = Trial::start_with(settings, options.rate.into(), MONTH_END_EXPONENT, seed);
+    trial.capacity = Some(capacity);
     let cluster = &mut trial.cluster;
     let outage_start = cluster.take_snapshot();
     run_outage(cluster, SECOND * options.outage_seconds.into());

@@ -47,6 +47,8 @@ pub struct CaseReport {
     pub baseline: LoadReport,
     /// The period that the targets are about.
     pub measured: LoadReport,
+    /// The calls per second that the cluster can answer, if a target depends on that.
+    pub capacity_per_s: Option<f64>,
     /// The limits of the case.
     pub targets: Vec<Target>,
     /// The promises that were broken.
@@ -69,6 +71,9 @@ impl Display for CaseReport {
         writeln!(formatter, "{}, seed {}", case.get_name(), self.seed)?;
         writeln!(formatter, "  baseline: {}", self.baseline)?;
         writeln!(formatter, "  measured: {}", self.measured)?;
+        if let Some(capacity) = self.capacity_per_s {
+            writeln!(formatter, "  capacity: {capacity:.0} calls/s")?;
+        }
         for Target {
             name,
             value,
@@ -97,6 +102,7 @@ pub(super) struct Trial {
     /// The baseline and the measured period, once the trial has ended.
     reports: Option<(LoadReport, LoadReport)>,
     targets: Vec<Target>,
+    pub capacity: Option<f64>,
 }
 
 pub(super) fn build_settings(options: &CaseOptions) -> Settings {
@@ -107,8 +113,11 @@ pub(super) fn build_settings(options: &CaseOptions) -> Settings {
 }
 
 /// Returns the most calls per second that a cluster without faults answers, from a separate
-/// simulation in which the load grows until a fifth of it waits.
+/// simulation in which the load grows until a third of it waits.
 pub(super) fn measure_capacity(options: &CaseOptions, seed: u64) -> f64 {
+    if let Some(capacity) = options.capacity {
+        return capacity.into();
+    }
     let mut cluster = Simulation::start_cluster(build_settings(options), seed);
     cluster.run_for(START_TIME);
     let (mut rate, mut capacity) = (f64::from(options.rate), 0.0_f64);
@@ -118,7 +127,7 @@ pub(super) fn measure_capacity(options: &CaseOptions, seed: u64) -> f64 {
         let period = cluster.run_period(SECOND);
         let report = cluster.measure_load(&period);
         capacity = capacity.max(report.answered_per_s);
-        if report.answered_per_s < 0.8 * report.offered_per_s
+        if report.answered_per_s < 0.67 * report.offered_per_s
             || !cluster.get_violations().is_empty()
         {
             return capacity;
@@ -143,10 +152,14 @@ impl Trial {
         cluster.run_for(START_TIME);
         cluster.set_total_rate(rate, exponent);
         cluster.run_for(WARM_UP_TIME);
+        let baseline_period = cluster.run_period(BASELINE_TIME);
+        // A fault must not delay the last calls of the baseline.
+        cluster.run_for(SECOND / 2);
         Self {
-            baseline_period: cluster.run_period(BASELINE_TIME),
+            baseline_period,
             cluster,
             reports: None,
+            capacity: None,
             targets: Vec::new(),
         }
     }
@@ -205,6 +218,7 @@ impl Trial {
             seed,
             baseline,
             measured,
+            capacity_per_s: self.capacity,
             targets: self.targets,
             violations: self.cluster.get_violations().clone(),
             trace_hash: self.cluster.get_trace_hash(),

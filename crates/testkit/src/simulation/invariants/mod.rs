@@ -15,7 +15,7 @@ use bytes::Bytes;
 use hashbrown::HashMap;
 use heronfield_protocol::{
     Block, BlockRef, Checkpoint, CommittedBlock, Committee, Digest, Height, ReplicaIndex,
-    SignedStatement, Slot, Statement, View,
+    SignedStatement, Slot, Statement, Suspect, View,
 };
 use heronfield_safety::VotingRecord;
 
@@ -194,6 +194,13 @@ impl Invariants {
         heights.max().unwrap_or(self.genesis_block.height)
     }
 
+    /// Returns whether an honest replica has suspected the leader of `view`.
+    pub fn is_suspected(&self, view: View) -> bool {
+        let key = (Suspect::DOMAIN, Suspect(view).get_position());
+        (self.machines.iter())
+            .any(|facts| !facts.is_byzantine && facts.statements.contains_key(&key))
+    }
+
     pub fn get_last_commit_time(&self, machine: NodeId) -> Duration {
         self.machines[machine].last_commit_time
     }
@@ -224,6 +231,9 @@ impl Invariants {
             .as_mut()
             .expect("settings.has_exhaustive_checks is set");
         chain.retain(|committed| committed.block.height <= height);
+        let last_block = chain.last().map(|committed| committed.block.get_ref());
+        self.committed_blocks
+            .extend(last_block.map(|block| (block.view, block)));
         self.outcome_checker = create_outcome_checker(keys, settings);
         for committed in chain {
             let result = self

@@ -36,6 +36,17 @@ const FRAME_HEADER_BYTES: usize = 4;
 /// A machine or a bank. Machines come first, and machine `i < n` runs replica `i`.
 pub type NodeId = usize;
 
+/// How long two nodes take to connect once they can.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DialTiming {
+    /// One message delay.
+    Immediate,
+    /// Any time up to the transport's longest back-off, and mostly a short one.
+    Random,
+    /// The transport's back-off, and then a handshake that waits for the listener's earlier ones.
+    Realistic,
+}
+
 /// The kinds of connection between two nodes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Channel {
@@ -163,9 +174,9 @@ pub struct Network {
     routes: HashMap<Route, RouteState>,
     routes_by_sender: Vec<Vec<Route>>,
     pub medium: Medium,
-    /// When each node has finished its handshakes. With `None` they take no time, and the delays of
-    /// dials are drawn to explore interleavings instead of following the back-off.
-    handshake_end_times: Option<Vec<Duration>>,
+    dial_timing: DialTiming,
+    /// When each node has finished its handshakes.
+    handshake_end_times: Vec<Duration>,
     running_nodes: BTreeSet<NodeId>,
     /// The time since which each (sender, receiver) pair has been cut.
     cut_times: BTreeMap<(NodeId, NodeId), Duration>,
@@ -177,7 +188,7 @@ pub struct Network {
 }
 
 impl Network {
-    pub fn new(seed: u64, node_count: usize, packet_bytes: usize, has_timed_dials: bool) -> Self {
+    pub fn new(seed: u64, node_count: usize, packet_bytes: usize, dial_timing: DialTiming) -> Self {
         Self {
             origin: Instant::now(),
             now: Duration::ZERO,
@@ -186,7 +197,8 @@ impl Network {
             routes: HashMap::new(),
             routes_by_sender: vec![Vec::new(); node_count],
             medium: Medium::new(node_count, packet_bytes),
-            handshake_end_times: has_timed_dials.then(|| vec![Duration::ZERO; node_count]),
+            handshake_end_times: vec![Duration::ZERO; node_count],
+            dial_timing,
             running_nodes: BTreeSet::new(),
             cut_times: BTreeMap::new(),
             disabled_pairs: BTreeSet::new(),
@@ -433,10 +445,11 @@ impl Network {
     }
 
     fn schedule_dial(&mut self, route: Route, max_delay: Duration) {
-        let delay = match self.handshake_end_times {
-            None => self.random.draw_skewed_duration(max_delay),
+        let delay = match self.dial_timing {
+            DialTiming::Immediate => Duration::ZERO,
+            DialTiming::Random => self.random.draw_skewed_duration(max_delay),
             // The back-off doubles, so it is about as long as the time without a connection.
-            Some(_) => {
+            DialTiming::Realistic => {
                 let backoff = self.now - self.routes[&route].closed_at;
                 self.random
                     .draw_duration(backoff.clamp(MIN_REDIAL_DELAY, max_delay))
@@ -459,9 +472,9 @@ impl Network {
         }
         self.connection_count += 1;
         let mut delay = Duration::ZERO;
-        if let Some(end_times) = &mut self.handshake_end_times {
+        if self.dial_timing == DialTiming::Realistic {
             // TCP, TLS and the hello take a round trip each. Only a machine has many handshakes.
-            let end_time = &mut end_times[route.sender.min(route.receiver)];
+            let end_time = &mut self.handshake_end_times[route.sender.min(route.receiver)];
             *end_time = self.now.max(*end_time) + HANDSHAKE_TIME;
             delay = *end_time - self.now + 5 * self.routes[&route].flow.base_delay;
         }

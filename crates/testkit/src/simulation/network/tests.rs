@@ -6,7 +6,7 @@ const DELAY: Duration = Duration::from_millis(10);
 
 /// Connects node 0 to nodes 1 and 2 with state-transfer connections.
 fn connect_nodes() -> Network {
-    let mut network = Network::new(1, 3, ETHERNET_PACKET_BYTES, false);
+    let mut network = Network::new(1, 3, ETHERNET_PACKET_BYTES, DialTiming::Immediate);
     (1..3).for_each(|node| network.add_link(0, node, Channel::Transfer, DELAY));
     (0..3).for_each(|node| network.start_node(node));
     run_until_idle(&mut network);

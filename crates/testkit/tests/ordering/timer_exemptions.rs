@@ -12,7 +12,7 @@ use crate::{ALL, SECOND, assert_max_latency, get_follower, list_all_except};
 fn replace_censoring_leader_that_renews_its_run_ahead_with_small_blocks() {
     let mut cluster = Cluster::start_replicas();
     let leader = cluster.get_leader();
-    cluster.link_filter = Box::new(move |_, receiver, message| match message {
+    cluster.set_link_filter(move |_, receiver, message| match message {
         PeerMessage::Checkpoint(_) => Some(Duration::from_millis(600)),
         PeerMessage::Requests(_) if receiver == leader => None,
         _ => Some(Duration::ZERO),
@@ -37,7 +37,7 @@ fn stop_checkpoints_until_view_change(cluster: &mut Cluster) {
     let excluded = [4, 5].map(|distance| get_follower(cluster, distance));
     cluster.checkpoint_withholders = faulty.to_vec();
     let mut has_view_ended = false;
-    cluster.link_filter = Box::new(move |sender, receiver, message| {
+    cluster.set_link_filter(move |sender, receiver, message| {
         has_view_ended |= matches!(message, PeerMessage::NewView(_));
         let is_dropped = faulty.contains(&sender)
             || (matches!(message, PeerMessage::Blocks { .. }) && !has_view_ended);

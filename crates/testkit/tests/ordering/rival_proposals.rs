@@ -22,7 +22,7 @@ fn count_logged_rivals(chain_lengths: impl IntoIterator<Item = u64>) -> u64 {
     cluster.run_for(15 * SECOND);
     let first_proposal = Rc::new(RefCell::new(None));
     let captured = first_proposal.clone();
-    cluster.link_filter = Box::new(move |_, _, message| match message {
+    cluster.set_link_filter(move |_, _, message| match message {
         PeerMessage::Proposal(proposal) => {
             captured.borrow_mut().get_or_insert(proposal.clone());
             None
@@ -41,6 +41,7 @@ fn count_logged_rivals(chain_lengths: impl IntoIterator<Item = u64>) -> u64 {
     );
     let digest = cluster.submit_sized(1, 1, REQUEST_BYTES, &[follower]);
     cluster.run_for(Duration::from_millis(30));
+    let genesis_time = cluster.simulation.get_genesis().timestamp;
     let wal_bytes = cluster.get_wal_bytes(follower);
     for (rival_index, chain_length) in (0..).zip(chain_lengths) {
         let mut chain: Vec<Block> = Vec::new();
@@ -48,7 +49,7 @@ fn count_logged_rivals(chain_lengths: impl IntoIterator<Item = u64>) -> u64 {
             let header = BlockHeader {
                 height: Height(block.height.0 + offset),
                 parent_digest: chain.first().map_or(block.parent_digest, Block::get_digest),
-                timestamp: Timestamp(2_000_000 + rival_index + offset),
+                timestamp: Timestamp(genesis_time.0 + 2_000_000 + rival_index + offset),
                 request_digests: vec![digest],
                 ..(*block).clone()
             };

@@ -65,7 +65,7 @@ fn send_no_surplus_forwards_while_blocks_are_full() {
     let followers = list_all_except(cluster.get_leader());
     let max_forward_count = Rc::new(Cell::new(0));
     let counter = max_forward_count.clone();
-    cluster.link_filter = Box::new(move |_, _, message| {
+    cluster.set_link_filter(move |_, _, message| {
         if let PeerMessage::Requests(requests) = message {
             counter.set(counter.get().max(requests.len()));
         }
@@ -110,7 +110,7 @@ fn admit_requests_on_a_leader_whose_clock_was_set_back() {
 fn replace_a_slow_leader_while_forwards_are_saturated() {
     let mut cluster = Cluster::start_replicas();
     let (view, leader) = (cluster.get_view(), cluster.get_leader());
-    cluster.link_filter = Box::new(move |sender, _, _| {
+    cluster.set_link_filter(move |sender, _, _| {
         Some(Duration::from_millis(400) * u32::from(sender == leader))
     });
     for index in 0..1000 {

@@ -44,7 +44,7 @@ fn mute_peer_that_shows_invalid_signature_as_forgotten_vote() {
     cluster.schedule_input(Duration::ZERO, receiver, input);
     let echo_count = Rc::new(Cell::new(0));
     let counter = Rc::clone(&echo_count);
-    cluster.link_filter = Box::new(move |from, to, message| {
+    cluster.set_link_filter(move |from, to, message| {
         if (from, to) == (receiver, sender) && matches!(message, PeerMessage::HeartbeatEcho(_)) {
             counter.set(counter.get() + 1);
         }
@@ -64,7 +64,7 @@ fn commit_with_faulty_votes_and_cut_power(are_signatures_valid: bool) -> bool {
     cluster.checkpoint_withholders = faulty.to_vec();
     let intercepted = Rc::new(RefCell::new(Vec::new()));
     let votes = Rc::clone(&intercepted);
-    cluster.link_filter = Box::new(move |sender, receiver, message| match message {
+    cluster.set_link_filter(move |sender, receiver, message| match message {
         _ if excluded.contains(&sender) || excluded.contains(&receiver) => None,
         PeerMessage::Commit(vote) if faulty.contains(&sender) => {
             votes.borrow_mut().push((receiver, *vote));
@@ -90,11 +90,11 @@ fn commit_with_faulty_votes_and_cut_power(are_signatures_valid: bool) -> bool {
     }
     let has_committed = cluster.commit_times.contains_key(&digest);
     ALL.into_iter().for_each(|index| cluster.cut_power(index));
-    cluster.link_filter = Box::new(|_, _, _| Some(Duration::ZERO));
+    cluster.set_link_filter(|_, _, _| Some(Duration::ZERO));
     for index in ALL.into_iter().filter(|index| !faulty.contains(index)) {
         cluster.start_replica(index);
     }
-    // The cluster asserts that every height executes the same block as before.
+    // The simulator checks that every height executes the same block as before.
     cluster.run_for(SECOND);
     assert_max_latency(&cluster.run_load(SECOND / 5, &ALL), 42);
     has_committed

@@ -49,7 +49,7 @@ fn measure_censored_latency(
 fn assert_censored_request_commits(conceal_omission: impl FnMut(&mut Cluster, usize, Digest)) {
     let mut cluster = Cluster::start_replicas();
     let leader = cluster.get_leader();
-    cluster.link_filter = Box::new(move |_, receiver, message| {
+    cluster.set_link_filter(move |_, receiver, message| {
         (receiver != leader || !matches!(message, PeerMessage::Requests(_)))
             .then_some(Duration::ZERO)
     });
@@ -99,7 +99,7 @@ fn replace_leader_that_names_request_in_block_that_never_commits() {
 fn measure_latency_under_two_censors(throttle_steps: [u32; 2]) -> Duration {
     let mut cluster = Cluster::start_replicas();
     let censors = [cluster.get_leader(), get_follower(&cluster, 1)];
-    cluster.link_filter = Box::new(move |sender, receiver, message| match message {
+    cluster.set_link_filter(move |sender, receiver, message| match message {
         PeerMessage::Checkpoint(_) => Some(12 * STEP),
         PeerMessage::Proposal(proposal)
             if sender == censors[1] && proposal.view_proof.is_some() =>
@@ -137,7 +137,7 @@ fn replace_two_leaders_that_combine_every_timer_exemption() {
 fn replace_leader_whose_colluding_bank_occupies_the_forwards() {
     let mut cluster = Cluster::start_replicas();
     let leader = cluster.get_leader();
-    cluster.link_filter = Box::new(move |_, receiver, message| match message {
+    cluster.set_link_filter(move |_, receiver, message| match message {
         _ if receiver == leader && is_censored_forward(message) => None,
         PeerMessage::Requests(_) if receiver == leader => Some(15 * STEP),
         _ => Some(Duration::ZERO),
@@ -206,7 +206,7 @@ fn bound_relayed_bodies_ahead_of_forwards_when_commit_rate_collapses() {
     flood_leader(&mut cluster, 8);
     let (follower, body_count) = (get_follower(&cluster, 1), Rc::new(Cell::new(0)));
     let counter = body_count.clone();
-    cluster.link_filter = Box::new(move |_, receiver, message| {
+    cluster.set_link_filter(move |_, receiver, message| {
         if let PeerMessage::InlineRequests(inline) = message
             && receiver == follower
         {

@@ -29,7 +29,7 @@ fn measure_catch_up(faulty_index: usize, is_unsolicited: bool) -> Duration {
     let faulty = list_all_except(lagging)[faulty_index];
     let traffic = Rc::new(RefCell::new(Traffic::default()));
     let shared = Rc::clone(&traffic);
-    cluster.link_filter = Box::new(move |sender, receiver, message| {
+    cluster.set_link_filter(move |sender, receiver, message| {
         let mut traffic = shared.borrow_mut();
         match message {
             PeerMessage::Proposal(proposal) => {

@@ -15,7 +15,7 @@ fn commit_when_honest_replicas_certify_different_heights() {
     let view = cluster.get_view();
     let distant = get_follower(&cluster, 4);
     let faulty = [5, 6].map(|distance| get_follower(&cluster, distance));
-    cluster.link_filter = Box::new(move |sender, receiver, message| match message {
+    cluster.set_link_filter(move |sender, receiver, message| match message {
         _ if sender == distant => Some(Duration::from_millis(40)),
         _ if !faulty.contains(&sender) => Some(Duration::ZERO),
         PeerMessage::Prepare(vote) => {

@@ -67,7 +67,11 @@ fn become_ready_after_a_late_loss_without_matching_a_skipped_root() {
         view_proof: None,
         evidence: None,
         witnessed: WitnessedVotes {
-            prepare: Some(cluster.sign_statement(REPLICA_INDEX, forgotten_vote)),
+            prepare: Some(
+                cluster
+                    .simulation
+                    .sign_statement(REPLICA_INDEX, forgotten_vote),
+            ),
             ..WitnessedVotes::default()
         },
         is_record_lost: false,

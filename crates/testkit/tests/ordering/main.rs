@@ -1,5 +1,4 @@
-//! The timing of ordering on a virtual clock, with 20 ms round trips. Every test also checks that
-//! replicas agree on the chain and that none signs twice for one position.
+//! The timing of ordering in the simulator, with 20 ms round trips and all of its checks at every step.
 
 mod catch_up;
 mod censorship;
@@ -62,7 +61,7 @@ fn skip_two_crashed_leaders_without_timeout() {
 fn replace_two_leaders_that_withhold_proposals() {
     let mut cluster = Cluster::start_replicas();
     let faulty = [cluster.get_leader(), get_follower(&cluster, 1)];
-    cluster.link_filter = Box::new(move |sender, _, message| {
+    cluster.set_link_filter(move |sender, _, message| {
         (!faulty.contains(&sender) || !matches!(message, PeerMessage::Proposal(_)))
             .then_some(Duration::ZERO)
     });
@@ -73,7 +72,7 @@ fn replace_two_leaders_that_withhold_proposals() {
 fn hand_over_before_planned_stop() {
     let mut cluster = Cluster::start_replicas();
     let leader = cluster.get_leader();
-    cluster.stop_replica(leader);
+    cluster.simulation.stop_replica(leader);
     assert_max_latency(&cluster.run_load(SECOND, &ALL), 90);
     assert_eq!(cluster.list_running(), list_all_except(leader));
 }
@@ -100,7 +99,7 @@ fn send_bodies_inline_after_one_fetch() {
 #[test]
 fn fetch_bodies_of_a_full_window_in_parallel() {
     let mut cluster = Cluster::start_with_window(64);
-    cluster.link_filter = Box::new(|_, _, message| match message {
+    cluster.set_link_filter(|_, _, message| match message {
         PeerMessage::InlineRequests(_) => None,
         PeerMessage::Bodies { .. } => Some(Duration::from_millis(90)),
         _ => Some(Duration::ZERO),
@@ -119,7 +118,7 @@ fn fetch_bodies_of_a_full_window_in_parallel() {
 fn replace_censoring_leader() {
     let mut cluster = Cluster::start_replicas();
     let leader = cluster.get_leader();
-    cluster.link_filter = Box::new(move |_, receiver, message| {
+    cluster.set_link_filter(move |_, receiver, message| {
         (receiver != leader || !matches!(message, PeerMessage::Requests(_)))
             .then_some(Duration::ZERO)
     });
@@ -133,7 +132,7 @@ fn replace_censoring_leader() {
 fn replace_slow_leader() {
     let mut cluster = Cluster::start_replicas();
     let leader = cluster.get_leader();
-    cluster.link_filter = Box::new(move |sender, _, _| {
+    cluster.set_link_filter(move |sender, _, _| {
         Some(Duration::from_millis(if sender == leader {
             300
         } else {
@@ -148,7 +147,7 @@ fn replace_slow_leader() {
 fn follow_chain_without_proposals() {
     let mut cluster = Cluster::start_replicas();
     let follower = get_follower(&cluster, 3);
-    cluster.link_filter = Box::new(move |_, receiver, message| {
+    cluster.set_link_filter(move |_, receiver, message| {
         (receiver != follower || !matches!(message, PeerMessage::Proposal(_)))
             .then_some(Duration::ZERO)
     });
@@ -196,13 +195,13 @@ fn vote_only_in_later_view_after_wipe_or_rollback() {
     for is_rollback in [false, true] {
         let mut cluster = Cluster::start_replicas();
         let (view, follower) = (cluster.get_view(), get_follower(&cluster, 3));
-        let snapshot = cluster.disks[follower].take_snapshot();
+        cluster.simulation.save_disk(follower);
         cluster.run_load(SECOND / 5, &ALL);
         cluster.cut_power(follower);
         if is_rollback {
-            cluster.disks[follower].restore_snapshot(&snapshot);
+            cluster.simulation.restore_disk(follower);
         } else {
-            cluster.disks[follower].wipe_contents();
+            cluster.simulation.wipe_disk(follower);
         }
         cluster.start_replica(follower);
         cluster.run_for(2 * SECOND);

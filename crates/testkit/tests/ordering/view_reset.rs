@@ -1,4 +1,4 @@
-//! View resets. The cluster itself asserts that no executed block is replaced.
+//! View resets. The simulator checks that no executed block is replaced.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -8,7 +8,7 @@ use heronfield_consensus::FullBlock;
 use heronfield_protocol::peer_message::{Heartbeat, LatestCertificates};
 use heronfield_protocol::{
     Block, BlockHeader, ClusterId, Height, PeerMessage, ReplicaIndex, Request, RulesVersion,
-    SigningKey, View,
+    SigningKey, StateEvent, View,
 };
 use heronfield_recovery::OrderingInput;
 use heronfield_recovery::view_reset::{Plan, PlanError, Report, ResetApproval};
@@ -19,13 +19,19 @@ use crate::{ALL, SECOND, assert_max_latency};
 /// Stops every replica, erases the disks of the first `lost_count`, and returns all reports.
 fn lose_disks(cluster: &mut Cluster, lost_count: usize) -> Vec<Report> {
     ALL.into_iter().for_each(|index| cluster.cut_power(index));
-    (0..lost_count).for_each(|index| cluster.lose_disk(index));
-    cluster.link_filter = Box::new(|_, _, _| Some(Duration::ZERO));
-    Vec::from_iter(ALL.map(|index| cluster.create_report(index)))
+    (0..lost_count).for_each(|index| cluster.simulation.wipe_disk(index));
+    cluster.set_link_filter(|_, _, _| Some(Duration::ZERO));
+    Vec::from_iter(ALL.map(|index| cluster.simulation.create_reset_report(index)))
 }
 
 fn approve_plan(cluster: &Cluster, plan: &Plan, indexes: &[usize]) -> Vec<ResetApproval> {
-    let approve = |&index| cluster.open_stopped(index).approve_plan(plan).unwrap();
+    let approve = |&index| {
+        cluster
+            .simulation
+            .open_stopped_replica(index)
+            .approve_plan(plan)
+            .unwrap()
+    };
     indexes.iter().map(approve).collect()
 }
 
@@ -39,7 +45,7 @@ fn complete_reset(cluster: &mut Cluster, plan: &Plan, indexes: &[usize]) {
 #[track_caller]
 fn apply_reset(cluster: &mut Cluster, plan: &Plan, approvals: &[ResetApproval], indexes: &[usize]) {
     for &index in indexes {
-        let replica = cluster.open_stopped(index);
+        let replica = cluster.simulation.open_stopped_replica(index);
         replica
             .apply_approvals(approvals.to_vec(), !plan.is_lossless)
             .unwrap();
@@ -60,7 +66,10 @@ fn keep_executed_blocks_at_any_phase_of_a_commit() {
         let plan = cluster.derive_plan(&reports, None).unwrap();
         assert_eq!(plan.is_lossless, lost_count < 5, "lost_count={lost_count}");
         let approvals = approve_plan(&cluster, &plan, &ALL);
-        // The replicas that start are mostly those that lost everything.
+        // The replicas that start are mostly those that lost everything. One must have the state.
+        if lost_count >= 5 {
+            cluster.simulation.copy_state(6, 0).unwrap();
+        }
         apply_reset(&mut cluster, &plan, &approvals, &ALL[..5]);
     }
 }
@@ -68,7 +77,7 @@ fn keep_executed_blocks_at_any_phase_of_a_commit() {
 #[test]
 fn keep_committed_block_whose_certificates_are_all_lost() {
     let mut cluster = Cluster::start_replicas();
-    cluster.link_filter = Box::new(|_, receiver, message| {
+    cluster.set_link_filter(|_, receiver, message| {
         (receiver != 6 || matches!(message, PeerMessage::Proposal(_))).then_some(Duration::ZERO)
     });
     let digest = cluster.submit_request(1, &ALL);
@@ -145,7 +154,7 @@ fn run_lossy_reset(
     cluster.run_load(3 * SECOND, &ALL);
     let certificates = Rc::new(RefCell::new(LatestCertificates::default()));
     let captured = certificates.clone();
-    cluster.link_filter = Box::new(move |_, _, message| {
+    cluster.set_link_filter(move |_, _, message| {
         if let PeerMessage::Heartbeat(heartbeat) = message {
             captured.replace(heartbeat.certificates.clone());
         }
@@ -157,7 +166,9 @@ fn run_lossy_reset(
     let certificates = certificates.take();
     let dropped = certificates.stable.as_ref().unwrap().statement;
     assert!(!plan.is_lossless && dropped.block.height.0 > plan.last_block.height.0 + 100);
-    cluster.forget_blocks_above(plan.last_block.height);
+    cluster
+        .simulation
+        .forget_blocks_above(plan.last_block.height);
     schedule_inputs(&mut cluster, &certificates);
     complete_reset(&mut cluster, &plan, &ALL);
     let heights = ALL.map(|index| cluster.get_status(index).executed_height.0);
@@ -179,7 +190,12 @@ fn execute_no_block_on_a_dropped_state() {
     while cluster.get_status(0).height <= dropped_height {
         cluster.run_for(SECOND / 100);
     }
-    cluster.replace_state(0, dropped);
+    let event = StateEvent::Loaded {
+        generation: u64::MAX,
+        checkpoint: dropped.statement,
+        certificate: Some(dropped),
+    };
+    cluster.schedule_input(Duration::ZERO, 0, OrderingInput::State(event));
     cluster.run_for(SECOND / 2);
     let status = cluster.get_status(0);
     assert!(
@@ -289,13 +305,19 @@ fn approve_one_plan_per_reset_number() {
     let plan = cluster.derive_plan(&reports, None).unwrap();
     let approvals = approve_plan(&cluster, &plan, &ALL[..4]);
     assert_eq!(approve_plan(&cluster, &plan, &[0]), approvals[..1]);
-    let error = cluster.open_stopped(0).apply_approvals(approvals, false);
+    let error = cluster
+        .simulation
+        .open_stopped_replica(0)
+        .apply_approvals(approvals, false);
     assert!(error.unwrap_err().to_string().contains("5 are required"));
 
     let intact_reports = reports.clone();
     reports.iter_mut().for_each(|report| report.blocks.clear());
     let other_plan = cluster.derive_plan(&reports, None).unwrap();
-    let error = cluster.open_stopped(0).approve_plan(&other_plan);
+    let error = cluster
+        .simulation
+        .open_stopped_replica(0)
+        .approve_plan(&other_plan);
     assert!(error.unwrap_err().to_string().contains("reset_number=1"));
 
     let plan = cluster.derive_plan(&intact_reports, Some(2)).unwrap();
@@ -310,7 +332,11 @@ fn refuse_repeated_approval_after_second_loss() {
     let plan = cluster.derive_plan(&reports, None).unwrap();
     complete_reset(&mut cluster, &plan, &ALL);
     let reports = lose_disks(&mut cluster, 3);
-    let error = cluster.open_stopped(0).approve_plan(&plan).unwrap_err();
+    let error = cluster
+        .simulation
+        .open_stopped_replica(0)
+        .approve_plan(&plan)
+        .unwrap_err();
     assert!(error.to_string().contains("since its report"), "{error}");
 
     let plan = cluster.derive_plan(&reports, None).unwrap();
@@ -333,7 +359,10 @@ fn refuse_lossless_reset_from_replayed_reports() {
     let plan = cluster.derive_plan(&reports, None).unwrap();
     assert!(plan.is_lossless && plan.last_block.height < executed_height);
     let approvals = approve_plan(&cluster, &plan, &ALL[..5]);
-    let error = cluster.open_stopped(0).apply_approvals(approvals, false);
+    let error = cluster
+        .simulation
+        .open_stopped_replica(0)
+        .apply_approvals(approvals, false);
     assert!(
         error
             .unwrap_err()

@@ -26,7 +26,7 @@ fn measure_latencies(
     cluster.checkpoint_withholders = faulty.to_vec();
     let intercepted = Rc::new(RefCell::new(Vec::new()));
     let votes = Rc::clone(&intercepted);
-    cluster.link_filter = Box::new(move |sender, receiver, message| match message {
+    cluster.set_link_filter(move |sender, receiver, message| match message {
         _ if !faulty.contains(&sender) || faulty.contains(&receiver) => Some(Duration::ZERO),
         _ if excluded.contains(&receiver) => None,
         PeerMessage::Commit(vote) if sender == faulty[1] => {

@@ -23,7 +23,7 @@ fn deliver_message(cluster: &mut Cluster, sender: usize, receiver: usize, messag
 fn wait_for_block(cluster: &mut Cluster) -> Block {
     let block = Rc::new(RefCell::new(None));
     let captured = Rc::clone(&block);
-    cluster.link_filter = Box::new(move |_, _, message| {
+    cluster.set_link_filter(move |_, _, message| {
         if let PeerMessage::Proposal(proposal) = message {
             captured.replace(Some(proposal.block.clone()));
         }
@@ -60,7 +60,7 @@ fn count_served_headers(cluster: &mut Cluster, replica: usize, digests: Vec<Dige
     }
     let header_count = Rc::new(Cell::new(0));
     let counter = Rc::clone(&header_count);
-    cluster.link_filter = Box::new(move |_, _, message| {
+    cluster.set_link_filter(move |_, _, message| {
         if let PeerMessage::Blocks { digest, blocks } = message
             && digests.contains(digest)
         {
@@ -77,7 +77,7 @@ fn count_served_headers(cluster: &mut Cluster, replica: usize, digests: Vec<Dige
 fn propose_request_that_an_ancestor_from_a_future_view_names() {
     let mut cluster = Cluster::start_replicas();
     let (leader, tip) = (cluster.get_leader(), wait_for_block(&mut cluster));
-    cluster.link_filter = Box::new(move |sender, _, message| {
+    cluster.set_link_filter(move |sender, _, message| {
         let is_dropped = matches!(
             message,
             PeerMessage::Proposal(_) | PeerMessage::Blocks { .. }
@@ -161,7 +161,8 @@ fn ignore_proposal_over_two_windows_above_the_last_commit() {
         let block = Block::new(header.clone()).get_ref();
         deliver_message(&mut cluster, leader, follower, build_proposal(header));
         for signer in list_all_except(follower) {
-            let vote = PeerMessage::Prepare(cluster.sign_statement(signer, Prepare(block)));
+            let vote =
+                PeerMessage::Prepare(cluster.simulation.sign_statement(signer, Prepare(block)));
             deliver_message(&mut cluster, signer, follower, vote);
         }
         count_served_headers(&mut cluster, follower, vec![block.digest])

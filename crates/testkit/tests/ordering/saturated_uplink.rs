@@ -57,7 +57,7 @@ fn keep_the_view_and_serve_other_banks_at_250_mbit_per_second() {
 #[test]
 fn keep_the_leader_while_its_followers_vote_slowly() {
     let mut cluster = Cluster::start_with_window(4);
-    cluster.link_filter = Box::new(|_, _, message| {
+    cluster.set_link_filter(|_, _, message| {
         let is_prepare = matches!(message, PeerMessage::Prepare(_));
         Some(Duration::from_millis(450) * u32::from(is_prepare))
     });
@@ -80,7 +80,7 @@ fn answer_a_repeated_fetch_only_after_the_first_answer_has_left() {
     let mut cluster = Cluster::start_replicas();
     let (block_digest, answer_count) = (Rc::new(Cell::new(None)), Rc::new(Cell::new(0)));
     let (captured_digest, counter) = (block_digest.clone(), answer_count.clone());
-    cluster.link_filter = Box::new(move |_, _, message| {
+    cluster.set_link_filter(move |_, _, message| {
         match message {
             PeerMessage::Proposal(proposal) => {
                 captured_digest.set(Some(proposal.block.get_digest()))

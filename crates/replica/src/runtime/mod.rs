@@ -19,7 +19,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crossbeam_channel::Receiver;
-use heronfield_protocol::ReplicaStatus;
+use heronfield_protocol::{ReplicaStatus, Timestamp};
 use heronfield_storage::{DataDirectory, FileSystem, OsFileSystem};
 use heronfield_transport::{Listener, ThreadGuard};
 use ordering_loop::OrderingCommand;
@@ -40,13 +40,18 @@ pub struct Environment {
     pub file_system: Arc<dyn FileSystem>,
     /// Sees every frame.
     pub traffic_filter: Option<Arc<dyn TrafficFilter>>,
+    /// Reads the calendar time.
+    pub wall_clock: WallClock,
 }
+
+type WallClock = Arc<dyn Fn() -> Timestamp + Send + Sync>;
 
 impl Default for Environment {
     fn default() -> Self {
         Self {
             file_system: Arc::new(OsFileSystem),
             traffic_filter: None,
+            wall_clock: Arc::new(Timestamp::read_clock),
         }
     }
 }

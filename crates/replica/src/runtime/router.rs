@@ -35,6 +35,7 @@ pub(super) struct Router {
     pub traffic_filter: Option<Arc<dyn TrafficFilter>>,
     /// The zero of [`Now::monotonic`].
     pub origin: Instant,
+    pub wall_clock: super::WallClock,
 
     pub ordering_loop: LoopHandle<OrderingCommand>,
     pub transfer_loop: LoopHandle<TransferCommand>,
@@ -53,7 +54,10 @@ pub(super) struct Router {
 // A send fails only when its receiver has stopped, and then the replica is stopping too.
 impl Router {
     pub fn read_clocks(&self) -> Now {
-        Now::read_clocks(self.origin)
+        Now {
+            monotonic: self.origin.elapsed(),
+            wall: (self.wall_clock)(),
+        }
     }
 
     pub fn find_replica(&self, tls_key: &PublicKey) -> Option<ReplicaIndex> {

@@ -172,6 +172,7 @@ fn build_router(
         status: Arc::new(status),
         metrics: Arc::new(Metrics::default()),
         traffic_filter: environment.traffic_filter.clone(),
+        wall_clock: environment.wall_clock.clone(),
         origin: Instant::now(),
         ordering_loop: inputs.ordering_loop.get_handle(),
         transfer_loop: inputs.transfer_loop.get_handle(),

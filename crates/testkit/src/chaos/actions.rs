@@ -92,6 +92,9 @@ impl ChaosCluster {
                 }
                 self.change_settings(index, |settings| settings.lie = *lie)?;
             }
+            (Action::SetClockOffset(offset_s), _) => {
+                self.change_settings(index, |settings| settings.clock_offset_s = *offset_s)?;
+            }
             (Action::SetDiskFault(fault), _) => {
                 self.change_settings(index, |settings| settings.disk_fault = fault.clone())?;
             }

@@ -2,7 +2,8 @@
 //!
 //! A schedule is a series of episodes, each of which ends with every replica ready. In most, at
 //! most f replicas suffer any fault. In the rest, more than f crash, pause or are cut off with
-//! their disks intact, which may stop commits but must not break any other promise.
+//! their disks intact, which may stop commits but must not break any other promise. Wrong clocks
+//! come on top of either kind.
 
 use std::fmt::{Display, Write};
 use std::ops::Range;
@@ -72,6 +73,9 @@ impl ScheduleBuilder {
         self.add_delay(100..1000);
         let mut indexes = Vec::from_iter(0..self.replica_count);
         indexes.shuffle(&mut self.random);
+        if !self.is_shipped_binary && self.random.random_ratio(1, 8) {
+            self.add_clock_step();
+        }
         let fault_limit = self.replica_count / 3;
         if fault_limit == 0 || self.random.random_ratio(1, 5) {
             let victim_count = self
@@ -84,6 +88,9 @@ impl ScheduleBuilder {
         // One episode in eight lasts longer than the 5 s in which commits must resume.
         let is_long = self.random.random_ratio(1, 8);
         self.add_delay(if is_long { 6000..8000 } else { 50..2500 });
+        if !self.is_shipped_binary {
+            self.add_row("set_clock", "all", "0");
+        }
         for action in [
             "repair_disk",
             "lie",
@@ -94,6 +101,18 @@ impl ScheduleBuilder {
         ] {
             self.add_row(action, "all", "");
         }
+    }
+
+    /// Steps any number of clocks by one offset until the end of the episode.
+    fn add_clock_step(&mut self) {
+        let offset_s = self.choose_name(&["30", "-30", "86400", "-86400"]);
+        let probability = self.random.random_range(0.2..1.0);
+        for index in 0..self.replica_count {
+            if self.random.random_bool(probability) {
+                self.add_row("set_clock", index, offset_s);
+            }
+        }
+        self.add_delay(0..3000);
     }
 
     fn add_outage(&mut self, indexes: &[usize]) {

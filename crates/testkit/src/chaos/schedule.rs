@@ -73,6 +73,8 @@ pub enum Action {
     DamageFile(Damage, String),
     /// Starts or ends a fault of the disk. [`DiskFault::Crash`] is followed by a power loss.
     SetDiskFault(Option<DiskFault>),
+    /// Sets the wall clock this many seconds ahead of the true time.
+    SetClockOffset(i32),
     /// Starts or ends a lie.
     SetLie(Option<Lie>),
     /// Corrupts balances in memory. The replica counts as faulty until [`Action::WaitReady`].
@@ -119,6 +121,11 @@ impl Action {
             ("lie", _) => Self::SetLie(Some(
                 argument.parse().map_err(|text: String| anyhow!(text))?,
             )),
+            ("set_clock", _) => Self::SetClockOffset(
+                argument
+                    .parse()
+                    .context("set_clock needs an offset in seconds")?,
+            ),
             ("diverge", "") => Self::Diverge,
             ("wait_ready", "") => Self::WaitReady,
             _ => bail!("there is no action={name:?} with argument={argument:?}"),
@@ -129,7 +136,11 @@ impl Action {
     pub fn is_repair(&self) -> bool {
         matches!(
             self,
-            Self::Resume | Self::SetIsolated(false) | Self::SetDiskFault(None) | Self::SetLie(None)
+            Self::Resume
+                | Self::SetIsolated(false)
+                | Self::SetDiskFault(None)
+                | Self::SetLie(None)
+                | Self::SetClockOffset(0)
         )
     }
 
@@ -139,6 +150,7 @@ impl Action {
             self,
             Self::PowerLoss(_)
                 | Self::Diverge
+                | Self::SetClockOffset(_)
                 | Self::SetIsolated(true)
                 | Self::SetDiskFault(Some(_))
                 | Self::SetLie(Some(_))

@@ -17,7 +17,7 @@ fn parse_schedule(text: &str, is_shipped_binary: bool) -> anyhow::Result<Vec<Fau
 #[test]
 fn draw_valid_and_repeatable_schedules() {
     let duration = Duration::from_secs(3600);
-    for (is_shipped_binary, expected_action_count) in [(false, 15), (true, 13)] {
+    for (is_shipped_binary, expected_action_count) in [(false, 16), (true, 13)] {
         let text = draw_schedule(1, duration, 7, is_shipped_binary);
         assert_eq!(text, draw_schedule(1, duration, 7, is_shipped_binary));
         let faults = parse_schedule(&text, is_shipped_binary).unwrap();

@@ -45,6 +45,8 @@ pub enum ViolationKind {
     NotRecovered,
     /// An honest leader lost its view although no fault was left.
     LeaderReplaced,
+    /// A short clock step advanced block time, which expires holds, keys and ids.
+    BlockTimeAhead,
     /// The load generator's own verification failed.
     LoadNotVerified,
 }
@@ -61,8 +63,11 @@ impl ViolationKind {
             Self::CommitStall => "P5",
             Self::TruncationBeforeStable => "P6",
             Self::SignatureBeforeSync => "P7",
-            Self::DuplicateExecution | Self::UnexplainedWrites | Self::LoadNotVerified => "P8",
             Self::UnexpectedExit | Self::NotRecovered | Self::LeaderReplaced => "recovery",
+            Self::BlockTimeAhead
+            | Self::DuplicateExecution
+            | Self::UnexplainedWrites
+            | Self::LoadNotVerified => "P8",
         }
     }
 }

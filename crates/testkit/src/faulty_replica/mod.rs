@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::thread;
 
 use anyhow::Result;
-use heronfield_protocol::Genesis;
+use heronfield_protocol::{Genesis, Timestamp};
 use heronfield_replica::{Environment, ReplicaConfig, run_replica};
 
 use self::disk::FaultyFileSystem;
@@ -53,7 +53,7 @@ pub fn run_faulty_replica(config_path: &Path) -> Result<()> {
         settings.clone(),
     )?;
     let traffic = FaultyTraffic {
-        settings,
+        settings: settings.clone(),
         messages: MessageLog::new(paths.message_directory).create_writer(config.index)?,
         committee: genesis.build_committee(),
         index: config.index,
@@ -63,6 +63,10 @@ pub fn run_faulty_replica(config_path: &Path) -> Result<()> {
     let environment = Environment {
         file_system: Arc::new(file_system),
         traffic_filter: Some(Arc::new(traffic)),
+        wall_clock: Arc::new(move || {
+            let offset_us = i64::from(settings.load().clock_offset_s) * 1_000_000;
+            Timestamp(Timestamp::read_clock().0.saturating_add_signed(offset_us))
+        }),
     };
     Ok(run_replica(&config, environment)?)
 }

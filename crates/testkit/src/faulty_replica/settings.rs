@@ -30,6 +30,8 @@ pub struct FaultSettings {
     pub disk_fault: Option<DiskFault>,
     /// When this becomes true, the running process corrupts balances in its memory.
     pub is_diverged: bool,
+    /// The replica's wall clock minus the machine's.
+    pub clock_offset_s: i32,
 }
 
 impl FaultSettings {

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use heronfield_protocol::{
-    Block, BlockHeader, BlockRef, Commit, Digest, PeerMessage, Prepare, Timestamp,
+    Block, BlockHeader, BlockRef, Commit, Digest, PeerMessage, Prepare, RulesVersion, Timestamp,
 };
 use rand::{Rng, RngExt};
 
@@ -107,13 +107,16 @@ impl Forks {
     fn invalidate_header(&self, header: &mut BlockHeader, random: &mut impl Rng) {
         let old_blocks = self.honest_blocks.iter();
         let old_digests = old_blocks.flat_map(|block| block.request_digests.iter().copied());
-        match random.random_range(0..7) {
+        match random.random_range(0..10) {
             0 => header.request_digests.extend(old_digests.take(4)),
             1 => header.request_digests.extend(old_digests.rev().take(4)),
             2 => header.request_digests.extend_from_within(..),
             3 => header.request_digests.push(Digest(random.random())),
             4 => header.timestamp = header.timestamp.saturating_add(Duration::from_secs(86_400)),
             5 => header.timestamp = Timestamp(0),
+            6 => header.calendar_time = Timestamp(u64::MAX),
+            7 => header.calendar_time = Timestamp(0),
+            8 => (header.rules, header.calendar_time) = (RulesVersion::V1, header.timestamp),
             _ => header.epoch += 1,
         }
     }

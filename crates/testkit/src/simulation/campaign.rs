@@ -44,6 +44,7 @@ pub fn run_seed(seed: u64) -> SeedReport {
     let resume_time = simulation.check_commits_resume();
     simulation.check_replicas_recover();
     simulation.check_leader_keeps_view();
+    simulation.check_block_time();
     simulation.check_history();
     SeedReport {
         violations: simulation.get_violations().clone(),

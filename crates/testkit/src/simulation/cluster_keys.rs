@@ -49,7 +49,7 @@ impl ClusterKeys {
             .enumerate()
             .map(|(index, key)| GenesisBank::new(get_bank_id(index), key.get_public_key()));
         let mut genesis = Genesis::new(
-            GENESIS_TIME,
+            GENESIS_TIME.saturating_add(settings.genesis_time_lead),
             settings.parameters,
             replicas.collect(),
             banks.collect(),

@@ -1,4 +1,4 @@
-//! Faults of processes, networks and clocks, and Byzantine behaviour.
+//! Faults of processes and networks, and Byzantine behaviour.
 
 use std::time::Duration;
 
@@ -92,11 +92,6 @@ impl Simulation {
     /// Sets the largest time that one step of the state stage `stage_id` on `machine` takes.
     pub fn set_stage_latency(&mut self, machine: NodeId, stage_id: StageId, latency: Duration) {
         self.machines[machine].stage_latencies[Stage::State(stage_id).get_index()] = latency;
-    }
-
-    /// Sets how far the wall clock of `machine` is from the true time.
-    pub fn set_clock_offset(&mut self, machine: NodeId, offset_us: i64) {
-        self.machines[machine].clock_offset_us = offset_us;
     }
 
     /// Starts or ends a lie. The replica counts among the f from then on.

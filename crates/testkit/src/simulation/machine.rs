@@ -32,6 +32,8 @@ pub struct Machine {
     pub paused_until: Duration,
     /// The wall clock minus the true time.
     pub clock_offset_us: i64,
+    /// The highest such offset with which its replica has started.
+    pub max_start_clock_offset_us: i64,
     /// The largest latency of a step of each stage.
     pub stage_latencies: [Duration; STAGE_COUNT],
     pub sync_latency: Duration,
@@ -81,6 +83,7 @@ impl Machine {
             liar: None,
             paused_until: Duration::ZERO,
             clock_offset_us: 0,
+            max_start_clock_offset_us: 0,
             stage_latencies: std::array::from_fn(|_| {
                 random.draw_duration(settings.max_stage_latency)
             }),

@@ -42,7 +42,11 @@ impl Simulation {
             &mut self.random,
             &mut self.coverage,
         );
-        self.machines[machine].process_number += 1;
+        let started = &mut self.machines[machine];
+        started.process_number += 1;
+        started.max_start_clock_offset_us = started
+            .max_start_clock_offset_us
+            .max(started.clock_offset_us);
         match result {
             Ok((process, record)) => {
                 self.machines[machine].process = Some(process);

@@ -5,6 +5,7 @@
 
 mod activity;
 mod catch_up;
+mod clocks;
 mod commands;
 mod damage;
 mod disk_errors;

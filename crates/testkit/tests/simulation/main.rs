@@ -3,6 +3,7 @@
 //! Every scenario runs under load with the per-step invariants, and ends with the history check.
 
 mod byzantine;
+mod clocks;
 mod liveness;
 mod load;
 mod power_loss;

@@ -47,7 +47,15 @@ impl FaultSchedule {
                     .random
                     .draw_item(&[9_000_000, 20_000_000, 3_600_000_000]);
                 simulation.set_clock_offset(machine, offset_us * self.random.draw_item(&[-1, 1]));
-                return Some(Undo::RestoreClock(machine));
+                return Some(Undo::RestoreClocks(vec![machine]));
+            }
+            Fault::StepClocks => {
+                let offset_s = self.random.draw_item(&[45, -45, 86_400, 86_400, -86_400]);
+                let machines = Vec::from_iter(self.draw_machines(simulation, &[0.5, 0.8, 1.0]));
+                for &machine in &machines {
+                    simulation.set_clock_offset(machine, offset_s * 1_000_000);
+                }
+                return Some(Undo::RestoreClocks(machines));
             }
             Fault::SlowStage => {
                 let latencies = &mut simulation.machines[machine].stage_latencies;

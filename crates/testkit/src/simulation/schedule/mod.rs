@@ -1,16 +1,19 @@
 //! Injects random faults within the assumptions of the promises.
 //!
-//! Any number of replicas may crash, pause or be cut off. At most f may be *faulty* at one time:
+//! Any number of replicas may crash, pause, be cut off or have their clocks step.
+//! At most f may be *faulty* at one time:
 //! Byzantine, diverged, with a broken clock, or not yet recovered from a lost, rolled-back or damaged
 //! disk. Each seed enables a random subset of the kinds of fault, so that rare combinations get
 //! whole runs.
 
+mod clocks;
 mod injection;
 
 use std::time::Duration;
 
 use clap::ValueEnum;
 
+use self::clocks::MAX_CLOCK_OFFSET_US;
 use super::event_queue::EventQueue;
 use super::random::Random;
 use super::{Crash, NodeId, Simulation};
@@ -19,8 +22,6 @@ use super::{Crash, NodeId, Simulation};
 const MAX_FAULT_DURATION: Duration = Duration::from_secs(5);
 /// How often stopped replicas are noticed.
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
-/// Clocks are at most this far from the true time, so any two agree within the protocol's bound.
-const MAX_CLOCK_OFFSET_US: u64 = 4_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 enum Fault {
@@ -38,6 +39,7 @@ enum Fault {
     DelayPackets,
     SkewClock,
     BreakClock,
+    StepClocks,
     SlowDisk,
     SlowStage,
     FailSync,
@@ -58,7 +60,7 @@ enum Undo {
     HealAllCuts,
     RemoveFilter,
     RestoreJitter,
-    RestoreClock(NodeId),
+    RestoreClocks(Vec<NodeId>),
     RestoreSyncLatency(NodeId, Duration),
     RestoreStageLatency(NodeId, usize),
     RestoreDisk(NodeId),
@@ -176,7 +178,11 @@ impl FaultSchedule {
             }
             Undo::Resume(machine) => simulation.resume_replica(machine),
             Undo::HealAllCuts => simulation.heal_cuts(|_, _| true),
-            Undo::RestoreClock(machine) => simulation.set_clock_offset(machine, 0),
+            Undo::RestoreClocks(machines) => {
+                for machine in machines {
+                    simulation.set_clock_offset(machine, 0);
+                }
+            }
             Undo::RemoveFilter => simulation.set_message_filter(None),
             Undo::RestoreJitter => simulation.network.jitter = simulation.settings.jitter,
             Undo::RestoreSyncLatency(machine, latency) => {

@@ -1,0 +1,88 @@
+//! Wall clocks that step, and what the status says of a replica that does not vote or execute.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use heronfield::system::run_async;
+use heronfield_client::{BankConfig, Client, WriteId};
+use heronfield_protocol::status::Phase;
+use heronfield_protocol::{AccountId, Amount, Command, Hold, Operation, ResultCode, Transfer};
+use heronfield_testkit::chaos::ChaosCluster;
+
+use crate::harness::{FOLLOWERS, ScenarioSteps, check_scenario};
+
+fn execute_operation(client: &Client, operation: Operation<'_>) -> Result<ResultCode> {
+    run_async(async { Ok(client.execute_operation(operation).await?.result) })
+}
+
+fn step_five_clocks(cluster: &mut ChaosCluster) -> Result<()> {
+    cluster.inject_steps(&["set_clock 86400"], &[0, 1, 2, 3, 4])?;
+    cluster.wait_for_status(0, "the alarm", |status| {
+        status.alarms.contains_key("clock_step")
+    })?;
+    cluster.wait_for_checkpoints(3)?;
+    cluster.restore_replicas()
+}
+
+#[test]
+fn keep_hold_and_resume_after_five_clocks_step_a_day_ahead() {
+    let report = check_scenario("", |cluster, load| {
+        step_five_clocks(cluster)?;
+        // The check of P5 needs more than 5 s without a fault.
+        cluster.wait_until(Duration::from_secs(6), |_| false)?;
+        load.stop_load();
+        cluster.wait_for_condition("the end of the load", |_| load.is_finished())?;
+
+        let config = BankConfig::load_file(cluster.get_directory().get_bank_config_path(8))?;
+        let client = Client::connect_bank(&config)?;
+        let hold = Hold {
+            transfer: Transfer {
+                debit_account: AccountId(8),
+                credit_account: AccountId(16),
+                amount: Amount(1),
+                currency: None,
+                reference: Default::default(),
+            },
+            timeout_us: 3_600_000_000,
+            group_digest: None,
+        };
+        let hold_id = WriteId::generate_unique();
+        let write = hold_id.build_write(Command::CreateHold(Box::new(hold)));
+        assert_eq!(execute_operation(&client, write)?, ResultCode::Ok);
+
+        step_five_clocks(cluster)?;
+        let read = Operation::GetHold(hold_id.id);
+        assert_eq!(execute_operation(&client, read)?, ResultCode::Ok);
+        Ok(())
+    });
+    assert_eq!(report.bench.unanswered, 0);
+}
+
+fn wait_until_not_ready(cluster: &mut ChaosCluster, index: usize, phase: Phase) -> Result<()> {
+    let status = cluster.wait_for_status(index, phase.get_name(), |status| {
+        status.progress.phase == phase
+    })?;
+    assert!(!status.is_ready);
+    Ok(())
+}
+
+#[test]
+fn report_not_ready_while_not_voting_or_not_executing() {
+    check_scenario(
+        "--replica-setting consensus.tail_bytes=100000000",
+        |cluster, _| {
+            for (step, expected_phase) in [
+                ("set_clock 30", Phase::ClockSkewed),
+                ("hold_sync wal", Phase::NotVoting),
+                ("hold_sync state", Phase::NotExecuting),
+            ] {
+                cluster.inject_steps(&[step], &FOLLOWERS[..2])?;
+                for &index in &FOLLOWERS[..2] {
+                    wait_until_not_ready(cluster, index, expected_phase)?;
+                }
+                cluster.restore_replicas()?;
+            }
+            Ok(())
+        },
+    );
+}

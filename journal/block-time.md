@@ -41,6 +41,10 @@ Seven processes under libfaketime, one run each, on a busy machine. The time is 
   and all its writes were `too_old` for 17 hours. Such a segment now stays retained.
 - Refusing writes from before genesis conflicts with a genesis in the future. Ignoring the floor until the clocks reach it
   would refuse the writes in flight at that moment, so the first request records a corrected time instead.
+- That correction was at first permanent whenever it happened, so one backward step of a bank and a quorum removed the floor
+  for good. After the first write it now lasts only while the calendar time precedes the genesis time.
+- The voters' three quarters at first accumulated against the leader's half: after a day, one block could add six hours.
+- The 15 minutes at first confirmed whatever the wall clock showed at their end, even a second step of 3 s.
 - `ready` also held for a replica with a hung WAL disk, a hung state disk, or no proposals. One lag detector covers votes and execution.
 
 ## The rules version

@@ -5,12 +5,15 @@
 //! clock*: the wall clock without any step that is not yet confirmed. While block time is ahead of the
 //! settled clock, it runs at half speed.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use heronfield_protocol::peer_message::ClockReport;
 use heronfield_protocol::time::convert_to_microseconds;
-use heronfield_protocol::{Block, Committee, Now, ReplicaIndex, Timestamp};
+use heronfield_protocol::{Block, Now, ReplicaIndex, Timestamp};
 
 use crate::validation::{InvalidBlock, get_min_timestamp};
 
@@ -40,8 +43,9 @@ pub(crate) struct BlockClock {
     own_index: ReplicaIndex,
     fault_limit: usize,
     settled: RunningClock,
-    /// Since when the wall clock has been more than [`MAX_CLOCK_SKEW`] from `settled`.
-    stepped_at: Option<Duration>,
+    /// Since when the wall clock has been more than [`MAX_CLOCK_SKEW`] from `settled`, and the part of
+    /// that step which has lasted throughout.
+    step: Option<(Duration, RunningClock)>,
     /// The last wall and settled clock of each replica, including this one.
     reports: BTreeMap<ReplicaIndex, [RunningClock; 2]>,
     median_wall: RunningClock,
@@ -49,19 +53,20 @@ pub(crate) struct BlockClock {
     /// honest leader confirms the same step.
     quorum_settled: RunningClock,
     /// Committed block time, continued at three quarters of the monotonic rate. It bounds block time
-    /// that is ahead of the clocks, which therefore catch up under a faulty leader too.
+    /// that is ahead of the clocks, which therefore catch up under a faulty leader too. It stays within
+    /// [`MAX_CLOCK_SKEW`] of the committed time, so that no single block can expire holds early.
     slew_limit: RunningClock,
 }
 
 impl BlockClock {
     /// Trusts the wall clock: without an earlier reading, a step looks like an outage.
-    pub(crate) fn new(own_index: ReplicaIndex, committee: &Committee, now: Now) -> Self {
+    pub(crate) fn new(own_index: ReplicaIndex, fault_limit: usize, now: Now) -> Self {
         let wall = RunningClock::new(now.wall, now.monotonic);
         Self {
             own_index,
-            fault_limit: committee.get_fault_limit(),
+            fault_limit,
             settled: wall,
-            stepped_at: None,
+            step: None,
             reports: BTreeMap::new(),
             median_wall: wall,
             quorum_settled: wall,
@@ -71,15 +76,24 @@ impl BlockClock {
 
     /// Makes the settled clock follow the wall clock, except across an unconfirmed step.
     pub(crate) fn observe_clocks(&mut self, committed_timestamp: Timestamp, now: Now) {
-        let stepped_at = *self.stepped_at.get_or_insert(now.monotonic);
-        if is_within_skew(now.wall, self.settled.read_time(now.monotonic))
-            || now.monotonic >= stepped_at + STEP_CONFIRMATION_DELAY
-        {
-            self.settled = RunningClock::new(now.wall, now.monotonic);
-            self.stepped_at = None;
-        }
-        let committed = RunningClock::new(committed_timestamp, get_slewed_monotonic(now));
-        self.slew_limit = self.slew_limit.max(committed);
+        let wall = RunningClock::new(now.wall, now.monotonic);
+        let (stepped_at, stepped) = self.step.unwrap_or((now.monotonic, wall));
+        let stepped = wall.clamp(stepped.min(self.settled), stepped.max(self.settled));
+        (self.settled, self.step) =
+            if is_within_skew(now.wall, self.settled.read_time(now.monotonic)) {
+                (wall, None)
+            } else if now.monotonic >= stepped_at + STEP_CONFIRMATION_DELAY {
+                (stepped, None)
+            } else {
+                (self.settled, Some((stepped_at, stepped)))
+            };
+        let [min_limit, max_limit] = [Duration::ZERO, MAX_CLOCK_SKEW].map(|margin| {
+            RunningClock::new(
+                committed_timestamp.saturating_add(margin),
+                get_slewed_monotonic(now),
+            )
+        });
+        self.slew_limit = self.slew_limit.clamp(min_limit, max_limit);
     }
 
     pub(crate) fn build_report(&self, now: Now) -> ClockReport {
@@ -130,7 +144,7 @@ impl BlockClock {
         (self.settled.read_time(now.monotonic))
             .min(self.get_calendar_time(now))
             .min(quorum_time.saturating_add(MAX_CLOCK_SKEW))
-            .max(parent_timestamp.saturating_add(elapsed / 2))
+            .max(parent_timestamp.saturating_add(elapsed.min(MAX_CLOCK_SKEW) / 2))
             .max(get_min_timestamp(parent_timestamp))
     }
 

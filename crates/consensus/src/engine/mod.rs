@@ -224,7 +224,7 @@ impl Consensus {
             participation: Participation::Following,
             signer: Signer::new(index, committee.clone(), consensus_key, record),
             peers: Peers::new(index, &committee),
-            clock: BlockClock::new(index, &committee, now),
+            clock: BlockClock::new(index, committee.get_fault_limit(), now),
             vote_lag: LagDetector::default(),
             execution_lag: LagDetector::default(),
             round_trip: Duration::ZERO,

@@ -120,12 +120,8 @@ impl Model {
         outcomes: &[Outcome],
     ) -> Result<(), Mismatch> {
         let operations = self.admit_request(header, payload);
-        if operations.is_ok()
-            && self.rules > RulesVersion::V1
-            && self.books.calendar_time < self.genesis_time
-        {
-            let lifetime = self.books.parameters.get_max_request_lifetime();
-            self.genesis_time = self.books.calendar_time.saturating_sub(lifetime);
+        if operations.is_ok() && self.rules > RulesVersion::V1 && self.sequence == 0 {
+            self.genesis_time = self.get_min_created_at();
         }
         (self.skipped_count, self.unindexed_count) = (0, 0);
         for index in 0..usize::from(header.operation_count) {

@@ -46,6 +46,15 @@ impl Model {
         }
     }
 
+    /// Returns the genesis time, or its replacement while it is in the future.
+    pub(crate) fn get_min_created_at(&self) -> Timestamp {
+        let lifetime = self.books.parameters.get_max_request_lifetime();
+        match self.books.calendar_time {
+            time if time < self.genesis_time => time.saturating_sub(lifetime),
+            _ => self.genesis_time,
+        }
+    }
+
     /// Returns the first execution of an id, or an error if it may have been forgotten.
     pub(crate) fn find_write(
         &self,
@@ -61,7 +70,7 @@ impl Model {
         let is_new = (self.horizons.get(&bank_id))
             .is_none_or(|&horizon| created_at > Some(horizon))
             && (self.rules == RulesVersion::V1
-                || created_at.is_none_or(|time| time >= self.genesis_time));
+                || created_at.is_none_or(|time| time >= self.get_min_created_at()));
         require_condition(write.is_some() || is_new, ResultCode::TooOld).map(|()| write)
     }
 

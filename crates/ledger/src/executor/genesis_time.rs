@@ -8,8 +8,9 @@ use crate::ApplyError;
 
 /// Returns the lowest `created_at` that the block of `plan` accepts.
 ///
-/// A request that is valid before `genesis_time` shows that the genesis file came from a fast clock,
-/// because a bank and a quorum agree on the time. One request lifetime earlier then replaces it for good.
+/// While requests are valid before `genesis_time`, one request lifetime before the calendar time
+/// replaces it. Before the first write that is permanent, because the genesis file came from a fast
+/// clock. Later it is not recorded, because the clocks of a bank and a quorum may have stepped back.
 pub(super) fn resolve_genesis_time(
     recorder: &mut Recorder<'_>,
     plan: &BlockPlan<'_>,
@@ -29,6 +30,8 @@ pub(super) fn resolve_genesis_time(
         return Ok(genesis_time);
     }
     let corrected_time = calendar_time.saturating_sub(parameters.get_max_request_lifetime());
-    recorder.record_event(Event::GenesisTimeCorrected(corrected_time))?;
+    if recorder.get_tables().get_sequence() == 0 {
+        recorder.record_event(Event::GenesisTimeCorrected(corrected_time))?;
+    }
     Ok(corrected_time)
 }

@@ -71,6 +71,16 @@ fn keep_the_genesis_time_while_only_the_replicas_clocks_are_slow() {
 }
 
 #[test]
+fn restore_the_genesis_time_after_a_backward_step_of_replicas_and_banks() {
+    let mut ledger = start_ledger(START_TIME);
+    assert_eq!(submit_dated_write(&mut ledger, START_TIME.0), Ok);
+    ledger.calendar_lag_us = DAY_US;
+    assert_eq!(submit_dated_write(&mut ledger, START_TIME.0 - DAY_US), Ok);
+    ledger.calendar_lag_us = 0;
+    assert_eq!(submit_dated_write(&mut ledger, START_TIME.0 - 1), TooOld);
+}
+
+#[test]
 fn accept_new_writes_and_proposals_after_the_clocks_of_replicas_and_banks_were_fast() {
     let mut ledger = TestLedger::new(Parameters {
         retention_bytes: 100,

@@ -177,8 +177,11 @@ impl IndexedClient {
         let retention =
             Duration::from_micros(self.client.get_genesis().parameters.min_retention_us);
         loop {
-            let to = Timestamp::read_clock().saturating_sub(retention / 2);
-            self.updater.lock().await.update_index(Some(to)).await;
+            // Records expire by block time, which may be far ahead of the wall clock.
+            if let Ok(range) = self.client.find_range(None, None, None).await {
+                let to = range.timestamp.saturating_sub(retention / 2);
+                self.updater.lock().await.update_index(Some(to)).await;
+            }
             tokio::time::sleep(MIN_UPDATE_INTERVAL.max(retention / UPDATES_PER_RETENTION)).await;
         }
     }

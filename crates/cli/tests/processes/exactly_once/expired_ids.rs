@@ -137,6 +137,23 @@ fn answer_expired_ids_through_old_and_new_gateway() {
 }
 
 #[test]
+fn update_index_in_background_while_block_time_is_ahead() {
+    const REFERENCE: &str = "background-update";
+    let cluster =
+        TestCluster::start_cluster("--retention 50KB --genesis-time 2100-01-01T00:00:00Z");
+    let _gateway = Gateway::start_gateway(&cluster, 1, "");
+    let transfer = format!("transfer --from 1 --to 2 --amount 1 --reference {REFERENCE} {CONFIG}");
+    cluster.run_command(&transfer).expect_success();
+    let index_directory = cluster.directory.get_root().join("bank-1/id-index");
+    wait_until("the index holds the transfer", || {
+        index_directory.exists()
+            && list_entries(&index_directory).iter().any(|path| {
+                String::from_utf8_lossy(&fs::read(path).unwrap_or_default()).contains(REFERENCE)
+            })
+    });
+}
+
+#[test]
 fn report_outcome_of_expired_id() {
     let cluster = start_cluster("keep");
     let rows = format!("{CSV_HEADER}a,{FIRST_DATE},1,2,1,\n");

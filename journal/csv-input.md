@@ -15,7 +15,8 @@ files had found none of this: they change the spelling of a file, and these inpu
 Having all the currency's decimals is not enough: `1.25` is also the start of `1.250,55`. The reader appends
 zeros and asks its own number parser whether the mark could separate thousands. Without a currency the check
 is finished after the debit account is read, since `12.50` is incomplete in dinars. The cost is that an
-unterminated `100` or `12,50` in the last column is refused. Still unnoticed are a lost trailing sign or
+unterminated `100` in the last column is refused: nothing distinguishes it from a truncated `1000`. A first version
+also refused `12,50` between semicolons and a final date, which are ordinary exports; `created_at` is no term. Still unnoticed are a lost trailing sign or
 code, and `1.250.000` cut to `1.25` in a comma-separated file; catching them would refuse `12.50` too.
 
 ## Columns
@@ -31,7 +32,8 @@ and uses up the ids.
 
 Strict RFC 4180 parsing catches `"Big deal` … `"Rent"`, but `"Big deal` … `Pipe 5"` is valid CSV. Refusing
 all line breaks in values would refuse addresses. A value is refused if it has a line break, the separators
-of a row and two numbers, which covers both cases with one check.
+of a row and two numbers, which covers both cases with one check. That alone refused lists of invoices, so one of
+the record's later lines must also have the fields of a row.
 
 ## Ids
 

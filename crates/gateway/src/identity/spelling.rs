@@ -27,6 +27,8 @@ const PLACEHOLDERS: [&str; 15] = [
     "#spill!",
     "#error!",
 ];
+/// What editors put before a line to disable it. `#17` is an ordinary id.
+const COMMENT_MARKERS: [&str; 3] = ["# ", "//", "-- "];
 /// Typed as such in `Nº 7`, although Unicode maps them to ASCII letters.
 const ORDINAL_SIGNS: [char; 3] = ['º', 'ª', '№'];
 
@@ -52,6 +54,8 @@ pub enum SpellingError {
     Quoted,
     #[error("is the placeholder of a missing value")]
     Placeholder,
+    #[error("starts with a comment marker, but CSV has no comments; delete the row")]
+    CommentMarker,
 }
 
 /// Refuses characters with which two ids look equal but differ.
@@ -64,7 +68,7 @@ pub fn check_id_characters(text: &str) -> Result<(), SpellingError> {
         Err(SpellingError::Invisible(character))
     } else if text.contains(char::REPLACEMENT_CHARACTER) || is_misdecoded_utf8(text) {
         Err(SpellingError::Undecodable)
-    } else if let Some(character) = text.chars().find(|&character| resembles_ascii(character)) {
+    } else if let Some(character) = find_confusable(text) {
         Err(SpellingError::Confusable(character))
     } else if !ComposingNormalizerBorrowed::new_nfc().is_normalized(text) {
         Err(SpellingError::Decomposed)
@@ -87,6 +91,11 @@ pub fn check_spreadsheet_id(text: &str) -> Result<(), SpellingError> {
         Err(SpellingError::Quoted)
     } else if is_placeholder(text) {
         Err(SpellingError::Placeholder)
+    } else if COMMENT_MARKERS
+        .iter()
+        .any(|marker| text.starts_with(marker))
+    {
+        Err(SpellingError::CommentMarker)
     } else {
         Ok(())
     }
@@ -96,6 +105,24 @@ pub fn check_spreadsheet_id(text: &str) -> Result<(), SpellingError> {
 fn is_misdecoded_utf8(text: &str) -> bool {
     let (bytes, _, has_unmappable_character) = encoding_rs::WINDOWS_1252.encode(text);
     !has_unmappable_character && str::from_utf8(&bytes).is_ok()
+}
+
+/// Finds a character that resembles ASCII and is not how the script of `text` is normally typed.
+fn find_confusable(text: &str) -> Option<char> {
+    const HEBREW_MAQAF: char = '\u{5be}';
+    let cjk_scripts = [
+        Script::Han,
+        Script::Hiragana,
+        Script::Katakana,
+        Script::Hangul,
+    ];
+    let is_cjk = (text.chars()).any(|letter| cjk_scripts.contains(&Script::for_char(letter)));
+    text.chars().find(|&character| match character {
+        HEBREW_MAQAF => false,
+        // CJK punctuation and full-width forms.
+        '\u{3000}'..='\u{30ff}' | '\u{ff00}'..='\u{ffef}' if is_cjk => false,
+        _ => resembles_ascii(character),
+    })
 }
 
 fn resembles_ascii(character: char) -> bool {

@@ -100,15 +100,9 @@ impl<'a> Cell<'a> {
         })
     }
 
-    /// Parses a date and time with [`parse_time`](time::parse_time).
+    /// Parses a date and time with [`parse_time`](time::parse_time). It may be truncated, because no
+    /// table has a time that is a term of a payment.
     pub fn parse_time(self) -> Result<Timestamp, TableError> {
-        // Only a time zone at its full length shows where a time ends.
-        self.check_complete(|text| {
-            matches!(
-                text.as_bytes(),
-                [.., b'Z'] | [.., b'U', b'T', b'C'] | [.., b'+' | b'-', _, _, b':', _, _]
-            )
-        })?;
         time::parse_time(self.require_text()?, self.options.date_order)
             .map_err(|error| self.create_error(error))
     }
@@ -189,6 +183,8 @@ impl<'a> Cell<'a> {
         fraction.len() >= decimal_places.max(1)
             && match number::normalize_decimal(&extended, self.options.decimal_separator) {
                 Ok(decimal) => decimal.contains('.'),
+                // Spreadsheets separate fields with a semicolon where the comma is the decimal mark.
+                Err(NumberError::Ambiguous(',')) => self.separator == b';',
                 Err(NumberError::Ambiguous(mark)) => self.is_decimal_mark(mark),
                 Err(_) => false,
             }

@@ -8,7 +8,7 @@ use heronfield_protocol::Currency;
 
 use super::header::Header;
 use super::record::RecordReader;
-use super::vocabulary::{Words, find_currency_code};
+use super::vocabulary::{Words, is_currency_label};
 use super::{Column, TableError};
 use crate::text::Quoted;
 
@@ -19,6 +19,8 @@ pub(super) struct IgnoredText {
     separator: u8,
     header_row_number: u64,
     required_indexes: Vec<usize>,
+    /// Whether every row holds a date or a UUID, so that a list of integers is not a row.
+    has_dated_rows: bool,
     columns: Vec<IgnoredColumn>,
     title_currencies: BTreeSet<Currency>,
 }
@@ -28,6 +30,8 @@ struct IgnoredColumn {
     name: String,
     /// What the name suggests, if that bears on money.
     topic: Option<&'static str>,
+    /// Whether its values are names, which may equal a currency code, as `AMD` does.
+    has_names: bool,
     /// Whether it has no name and follows a requested column, whose value may overflow into it.
     may_hold_overflow: bool,
 }
@@ -35,6 +39,8 @@ struct IgnoredColumn {
 impl IgnoredText {
     pub(super) fn new<const N: usize>(header: &Header<N>, columns: &[Column; N]) -> Self {
         let is_requested = |index| header.field_indexes.contains(&Some(index));
+        let has_address =
+            (header.names.iter()).any(|name| Words::split_text(name).is_address_part());
         let ignored_columns = (header.names.iter().enumerate())
             .filter(|&(field_index, _)| !is_requested(field_index))
             .map(|(field_index, name)| IgnoredColumn {
@@ -43,7 +49,8 @@ impl IgnoredText {
                     "" => format!("{} (unnamed)", field_index + 1),
                     name => Quoted(name).to_string(),
                 },
-                topic: Words::split_text(name).find_column_topic(columns),
+                topic: Words::split_text(name).find_column_topic(columns, has_address),
+                has_names: Words::split_text(name).is_name_column(),
                 may_hold_overflow: name.is_empty()
                     && header.separator == b','
                     && field_index.checked_sub(1).is_some_and(is_requested),
@@ -54,6 +61,7 @@ impl IgnoredText {
             required_indexes: (columns.iter().zip(header.field_indexes))
                 .filter_map(|(column, field_index)| field_index.filter(|_| column.is_required))
                 .collect(),
+            has_dated_rows: columns.iter().any(|column| column.name == "created_at"),
             columns: ignored_columns.collect(),
             title_currencies: BTreeSet::new(),
         }
@@ -98,10 +106,9 @@ impl IgnoredText {
         &self,
         record: &RecordReader<impl BufRead>,
     ) -> Result<(), TableError> {
-        if !record.contains_line_break() {
+        if !record.contains_line_break() || !self.has_row_after_first_line(record) {
             return Ok(());
         }
-        let is_line_break = |byte: &u8| matches!(byte, b'\r' | b'\n');
         let contains_row = |value: &&[u8]| {
             let parts = value.split(|byte| *byte == self.separator || is_line_break(byte));
             let field_count = value.split(|byte| *byte == self.separator).count();
@@ -121,6 +128,21 @@ impl IgnoredText {
         })
     }
 
+    /// Returns whether a later line of `record` could be a row if quotes had no meaning.
+    fn has_row_after_first_line(&self, record: &RecordReader<impl BufRead>) -> bool {
+        let fields = (0..record.get_field_count()).map(|index| record.get_field(index));
+        let text = Vec::from_iter(fields).join(&self.separator);
+        let is_integer = |value: &[u8]| value.trim_ascii().iter().all(u8::is_ascii_digit);
+        text.split(is_line_break).skip(1).any(|line| {
+            let mut values = line.split(|byte| *byte == self.separator);
+            let field_count = values.clone().count();
+            self.required_indexes
+                .iter()
+                .all(|&index| index < field_count)
+                && !(self.has_dated_rows && values.all(is_integer))
+        })
+    }
+
     /// Checks the values in the other columns of a data row.
     pub(super) fn check_columns(
         &self,
@@ -135,7 +157,7 @@ impl IgnoredText {
                 (Some(b'0'..=b'9'), _) if column.may_hold_overflow => {
                     "the digits after an unquoted comma in the previous column"
                 }
-                _ if !has_currency && find_currency_code(value).is_some() => "a currency",
+                _ if !has_currency && !column.has_names && is_currency_label(value) => "a currency",
                 _ => continue,
             };
             return Err(TableError::UnsupportedColumn {
@@ -147,6 +169,10 @@ impl IgnoredText {
         }
         Ok(())
     }
+}
+
+fn is_line_break(byte: &u8) -> bool {
+    matches!(byte, b'\r' | b'\n')
 }
 
 fn has_numbers_of_row<'a>(values: impl Iterator<Item = &'a [u8]>) -> bool {

@@ -14,15 +14,17 @@ const CURRENCY_NAMES: &str = "currency currencycode currencyiso isocurrency isoc
 const SCALE_TERMS: &str = "cents pence minorunits thousands millions lakhs crores 000s";
 /// Currency codes that are more likely to be a word or a name in free text.
 const HOMOGRAPH_CODES: [&str; 5] = ["ALL", "BOB", "CUP", "SOS", "TOP"];
-/// The ends of column names that identify a person, whatever terms precede them.
-const DESCRIPTIVE_SUFFIXES: [&str; 6] = [
-    "accountname",
-    "accountholder",
-    "accountowner",
-    "approvedby",
-    "authorizedby",
-    "authorisedby",
-];
+/// Further currency codes that are words or names in lower case.
+const LOWER_CASE_HOMOGRAPHS: &str = "cop gel mad mop pen php ron rub try";
+const CURRENCY_SYMBOLS: [&str; 7] = ["$", "€", "£", "¥", "￥", "₹", "₩"];
+/// The ends of column names that are descriptive, whatever terms they contain.
+const DESCRIPTIVE_SUFFIXES: &str = "accountname accountholder accountowner accountmanager approvedby \
+    authorizedby authorisedby approvalid approvalnumber approvaldate incharge chargecode signoff \
+    maritalstatus";
+/// The last words of columns that name a person or an organization.
+const NAME_SUFFIXES: &str = "name by initials customer client supplier vendor company payee \
+    beneficiary department dept team project";
+const ADDRESS_TERMS: &str = "city zip zipcode postcode postalcode street";
 
 /// A kind of column that would change the meaning of a row, and so must not be ignored.
 struct Topic {
@@ -57,8 +59,9 @@ const TOPICS: [Topic; 9] = [
         description: "a currency",
         scope: &["amount", "balance"],
         names: CURRENCY_NAMES,
-        terms: "currency currencies ccy währung waehrung devise moneda",
-        term_pairs: ["", ""],
+        terms: "currency currencies ccy währung waehrung devise moneda denomination valuutta \
+            валюта 通貨 货币 币种 幣別 통화",
+        term_pairs: ["curr cur crncy", "code cd id"],
     },
     Topic {
         description: "the direction of an amount",
@@ -180,11 +183,16 @@ impl<'a> Words<'a> {
     }
 
     /// Describes what a column with this name may state in a table that reads only `columns`.
-    /// Returns `None` if the column can be ignored.
-    pub(super) fn find_column_topic(&self, columns: &[Column]) -> Option<&'static str> {
+    /// Returns `None` if the column can be ignored. `has_address` tells what `State` means.
+    pub(super) fn find_column_topic(
+        &self,
+        columns: &[Column],
+        has_address: bool,
+    ) -> Option<&'static str> {
         if DESCRIPTIVE_SUFFIXES
-            .iter()
+            .split_whitespace()
             .any(|suffix| self.joined.ends_with(suffix))
+            || (has_address && self.joined == "state")
         {
             return None;
         }
@@ -200,6 +208,14 @@ impl<'a> Words<'a> {
                     || self.contains_pair(topic.term_pairs)
             })
             .map(|topic| topic.description)
+    }
+
+    pub(super) fn is_address_part(&self) -> bool {
+        self.contains_any(ADDRESS_TERMS)
+    }
+
+    pub(super) fn is_name_column(&self) -> bool {
+        (NAME_SUFFIXES.split_whitespace()).any(|suffix| self.joined.ends_with(suffix))
     }
 
     /// Describes what this title states for all rows, apart from a currency.
@@ -250,8 +266,20 @@ pub(super) fn has_amounts(columns: &[Column]) -> bool {
     (columns.iter()).any(|column| AMOUNT_COLUMNS.contains(&column.name))
 }
 
+/// Returns whether the whole `value` is a common currency symbol, or a code in one letter case.
+pub(super) fn is_currency_label(value: &[u8]) -> bool {
+    let is_value = |text: &str| text.as_bytes() == value;
+    match <[u8; 3]>::try_from(value) {
+        Ok(code) if code.iter().all(u8::is_ascii_lowercase) => {
+            find_currency_code(&code.map(|letter| letter.to_ascii_uppercase())).is_some()
+                && !LOWER_CASE_HOMOGRAPHS.split(' ').any(is_value)
+        }
+        _ => find_currency_code(value).is_some() || CURRENCY_SYMBOLS.into_iter().any(is_value),
+    }
+}
+
 /// Recognizes a currency code in free text, where only capital letters count.
-pub(super) fn find_currency_code(word: &[u8]) -> Option<Currency> {
+fn find_currency_code(word: &[u8]) -> Option<Currency> {
     let code = Currency::from_bytes(word.try_into().ok()?)?;
     (code.as_str().parse().ok()).filter(|_| !HOMOGRAPH_CODES.contains(&code.as_str()))
 }

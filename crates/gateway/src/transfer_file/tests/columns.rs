@@ -147,3 +147,44 @@ fn refuse_title_that_changes_rows() {
     let message = resolve_first_amount(&text, "EUR").unwrap_err();
     assert!(message.contains("the title names JPY"), "{message}");
 }
+
+#[test]
+fn ignore_descriptive_column_that_contains_monetary_term() {
+    let names = "Person in charge|Charge code|Sign-off|Approval ID|Approval date|Marital status";
+    for name in names.split('|') {
+        let text = build_file(&format!("amount,currency,{name}"), "5,EUR,x");
+        assert_amount(&text, 500, "EUR");
+    }
+    let text = build_file("amount,currency,City,State", "5,USD,Austin,TX");
+    assert_amount(&text, 500, "USD");
+    assert_refusal(build_file("amount,State", "5,draft"), "whether the row");
+}
+
+#[test]
+fn refuse_currency_in_any_notation_in_unknown_column() {
+    for value in ["jpy", "¥", "$", "€", "£"] {
+        assert_refusal(
+            build_file("amount,Pénznem", &format!("5,{value}")),
+            "may state a currency",
+        );
+    }
+    for name in ["通貨", "币种", "Валюта", "Denomination", "curr_code"] {
+        let text = build_file(&format!("amount,{name}"), "5,392");
+        assert_refusal(text, "may state a currency");
+    }
+}
+
+#[test]
+fn ignore_word_or_name_that_equals_currency_code() {
+    for (name, value) in [
+        ("Customer name", "AMD"),
+        ("Department", "CAD"),
+        ("Prepared by", "RON"),
+        ("Item", "pen"),
+        ("Contact", "Ron"),
+    ] {
+        let text = build_file(&format!("amount,{name}"), &format!("5,{value}"));
+        assert_eq!(resolve_first_amount(&text, "EUR"), Ok(Amount(500)));
+    }
+    assert_refusal(build_file("amount,Note", "5,JPY"), "may state a currency");
+}

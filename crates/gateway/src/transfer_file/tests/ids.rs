@@ -78,3 +78,28 @@ fn derive_ordinary_ids_from_unchanged_text() {
         assert_eq!(actual, Ok(derive_id(id)), "id={id}");
     }
 }
+
+#[test]
+fn accept_native_punctuation_and_digits_of_script() {
+    for id in [
+        "請求１２３",
+        "請求書（1月）",
+        "发票：A１",
+        "「家賃」1〜3",
+        "송장－1",
+        "חשבון־1",
+    ] {
+        let actual = read_file(build_file(id)).map(|rows| rows[0].id);
+        assert_eq!(actual, Ok(derive_id(id)), "id={id}");
+    }
+    for id in ["請求\u{a0}1", "請求\u{2013}1"] {
+        assert_refusal(build_file(id), "looks like an ASCII character");
+    }
+}
+
+#[test]
+fn refuse_row_that_is_commented_out() {
+    for id in ["# t1", "//t1", "-- t1"] {
+        assert_refusal(build_file(id), "comment marker");
+    }
+}

@@ -56,6 +56,8 @@ fn read_no_other_payment_from_any_prefix_of_file() {
                 for (mut row, expected) in prefix_rows.into_iter().zip(&complete_rows) {
                     // Nothing shows where an unquoted reference ends.
                     row.reference = expected.reference.clone();
+                    // The date of an id is not a term of the payment.
+                    row.created_at = expected.created_at;
                     assert_eq!(row, *expected, "length={length} of {text:?}");
                 }
             }
@@ -162,5 +164,35 @@ fn refuse_row_above_header() {
     assert_refusal(
         format!("a,2026-12-15,1,2,5,EUR,\n{HEADER}z,2026-12-15,1,2,5,EUR,\n"),
         "row 1 holds data but is above the header in row 2",
+    );
+}
+
+#[test]
+fn read_spreadsheet_export_without_final_line_break() {
+    for text in [
+        "id,debit_account,credit_account,currency,amount,created_at\r\na,1,2,EUR,12.5,2026-12-15",
+        "id,debit_account,credit_account,currency,amount,created_at\r\na,1,2,EUR,12.5,12/15/2026 9:30:00",
+        "id;created_at;debit_account;credit_account;currency;amount\r\na;15.12.2026;1;2;EUR;12,50",
+    ] {
+        assert_amount(text, 1250, "EUR");
+    }
+}
+
+#[test]
+fn keep_lists_of_numbers_in_multi_line_reference() {
+    for reference in [
+        "Invoices\n1001, 1002, 1003, 1004, 1005, 1006",
+        "1001, 2026-12-01, 1,250.00\n1002, 2026-12-02, 2,300.00",
+    ] {
+        let rows = read_text(&format!("a,2026-12-15,1,2,5,EUR,\"{reference}\"\n")).unwrap();
+        assert_eq!(rows[0].reference.as_str(), reference);
+    }
+    assert_refusal(
+        format!("{HEADER}a, 2026-12-15, 1, 2, 5, EUR,\"Big\nb, 2026-12-15, 1, 2, 5, EUR, 5\"\n"),
+        "contains another row",
+    );
+    assert_refusal(
+        format!("{HEADER}a,2026-12-15,1,2,5,EUR,\"Big\nb, 2026-12-15, 1, 2, 5, EUR, 5\"\n"),
+        "contains another row",
     );
 }

@@ -5,6 +5,8 @@ mod refill;
 
 use std::fs;
 
+use heronfield_gateway::time::parse_time;
+use heronfield_protocol::{Command, Operation};
 use heronfield_state::parse_segment_name;
 use serde_json::json;
 
@@ -79,7 +81,16 @@ fn export_continuously_and_audit_expired_transfer() {
     let (mut cluster, load) = start_expiring_cluster();
     let root = cluster.directory.get_root().to_owned();
     let resend = cluster.run_command(EXPIRING_TRANSFER);
-    assert_eq!(resend.expect_success()["sequence"], 1);
+    let resend = resend.expect_success();
+    assert_eq!(resend["sequence"], 1);
+    // Without the bank's id index, only the horizon stops the id.
+    let write = Operation::build_write(
+        resend["id"].as_str().unwrap().parse().unwrap(),
+        parse_time(resend["created_at"].as_str().unwrap(), None).unwrap(),
+        Command::Marker,
+    );
+    let outcome = pollster::block_on(cluster.connect_bank(1).execute_operation(write));
+    assert!(outcome.unwrap_err().to_string().contains("too_old"));
 
     let exporter = BackgroundCommand::start_program(
         &root,

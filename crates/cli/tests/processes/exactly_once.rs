@@ -30,7 +30,7 @@ fn apply_resent_transfer_once_across_restart() {
     cluster.restart_replicas(0..7);
     assert_eq!(cluster.run_command(&resend).expect_success(), first);
     cluster
-        .run_command(&format!("{TRANSFER} --from 1 --to 2 --amount 99 --id {id}"))
+        .run_command(&resend.replace("--amount 12.5", "--amount 99"))
         .expect_failure("id_conflict");
     assert_eq!(
         [1, 2].map(|account_id| cluster.read_balance(account_id)),

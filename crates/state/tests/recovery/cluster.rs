@@ -16,7 +16,8 @@ use crate::workload::{Chain, build_key, build_parameters, write_opening_state};
 
 const STEP: Duration = Duration::from_micros(500);
 const NETWORK_DELAY: Duration = Duration::from_millis(2);
-const FIRST_ARCHIVE_REQUEST_ID: u64 = 1 << 63;
+/// The id of the periodic [`TransferRequest::StoredSegments`], which transfers no state.
+const INVENTORY_REQUEST_ID: u64 = u64::MAX;
 const STEPS_PER_BLOCK: u64 = 20;
 const TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -125,7 +126,7 @@ impl Cluster {
             let replica = &mut self.replicas[usize::from(receiver)];
             let (TransferMessage::Request { request_id, .. }
             | TransferMessage::Response { request_id, .. }) = decode_value(&frame).unwrap();
-            if request_id < FIRST_ARCHIVE_REQUEST_ID {
+            if request_id != INVENTORY_REQUEST_ID {
                 replica.received_bytes += frame.len();
             }
             replica.queue_input(route_peer_message(sender, &frame).unwrap());

@@ -72,6 +72,14 @@ fn catch_up_from_any_distance() {
             assert!(read(1) == read(0), "{path:?}");
         }
     }
+    // An index can be rebuilt, so it need not be synced.
+    for (path, _) in cluster.replicas[1].list_files(ARCHIVE_PATH, "index-") {
+        let [expected, actual] = [0, 1].map(|index| {
+            let file_system = cluster.replicas[index].disk.mount_file_system();
+            heronfield_storage::read_file(&*file_system, &path).unwrap()
+        });
+        assert!(actual == expected, "{path:?}");
+    }
 }
 
 #[test]

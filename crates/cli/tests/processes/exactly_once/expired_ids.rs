@@ -139,8 +139,9 @@ fn answer_expired_ids_through_old_and_new_gateway() {
 #[test]
 fn update_index_in_background_while_block_time_is_ahead() {
     const REFERENCE: &str = "background-update";
-    let cluster =
-        TestCluster::start_cluster("--retention 50KB --genesis-time 2100-01-01T00:00:00Z");
+    let cluster = TestCluster::start_cluster(
+        "--retention 50KB --replica-setting archive=\"keep\" --genesis-time 2100-01-01T00:00:00Z",
+    );
     let _gateway = Gateway::start_gateway(&cluster, 1, "");
     let transfer = format!("transfer --from 1 --to 2 --amount 1 --reference {REFERENCE} {CONFIG}");
     cluster.run_command(&transfer).expect_success();

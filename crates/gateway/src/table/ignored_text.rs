@@ -11,6 +11,7 @@ use super::record::RecordReader;
 use super::vocabulary::{Words, is_currency_label};
 use super::{Column, TableError};
 use crate::text::Quoted;
+use crate::time::parse_time;
 
 /// A row that moves or holds money has at least this many numbers: an account and an amount.
 const MIN_NUMBER_COUNT: usize = 2;
@@ -132,14 +133,13 @@ impl IgnoredText {
     fn has_row_after_first_line(&self, record: &RecordReader<impl BufRead>) -> bool {
         let fields = (0..record.get_field_count()).map(|index| record.get_field(index));
         let text = Vec::from_iter(fields).join(&self.separator);
-        let is_integer = |value: &[u8]| value.trim_ascii().iter().all(u8::is_ascii_digit);
         text.split(is_line_break).skip(1).any(|line| {
             let mut values = line.split(|byte| *byte == self.separator);
             let field_count = values.clone().count();
             self.required_indexes
                 .iter()
                 .all(|&index| index < field_count)
-                && !(self.has_dated_rows && values.all(is_integer))
+                && !(self.has_dated_rows && values.all(is_undated_integer))
         })
     }
 
@@ -169,6 +169,13 @@ impl IgnoredText {
         }
         Ok(())
     }
+}
+
+/// Returns whether `value` has only digits, and is not a date such as `20261215`.
+fn is_undated_integer(value: &[u8]) -> bool {
+    let value = value.trim_ascii();
+    value.iter().all(u8::is_ascii_digit)
+        && parse_time(&String::from_utf8_lossy(value), None).is_err()
 }
 
 fn is_line_break(byte: &u8) -> bool {

@@ -188,6 +188,10 @@ fn keep_lists_of_numbers_in_multi_line_reference() {
         assert_eq!(rows[0].reference.as_str(), reference);
     }
     assert_refusal(
+        format!("{HEADER}1,20261215,1,2,5,,\"Big\n2,20261215,1,2,5,,5\"\n"),
+        "contains another row",
+    );
+    assert_refusal(
         format!("{HEADER}a, 2026-12-15, 1, 2, 5, EUR,\"Big\nb, 2026-12-15, 1, 2, 5, EUR, 5\"\n"),
         "contains another row",
     );

@@ -29,7 +29,7 @@ impl Simulation {
     }
 
     pub(super) fn start_banks(&mut self) {
-        for node in self.get_bank_node(0)..=self.get_extra_bank_node() {
+        for node in self.get_bank_node(0)..=self.get_last_node() {
             self.network.start_node(node);
         }
         if self.settings.max_calls_per_submission > 0 {
@@ -162,7 +162,7 @@ impl Simulation {
         let request = self
             .settlement_bank
             .draw_request(&self.keys, self.now, &mut self.random);
-        let mut nodes = self.get_bank_node(self.banks.len() + 1)..=self.get_extra_bank_node();
+        let mut nodes = self.get_bank_node(self.banks.len() + 1)..=self.get_last_node();
         let node = nodes.find(|&node| self.identify_bank(node) == request.get_header().bank_id);
         let node = node.expect("every sender has a node");
         for replica in self.keys.committee.list_replicas() {

@@ -56,7 +56,7 @@ impl Simulation {
 
     /// Silently cuts `machine` off from all machines and banks.
     pub fn isolate_machine(&mut self, machine: NodeId) {
-        for other in 0..=self.get_extra_bank_node() {
+        for other in 0..=self.get_last_node() {
             self.cut_direction(machine, other);
             self.cut_direction(other, machine);
         }
@@ -114,7 +114,7 @@ impl Simulation {
             if machines.len() == 1 {
                 continue;
             }
-            for node in 0..=self.get_extra_bank_node() {
+            for node in 0..=self.get_last_node() {
                 // Twins pair up with each other: first machine with first, second with second.
                 let chosen_index = match self.machines.get(node) {
                     Some(other) if self.settings.twins.contains(&other.index) => {

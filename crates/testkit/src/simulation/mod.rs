@@ -292,7 +292,7 @@ impl Simulation {
         for first in 0..machine_count {
             let hardware = self.settings.hardware;
             self.set_bandwidth(first, hardware.map(|hardware| hardware.megabits_per_second));
-            for second in first + 1..=self.get_extra_bank_node() {
+            for second in first + 1..=self.get_last_node() {
                 let delay = self
                     .settings
                     .draw_link_delay(first, second, &mut self.random);
@@ -323,7 +323,7 @@ impl Simulation {
     }
 
     /// Returns the last node. Those of the lying bank, the settlement bank and the operators come last.
-    fn get_extra_bank_node(&self) -> NodeId {
+    fn get_last_node(&self) -> NodeId {
         self.get_bank_node(self.banks.len() + EXTRA_BANK_NODE_COUNT - 1)
     }
 }

@@ -83,7 +83,7 @@ impl FaultSchedule {
         fault: Fault,
         machine: NodeId,
     ) -> Option<Undo> {
-        let node_count = simulation.get_extra_bank_node() + 1;
+        let node_count = simulation.get_last_node() + 1;
         match fault {
             Fault::Isolate => {
                 simulation.isolate_machine(machine);

@@ -106,6 +106,14 @@ pub(super) fn read_payment_conditions(
             time_zone.resolve_earliest(add_date(time)),
         ));
     }
+    for path in ["XpryDtTm", "AddtlDtTm/XpryDtTm"] {
+        if let Some(time) = fields.find_time(path)? {
+            conditions.push(Condition::RejectAfter(
+                "XpryDtTm",
+                time_zone.resolve_earliest(time),
+            ));
+        }
+    }
     for (name, path) in [
         ("TillTm", "SttlmTmReq/TillTm"),
         ("CLSTm", "SttlmTmReq/CLSTm"),
@@ -125,7 +133,8 @@ fn find_unsupported_header(block: &Block, message_name: &str) -> Option<String> 
         let predicate = match path {
             "CpyDplct" if value != "DUPL" => "marks a copy, which moves no money",
             "BizSvc" if value.split('.').any(is_advice) => "marks an advice, which moves no money",
-            "MsgDefIdr"
+            "BizSvc" if value.eq_ignore_ascii_case("TEST") => "marks a test, which moves no money",
+            "MsgDefIdr" | "MsgName"
                 if !value
                     .to_ascii_lowercase()
                     .contains(get_message_type(message_name)) =>

@@ -49,8 +49,8 @@ impl<R: BufRead> MessageReader<R> {
             match token {
                 Token::Start => {}
                 Token::End => {
+                    self.check_test_code(parent_name.take().as_deref())?;
                     self.update_header_scope();
-                    parent_name = None;
                     continue;
                 }
                 Token::EndOfDocument => return self.check_header_has_message().map(|()| None),
@@ -149,6 +149,13 @@ impl<R: BufRead> MessageReader<R> {
         if name != "Document" && self.find_unsupported_namespace().is_some() {
             return Err(IsoError::UnsupportedMessage(self.describe_message(name)));
         }
+        // A report of Swift's Alliance interfaces quotes the message that it is about.
+        if matches!(
+            name,
+            "TransmissionReport" | "DeliveryReport" | "HistoryReport"
+        ) {
+            return Err(IsoError::UnsupportedMessage(self.describe_message(name)));
+        }
         let is_instruction = matches!(
             name,
             "CpyDplct" | "Rltd" | "SplmtryData" | "SttlmInf" | "SttlmTmReq" | "IntrBkSttlmDt"
@@ -158,6 +165,20 @@ impl<R: BufRead> MessageReader<R> {
                 "element {name} is outside a supported message"
             ))),
             false => Ok(()),
+        }
+    }
+
+    /// `leaf_name` is the element that has just ended, if it has no children. In the header of a SEPA
+    /// bulk file, `TstCode` is `P` for production and `T` for a test.
+    fn check_test_code(&self, leaf_name: Option<&str>) -> Result<(), IsoError> {
+        match (leaf_name, self.reader.text.trim()) {
+            (Some("TstCode"), code) if code != "P" => {
+                Err((self.reader).create_error(format_args!(
+                    "TstCode {} does not mark a production file; expected P",
+                    Quoted(code)
+                )))
+            }
+            _ => Ok(()),
         }
     }
 

@@ -142,6 +142,15 @@ const CREDIT_TRANSFER: Content = Sequence(&[
     ("IntrBkSttlmAmt", Money),
     ("IntrBkSttlmDt", Text),
     ("SttlmTmReq", TIME_REQUEST),
+    ("XpryDtTm", Text),
+    (
+        "AddtlDtTm",
+        Sequence(&[
+            ("AccptncDtTm", Text),
+            ("PoolgAdjstmntDt", Text),
+            ("XpryDtTm", Text),
+        ]),
+    ),
     ("InstgAgt", AGENT),
     ("InstdAgt", AGENT),
     ("IntrmyAgt1", AGENT),
@@ -178,10 +187,6 @@ const CREDIT_TRANSFER: Content = Sequence(&[
     ),
     ("AccptncDtTm", Text),
     ("PoolgAdjstmntDt", Text),
-    (
-        "AddtlDtTm",
-        Sequence(&[("AccptncDtTm", Text), ("PoolgAdjstmntDt", Text)]),
-    ),
     ("PrvsInstgAgt", AGENT),
     ("PrvsInstgAgtAcct", ACCOUNT),
     ("PrvsInstgAgt1", AGENT),
@@ -199,11 +204,14 @@ const CREDIT_TRANSFER: Content = Sequence(&[
     ("UltmtCdtr", PARTY),
     ("UndrlygCstmrCdtTrf", Informational),
     ("UndrlygFICdtTrf", Informational),
+    // The other choice, `ILPV4`, makes the payment conditional.
+    ("PmtSgntr", Choice(&[("Sgntr", Text)])),
     // These describe why the payment is made.
     ("Purp", CODE),
     ("MndtRltdInf", Informational),
     ("RgltryRptg", Repeated(&Informational)),
     ("Tax", Informational),
+    ("UndrlygAllcn", Repeated(&Informational)),
     ("RltdRmtInf", Repeated(&Informational)),
     ("SplmtryData", SUPPLEMENTARY_DATA),
 ]);
@@ -267,4 +275,11 @@ pub(super) const APPLICATION_HEADER: Content = Sequence(&[
     ("Prty", Text),
     ("Sgntr", Informational),
     ("Rltd", Repeated(&Informational)),
+    // The header that Swift used before head.001.
+    ("MsgName", Text),
+    ("SvcName", Text),
+    ("From", Informational),
+    ("MsgRef", Text),
+    ("CrDate", Text),
+    ("Dup", Informational),
 ]);

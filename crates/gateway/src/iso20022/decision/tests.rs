@@ -135,6 +135,16 @@ fn apply_the_application_header_to_its_message() {
             "<BizPrcgDt>2026-12-02T08:00:00Z</BizPrcgDt>",
             "refused: BizPrcgDt",
         ),
+        ("<BizSvc>TEST</BizSvc>", "refused: BizSvc \"TEST\""),
+        ("<BizSvc>PROD</BizSvc>", SETTLED),
+        (
+            "<MsgName>pacs.008.001.08</MsgName><MsgRef>1</MsgRef><CrDate>2026-12-01</CrDate>",
+            SETTLED,
+        ),
+        (
+            "<MsgName>pacs.004.001.09</MsgName>",
+            "refused: is not the type",
+        ),
         ("<Test>true</Test>", "refused: AppHdr/Test"),
         (
             &format!("<Rltd>{MESSAGE}</Rltd>"),
@@ -168,6 +178,12 @@ fn apply_the_application_header_to_its_message() {
 fn refuse_other_content_beside_a_payment() {
     for (content, expected) in [
         ("<Sender>A</Sender>", SETTLED),
+        ("<TstCode>P</TstCode>", SETTLED),
+        ("<TstCode>T</TstCode>", "invalid: TstCode \"T\""),
+        (
+            "<Header><TransmissionReport/></Header>",
+            "invalid: TransmissionReport",
+        ),
         ("<PmtRtr><GrpHdr/></PmtRtr>", "invalid: \"PmtRtr\""),
         (
             "<FIToFIPmtCxlReq><Assgnmt/></FIToFIPmtCxlReq>",
@@ -276,6 +292,21 @@ fn skip_no_element_or_attribute() {
             "PmtId",
             "<InstrId xmlns='urn:x'>1</InstrId>",
             "refused: foreign namespace",
+        ),
+        (
+            "CdtTrfTxInf",
+            "<UndrlygAllcn><Amt Ccy='EUR'>60</Amt></UndrlygAllcn><UndrlygAllcn/>",
+            SETTLED,
+        ),
+        (
+            "CdtTrfTxInf",
+            "<PmtSgntr><Sgntr>AB</Sgntr></PmtSgntr>",
+            SETTLED,
+        ),
+        (
+            "CdtTrfTxInf",
+            "<PmtSgntr><ILPV4>AB</ILPV4></PmtSgntr>",
+            "refused: ILPV4",
         ),
         ("GrpHdr", "<SttlmTmReq/>", "refused: GrpHdr/SttlmTmReq"),
         (
@@ -434,6 +465,12 @@ fn honour_dates_and_times_in_the_business_time_zone() {
         &append_to_element("GrpHdr", "<XpryDtTm>2026-12-01T11:00:00Z</XpryDtTm>"),
         "rejected: XpryDtTm",
     );
+    for (hour, expected) in [(11, "rejected: XpryDtTm"), (13, SETTLED)] {
+        let expiry = format!("<XpryDtTm>2026-12-01T{hour}:00:00Z</XpryDtTm>");
+        for content in [format!("<AddtlDtTm>{expiry}</AddtlDtTm>"), expiry] {
+            assert_decision(&append_to_element("CdtTrfTxInf", &content), expected);
+        }
+    }
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use futures_channel::oneshot;
 use futures_timer::Delay;
-use heronfield_protocol::{BankId, Genesis, Operation, ReplicaIndex, ResultCode};
+use heronfield_protocol::{BankId, Genesis, Operation, ReplicaIndex, ResultCode, Timestamp};
 
 use crate::network_thread::{Command, SharedSession};
 use crate::query::QueryCommand;
@@ -133,6 +133,17 @@ impl Client {
         operations: &[Operation<'_>],
         callback: impl FnOnce(&[CallResult]) + Send + 'static,
     ) {
+        self.submit_with_deadline(operations, None, callback);
+    }
+
+    /// Like [`Self::submit_operations`], but no block that is dated after `deadline` executes
+    /// `operations`. If they are unanswered then, they time out early.
+    pub fn submit_with_deadline(
+        &self,
+        operations: &[Operation<'_>],
+        deadline: Option<Timestamp>,
+        callback: impl FnOnce(&[CallResult]) + Send + 'static,
+    ) {
         let ClientState {
             pool,
             client_index,
@@ -143,7 +154,7 @@ impl Client {
         let result = shared
             .queue
             .lock()
-            .push_submission(operations, callback, now);
+            .push_submission(operations, deadline, callback, now);
         match result {
             Ok(false) => {}
             Ok(true) => pool.send_command(

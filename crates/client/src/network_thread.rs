@@ -157,6 +157,7 @@ impl NetworkThread {
             client.session.sign_request(
                 &Operation::Query(query).encode_to_vec(),
                 1,
+                None,
                 Route::BROADCAST,
                 Now::read_clocks(self.origin),
             )

@@ -88,16 +88,25 @@ pub async fn execute_in_order(
     operations: &[Operation<'_>],
     report_progress: impl Fn(usize),
 ) -> Vec<CallResult> {
-    run_operations(client, None, operations, THROTTLE_TIMEOUT, report_progress).await
+    run_operations(
+        client,
+        None,
+        operations,
+        THROTTLE_TIMEOUT,
+        None,
+        report_progress,
+    )
+    .await
 }
 
 /// Implements [`execute_in_order`]. If `index` cannot be updated, the remaining known ids are still
-/// answered, and the others are `index_behind`.
+/// answered, and the others are `index_behind`. Nothing executes after `deadline`.
 pub(crate) async fn run_operations(
     client: &Client,
     index: Option<&IndexedClient>,
     operations: &[Operation<'_>],
     throttle_timeout: Duration,
+    deadline: Option<Timestamp>,
     report_progress: impl Fn(usize),
 ) -> Vec<CallResult> {
     let mut answers = Vec::with_capacity(operations.len());
@@ -113,9 +122,15 @@ pub(crate) async fn run_operations(
         while in_flight.len() < window && sent_count < operations.len() {
             let required_id = in_flight.back().and_then(|batch| batch.marker_id);
             let unsent = &operations[sent_count..];
-            let batch =
-                PendingBatch::submit_prefix(client, index, unsent, required_id, can_use_new_ids)
-                    .await;
+            let batch = PendingBatch::submit_prefix(
+                client,
+                index,
+                unsent,
+                required_id,
+                can_use_new_ids,
+                deadline,
+            )
+            .await;
             sent_count += batch.get_length();
             in_flight.push_back(batch);
         }

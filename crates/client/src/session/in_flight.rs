@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use heronfield_protocol::{Digest, RefusalReason, ReplicaIndex, Request};
+use heronfield_protocol::{Digest, RefusalReason, ReplicaIndex, Request, Timestamp};
 
 use super::queue::Submissions;
 use super::reply_quorum::ReplyQuorum;
@@ -52,6 +52,8 @@ pub(super) struct InFlightBatch<Token> {
     /// When a replica first replied.
     pub first_reply_at: Option<Duration>,
     pub deadline: Duration,
+    /// The latest `expires_at` that its requests may have.
+    pub max_expires_at: Option<Timestamp>,
     pub submissions: Submissions<Token>,
     pub quorum: ReplyQuorum,
     pub last_refusal: Option<RefusalReason>,
@@ -65,6 +67,7 @@ impl<Token> InFlightBatch<Token> {
         leader: Option<ReplicaIndex>,
         submissions: Submissions<Token>,
         deadline: Duration,
+        max_expires_at: Option<Timestamp>,
         now: Duration,
     ) -> Self {
         Self {
@@ -81,6 +84,7 @@ impl<Token> InFlightBatch<Token> {
             progress_at: now,
             first_reply_at: None,
             deadline,
+            max_expires_at,
             submissions,
             quorum: ReplyQuorum::default(),
             last_refusal: None,

@@ -27,7 +27,7 @@ use bytes::Bytes;
 use heronfield_protocol::authenticator::{SessionCredential, SessionKey};
 use heronfield_protocol::{
     BankId, BankMessage, Compact, Now, PublicKey, RefusalReason, ReplicaIndex, Reply, Request,
-    RequestHeader, Route, SessionId, SigningKey,
+    RequestHeader, Route, SessionId, SigningKey, Timestamp,
 };
 use parking_lot::Mutex;
 
@@ -110,7 +110,7 @@ impl<Token> Session<Token> {
     ) -> Result<(), (Token, NotSent)> {
         self.queue
             .lock()
-            .push_submission(operations, token, now)
+            .push_submission(operations, None, token, now)
             .map(drop)
     }
 
@@ -321,6 +321,11 @@ impl<Token> Session<Token> {
         for index in 0..self.in_flight.len() {
             let batch = &mut self.in_flight[index];
             if batch.get_retry_time(retry_timeout) <= now.monotonic {
+                if batch.max_expires_at.is_some_and(|time| time < now.wall) {
+                    // No new request could execute, so the batch times out now.
+                    batch.deadline = now.monotonic;
+                    continue;
+                }
                 if let Some(sent_at) = batch.get_direct_timeout_start() {
                     self.router.record_timeout(sent_at, now.monotonic);
                     // The later requests may only be queued. The reply to this one will tell.
@@ -333,6 +338,7 @@ impl<Token> Session<Token> {
                 let request = self.send_request(
                     previous.get_payload(),
                     previous.get_operation_count(),
+                    batch.max_expires_at,
                     None,
                     now,
                     actions,
@@ -386,6 +392,7 @@ impl<Token> Session<Token> {
             let request = self.send_request(
                 batch.payload.as_bytes(),
                 batch.operation_count,
+                batch.max_expires_at,
                 direct_route,
                 now,
                 actions,
@@ -405,6 +412,7 @@ impl<Token> Session<Token> {
                 direct_route.map(|(leader, _)| leader),
                 batch.submissions,
                 batch.opened_at + self.timeout,
+                batch.max_expires_at,
                 now.monotonic,
             );
             // One fall-back at a time lets a full link drain.
@@ -422,12 +430,13 @@ impl<Token> Session<Token> {
         &mut self,
         payload: &[u8],
         operation_count: usize,
+        max_expires_at: Option<Timestamp>,
         direct_route: Option<(ReplicaIndex, Route)>,
         now: Now,
         actions: &mut Vec<Action<Token>>,
     ) -> Request {
         let route = direct_route.map_or(Route::BROADCAST, |(_, route)| route);
-        let request = self.sign_request(payload, operation_count, route, now);
+        let request = self.sign_request(payload, operation_count, max_expires_at, route, now);
         let receivers = self
             .router
             .list_connected()
@@ -441,18 +450,19 @@ impl<Token> Session<Token> {
         &mut self,
         payload: &[u8],
         operation_count: usize,
+        max_expires_at: Option<Timestamp>,
         route: Route,
         now: Now,
     ) -> Request {
+        let lifetime = REQUEST_LIFETIME.min(self.cluster.max_request_lifetime / 2);
+        let expires_at = now.wall.saturating_add(lifetime);
         let header = RequestHeader {
             bank_id: self.bank_id,
             public_key: self.public_key,
             session_id: self.session_id,
             route,
             nonce: self.request_count,
-            expires_at: now
-                .wall
-                .saturating_add(REQUEST_LIFETIME.min(self.cluster.max_request_lifetime / 2)),
+            expires_at: max_expires_at.map_or(expires_at, |time| time.min(expires_at)),
             operation_count: operation_count as u16,
         };
         self.request_count += 1;

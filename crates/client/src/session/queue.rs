@@ -3,11 +3,11 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use heronfield_protocol::Compact;
 use heronfield_protocol::operation::PayloadEncoder;
 use heronfield_protocol::request::{
     MAX_REQUEST_BYTES, MAX_REQUEST_OPERATIONS, REQUEST_OVERHEAD_BYTES,
 };
+use heronfield_protocol::{Compact, Timestamp};
 
 use crate::NotSent;
 
@@ -21,6 +21,8 @@ pub(super) struct Batch<Token> {
     pub submissions: Submissions<Token>,
     /// When the first submission arrived. The timeout of the whole batch starts then.
     pub opened_at: Duration,
+    /// The latest `expires_at` that its requests may have. All submissions of a batch share it.
+    pub max_expires_at: Option<Timestamp>,
 }
 
 impl<Token> Batch<Token> {
@@ -58,6 +60,7 @@ impl<Token> BatchQueue<Token> {
     pub(crate) fn push_submission<'a>(
         &mut self,
         operations: &[impl Compact<'a>],
+        max_expires_at: Option<Timestamp>,
         token: Token,
         now: Duration,
     ) -> Result<bool, (Token, NotSent)> {
@@ -73,6 +76,7 @@ impl<Token> BatchQueue<Token> {
         if let Some(batch) = self.batches.back_mut() {
             let start = batch.payload.as_bytes().len();
             if now < batch.opened_at + MAX_OPEN_TIME
+                && batch.max_expires_at == max_expires_at
                 && start < MAX_OPEN_BYTES
                 && (1..=MAX_REQUEST_OPERATIONS - batch.operation_count).contains(&operation_count)
                 && batch.payload.try_append(operations, MAX_PAYLOAD_BYTES)
@@ -106,6 +110,7 @@ impl<Token> BatchQueue<Token> {
             operation_count,
             submissions: vec![(token, operation_count)],
             opened_at: now,
+            max_expires_at,
         });
         Ok(true)
     }

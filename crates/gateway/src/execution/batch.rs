@@ -6,7 +6,7 @@ use heronfield_protocol::operation::PayloadEncoder;
 use heronfield_protocol::request::{
     MAX_REQUEST_BYTES, MAX_REQUEST_OPERATIONS, REQUEST_OVERHEAD_BYTES,
 };
-use heronfield_protocol::{Command, Compact, Operation, OperationId, ResultCode};
+use heronfield_protocol::{Command, Compact, Operation, OperationId, ResultCode, Timestamp};
 use tokio::sync::oneshot;
 
 use super::get_result_code;
@@ -67,6 +67,7 @@ impl<'a> PendingBatch<'a> {
         unsent: &'a [Operation<'a>],
         required_id: Option<OperationId>,
         can_use_new_ids: bool,
+        deadline: Option<Timestamp>,
     ) -> Self {
         let mut operations = &unsent[..measure_prefix(unsent, |index| index == 0)];
         let mut search = None;
@@ -118,7 +119,9 @@ impl<'a> PendingBatch<'a> {
             )
         });
         let (sender, receiver) = oneshot::channel();
-        client.submit_operations(&request, move |answers| drop(sender.send(answers.to_vec())));
+        client.submit_with_deadline(&request, deadline, move |answers| {
+            drop(sender.send(answers.to_vec()))
+        });
         Self {
             operations,
             search,

@@ -149,8 +149,15 @@ impl IndexedClient {
     /// Like [`Client::execute_operation`].
     pub async fn execute_operation(&self, operation: Operation<'_>) -> CallResult {
         let timeout = self.client.get_limits().timeout;
-        let mut answers =
-            run_operations(&self.client, Some(self), &[operation], timeout, |_| {}).await;
+        let mut answers = run_operations(
+            &self.client,
+            Some(self),
+            &[operation],
+            timeout,
+            None,
+            |_| {},
+        )
+        .await;
         answers.remove(0)
     }
 
@@ -160,11 +167,23 @@ impl IndexedClient {
         operations: &[Operation<'_>],
         report_progress: impl Fn(usize),
     ) -> Vec<CallResult> {
+        self.execute_with_deadline(operations, None, report_progress)
+            .await
+    }
+
+    /// Like [`Self::execute_in_order`], with the `deadline` of [`Client::submit_with_deadline`].
+    pub(crate) async fn execute_with_deadline(
+        &self,
+        operations: &[Operation<'_>],
+        deadline: Option<Timestamp>,
+        report_progress: impl Fn(usize),
+    ) -> Vec<CallResult> {
         run_operations(
             &self.client,
             Some(self),
             operations,
             THROTTLE_TIMEOUT,
+            deadline,
             report_progress,
         )
         .await

@@ -3,7 +3,7 @@
 use std::io::BufRead;
 use std::sync::Arc;
 
-use heronfield_protocol::{Amount, Currency, Reference, TermsDigest};
+use heronfield_protocol::{Amount, Currency, Reference, TermsDigest, Timestamp};
 
 use super::block::Block;
 use super::conditions::{Condition, read_message_conditions, read_payment_conditions};
@@ -40,6 +40,18 @@ pub struct Payment {
 }
 
 impl Payment {
+    /// Returns the time after which the payment must not settle.
+    pub(super) fn get_deadline(&self) -> Option<Timestamp> {
+        let deadlines = self
+            .conditions
+            .iter()
+            .filter_map(|condition| match *condition {
+                Condition::RejectAfter(_, time) | Condition::NotAfter(_, time) => Some(time),
+                _ => None,
+            });
+        deadlines.min()
+    }
+
     /// Returns why this message never settles, whatever the time and the directory are.
     pub fn get_refusal(&self) -> Option<&str> {
         self.conditions

@@ -92,8 +92,7 @@ pub async fn process_document(
     document: &Document,
     report_progress: impl Fn(usize),
 ) -> Result<Vec<TransactionStatus>, IsoError> {
-    let now = Timestamp::read_clock();
-    check_document(document, now)?;
+    check_document(document, Timestamp::read_clock())?;
     let directory = match cache.read_directory(client.get_client(), document).await {
         Ok(directory) => directory,
         Err(error) => {
@@ -101,12 +100,46 @@ pub async fn process_document(
             return Ok(vec![status; document.transactions.len()]);
         }
     };
+    let now = Timestamp::read_clock();
+    let mut statuses = execute_document(client, &directory, document, now, &report_progress).await;
+    // A deadline stops the whole document. The second pass denies the late payments and sends the others.
+    let later = Timestamp::read_clock();
+    let is_unknown = |status: &TransactionStatus| status.status == WriteStatus::Unknown;
+    if statuses.iter().any(is_unknown)
+        && find_next_deadline(document, now).is_some_and(|time| time < later)
+    {
+        let retried = execute_document(client, &directory, document, later, &report_progress).await;
+        for (status, new_status) in statuses.iter_mut().zip(retried) {
+            if is_unknown(status) {
+                *status = new_status;
+            }
+        }
+    }
+    Ok(statuses)
+}
+
+/// Returns the earliest deadline in `document` that has not passed at `now`.
+fn find_next_deadline(document: &Document, now: Timestamp) -> Option<Timestamp> {
+    (document.transactions.iter())
+        .filter_map(|transaction| transaction.get_payment()?.get_deadline())
+        .filter(|&deadline| deadline >= now)
+        .min()
+}
+
+/// Decides each payment at `now`, and executes the decisions while they remain valid.
+async fn execute_document(
+    client: &IndexedClient,
+    directory: &BankDirectory,
+    document: &Document,
+    now: Timestamp,
+    report_progress: impl Fn(usize),
+) -> Vec<TransactionStatus> {
     // A rejection by the gateway cancels the payment's id on the ledger. Otherwise an attempt with
     // another directory or clock, later or already in flight, could still settle the payment.
     let (operations, denials): (Vec<_>, Vec<_>) = (document.transactions.iter())
         .map(|transaction| {
             let &Transaction { id, created_at, .. } = transaction;
-            match build_operation(transaction, &directory, now) {
+            match build_operation(transaction, directory, now) {
                 Ok(operation) => (operation, None),
                 Err(denial) if !denial.is_final() => (build_lookup(transaction), Some(denial)),
                 Err(denial) => (
@@ -116,7 +149,10 @@ pub async fn process_document(
             }
         })
         .unzip();
-    let mut answers = client.execute_in_order(&operations, report_progress).await;
+    let deadline = find_next_deadline(document, now);
+    let mut answers = client
+        .execute_with_deadline(&operations, deadline, report_progress)
+        .await;
     look_up_conflicts(client, &document.transactions, &mut answers).await;
     let mut statuses = Vec::from_iter(
         (document.transactions.iter().zip(&answers).zip(denials)).map(
@@ -130,7 +166,7 @@ pub async fn process_document(
     );
     record_reused_ids(client, &document.transactions, &mut statuses).await;
     verify_status_requests(client, &document.transactions, &answers, &mut statuses).await;
-    Ok(statuses)
+    statuses
 }
 
 /// Returns the write that the look-up `answer` has found.

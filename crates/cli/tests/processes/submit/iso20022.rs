@@ -1,10 +1,17 @@
 //! ISO 20022 payments that must not settle, or not yet, on a running cluster.
 
-use std::fs;
 use std::time::Duration;
+use std::{fs, thread};
 
+use heronfield_gateway::execution::WriteStatus;
+use heronfield_gateway::id_index::IndexedClient;
+use heronfield_gateway::iso20022::{
+    BusinessTimeZone, DirectoryCache, process_document, read_document,
+};
 use heronfield_gateway::time::format_time;
 use heronfield_protocol::{Amount, Currency, Timestamp};
+use rustix::process::Signal;
+use tokio::runtime::Runtime;
 
 use crate::membership::enact_action;
 use crate::support::{OPENING_BALANCE, TestCluster, wait_until};
@@ -101,6 +108,45 @@ fn settle_only_between_the_requested_times() {
         "RJCT",
         "cancelled",
     );
+    assert_payment_count(&cluster, 2, 2);
+}
+
+#[test]
+fn reject_a_payment_whose_deadline_passes_during_an_outage() {
+    let mut cluster = TestCluster::start_cluster("");
+    let index_directories = vec![cluster.directory.get_root().join("id-index")];
+    let client = IndexedClient::new(cluster.connect_bank(1), index_directories, || false);
+    // As in a gateway, the cache lets the second document be sent without a read.
+    let (cache, runtime) = (DirectoryCache::default(), Runtime::new().unwrap());
+    let process_text = |text: &str| {
+        let document = read_document(text.as_bytes(), &BusinessTimeZone::UTC).unwrap();
+        let statuses = runtime.block_on(process_document(&client, &cache, &document, |_| {}));
+        Vec::from_iter(
+            statuses
+                .unwrap()
+                .iter()
+                .map(|status| (status.status, status.reason_code)),
+        )
+    };
+    let settled = (WriteStatus::Applied, None);
+    assert_eq!(process_text(&build_message()), [settled]);
+
+    let mut signal_replicas =
+        |signal| (0..7).for_each(|index| cluster.processes.send_signal(index, signal).unwrap());
+    signal_replicas(Signal::STOP);
+    let deadline = format_time(Timestamp::read_clock().saturating_add(Duration::from_secs(1)));
+    let expiring = (build_message().replace("T-1", "T-2")).replace(
+        "<NbOfTxs>",
+        &format!("<XpryDtTm>{deadline}</XpryDtTm><NbOfTxs>"),
+    );
+    let text = format!("<E>{expiring}{}</E>", build_message().replace("T-1", "T-3"));
+    let statuses = thread::scope(|scope| {
+        let submission = scope.spawn(|| process_text(&text));
+        thread::sleep(Duration::from_secs(3));
+        signal_replicas(Signal::CONT);
+        submission.join().unwrap()
+    });
+    assert_eq!(statuses, [(WriteStatus::Rejected, Some("TM01")), settled]);
     assert_payment_count(&cluster, 2, 2);
 }
 

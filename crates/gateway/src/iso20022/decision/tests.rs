@@ -308,6 +308,11 @@ fn skip_no_element_or_attribute() {
             "<PmtSgntr><ILPV4>AB</ILPV4></PmtSgntr>",
             "refused: ILPV4",
         ),
+        (
+            "CdtTrfTxInf",
+            "<InstdAgt><FinInstnId><Nm>X</Nm></FinInstnId></InstdAgt>",
+            "refused: InstdAgt has neither BICFI",
+        ),
         ("GrpHdr", "<SttlmTmReq/>", "refused: GrpHdr/SttlmTmReq"),
         (
             "GrpHdr",

@@ -219,11 +219,10 @@ impl IndexedClient {
 
     /// Handles `index_behind` for a request that stated `end_index`. Returns whether to send it again.
     pub(crate) async fn advance_index(&self, end_index: u64) -> bool {
-        let has_advanced = async || {
-            let store = self.store.clone();
-            let coverage = run_blocking(move || store.read_snapshot(tables::read_coverage)).await;
+        let has_advanced = || {
             self.is_index_in_use.load(Ordering::Acquire)
-                && coverage.is_ok_and(|coverage| coverage.end > end_index)
+                && (self.store.read_snapshot(tables::read_coverage))
+                    .is_ok_and(|coverage| coverage.end > end_index)
         };
         let update_index = async {
             let mut state = self.updater.lock().await;
@@ -231,10 +230,11 @@ impl IndexedClient {
             if !self.is_index_in_use.load(Ordering::Acquire) {
                 let _ = state.updater.verify_index(None).await;
             }
-            has_advanced().await || state.update_index(None).await
+            has_advanced() || state.update_index(None).await
         };
-        has_advanced().await
+        has_advanced()
             || tokio::time::timeout(self.update_timeout, update_index).await == Ok(true)
+            || has_advanced()
     }
 
     /// Looks up the id of each write and look-up among `operations`.

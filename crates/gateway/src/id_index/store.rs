@@ -20,6 +20,7 @@ const READER_COUNT: usize = 4;
 const BUSY_TIMEOUT: Duration = Duration::from_secs(30);
 /// A power loss may undo the last updates, which are then read from the history again.
 const SETTINGS: &str = "PRAGMA synchronous = NORMAL; PRAGMA cell_size_check = ON; \
+    PRAGMA cache_size = -131072; \
     PRAGMA wal_autocheckpoint = 16384; PRAGMA journal_size_limit = 268435456";
 
 /// Opens the database on first use. Every call may block.
@@ -46,8 +47,14 @@ impl Store {
     ) -> Result<T, IndexError> {
         self.access_database(|Database { readers, .. }| {
             let idle_reader = readers.iter().find_map(Mutex::try_lock);
-            let mut reader = idle_reader.unwrap_or_else(|| readers[0].lock());
-            read(&*reader.transaction()?)
+            let reader = idle_reader.unwrap_or_else(|| readers[0].lock());
+            // `Connection::transaction` would compile both statements for every request.
+            reader.prepare_cached("BEGIN")?.execute([])?;
+            let result = read(&reader);
+            let ended = reader
+                .prepare_cached("ROLLBACK")
+                .and_then(|mut statement| statement.execute([]));
+            result.and_then(|value| Ok(ended.map(|_| value)?))
         })
     }
 

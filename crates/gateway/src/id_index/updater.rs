@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use heronfield_client::{Client, QueryError};
+use heronfield_client::{Client, PageReader, QueryError};
 use heronfield_protocol::{HistoryRange, Page, ResultCode, Timestamp};
 
 use super::IndexError;
@@ -149,33 +149,47 @@ impl Updater {
         record_indexes: Range<u64>,
     ) -> Result<(), IndexError> {
         let mut reader = self.client.open_write_reader(record_indexes.clone());
+        let (mut entries, mut has_more) = read_entries(&mut reader).await;
         loop {
-            let mut entries = Vec::new();
-            let has_more = loop {
-                match reader.read_page().await {
-                    Ok(Some(page)) => entries.extend(list_entries(&page)),
-                    end => break end.map(|_| false),
-                }
-                if entries.len() >= ENTRIES_PER_TRANSACTION {
-                    break Ok(true);
-                }
-            };
             let (store, next_index) = (self.store.clone(), reader.get_next_index());
             let update = Update {
                 record_indexes: *end_index..next_index,
                 entries,
                 first_kept_index: self.first_kept_index,
             };
-            *end_index = run_blocking(move || store.apply_update(&update)).await?;
+            let read_ahead = async {
+                match has_more {
+                    Ok(true) => read_entries(&mut reader).await,
+                    end => (Vec::new(), end),
+                }
+            };
+            let (applied, next) = tokio::join!(
+                run_blocking(move || store.apply_update(&update)),
+                read_ahead
+            );
+            *end_index = applied?;
             if *end_index != next_index || !has_more? {
                 return Ok(());
             }
+            (entries, has_more) = next;
             tracing::info!(
                 "the id index has read {next_index} of {} records",
                 record_indexes.end
             );
         }
     }
+}
+
+/// Reads the entries of one transaction. Also returns whether more follow, or the error that ended them.
+async fn read_entries(reader: &mut PageReader) -> (Vec<IndexEntry>, Result<bool, QueryError>) {
+    let mut entries = Vec::new();
+    while entries.len() < ENTRIES_PER_TRANSACTION {
+        match reader.read_page().await {
+            Ok(Some(page)) => entries.extend(list_entries(&page)),
+            end => return (entries, end.map(|_| false)),
+        }
+    }
+    (entries, Ok(true))
 }
 
 fn list_entries(page: &Page) -> impl Iterator<Item = IndexEntry> {

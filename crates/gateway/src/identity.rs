@@ -25,7 +25,7 @@ pub(crate) fn derive_end_to_end_id(message_id: &str, end_to_end_id: &str) -> Ope
 }
 
 /// Builds a UUIDv8, so that a hash is never mistaken for a UUIDv7 with a creation time.
-fn convert_to_id(digest: Digest) -> OperationId {
+pub(crate) fn convert_to_id(digest: Digest) -> OperationId {
     let bytes = digest.0.first_chunk().expect("a digest has 32 bytes");
     uuid::Builder::from_custom_bytes(*bytes).into_uuid().into()
 }

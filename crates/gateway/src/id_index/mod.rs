@@ -221,7 +221,7 @@ impl IndexedClient {
     pub(crate) async fn advance_index(&self, end_index: u64) -> bool {
         let has_advanced = || {
             self.is_index_in_use.load(Ordering::Acquire)
-                && (self.store.read_snapshot(tables::read_coverage))
+                && (self.store.read_snapshot(|_, coverage| Ok(coverage)))
                     .is_ok_and(|coverage| coverage.end > end_index)
         };
         let update_index = async {
@@ -269,8 +269,14 @@ fn get_id(operation: &Operation<'_>) -> Option<OperationId> {
 }
 
 fn search_store(store: &Store, ids: &[Option<OperationId>]) -> Result<IndexSearch, IndexError> {
-    store.read_snapshot(|connection| {
-        let coverage = tables::read_coverage(connection)?;
+    let coverage = store.get_last_coverage();
+    if ids.iter().flatten().all(|&id| coverage.excludes_id(id)) {
+        return Ok(IndexSearch {
+            end_index: coverage.end,
+            entries: vec![None; ids.len()],
+        });
+    }
+    store.read_snapshot(|connection, coverage| {
         let find_entry = |id| tables::find_entry(connection, id, coverage.start);
         let entries = ids.iter().map(|id| id.map_or(Ok(None), find_entry));
         Ok(IndexSearch {

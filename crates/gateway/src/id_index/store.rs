@@ -13,7 +13,7 @@ use rusqlite::{Connection, OpenFlags};
 use tempfile::NamedTempFile;
 
 use super::IndexError;
-use super::tables::{self, Update};
+use super::tables::{self, Coverage, Update};
 
 const READER_COUNT: usize = 4;
 /// How long an update waits for that of another process.
@@ -29,6 +29,7 @@ pub(super) struct Store {
     directories: Vec<PathBuf>,
     file_name: String,
     database: Mutex<Option<Arc<Database>>>,
+    last_coverage: Mutex<Coverage>,
 }
 
 impl Store {
@@ -37,20 +38,29 @@ impl Store {
             directories,
             file_name,
             database: Mutex::default(),
+            last_coverage: Mutex::default(),
         }
+    }
+
+    /// Returns the coverage that the last read saw, without I/O.
+    pub fn get_last_coverage(&self) -> Coverage {
+        *self.last_coverage.lock()
     }
 
     /// Runs `read` on one snapshot.
     pub fn read_snapshot<T>(
         &self,
-        read: impl Fn(&Connection) -> Result<T, IndexError>,
+        read: impl Fn(&Connection, Coverage) -> Result<T, IndexError>,
     ) -> Result<T, IndexError> {
         self.access_database(|Database { readers, .. }| {
             let idle_reader = readers.iter().find_map(Mutex::try_lock);
             let reader = idle_reader.unwrap_or_else(|| readers[0].lock());
             // `Connection::transaction` would compile both statements for every request.
             reader.prepare_cached("BEGIN")?.execute([])?;
-            let result = read(&reader);
+            let result = tables::read_coverage(&reader).and_then(|coverage| {
+                *self.last_coverage.lock() = coverage;
+                read(&reader, coverage)
+            });
             let ended = reader
                 .prepare_cached("ROLLBACK")
                 .and_then(|mut statement| statement.execute([]));
@@ -64,7 +74,8 @@ impl Store {
         if let Some(database) = (self.database.lock()).take_if(|database| database.is_unlinked()) {
             database.remove_files()?;
         }
-        self.access_database(|database| tables::apply_update(&mut database.writer.lock(), update))
+        self.access_database(|database| tables::apply_update(&mut database.writer.lock(), update))?;
+        self.read_snapshot(|_, coverage| Ok(coverage.end))
     }
 
     /// Replaces the database with an empty one.

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use heronfield_protocol::{Compact, Digest, OperationId, RecordedWrite};
+use heronfield_protocol::{Compact, Digest, OperationId, RecordedWrite, Timestamp};
 use rusqlite::{Connection, OptionalExtension, TransactionBehavior};
 
 use super::IndexError;
@@ -23,7 +23,7 @@ struct Table {
     replace: &'static str,
 }
 
-/// One row: the range of record indexes that the other tables cover.
+/// One row: the [`Coverage`] of the other tables.
 const COVERAGE: Table = Table {
     select: "SELECT key, value FROM coverage WHERE key <= ? ORDER BY key DESC LIMIT 1",
     replace: "REPLACE INTO coverage VALUES (?, ?)",
@@ -158,15 +158,36 @@ pub(super) fn create_tables(connection: &Connection) -> Result<(), IndexError> {
             "CREATE TABLE {name} (key INTEGER PRIMARY KEY, value BLOB NOT NULL)"
         ))?;
     }
-    COVERAGE.write_row(connection, 0, &encode_pairs(&[[0, 0]]))?;
+    COVERAGE.write_row(connection, 0, &encode_pairs(&[[0, 0]; 2]))?;
     BUCKETS.write_row(connection, 0, &encode_pairs(&[[0, HASH_END]]))
 }
 
-/// Returns the range of record indexes that the index covers.
-pub(super) fn read_coverage(connection: &Connection) -> Result<Range<u64>, IndexError> {
+/// The range of record indexes that the index covers.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Coverage {
+    pub start: u64,
+    pub end: u64,
+    /// The latest time inside a UUIDv7 of that range.
+    max_id_time: Timestamp,
+}
+
+impl Coverage {
+    /// Returns whether `id` is a UUIDv7 that is newer than all in the index, and so needs no search.
+    pub fn excludes_id(&self, id: OperationId) -> bool {
+        id.get_created_at() > Some(self.max_id_time)
+    }
+}
+
+pub(super) fn read_coverage(connection: &Connection) -> Result<Coverage, IndexError> {
     let (_, value) = COVERAGE.find_row(connection, 0)?.unwrap_or_default();
-    let coverage = decode_pairs(&value).next().map(|[start, end]| start..end);
-    coverage.ok_or(IndexError::Damaged("the coverage is missing"))
+    let mut pairs = decode_pairs(&value);
+    let ([start, end], [_, max_id_time]) =
+        (pairs.next().zip(pairs.next())).ok_or(IndexError::Damaged("the coverage is missing"))?;
+    Ok(Coverage {
+        start,
+        end,
+        max_id_time: Timestamp(max_id_time),
+    })
 }
 
 pub(super) fn read_last_entry(connection: &Connection) -> Result<Option<IndexEntry>, IndexError> {
@@ -204,22 +225,21 @@ pub(super) struct Update {
     pub first_kept_index: u64,
 }
 
-/// Applies the part of `update` that no other process has applied, atomically, and returns the end of
-/// the coverage. An update that does not adjoin the coverage changes nothing.
-pub(super) fn apply_update(
-    connection: &mut Connection,
-    update: &Update,
-) -> Result<u64, IndexError> {
+/// Applies the part of `update` that no other process has applied, atomically.
+/// An update that does not adjoin the coverage changes nothing.
+pub(super) fn apply_update(connection: &mut Connection, update: &Update) -> Result<(), IndexError> {
     let transaction = connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
     let coverage = read_coverage(&transaction)?;
     if !update.record_indexes.contains(&coverage.end) {
-        return Ok(coverage.end);
+        return Ok(());
     }
     let start_index = coverage.start.max(update.first_kept_index);
-    let mut slots = Vec::new();
+    let (mut slots, mut max_id_time) = (Vec::new(), coverage.max_id_time);
     for entry in (update.entries.iter()).filter(|entry| entry.record_index >= coverage.end) {
         WRITES.write_row(&transaction, entry.record_index, &entry.encoded_write)?;
-        slots.push([hash_id(entry.decode_write().write.id), entry.record_index]);
+        let id = entry.decode_write().write.id;
+        max_id_time = max_id_time.max(id.get_created_at().unwrap_or_default());
+        slots.push([hash_id(id), entry.record_index]);
     }
     slots.sort_unstable();
     let mut remaining_slots = slots.as_slice();
@@ -235,7 +255,10 @@ pub(super) fn apply_update(
         [start_index.cast_signed(), (slots.len() + MAX_EXTRA_DELETION_COUNT) as i64],
     )?;
     let end_index = update.record_indexes.end;
-    COVERAGE.write_row(&transaction, 0, &encode_pairs(&[[start_index, end_index]]))?;
-    transaction.commit()?;
-    Ok(end_index)
+    COVERAGE.write_row(
+        &transaction,
+        0,
+        &encode_pairs(&[[start_index, end_index], [0, max_id_time.0]]),
+    )?;
+    Ok(transaction.commit()?)
 }

@@ -14,8 +14,11 @@ fn open_store(directory: &Path) -> Store {
     Store::new(vec![directory.to_owned()], FILE_NAME.into())
 }
 
+/// Returns a UUIDv7. Two records share each millisecond.
 fn build_id(record_index: u64) -> OperationId {
-    OperationId::from_u128(record_index.into())
+    uuid::Builder::from_unix_timestamp_millis(record_index / 2, &[record_index as u8; 10])
+        .into_uuid()
+        .into()
 }
 
 fn build_entry(record_index: u64) -> IndexEntry {
@@ -147,4 +150,24 @@ fn use_next_directory_if_first_is_unusable() {
     fs::write(&directories[0], "").unwrap();
     append_entries(&Store::new(directories.to_vec(), FILE_NAME.into()), 0..1, 0);
     assert!(directories[1].join(FILE_NAME).exists());
+}
+
+#[test]
+fn skip_search_only_for_id_beyond_stated_coverage() {
+    let directory = tempfile::tempdir().unwrap();
+    let [stale, current] = [(); 2].map(|()| open_store(directory.path()));
+    append_entries(&stale, 0..10, 0);
+    append_entries(&current, 10..21, 0);
+    let search_id = |record_index| {
+        let search = search_store(&stale, &[Some(build_id(record_index))]).unwrap();
+        (search.end_index, search.entries[0].is_some())
+    };
+    let expected = [
+        (10, false),
+        (21, true),
+        (21, true),
+        (21, false),
+        (21, false),
+    ];
+    assert_eq!([10, 9, 20, 21, 22].map(search_id), expected);
 }

@@ -59,9 +59,8 @@ impl Updater {
     ) -> Result<(u64, HistoryRange), IndexError> {
         let store = self.store.clone();
         let (mut end_index, last_entry) = run_blocking(move || {
-            store.read_snapshot(|connection| {
-                let end_index = tables::read_coverage(connection)?.end;
-                Ok((end_index, tables::read_last_entry(connection)?))
+            store.read_snapshot(|connection, coverage| {
+                Ok((coverage.end, tables::read_last_entry(connection)?))
             })
         })
         .await?;

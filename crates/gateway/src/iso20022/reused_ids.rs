@@ -14,12 +14,9 @@ use super::processing::get_stored_write;
 use super::{Instruction, Transaction, TransactionStatus};
 use crate::execution::{WriteStatus, execute_in_order, get_result_code};
 use crate::id_index::IndexedClient;
+use crate::identity::convert_to_id;
 
 const MICROSECONDS_PER_SECOND: u64 = 1_000_000;
-
-fn convert_to_id(digest: Digest) -> OperationId {
-    OperationId(*digest.0.first_chunk().expect("a digest has 32 bytes"))
-}
 
 fn get_message_id(transaction: &Transaction) -> Option<&str> {
     Some(&transaction.references.message.as_ref()?.id)

@@ -152,10 +152,7 @@ impl Settings {
                 ..Parameters::default()
             },
             consensus: ConsensusConfig::default(),
-            wal: WalConfig {
-                segment_size: 1 << 20,
-                prewritten_segment_count: 2,
-            },
+            wal: WalConfig::default(),
             history_cache_bytes: state.history_cache_bytes,
             scrub_bytes_per_second: state.scrub_bytes_per_second,
             removal_delay: state.removal_delay,

@@ -22,8 +22,8 @@ const OPTIONS: CaseOptions = CaseOptions {
 
 #[track_caller]
 fn assert_targets_met(runs: &[(Case, u64)], options: &CaseOptions) {
-    let thread_count = std::thread::available_parallelism().map_or(1, usize::from);
-    let summary = CaseSummary::run_cases(runs, options, thread_count.min(8), || {});
+    // The WALs of one run take a gigabyte of memory.
+    let summary = CaseSummary::run_cases(runs, options, 2, || {});
     assert_eq!(summary.count_failures(), 0, "{summary}");
     assert_eq!(summary.cases.len(), runs.len());
 }
@@ -92,6 +92,7 @@ fn fail_the_command_only_if_a_target_is_missed() {
 fn start_load(call_timeout: Duration) -> Simulation {
     let settings = Settings {
         replica_count: 4,
+        wal: Settings::new(4).wal,
         call_timeout,
         ..Settings::new_for_load(20, Hardware::default())
     };

@@ -57,7 +57,23 @@ stops voting looks excluded, so views can change while checkpoints wait for it.
 A commit vote for an ancestor is safe because the voter's high certificate is of the same view and extends it. Such a
 commit is also a valid anchor: a certificate for a descendant existed before it. Allowing commit votes out of order would
 also cover a replica that gets a certificate before its header, but the voting record would no longer be monotonic.
-That replica still skips the ancestors.
+That replica still skips the ancestors. Under an honest leader that is at most one of seven per block: the leader's prepare
+follows the header, so such a certificate needs the prepares of all five other followers.
+
+## Review of the rule for ancestors
+
+A view's certificates still form one chain. If X and Y conflict, an honest replica voted for both, say X first, and changed
+branch at an anchor that conflicts with X. That anchor or a descendant was certified before Y, which gives an earlier conflicting pair.
+
+The model checker was extended with commit anchors, and with votes for any ancestors in any order. It found no violation:
+
+| Search | Bounds |
+|---|---|
+| Exhaustive, four replicas, one liar | 3 views of 3 heights (11 million states); 2 of 3 and 3 of 2 with a lost record (8 and 4 million); 1 of 5 (2 million) |
+| Random, seven replicas, 5 views of 5 heights | 300,000 runs each of six mixes of liars, lost records and undetected rollbacks. With rollbacks it checked only for conflicting commits |
+
+It finds a fork in 10 steps if the voter does not record the descendant's certificate, and a double vote in 5 if the chain is
+not linked. The simulator accepted a commit quorum as an anchor without checking commit votes, so it now checks them.
 
 ## Wrong guesses
 

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use heronfield_protocol::{Genesis, PeerMessage, Signed, StateEvent, Statement, Timestamp};
+use heronfield_protocol::{
+    Genesis, PeerMessage, Signed, SignedStatement, StateEvent, Statement, Timestamp,
+};
 use heronfield_recovery::{ConsensusConfig, OrderingAction, OrderingInput};
 
 use super::{NodeId, Simulation};
@@ -54,10 +56,15 @@ impl Simulation {
     }
 
     /// Signs `statement` with the key of the replica on `machine`, bypassing its voting record.
-    pub fn sign_statement<S: Statement>(&self, machine: NodeId, statement: S) -> Signed<S> {
+    pub fn sign_statement<S: Statement>(&mut self, machine: NodeId, statement: S) -> Signed<S>
+    where
+        Signed<S>: Into<SignedStatement>,
+    {
         let index = self.machines[machine].index;
         let key = &self.keys.consensus_keys[usize::from(index)];
-        Signed::sign_statement(statement, index, key, &self.keys.committee)
+        let signed = Signed::sign_statement(statement, index, key, &self.keys.committee);
+        self.invariants.count_vote(&signed.into());
+        signed
     }
 
     /// Gives `input` to the ordering stage on `machine` after `delay`, bypassing the network and the

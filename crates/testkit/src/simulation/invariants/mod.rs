@@ -135,6 +135,8 @@ pub struct Invariants {
     prepare_votes: VoteCounts,
     commit_votes: VoteCounts,
     checkpoint_votes: VoteCounts,
+    /// The highest block of each view that has q prepare votes.
+    certified_blocks: BTreeMap<View, BlockRef>,
     /// The highest block of each view that has q commit votes.
     committed_blocks: BTreeMap<View, BlockRef>,
     executed_blocks: BTreeMap<Height, Digest>,
@@ -149,6 +151,11 @@ pub struct Invariants {
 fn create_outcome_checker(keys: &ClusterKeys, settings: &Settings) -> OutcomeChecker {
     let tables = build_opening_tables(&keys.genesis, settings);
     OutcomeChecker::new(&keys.genesis, tables, settings.has_exhaustive_checks)
+}
+
+fn raise_highest_block(highest_blocks: &mut BTreeMap<View, BlockRef>, block: BlockRef) {
+    let highest = highest_blocks.entry(block.view).or_insert(block);
+    *highest = std::cmp::max_by_key(*highest, block, |block| block.height);
 }
 
 impl Invariants {
@@ -168,6 +175,7 @@ impl Invariants {
             prepare_votes: VoteCounts::new(committee),
             commit_votes: VoteCounts::new(committee),
             checkpoint_votes: VoteCounts::new(committee),
+            certified_blocks: BTreeMap::new(),
             committed_blocks: BTreeMap::new(),
             executed_blocks: BTreeMap::new(),
             executed_chain: settings.has_exhaustive_checks.then(Vec::new),
@@ -266,20 +274,22 @@ impl Invariants {
             .is_none_or(|block| block == *ancestor)
     }
 
-    fn count_vote(&mut self, statement: &SignedStatement) {
+    /// Counts `statement` towards the quorums that the checks rely on.
+    pub fn count_vote(&mut self, statement: &SignedStatement) {
         let signer = std::iter::once(statement.get_signer());
         let liars = self.machines.iter().filter(|facts| facts.is_byzantine);
         let block_voters = liars.map(|facts| facts.index).chain(signer.clone());
         match statement {
             SignedStatement::Prepare(vote) => {
-                self.prepare_votes
-                    .add_votes(vote.statement.0.digest, block_voters);
+                let block = vote.statement.0;
+                if self.prepare_votes.add_votes(block.digest, block_voters) {
+                    raise_highest_block(&mut self.certified_blocks, block);
+                }
             }
             SignedStatement::Commit(vote) => {
                 let block = vote.statement.0;
                 if self.commit_votes.add_votes(block.digest, block_voters) {
-                    let highest = self.committed_blocks.entry(block.view).or_insert(block);
-                    *highest = std::cmp::max_by_key(*highest, block, |block| block.height);
+                    raise_highest_block(&mut self.committed_blocks, block);
                 }
             }
             SignedStatement::Checkpoint(vote) => {

@@ -138,6 +138,7 @@ impl Invariants {
         }
         match statement {
             SignedStatement::Prepare(vote) => self.check_prepare(facts, vote.statement.0),
+            SignedStatement::Commit(vote) => self.check_commit(vote.statement.0),
             SignedStatement::Timeout(vote) => self.check_timeout(facts, vote.statement),
             _ => None,
         }
@@ -164,6 +165,14 @@ impl Invariants {
                 || self.commit_votes.has_quorum(ancestor.digest)
         });
         (!is_anchored).then_some("which follows neither its last vote nor a higher certificate")
+    }
+
+    /// A commit quorum is an anchor for prepares only because of this rule.
+    fn check_commit(&self, block: BlockRef) -> Option<&'static str> {
+        let is_certified = self.prepare_votes.has_quorum(block.digest)
+            || (self.certified_blocks.get(&block.view))
+                .is_some_and(|&certified| self.is_descendant(certified, &block));
+        (!is_certified).then_some("although neither it nor a descendant in its view has q prepares")
     }
 
     /// A timeout must name the replica's last commit vote. After a known loss of the record, it must

@@ -4,9 +4,8 @@
 
 mod output_file;
 mod permissions;
+mod sync;
 
-use std::fs::File;
-use std::io;
 use std::path::Path;
 
 pub use output_file::{Access, OutputFile, create_file, replace_file};
@@ -14,6 +13,7 @@ pub use permissions::{
     build_private_options, create_private_directories, create_private_directory,
     create_private_file, create_temporary_directory, restrict_directory, transfer_empty_directory,
 };
+pub use sync::{defer_syncs, sync_file_system};
 
 /// Returns the directory that holds `path`.
 fn get_parent(path: &Path) -> &Path {
@@ -21,9 +21,4 @@ fn get_parent(path: &Path) -> &Path {
         Some(parent) if parent.as_os_str().is_empty() => Path::new("."),
         parent => parent.unwrap_or(path),
     }
-}
-
-/// Makes the directory entry of `path` durable.
-fn sync_parent(path: &Path) -> io::Result<()> {
-    File::open(get_parent(path))?.sync_all()
 }

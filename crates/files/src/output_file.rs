@@ -7,8 +7,9 @@ use std::path::{Path, PathBuf};
 
 use tempfile::{PathPersistError, TempPath};
 
+use crate::get_parent;
 use crate::permissions::{PRIVATE_FILE_MODE, initialize_entry};
-use crate::{get_parent, sync_parent};
+use crate::sync::{sync_file, sync_parent};
 
 const PUBLIC_FILE_MODE: u32 = 0o644;
 
@@ -75,7 +76,7 @@ impl OutputFile {
         let Some(temporary_path) = self.temporary_path else {
             return Ok(());
         };
-        self.file.sync_all()?;
+        sync_file(&self.file)?;
         rename_file(temporary_path, &self.path)?;
         sync_parent(&self.path)
     }

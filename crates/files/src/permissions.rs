@@ -11,7 +11,8 @@ use std::path::Path;
 use rustix::fs::OFlags;
 use tempfile::TempDir;
 
-use crate::{get_parent, sync_parent};
+use crate::get_parent;
+use crate::sync::sync_parent;
 
 pub(crate) const PRIVATE_FILE_MODE: u32 = 0o600;
 const PRIVATE_DIRECTORY_MODE: u32 = 0o700;

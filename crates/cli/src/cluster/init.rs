@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::Args;
-use heronfield_files::create_private_directories;
+use heronfield_files::{create_private_directories, defer_syncs, sync_file_system};
 use heronfield_protocol::genesis::MAX_REPLICA_COUNT;
 use heronfield_protocol::{BankId, Genesis, Parameters, ReplicaIndex, Timestamp};
 use heronfield_replica::{ArchivePolicy, ReplicaConfig, initialize_data_directory};
@@ -24,6 +24,8 @@ use crate::setup::{
 
 const DEFAULT_BANK_COUNT: u32 = 1800;
 const MAX_BANK_COUNT: u32 = 100_000;
+/// A bank's files take five syncs. With more banks, one sync of the whole file system is faster.
+const MAX_SEPARATELY_SYNCED_BANK_COUNT: u32 = 100;
 const MAX_ACCOUNT_COUNT: u64 = 200_000_000;
 /// Four segments of records of about 100 bytes.
 const RETENTION_BYTES_PER_SEGMENT_RECORD: u64 = 400;
@@ -166,7 +168,7 @@ fn write_cluster(directory: &ClusterDirectory, options: &InitOptions) -> Result<
     let spinner = start_spinner("Generating keys");
     let replicas =
         replica_indexes.map(|index| generate_replica_keys(&directory.get_replica_directory(index)));
-    let banks = (1..=bank_count).into_par_iter().map(|bank_id| {
+    let write_bank = |bank_id| {
         let bank_directory = directory.get_bank_directory(bank_id);
         let bank = generate_bank_keys(&bank_directory, BankId(bank_id))?;
         write_bank_config(
@@ -176,7 +178,14 @@ fn write_cluster(directory: &ClusterDirectory, options: &InitOptions) -> Result<
             topology.list_bank_endpoints(bank_id),
         )?;
         Ok(bank)
-    });
+    };
+    let is_sync_deferred = bank_count > MAX_SEPARATELY_SYNCED_BANK_COUNT;
+    let banks = (1..=bank_count)
+        .into_par_iter()
+        .map(|bank_id| match is_sync_deferred {
+            true => defer_syncs(|| write_bank(bank_id)),
+            false => write_bank(bank_id),
+        });
     let mut genesis = assemble_genesis(
         replicas.collect::<Result<_>>()?,
         banks.collect::<Result<_>>()?,
@@ -205,6 +214,10 @@ fn write_cluster(directory: &ClusterDirectory, options: &InitOptions) -> Result<
                 write_replica_configs(&directory.get_replica_directory(index), config, &genesis)?;
             opening_state.link_into(&initialize_data_directory(&config, &genesis)?.get_state_path())
         })?;
+    if is_sync_deferred {
+        let root = directory.get_root();
+        sync_file_system(root).with_context(|| format!("cannot sync {}", root.display()))?;
+    }
     // Written last: an interrupted run does not leave a directory that looks complete.
     Ok(genesis.write_file(&directory.get_genesis_path())?)
 }

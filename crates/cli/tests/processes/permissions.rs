@@ -176,3 +176,21 @@ fn sync_new_files_and_then_their_directory() {
         }
     }
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn sync_many_banks_at_once_before_writing_genesis() {
+    let directory = tempfile::tempdir().unwrap();
+    run_with_umask(
+        directory.path(),
+        "022",
+        "strace -f -o trace -e trace=fsync,fdatasync,syncfs,/^rename,/^link",
+        "cluster init net --replicas 4 --banks 400 --accounts 400 --replica-setting wal.segment_size=65536",
+    );
+    let trace = fs::read_to_string(directory.path().join("trace")).unwrap();
+    let sync_count = trace.matches("sync(").count();
+    assert!(sync_count < 400, "sync_count={sync_count}");
+    let (before, after) = trace.split_once("syncfs(").unwrap();
+    assert!(before.contains("net/bank-400/bank.key") && !after.contains("net/bank-"));
+    assert!(after.contains("net/genesis.json"));
+}

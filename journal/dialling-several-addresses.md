@@ -15,5 +15,5 @@ exceeded the page's timeout of 700 ms. Passing `--rtt-ms` to queries would have 
 handshakes are not delayed, so a query also dials three round trips late. The timeout is now 7 s, and the page queries each
 replica separately, so that a slow one delays no other row.
 
-The first test used `nss_wrapper` for its host name. With seven concurrent look-ups, 16 of 300 runs crashed under it, so the
-test now mounts its own `/etc/hosts` in a namespace.
+The first test used `nss_wrapper` for its host name. With seven concurrent look-ups, 16 of 300 runs crashed under it. The second
+mounted its own `/etc/hosts` in a user namespace, which containers and some distributions forbid. It now preloads a `getaddrinfo`.

@@ -3,6 +3,7 @@
 use std::fs;
 use std::net::{TcpListener, TcpStream};
 use std::os::fd::AsRawFd;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant};
 
@@ -33,17 +34,30 @@ fn fill_backlog(listener: TcpListener) -> (TcpListener, TcpStream) {
     (listener, stream)
 }
 
+/// Returns the path of the library that it builds in `output_directory`.
+fn compile_resolver(output_directory: &Path) -> PathBuf {
+    let source = include_str!("support/resolver.c");
+    fs::write(output_directory.join("resolver.c"), source).unwrap();
+    let status = Command::new("cc")
+        .args("-shared -fPIC -o resolver.so resolver.c -ldl".split(' '))
+        .current_dir(output_directory)
+        .status();
+    assert!(status.unwrap().success());
+    output_directory.join("resolver.so")
+}
+
 /// The name's first address refuses connections, the next eight drop them, and one never answers.
 #[test]
 #[cfg(target_os = "linux")]
 fn reach_replicas_at_last_address_of_their_name() {
     let cluster = TestCluster::init_cluster("--hosts 127.128.0.1");
     let root = cluster.directory.get_root();
-    let mut hosts = String::from("::1 replica.test\n");
+    let resolver_path = compile_resolver(root);
+    let mut addresses = String::from("::1");
     let (mut full_listeners, mut silent_listeners) = (Vec::new(), Vec::new());
     for number in 1..=9 {
         let host = format!("127.0.0.{number}");
-        hosts += &format!("{host} replica.test\n");
+        addresses += &format!(" {host}");
         let listeners =
             (0..7).map(|index| TcpListener::bind((&*host, cluster.base_port + index)).unwrap());
         match number {
@@ -51,7 +65,7 @@ fn reach_replicas_at_last_address_of_their_name() {
             _ => full_listeners.extend(listeners.map(fill_backlog)),
         }
     }
-    fs::write(root.join("hosts"), hosts + "127.128.0.1 replica.test\n").unwrap();
+    addresses += " 127.128.0.1";
     for name in ["replica-0/replica.toml", "bank-1/bank.toml"] {
         let text = cluster
             .read_file(name)
@@ -60,11 +74,9 @@ fn reach_replicas_at_last_address_of_their_name() {
         fs::write(root.join(name), text).unwrap();
     }
     let start_program = |arguments: &str| {
-        // The program sees the file `hosts` as /etc/hosts, in a mount namespace of its own.
-        let script = "mount --bind hosts /etc/hosts && exec \"$0\" \"$@\"";
-        let mut command = Command::new("unshare");
-        command.args(["--map-root-user", "--mount", "sh", "-c", script, PROGRAM]);
-        command.env("RESOLV_MULTI", "on");
+        let mut command = Command::new(PROGRAM);
+        command.env("LD_PRELOAD", &resolver_path);
+        command.env("REPLICA_TEST_ADDRESSES", &addresses);
         BackgroundCommand::start_command(
             command
                 .current_dir(root)

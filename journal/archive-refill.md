@@ -63,3 +63,10 @@ verifying its copy would cover more cases at once, but a crash would leave the o
 
 An unreadable WAL file could be proven unused if the log ends inside a readable one. That proof fails after a second fault,
 such as a zeroed last sector, and saves only one view change. So any unreadable WAL file is a lost voting record, as a missing one is.
+
+## Losses that stayed silent
+
+A review found two. An export succeeded although its store had lost a pruned segment or was an empty mount point. It now fails.
+Turning such segments into gaps was rejected: a store that is briefly unmounted would start a refill of everything pruned.
+And a dangling link counted as a stored segment, because the scrubber took "not found" for pruning. A segment that is not
+found but is still in the next listing is now a gap.

@@ -93,11 +93,22 @@ impl ArchiveInventory {
         self.archived.iter().cloned().flatten()
     }
 
+    /// Returns the segments that were pruned and have not been fetched back.
+    pub fn find_pruned_segments(&self) -> RangeSet<u64> {
+        &self.pruned & &self.find_absent_segments()
+    }
+
     /// Returns the expired segments that have no file and were not pruned.
     pub fn find_gaps(&self) -> RangeSet<u64> {
-        let mut known = &self.archived | &self.pruned;
-        known.extend(self.expiring.iter().copied().map(build_unit_range));
-        known.gaps(&(0..self.expired_count)).collect()
+        let mut gaps = self.find_absent_segments();
+        (self.pruned.iter()).for_each(|range| gaps.remove(range.clone()));
+        gaps
+    }
+
+    fn find_absent_segments(&self) -> RangeSet<u64> {
+        let mut present = self.archived.clone();
+        present.extend(self.expiring.iter().copied().map(build_unit_range));
+        present.gaps(&(0..self.expired_count)).collect()
     }
 
     /// Returns the path of the list of pruned segments.

@@ -60,6 +60,8 @@ fn export_segments(
     claim_store(store, files)?;
     let stored_numbers = store.list_segments()?;
     let gaps = inventory.find_gaps();
+    let lost_numbers = (inventory.find_pruned_segments().into_iter().flatten())
+        .filter(|number| !stored_numbers.contains(number));
     let mut numbers = BTreeSet::from_iter(inventory.list_archived_segments());
     if policy == ArchivePolicy::Keep {
         numbers.extend(gaps.iter().cloned().flatten());
@@ -92,6 +94,8 @@ fn export_segments(
             summary.pruned_count += 1;
         }
     }
+    summary.failed_segments.extend(lost_numbers);
+    summary.failed_segments.sort_unstable();
     Ok(summary)
 }
 

@@ -105,6 +105,7 @@ impl ArchiveMaintenance {
         {
             inventory.archived.insert(build_unit_range(number));
             self.scrubber.skip_segment(number);
+            self.scrubber.absent_segments.remove(&number);
             self.has_refilled = true;
             actions.push(StateAction::Count(StateCounter::ArchiveRefilled));
         }
@@ -133,11 +134,10 @@ impl ArchiveMaintenance {
         for number in inventory.partial.iter().copied().filter(is_archived) {
             archive.remove_file(StateFile::PartialSegment(number))?;
         }
-        context
-            .index_files
-            .damaged_segments
-            .lock()
-            .retain(is_archived);
+        let mut damaged_segments = context.index_files.damaged_segments.lock();
+        damaged_segments.append(&mut self.scrubber.absent_segments);
+        damaged_segments.retain(is_archived);
+        drop(damaged_segments);
         let is_unverified = |&number: &u64| {
             (context.history.get_segment(number)).is_none_or(|index| !index.is_sealed())
         };

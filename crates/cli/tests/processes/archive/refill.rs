@@ -145,3 +145,33 @@ fn record_earlier_pruning_at_the_next_export() {
     run_on_replica(&cluster, 0, "archive status --wait 50");
     assert!(!has_first_segment(&cluster, 0));
 }
+
+#[test]
+fn report_pruned_segments_that_the_store_lacks() {
+    let (cluster, _) = start_idle_cluster();
+    run_on_replica(&cluster, 0, "archive export store --prune-above 0");
+    let store = cluster.directory.get_root().join("store");
+    fs::remove_file(store.join(FIRST_SEGMENT_NAME)).unwrap();
+    for store_name in ["store", "empty-mount-point"] {
+        cluster
+            .run_command(&format!("archive export {store_name} {CONFIG}"))
+            .expect_failure(FIRST_SEGMENT_NAME);
+    }
+    run_on_replica(&cluster, 0, "archive fetch --peers");
+    run_on_replica(&cluster, 0, "archive export store");
+    assert!(store.join(FIRST_SEGMENT_NAME).exists());
+}
+
+#[test]
+fn refill_a_segment_that_is_a_dangling_link() {
+    let (mut cluster, _) = start_idle_cluster();
+    let archive = cluster.directory.get_data_directory(0).join("archive");
+    let path = archive.join(FIRST_SEGMENT_NAME);
+    cluster.stop_replica(0);
+    let expected_contents = fs::read(&path).unwrap();
+    fs::remove_file(&path).unwrap();
+    std::os::unix::fs::symlink("missing-target", &path).unwrap();
+    cluster.restart_replicas([0]);
+    wait_until("the segment is refilled", || has_first_segment(&cluster, 0));
+    assert_eq!(fs::read(&path).unwrap(), expected_contents);
+}

@@ -1,5 +1,6 @@
 //! Re-reads the archive at a low rate, and compares each segment with its certified root.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use heronfield_protocol::Digest;
@@ -21,6 +22,9 @@ pub struct ArchiveScrubber {
     /// The bytes of segment `number` that were read, and their hashes.
     progress: Option<(usize, PageHasher)>,
     pacer: Pacer,
+    /// The segments that were not found. One that the next listing has is a dangling link, and
+    /// any other was pruned or deleted.
+    pub absent_segments: BTreeSet<u64>,
 }
 
 impl ArchiveScrubber {
@@ -31,6 +35,7 @@ impl ArchiveScrubber {
             number: u64::from_le_bytes(random.0.as_chunks().0[0]) % expired_count.max(1),
             progress: None,
             pacer: Pacer::default(),
+            absent_segments: BTreeSet::new(),
         }
     }
 
@@ -69,8 +74,7 @@ impl ArchiveScrubber {
             Ok(Some(true)) => _ = damaged_segments.lock().remove(&self.number),
             Ok(Some(false)) => _ = damaged_segments.lock().insert(self.number),
             Err(error) if error.is_damage() => _ = damaged_segments.lock().insert(self.number),
-            // The next listing tells whether it was pruned.
-            Err(error) if error.is_not_found() => {}
+            Err(error) if error.is_not_found() => _ = self.absent_segments.insert(self.number),
             Err(error) => tracing::warn!(%error, "cannot scrub an archived segment"),
         }
         self.skip_segment(self.number);

@@ -51,7 +51,13 @@ Trusting a system whenever the sender's own number equals its member id is nearl
 national codes coincide: a random numbering has one fixed point on average. Nine-digit routing
 numbers do not, so the rule applies to `USABA` alone. Other systems need directory entries of their own.
 
+## Deadlines
+
+At first a deadline was checked only at submission. With the replicas paused for 7 s, a payment settled 4 s
+after its `RjctTm`. A new ledger operation could guard each payment, but needs a rule, a result and a model.
+Voters already check a request's `expires_at` against the block, so the SDK now caps it at the document's
+next deadline. That stops the document's other payments too, so a second pass sends them and rejects the late one.
+
 ## Not solved
 
-A deadline is checked when the document is submitted, not when the ledger executes the payment. The
-owner of a credited ledger account is not compared with the agent, because a bank cannot read it.
+The owner of a credited ledger account is not compared with the agent, because a bank cannot read it.

@@ -164,7 +164,7 @@ async fn execute_document(
             },
         ),
     );
-    record_reused_ids(client, &document.transactions, &mut statuses).await;
+    record_reused_ids(client, &document.transactions, &answers, &mut statuses).await;
     verify_status_requests(client, &document.transactions, &answers, &mut statuses).await;
     statuses
 }

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use heronfield_client::CallResult;
 use heronfield_protocol::{
-    Command, Digest, Operation, OperationId, ResultCode, StoredWrite, Timestamp,
+    Amount, Command, Digest, Operation, OperationId, ResultCode, StoredWrite, Timestamp,
 };
 
 use super::processing::get_stored_write;
@@ -28,6 +28,16 @@ fn derive_conflict_id(transaction: &Transaction, end_to_end_id: Option<&str>) ->
     convert_to_id(Digest::compute_encoded("heronfield/conflict-id", &fields))
 }
 
+/// Like [`derive_conflict_id`], for a request that names no message.
+fn derive_ambiguity_id(
+    id: OperationId,
+    end_to_end_id: Option<&str>,
+    amount: Option<Amount>,
+) -> OperationId {
+    let fields = (id.0, end_to_end_id, amount.map(|amount| amount.0));
+    convert_to_id(Digest::compute_encoded("heronfield/ambiguity-id", &fields))
+}
+
 /// Returns the id of the marker which says that the message repeated payments, and that all of its
 /// conflicts have markers.
 fn derive_repeat_id(transaction: &Transaction) -> OperationId {
@@ -39,21 +49,32 @@ fn derive_repeat_id(transaction: &Transaction) -> OperationId {
 }
 
 /// Writes the markers of the payments among `transactions`. A conflict whose marker may be missing
-/// becomes unknown, so that the bank sends it again.
+/// becomes unknown, so that the bank sends it again. `answers` has the look-up of each refused payment.
 pub(super) async fn record_reused_ids(
     client: &IndexedClient,
     transactions: &[Transaction],
+    answers: &[CallResult],
     statuses: &mut [TransactionStatus],
 ) {
-    let is_conflict = |transaction: &Transaction, status: &TransactionStatus| {
-        transaction.get_payment().is_some()
-            && (status.status, status.reason_code) == (WriteStatus::Rejected, Some("AM05"))
+    let is_conflict = |answer: &CallResult, status: &TransactionStatus| {
+        (status.status, status.reason_code) == (WriteStatus::Rejected, Some("AM05"))
+            || (status.is_refused && get_stored_write(answer).is_some())
     };
     let (mut marker_ids, mut repeat_ids) = (Vec::new(), BTreeSet::new());
-    for (transaction, status) in transactions.iter().zip(&*statuses) {
-        if is_conflict(transaction, status) {
+    for ((transaction, answer), status) in transactions.iter().zip(answers).zip(&*statuses) {
+        if let Some(payment) = transaction.get_payment()
+            && is_conflict(answer, status)
+        {
             let end_to_end_ids = [None, transaction.references.end_to_end_id.as_deref()];
             marker_ids.extend(end_to_end_ids.map(|id| derive_conflict_id(transaction, id)));
+            // A refused announcement shares the UETR of its cover, and is not another payment.
+            if !status.is_refused || transaction.references.uetr.is_none() {
+                for amount in [None, Some(payment.amount)] {
+                    marker_ids.extend(
+                        end_to_end_ids.map(|id| derive_ambiguity_id(transaction.id, id, amount)),
+                    );
+                }
+            }
         } else if status.repeat_of.is_some() {
             repeat_ids.insert(derive_repeat_id(transaction));
         }
@@ -67,10 +88,10 @@ pub(super) async fn record_reused_ids(
             .into_iter()
             .map(|id| Operation::build_write(id, now, Command::Marker)),
     );
-    let answers = execute_in_order(client.get_client(), &markers, |_| {}).await;
-    if let Some(failure) = answers.iter().find(|answer| answer.is_err()) {
-        for (transaction, status) in transactions.iter().zip(statuses) {
-            if is_conflict(transaction, status) {
+    let marker_answers = execute_in_order(client.get_client(), &markers, |_| {}).await;
+    if let Some(failure) = marker_answers.iter().find(|answer| answer.is_err()) {
+        for ((transaction, answer), status) in transactions.iter().zip(answers).zip(statuses) {
+            if transaction.get_payment().is_some() && is_conflict(answer, status) {
                 *status = TransactionStatus::from_answer(failure);
             }
         }
@@ -99,8 +120,12 @@ pub(super) async fn verify_status_requests(
             _ if status.status != WriteStatus::Applied => {}
             _ => {
                 let end_to_end_id = transaction.references.end_to_end_id.as_deref();
+                let amount = terms.amount.map(|(amount, _)| amount);
                 let ids = [
-                    derive_conflict_id(transaction, end_to_end_id),
+                    match get_message_id(transaction) {
+                        Some(_) => derive_conflict_id(transaction, end_to_end_id),
+                        None => derive_ambiguity_id(transaction.id, end_to_end_id, amount),
+                    },
                     derive_repeat_id(transaction),
                 ];
                 let created_at = Timestamp(u64::MAX);

@@ -81,7 +81,7 @@ pub(super) fn build_reference(
 /// What a pacs.028 states about the payment, as far as the ledger stores it.
 #[derive(Debug)]
 pub struct OriginalTerms {
-    amount: Option<(Amount, Currency)>,
+    pub(super) amount: Option<(Amount, Currency)>,
     /// The start of the payment's reference. A request may omit the remittance information.
     reference_prefix: Option<Reference<'static>>,
 }

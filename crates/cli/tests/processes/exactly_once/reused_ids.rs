@@ -107,6 +107,45 @@ fn confirm_only_the_settled_payment_to_status_request() {
 }
 
 #[test]
+fn confirm_no_status_request_that_also_matches_an_unpaid_payment() {
+    let cluster = TestCluster::start_cluster("");
+    let format_request = |amount| {
+        format!(
+            "<FIToFIPmtStsReq><TxInf><OrgnlEndToEndId>E-1</OrgnlEndToEndId><OrgnlTxId>TILL01</OrgnlTxId>\
+             <OrgnlTxRef><IntrBkSttlmAmt Ccy='EUR'>{amount}</IntrBkSttlmAmt></OrgnlTxRef>\
+             </TxInf></FIToFIPmtStsReq>"
+        )
+    };
+    let build_payment = |message_id, amount| IsoPayment {
+        message_id,
+        amount,
+        creditor: "Shop Three",
+        ..IsoPayment::FIRST
+    };
+    cluster.expect_status_report(&IsoPayment::FIRST.format_payment(), 0, &["ACSC"]);
+
+    let refused = build_payment("M-2", "7");
+    cluster.expect_status_report(
+        &refused.format_payment().replace("CLRG", "INDA"),
+        1,
+        &["refused"],
+    );
+    cluster.expect_status_report(&refused.format_status_request(false), 3, &["PDNG", "AM05"]);
+
+    cluster.expect_status_report(&build_payment("M-3", "9").format_payment(), 1, &["AM05"]);
+    cluster.expect_status_report(&format_request("8.50"), 0, &["ACSC"]);
+    cluster.expect_status_report(&format_request(""), 3, &["PDNG", "AM05"]);
+
+    cluster.expect_status_report(&build_payment("M-4", "8.50").format_payment(), 1, &["AM05"]);
+    cluster.expect_status_report(&format_request("8.50"), 3, &["PDNG", "AM05"]);
+    cluster.expect_status_report(
+        &IsoPayment::FIRST.format_status_request(false),
+        0,
+        &["ACSC"],
+    );
+}
+
+#[test]
 fn keep_known_results_without_quorum() {
     let mut cluster = TestCluster::start_cluster("");
     let files = [

@@ -90,7 +90,7 @@ impl TestCluster {
     pub fn expect_status_report(&self, document: &str, exit_code: i32, expected_texts: &[&str]) {
         let result = self.submit_content("message.xml", document);
         assert_eq!(result.exit_code, Some(exit_code), "{result:#?}");
-        let report = self.read_file("message.xml.pacs.002.xml");
+        let report = self.read_file(result.parse_json()["result_file"].as_str().unwrap());
         assert!(
             expected_texts.iter().all(|text| report.contains(text)),
             "{report}"

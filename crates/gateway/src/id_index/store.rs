@@ -152,7 +152,7 @@ impl Database {
         remove_files(path)?;
         let connection = Connection::open(&new_path)?;
         connection.execute_batch("PRAGMA synchronous = OFF; PRAGMA journal_mode = WAL")?;
-        tables::create_tables(&connection)?;
+        tables::create_tables(&connection, get_owner(path))?;
         connection.close().map_err(|(_, error)| error)?;
         new_path.persist(path).map_err(io::Error::from)?;
         Self::open_connections(path)
@@ -164,6 +164,7 @@ impl Database {
             let connection = Connection::open_with_flags(path, flags)?;
             connection.busy_timeout(BUSY_TIMEOUT)?;
             connection.execute_batch(SETTINGS)?;
+            tables::check_owner(&connection, get_owner(path))?;
             tables::read_coverage(&connection).map(|_| Mutex::new(connection))
         };
         Ok(Self {
@@ -188,6 +189,11 @@ impl Database {
             false => Ok(()),
         }
     }
+}
+
+/// Returns the file name, which identifies the network and the bank.
+fn get_owner(path: &Path) -> &[u8] {
+    path.file_name().unwrap_or_default().as_encoded_bytes()
 }
 
 /// Creates the directory of `path`, and keeps other processes from opening or removing its databases.

@@ -151,8 +151,17 @@ impl Bucket {
     }
 }
 
-/// Fills a new database.
-pub(super) fn create_tables(connection: &Connection) -> Result<(), IndexError> {
+/// Fails for the index of another bank or network, whose coverage says nothing about `owner`.
+pub(super) fn check_owner(connection: &Connection, owner: &[u8]) -> Result<(), IndexError> {
+    let stored: Vec<u8> = connection.query_row("SELECT name FROM owner", [], |row| row.get(0))?;
+    (stored == owner).then_some(()).ok_or(IndexError::Damaged(
+        "the file belongs to another bank or network",
+    ))
+}
+
+/// Fills a new database. `owner` identifies the network and the bank.
+pub(super) fn create_tables(connection: &Connection, owner: &[u8]) -> Result<(), IndexError> {
+    connection.execute("CREATE TABLE owner AS SELECT ? AS name", [owner])?;
     for name in ["coverage", "buckets", "writes"] {
         connection.execute_batch(&format!(
             "CREATE TABLE {name} (key INTEGER PRIMARY KEY, value BLOB NOT NULL)"

@@ -171,3 +171,14 @@ fn skip_search_only_for_id_beyond_stated_coverage() {
     ];
     assert_eq!([10, 9, 20, 21, 22].map(search_id), expected);
 }
+
+#[test]
+fn discard_renamed_index_of_another_bank() {
+    let directory = tempfile::tempdir().unwrap();
+    let other_store = Store::new(vec![directory.path().to_owned()], "other.sqlite".into());
+    append_entries(&other_store, 0..100, 0);
+    drop(other_store);
+    let [other_path, path] = ["other.sqlite", FILE_NAME].map(|name| directory.path().join(name));
+    fs::rename(other_path, path).unwrap();
+    assert_eq!(verify_entries(&open_store(directory.path()), 0, 100), 0);
+}

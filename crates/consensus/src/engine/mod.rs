@@ -371,6 +371,7 @@ impl Consensus {
         self.propose_blocks(now);
         self.sign_checkpoint();
         self.scan_pool(now);
+        (self.outbox.refusals).append(&mut self.pool.expiry_refusals);
         self.run_fetches(now);
         self.send_link_probes(now);
         self.send_periodic_messages(now);

@@ -103,6 +103,7 @@ impl RequestPool {
                     Some(entry)
                         if entry.proposed_in == Some(view) || !entry.has_valid_signature => {}
                     Some(entry) if !(rules.is_valid)(&entry.request) => {
+                        self.expiry_refusals.extend(entry.build_expiry_refusal());
                         self.memory_bytes -= entry.request.get_memory_bytes();
                         self.entries.remove(&item.digest);
                     }

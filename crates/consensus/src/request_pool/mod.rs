@@ -14,10 +14,12 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use hashbrown::HashMap;
+use heronfield_protocol::bank_message::AddressedMessage;
 use heronfield_protocol::block::MAX_BLOCK_OPERATIONS;
 use heronfield_protocol::request::{BANK_WINDOW_BYTES, REQUEST_OVERHEAD_BYTES};
 use heronfield_protocol::{
-    AuthenticatedRequest, BankId, Digest, ReplicaIndex, Request, Timestamp, VerifiedRequest, View,
+    AuthenticatedRequest, BankId, Digest, RefusalReason, ReplicaIndex, Request, Timestamp,
+    VerifiedRequest, View,
 };
 
 use self::batch::MAX_FORWARD_CREDIT_BYTES;
@@ -74,6 +76,12 @@ struct Entry {
 }
 
 impl Entry {
+    /// Without a refusal, the bank would wait as if the request were still queued.
+    fn build_expiry_refusal(&self) -> Option<AddressedMessage> {
+        (self.is_from_bank)
+            .then(|| AddressedMessage::build_refusal(&self.request, RefusalReason::InvalidExpiry))
+    }
+
     /// A forward that the leader also has from its bank is a sign of congestion, which sending it to
     /// every follower would add to.
     fn is_needed_by_all(&self) -> bool {
@@ -110,6 +118,8 @@ impl Queue {
 
 #[derive(Debug)]
 pub(crate) struct RequestPool {
+    /// The unsent refusals of requests that have expired in the pool.
+    pub(crate) expiry_refusals: Vec<AddressedMessage>,
     entries: HashMap<Digest, Entry>,
     queues: BTreeMap<Source, Queue>,
     /// The queues with unhandled items, in round-robin order: of peers, then of banks.
@@ -129,6 +139,7 @@ pub(crate) struct RequestPool {
 impl RequestPool {
     pub(crate) fn new(capacity_bytes: usize) -> Self {
         Self {
+            expiry_refusals: Vec::new(),
             entries: HashMap::new(),
             queues: BTreeMap::new(),
             schedules: Default::default(),
@@ -304,6 +315,7 @@ impl RequestPool {
                             || now > item.arrived_at + PEER_REQUEST_LIFETIME);
                     let is_expired = entry.request.get_header().expires_at <= block_time;
                     if is_expired || (is_stale_copy && !entry.is_from_bank) {
+                        self.expiry_refusals.extend(entry.build_expiry_refusal());
                         self.memory_bytes -= entry.request.get_memory_bytes();
                         self.entries.remove(&item.digest);
                     } else if !is_stale_copy {

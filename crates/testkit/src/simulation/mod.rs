@@ -122,6 +122,8 @@ pub struct Simulation {
     last_signer: NodeId,
     /// The views that a replica has asked its peers to end, because of a real or feigned lost record.
     requested_view_ends: BTreeSet<View>,
+    /// A clock step may have expired the requests of calls that were submitted before this time.
+    clock_step_end: Duration,
     invariants: Invariants,
     coverage: Coverage,
     trace: DefaultHasher,
@@ -158,6 +160,7 @@ impl Simulation {
             hooks: Hooks::default(),
             message_filter: None,
             last_signer: 0,
+            clock_step_end: Duration::ZERO,
             requested_view_ends: BTreeSet::new(),
             invariants: Invariants::new(&keys, &settings, &machines),
             coverage: Coverage::default(),

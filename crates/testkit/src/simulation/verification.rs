@@ -128,7 +128,9 @@ impl Simulation {
         let has_kept_view = self.invariants.get_highest_view() == view;
         let problem = format!("the honest leader lost view {view}");
         self.require_progress(has_kept_view, ViolationKind::LeaderReplaced, &problem);
-        let serves_all_banks = self.get_longest_wait() < STEADY_PERIOD;
+        // The SDK takes an expired broadcast to be queued, and signs it again only after 4 s or more.
+        let serves_all_banks =
+            !self.has_waiting_call(self.clock_step_end..self.now - STEADY_PERIOD);
         self.require_progress(
             serves_all_banks,
             ViolationKind::CommitStall,

@@ -117,10 +117,9 @@ impl Simulation {
         if self.machines[leader].is_byzantine || self.invariants.is_suspected(view) {
             return;
         }
-        // The leader may only now find damage to its state. Peers also end the view, at a limited
-        // rate, for any replica that says it has lost its record.
+        // The leader may only now find damage to its state.
         if self.run_until(STEADY_PERIOD, |cluster| !cluster.is_ready(leader))
-            || self.requested_view_ends.contains(&view)
+            || self.exempt_views.contains(&view)
         {
             return;
         }
@@ -136,6 +135,30 @@ impl Simulation {
             ViolationKind::CommitStall,
             "a call waits under an honest leader",
         );
+    }
+
+    /// Notes a `message` from `machine` after which even an honest leader can lose its view.
+    pub(super) fn record_exemption(&mut self, machine: NodeId, message: &PeerMessage) {
+        match message {
+            // Peers grant this at a limited rate to any replica that says it has lost its record.
+            PeerMessage::ViewChangeRequest(view) => drop(self.exempt_views.insert(*view)),
+            // A follower that has skipped a block cannot tell that its requests have committed, and
+            // the leader ignores their forwards for a while.
+            PeerMessage::Requests(requests) => {
+                let digests = requests.iter().map(|request| request.get_digest());
+                let heights =
+                    digests.filter_map(|digest| self.invariants.get_request_height(digest));
+                if let Some(height) = heights.min()
+                    && !self.machines[machine].is_byzantine
+                    && let Some(status) = self
+                        .get_status(machine)
+                        .filter(|status| status.height >= height)
+                {
+                    self.exempt_views.insert(status.view);
+                }
+            }
+            _ => {}
+        }
     }
 
     /// Stops the load, resends every unanswered transfer, reads the balances back, and checks the

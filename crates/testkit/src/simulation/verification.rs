@@ -112,8 +112,6 @@ impl Simulation {
     /// Checks that an honest, healthy leader keeps its view for a while, and meanwhile answers every
     /// call that is waiting now. The faults must have ended, and the replicas recovered.
     pub fn check_leader_keeps_view(&mut self) {
-        // A timer that a follower started during a clock step may still be running.
-        self.run_for(self.clock_step_end.saturating_sub(self.now));
         let (leader, view) = (self.get_leader(), self.invariants.get_highest_view());
         // A suspect that a fault has caused stays valid for the whole view.
         if self.machines[leader].is_byzantine || self.invariants.is_suspected(view) {

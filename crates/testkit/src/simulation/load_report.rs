@@ -129,14 +129,6 @@ impl Simulation {
         })
     }
 
-    /// Returns whether a call that was submitted within `times` is waiting.
-    pub(super) fn has_waiting_call(&self, times: Range<Duration>) -> bool {
-        let mut waits = self.banks.iter().flat_map(list_waits);
-        waits.any(|wait| {
-            wait.end_us == u64::MAX && times.contains(&Duration::from_micros(wait.start_us))
-        })
-    }
-
     /// Measures `period`. Run on for a while after it first, so that its last calls are answered.
     pub fn measure_load(&self, period: &Range<CounterSnapshot>) -> LoadReport {
         let Range { start, end } = period;

@@ -120,10 +120,8 @@ pub struct Simulation {
     pub hooks: Hooks,
     /// The machine that released the latest signature.
     last_signer: NodeId,
-    /// The views that may end under an honest leader. See [`Self::record_exemption`].
-    exempt_views: BTreeSet<View>,
-    /// A clock step may have expired the requests of calls that were submitted before this time.
-    clock_step_end: Duration,
+    /// The views that a replica has asked its peers to end, because of a real or feigned lost record.
+    requested_view_ends: BTreeSet<View>,
     invariants: Invariants,
     coverage: Coverage,
     trace: DefaultHasher,
@@ -160,8 +158,7 @@ impl Simulation {
             hooks: Hooks::default(),
             message_filter: None,
             last_signer: 0,
-            clock_step_end: Duration::ZERO,
-            exempt_views: BTreeSet::new(),
+            requested_view_ends: BTreeSet::new(),
             invariants: Invariants::new(&keys, &settings, &machines),
             coverage: Coverage::default(),
             trace: DefaultHasher::new(),

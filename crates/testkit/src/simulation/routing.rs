@@ -241,7 +241,9 @@ impl Simulation {
         };
         for (delay, message) in messages {
             self.observe_block(&message);
-            self.record_exemption(machine, &message);
+            if let PeerMessage::ViewChangeRequest(view) = message {
+                self.requested_view_ends.insert(view);
+            }
             let filter = self.message_filter.as_mut();
             if filter.is_none_or(|filter| filter(machine, receiver, &message)) {
                 let get_delay = self.hooks.message_delay.as_mut();

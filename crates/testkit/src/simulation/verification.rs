@@ -117,9 +117,10 @@ impl Simulation {
         if self.machines[leader].is_byzantine || self.invariants.is_suspected(view) {
             return;
         }
-        // The leader may only now find damage to its state.
+        // The leader may only now find damage to its state. Peers also end the view, at a limited
+        // rate, for any replica that says it has lost its record.
         if self.run_until(STEADY_PERIOD, |cluster| !cluster.is_ready(leader))
-            || self.exempt_views.contains(&view)
+            || self.requested_view_ends.contains(&view)
         {
             return;
         }
@@ -127,38 +128,12 @@ impl Simulation {
         let has_kept_view = self.invariants.get_highest_view() == view;
         let problem = format!("the honest leader lost view {view}");
         self.require_progress(has_kept_view, ViolationKind::LeaderReplaced, &problem);
-        // The SDK takes an expired broadcast to be queued, and signs it again only after 4 s or more.
-        let serves_all_banks =
-            !self.has_waiting_call(self.clock_step_end..self.now - STEADY_PERIOD);
+        let serves_all_banks = self.get_longest_wait() < STEADY_PERIOD;
         self.require_progress(
             serves_all_banks,
             ViolationKind::CommitStall,
             "a call waits under an honest leader",
         );
-    }
-
-    /// Notes a `message` from `machine` after which even an honest leader can lose its view.
-    pub(super) fn record_exemption(&mut self, machine: NodeId, message: &PeerMessage) {
-        match message {
-            // Peers grant this at a limited rate to any replica that says it has lost its record.
-            PeerMessage::ViewChangeRequest(view) => drop(self.exempt_views.insert(*view)),
-            // A follower that has skipped a block cannot tell that its requests have committed, and
-            // the leader ignores their forwards for a while.
-            PeerMessage::Requests(requests) => {
-                let digests = requests.iter().map(|request| request.get_digest());
-                let heights =
-                    digests.filter_map(|digest| self.invariants.get_request_height(digest));
-                if let Some(height) = heights.min()
-                    && !self.machines[machine].is_byzantine
-                    && let Some(status) = self
-                        .get_status(machine)
-                        .filter(|status| status.height >= height)
-                {
-                    self.exempt_views.insert(status.view);
-                }
-            }
-            _ => {}
-        }
     }
 
     /// Stops the load, resends every unanswered transfer, reads the balances back, and checks the

@@ -131,7 +131,6 @@ impl Invariants {
                 .executed_requests
                 .entry(request.get_digest())
                 .or_default();
-            facts.height = Some(committed.block.height);
             facts.expected_payloads.push(payload);
             facts.is_query = matches!(
                 Operation::decode_from(&mut request.get_payload()),

@@ -95,8 +95,6 @@ struct MachineFacts {
 #[derive(Debug, Default)]
 struct RequestFacts {
     is_query: bool,
-    /// The height of the last block with the request.
-    height: Option<Height>,
     /// One for each time that the request was ordered.
     expected_payloads: Vec<Bytes>,
 }
@@ -209,11 +207,6 @@ impl Invariants {
         let key = (Suspect::DOMAIN, Suspect(view).get_position());
         (self.machines.iter())
             .any(|facts| !facts.is_byzantine && facts.statements.contains_key(&key))
-    }
-
-    /// Returns the height of the last executed block that holds the request with `digest`.
-    pub fn get_request_height(&self, digest: Digest) -> Option<Height> {
-        self.executed_requests.get(&digest)?.height
     }
 
     pub fn get_last_commit_time(&self, machine: NodeId) -> Duration {

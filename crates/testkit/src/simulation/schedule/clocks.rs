@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-use heronfield_client::session::REQUEST_LIFETIME;
-
 use crate::check::ViolationKind;
 use crate::simulation::cluster_keys::GENESIS_TIME;
 use crate::simulation::{NodeId, Simulation};
@@ -13,16 +11,9 @@ pub(super) const MAX_CLOCK_OFFSET_US: u64 = 4_000_000;
 /// That offset, a step too small to need confirmation, and a faulty leader's use of the allowed skew.
 const MAX_BLOCK_TIME_LEAD: Duration = Duration::from_secs(24);
 
-/// Peers learn of a change of a clock within this time.
-const CLOCK_PROPAGATION_TIME: Duration = Duration::from_secs(1);
-
 impl Simulation {
     /// Sets how far the wall clock of `machine` is from the true time.
     pub fn set_clock_offset(&mut self, machine: NodeId, offset_us: i64) {
-        let step_us = offset_us.abs_diff(self.machines[machine].clock_offset_us);
-        if Duration::from_micros(step_us) > REQUEST_LIFETIME / 2 {
-            self.clock_step_end = self.now + CLOCK_PROPAGATION_TIME;
-        }
         self.machines[machine].clock_offset_us = offset_us;
     }
 

@@ -7,6 +7,7 @@ use hashbrown::HashMap;
 use heronfield_protocol::{BlockRef, Digest, Height, Timestamp};
 
 use crate::FullBlock;
+use crate::config::WAL_BYTES_PER_BLOCK;
 
 #[derive(Debug)]
 pub(crate) struct TailBlock {
@@ -75,6 +76,17 @@ impl CommittedTail {
         let index = height.get_next().count_since(self.get_start_height());
         let block = self.blocks.get(index as usize);
         block.map_or(self.end_offset, |block| block.start_offset)
+    }
+
+    /// Returns the WAL bytes of the blocks above `base_height` up to the one at `height`, which ends at `offset`.
+    pub(crate) fn count_wal_bytes(
+        &self,
+        base_height: Height,
+        height: Height,
+        offset: u64,
+    ) -> usize {
+        let memory_bytes = offset.saturating_sub(self.get_offset_after(base_height));
+        memory_bytes as usize + height.count_since(base_height) as usize * WAL_BYTES_PER_BLOCK
     }
 
     pub(crate) fn push_block(&mut self, full: FullBlock, is_logged: bool) {

@@ -5,13 +5,13 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 /// The period of heartbeats.
-pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
+pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(50);
 /// A leader without requests proposes an empty block this often.
 pub(crate) const IDLE_BLOCK_INTERVAL: Duration = Duration::from_millis(100);
 /// While nothing commits, the last signed messages are repeated this often.
 pub(crate) const RESEND_INTERVAL: Duration = Duration::from_millis(250);
-/// The period of the pool scan that forwards overdue requests and drops expired ones.
-pub(crate) const POOL_SCAN_INTERVAL: Duration = Duration::from_millis(25);
+/// The period of the timers, and of the pool scan that announces overdue requests and drops expired ones.
+pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(25);
 /// The WAL space that the appends of one block take beyond its requests.
 pub(crate) const WAL_BYTES_PER_BLOCK: usize = 16 << 10;
 

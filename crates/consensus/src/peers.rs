@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use heronfield_protocol::status::PeerStatus;
-use heronfield_protocol::{Committee, Height, ReplicaIndex, TokenBucket};
+use heronfield_protocol::{Committee, Height, ReplicaIndex, TokenBucket, View};
 
 use crate::link_window::LinkWindow;
 
@@ -20,10 +20,8 @@ const SERVING_BURST: Duration = Duration::from_millis(64);
 /// One peer can obtain a view change this often, and four in a row.
 pub(crate) const VIEW_CHANGE_COST: Duration = Duration::from_secs(20);
 
-/// A leader accepts 10,000 forwards per second from one peer, which exceeds the rate of an honest
-/// follower. The burst covers any pause that does not cost the leader its view anyway.
-pub(crate) const FORWARD_COST: Duration = Duration::from_micros(100);
-const FORWARD_BURST: Duration = SILENCE_TIMEOUT;
+/// The cost of one announced digest or request. An honest follower sends less than half of that rate.
+const LANE_ITEM_COST: Duration = Duration::from_micros(10);
 
 /// The last heartbeat on the current connection.
 #[derive(Clone, Copy, Debug)]
@@ -31,19 +29,25 @@ pub(crate) struct PeerReport {
     pub(crate) is_ready: bool,
     pub(crate) is_impaired: bool,
     pub(crate) tail_start: Height,
+    /// The view whose leader it finds at fault.
+    pub(crate) complaint: Option<View>,
+    pub(crate) sync_time: Duration,
+    pub(crate) quorum_round_trip: Duration,
 }
 
 #[derive(Debug)]
 pub(crate) struct Peer {
     pub(crate) report: Option<PeerReport>,
     pub(crate) view_change_budget: TokenBucket,
-    pub(crate) forward_budget: TokenBucket,
+    lane_budget: TokenBucket,
     /// The memory of its requests whose signatures are being verified.
     pub(crate) unverified_bytes: usize,
     pub(crate) link_window: LinkWindow,
     is_connected: bool,
     last_heard_at: Duration,
-    round_trip: Option<Duration>,
+    pub(crate) round_trip: Option<Duration>,
+    /// Unlike `round_trip`, it shows frequent short delays, such as those of packet loss.
+    pub(crate) mean_round_trip: Option<Duration>,
     muted_until: Duration,
     avoided_until: Duration,
     serving_budget: TokenBucket,
@@ -54,12 +58,13 @@ impl Peer {
         Self {
             report: None,
             view_change_budget: TokenBucket::new(VIEW_CHANGE_COST * 4),
-            forward_budget: TokenBucket::new(FORWARD_BURST),
+            lane_budget: TokenBucket::new(SILENCE_TIMEOUT),
             unverified_bytes: 0,
             link_window: LinkWindow::new(follower_count),
             is_connected: false,
             last_heard_at: Duration::ZERO,
             round_trip: None,
+            mean_round_trip: None,
             muted_until: Duration::ZERO,
             avoided_until: Duration::ZERO,
             serving_budget: TokenBucket::new(SERVING_BURST),
@@ -83,6 +88,20 @@ impl Peer {
         self.is_connected && now < self.last_heard_at + SILENCE_TIMEOUT
     }
 
+    pub(crate) fn get_silence(&self, now: Duration) -> Duration {
+        now - self.last_heard_at
+    }
+
+    /// Returns whether its budget allows `item_count` more digests or requests.
+    pub(crate) fn charge_lane_items(&mut self, item_count: usize, now: Duration) -> bool {
+        let has_capacity = self.lane_budget.has_capacity(now);
+        if has_capacity {
+            self.lane_budget
+                .charge_cost(LANE_ITEM_COST * (item_count as u32 + 1), now);
+        }
+        has_capacity
+    }
+
     pub(crate) fn mute_messages(&mut self, now: Duration) {
         self.muted_until = now + MUTE_DURATION;
     }
@@ -94,6 +113,7 @@ impl Peer {
     /// Follows a decrease quickly and an increase slowly, so that one stall is soon forgotten.
     pub(crate) fn record_round_trip(&mut self, sample: Duration) {
         let sample = sample.min(MAX_ROUND_TRIP_SAMPLE);
+        self.mean_round_trip = Some((self.mean_round_trip.unwrap_or(sample) * 7 + sample) / 8);
         self.round_trip = Some(match self.round_trip {
             None => sample,
             Some(estimate) if sample < estimate => (estimate + sample) / 2,
@@ -135,14 +155,19 @@ impl Peers {
         self.list_all().filter(move |(_, peer)| peer.is_live(now))
     }
 
-    /// Returns the round trip to the `rank`-th fastest live peer, or to the slowest if there are
-    /// fewer. With `rank` = 2f, faulty peers cannot raise it above an honest peer's.
-    pub(crate) fn compute_round_trip(&self, rank: usize, now: Duration) -> Duration {
-        let live_peers = self.list_live(now);
-        let mut round_trips: Vec<_> = live_peers.filter_map(|(_, peer)| peer.round_trip).collect();
-        round_trips.sort_unstable();
-        round_trips.truncate(rank);
-        round_trips.pop().unwrap_or_default()
+    /// Returns the `rank`-th lowest delay of the live peers, or the highest if there are fewer.
+    /// With a `rank` from f+1 to 2f, it lies between those of two honest peers if all of them are live.
+    pub(crate) fn select_delay(
+        &self,
+        rank: usize,
+        now: Duration,
+        get_delay: impl Fn(&Peer) -> Option<Duration>,
+    ) -> Duration {
+        let mut delays =
+            Vec::from_iter(self.list_live(now).filter_map(|(_, peer)| get_delay(peer)));
+        delays.sort_unstable();
+        delays.truncate(rank);
+        delays.pop().unwrap_or_default().min(MAX_ROUND_TRIP_SAMPLE)
     }
 
     /// Returns the bytes that fit into the link windows of `rank` live peers. With `rank` = 2f, faulty

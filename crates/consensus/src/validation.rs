@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use heronfield_protocol::block::{MAX_BLOCK_BYTES, MAX_BLOCK_OPERATIONS};
 use heronfield_protocol::committee::EPOCH;
-use heronfield_protocol::request::{MAX_REQUEST_BYTES, MAX_REQUEST_OPERATIONS};
 use heronfield_protocol::{BlockRef, Request, RulesVersion, Timestamp};
 
 use crate::{FullBlock, MAX_CLOCK_SKEW};
@@ -67,10 +66,4 @@ pub fn get_min_timestamp(parent_timestamp: Timestamp) -> Timestamp {
 /// Returns whether a block with the calendar time `time` may contain `request`.
 pub(crate) fn is_valid_at(request: &Request, time: Timestamp, max_lifetime: Duration) -> bool {
     (time..=time.saturating_add(max_lifetime)).contains(&request.get_header().expires_at)
-}
-
-/// Returns whether any request would have fitted into the block.
-pub(crate) fn has_spare_room(full: &FullBlock) -> bool {
-    full.count_operations() + MAX_REQUEST_OPERATIONS <= MAX_BLOCK_OPERATIONS
-        && full.count_request_bytes() + MAX_REQUEST_BYTES <= MAX_BLOCK_BYTES
 }

@@ -32,7 +32,7 @@ pub enum PeerMessage {
     Heartbeat(Box<Heartbeat>),
     /// Echoes [`Heartbeat::sent_at_us`], to measure the round trip.
     HeartbeatEcho(u64),
-    /// Overdue requests from a follower to the leader.
+    /// The requests that a [`Self::Acknowledgement`] has listed as missing.
     Requests(Vec<Request>),
     /// Asks for a block and its ancestors down to `min_height`.
     GetBlocks {
@@ -70,6 +70,20 @@ pub enum PeerMessage {
     ViewChangeRequest(View),
     /// Bodies that the leader sends ahead of the proposal that names them.
     InlineRequests(InlineRequests),
+    /// A follower's overdue requests.
+    Announcement {
+        /// Counts the sender's announcements.
+        number: u64,
+        /// Empty when repeated after [`Self::Requests`].
+        digests: Vec<Digest>,
+    },
+    /// Answers [`Self::Announcement`].
+    Acknowledgement {
+        /// The announcement's number.
+        number: u64,
+        /// The requests that the sender lacks, in increasing order.
+        missing_indexes: Vec<u16>,
+    },
 }
 
 /// A block of the sender's view. It carries no new signature, so it leaves before the leader's WAL
@@ -83,7 +97,7 @@ pub struct Proposal {
 }
 
 /// A replica's progress.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Heartbeat {
     /// The sender's monotonic clock, which the receiver echoes.
     pub sent_at_us: u64,
@@ -93,6 +107,12 @@ pub struct Heartbeat {
     pub is_ready: bool,
     /// Whether its clock is skewed, or its votes or execution lag. Only the peers' status shows it.
     pub is_impaired: bool,
+    /// Whether the sender currently finds the leader of `view` at fault.
+    pub is_complaining: bool,
+    /// The duration of the sender's WAL syncs.
+    pub sync_time_us: u64,
+    /// The sender's round trip to its 2f-th fastest peer.
+    pub quorum_round_trip_us: u64,
     /// The sender's clocks.
     pub clocks: ClockReport,
     /// The lowest height of the committed blocks that the sender still serves.

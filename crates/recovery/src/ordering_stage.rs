@@ -141,7 +141,7 @@ impl OrderingStage {
         }
         let truncation_height = self.truncation_height.take();
         if let Some((record, entry, byte_count)) =
-            self.consensus.take_append(truncation_height.is_some())
+            self.consensus.take_append(truncation_height.is_some(), now)
         {
             actions.push(OrderingAction::Wal(Box::new(WalCommand {
                 record,

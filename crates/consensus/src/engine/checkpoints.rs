@@ -91,7 +91,9 @@ impl Consensus {
     pub(super) fn is_honest_checkpoint_late(&self, now: Now) -> bool {
         let tip = self.get_tip_position();
         let is_old = |height: Option<Height>| {
-            self.count_wal_bytes(height.unwrap_or_default(), &tip) > self.config.run_ahead_bytes / 2
+            self.tail
+                .count_wal_bytes(height.unwrap_or_default(), tip.block.height, tip.offset)
+                > self.config.run_ahead_bytes / 2
         };
         let is_late = |&replica: &ReplicaIndex| {
             let peer = &self.peers[replica];

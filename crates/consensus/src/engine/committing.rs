@@ -8,7 +8,6 @@ use heronfield_safety::Verified;
 use super::Consensus;
 use crate::FullBlock;
 use crate::block_tree::get_key;
-use crate::validation::has_spare_room;
 
 /// A replica below the stable checkpoint that commits nothing for this long, plus four round trips,
 /// skips to that checkpoint.
@@ -65,9 +64,13 @@ impl Consensus {
     /// Notes that the blocks up to `height` are executed.
     pub fn record_execution(&mut self, height: Height, now: Now) {
         self.execution_lag.record_progress(height);
-        self.view
-            .execution_backlog
-            .record_progress(height, self.round_trip, now.monotonic);
+        self.lane.record_execution(height);
+        for backlog in [
+            &mut self.view.execution_backlog,
+            &mut self.view.lane_backlog,
+        ] {
+            backlog.record_progress(height, self.round_trip, now.monotonic);
+        }
     }
 
     /// Continues after `checkpoint`, which is stable, if that is above the tip.
@@ -88,24 +91,6 @@ impl Consensus {
             .height
             .count_since(self.tail.get_tip().height)
             > self.config.window_block_count
-    }
-
-    /// Returns whether the leader is near the run-ahead bound, and tells the monitor.
-    pub(super) fn detect_throttling(&mut self, now: Now) -> bool {
-        let tip = self.get_tip_position();
-        let is_throttled = self.compute_run_ahead(&tip) > self.config.run_ahead_bytes / 2;
-        let sync_time = self.measure_sync_time(now);
-        let unstable_heights = (is_throttled && self.is_honest_checkpoint_late(now))
-            .then(|| self.get_stable_height()..tip.block.height);
-        let checkpoint_age = self
-            .get_stable_checkpoint()
-            .map_or(Duration::MAX, |stable| {
-                tip.timestamp.duration_since(stable.timestamp)
-            });
-        self.view
-            .monitor
-            .record_stall(unstable_heights, checkpoint_age, sync_time, now.monotonic);
-        is_throttled
     }
 
     pub(super) fn handle_commit(&mut self, vote: Signed<Commit>, now: Now) {
@@ -165,6 +150,7 @@ impl Consensus {
         self.tree.mark_decided(get_key(&block));
         if block.view >= self.get_view() {
             self.view.first_commit_at.get_or_insert(now.monotonic);
+            self.monitor.record_commit();
             self.view.last_commit_at = Some(now.monotonic);
         }
     }
@@ -174,6 +160,7 @@ impl Consensus {
             self.stalled_since = None;
         }
         self.skip_unavailable_blocks(now);
+        self.settle_lane();
     }
 
     fn commit_next_block(&mut self, now: Now) -> Option<()> {
@@ -191,12 +178,8 @@ impl Consensus {
         }
         self.recent_requests.insert_block(&full);
         self.committed_operation_count += full.count_operations() as u64;
-        let could_order_more = !self.detect_throttling(now) && has_spare_room(&full);
-        self.view
-            .monitor
-            .record_commit(&full, could_order_more, now.monotonic);
         for backlog in [&mut self.view.commit_backlog, &mut self.view.relay_backlog] {
-            backlog.record_progress(key.0, self.round_trip, now.monotonic);
+            backlog.record_progress(key.0, self.vote_delay, now.monotonic);
         }
         self.tail.push_block(full, is_logged);
         Some(())

@@ -17,13 +17,13 @@ impl Consensus {
         self.send_view_proof(peer);
         let heartbeat = self.build_heartbeat(self.get_latest_certificates(), now);
         self.outbox.send_message(peer, heartbeat);
-        for message in self.list_repeated_messages() {
+        let announcements = self.lane.repeat_announcements(peer);
+        for message in self
+            .list_repeated_messages()
+            .into_iter()
+            .chain(announcements)
+        {
             self.outbox.send_message(peer, message);
-        }
-        if peer == self.get_leader() {
-            // Forwarded requests may have been lost with the old connection. Their timeouts keep
-            // running, because a faulty leader can reconnect at will.
-            self.pool.reschedule_all();
         }
     }
 
@@ -42,6 +42,9 @@ impl Consensus {
             is_ready: heartbeat.is_ready,
             is_impaired: heartbeat.is_impaired,
             tail_start: heartbeat.tail_start,
+            complaint: heartbeat.is_complaining.then_some(heartbeat.view),
+            sync_time: Duration::from_micros(heartbeat.sync_time_us),
+            quorum_round_trip: Duration::from_micros(heartbeat.quorum_round_trip_us),
         });
         self.clock.record_report(sender, heartbeat.clocks, now);
         self.handle_certificates(sender, heartbeat.certificates, now);
@@ -62,8 +65,23 @@ impl Consensus {
         self.peers[sender]
             .link_window
             .record_echo(sent_at_us, sample);
-        let rank = 2 * self.committee.get_fault_limit();
-        self.round_trip = self.peers.compute_round_trip(rank, now.monotonic);
+        self.update_delays(now);
+    }
+
+    fn update_delays(&mut self, now: Now) {
+        let (peers, fault_limit, now) =
+            (&self.peers, self.committee.get_fault_limit(), now.monotonic);
+        self.round_trip = peers.select_delay(2 * fault_limit, now, |peer| peer.round_trip);
+        self.vote_delay = peers.select_delay(2 * fault_limit, now, |peer| {
+            Some(peer.round_trip? + peer.report.filter(|report| report.is_ready)?.sync_time)
+        });
+        let reference = peers.select_delay(fault_limit + 1, now, |peer| {
+            Some(peer.report?.quorum_round_trip)
+        });
+        let own = peers.select_delay(2 * fault_limit, now, |peer| peer.mean_round_trip);
+        tracing::debug!(?own, ?reference, ?self.vote_delay, "measured the round trips");
+        self.handover
+            .record_round_trips(own, reference, self.monitor.get_time());
     }
 
     /// Adopts the view, the evidence and the certificates in a handshake response.
@@ -122,6 +140,10 @@ impl Consensus {
             return;
         }
         self.next_heartbeat_at = now.monotonic + HEARTBEAT_INTERVAL;
+        if self.unsynced_since.is_none() {
+            // A leader that proposes nothing must not preserve one long sync in the timeouts.
+            self.sync_time -= self.sync_time / 16;
+        }
         let heartbeat = self.build_heartbeat(self.get_latest_certificates(), now);
         self.outbox.broadcast_message(heartbeat);
         let last_commit_at = self.view.last_commit_at.unwrap_or_default();
@@ -153,6 +175,9 @@ impl Consensus {
             view: self.get_view(),
             is_ready: self.is_participating(),
             is_impaired: self.find_impairment(now).is_some(),
+            is_complaining: self.view.is_complaining,
+            sync_time_us: convert_to_microseconds(self.get_sync_time(now)),
+            quorum_round_trip_us: convert_to_microseconds(self.handover.round_trip),
             clocks: self.clock.build_report(now),
             tail_start: self.tail.get_start_height(),
             certificates,

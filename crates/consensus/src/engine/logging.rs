@@ -15,7 +15,11 @@ impl Consensus {
     /// value is the size to pass to [`Self::handle_persisted`].
     ///
     /// With `is_forced` there is always an append, and it holds the peers' latest votes too.
-    pub fn take_append(&mut self, is_forced: bool) -> Option<(PendingRecord, LogEntry, usize)> {
+    pub fn take_append(
+        &mut self,
+        is_forced: bool,
+        now: Now,
+    ) -> Option<(PendingRecord, LogEntry, usize)> {
         if !is_forced && !self.signer.has_unsaved_changes() && self.unlogged_blocks.is_empty() {
             return None;
         }
@@ -29,6 +33,7 @@ impl Consensus {
         };
         let block_bytes: usize = entry.blocks.iter().map(FullBlock::get_memory_bytes).sum();
         self.unsynced_bytes += WAL_BYTES_PER_BLOCK;
+        self.unsynced_since.get_or_insert(now.monotonic);
         Some((
             self.signer.take_pending_record(),
             entry,
@@ -39,7 +44,11 @@ impl Consensus {
     /// Counts this replica's own `messages`, which appends of `byte_count` bytes have released.
     pub fn handle_persisted(&mut self, messages: Vec<PeerMessage>, byte_count: usize, now: Now) {
         self.unsynced_bytes -= byte_count;
-        self.unsynced_since = None;
+        let sync_time = self
+            .unsynced_since
+            .map_or(Duration::ZERO, |since| now.monotonic - since);
+        self.sync_time = sync_time.max((self.sync_time + sync_time) / 2);
+        self.unsynced_since = (self.unsynced_bytes > 0).then_some(now.monotonic);
         for message in messages {
             let Some(statement) = message.get_statement() else {
                 continue;
@@ -48,8 +57,6 @@ impl Consensus {
                 && vote.statement.0.view == self.get_view()
             {
                 self.vote_lag.record_progress(vote.statement.0.height);
-                let count = &mut self.view.unsynced_proposal_count;
-                *count = count.saturating_sub(1);
             }
             self.handle_message(self.index, message.clone(), now);
             if !self.get_record().is_fenced() {
@@ -64,12 +71,10 @@ impl Consensus {
         self.unlogged_blocks.push(full);
     }
 
-    /// Returns for how long the WAL has had work and completed none, as far as calls have observed it.
-    pub(super) fn measure_sync_time(&mut self, now: Now) -> Duration {
-        if self.unsynced_bytes == 0 {
-            return Duration::ZERO;
-        }
-        now.monotonic - *self.unsynced_since.get_or_insert(now.monotonic)
+    /// Returns the smoothed duration of a sync, or the age of the current one if that is more.
+    pub(super) fn get_sync_time(&self, now: Now) -> Duration {
+        self.sync_time
+            .max(now.monotonic - self.unsynced_since.unwrap_or(now.monotonic))
     }
 
     pub(super) fn is_log_congested(&self) -> bool {

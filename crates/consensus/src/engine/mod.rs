@@ -8,6 +8,7 @@ mod committing;
 mod fetching;
 mod heartbeats;
 mod invariants;
+mod lanes;
 mod logging;
 mod proofs;
 mod proposing;
@@ -35,8 +36,10 @@ use crate::block_tree::BlockTree;
 use crate::committed_tail::CommittedTail;
 use crate::config::WAL_BYTES_PER_BLOCK;
 use crate::fetcher::Fetcher;
+use crate::handover::HandoverPolicy;
 use crate::inline_policy::InlinePolicy;
 use crate::lag_detector::LagDetector;
+use crate::lane::Lane;
 use crate::leader_monitor::LeaderMonitor;
 use crate::peers::Peers;
 use crate::recent_requests::RecentRequests;
@@ -100,8 +103,6 @@ impl Outbox {
 /// What a replica forgets when it enters a view.
 #[derive(Debug, Default)]
 struct ViewState {
-    /// When the replica entered the view or began to vote in it.
-    started_at: Duration,
     /// When a block of this view was first and last proven committed.
     first_commit_at: Option<Duration>,
     last_commit_at: Option<Duration>,
@@ -124,13 +125,14 @@ struct ViewState {
     /// The last proposal of this replica, as leader, and when it was made.
     last_proposal: Option<PeerMessage>,
     last_proposal_at: Option<Duration>,
-    /// How many of the leader's own prepare votes await their sync.
-    unsynced_proposal_count: usize,
     commit_backlog: Backlog,
     /// The broadcast requests of uncommitted blocks that were sent inline, in bytes per follower.
     relay_backlog: Backlog,
+    /// The unexecuted requests from banks' queues, and those from followers' lanes.
     execution_backlog: Backlog,
-    monitor: LeaderMonitor,
+    lane_backlog: Backlog,
+    /// Whether the monitor finds the leader at fault.
+    is_complaining: bool,
     inline_policy: InlinePolicy,
 }
 
@@ -152,15 +154,18 @@ pub struct Consensus {
     execution_lag: LagDetector,
     /// The round trip to the 2f-th fastest peer.
     round_trip: Duration,
+    /// The same for the round trip plus the sync time of the ready peers.
+    vote_delay: Duration,
     pool: RequestPool,
+    lane: Lane,
     recent_requests: RecentRequests,
     session_keys: SessionKeys,
     tree: BlockTree,
     tail: CommittedTail,
     fetcher: Fetcher,
     view: ViewState,
-    /// The views in a row that ended before they were established.
-    failed_view_count: usize,
+    monitor: LeaderMonitor,
+    handover: HandoverPolicy,
 
     prepares: VoteLog<Prepare>,
     commits: VoteLog<Commit>,
@@ -191,6 +196,7 @@ pub struct Consensus {
     unlogged_blocks: Vec<FullBlock>,
     unsynced_bytes: usize,
     unsynced_since: Option<Duration>,
+    sync_time: Duration,
 
     next_heartbeat_at: Duration,
     next_resend_at: Duration,
@@ -235,7 +241,10 @@ impl Consensus {
             tail: CommittedTail::new(committee.get_genesis_block(), genesis.timestamp),
             fetcher: Fetcher::default(),
             view: ViewState::default(),
-            failed_view_count: 0,
+            monitor: LeaderMonitor::default(),
+            handover: HandoverPolicy::default(),
+            lane: Lane::default(),
+            vote_delay: Duration::ZERO,
             prepares: VoteLog::new(&committee, block_vote_capacity),
             commits: VoteLog::new(&committee, block_vote_capacity),
             suspects: VoteLog::new(&committee, VIEW_VOTE_CAPACITY),
@@ -256,6 +265,7 @@ impl Consensus {
             unlogged_blocks: Vec::new(),
             unsynced_bytes: 0,
             unsynced_since: None,
+            sync_time: Duration::ZERO,
             next_heartbeat_at: now.monotonic,
             next_resend_at: now.monotonic,
             next_pool_scan_at: now.monotonic,
@@ -303,8 +313,9 @@ impl Consensus {
         if (previous == Participation::Following) != (participation == Participation::Following) {
             self.pool.clear_requests();
             (self.vote_lag, self.execution_lag) = Default::default();
-            self.view.started_at = now.monotonic;
-            self.view.monitor = LeaderMonitor::default();
+            self.lane.clear_announcements();
+            self.monitor.restart_timers();
+            self.view.is_complaining = false;
             self.next_heartbeat_at = now.monotonic;
         }
     }
@@ -329,6 +340,13 @@ impl Consensus {
             | PeerMessage::InlineRequests(InlineRequests { requests, .. }) => {
                 self.handle_peer_requests(sender, requests, now)
             }
+            PeerMessage::Announcement { number, digests } => {
+                self.handle_announcement(sender, number, &digests, now)
+            }
+            PeerMessage::Acknowledgement {
+                number,
+                missing_indexes,
+            } => self.handle_acknowledgement(sender, number, &missing_indexes),
             PeerMessage::GetBlocks { digest, min_height } => {
                 self.serve_blocks(sender, digest, min_height, now);
             }
@@ -362,6 +380,7 @@ impl Consensus {
     pub fn advance_protocol(&mut self, now: Now) {
         self.clock
             .observe_clocks(self.tail.get_tip_timestamp(), now);
+        self.monitor.advance_clock(now.monotonic);
         self.certify_commit(now);
         self.certify_checkpoints(now);
         self.commit_decided_blocks(now);

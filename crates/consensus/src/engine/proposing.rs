@@ -4,30 +4,24 @@ use std::time::Duration;
 
 use heronfield_protocol::committee::EPOCH;
 use heronfield_protocol::peer_message::Proposal;
-use heronfield_protocol::{
-    Block, BlockHeader, InlineRequests, Now, PeerMessage, Request, RulesVersion,
-};
+use heronfield_protocol::{Block, BlockHeader, InlineRequests, Now, PeerMessage, RulesVersion};
 use heronfield_safety::Anchor;
 
 use super::serving::count_header_bytes;
 use super::voting::{Acceptance, ChainPosition};
 use super::{Consensus, Participation};
-use crate::FullBlock;
 use crate::block_tree::{get_key, get_parent_key};
 use crate::config::IDLE_BLOCK_INTERVAL;
+use crate::lane::TOTAL_LANE_WEIGHT;
 use crate::link_window::SendKind;
 use crate::request_pool::{Batch, BatchRules, count_inline_bytes};
 use crate::validation::is_valid_at;
+use crate::{ConsensusConfig, FullBlock};
 
 /// Blocks that are not full are spaced by this fraction of the round trip: the wait is then a small
 /// part of the latency, and the signature cost per block stays small on slow networks.
 const BLOCKS_PER_ROUND_TRIP: u32 = 12;
 const MAX_BLOCK_INTERVAL: Duration = Duration::from_millis(10);
-/// The time between blocks while the execution backlog is full. Ordering never stops for it, so a
-/// leader whose execution stalls still orders forwards.
-const BACKLOG_BLOCK_INTERVAL: Duration = Duration::from_millis(25);
-/// With this many proposals waiting for their sync, a further one would only wait too.
-const MAX_UNSYNCED_PROPOSAL_COUNT: usize = 2;
 /// The most bytes in flight, per follower, of broadcasts that the leader has to relay. They cost it a
 /// copy per follower, so their rate can collapse, and every forward waits behind them.
 const MAX_RELAYED_BYTES: usize = 4 << 20;
@@ -71,11 +65,16 @@ impl Consensus {
             && self.view.relay_backlog.get_weight() < MAX_RELAYED_BYTES
             && uncommitted_bytes <= self.config.in_flight_bytes / 2
             && run_ahead < self.config.run_ahead_bytes;
+        // Honest followers overfill their windows by at most one request each.
+        let has_credit = [
+            can_order && self.view.lane_backlog.get_weight() < 2 * TOTAL_LANE_WEIGHT,
+            can_order && !self.view.execution_backlog.is_full(),
+        ];
         // The first block is exempt from both bounds, or a window of uncommitted blocks from the
         // previous view would never commit.
         if last_proposal.is_some() {
             let can_idle = is_window_open && run_ahead < self.get_idle_run_ahead_limit();
-            let due_at = self.get_proposal_due_time(can_order).filter(|_| can_idle)?;
+            let due_at = can_idle.then(|| self.get_proposal_due_time(has_credit))?;
             if now.monotonic < due_at {
                 self.next_proposal_at = Some(due_at);
                 return None;
@@ -86,21 +85,18 @@ impl Consensus {
         let timestamp = self.clock.choose_timestamp(parent.timestamp, elapsed, now);
         let calendar_time = self.clock.get_calendar_time(now);
         let lifetime = self.max_request_lifetime;
-        let batch = if can_order {
-            let policy = &self.view.inline_policy;
-            self.pool.take_batch(
-                view,
-                BatchRules {
-                    is_valid: &|request| is_valid_at(request, calendar_time, lifetime),
-                    is_often_fetched: &|request| {
-                        policy.count_receivers(request, now.monotonic) > fault_limit
-                    },
-                    max_inline_bytes,
+        let policy = &self.view.inline_policy;
+        let batch = self.pool.take_batch(
+            view,
+            BatchRules {
+                is_valid: &|request| is_valid_at(request, calendar_time, lifetime),
+                is_often_fetched: &|request| {
+                    policy.count_receivers(request, now.monotonic) > fault_limit
                 },
-            )
-        } else {
-            Batch::default()
-        };
+                max_inline_bytes,
+                has_credit,
+            },
+        );
         let block = Block::new(BlockHeader {
             rules: RulesVersion::CURRENT,
             epoch: EPOCH,
@@ -124,12 +120,15 @@ impl Consensus {
             return None;
         }
         self.view.last_proposal_at = Some(now.monotonic);
-        self.view.unsynced_proposal_count += 1;
-        for backlog in [
-            &mut self.view.commit_backlog,
-            &mut self.view.execution_backlog,
+        for (backlog, weight) in [
+            (&mut self.view.commit_backlog, batch.weight),
+            (
+                &mut self.view.execution_backlog,
+                batch.weight - batch.lane_weight,
+            ),
+            (&mut self.view.lane_backlog, batch.lane_weight),
         ] {
-            backlog.record_proposal(block.height, batch.weight);
+            backlog.record_proposal(block.height, weight);
         }
         let relayed_bytes = self.send_inline_bodies(&block, &batch, now);
         self.view
@@ -144,25 +143,26 @@ impl Consensus {
         Some(())
     }
 
-    /// Returns when the next block is due, or `None` if it must wait for a sync.
-    fn get_proposal_due_time(&self, can_order: bool) -> Option<Duration> {
+    fn get_proposal_due_time(&self, has_credit: [bool; 2]) -> Duration {
         let last_proposal_at = self.view.last_proposal_at.unwrap_or_default();
-        if !can_order || !self.pool.has_waiting_requests() {
-            return Some(last_proposal_at + IDLE_BLOCK_INTERVAL);
-        }
-        if self.view.execution_backlog.is_full() {
-            return Some(last_proposal_at + BACKLOG_BLOCK_INTERVAL);
+        if !self.pool.has_waiting_requests(has_credit) {
+            return last_proposal_at + IDLE_BLOCK_INTERVAL;
         }
         if self.pool.can_fill_block() {
-            return Some(last_proposal_at);
+            return last_proposal_at;
         }
         let min_interval = Duration::from_micros(self.config.min_block_interval_us);
         // A block costs each replica messages and signatures in proportion to the committee's size.
         let size_factor = (self.committee.get_fault_limit() as u32 / 2).max(1);
         let interval = (self.round_trip / BLOCKS_PER_ROUND_TRIP).max(min_interval) * size_factor;
-        let interval = interval.min(MAX_BLOCK_INTERVAL);
-        (self.view.unsynced_proposal_count < MAX_UNSYNCED_PROPOSAL_COUNT)
-            .then_some(last_proposal_at + interval.max(min_interval))
+        // The window of blocks must last until the first of them commits, however slow the votes are.
+        let window_interval =
+            4 * self.vote_delay / ConsensusConfig::default().window_block_count as u32;
+        last_proposal_at
+            + interval
+                .min(MAX_BLOCK_INTERVAL)
+                .max(min_interval)
+                .max(window_interval)
     }
 
     /// Collects the chain that the first block of the view extends, and marks its requests as
@@ -201,9 +201,6 @@ impl Consensus {
     /// Sends the bodies that followers cannot have, ahead of the proposal. Returns the bytes of
     /// broadcast requests among them, averaged over the followers.
     fn send_inline_bodies(&mut self, block: &Block, batch: &Batch, now: Now) -> usize {
-        let is_needed_by_all =
-            |request: &Request| self.pool.is_needed_by_all(&request.get_digest());
-        let needs = Vec::from_iter(batch.requests.iter().map(is_needed_by_all));
         let policy = &self.view.inline_policy;
         let mut relayed_bytes = 0;
         for receiver in self
@@ -213,8 +210,10 @@ impl Consensus {
         {
             let mut requests = Vec::new();
             let (mut sent_bytes, mut reserved_bytes) = (count_header_bytes(block), 0);
-            for (request, &is_needed) in batch.requests.iter().zip(&needs) {
-                if is_needed || policy.should_inline(receiver, request, now.monotonic) {
+            for (index, request) in batch.requests.iter().enumerate() {
+                if index >= batch.announced_count && request.get_header().route.is_direct()
+                    || policy.should_inline(receiver, request, now.monotonic)
+                {
                     requests.push(request.clone());
                     sent_bytes += count_inline_bytes(request);
                     if !request.get_header().route.is_direct() {

@@ -10,24 +10,11 @@ use heronfield_safety::Verified;
 
 use super::{Consensus, Participation, ViewState};
 use crate::config::WAL_BYTES_PER_BLOCK;
+use crate::leader_monitor::Observation;
 use crate::peers::VIEW_CHANGE_COST;
 
-/// The leader is suspected after this long plus four round trips without a commit.
-const PROGRESS_TIMEOUT: Duration = Duration::from_millis(500);
-const MAX_PROGRESS_TIMEOUT: Duration = Duration::from_secs(1);
-/// The timeout after more than f failed views in a row, unless the round trip needs more. Three of
-/// these fit into the five seconds within which commits must resume.
-const BACKED_OFF_TIMEOUT: Duration = Duration::from_millis(1400);
 /// A replica that has lost its record can end a view only after the view has committed this long.
 const MIN_VIEW_DURATION: Duration = Duration::from_secs(5);
-
-impl ViewState {
-    /// Returns whether the view has kept committing. One small first block is not enough: under a
-    /// backlog every view can commit that, and the timeout would never back off.
-    fn is_established(&self) -> bool {
-        self.last_commit_at > self.first_commit_at.map(|at| at + MAX_PROGRESS_TIMEOUT)
-    }
-}
 
 impl Consensus {
     /// Returns the highest view in which any replica can be, as far as this one knows.
@@ -47,7 +34,7 @@ impl Consensus {
         if proof.get_opened_view() > self.get_view()
             && let Some(proof) = self.verify_from(sender, proof, now)
         {
-            self.enter_view(&proof, now);
+            self.enter_view(&proof);
         }
     }
 
@@ -93,7 +80,7 @@ impl Consensus {
         }
         self.view.timeouts.insert(sender, timeout);
         if let Some(proof) = self.build_timeout_certificate() {
-            self.enter_view(&proof, now);
+            self.enter_view(&proof);
         }
     }
 
@@ -118,21 +105,18 @@ impl Consensus {
         Verified::new(certificate, &self.committee).ok()
     }
 
-    pub(super) fn enter_view(&mut self, proof: &Verified<TimeoutCertificate>, now: Now) {
+    pub(super) fn enter_view(&mut self, proof: &Verified<TimeoutCertificate>) {
         let view = proof.get_opened_view();
         if view <= self.get_view() {
             return;
         }
-        self.failed_view_count = match self.view.is_established() {
-            true => 0,
-            false => self.failed_view_count + 1,
-        };
+        self.monitor.enter_view();
+        self.handover.enter_view();
+        self.lane.clear_announcements();
         self.signer.enter_view(proof);
         tracing::info!(%view, leader = %self.get_leader(), "entered a view");
         self.view = ViewState {
-            started_at: now.monotonic,
             leader_proof: self.is_leader().then(|| proof.clone()),
-            monitor: self.view.monitor.build_successor(now.monotonic),
             ..ViewState::default()
         };
         self.pool.reschedule_all();
@@ -185,10 +169,10 @@ impl Consensus {
         }
     }
 
-    pub(super) fn suspect_leader(&mut self, reason: &'static str) {
+    fn suspect_leader(&mut self, reason: &'static str) {
         if self.signer.suspect_leader().is_ok() {
             let (view, leader) = (self.get_view(), self.get_leader());
-            tracing::info!(%view, %leader, reason, "suspecting the leader");
+            tracing::info!(%view, %leader, reason, vote_delay = ?self.vote_delay, "suspecting the leader");
         }
     }
 
@@ -200,43 +184,49 @@ impl Consensus {
                 && !self.has_uncommitted_proposal()
             {
                 Some("it is stopping")
+            } else if self.handover.should_hand_over() {
+                Some("other replicas reach a quorum faster")
             } else {
                 None
             };
         }
+        let fault = self.find_leader_fault(now);
+        if std::mem::replace(&mut self.view.is_complaining, fault.is_some()) != fault.is_some() {
+            self.next_heartbeat_at = now.monotonic;
+        }
         let leader = &self.peers[self.get_leader()];
-        if !leader.is_live(now.monotonic) {
-            return Some("it is disconnected or silent");
+        if self.monitor.is_settled()
+            && (!leader.is_live(now.monotonic)
+                || leader.report.is_some_and(|report| !report.is_ready))
+        {
+            return Some("it is disconnected or not ready");
         }
-        if leader.report.is_some_and(|report| !report.is_ready) {
-            return Some("it is not ready");
-        }
+        // A suspect lasts for the whole view, so unrelated delays of f+1 links would add up.
+        let complaints =
+            (self.peers.list_live(now.monotonic)).filter_map(|(_, peer)| peer.report?.complaint);
+        fault.filter(|_| {
+            complaints.filter(|&view| view == self.get_view()).count()
+                >= self.committee.get_fault_limit()
+        })
+    }
+
+    fn find_leader_fault(&mut self, now: Now) -> Option<&'static str> {
         // No leader could propose until an honest replica signs, so the timer starts again.
         let slack = self.config.window_block_count as usize * WAL_BYTES_PER_BLOCK;
         if self.compute_run_ahead(&self.get_tip_position()) + slack
             >= self.get_idle_run_ahead_limit()
             && self.is_honest_checkpoint_late(now)
         {
-            self.view.started_at = now.monotonic;
+            self.monitor.restart_timers();
         }
-        (now.monotonic >= self.get_last_progress_time() + self.get_progress_timeout())
-            .then_some("nothing commits")
-    }
-
-    pub(super) fn get_last_progress_time(&self) -> Duration {
-        self.view
-            .last_commit_at
-            .unwrap_or_default()
-            .max(self.view.started_at)
-    }
-
-    fn get_progress_timeout(&self) -> Duration {
-        if !self.view.is_established() && self.failed_view_count > self.committee.get_fault_limit()
-        {
-            BACKED_OFF_TIMEOUT.max(8 * self.round_trip)
-        } else {
-            (PROGRESS_TIMEOUT + 4 * self.round_trip).min(MAX_PROGRESS_TIMEOUT)
-        }
+        let fault_limit = self.committee.get_fault_limit();
+        let observation = Observation {
+            silence: self.peers[self.get_leader()].get_silence(now.monotonic),
+            has_quorum: self.peers.list_live(now.monotonic).count() >= 2 * fault_limit,
+            due_since: self.find_lane_due_time(now).filter(|_| !self.is_behind()),
+            vote_delay: self.vote_delay.max(self.get_sync_time(now)),
+        };
+        self.monitor.find_fault(observation, fault_limit)
     }
 
     fn build_evidence(&mut self, now: Now) -> Option<Verified<Evidence>> {

@@ -45,7 +45,7 @@ impl Consensus {
             let Some(proof) = self.verify_from(sender, proof, now) else {
                 return;
             };
-            self.enter_view(&proof, now);
+            self.enter_view(&proof);
             self.view.leader_proof = Some(proof);
         }
         if block.view != self.get_view() {
@@ -65,7 +65,6 @@ impl Consensus {
         let key = get_key(&block.get_ref());
         if *self.view.proposals.entry(key.0).or_insert(key.1) == key.1 {
             self.tree.insert_header(block);
-            self.view.monitor.record_proposal(key.0, now.monotonic);
             if self.is_participating() {
                 self.request_bodies(key, now);
             }
@@ -328,16 +327,11 @@ impl Consensus {
 
     /// Returns the WAL bytes from the stable checkpoint up to `position`.
     pub(super) fn compute_run_ahead(&self, position: &ChainPosition) -> usize {
-        self.count_wal_bytes(self.get_stable_height(), position)
-    }
-
-    /// Returns the WAL bytes of the blocks above `base_height` up to `position`.
-    pub(super) fn count_wal_bytes(&self, base_height: Height, position: &ChainPosition) -> usize {
-        let memory_bytes = position
-            .offset
-            .saturating_sub(self.tail.get_offset_after(base_height));
-        let block_count = position.block.height.count_since(base_height);
-        memory_bytes as usize + block_count as usize * WAL_BYTES_PER_BLOCK
+        self.tail.count_wal_bytes(
+            self.get_stable_height(),
+            position.block.height,
+            position.offset,
+        )
     }
 
     /// Returns the run-ahead at which a leader stops proposing even empty blocks. It lies below the

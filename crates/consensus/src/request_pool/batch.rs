@@ -1,9 +1,12 @@
-//! Selects the requests of a leader's next block.
+//! Selects the requests of a leader's next block, or of a follower's next announcement.
+
+use std::time::Duration;
 
 use heronfield_protocol::block::{MAX_BLOCK_BYTES, MAX_BLOCK_OPERATIONS};
 use heronfield_protocol::{Request, View};
 
-use super::{RequestPool, compute_weight, count_inline_bytes};
+use super::{Entry, RequestPool, compute_weight, count_inline_bytes};
+use crate::lane::compute_lane_weight;
 
 /// A queue's turn ends with the request that reaches this weight. Later turns deduct the excess.
 const TURN_WEIGHT: usize = 16 << 10;
@@ -20,6 +23,8 @@ pub(crate) struct BatchRules<'a> {
     pub(crate) is_often_fetched: &'a dyn Fn(&Request) -> bool,
     /// Once its inline bodies reach this size, the block takes only requests that followers have.
     pub(crate) max_inline_bytes: usize,
+    /// Whether it may take from peers' queues, and from banks' queues.
+    pub(crate) has_credit: [bool; 2],
 }
 
 /// The requests of a block that is being filled.
@@ -28,8 +33,12 @@ pub(crate) struct Batch {
     pub(crate) requests: Vec<Request>,
     operation_count: usize,
     byte_count: usize,
+    /// The number of leading requests from peers' queues, which their announcers disseminate.
+    pub(crate) announced_count: usize,
     inline_bytes: usize,
     pub(crate) weight: usize,
+    /// The part of `weight` from peers' queues.
+    pub(crate) lane_weight: usize,
 }
 
 impl Batch {
@@ -46,16 +55,27 @@ impl Batch {
     }
 }
 
+/// What happens to the next request of a queue.
+enum Selection {
+    /// It uses this weight of the queue's turn, which is 0 if it is passed over.
+    Take(usize),
+    /// It waits, and its queue goes first next time.
+    Defer,
+    /// All requests wait.
+    Stop,
+}
+
 impl RequestPool {
     /// Fills a block of `view`: forwarded requests first, within their share, then banks in turn.
     pub(crate) fn take_batch(&mut self, view: View, rules: BatchRules<'_>) -> Batch {
         let mut batch = Batch::default();
         self.is_inline_limited = false;
         self.fill_batch(&mut batch, false, view, rules);
+        (batch.announced_count, batch.lane_weight) = (batch.requests.len(), batch.weight);
         self.forward_credit_bytes = MAX_FORWARD_CREDIT_BYTES
             .min(self.forward_credit_bytes - batch.byte_count + MAX_BLOCK_BYTES / 2);
         self.fill_batch(&mut batch, true, view, rules);
-        self.waiting_operation_count = if self.has_waiting_requests() {
+        self.waiting_operation_count = if self.has_waiting_requests([true; 2]) {
             self.waiting_operation_count
                 .saturating_sub(batch.operation_count)
         } else {
@@ -71,7 +91,9 @@ impl RequestPool {
         view: View,
         rules: BatchRules<'_>,
     ) {
-        let schedule = &mut self.schedules[usize::from(is_from_bank)];
+        if !rules.has_credit[usize::from(is_from_bank)] {
+            return;
+        }
         let (max_operations, max_bytes) = match is_from_bank {
             true => (MAX_BLOCK_OPERATIONS, MAX_BLOCK_BYTES),
             false => (
@@ -87,6 +109,65 @@ impl RequestPool {
                 .max(batch.inline_bytes + half_inline_bytes),
             false => half_inline_bytes,
         };
+        let mut is_inline_limited = false;
+        self.serve_queues(is_from_bank, rules.is_valid, |entry, _| {
+            let request = &entry.request;
+            if entry.proposed_in == Some(view) || !entry.has_valid_signature {
+                return Selection::Take(0);
+            }
+            if !batch.has_room_for(request, max_operations, max_bytes) {
+                return Selection::Stop;
+            }
+            if is_from_bank && request.get_header().route.is_direct()
+                || (rules.is_often_fetched)(request)
+            {
+                if batch.inline_bytes >= max_inline_bytes {
+                    is_inline_limited = true;
+                    return Selection::Defer;
+                }
+                batch.inline_bytes += count_inline_bytes(request);
+            }
+            entry.proposed_in = Some(view);
+            batch.push_request(request.clone());
+            Selection::Take(compute_weight(request))
+        });
+        self.is_inline_limited |= is_inline_limited;
+    }
+
+    /// Returns banks' requests that arrived before `arrived_before`, until they reach `max_weight`.
+    /// Each is returned once per view.
+    pub(crate) fn take_overdue(
+        &mut self,
+        arrived_before: Duration,
+        max_weight: usize,
+        is_valid: &dyn Fn(&Request) -> bool,
+    ) -> Vec<Request> {
+        let (mut requests, mut weight) = (Vec::new(), 0);
+        self.serve_queues(true, is_valid, |entry, arrived_at| {
+            if weight >= max_weight {
+                Selection::Stop
+            } else if arrived_at >= arrived_before {
+                Selection::Defer
+            } else if entry.is_from_bank {
+                weight += compute_lane_weight(&entry.request);
+                requests.push(entry.request.clone());
+                Selection::Take(compute_lane_weight(&entry.request))
+            } else {
+                // The item has outlived its entry, and a peer has sent a new copy.
+                Selection::Take(0)
+            }
+        });
+        requests
+    }
+
+    /// Offers `select` the unhandled requests with their arrival times, by deficit round robin.
+    fn serve_queues(
+        &mut self,
+        is_from_bank: bool,
+        is_valid: &dyn Fn(&Request) -> bool,
+        mut select: impl FnMut(&mut Entry, Duration) -> Selection,
+    ) {
+        let schedule = &mut self.schedules[usize::from(is_from_bank)];
         let mut deferred_sources = Vec::new();
         'turns: while let Some(source) = schedule.pop_front() {
             let queue = self
@@ -94,52 +175,41 @@ impl RequestPool {
                 .get_mut(&source)
                 .expect("queues are never removed");
             let deducted_weight = queue.excess_weight.min(TURN_WEIGHT);
-            let turn_start = batch.weight;
-            let turn_end = turn_start + TURN_WEIGHT - deducted_weight;
+            let (mut weight, turn_weight) = (0, TURN_WEIGHT - deducted_weight);
             while let Some(item) = queue.items.get(queue.handled_count)
-                && batch.weight < turn_end
+                && weight < turn_weight
             {
                 match self.entries.get_mut(&item.digest) {
-                    Some(entry)
-                        if entry.proposed_in == Some(view) || !entry.has_valid_signature => {}
-                    Some(entry) if !(rules.is_valid)(&entry.request) => {
+                    Some(entry) if !is_valid(&entry.request) => {
                         self.expiry_refusals.extend(entry.build_expiry_refusal());
                         self.memory_bytes -= entry.request.get_memory_bytes();
                         self.entries.remove(&item.digest);
                     }
-                    Some(entry)
-                        if !batch.has_room_for(&entry.request, max_operations, max_bytes) =>
-                    {
-                        schedule.push_front(source);
-                        break 'turns;
-                    }
-                    Some(entry) => {
-                        if entry.is_needed_by_all() || (rules.is_often_fetched)(&entry.request) {
-                            if batch.inline_bytes >= max_inline_bytes {
-                                // A partial turn counts, or one queue could stay in front forever.
-                                if batch.weight > turn_start {
-                                    break;
-                                }
-                                deferred_sources.push(source);
-                                continue 'turns;
-                            }
-                            batch.inline_bytes += count_inline_bytes(&entry.request);
+                    Some(entry) => match select(entry, item.arrived_at) {
+                        Selection::Take(request_weight) => weight += request_weight,
+                        // A partial turn counts, or one queue could stay in front forever.
+                        Selection::Defer if weight > 0 => break,
+                        Selection::Defer => {
+                            deferred_sources.push(source);
+                            continue 'turns;
                         }
-                        entry.proposed_in = Some(view);
-                        batch.push_request(entry.request.clone());
-                    }
+                        Selection::Stop => {
+                            queue.excess_weight += weight;
+                            schedule.push_front(source);
+                            break 'turns;
+                        }
+                    },
                     None => {}
                 }
                 queue.handled_count += 1;
             }
-            queue.excess_weight += batch.weight.saturating_sub(turn_end);
+            queue.excess_weight += weight.saturating_sub(turn_weight);
             queue.excess_weight -= deducted_weight;
             queue.is_scheduled = queue.handled_count < queue.items.len();
             if queue.is_scheduled {
                 schedule.push_back(source);
             }
         }
-        self.is_inline_limited |= !deferred_sources.is_empty();
         for source in deferred_sources.into_iter().rev() {
             schedule.push_front(source);
         }

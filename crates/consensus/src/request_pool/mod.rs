@@ -6,7 +6,6 @@
 
 mod batch;
 mod invariants;
-mod overdue;
 #[cfg(test)]
 pub(crate) mod tests;
 
@@ -24,11 +23,10 @@ use heronfield_protocol::{
 
 use self::batch::MAX_FORWARD_CREDIT_BYTES;
 pub(crate) use self::batch::{Batch, BatchRules};
-pub(crate) use self::overdue::{ForwardLimit, PROPOSED_GRACE_PERIOD};
 
 /// Even in a full pool, each bank may hold one request or this many bytes.
 const GUARANTEED_BANK_BYTES: usize = 16 << 10;
-/// The room for the requests that one peer forwards or sends ahead of its proposals.
+/// The room for the requests that one peer announces or sends ahead of its proposals.
 const PEER_QUEUE_BYTES: usize = 16 << 20;
 /// A request known only from a peer is dropped after this long.
 const PEER_REQUEST_LIFETIME: Duration = Duration::from_secs(5);
@@ -45,17 +43,6 @@ pub(crate) fn compute_weight(request: &Request) -> usize {
 /// Returns the approximate size of `request` on the link to one follower, which gets only its own MAC.
 pub(crate) fn count_inline_bytes(request: &Request) -> usize {
     REQUEST_OVERHEAD_BYTES + request.get_payload().len()
-}
-
-/// How far a request has got in one view.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum RequestState {
-    /// No block of the view names it.
-    Waiting,
-    /// A block of the view names it. A faulty leader may never let that block commit.
-    Proposed,
-    /// It has committed or expired.
-    Removed,
 }
 
 /// Where a request came from.
@@ -81,12 +68,6 @@ impl Entry {
         (self.is_from_bank)
             .then(|| AddressedMessage::build_refusal(&self.request, RefusalReason::InvalidExpiry))
     }
-
-    /// A forward that the leader also has from its bank is a sign of congestion, which sending it to
-    /// every follower would add to.
-    fn is_needed_by_all(&self) -> bool {
-        self.request.get_header().route.is_direct() || !self.is_from_bank
-    }
 }
 
 #[derive(Debug)]
@@ -100,7 +81,7 @@ struct Item {
 struct Queue {
     items: VecDeque<Item>,
     byte_count: usize,
-    /// The number of leading items that were proposed (leader) or forwarded (follower) in this view.
+    /// The number of leading items that were proposed (leader) or announced (follower) in this view.
     handled_count: usize,
     is_scheduled: bool,
     /// The weight by which earlier turns in blocks were too long.
@@ -124,8 +105,6 @@ pub(crate) struct RequestPool {
     queues: BTreeMap<Source, Queue>,
     /// The queues with unhandled items, in round-robin order: of peers, then of banks.
     schedules: [VecDeque<Source>; 2],
-    /// The bank at which the next search for overdue requests starts.
-    overdue_cursor: BankId,
     /// The bytes that forwards may take in the next block.
     forward_credit_bytes: usize,
     memory_bytes: usize,
@@ -143,7 +122,6 @@ impl RequestPool {
             entries: HashMap::new(),
             queues: BTreeMap::new(),
             schedules: Default::default(),
-            overdue_cursor: BankId::default(),
             forward_credit_bytes: MAX_FORWARD_CREDIT_BYTES,
             memory_bytes: 0,
             capacity_bytes,
@@ -160,8 +138,10 @@ impl RequestPool {
         self.memory_bytes
     }
 
-    pub(crate) fn has_waiting_requests(&self) -> bool {
-        self.schedules.iter().any(|schedule| !schedule.is_empty())
+    /// See [`BatchRules::has_credit`].
+    pub(crate) fn has_waiting_requests(&self, has_credit: [bool; 2]) -> bool {
+        (self.schedules.iter().zip(has_credit))
+            .any(|(schedule, has_credit)| has_credit && !schedule.is_empty())
     }
 
     pub(crate) fn can_fill_block(&self) -> bool {
@@ -270,23 +250,15 @@ impl RequestPool {
         Some(entry.request.clone())
     }
 
-    /// Returns whether no follower can be expected to have the request.
-    pub(crate) fn is_needed_by_all(&self, digest: &Digest) -> bool {
-        self.entries.get(digest).is_none_or(Entry::is_needed_by_all)
+    pub(crate) fn has_request(&self, digest: &Digest) -> bool {
+        self.entries.contains_key(digest)
     }
 
-    /// Returns the request if it has arrived on its bank's own connection.
-    pub(crate) fn get_bank_request(&self, digest: &Digest) -> Option<&Request> {
-        let entry = self.entries.get(digest)?;
-        entry.is_from_bank.then_some(&entry.request)
-    }
-
-    pub(crate) fn get_state(&self, digest: &Digest, view: View) -> RequestState {
-        match self.entries.get(digest) {
-            Some(entry) if entry.proposed_in == Some(view) => RequestState::Proposed,
-            Some(_) => RequestState::Waiting,
-            None => RequestState::Removed,
-        }
+    /// Returns whether the request has arrived on its bank's own connection, and still waits.
+    pub(crate) fn has_bank_request(&self, digest: &Digest) -> bool {
+        self.entries
+            .get(digest)
+            .is_some_and(|entry| entry.is_from_bank)
     }
 
     pub(crate) fn remove_request(&mut self, digest: &Digest) {

@@ -10,6 +10,7 @@ const RULES: BatchRules<'_> = BatchRules {
     is_valid: &|_| true,
     is_often_fetched: &|_| false,
     max_inline_bytes: usize::MAX,
+    has_credit: [true; 2],
 };
 
 pub(crate) fn build_request(bank_id: u32, nonce: u64, operation_count: u16) -> VerifiedRequest {
@@ -98,7 +99,7 @@ fn leave_banks_half_of_the_inline_limit_and_exempt_bodies_that_followers_have() 
     }
     insert_from_bank(&mut pool, &build_request(3, 0, 1));
     let rules = BatchRules {
-        is_often_fetched: &|request| request.get_header().bank_id == BankId(1),
+        is_often_fetched: &|request| request.get_header().bank_id != BankId(3),
         max_inline_bytes: 4 * count_inline_bytes(&build_request(1, 0, 1)),
         ..RULES
     };
@@ -158,18 +159,14 @@ fn propose_once_per_view_until_committed() {
 }
 
 #[test]
-fn forward_the_oldest_requests_after_a_limited_number_of_turns() {
+fn announce_banks_in_turn_however_little_of_the_window_is_free() {
     let mut pool = RequestPool::new(1 << 20);
-    for (nonce, bank_id) in (0..).zip([500; 10].into_iter().chain(0..200)) {
-        let (source, arrived_at) = (Source::Bank(BankId(bank_id)), Duration::from_millis(nonce));
-        pool.insert_request(source, build_request(bank_id, nonce, 1), arrived_at)
-            .unwrap();
+    for (nonce, bank_id) in (0..).zip([1; 40].into_iter().chain([2, 3])) {
+        insert_from_bank(&mut pool, &build_request(bank_id, nonce, 1));
     }
-    let requests = pool.take_overdue(VIEW, Duration::from_secs(1), |_, _| Ok(()));
-    let bank_ids = requests
-        .iter()
-        .map(|request| request.get_header().bank_id.0);
-    assert!(bank_ids.eq((0..128).chain([500; 10]).chain(128..200)));
+    let requests = (0..19).flat_map(|_| pool.take_overdue(Duration::from_secs(1), 1, &|_| true));
+    let bank_ids = requests.map(|request| request.get_header().bank_id.0);
+    assert!(bank_ids.eq([1; 16].into_iter().chain([2, 3, 1])));
 }
 
 #[test]
@@ -185,10 +182,10 @@ fn forward_bank_request_that_leader_sent_first() {
     pool.drop_stale(Timestamp(0), later);
     assert_eq!(pool.get_memory_bytes(), request.get_memory_bytes());
     assert_eq!(
-        pool.take_overdue(VIEW, later, |_, _| Ok(())),
+        pool.take_overdue(later, usize::MAX, &|_| true),
         [request.into_request()]
     );
-    assert_eq!(pool.take_overdue(VIEW, later, |_, _| Ok(())), []);
+    assert_eq!(pool.take_overdue(later, usize::MAX, &|_| true), []);
     pool.drop_stale(Timestamp(100), later);
     assert_eq!(pool.get_memory_bytes(), 0);
 }

@@ -31,7 +31,7 @@ pub fn get_limits(kind: ConnectionKind) -> ConnectionLimits {
 pub fn can_queue_peer_message(message: &PeerMessage, queued_size: usize) -> bool {
     let has_bodies = matches!(
         message,
-        PeerMessage::InlineRequests(_) | PeerMessage::Bodies { .. }
+        PeerMessage::InlineRequests(_) | PeerMessage::Bodies { .. } | PeerMessage::Requests(_)
     );
     !has_bodies || queued_size <= MAX_QUEUED_SIZE_FOR_BODIES
 }

@@ -1,7 +1,5 @@
 //! A leader that gets banks' requests only as forwards.
 
-use std::cell::Cell;
-use std::rc::Rc;
 use std::time::Duration;
 
 use heronfield_protocol::PeerMessage;
@@ -60,24 +58,19 @@ fn keep_the_leader_while_colluding_banks_saturate_the_forwards() {
 }
 
 #[test]
-fn send_no_surplus_forwards_while_blocks_are_full() {
+fn serve_a_bank_through_the_lanes_while_blocks_are_full() {
     let mut cluster = Cluster::start_replicas();
-    let followers = list_all_except(cluster.get_leader());
-    let max_forward_count = Rc::new(Cell::new(0));
-    let counter = max_forward_count.clone();
-    cluster.set_link_filter(move |_, _, message| {
-        if let PeerMessage::Requests(requests) = message {
-            counter.set(counter.get().max(requests.len()));
-        }
-        Some(Duration::ZERO)
-    });
+    let (view, followers) = (cluster.get_view(), list_all_except(cluster.get_leader()));
+    let mut submissions = Vec::new();
     for _ in 0..1000 {
-        cluster.submit_sized(1, 256, 100, &followers);
+        submissions.push((cluster.submit_sized(1, 256, 100, &followers), cluster.time));
         cluster.submit_sized(2, 4096, 100, &ALL);
-        cluster.submit_request(3, &ALL);
+        submissions.push((cluster.submit_request(3, &ALL), cluster.time));
         cluster.run_for(Duration::from_millis(1));
     }
-    assert_eq!(max_forward_count.get(), 4);
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.get_view(), view);
+    assert_max_latency(&cluster.list_latencies(&submissions), 250);
 }
 
 #[test]

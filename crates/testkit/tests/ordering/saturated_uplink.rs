@@ -57,10 +57,11 @@ fn keep_the_view_and_serve_other_banks_at_250_mbit_per_second() {
 #[test]
 fn keep_the_leader_while_its_followers_vote_slowly() {
     let mut cluster = Cluster::start_with_window(4);
-    cluster.set_link_filter(|_, _, message| {
-        let is_prepare = matches!(message, PeerMessage::Prepare(_));
-        Some(Duration::from_millis(450) * u32::from(is_prepare))
-    });
+    for follower in list_all_except(cluster.get_leader()) {
+        cluster
+            .simulation
+            .set_sync_latency(follower, Duration::from_millis(450));
+    }
     let view = cluster.get_view();
     let (leader, mut height) = (cluster.get_leader(), None);
     for _ in 0..2000 {

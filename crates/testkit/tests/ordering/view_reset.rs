@@ -225,13 +225,12 @@ fn ignore_certificates_of_dropped_blocks() {
     assert!(cluster.get_status(0).height < dropped.block.height);
     for receiver in 1..7 {
         let message = PeerMessage::Heartbeat(Box::new(Heartbeat {
-            is_impaired: false,
-            clocks: Default::default(),
             sent_at_us: 0,
             view: View(0),
             is_ready: true,
             tail_start: Height(0),
             certificates: certificates.clone(),
+            ..Heartbeat::default()
         }));
         let sender = ReplicaIndex(0);
         cluster.schedule_input(

@@ -1,0 +1,121 @@
+//! Announces this replica's overdue requests, and takes those of its peers. See [`crate::lane`].
+
+use std::time::Duration;
+
+use heronfield_protocol::{Digest, Height, Now, PeerMessage, ReplicaIndex, Request};
+
+use super::Consensus;
+use crate::config::TICK_INTERVAL;
+use crate::lane::{MIN_REQUEST_WEIGHT, TOTAL_LANE_WEIGHT};
+use crate::validation::is_valid_at;
+
+/// A request this close to its expiry may be dropped by an honest leader.
+const EXPIRY_MARGIN: Duration = Duration::from_secs(1);
+
+impl Consensus {
+    pub(super) fn get_lane_window(&self) -> usize {
+        TOTAL_LANE_WEIGHT / (3 * self.committee.get_fault_limit())
+    }
+
+    pub(super) fn announce_overdue_requests(&mut self, now: Now) {
+        // Until the view commits, its leader may not have entered it. A replica that lags cannot tell
+        // which requests have committed.
+        if self.is_leader() || self.is_behind() {
+            return;
+        }
+        let arrived_before = now
+            .monotonic
+            .saturating_sub(TICK_INTERVAL + 2 * self.vote_delay);
+        if (self.view.first_commit_at).is_none_or(|at| at > arrived_before) {
+            return;
+        }
+        let (calendar_time, lifetime) = (self.tail.get_calendar_time(), self.max_request_lifetime);
+        let requests = self.pool.take_overdue(
+            arrived_before,
+            self.get_lane_window()
+                .saturating_sub(self.lane.get_weight()),
+            &|request| is_valid_at(request, calendar_time, lifetime),
+        );
+        if !requests.is_empty() {
+            let message = self
+                .lane
+                .announce_requests(requests, self.tail.get_tip().height);
+            self.outbox.broadcast_message(message);
+        }
+    }
+
+    pub(super) fn settle_lane(&mut self) {
+        let min_expires_at = self.tail.get_calendar_time().saturating_add(EXPIRY_MARGIN);
+        let is_settled = |request: &Request| {
+            request.get_header().expires_at < min_expires_at
+                || !self.pool.has_bank_request(&request.get_digest())
+        };
+        self.lane
+            .settle_requests(is_settled, self.tail.get_tip().height);
+    }
+
+    /// Returns since when the leader must order an announcement. The blocks before it must be within half
+    /// of the run-ahead bound, which stable checkpoints bring about whatever the leader orders later.
+    pub(super) fn find_lane_due_time(&mut self, now: Now) -> Option<Duration> {
+        let max_bytes = self.config.run_ahead_bytes / 2;
+        let is_throttled = self.compute_run_ahead(&self.get_tip_position()) > max_bytes
+            && self.is_honest_checkpoint_late(now);
+        let stable_height = self.get_stable_height();
+        let has_room_after = |height: Height| {
+            let offset = self.tail.get_offset_after(height);
+            !is_throttled || self.tail.count_wal_bytes(stable_height, height, offset) <= max_bytes
+        };
+        let peer_count = 2 * self.committee.get_fault_limit();
+        self.lane
+            .start_deadlines(peer_count, has_room_after, self.monitor.get_time())
+    }
+
+    /// Answers with the requests that this replica lacks. A leader gives the others priority.
+    pub(super) fn handle_announcement(
+        &mut self,
+        sender: ReplicaIndex,
+        number: u64,
+        digests: &[Digest],
+        now: Now,
+    ) {
+        if digests.len() > self.get_lane_window().div_ceil(MIN_REQUEST_WEIGHT)
+            || !self.peers[sender].charge_lane_items(digests.len(), now.monotonic)
+        {
+            return;
+        }
+        let mut missing_indexes = Vec::new();
+        for (index, digest) in (0..).zip(digests) {
+            let is_known = !self.is_participating()
+                || self.is_just_committed(digest)
+                || match self.is_leader() {
+                    true => self.pool.promote_request(sender, digest, now.monotonic),
+                    false => self.pool.has_request(digest),
+                };
+            missing_indexes.extend((!is_known).then_some(index));
+        }
+        let message = PeerMessage::Acknowledgement {
+            number,
+            missing_indexes,
+        };
+        self.outbox.send_message(sender, message);
+    }
+
+    pub(super) fn handle_acknowledgement(
+        &mut self,
+        sender: ReplicaIndex,
+        number: u64,
+        missing_indexes: &[u16],
+    ) {
+        if let Some(requests) = self
+            .lane
+            .record_acknowledgement(sender, number, missing_indexes)
+        {
+            self.outbox
+                .send_message(sender, PeerMessage::Requests(requests));
+            // The connection is FIFO, so the answer to this shows that the requests have arrived.
+            let digests = Vec::new();
+            self.outbox
+                .send_message(sender, PeerMessage::Announcement { number, digests });
+        }
+    }
+}

@@ -1,0 +1,165 @@
+//! A follower's overdue requests, which it has announced to all replicas.
+//!
+//! A peer acknowledges an announcement once it has the requests, and fetches those that it lacks from
+//! the follower. After 2f acknowledgements the leader only has to name them in a block, whatever its
+//! load. The window bounds that work, and only execution releases it.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use heronfield_protocol::{Height, PeerMessage, ReplicaIndex, ReplicaSet, Request};
+
+use crate::request_pool::compute_weight;
+
+/// The sum of all followers' windows. With seven replicas, each holds the peak load for 200 ms.
+pub(crate) const TOTAL_LANE_WEIGHT: usize = 8 << 20;
+/// Bounds the signatures in a window.
+pub(crate) const MIN_REQUEST_WEIGHT: usize = 1 << 10;
+
+pub(crate) fn compute_lane_weight(request: &Request) -> usize {
+    compute_weight(request).max(MIN_REQUEST_WEIGHT)
+}
+
+#[derive(Debug)]
+struct Announcement {
+    number: u64,
+    requests: Vec<Request>,
+    /// The number of leading requests that have committed or expired.
+    settled_count: usize,
+    weight: usize,
+    /// The committed height when it was announced.
+    height: Height,
+    served_peers: ReplicaSet,
+    acknowledging_peers: ReplicaSet,
+    /// Since when the leader must order it, on the monitor's clock.
+    due_since: Option<Duration>,
+}
+
+impl Announcement {
+    fn build_message(&self) -> PeerMessage {
+        PeerMessage::Announcement {
+            number: self.number,
+            digests: self.requests.iter().map(Request::get_digest).collect(),
+        }
+    }
+}
+
+/// See the module documentation.
+#[derive(Debug, Default)]
+pub(crate) struct Lane {
+    unsettled: VecDeque<Announcement>,
+    /// The height and weight of each settled announcement that awaits execution.
+    unexecuted: VecDeque<(Height, usize)>,
+    weight: usize,
+    next_number: u64,
+}
+
+impl Lane {
+    /// Forgets all announcements. Numbers continue, so a late acknowledgement matches nothing.
+    pub(crate) fn clear_announcements(&mut self) {
+        *self = Self {
+            next_number: self.next_number,
+            ..Self::default()
+        };
+    }
+
+    pub(crate) fn get_weight(&self) -> usize {
+        self.weight
+    }
+
+    pub(crate) fn announce_requests(
+        &mut self,
+        requests: Vec<Request>,
+        height: Height,
+    ) -> PeerMessage {
+        let announcement = Announcement {
+            number: self.next_number,
+            weight: requests.iter().map(compute_lane_weight).sum(),
+            requests,
+            settled_count: 0,
+            height,
+            served_peers: ReplicaSet::default(),
+            acknowledging_peers: ReplicaSet::default(),
+            due_since: None,
+        };
+        self.next_number += 1;
+        self.weight += announcement.weight;
+        let message = announcement.build_message();
+        self.unsettled.push_back(announcement);
+        message
+    }
+
+    /// Returns the announcements for a new connection to `peer`. Their deadlines stand.
+    pub(crate) fn repeat_announcements(&mut self, peer: ReplicaIndex) -> Vec<PeerMessage> {
+        let repeat = |announcement: &mut Announcement| {
+            announcement.served_peers.remove_replica(peer);
+            announcement.build_message()
+        };
+        self.unsettled.iter_mut().map(repeat).collect()
+    }
+
+    /// Counts an acknowledgement without `missing_indexes`, or returns those requests, once per connection.
+    pub(crate) fn record_acknowledgement(
+        &mut self,
+        peer: ReplicaIndex,
+        number: u64,
+        missing_indexes: &[u16],
+    ) -> Option<Vec<Request>> {
+        let index = number.checked_sub(self.unsettled.front()?.number)?;
+        let announcement = self.unsettled.get_mut(usize::try_from(index).ok()?)?;
+        if missing_indexes.is_empty() {
+            announcement.acknowledging_peers.insert_replica(peer);
+            return None;
+        }
+        if !announcement.served_peers.insert_replica(peer) {
+            return None;
+        }
+        let missing = (0..)
+            .zip(&announcement.requests)
+            .filter(|(index, _)| missing_indexes.binary_search(index).is_ok());
+        Some(missing.map(|(_, request)| request.clone()).collect())
+    }
+
+    /// Retires the oldest announcements whose requests all satisfy `is_settled` at `height`.
+    pub(crate) fn settle_requests(
+        &mut self,
+        is_settled: impl Fn(&Request) -> bool,
+        height: Height,
+    ) {
+        while let Some(oldest) = self.unsettled.front_mut() {
+            let requests = oldest.requests[oldest.settled_count..].iter();
+            oldest.settled_count += requests.take_while(|request| is_settled(request)).count();
+            if oldest.settled_count < oldest.requests.len() {
+                return;
+            }
+            self.unexecuted.push_back((height, oldest.weight));
+            self.unsettled.pop_front();
+        }
+    }
+
+    pub(crate) fn record_execution(&mut self, height: Height) {
+        while let Some((_, weight)) = self.unexecuted.pop_front_if(|entry| entry.0 <= height) {
+            self.weight -= weight;
+        }
+    }
+
+    /// Makes each announcement due that `peer_count` peers have acknowledged, if the blocks up to its
+    /// height leave room for it. Returns since when the first one is due.
+    pub(crate) fn start_deadlines(
+        &mut self,
+        peer_count: usize,
+        has_room_after: impl Fn(Height) -> bool,
+        now: Duration,
+    ) -> Option<Duration> {
+        let start_deadline = |announcement: &mut Announcement| {
+            if announcement.due_since.is_none()
+                && announcement.acknowledging_peers.count_replicas() >= peer_count
+                && has_room_after(announcement.height)
+            {
+                announcement.due_since = Some(now);
+            }
+            announcement.due_since
+        };
+        self.unsettled.iter_mut().filter_map(start_deadline).min()
+    }
+}

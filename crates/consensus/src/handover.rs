@@ -1,9 +1,11 @@
 //! Decides when a leader gives up its view because other replicas reach a quorum faster.
 //!
 //! Under overload, leading itself slows a replica down, and the next leader would be no better. So a
-//! replica that was fast as a follower hands over only if it has been fast as the leader too.
+//! replica that was fast as a follower hands over only if it has been fast as the leader at a similar load.
 
 use std::time::Duration;
+
+use heronfield_protocol::block::MAX_BLOCK_OPERATIONS;
 
 /// A replica is slow if its round trip to a quorum exceeds the reference by a quarter, and by this.
 const SLOW_MARGIN: Duration = Duration::from_millis(7);
@@ -23,13 +25,21 @@ pub(crate) struct HandoverPolicy {
     steady_time: Duration,
     /// The recent time as a slow replica less that as a fast one, from 0 to `ROLE_DURATION`.
     slow_time: Duration,
-    may_hand_over: bool,
+    /// The operations committed in about the last `SLOW_DURATION`.
+    load: f64,
+    /// The load up to which a slowness is not an effect of leading.
+    max_load: Option<f64>,
 }
 
 impl HandoverPolicy {
     pub(crate) fn enter_view(&mut self) {
-        self.may_hand_over = self.slow_time > SLOW_DURATION.min(self.recorded_at / 4);
+        let was_slow = self.slow_time > SLOW_DURATION.min(self.recorded_at / 4);
+        self.max_load = was_slow.then_some(f64::INFINITY);
         self.steady_time = Duration::ZERO;
+    }
+
+    pub(crate) fn record_commit(&mut self, operation_count: usize) {
+        self.load += operation_count as f64;
     }
 
     /// `reference` must be no lower than the round trip of an honest replica, or zero if unknown.
@@ -44,18 +54,25 @@ impl HandoverPolicy {
             true => ROLE_DURATION.min(self.slow_time + elapsed),
             false => self.slow_time.saturating_sub(elapsed),
         };
-        self.may_hand_over |= !is_slow && self.steady_time >= ROLE_DURATION;
+        self.load *= SLOW_DURATION.div_duration_f64(SLOW_DURATION + elapsed);
+        if !is_slow && self.steady_time >= ROLE_DURATION {
+            // The margin covers the variation of a steady load, however low.
+            self.max_load = Some(1.5 * self.load + MAX_BLOCK_OPERATIONS as f64);
+        }
         (self.round_trip, self.is_slow) = (own, is_slow);
     }
 
     pub(crate) fn should_hand_over(&self) -> bool {
-        self.may_hand_over && self.is_slow && self.steady_time >= SLOW_DURATION
+        Some(self.load) <= self.max_load && self.is_slow && self.steady_time >= SLOW_DURATION
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// The round trip of the periods in which the load is much higher.
+    const OVERLOADED_MS: u64 = 80;
 
     /// Applies (round trip in ms, seconds) as a follower and then as the leader. The reference is 20 ms.
     fn should_hand_over(as_follower: &[(u64, u32)], as_leader: &[(u64, u32)]) -> bool {
@@ -66,6 +83,11 @@ mod tests {
                 for _ in 0..10 * seconds {
                     now += Duration::from_millis(100);
                     let [own, reference] = [round_trip_ms, 20].map(Duration::from_millis);
+                    policy.record_commit(if round_trip_ms == OVERLOADED_MS {
+                        60_000
+                    } else {
+                        7_000
+                    });
                     policy.record_round_trips(own, reference, now);
                 }
             }
@@ -83,5 +105,9 @@ mod tests {
             &[(20, 4), (30, 1), (20, 1), (30, 1)]
         ));
         assert!(!should_hand_over(&[(20, 9)], &[(20, 1), (90, 60)]));
+        assert!(!should_hand_over(
+            &[(20, 9)],
+            &[(20, 9), (OVERLOADED_MS, 60)]
+        ));
     }
 }

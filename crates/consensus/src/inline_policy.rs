@@ -5,12 +5,17 @@
 //! frequent and the links have spare capacity. Afterwards the bodies still count toward the link windows
 //! for a while. Otherwise a backlog would be proposed at once, and the fetches of all followers would
 //! fill the leader's uplink.
+//!
+//! The fetch of an announced request counts against its announcer, not its bank. A bank therefore cannot
+//! make an honest follower's lane wait for the leader's uplink.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hashbrown::HashMap;
-use heronfield_protocol::{BankId, ReplicaIndex, Request, TokenBucket};
+use heronfield_protocol::{ReplicaIndex, TokenBucket};
+
+use crate::request_pool::Source;
 
 const INLINE_DURATION: Duration = Duration::from_secs(2);
 /// The same while the links have no spare capacity. Requests then wait in the pool for so long that a
@@ -21,13 +26,13 @@ const FETCH_EXPECTED_DURATION: Duration = Duration::from_millis(300);
 /// Fetches are frequent beyond 16 a second.
 const FETCH_COST: Duration = Duration::from_millis(60);
 const FETCH_BURST: Duration = Duration::from_secs(1);
-const MAX_BANK_COUNT: usize = 4096;
+const MAX_SOURCE_COUNT: usize = 4096;
 /// The links have no spare capacity for this long after their windows were full.
 const CONGESTION_DURATION: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 struct Follower {
-    inline_until_by_bank: HashMap<BankId, Duration>,
+    inline_until_by_source: HashMap<Source, Duration>,
     all_inline_until: Option<Duration>,
     fetch_budget: TokenBucket,
     last_fetch_at: Duration,
@@ -44,19 +49,23 @@ impl InlinePolicy {
         self.congested_until = now + CONGESTION_DURATION;
     }
 
-    pub(crate) fn record_fetch(&mut self, peer: ReplicaIndex, requests: &[Request], now: Duration) {
+    pub(crate) fn record_fetch(
+        &mut self,
+        peer: ReplicaIndex,
+        sources: impl Iterator<Item = Source>,
+        now: Duration,
+    ) {
         let follower = self.followers.entry(peer).or_insert_with(|| Follower {
-            inline_until_by_bank: HashMap::new(),
+            inline_until_by_source: HashMap::new(),
             all_inline_until: None,
             fetch_budget: TokenBucket::new(FETCH_BURST),
             last_fetch_at: now,
         });
         follower.last_fetch_at = now;
         let until = now + INLINE_DURATION;
-        let banks = &mut follower.inline_until_by_bank;
-        let bank_ids = requests.iter().map(|request| request.get_header().bank_id);
-        let free_count = MAX_BANK_COUNT.saturating_sub(banks.len());
-        banks.extend(bank_ids.take(free_count).map(|bank_id| (bank_id, until)));
+        let deadlines = &mut follower.inline_until_by_source;
+        let free_count = MAX_SOURCE_COUNT.saturating_sub(deadlines.len());
+        deadlines.extend(sources.take(free_count).map(|source| (source, until)));
         if follower.fetch_budget.has_capacity(now) && free_count > 0 {
             follower.fetch_budget.charge_cost(FETCH_COST, now);
         } else {
@@ -64,35 +73,29 @@ impl InlinePolicy {
         }
     }
 
-    pub(crate) fn should_inline(
-        &self,
-        peer: ReplicaIndex,
-        request: &Request,
-        now: Duration,
-    ) -> bool {
-        self.was_fetched_recently(peer, request, Duration::ZERO, now)
+    pub(crate) fn should_inline(&self, peer: ReplicaIndex, source: Source, now: Duration) -> bool {
+        self.was_fetched_recently(peer, source, Duration::ZERO, now)
     }
 
-    /// Returns whether `peer` gets `request` inline, or is expected to fetch it.
+    /// Returns whether `peer` gets `source` inline, or is expected to fetch it.
     pub(crate) fn is_likely_missing(
         &self,
         peer: ReplicaIndex,
-        request: &Request,
+        source: Source,
         now: Duration,
     ) -> bool {
-        self.was_fetched_recently(peer, request, FETCH_EXPECTED_DURATION, now)
+        self.was_fetched_recently(peer, source, FETCH_EXPECTED_DURATION, now)
     }
 
     fn was_fetched_recently(
         &self,
         peer: ReplicaIndex,
-        request: &Request,
+        source: Source,
         extension: Duration,
         now: Duration,
     ) -> bool {
         self.followers.get(&peer).is_some_and(|follower| {
-            let bank_id = request.get_header().bank_id;
-            let until = follower.inline_until_by_bank.get(&bank_id).copied();
+            let until = follower.inline_until_by_source.get(&source).copied();
             let until = match now < self.congested_until {
                 true => until.map(|until| until - INLINE_DURATION + CONGESTED_INLINE_DURATION),
                 false => until.max(follower.all_inline_until),
@@ -101,11 +104,11 @@ impl InlinePolicy {
         })
     }
 
-    /// Counts the followers for which `request` [`Self::is_likely_missing`].
-    pub(crate) fn count_receivers(&self, request: &Request, now: Duration) -> usize {
+    /// Counts the followers for which `source` [`Self::is_likely_missing`].
+    pub(crate) fn count_receivers(&self, source: Source, now: Duration) -> usize {
         let peers = self.followers.keys();
         peers
-            .filter(|&&peer| self.is_likely_missing(peer, request, now))
+            .filter(|&&peer| self.is_likely_missing(peer, source, now))
             .count()
     }
 
@@ -113,7 +116,7 @@ impl InlinePolicy {
         let cutoff = now.saturating_sub(FETCH_EXPECTED_DURATION);
         self.followers.retain(|_, follower| {
             follower
-                .inline_until_by_bank
+                .inline_until_by_source
                 .retain(|_, until| cutoff < *until);
             cutoff < follower.last_fetch_at + INLINE_DURATION
         });

@@ -29,6 +29,7 @@ struct Announcement {
     weight: usize,
     /// The committed height when it was announced.
     height: Height,
+    announced_at: Duration,
     served_peers: ReplicaSet,
     acknowledging_peers: ReplicaSet,
     /// Since when the leader must order it, on the monitor's clock.
@@ -71,6 +72,7 @@ impl Lane {
         &mut self,
         requests: Vec<Request>,
         height: Height,
+        now: Duration,
     ) -> PeerMessage {
         let announcement = Announcement {
             number: self.next_number,
@@ -78,6 +80,7 @@ impl Lane {
             requests,
             settled_count: 0,
             height,
+            announced_at: now,
             served_peers: ReplicaSet::default(),
             acknowledging_peers: ReplicaSet::default(),
             due_since: None,
@@ -120,15 +123,18 @@ impl Lane {
         Some(missing.map(|(_, request)| request.clone()).collect())
     }
 
-    /// Retires the oldest announcements whose requests all satisfy `is_settled` at `height`.
+    /// Retires the oldest announcements whose requests all satisfy `is_settled` at `height`. Its second
+    /// argument is the time of the announcement.
     pub(crate) fn settle_requests(
         &mut self,
-        is_settled: impl Fn(&Request) -> bool,
+        is_settled: impl Fn(&Request, Duration) -> bool,
         height: Height,
     ) {
         while let Some(oldest) = self.unsettled.front_mut() {
             let requests = oldest.requests[oldest.settled_count..].iter();
-            oldest.settled_count += requests.take_while(|request| is_settled(request)).count();
+            oldest.settled_count += requests
+                .take_while(|request| is_settled(request, oldest.announced_at))
+                .count();
             if oldest.settled_count < oldest.requests.len() {
                 return;
             }

@@ -40,11 +40,12 @@ pub(crate) struct LeaderMonitor {
     monotonic: Duration,
     observed_at: Duration,
     progress_at: Duration,
-    first_commit_at: Option<Duration>,
+    /// When the view started, or the leader last exceeded a limit without the back-off.
+    exceeded_at: Duration,
     lateness: Duration,
     /// When this replica was last paused or without a quorum.
     interrupted_at: Duration,
-    /// The views in a row that ended early. Beyond f of them, the cause is not the leader.
+    /// The view changes since a leader last met the limits. Beyond f of them, the cause is not the leader.
     failed_view_count: usize,
 }
 
@@ -69,7 +70,6 @@ impl LeaderMonitor {
     }
 
     pub(crate) fn record_commit(&mut self) {
-        self.first_commit_at.get_or_insert(self.time);
         self.progress_at = self.time;
     }
 
@@ -78,13 +78,8 @@ impl LeaderMonitor {
     }
 
     pub(crate) fn enter_view(&mut self) {
-        let has_lasted = (self.first_commit_at.take())
-            .is_some_and(|at| self.progress_at > at + BACK_OFF_FACTOR * PROGRESS_MARGIN);
-        self.failed_view_count = if has_lasted {
-            0
-        } else {
-            self.failed_view_count + 1
-        };
+        self.failed_view_count += 1;
+        self.exceeded_at = self.time;
         self.restart_timers();
     }
 
@@ -96,6 +91,16 @@ impl LeaderMonitor {
     ) -> Option<&'static str> {
         let elapsed = self.time - std::mem::replace(&mut self.observed_at, self.time);
         let commit_delay = COMMIT_VOTE_COUNT * observation.vote_delay;
+        let is_silent = observation.silence >= SILENCE_MARGIN + observation.vote_delay;
+        let is_overdue = |since, margin| self.time > since + commit_delay + margin;
+        if is_silent
+            || is_overdue(self.progress_at, PROGRESS_MARGIN)
+            || (observation.due_since).is_some_and(|since| is_overdue(since, LANE_MARGIN))
+        {
+            self.exceeded_at = self.time;
+        } else if self.progress_at > self.exceeded_at + BACK_OFF_FACTOR * PROGRESS_MARGIN {
+            self.failed_view_count = 0;
+        }
         let is_backed_off = self.failed_view_count > fault_limit;
         let get_limit = |margin: Duration| {
             commit_delay + margin * if is_backed_off { BACK_OFF_FACTOR } else { 1 }
@@ -112,7 +117,6 @@ impl LeaderMonitor {
         } else if self.lateness >= MAX_LATENESS {
             Some("announced requests commit late")
         } else {
-            let is_silent = observation.silence >= SILENCE_MARGIN + observation.vote_delay;
             (is_silent && self.is_settled() && !is_backed_off).then_some("it is silent")
         }
     }

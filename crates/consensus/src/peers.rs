@@ -20,7 +20,7 @@ const SERVING_BURST: Duration = Duration::from_millis(64);
 /// One peer can obtain a view change this often, and four in a row.
 pub(crate) const VIEW_CHANGE_COST: Duration = Duration::from_secs(20);
 
-/// The cost of one announced digest or request. An honest follower sends less than half of that rate.
+/// The cost of one announced digest or request. An honest follower limits itself to half of that rate.
 const LANE_ITEM_COST: Duration = Duration::from_micros(10);
 
 /// The last heartbeat on the current connection.
@@ -92,9 +92,13 @@ impl Peer {
         now - self.last_heard_at
     }
 
+    pub(crate) fn has_lane_budget(&self, now: Duration) -> bool {
+        self.lane_budget.has_capacity(now)
+    }
+
     /// Returns whether its budget allows `item_count` more digests or requests.
     pub(crate) fn charge_lane_items(&mut self, item_count: usize, now: Duration) -> bool {
-        let has_capacity = self.lane_budget.has_capacity(now);
+        let has_capacity = self.has_lane_budget(now);
         if has_capacity {
             self.lane_budget
                 .charge_cost(LANE_ITEM_COST * (item_count as u32 + 1), now);

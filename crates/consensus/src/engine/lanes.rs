@@ -26,7 +26,9 @@ impl Consensus {
         let arrived_before = now
             .monotonic
             .saturating_sub(TICK_INTERVAL + 2 * self.vote_delay);
-        if (self.view.first_commit_at).is_none_or(|at| at > arrived_before) {
+        if (self.view.first_commit_at).is_none_or(|at| at > arrived_before)
+            || !self.peers[self.index].has_lane_budget(now.monotonic)
+        {
             return;
         }
         let (calendar_time, lifetime) = (self.tail.get_calendar_time(), self.max_request_lifetime);
@@ -37,18 +39,22 @@ impl Consensus {
             &|request| is_valid_at(request, calendar_time, lifetime),
         );
         if !requests.is_empty() {
-            let message = self
-                .lane
-                .announce_requests(requests, self.tail.get_tip().height);
+            // Twice what a peer charges for the digests and the bodies, so that no peer drops them.
+            self.peers[self.index].charge_lane_items(4 * requests.len(), now.monotonic);
+            let message =
+                self.lane
+                    .announce_requests(requests, self.tail.get_tip().height, now.monotonic);
             self.outbox.broadcast_message(message);
         }
     }
 
     pub(super) fn settle_lane(&mut self) {
         let min_expires_at = self.tail.get_calendar_time().saturating_add(EXPIRY_MARGIN);
-        let is_settled = |request: &Request| {
+        let is_settled = |request: &Request, announced_at| {
             request.get_header().expires_at < min_expires_at
-                || !self.pool.has_bank_request(&request.get_digest())
+                || !self
+                    .pool
+                    .has_request_since(&request.get_digest(), announced_at)
         };
         self.lane
             .settle_requests(is_settled, self.tail.get_tip().height);

@@ -14,7 +14,7 @@ use crate::block_tree::{get_key, get_parent_key};
 use crate::config::IDLE_BLOCK_INTERVAL;
 use crate::lane::TOTAL_LANE_WEIGHT;
 use crate::link_window::SendKind;
-use crate::request_pool::{Batch, BatchRules, count_inline_bytes};
+use crate::request_pool::{Batch, BatchRules, Source, count_inline_bytes};
 use crate::validation::is_valid_at;
 use crate::{ConsensusConfig, FullBlock};
 
@@ -90,8 +90,8 @@ impl Consensus {
             view,
             BatchRules {
                 is_valid: &|request| is_valid_at(request, calendar_time, lifetime),
-                is_often_fetched: &|request| {
-                    policy.count_receivers(request, now.monotonic) > fault_limit
+                is_often_fetched: &|source| {
+                    policy.count_receivers(source, now.monotonic) > fault_limit
                 },
                 max_inline_bytes,
                 has_credit,
@@ -210,16 +210,16 @@ impl Consensus {
         {
             let mut requests = Vec::new();
             let (mut sent_bytes, mut reserved_bytes) = (count_header_bytes(block), 0);
-            for (index, request) in batch.requests.iter().enumerate() {
-                if index >= batch.announced_count && request.get_header().route.is_direct()
-                    || policy.should_inline(receiver, request, now.monotonic)
+            for (request, &source) in batch.requests.iter().zip(&batch.sources) {
+                if matches!(source, Source::Bank(_)) && request.get_header().route.is_direct()
+                    || policy.should_inline(receiver, source, now.monotonic)
                 {
                     requests.push(request.clone());
                     sent_bytes += count_inline_bytes(request);
                     if !request.get_header().route.is_direct() {
                         relayed_bytes += request.as_bytes().len();
                     }
-                } else if policy.is_likely_missing(receiver, request, now.monotonic) {
+                } else if policy.is_likely_missing(receiver, source, now.monotonic) {
                     reserved_bytes += count_inline_bytes(request);
                 }
             }

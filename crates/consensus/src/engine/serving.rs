@@ -80,9 +80,10 @@ impl Consensus {
                 .report
                 .is_some_and(|report| report.is_ready)
         {
+            let sources = requests.iter().map(|request| self.pool.get_source(request));
             self.view
                 .inline_policy
-                .record_fetch(peer, &requests, now.monotonic);
+                .record_fetch(peer, sources, now.monotonic);
             self.peers[peer].link_window.record_send(
                 byte_count,
                 SendKind::FetchedBodies(block_digest),

@@ -5,11 +5,9 @@ use std::time::Duration;
 use heronfield_protocol::block::{MAX_BLOCK_BYTES, MAX_BLOCK_OPERATIONS};
 use heronfield_protocol::{Request, View};
 
-use super::{Entry, RequestPool, compute_weight, count_inline_bytes};
+use super::{Entry, RequestPool, Source, compute_weight, count_inline_bytes};
 use crate::lane::compute_lane_weight;
 
-/// A queue's turn ends with the request that reaches this weight. Later turns deduct the excess.
-const TURN_WEIGHT: usize = 16 << 10;
 /// Forwards earn half of each block's bytes, and may save up this much. Honest followers' largest
 /// forwards then fit into two blocks, while faulty followers still leave the banks half on average.
 pub(super) const MAX_FORWARD_CREDIT_BYTES: usize = 2 * MAX_BLOCK_BYTES;
@@ -19,8 +17,8 @@ pub(super) const MAX_FORWARD_CREDIT_BYTES: usize = 2 * MAX_BLOCK_BYTES;
 pub(crate) struct BatchRules<'a> {
     /// A request that fails this check leaves the pool.
     pub(crate) is_valid: &'a dyn Fn(&Request) -> bool,
-    /// Whether over f followers get a request inline although its bank has broadcast it.
-    pub(crate) is_often_fetched: &'a dyn Fn(&Request) -> bool,
+    /// Whether over f followers get a source's requests inline although it should send them itself.
+    pub(crate) is_often_fetched: &'a dyn Fn(Source) -> bool,
     /// Once its inline bodies reach this size, the block takes only requests that followers have.
     pub(crate) max_inline_bytes: usize,
     /// Whether it may take from peers' queues, and from banks' queues.
@@ -33,8 +31,8 @@ pub(crate) struct Batch {
     pub(crate) requests: Vec<Request>,
     operation_count: usize,
     byte_count: usize,
-    /// The number of leading requests from peers' queues, which their announcers disseminate.
-    pub(crate) announced_count: usize,
+    /// The queue from which each request was taken.
+    pub(crate) sources: Vec<Source>,
     inline_bytes: usize,
     pub(crate) weight: usize,
     /// The part of `weight` from peers' queues.
@@ -47,7 +45,8 @@ impl Batch {
             && self.byte_count + request.as_bytes().len() <= max_bytes
     }
 
-    fn push_request(&mut self, request: Request) {
+    fn push_request(&mut self, request: Request, source: Source) {
+        self.sources.push(source);
         self.operation_count += request.get_operation_count();
         self.byte_count += request.as_bytes().len();
         self.weight += compute_weight(&request);
@@ -57,7 +56,7 @@ impl Batch {
 
 /// What happens to the next request of a queue.
 enum Selection {
-    /// It uses this weight of the queue's turn, which is 0 if it is passed over.
+    /// Its queue is charged this weight, which is 0 if it is passed over.
     Take(usize),
     /// It waits, and its queue goes first next time.
     Defer,
@@ -71,7 +70,7 @@ impl RequestPool {
         let mut batch = Batch::default();
         self.is_inline_limited = false;
         self.fill_batch(&mut batch, false, view, rules);
-        (batch.announced_count, batch.lane_weight) = (batch.requests.len(), batch.weight);
+        batch.lane_weight = batch.weight;
         self.forward_credit_bytes = MAX_FORWARD_CREDIT_BYTES
             .min(self.forward_credit_bytes - batch.byte_count + MAX_BLOCK_BYTES / 2);
         self.fill_batch(&mut batch, true, view, rules);
@@ -110,7 +109,7 @@ impl RequestPool {
             false => half_inline_bytes,
         };
         let mut is_inline_limited = false;
-        self.serve_queues(is_from_bank, rules.is_valid, |entry, _| {
+        self.serve_queues(is_from_bank, rules.is_valid, |entry, source, _| {
             let request = &entry.request;
             if entry.proposed_in == Some(view) || !entry.has_valid_signature {
                 return Selection::Take(0);
@@ -119,7 +118,7 @@ impl RequestPool {
                 return Selection::Stop;
             }
             if is_from_bank && request.get_header().route.is_direct()
-                || (rules.is_often_fetched)(request)
+                || (rules.is_often_fetched)(source)
             {
                 if batch.inline_bytes >= max_inline_bytes {
                     is_inline_limited = true;
@@ -127,8 +126,8 @@ impl RequestPool {
                 }
                 batch.inline_bytes += count_inline_bytes(request);
             }
-            entry.proposed_in = Some(view);
-            batch.push_request(request.clone());
+            (entry.proposed_in, entry.source) = (Some(view), source);
+            batch.push_request(request.clone(), source);
             Selection::Take(compute_weight(request))
         });
         self.is_inline_limited |= is_inline_limited;
@@ -143,10 +142,10 @@ impl RequestPool {
         is_valid: &dyn Fn(&Request) -> bool,
     ) -> Vec<Request> {
         let (mut requests, mut weight) = (Vec::new(), 0);
-        self.serve_queues(true, is_valid, |entry, arrived_at| {
+        self.serve_queues(true, is_valid, |entry, _, arrived_at| {
             if weight >= max_weight {
                 Selection::Stop
-            } else if arrived_at >= arrived_before {
+            } else if arrived_at.max(entry.inserted_at) >= arrived_before {
                 Selection::Defer
             } else if entry.is_from_bank {
                 weight += compute_lane_weight(&entry.request);
@@ -157,61 +156,60 @@ impl RequestPool {
                 Selection::Take(0)
             }
         });
+        if weight < max_weight {
+            self.schedules[1].end_busy_period();
+        }
         requests
     }
 
-    /// Offers `select` the unhandled requests with their arrival times, by deficit round robin.
+    /// Offers `select` the unhandled requests with their sources and arrival times, in the order of
+    /// [`super::schedule`].
     fn serve_queues(
         &mut self,
         is_from_bank: bool,
         is_valid: &dyn Fn(&Request) -> bool,
-        mut select: impl FnMut(&mut Entry, Duration) -> Selection,
+        mut select: impl FnMut(&mut Entry, Source, Duration) -> Selection,
     ) {
         let schedule = &mut self.schedules[usize::from(is_from_bank)];
-        let mut deferred_sources = Vec::new();
-        'turns: while let Some(source) = schedule.pop_front() {
+        let mut deferred_queues = Vec::new();
+        while let Some((finish_tag, source)) = schedule.pop_queue() {
             let queue = self
                 .queues
                 .get_mut(&source)
                 .expect("queues are never removed");
-            let deducted_weight = queue.excess_weight.min(TURN_WEIGHT);
-            let (mut weight, turn_weight) = (0, TURN_WEIGHT - deducted_weight);
-            while let Some(item) = queue.items.get(queue.handled_count)
-                && weight < turn_weight
-            {
-                match self.entries.get_mut(&item.digest) {
+            // The request for which the queue was scheduled may have left the pool.
+            if queue.get_finish_tag().is_some_and(|tag| tag <= finish_tag) {
+                let item = &queue.items[queue.handled_count];
+                let selection = match self.entries.get_mut(&item.digest) {
                     Some(entry) if !is_valid(&entry.request) => {
                         self.expiry_refusals.extend(entry.build_expiry_refusal());
                         self.memory_bytes -= entry.request.get_memory_bytes();
                         self.entries.remove(&item.digest);
+                        Selection::Take(0)
                     }
-                    Some(entry) => match select(entry, item.arrived_at) {
-                        Selection::Take(request_weight) => weight += request_weight,
-                        // A partial turn counts, or one queue could stay in front forever.
-                        Selection::Defer if weight > 0 => break,
-                        Selection::Defer => {
-                            deferred_sources.push(source);
-                            continue 'turns;
-                        }
-                        Selection::Stop => {
-                            queue.excess_weight += weight;
-                            schedule.push_front(source);
-                            break 'turns;
-                        }
-                    },
-                    None => {}
-                }
+                    Some(entry) => select(entry, source, item.arrived_at),
+                    None => Selection::Take(0),
+                };
+                let Selection::Take(weight) = selection else {
+                    deferred_queues.push((finish_tag, source));
+                    match selection {
+                        Selection::Stop => break,
+                        _ => continue,
+                    }
+                };
+                queue.start_tag = schedule.record_service(queue.start_tag, weight);
                 queue.handled_count += 1;
             }
-            queue.excess_weight += weight.saturating_sub(turn_weight);
-            queue.excess_weight -= deducted_weight;
-            queue.is_scheduled = queue.handled_count < queue.items.len();
-            if queue.is_scheduled {
-                schedule.push_back(source);
+            match queue.get_finish_tag() {
+                Some(finish_tag) => schedule.push_queue(finish_tag, source),
+                None => queue.is_scheduled = false,
             }
         }
-        for source in deferred_sources.into_iter().rev() {
-            schedule.push_front(source);
+        if deferred_queues.is_empty() {
+            schedule.end_busy_period();
+        }
+        for (finish_tag, source) in deferred_queues {
+            schedule.push_queue(finish_tag, source);
         }
     }
 }

@@ -4,7 +4,7 @@ use hashbrown::HashSet;
 use heronfield_protocol::Digest;
 use heronfield_protocol::request::BANK_WINDOW_BYTES;
 
-use super::{PEER_QUEUE_BYTES, RequestPool, Source};
+use super::{PEER_QUEUE_BYTES, RequestPool, Schedule, Source};
 
 impl RequestPool {
     /// Panics unless the counters are exact, the queues are within their limits, and every request
@@ -40,7 +40,7 @@ impl RequestPool {
             scheduled_count += usize::from(queue.is_scheduled);
             queued_digests.extend(queue.items.iter().map(|item| item.digest));
         }
-        let schedule_length: usize = self.schedules.iter().map(|sources| sources.len()).sum();
+        let schedule_length: usize = self.schedules.iter().map(Schedule::count_queues).sum();
         assert_eq!(
             schedule_length, scheduled_count,
             "a queue has no turn or several"
@@ -85,7 +85,7 @@ mod tests {
     #[should_panic(expected = "no turn or several")]
     fn detect_bank_with_two_turns() {
         let mut pool = build_pool();
-        pool.schedules[1].push_back(SOURCE);
+        pool.schedules[1].push_queue(0, SOURCE);
         pool.check_invariants();
     }
 }

@@ -6,6 +6,7 @@
 
 mod batch;
 mod invariants;
+mod schedule;
 #[cfg(test)]
 pub(crate) mod tests;
 
@@ -23,6 +24,7 @@ use heronfield_protocol::{
 
 use self::batch::MAX_FORWARD_CREDIT_BYTES;
 pub(crate) use self::batch::{Batch, BatchRules};
+use self::schedule::Schedule;
 
 /// Even in a full pool, each bank may hold one request or this many bytes.
 const GUARANTEED_BANK_BYTES: usize = 16 << 10;
@@ -46,7 +48,7 @@ pub(crate) fn count_inline_bytes(request: &Request) -> usize {
 }
 
 /// Where a request came from.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
 pub(crate) enum Source {
     Peer(ReplicaIndex),
     Bank(BankId),
@@ -57,6 +59,11 @@ struct Entry {
     request: Request,
     /// The latest view in which a block named the request.
     proposed_in: Option<View>,
+    /// The queue from which this replica proposed it, or else the first that held it.
+    source: Source,
+    /// When it first and last entered a queue.
+    inserted_at: Duration,
+    enqueued_at: Duration,
     is_from_bank: bool,
     /// False if only its MAC was checked. It then completes blocks, but is never proposed.
     has_valid_signature: bool,
@@ -74,6 +81,7 @@ impl Entry {
 struct Item {
     digest: Digest,
     byte_count: usize,
+    weight: usize,
     arrived_at: Duration,
 }
 
@@ -84,11 +92,15 @@ struct Queue {
     /// The number of leading items that were proposed (leader) or announced (follower) in this view.
     handled_count: usize,
     is_scheduled: bool,
-    /// The weight by which earlier turns in blocks were too long.
-    excess_weight: usize,
+    /// The virtual time at which the service of the next item starts. See [`Schedule`].
+    start_tag: u64,
 }
 
 impl Queue {
+    fn get_finish_tag(&self) -> Option<u64> {
+        Some(self.start_tag + self.items.get(self.handled_count)?.weight as u64)
+    }
+
     fn pop_front(&mut self) {
         if let Some(item) = self.items.pop_front() {
             self.byte_count -= item.byte_count;
@@ -103,8 +115,8 @@ pub(crate) struct RequestPool {
     pub(crate) expiry_refusals: Vec<AddressedMessage>,
     entries: HashMap<Digest, Entry>,
     queues: BTreeMap<Source, Queue>,
-    /// The queues with unhandled items, in round-robin order: of peers, then of banks.
-    schedules: [VecDeque<Source>; 2],
+    /// The queues with unhandled items: of peers, then of banks.
+    schedules: [Schedule; 2],
     /// The bytes that forwards may take in the next block.
     forward_credit_bytes: usize,
     memory_bytes: usize,
@@ -141,7 +153,7 @@ impl RequestPool {
     /// See [`BatchRules::has_credit`].
     pub(crate) fn has_waiting_requests(&self, has_credit: [bool; 2]) -> bool {
         (self.schedules.iter().zip(has_credit))
-            .any(|(schedule, has_credit)| has_credit && !schedule.is_empty())
+            .any(|(schedule, has_credit)| has_credit && schedule.count_queues() > 0)
     }
 
     pub(crate) fn can_fill_block(&self) -> bool {
@@ -221,10 +233,13 @@ impl RequestPool {
         queue.items.push_back(Item {
             digest,
             byte_count,
+            weight: compute_weight(&request),
             arrived_at: now,
         });
         if !std::mem::replace(&mut queue.is_scheduled, true) {
-            self.schedules[usize::from(is_from_bank)].push_back(source);
+            let schedule = &mut self.schedules[usize::from(is_from_bank)];
+            queue.start_tag = queue.start_tag.max(schedule.get_virtual_time());
+            schedule.push_queue(queue.start_tag + compute_weight(&request) as u64, source);
         }
         let entry = entry.or_insert_with(|| {
             self.memory_bytes += request.get_memory_bytes();
@@ -232,10 +247,14 @@ impl RequestPool {
             Entry {
                 request: request.clone(),
                 proposed_in: None,
+                source,
+                inserted_at: now,
+                enqueued_at: now,
                 is_from_bank,
                 has_valid_signature,
             }
         });
+        entry.enqueued_at = now;
         entry.is_from_bank |= is_from_bank;
         if has_valid_signature && !entry.has_valid_signature {
             (entry.request, entry.has_valid_signature) = (request, true);
@@ -250,15 +269,23 @@ impl RequestPool {
         Some(entry.request.clone())
     }
 
+    /// Returns who should have sent `request` to the followers.
+    pub(crate) fn get_source(&self, request: &Request) -> Source {
+        let entry = self.entries.get(&request.get_digest());
+        entry.map_or(Source::Bank(request.get_header().bank_id), |entry| {
+            entry.source
+        })
+    }
+
     pub(crate) fn has_request(&self, digest: &Digest) -> bool {
         self.entries.contains_key(digest)
     }
 
-    /// Returns whether the request has arrived on its bank's own connection, and still waits.
-    pub(crate) fn has_bank_request(&self, digest: &Digest) -> bool {
+    /// Returns whether the request has waited since `time`. A copy that arrived after its commit has not.
+    pub(crate) fn has_request_since(&self, digest: &Digest, time: Duration) -> bool {
         self.entries
             .get(digest)
-            .is_some_and(|entry| entry.is_from_bank)
+            .is_some_and(|entry| entry.inserted_at <= time)
     }
 
     pub(crate) fn remove_request(&mut self, digest: &Digest) {
@@ -286,7 +313,8 @@ impl RequestPool {
                         && (entry.is_from_bank && queue.handled_count > 0
                             || now > item.arrived_at + PEER_REQUEST_LIFETIME);
                     let is_expired = entry.request.get_header().expires_at <= block_time;
-                    if is_expired || (is_stale_copy && !entry.is_from_bank) {
+                    let is_last_copy = !entry.is_from_bank && entry.enqueued_at <= item.arrived_at;
+                    if is_expired || (is_stale_copy && is_last_copy) {
                         self.expiry_refusals.extend(entry.build_expiry_refusal());
                         self.memory_bytes -= entry.request.get_memory_bytes();
                         self.entries.remove(&item.digest);
@@ -303,10 +331,11 @@ impl RequestPool {
     pub(crate) fn reschedule_all(&mut self) {
         self.schedules = Default::default();
         for (source, queue) in &mut self.queues {
-            queue.handled_count = 0;
+            (queue.handled_count, queue.start_tag) = (0, 0);
             queue.is_scheduled = !queue.items.is_empty();
-            if queue.is_scheduled {
-                self.schedules[usize::from(matches!(source, Source::Bank(_)))].push_back(*source);
+            if let Some(finish_tag) = queue.get_finish_tag() {
+                self.schedules[usize::from(matches!(source, Source::Bank(_)))]
+                    .push_queue(finish_tag, *source);
             }
         }
         let requests = self.entries.values().map(|entry| &entry.request);

@@ -65,7 +65,7 @@ fn serve_forwards_first_and_banks_in_turn() {
     assert!(insert_from_bank(&mut pool, &build_request(2, 0, 1)));
     pool.insert_request(PEER, build_request(3, 0, 1), Duration::ZERO)
         .unwrap();
-    assert_eq!(take_bank_ids(&mut pool, VIEW), [3, 1, 2, 1, 1, 1]);
+    assert_eq!(take_bank_ids(&mut pool, VIEW), [3, 2, 1, 1, 1, 1]);
 }
 
 #[test]
@@ -99,7 +99,7 @@ fn leave_banks_half_of_the_inline_limit_and_exempt_bodies_that_followers_have() 
     }
     insert_from_bank(&mut pool, &build_request(3, 0, 1));
     let rules = BatchRules {
-        is_often_fetched: &|request| request.get_header().bank_id != BankId(3),
+        is_often_fetched: &|source| source != Source::Bank(BankId(3)),
         max_inline_bytes: 4 * count_inline_bytes(&build_request(1, 0, 1)),
         ..RULES
     };
@@ -107,7 +107,7 @@ fn leave_banks_half_of_the_inline_limit_and_exempt_bodies_that_followers_have() 
     let bank_ids = requests
         .iter()
         .map(|request| request.get_header().bank_id.0);
-    assert_eq!(Vec::from_iter(bank_ids), [2, 1, 1, 3]);
+    assert_eq!(Vec::from_iter(bank_ids), [2, 1, 3, 1]);
 }
 
 #[test]
@@ -117,7 +117,7 @@ fn end_turn_of_bank_whose_short_requests_declare_many_operations() {
         insert_from_bank(&mut pool, &build_sized_request(1, nonce, 4096, 0));
     }
     insert_from_bank(&mut pool, &build_request(2, 0, 1));
-    assert_eq!(take_bank_ids(&mut pool, VIEW), [1, 2]);
+    assert_eq!(take_bank_ids(&mut pool, VIEW), [2, 1]);
 }
 
 #[test]
@@ -166,7 +166,50 @@ fn announce_banks_in_turn_however_little_of_the_window_is_free() {
     }
     let requests = (0..19).flat_map(|_| pool.take_overdue(Duration::from_secs(1), 1, &|_| true));
     let bank_ids = requests.map(|request| request.get_header().bank_id.0);
-    assert!(bank_ids.eq([1; 16].into_iter().chain([2, 3, 1])));
+    assert!(bank_ids.eq([1, 2, 3].into_iter().chain([1; 16])));
+}
+
+#[test]
+fn announce_a_small_bank_ahead_of_many_banks_with_large_requests() {
+    let mut pool = RequestPool::new(64 << 20);
+    for bank_id in 2..102 {
+        insert_from_bank(&mut pool, &build_sized_request(bank_id, 0, 4096, 0));
+    }
+    for nonce in 0..100 {
+        insert_from_bank(&mut pool, &build_request(1, nonce, 1));
+        let requests = pool.take_overdue(Duration::from_secs(1), 2 << 10, &|_| true);
+        let bank_ids = requests
+            .iter()
+            .map(|request| request.get_header().bank_id.0);
+        assert_eq!(Vec::from_iter(bank_ids), [1, 2 + nonce as u32]);
+    }
+}
+
+#[test]
+fn order_announced_requests_beyond_the_inline_limit_of_their_bank() {
+    let mut pool = RequestPool::new(1 << 20);
+    for nonce in 0..10 {
+        pool.insert_request(PEER, build_request(1, nonce, 100), Duration::ZERO)
+            .unwrap();
+    }
+    let rules = BatchRules {
+        is_often_fetched: &|source| source == Source::Bank(BankId(1)),
+        max_inline_bytes: 1,
+        ..RULES
+    };
+    assert_eq!(pool.take_batch(VIEW, rules).requests.len(), 10);
+}
+
+#[test]
+fn keep_an_announced_request_when_the_copy_from_another_peer_becomes_stale() {
+    let (mut pool, request) = (RequestPool::new(1 << 20), build_request(1, 0, 1));
+    let digest = request.get_digest();
+    pool.insert_request(PEER, request, Duration::ZERO).unwrap();
+    assert!(pool.promote_request(ReplicaIndex(3), &digest, PEER_REQUEST_LIFETIME));
+    pool.drop_stale(Timestamp(0), 2 * PEER_REQUEST_LIFETIME);
+    assert!(pool.has_request(&digest));
+    pool.drop_stale(Timestamp(0), 3 * PEER_REQUEST_LIFETIME);
+    assert_eq!(pool.get_memory_bytes(), 0);
 }
 
 #[test]

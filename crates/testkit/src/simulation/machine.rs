@@ -30,6 +30,8 @@ pub struct Machine {
     pub is_byzantine: bool,
     pub liar: Option<Liar>,
     pub paused_until: Duration,
+    /// The end of the last ordering step that was long enough to look like silence.
+    pub stalled_until: Duration,
     /// The wall clock minus the true time.
     pub clock_offset_us: i64,
     /// The highest such offset with which its replica has started.
@@ -82,6 +84,7 @@ impl Machine {
             is_byzantine: settings.twins.contains(&index),
             liar: None,
             paused_until: Duration::ZERO,
+            stalled_until: Duration::ZERO,
             clock_offset_us: 0,
             max_start_clock_offset_us: 0,
             stage_latencies: std::array::from_fn(|_| {

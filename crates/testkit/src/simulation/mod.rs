@@ -34,6 +34,7 @@ mod scheduling;
 mod scripting;
 mod settings;
 mod settlement_bank;
+mod steady_leader;
 mod verification;
 mod view_reset;
 

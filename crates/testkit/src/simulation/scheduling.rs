@@ -12,6 +12,7 @@ use heronfield_state::StageId;
 use super::hardware::Work;
 use super::machine::WAL_PATH;
 use super::process::{Process, Stage, StageOutput, ThreadState};
+use super::steady_leader::MIN_STALL_DURATION;
 use super::{Crash, Event, NodeId, Simulation, StageAddress};
 use crate::check::ViolationKind;
 
@@ -196,6 +197,9 @@ impl Simulation {
         latency: Duration,
     ) {
         let end_time = self.now + latency;
+        if matches!(address.stage, Stage::Ordering) && latency >= MIN_STALL_DURATION {
+            self.machines[address.machine].stalled_until = end_time;
+        }
         if let Some(process) = &mut self.machines[address.machine].process {
             process.busy_until = process.busy_until.max(end_time);
         }

@@ -19,8 +19,6 @@ const ALL_BANKS_TIMEOUT: Duration = Duration::from_secs(10);
 /// Every honest replica votes again within this time. A lost record waits for a rate-limited view
 /// change.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(40);
-/// Longer than any timeout that a follower applies to an established leader.
-const STEADY_PERIOD: Duration = Duration::from_millis(1_500);
 /// The share of WAL appends after which the synced voting record is read back.
 const PROBE_PROBABILITY: f64 = 0.01;
 
@@ -109,33 +107,6 @@ impl Simulation {
         );
     }
 
-    /// Checks that an honest, healthy leader keeps its view for a while, and meanwhile answers every
-    /// call that is waiting now. The faults must have ended, and the replicas recovered.
-    pub fn check_leader_keeps_view(&mut self) {
-        let (leader, view) = (self.get_leader(), self.invariants.get_highest_view());
-        // A suspect that a fault has caused stays valid for the whole view.
-        if self.machines[leader].is_byzantine || self.invariants.is_suspected(view) {
-            return;
-        }
-        // The leader may only now find damage to its state. Peers also end the view, at a limited
-        // rate, for any replica that says it has lost its record.
-        if self.run_until(STEADY_PERIOD, |cluster| !cluster.is_ready(leader))
-            || self.requested_view_ends.contains(&view)
-        {
-            return;
-        }
-        self.coverage.count_path("steady_period");
-        let has_kept_view = self.invariants.get_highest_view() == view;
-        let problem = format!("the honest leader lost view {view}");
-        self.require_progress(has_kept_view, ViolationKind::LeaderReplaced, &problem);
-        let serves_all_banks = self.get_longest_wait() < STEADY_PERIOD;
-        self.require_progress(
-            serves_all_banks,
-            ViolationKind::CommitStall,
-            "a call waits under an honest leader",
-        );
-    }
-
     /// Stops the load, resends every unanswered transfer, reads the balances back, and checks the
     /// banks' history against the model of the ledger (P1, P2 and P8).
     pub fn check_history(&mut self) {
@@ -220,7 +191,12 @@ impl Simulation {
 
     /// Reports a violation with every replica's status, unless `has_progressed` or an earlier
     /// violation has stopped the simulation.
-    fn require_progress(&mut self, has_progressed: bool, kind: ViolationKind, problem: &str) {
+    pub(super) fn require_progress(
+        &mut self,
+        has_progressed: bool,
+        kind: ViolationKind,
+        problem: &str,
+    ) {
         if has_progressed || !self.get_violations().is_empty() {
             return;
         }

@@ -204,9 +204,14 @@ impl Invariants {
 
     /// Returns whether an honest replica has suspected the leader of `view`.
     pub fn is_suspected(&self, view: View) -> bool {
+        (0..self.machines.len()).any(|machine| {
+            !self.machines[machine].is_byzantine && self.has_suspected(machine, view)
+        })
+    }
+
+    pub fn has_suspected(&self, machine: NodeId, view: View) -> bool {
         let key = (Suspect::DOMAIN, Suspect(view).get_position());
-        (self.machines.iter())
-            .any(|facts| !facts.is_byzantine && facts.statements.contains_key(&key))
+        self.machines[machine].statements.contains_key(&key)
     }
 
     pub fn get_last_commit_time(&self, machine: NodeId) -> Duration {

@@ -297,6 +297,16 @@ impl Network {
         }
     }
 
+    /// Returns the one-way delay between two replicas, without jitter or [`LinkConditions`].
+    pub fn get_consensus_delay(&self, sender: NodeId, receiver: NodeId) -> Duration {
+        let route = Route {
+            sender,
+            receiver,
+            channel: Channel::Consensus,
+        };
+        self.routes[&route].flow.base_delay
+    }
+
     pub fn start_node(&mut self, node: NodeId) {
         self.running_nodes.insert(node);
         for route in self.routes_by_sender[node].clone() {

@@ -1,0 +1,89 @@
+//! Checks that an honest, healthy leader keeps its view once the faults have ended.
+
+use std::time::Duration;
+
+use super::{NodeId, Simulation};
+use crate::check::ViolationKind;
+
+/// Longer than any timeout that a follower applies to an established leader.
+const STEADY_PERIOD: Duration = Duration::from_millis(1_500);
+/// An ordering step this long, just before a heartbeat is due, exceeds the followers' silence timeout.
+pub(super) const MIN_STALL_DURATION: Duration = Duration::from_millis(75);
+
+impl Simulation {
+    /// Checks that an honest leader keeps its view for a while, and meanwhile answers every call that
+    /// is waiting now. The faults must have ended, and the replicas recovered.
+    ///
+    /// A leader may lose its view if its ordering thread stalls, and hand over if its links are slower
+    /// than other replicas'. The check then applies to the next leader, at most 2f times.
+    pub fn check_leader_keeps_view(&mut self) {
+        let mut remaining_change_count = 2 * self.settings.get_fault_limit();
+        loop {
+            let (leader, view) = (self.get_leader(), self.invariants.get_highest_view());
+            // A suspect that a fault has caused stays valid for the whole view.
+            if self.machines[leader].is_byzantine || self.invariants.is_suspected(view) {
+                return;
+            }
+            let start_time = self.now;
+            let has_kept_view = !self.run_until(STEADY_PERIOD, |cluster| {
+                !cluster.is_ready(leader) || cluster.invariants.get_highest_view() != view
+            });
+            // The leader may only now find damage to its state. Peers also end the view, at a limited
+            // rate, for any replica that says it has lost its record.
+            if !self.is_ready(leader) || self.requested_view_ends.contains(&view) {
+                return;
+            }
+            if has_kept_view {
+                self.coverage.count_path("steady_period");
+                let serves_all_banks = self.get_longest_wait() < STEADY_PERIOD;
+                let problem = "a call waits under an honest leader";
+                return self.require_progress(
+                    serves_all_banks,
+                    ViolationKind::CommitStall,
+                    problem,
+                );
+            }
+            let is_justified = self.machines[leader].stalled_until > start_time
+                || self.invariants.has_suspected(leader, view) && self.has_slow_links(leader);
+            if !is_justified || remaining_change_count == 0 {
+                let problem = format!("the honest leader lost view {view}");
+                return self.require_progress(false, ViolationKind::LeaderReplaced, &problem);
+            }
+            remaining_change_count -= 1;
+        }
+    }
+
+    /// Returns whether the links of `leader` to a quorum are slower than those of f+1 peers, and by a
+    /// quarter once the measurement error is added. Byzantine replicas count as against the leader.
+    fn has_slow_links(&self, leader: NodeId) -> bool {
+        let fault_limit = self.settings.get_fault_limit();
+        let compute_round_trip = |machine, byzantine_delay| {
+            self.select_peer_delay(machine, 2 * fault_limit, byzantine_delay, |peer| {
+                2 * self.network.get_consensus_delay(machine, peer)
+            })
+        };
+        let own = compute_round_trip(leader, Duration::MAX);
+        let reference = self.select_peer_delay(leader, fault_limit + 1, Duration::ZERO, |peer| {
+            compute_round_trip(peer, Duration::ZERO)
+        });
+        let max_error = self.settings.jitter + 2 * self.settings.max_stage_latency;
+        own > reference && own + max_error > reference * 5 / 4
+    }
+
+    /// Returns the `rank`-th lowest delay of the peers of `machine`.
+    fn select_peer_delay(
+        &self,
+        machine: NodeId,
+        rank: usize,
+        byzantine_delay: Duration,
+        get_delay: impl Fn(NodeId) -> Duration,
+    ) -> Duration {
+        let peers = (0..self.settings.replica_count).filter(|&peer| peer != machine);
+        let mut delays = Vec::from_iter(peers.map(|peer| match self.machines[peer].is_byzantine {
+            true => byzantine_delay,
+            false => get_delay(peer),
+        }));
+        delays.sort_unstable();
+        delays[rank - 1]
+    }
+}

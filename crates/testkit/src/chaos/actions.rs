@@ -248,7 +248,7 @@ fn is_signed_lie(lie: Lie) -> bool {
     use Lie::*;
     match lie {
         Equivocate | AlternateChains | WrongCheckpoint | Flood | RevertChain | InvalidProposal
-        | EvictCommitVotes => true,
+        | EvictCommitVotes | AccuseLeader => true,
         WrongReply
         | BadState
         | Censor
@@ -263,6 +263,10 @@ fn is_signed_lie(lie: Lie) -> bool {
         | InvalidRequestSignatures
         | Corrupt
         | AlternatePrepares
-        | FutureAncestors => false,
+        | FutureAncestors
+        | OverstateDelays
+        | SkewRoundTrips
+        | FloodLanes
+        | ThrottleLanes => false,
     }
 }

@@ -8,6 +8,7 @@ mod corruption;
 mod flood;
 mod forks;
 mod history;
+mod monitoring;
 #[cfg(test)]
 mod tests;
 mod votes;
@@ -18,7 +19,7 @@ use clap::ValueEnum;
 use heronfield_protocol::peer_message::{LatestCertificates, WitnessedVotes};
 use heronfield_protocol::{
     BankId, BankMessage, Certificate, Commit, Committee, Digest, Height, PeerMessage, Prepare,
-    ReplicaIndex, Signed, SigningKey, Statement, Timeout,
+    ReplicaIndex, Signed, SigningKey, Statement, Timeout, Timestamp, View,
 };
 use heronfield_state::TransferMessage;
 use rand::rngs::Xoshiro256PlusPlus;
@@ -86,6 +87,18 @@ pub enum Lie {
     AlternatePrepares,
     /// Proposes a block whose parent names waiting requests in a view that the receiver will lead.
     FutureAncestors,
+    /// Complains about and suspects every leader, acknowledges requests that it lacks, reports a sync
+    /// time of zero, and sends no prepare or commit votes.
+    AccuseLeader,
+    /// Ignores all banks, reports the highest delays, and sends no acknowledgement, complaint or suspect.
+    OverstateDelays,
+    /// Forges echoes, so that the leader and its successor measure long round trips and the others none.
+    SkewRoundTrips,
+    /// Asks for announced requests that it has, announces unknown ones, and sends each peer
+    /// different unsolicited requests.
+    FloodLanes,
+    /// Ignores all banks, and orders announced requests shortly before their deadline.
+    ThrottleLanes,
 }
 
 impl std::str::FromStr for Lie {
@@ -168,6 +181,10 @@ pub struct Liar {
     old_responses: RecentItems<TransferMessage>,
     oldest_certificates: Option<LatestCertificates>,
     flood_count: u64,
+    /// The view of this replica's last heartbeat.
+    view: View,
+    /// The calendar time of the last proposal received.
+    calendar_time: Timestamp,
 }
 
 impl Liar {
@@ -190,6 +207,8 @@ impl Liar {
             old_responses: RecentItems::default(),
             oldest_certificates: None,
             flood_count: 0,
+            view: View(0),
+            calendar_time: Timestamp(0),
             signer: Signer {
                 committee,
                 index,
@@ -208,7 +227,8 @@ impl Liar {
     pub fn accepts_bank(&self, bank_id: BankId) -> bool {
         match self.lie {
             Lie::Censor => !is_censored(bank_id),
-            lie => lie != Lie::IgnoreBanks,
+            Lie::IgnoreBanks | Lie::OverstateDelays | Lie::ThrottleLanes => false,
+            _ => true,
         }
     }
 
@@ -237,6 +257,9 @@ impl Liar {
                 self.vote_eviction
                     .observe_message(sender, message, &self.signer);
             }
+            (Lie::FloodLanes, PeerMessage::Proposal(proposal)) => {
+                self.calendar_time = proposal.block.calendar_time;
+            }
             (Lie::Replay, _) => self
                 .old_messages
                 .add_item(message.clone(), &mut self.random),
@@ -261,6 +284,15 @@ impl Liar {
                     .vote_eviction
                     .rewrite_message(receiver, message, &self.signer);
             }
+            (Lie::ThrottleLanes, message) => {
+                return vec![monitoring::delay_within_deadline(message)];
+            }
+            (Lie::AccuseLeader, message) => self.accuse_leader(message),
+            (Lie::OverstateDelays, message) => {
+                Vec::from_iter(monitoring::overstate_delays(message))
+            }
+            (Lie::SkewRoundTrips, message) => vec![self.skew_round_trips(receiver, message)],
+            (Lie::FloodLanes, message) => self.flood_lanes(message),
             (Lie::FutureAncestors, message) => {
                 let committee = &self.signer.committee;
                 Vec::from_iter(

@@ -37,6 +37,8 @@ pub struct Cluster {
     pub catch_up_bytes: usize,
     /// The run-ahead bound of replicas that start later; 0 for the minimum.
     pub run_ahead_bytes: usize,
+    /// The time until new requests expire.
+    pub request_lifetime: Duration,
     observations: Rc<RefCell<Observations>>,
     request_count: u64,
 }
@@ -66,7 +68,7 @@ impl Observations {
     }
 }
 
-fn build_settings(window_block_count: u64) -> Settings {
+pub fn build_settings(window_block_count: u64) -> Settings {
     let mut settings = Settings {
         bank_count: 0,
         has_settlement_bank: false,
@@ -102,7 +104,12 @@ impl Cluster {
 
     /// Like [`Self::start_replicas`], with `window_block_count` blocks in flight.
     pub fn start_with_window(window_block_count: u64) -> Self {
-        let mut simulation = Simulation::start_cluster(build_settings(window_block_count), 1);
+        Self::start_with_settings(build_settings(window_block_count))
+    }
+
+    /// Like [`Self::start_replicas`], with any `settings` for up to seven replicas.
+    pub fn start_with_settings(settings: Settings) -> Self {
+        let mut simulation = Simulation::start_cluster(settings, 1);
         let observations = Rc::<RefCell<Observations>>::default();
         let recorder = Rc::clone(&observations);
         simulation.hooks.action_observer = Some(Box::new(move |time, action| {
@@ -121,6 +128,7 @@ impl Cluster {
             time: Duration::ZERO,
             catch_up_bytes: ConsensusConfig::default().catch_up_bytes,
             run_ahead_bytes: 0,
+            request_lifetime: Duration::from_secs(60),
             observations,
             request_count: 0,
         };
@@ -171,7 +179,8 @@ impl Cluster {
     }
 
     pub fn list_running(&self) -> Vec<usize> {
-        Vec::from_iter((0..REPLICA_COUNT).filter(|&index| self.simulation.is_running(index)))
+        let replica_count = self.simulation.get_settings().replica_count;
+        Vec::from_iter((0..replica_count).filter(|&index| self.simulation.is_running(index)))
     }
 
     pub fn get_status(&self, index: usize) -> ReplicaStatus {
@@ -191,7 +200,7 @@ impl Cluster {
     }
 
     pub fn get_leader(&self) -> usize {
-        self.get_view().0 as usize % REPLICA_COUNT
+        self.get_view().0 as usize % self.simulation.get_settings().replica_count
     }
 
     /// Delivers `input` to `receiver` after `delay`, without the link filter.
@@ -212,6 +221,19 @@ impl Cluster {
         payload_bytes: usize,
         receivers: &[usize],
     ) -> Digest {
+        let request = self.build_request(bank_id, operation_count, payload_bytes, Route::BROADCAST);
+        self.send_request(&request, receivers);
+        request.get_digest()
+    }
+
+    /// Signs a new request.
+    pub fn build_request(
+        &mut self,
+        bank_id: u32,
+        operation_count: u16,
+        payload_bytes: usize,
+        route: Route,
+    ) -> VerifiedRequest {
         let (key, cluster_id) = (
             SigningKey::from_seed([99; 32]),
             self.simulation.get_genesis().compute_cluster_id(),
@@ -221,24 +243,26 @@ impl Cluster {
             bank_id: BankId(bank_id),
             public_key: key.get_public_key(),
             session_id: SessionId(0),
-            route: Route::BROADCAST,
+            route,
             nonce: self.request_count,
-            expires_at: self
-                .read_wall_clock()
-                .saturating_add(Duration::from_secs(60)),
+            expires_at: self.read_wall_clock().saturating_add(self.request_lifetime),
             operation_count,
         };
         let request =
             Request::build_signed(header, &vec![0; payload_bytes], cluster_id, &key).unwrap();
-        let (verified, _) = VerifiedRequest::verify_batch(vec![request.clone()], cluster_id);
+        let (mut verified, _) = VerifiedRequest::verify_batch(vec![request], cluster_id);
+        verified.remove(0)
+    }
+
+    /// Sends `request` to `receivers` as its bank would.
+    pub fn send_request(&mut self, request: &VerifiedRequest, receivers: &[usize]) {
         for &receiver in receivers {
             self.schedule_input(
                 ONE_WAY_DELAY,
                 receiver,
-                OrderingInput::Requests(verified.clone()),
+                OrderingInput::Requests(vec![request.clone()]),
             );
         }
-        request.get_digest()
     }
 
     /// Sends a request to `receivers` every 20 ms for `duration`, and returns each one's latency.
@@ -286,7 +310,8 @@ impl Cluster {
 
     fn apply_faults(&mut self) {
         let byte_ns = self.uplink_byte_time.as_nanos();
-        for (index, lag) in self.clock_lags.iter().enumerate() {
+        let replica_count = self.simulation.get_settings().replica_count;
+        for (index, lag) in self.clock_lags[..replica_count].iter().enumerate() {
             let offset_us = self.wall_offset.as_micros() as i64 - lag.as_micros() as i64;
             self.simulation.set_clock_offset(index, offset_us);
             self.simulation

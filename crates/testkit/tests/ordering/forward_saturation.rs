@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-use heronfield_protocol::PeerMessage;
-
 use crate::cluster::Cluster;
 use crate::{ALL, SECOND, assert_max_latency, list_all_except};
 

@@ -7,6 +7,8 @@ mod false_ancestors;
 mod forward_saturation;
 mod header_fetch;
 mod invalid_signatures;
+mod lane_abuse;
+mod monitor_lies;
 mod rival_proposals;
 mod saturated_uplink;
 mod selective_votes;

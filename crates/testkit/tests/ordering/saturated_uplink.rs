@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use heronfield_protocol::{PeerMessage, ReplicaIndex};
 use heronfield_recovery::OrderingInput;
+use heronfield_testkit::simulation::{Hardware, Settings};
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, build_settings};
 use crate::{ALL, SECOND, assert_max_latency, get_follower, list_all_except};
 
 /// Leaves 150 ms of the 500 ms goal during a flood to processing, which takes no virtual time.
@@ -56,24 +57,54 @@ fn keep_the_view_and_serve_other_banks_at_250_mbit_per_second() {
 /// The window of blocks is full most of the time, so forwards wait behind blocks with spare room.
 #[test]
 fn keep_the_leader_while_its_followers_vote_slowly() {
-    let mut cluster = Cluster::start_with_window(4);
+    // The two syncs of a commit take 450 ms. A request waits for two commits of up to four syncs.
+    assert_served_with_slow_syncs(4, 225, 9);
+}
+
+#[test]
+fn commit_within_seven_slow_syncs_with_the_default_window() {
+    assert_served_with_slow_syncs(64, 450, 7);
+}
+
+#[track_caller]
+fn assert_served_with_slow_syncs(window_block_count: u64, sync_time_ms: u64, max_sync_count: u64) {
+    let mut cluster = Cluster::start_with_settings(Settings {
+        hardware: Some(Hardware::default()),
+        wal: Default::default(),
+        ..build_settings(window_block_count)
+    });
+    cluster.restart_with_run_ahead(64 << 20);
     for follower in list_all_except(cluster.get_leader()) {
-        cluster
-            .simulation
-            .set_sync_latency(follower, Duration::from_millis(450));
+        cluster.simulation.change_hardware(follower, |hardware| {
+            hardware.sync_time = Duration::from_millis(sync_time_ms);
+        });
     }
-    let view = cluster.get_view();
+    let (view, mut submissions, mut lane_submissions) =
+        (cluster.get_view(), Vec::new(), Vec::new());
     let (leader, mut height) = (cluster.get_leader(), None);
     for _ in 0..2000 {
-        cluster.submit_request(2, &[leader]);
+        submissions.push((cluster.submit_request(2, &[leader]), cluster.time));
         // The window has just been refilled, so this request waits for a whole commit.
         let new_height = cluster.get_status(leader).height;
         if height.replace(new_height) != Some(new_height) {
-            cluster.submit_request(1, &list_all_except(leader));
+            lane_submissions.push((
+                cluster.submit_request(1, &list_all_except(leader)),
+                cluster.time,
+            ));
         }
         cluster.run_for(Duration::from_millis(2));
     }
+    cluster.run_for(4 * SECOND);
     assert_eq!(cluster.get_view(), view);
+    assert_max_latency(
+        &cluster.list_latencies(&submissions),
+        max_sync_count * sync_time_ms,
+    );
+    // A follower announces a request after two vote delays.
+    assert_max_latency(
+        &cluster.list_latencies(&lane_submissions),
+        (max_sync_count + 2) * sync_time_ms,
+    );
 }
 
 #[test]

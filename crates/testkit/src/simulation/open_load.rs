@@ -39,6 +39,11 @@ impl Simulation {
         self.schedule_open_call(bank_index);
     }
 
+    /// Returns the transfers per second of the bank `bank_index`.
+    pub(super) fn get_bank_rate(&self, bank_index: usize) -> f64 {
+        self.open_loads[bank_index].transfers_per_second
+    }
+
     pub(super) fn submit_open_call(&mut self, bank_index: usize, generation: u64) {
         if generation != self.open_loads[bank_index].generation {
             return;

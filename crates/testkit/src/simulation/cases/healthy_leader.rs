@@ -56,6 +56,41 @@ pub(super) fn saturate_links(options: &CaseOptions, seed: u64) -> Trial {
     require_capacity(trial, capacity)
 }
 
+/// The largest banks exceed their links, and the next ones do so only while they broadcast. The period
+/// is longer than the timeout of a call.
+pub(super) fn saturate_bank_links(options: &CaseOptions, seed: u64) -> Trial {
+    let mut trial = Trial::start_load(options, seed);
+    let cluster = &mut trial.cluster;
+    let mbit = f64::from(options.rate) / 35_000.0;
+    for bank_index in 0..options.banks.into() {
+        cluster.set_bandwidth(cluster.get_bank_node(bank_index), Some(mbit));
+    }
+    cluster.pause_replica(cluster.get_leader(), SECOND / 4);
+    let period = cluster.run_period(20 * SECOND);
+    let (baseline, report) = trial.measure_now(&period);
+    let min_rate = 0.4 * baseline.offered_per_s;
+    trial.require_at_most("view_changes", report.view_changes as f64, 1.0);
+    trial.require_at_least("answered_per_s", report.answered_per_s, min_rate);
+    trial.require_at_most("max_bank_stall_ms", report.max_bank_stall_ms, 5_000.0);
+    trial
+}
+
+/// A pause of the leader makes every bank fall back to broadcasts once.
+pub(super) fn limit_bank_links(options: &CaseOptions, seed: u64) -> Trial {
+    let megabits_per_transfer = 0.005;
+    let mut trial = Trial::start_load(options, seed);
+    let cluster = &mut trial.cluster;
+    for bank_index in 0..options.banks.into() {
+        let mbit = megabits_per_transfer * cluster.get_bank_rate(bank_index).max(10.0);
+        cluster.set_bandwidth(cluster.get_bank_node(bank_index), Some(mbit));
+    }
+    cluster.pause_replica(cluster.get_leader(), SECOND / 4);
+    let (_, report) = trial.measure_for(8 * SECOND);
+    trial.require_at_most("view_changes", report.view_changes as f64, 1.0);
+    trial.require_at_most("p99_ms", report.p99_ms, 5_000.0);
+    trial
+}
+
 pub(super) fn delay_follower_syncs(options: &CaseOptions, seed: u64) -> Trial {
     let sync_time = Duration::from_millis(300);
     let mut trial = Trial::start_load(options, seed);

@@ -57,6 +57,10 @@ pub enum Case {
     Flood,
     /// Links have a quarter of their bandwidth, and the banks offer twice what that carries
     FullLinks,
+    /// Each bank's link carries a fifth of the largest bank's calls
+    FullBankLinks,
+    /// A small bank's link carries its calls as direct requests, but not as broadcasts
+    SlowBankLinks,
     /// Two followers' syncs take 300 ms, and a third is stopped
     SlowFollowerDisks,
     /// Every machine's processor time changes at random, ten times a second
@@ -132,6 +136,8 @@ pub fn run_case(case: Case, options: &CaseOptions, seed: u64) -> CaseReport {
         Case::Overload => healthy_leader::exceed_capacity,
         Case::Flood => healthy_leader::flood_from_three_banks,
         Case::FullLinks => healthy_leader::saturate_links,
+        Case::FullBankLinks => healthy_leader::saturate_bank_links,
+        Case::SlowBankLinks => healthy_leader::limit_bank_links,
         Case::SlowFollowerDisks => healthy_leader::delay_follower_syncs,
         Case::ContendedHosts => healthy_leader::vary_cpu,
         Case::LossyLinks => healthy_leader::lose_packets_everywhere,

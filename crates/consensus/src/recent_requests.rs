@@ -1,7 +1,7 @@
 //! The requests of recently committed blocks, so that a late copy does not linger in the pool.
 //!
-//! Direct requests are left out. Their only copy goes to the leader, so none is late, and they are so
-//! many that growing the map would stall ordering for tens of milliseconds.
+//! Direct requests are so many that one map for all would stall ordering for tens of milliseconds while
+//! it grows. They have a smaller one, so they cannot displace the broadcasts either.
 
 use std::time::Duration;
 
@@ -10,7 +10,8 @@ use heronfield_protocol::{Digest, Timestamp};
 
 use crate::FullBlock;
 
-const GENERATION_REQUEST_COUNT: usize = 900_000;
+/// For broadcasts and for direct requests.
+const GENERATION_REQUEST_COUNTS: [usize; 2] = [900_000, 100_000];
 const GENERATION_DURATION: Duration = Duration::from_secs(5);
 
 /// Long enough that a bank cannot find a collision, with which a leader would ignore a forwarded
@@ -19,33 +20,39 @@ type Prefix = [u8; 16];
 
 /// Two generations of digest prefixes. Forgetting a request is harmless: execution is idempotent.
 #[derive(Debug, Default)]
-pub(crate) struct RecentRequests {
+struct Generations {
     current: HashMap<Prefix, Timestamp>,
     previous: HashMap<Prefix, Timestamp>,
-    generation_start: Timestamp,
+    started_at: Timestamp,
 }
+
+/// The generations of broadcasts and of direct requests.
+#[derive(Debug, Default)]
+pub(crate) struct RecentRequests([Generations; 2]);
 
 impl RecentRequests {
     pub(crate) fn insert_block(&mut self, full: &FullBlock) {
         let timestamp = full.block.timestamp;
-        if self.current.len() >= GENERATION_REQUEST_COUNT
-            || timestamp.duration_since(self.generation_start) >= GENERATION_DURATION
-        {
-            std::mem::swap(&mut self.current, &mut self.previous);
-            self.current.clear();
-            self.generation_start = timestamp;
+        for (generations, max_count) in self.0.iter_mut().zip(GENERATION_REQUEST_COUNTS) {
+            if generations.current.len() >= max_count
+                || timestamp.duration_since(generations.started_at) >= GENERATION_DURATION
+            {
+                std::mem::swap(&mut generations.current, &mut generations.previous);
+                generations.current.clear();
+                generations.started_at = timestamp;
+            }
         }
-        let requests = full.requests.iter();
-        let broadcasts = requests.filter(|request| !request.get_header().route.is_direct());
-        self.current
-            .extend(broadcasts.map(|request| (get_prefix(&request.get_digest()), timestamp)));
+        for request in full.requests.iter() {
+            let generations = &mut self.0[usize::from(request.get_header().route.is_direct())];
+            (generations.current).insert(get_prefix(&request.get_digest()), timestamp);
+        }
     }
 
     /// Returns the timestamp of the block that committed `digest`, if that was recent.
     pub(crate) fn get_commit_time(&self, digest: &Digest) -> Option<Timestamp> {
         let prefix = get_prefix(digest);
-        let timestamp = self.current.get(&prefix);
-        timestamp.or_else(|| self.previous.get(&prefix)).copied()
+        let mut maps = (self.0.iter()).flat_map(|maps| [&maps.current, &maps.previous]);
+        maps.find_map(|map| map.get(&prefix)).copied()
     }
 }
 

@@ -41,7 +41,7 @@ pub enum RefusalReason {
     InvalidExpiry,
     /// The signature is invalid, or the request names another bank than the connection does.
     Unauthorized,
-    /// The request is direct, and this replica is not proposing.
+    /// The request is direct, and this replica is not proposing. It keeps the request all the same.
     NotLeader,
 }
 

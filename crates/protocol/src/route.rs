@@ -9,7 +9,7 @@ use crate::ReplicaIndex;
 /// A *broadcast* request goes to every replica, and every replica replies. A *direct* request goes
 /// to the leader alone, which sends it on with its block, and only the named replicas reply. That
 /// takes about a third of the messages. It changes nothing that a bank relies on: every replica still
-/// authenticates and executes the request, and a bank without f+1 replies falls back to a broadcast.
+/// authenticates and executes the request, and a bank without f+1 replies sends it to all replicas.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Route {
     /// Bit `i % 32` stands for replica `i`. All bits set means broadcast.
@@ -44,7 +44,7 @@ impl Route {
         self.authenticator_count.into()
     }
 
-    /// Returns whether only the leader receives the request from its bank.
+    /// Returns whether the bank first sends the request to the leader alone.
     pub fn is_direct(self) -> bool {
         self.repliers != u32::MAX
     }

@@ -42,11 +42,6 @@ impl Consensus {
         if !self.is_participating() {
             return Err((request.into_request(), RefusalReason::NotReady));
         }
-        if request.get_header().route.is_direct()
-            && !(self.is_leader() && self.participation == Participation::Voting)
-        {
-            return Err((request.into_request(), RefusalReason::NotLeader));
-        }
         let calendar_time = self.clock.get_calendar_time(now);
         if !is_valid_at(&request, calendar_time, self.max_request_lifetime) {
             return Err((request.into_request(), RefusalReason::InvalidExpiry));
@@ -60,9 +55,14 @@ impl Consensus {
             return Ok(());
         }
         let source = Source::Bank(request.get_header().bank_id);
+        // A follower keeps a direct request too, so that its bank need not sign a second copy.
+        let is_proposing = self.is_leader() && self.participation == Participation::Voting;
+        let misdirected = (request.get_header().route.is_direct() && !is_proposing)
+            .then(|| Request::clone(&request));
         self.pool
             .insert_request(source, request, now.monotonic)
-            .map_err(|request| (request, RefusalReason::Busy))
+            .map_err(|request| (request, RefusalReason::Busy))?;
+        misdirected.map_or(Ok(()), |request| Err((request, RefusalReason::NotLeader)))
     }
 
     /// Admits the requests that a follower has announced, or that the leader sends ahead of a proposal.

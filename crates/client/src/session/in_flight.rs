@@ -1,219 +1,176 @@
-//! One signed batch that waits for its reply quorum.
+//! One signed batch that waits for its reply quorum, and the evidence that its request is lost.
 
 use std::time::Duration;
 
-use heronfield_protocol::{Digest, RefusalReason, ReplicaIndex, Request, Timestamp};
+use heronfield_protocol::request::REQUEST_OVERHEAD_BYTES;
+use heronfield_protocol::{Digest, Now, RefusalReason, ReplicaIndex, Request, Route, Timestamp};
 
 use super::queue::Submissions;
 use super::reply_quorum::ReplyQuorum;
+use super::retry_timer::MAX_RETRY_INTERVAL;
 use super::routing::Router;
 
-/// Replies to this many earlier requests of a batch still count.
-const MAX_EARLIER_ATTEMPTS: usize = 7;
-/// The time from a refusal until that replica gets the request again.
-const RESEND_DELAY: Duration = Duration::from_millis(200);
+/// A request can be lost without evidence. So when nothing is answered for this long beyond the retry
+/// timeout, the oldest batch is signed again, and then whenever its age has doubled.
+const PROBE_DELAY: Duration = Duration::from_secs(3);
 
-/// A broadcast with no sign of loss is most likely queued, and executing it twice would add to the
-/// overload. It is signed again only after this many timeouts.
-const QUEUED_TIMEOUT_FACTOR: u32 = 4;
-/// A replica replies once, when it executes a request. If more than f were unreachable meanwhile, the
-/// reply quorum may be lost, so the batch is signed again this long after one of them has reconnected.
-/// The time is fixed, because the measured latency then includes the outage.
-pub(super) const RECONNECT_TIMEOUT: Duration = Duration::from_millis(300);
-
-/// The times without progress after which a batch is signed again.
-#[derive(Clone, Copy)]
-pub(super) struct RetryTimeouts {
-    pub direct: Duration,
-    pub broadcast: Duration,
+/// The newest request of a batch.
+pub(super) struct Attempt {
+    pub request: Request,
+    /// The only receiver of the request, until a direct one is overdue.
+    pub leader: Option<ReplicaIndex>,
+    pub signed_at: Duration,
+    /// When the request was signed, or last sent again to more than f replicas.
+    queued_at: Duration,
+    /// The replicas that have replied, or that may have executed the request while disconnected. A
+    /// replica replies only once.
+    finished_replicas: Vec<ReplicaIndex>,
+    /// The replicas that have refused the request since it was last sent to them.
+    refusals: Vec<(ReplicaIndex, RefusalReason)>,
 }
 
-/// A batch with its newest request.
+impl Attempt {
+    pub(super) fn new(request: Request, leader: Option<ReplicaIndex>, now: Duration) -> Self {
+        Self {
+            request,
+            leader,
+            signed_at: now,
+            queued_at: now,
+            finished_replicas: Vec::new(),
+            refusals: Vec::new(),
+        }
+    }
+
+    pub(super) fn get_route(&self) -> Route {
+        self.request.get_header().route
+    }
+
+    /// Records a refusal, and returns how many replicas refuse the request for `reason`.
+    pub(super) fn record_refusal(&mut self, replica: ReplicaIndex, reason: RefusalReason) -> usize {
+        self.refusals.retain(|refusal| refusal.0 != replica);
+        self.refusals.push((replica, reason));
+        let matching = self.refusals.iter().filter(|refusal| refusal.1 == reason);
+        matching.count()
+    }
+
+    /// Returns the connected replicas that lack the request, which the caller sends to them.
+    pub(super) fn take_receivers(&mut self, router: &Router, now: Duration) -> Vec<ReplicaIndex> {
+        let (leader, refusals) = (self.leader.take(), std::mem::take(&mut self.refusals));
+        let receivers = Vec::from_iter(router.list_connected().filter(|&replica| {
+            leader.is_some_and(|leader| leader != replica)
+                || refusals.iter().any(|refusal| refusal.0 == replica)
+        }));
+        if receivers.len() > router.get_fault_limit() {
+            self.queued_at = now;
+        }
+        receivers
+    }
+
+    /// Returns whether the request is direct and at most f of its repliers are connected.
+    pub(super) fn lacks_repliers(&self, router: &Router) -> bool {
+        let route = self.get_route();
+        let repliers = (router.list_connected()).filter(|&replica| route.has_replier(replica));
+        route.is_direct() && repliers.count() <= router.get_fault_limit()
+    }
+
+    /// Returns whether only the leader has the request, for less than `timeout` and with no sign of failure.
+    pub(super) fn is_on_time(&self, router: &Router, timeout: Duration, now: Duration) -> bool {
+        now < self.signed_at + timeout
+            && self.refusals.is_empty()
+            && !self.lacks_repliers(router)
+            && self
+                .leader
+                .is_some_and(|leader| router.is_connected(leader))
+    }
+
+    /// Returns whether an overdue request cannot be expected to get its reply quorum. The newest
+    /// answered request of the session was signed at `answered_until`.
+    pub(super) fn is_lost(&self, router: &Router, answered_until: Duration, now: Now) -> bool {
+        // Replicas order the requests that they accept from one bank first in, first out.
+        let is_overtaken = self.leader.is_none()
+            && self.queued_at < answered_until
+            && self.refusals.len() <= router.get_fault_limit();
+        // A direct request has only one spare replier.
+        let has_lost_replier = self.get_route().is_direct() && !self.finished_replicas.is_empty();
+        is_overtaken
+            || has_lost_replier
+            || self.lacks_repliers(router)
+            || self.request.get_header().expires_at <= now.wall
+    }
+}
+
+/// A batch with its requests.
 pub(super) struct InFlightBatch<Token> {
-    pub request: Request,
-    /// The only receiver of the request, if it is direct.
-    pub leader: Option<ReplicaIndex>,
-    /// Whether the request or its replies may have been lost to a refusal or a closed connection.
-    is_disturbed: bool,
-    /// The replicas that have connected or disconnected since the request was signed.
-    interrupted_replicas: Vec<ReplicaIndex>,
-    /// When a reply quorum was first connected again, after more than f were interrupted.
-    reconnected_at: Option<Duration>,
-    /// Whether a direct request waits for the outcome of an earlier batch's fall-back.
-    is_postponed: bool,
-    /// The size of the first request, which the window has counted. A later one lacks the MACs.
-    pub window_bytes: usize,
-    pub first_signed_at: Duration,
-    signed_at: Duration,
-    /// The digests of earlier requests with the same operations, and when each was signed.
-    earlier_attempts: Vec<(Digest, Duration)>,
-    /// When the batch was last signed, or a batch ahead of it was last answered.
-    progress_at: Duration,
-    /// When a replica first replied.
-    pub first_reply_at: Option<Duration>,
+    pub attempt: Attempt,
+    /// The digests of earlier requests with the same operations, and when each was signed. Oldest first.
+    pub earlier_attempts: Vec<(Digest, Duration)>,
+    pub retry_at: Duration,
+    /// How often `retry_at` has passed.
+    pub expiry_count: u32,
     pub deadline: Duration,
     /// The latest `expires_at` that its requests may have.
     pub max_expires_at: Option<Timestamp>,
     pub submissions: Submissions<Token>,
     pub quorum: ReplyQuorum,
     pub last_refusal: Option<RefusalReason>,
-    refusing_replicas: Vec<ReplicaIndex>,
-    resend_at: Duration,
 }
 
 impl<Token> InFlightBatch<Token> {
-    pub(super) fn new(
-        request: Request,
-        leader: Option<ReplicaIndex>,
-        submissions: Submissions<Token>,
-        deadline: Duration,
-        max_expires_at: Option<Timestamp>,
-        now: Duration,
-    ) -> Self {
-        Self {
-            window_bytes: request.as_bytes().len(),
-            request,
-            leader,
-            is_disturbed: false,
-            interrupted_replicas: Vec::new(),
-            reconnected_at: None,
-            is_postponed: false,
-            first_signed_at: now,
-            signed_at: now,
-            earlier_attempts: Vec::new(),
-            progress_at: now,
-            first_reply_at: None,
-            deadline,
-            max_expires_at,
-            submissions,
-            quorum: ReplyQuorum::default(),
-            last_refusal: None,
-            refusing_replicas: Vec::new(),
-            resend_at: Duration::MAX,
-        }
+    /// Returns the size that the window counts, which excludes the MACs and so is that of every attempt.
+    pub(super) fn get_request_bytes(&self) -> usize {
+        REQUEST_OVERHEAD_BYTES + self.attempt.request.get_payload().len()
+    }
+
+    pub(super) fn get_first_signing_time(&self) -> Duration {
+        let first = self.earlier_attempts.first();
+        first.map_or(self.attempt.signed_at, |attempt| attempt.1)
     }
 
     /// Returns when the request with `digest` was signed, if it belongs to this batch.
     pub(super) fn find_attempt(&self, digest: Digest) -> Option<Duration> {
-        let newest = (self.request.get_digest(), self.signed_at);
+        let newest = (self.attempt.request.get_digest(), self.attempt.signed_at);
         let mut attempts = std::iter::once(&newest).chain(&self.earlier_attempts);
         attempts
             .find(|attempt| attempt.0 == digest)
             .map(|attempt| attempt.1)
     }
 
-    /// Makes `request`, a broadcast, the newest attempt.
-    pub(super) fn replace_request(&mut self, request: Request, now: Duration) {
-        self.earlier_attempts
-            .insert(0, (self.request.get_digest(), self.signed_at));
-        self.earlier_attempts.truncate(MAX_EARLIER_ATTEMPTS);
-        (self.request, self.signed_at, self.progress_at) = (request, now, now);
-        self.leader = None;
-        self.is_disturbed = false;
-        self.interrupted_replicas.clear();
-        self.reconnected_at = None;
-        self.take_refusing_replicas();
-    }
-
-    /// Returns when to sign a new request.
-    pub(super) fn get_retry_time(&self, timeouts: RetryTimeouts) -> Duration {
-        let timeout = match self.leader {
-            Some(_) if self.is_disturbed => Duration::ZERO,
-            Some(_) if self.is_postponed => timeouts.broadcast,
-            Some(_) => timeouts.direct,
-            None if self.is_disturbed => timeouts.broadcast,
-            None => QUEUED_TIMEOUT_FACTOR * timeouts.broadcast,
-        };
-        let mut retry_at = self.progress_at + timeout;
-        if let Some(reconnected_at) = self.reconnected_at {
-            retry_at = retry_at.min(reconnected_at.max(self.progress_at) + RECONNECT_TIMEOUT);
-        }
-        match self.leader {
-            // Otherwise a leader that answers one request per timeout could hide a long queue.
-            Some(_) => retry_at.min(self.signed_at + timeouts.broadcast),
-            // After a long time in a queue, the other replies are still only just behind the first.
-            None => self.first_reply_at.map_or(retry_at, |reply_at| {
-                retry_at.min(reply_at.max(self.progress_at) + timeouts.broadcast)
-            }),
-        }
-    }
-
-    /// Returns when the request was sent, if it is direct and has failed by silence alone.
-    pub(super) fn get_direct_timeout_start(&self) -> Option<Duration> {
-        (self.leader.is_some() && !self.is_disturbed).then_some(self.signed_at)
-    }
-
-    pub(super) fn is_signed_again(&self) -> bool {
-        !self.earlier_attempts.is_empty()
-    }
-
-    pub(super) fn postpone_fallback(&mut self) {
-        self.is_postponed = true;
-    }
-
-    /// Records that a batch ahead of this one was answered. If only its fall-back was, the direct route
-    /// has failed for this batch too.
-    pub(super) fn record_earlier_completion(&mut self, has_fallback_won: bool, now: Duration) {
-        self.progress_at = now;
-        self.is_disturbed |=
-            std::mem::take(&mut self.is_postponed) && has_fallback_won && self.leader.is_some();
-    }
-
-    pub(super) fn record_connection_change(
+    /// Records that `replica` may not reply to the newest request any more. Once more than f may not,
+    /// the others get one short period of the timer, whatever latency an outage has left behind.
+    pub(super) fn record_finished_replica(
         &mut self,
         replica: ReplicaIndex,
-        router: &Router,
+        fault_limit: usize,
         now: Duration,
     ) {
-        let has_reply_quorum = router.has_reply_quorum(self.request.get_header().route);
-        self.is_disturbed |=
-            self.leader.is_none_or(|leader| leader == replica) || !has_reply_quorum;
-        if !self.interrupted_replicas.contains(&replica) {
-            self.interrupted_replicas.push(replica);
-        }
-        if router.is_connected(replica)
-            && has_reply_quorum
-            && !router.has_quorum_without(&self.interrupted_replicas)
+        let attempt = &mut self.attempt;
+        if attempt.get_route().has_replier(replica) && !attempt.finished_replicas.contains(&replica)
         {
-            self.reconnected_at.get_or_insert(now);
-        }
-    }
-
-    pub(super) fn record_refusal(
-        &mut self,
-        replica: ReplicaIndex,
-        reason: RefusalReason,
-        now: Duration,
-    ) {
-        if self.leader.is_some_and(|leader| leader != replica) {
-            return;
-        }
-        self.last_refusal = Some(reason);
-        self.is_disturbed |= reason != RefusalReason::Busy;
-        let is_transient = matches!(reason, RefusalReason::NotReady | RefusalReason::Busy);
-        if is_transient && !self.refusing_replicas.contains(&replica) {
-            self.refusing_replicas.push(replica);
-            self.resend_at = self.resend_at.min(now + RESEND_DELAY);
-        }
-    }
-
-    /// Returns whether the refusals so far cannot all come from faulty followers.
-    pub(super) fn is_refusal_credible(&self, fault_limit: usize) -> bool {
-        self.refusing_replicas.len()
-            > if self.leader.is_some() {
-                0
-            } else {
-                fault_limit
+            attempt.finished_replicas.push(replica);
+            if attempt.leader.is_none() && attempt.finished_replicas.len() == fault_limit + 1 {
+                self.retry_at = now + MAX_RETRY_INTERVAL / 2;
             }
+        }
     }
 
-    /// Returns when the refusing replicas get the request again; `Duration::MAX` if there is none.
-    pub(super) fn get_resend_time(&self) -> Duration {
-        self.resend_at
+    /// Returns whether to sign the oldest batch again although it may be queued, when nothing has been
+    /// answered for `silence`. If the new request is answered first, it has overtaken the later batches.
+    pub(super) fn needs_probe(
+        &self,
+        fault_limit: usize,
+        silence: Duration,
+        retry_timeout: Duration,
+        now: Duration,
+    ) -> bool {
+        let signed_at = self.attempt.signed_at;
+        let has_age_doubled = now - signed_at >= signed_at - self.get_first_signing_time();
+        self.attempt.finished_replicas.len() > fault_limit
+            || has_age_doubled && silence.min(now - signed_at) >= retry_timeout + PROBE_DELAY
     }
 
-    pub(super) fn take_refusing_replicas(&mut self) -> Vec<ReplicaIndex> {
-        self.resend_at = Duration::MAX;
-        std::mem::take(&mut self.refusing_replicas)
+    pub(super) fn replace_attempt(&mut self, attempt: Attempt) {
+        let previous = std::mem::replace(&mut self.attempt, attempt);
+        self.earlier_attempts
+            .push((previous.request.get_digest(), previous.signed_at));
     }
 }

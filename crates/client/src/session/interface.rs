@@ -52,7 +52,7 @@ impl From<&Genesis> for ClusterParameters {
 /// An event for [`Session::handle_input`].
 #[derive(Clone, Debug)]
 pub enum Input {
-    /// The connection to a replica opened. It gets every broadcast request in flight.
+    /// The connection to a replica opened. It gets every request that is not for the leader alone.
     Connected(ReplicaIndex),
     /// The connection to a replica closed.
     Disconnected(ReplicaIndex),

@@ -2,19 +2,20 @@
 //!
 //! ```text
 //! submit ─► queue ── pacer, window ─► in flight ── f+1 matching replies ─► Complete
-//!                                       │ refusal, reconnect: send the same bytes again
-//!                                       │ no progress: sign the same operations again
+//!                                       │ timer, request lost: sign the same operations again
+//!                                       │ timer, otherwise: send the same bytes to replicas that refused
 //!                                       └ deadline ─► Complete, outcome unknown
 //! ```
 //!
-//! Every accepted submission appears in exactly one [`Completion`]. A request is broadcast or
-//! direct; a direct one that fails in any way is signed again and broadcast. Signing again is safe because writes are deduplicated by id and reads have no effect.
+//! Every accepted submission appears in exactly one [`Completion`]. Signing again is safe because
+//! writes are deduplicated by id and reads have no effect. `docs/protocol.md` states the bounds.
 
 mod in_flight;
 mod interface;
 mod pacer;
 mod queue;
 mod reply_quorum;
+mod retry_timer;
 mod routing;
 #[cfg(test)]
 mod tests;
@@ -26,25 +27,23 @@ use std::time::Duration;
 use bytes::Bytes;
 use heronfield_protocol::authenticator::{SessionCredential, SessionKey};
 use heronfield_protocol::{
-    BankId, BankMessage, Compact, Now, PublicKey, RefusalReason, ReplicaIndex, Reply, Request,
-    RequestHeader, Route, SessionId, SigningKey, Timestamp,
+    BankId, BankMessage, Compact, Digest, Now, PublicKey, RefusalReason, ReplicaIndex, Reply,
+    Request, RequestHeader, Route, SessionId, SigningKey, Timestamp,
 };
 use parking_lot::Mutex;
 
-use self::in_flight::{InFlightBatch, RetryTimeouts};
+use self::in_flight::{Attempt, InFlightBatch};
 pub use self::interface::{Action, ClusterParameters, Completion, Input, Limits};
 use self::pacer::Pacer;
 use self::queue::Batch;
 pub(crate) use self::queue::BatchQueue;
+use self::reply_quorum::ReplyQuorum;
+use self::retry_timer::RetryTimer;
 use self::routing::Router;
 use self::window::Window;
 pub use self::window::can_queue_request;
 use crate::{ClientError, NotSent, OutcomeUnknown};
 
-const MAX_IN_FLIGHT_BATCHES: usize = 128;
-/// The time without progress after which a batch is signed again, while latency is low.
-const MIN_RETRY_TIMEOUT: Duration = Duration::from_secs(1);
-const MAX_RETRY_TIMEOUT: Duration = Duration::from_secs(8);
 /// The time from signing a request to its `expires_at`, unless the genesis file allows less.
 pub const REQUEST_LIFETIME: Duration = Duration::from_secs(30);
 
@@ -67,6 +66,13 @@ pub struct Session<Token> {
     /// In order of first signing.
     in_flight: Vec<InFlightBatch<Token>>,
     window: Window,
+    retry_timer: RetryTimer,
+    /// Since when requests have been sent and none has been answered.
+    unanswered_since: Option<Duration>,
+    /// When the newest answered request was signed.
+    answered_until: Duration,
+    /// The monotonic time of the last input.
+    last_input_at: Duration,
 }
 
 impl<Token> Session<Token> {
@@ -92,11 +98,15 @@ impl<Token> Session<Token> {
             key,
             timeout: limits.timeout,
             request_count: 0,
-            router: Router::new(cluster.replica_count, session_id),
-            queue: Arc::new(Mutex::new(BatchQueue::new(limits.max_queued_bytes))),
+            router: Router::new(cluster.replica_count),
+            queue: Arc::new(Mutex::new(BatchQueue::new(limits))),
             pacer: Pacer::default(),
             in_flight: Vec::new(),
             window: Window::default(),
+            retry_timer: RetryTimer::new(limits.timeout),
+            unanswered_since: None,
+            answered_until: Duration::ZERO,
+            last_input_at: Duration::ZERO,
         }
     }
 
@@ -121,16 +131,10 @@ impl<Token> Session<Token> {
 
     /// Applies `input`, performs all work that is due at `now`, and appends to `actions`.
     pub fn handle_input(&mut self, input: Input, now: Now, actions: &mut Vec<Action<Token>>) {
+        self.last_input_at = now.monotonic;
         match input {
-            Input::Connected(replica) => {
-                self.record_connection_change(replica, true, now.monotonic);
-                let broadcasts = self.in_flight.iter().filter(|batch| batch.leader.is_none());
-                actions
-                    .extend(broadcasts.map(|batch| Action::Send(replica, batch.request.clone())));
-            }
-            Input::Disconnected(replica) => {
-                self.record_connection_change(replica, false, now.monotonic)
-            }
+            Input::Connected(replica) => self.record_connection(replica, now.monotonic, actions),
+            Input::Disconnected(replica) => self.record_disconnection(replica, now.monotonic),
             Input::Message(replica, BankMessage::Reply(reply)) => {
                 self.count_reply(replica, reply, now.monotonic, actions)
             }
@@ -140,22 +144,7 @@ impl<Token> Session<Token> {
                     request_digest,
                     reason,
                 },
-            ) => {
-                if let Some(batch) = self
-                    .in_flight
-                    .iter_mut()
-                    .find(|batch| batch.request.get_digest() == request_digest)
-                {
-                    batch.record_refusal(replica, reason, now.monotonic);
-                    if reason == RefusalReason::Busy {
-                        if batch.is_refusal_credible(self.cluster.replica_count / 3) {
-                            self.window.record_busy_refusal();
-                        }
-                    } else if batch.leader == Some(replica) {
-                        self.router.forget_route();
-                    }
-                }
-            }
+            ) => self.record_refusal(replica, request_digest, reason, now.monotonic),
             Input::Tick => {}
         }
         self.expire_batches(now.monotonic, actions);
@@ -165,13 +154,7 @@ impl<Token> Session<Token> {
 
     /// Returns the monotonic time of the next [`Input::Tick`], which may be in the past.
     pub fn get_next_deadline(&self) -> Option<Duration> {
-        let retry_timeout = self.get_retry_timeout();
-        let timers = self.in_flight.iter().map(|batch| {
-            batch
-                .deadline
-                .min(batch.get_resend_time())
-                .min(batch.get_retry_time(retry_timeout))
-        });
+        let timers = (self.in_flight.iter()).map(|batch| batch.deadline.min(batch.retry_at));
         timers.chain(self.get_queue_deadline()).min()
     }
 
@@ -179,8 +162,8 @@ impl<Token> Session<Token> {
         let queue = self.queue.lock();
         let expires_at = queue.get_oldest()?.opened_at + self.timeout;
         Some(
-            self.get_send_time(&queue)
-                .map_or(expires_at, |send_time| send_time.min(expires_at)),
+            self.find_next_batch(&queue)
+                .map_or(expires_at, |(_, send_time)| send_time.min(expires_at)),
         )
     }
 
@@ -221,15 +204,60 @@ impl<Token> Session<Token> {
         self.request_count
     }
 
-    fn record_connection_change(
+    /// Sends `replica`, which has just connected, every request that is not for the leader alone.
+    fn record_connection(
         &mut self,
         replica: ReplicaIndex,
-        is_connected: bool,
+        now: Duration,
+        actions: &mut Vec<Action<Token>>,
+    ) {
+        self.router.set_connected(replica, true);
+        let fault_limit = self.router.get_fault_limit();
+        for batch in &mut self.in_flight {
+            if batch.attempt.leader.is_none() {
+                batch.record_finished_replica(replica, fault_limit, now);
+                actions.push(Action::Send(replica, batch.attempt.request.clone()));
+            }
+        }
+    }
+
+    /// Ends the timer of each direct request that has lost its leader or its reply quorum.
+    fn record_disconnection(&mut self, replica: ReplicaIndex, now: Duration) {
+        self.router.set_connected(replica, false);
+        for batch in &mut self.in_flight {
+            if batch.attempt.leader == Some(replica) || batch.attempt.lacks_repliers(&self.router) {
+                batch.retry_at = now;
+            }
+        }
+    }
+
+    fn record_refusal(
+        &mut self,
+        replica: ReplicaIndex,
+        request_digest: Digest,
+        reason: RefusalReason,
         now: Duration,
     ) {
-        self.router.set_connected(replica, is_connected);
-        for batch in &mut self.in_flight {
-            batch.record_connection_change(replica, &self.router, now);
+        let fault_limit = self.router.get_fault_limit();
+        let Some(batch) = self.in_flight.iter_mut().find(|batch| {
+            batch.attempt.request.get_digest() == request_digest
+                && batch
+                    .attempt
+                    .leader
+                    .map_or(reason != RefusalReason::NotLeader, |leader| {
+                        leader == replica
+                    })
+        }) else {
+            return;
+        };
+        batch.last_refusal = Some(reason);
+        let refusal_count = batch.attempt.record_refusal(replica, reason);
+        if reason == RefusalReason::Busy {
+            if refusal_count > fault_limit {
+                self.window.record_busy_refusal();
+            }
+        } else if batch.attempt.leader.is_some() {
+            batch.retry_at = now;
         }
     }
 
@@ -248,8 +276,12 @@ impl<Token> Session<Token> {
         else {
             return;
         };
-        let fault_limit = self.cluster.replica_count / 3;
-        self.in_flight[index].first_reply_at.get_or_insert(now);
+        let fault_limit = self.router.get_fault_limit();
+        let batch = &mut self.in_flight[index];
+        let is_newest_attempt = reply.request_digest == batch.attempt.request.get_digest();
+        if is_newest_attempt {
+            batch.record_finished_replica(replica, fault_limit, now);
+        }
         if self.in_flight[index]
             .quorum
             .add_reply(replica, &reply.payload)
@@ -259,29 +291,45 @@ impl<Token> Session<Token> {
         }
         let batch = self.in_flight.remove(index);
         let latency = now - signed_at;
-        let has_fallback_won = signed_at > batch.first_signed_at;
-        if batch.leader.is_none() && reply.request_digest == batch.request.get_digest() {
+        let is_broadcast = is_newest_attempt && !batch.attempt.get_route().is_direct();
+        if is_broadcast {
             self.router.record_broadcast(
                 batch.quorum.list_senders(&reply.payload),
                 self.session_id.0.wrapping_add(self.request_count),
                 latency,
             );
+        } else {
+            self.router.record_direct_latency(latency);
         }
-        // A bank's requests are ordered first in, first out, so later ones are queued and not lost.
-        self.in_flight[index..]
-            .iter_mut()
-            .for_each(|later| later.record_earlier_completion(has_fallback_won, now));
-        let queueing_delay = self.pacer.record_latency(latency, now);
-        self.window
-            .record_completion(batch.window_bytes, queueing_delay);
+        self.answered_until = self.answered_until.max(signed_at);
+        self.unanswered_since = (!self.in_flight.is_empty()).then_some(now);
+        self.pacer.record_latency(latency, now);
+        self.release_batch(&batch, latency, is_broadcast);
         push_completion(batch.submissions, Ok(reply.payload), actions);
+    }
+
+    /// Frees the room of `batch` in the window, and takes its `latency` as a sample.
+    fn release_batch(
+        &mut self,
+        batch: &InFlightBatch<Token>,
+        latency: Duration,
+        is_broadcast: bool,
+    ) {
+        self.retry_timer.record_latency(latency, is_broadcast);
+        self.window
+            .record_completion(batch.get_request_bytes(), latency);
     }
 
     fn expire_batches(&mut self, now: Duration, actions: &mut Vec<Action<Token>>) {
         let timeout = self.timeout;
-        for batch in self.in_flight.extract_if(.., |batch| batch.deadline <= now) {
-            self.window
-                .record_completion(batch.window_bytes, now - batch.first_signed_at);
+        let expired = self.in_flight.extract_if(.., |batch| batch.deadline <= now);
+        for batch in Vec::from_iter(expired) {
+            self.release_batch(
+                &batch,
+                now - batch.get_first_signing_time(),
+                !batch.attempt.get_route().is_direct(),
+            );
+            self.window.record_timeout();
             let cause = OutcomeUnknown::Timeout {
                 timeout,
                 connected_count: self.router.list_connected().count(),
@@ -302,126 +350,104 @@ impl<Token> Session<Token> {
         }
     }
 
-    /// Returns the age beyond which a batch is not sent, because it could expire before its reply.
-    /// Under a backlog every batch is that old, so no reply would ever open the window again.
-    fn get_queue_timeout(&self) -> Duration {
-        self.timeout - self.get_retry_timeout().broadcast.min(self.timeout / 2)
-    }
-
-    fn get_retry_timeout(&self) -> RetryTimeouts {
-        RetryTimeouts {
-            direct: self.router.get_direct_timeout(),
-            broadcast: (2 * self.pacer.get_smoothed_latency())
-                .clamp(MIN_RETRY_TIMEOUT, MAX_RETRY_TIMEOUT),
-        }
-    }
-
     fn retry_batches(&mut self, now: Now, actions: &mut Vec<Action<Token>>) {
-        let retry_timeout = self.get_retry_timeout();
         for index in 0..self.in_flight.len() {
-            let batch = &mut self.in_flight[index];
-            if batch.get_retry_time(retry_timeout) <= now.monotonic {
-                if batch.max_expires_at.is_some_and(|time| time < now.wall) {
-                    // No new request could execute, so the batch times out now.
-                    batch.deadline = now.monotonic;
-                    continue;
-                }
-                if let Some(sent_at) = batch.get_direct_timeout_start() {
-                    self.router.record_timeout(sent_at, now.monotonic);
-                    // The later requests may only be queued. The reply to this one will tell.
-                    self.in_flight[index + 1..]
-                        .iter_mut()
-                        .for_each(InFlightBatch::postpone_fallback);
-                }
-                let batch = &self.in_flight[index];
-                let previous = batch.request.clone();
-                let request = self.send_request(
-                    previous.get_payload(),
-                    previous.get_operation_count(),
-                    batch.max_expires_at,
-                    None,
-                    now,
-                    actions,
-                );
-                self.in_flight[index].replace_request(request, now.monotonic);
-            } else if batch.get_resend_time() <= now.monotonic {
-                let mut replicas = batch.take_refusing_replicas();
-                replicas.retain(|&replica| self.router.is_connected(replica));
-                actions.extend(
-                    replicas
-                        .into_iter()
-                        .map(|replica| Action::Send(replica, batch.request.clone())),
-                );
+            if self.in_flight[index].retry_at <= now.monotonic {
+                self.retry_batch(index, now, actions);
             }
         }
     }
 
-    /// Returns when the oldest queued batch is due, or `None` if it must wait for the window.
-    fn get_send_time(&self, queue: &BatchQueue<Token>) -> Option<Duration> {
-        let batch = queue.get_oldest()?;
-        let fits_in_window = self.in_flight.len() < MAX_IN_FLIGHT_BATCHES
-            && self.window.has_room_for(batch.get_request_bytes());
-        fits_in_window.then(|| {
-            if queue.is_oldest_sealed() {
-                batch.opened_at
-            } else {
-                self.pacer.get_next_send_time()
+    fn retry_batch(&mut self, index: usize, now: Now, actions: &mut Vec<Action<Token>>) {
+        let (fault_limit, silence) = (self.router.get_fault_limit(), self.get_silence());
+        let retry_timeout = self.retry_timer.get_timeout();
+        let batch = &mut self.in_flight[index];
+        batch.expiry_count = batch.expiry_count.saturating_add(1);
+        batch.retry_at = now.monotonic + self.retry_timer.get_interval(batch.expiry_count);
+        if (batch.attempt).is_on_time(&self.router, retry_timeout, now.monotonic) {
+            // The latency is high. The oldest request suffices to expose a leader that drops them, and
+            // copies of the others would keep a full link of the bank full.
+            if index > 0 {
+                return;
             }
+        } else if batch.attempt.leader.is_some() {
+            self.router.forget_route();
+        }
+        let needs_new_request = batch
+            .attempt
+            .is_lost(&self.router, self.answered_until, now)
+            || index == 0 && batch.needs_probe(fault_limit, silence, retry_timeout, now.monotonic);
+        let (request, max_expires_at) = (batch.attempt.request.clone(), batch.max_expires_at);
+        if !needs_new_request {
+            for replica in (batch.attempt).take_receivers(&self.router, now.monotonic) {
+                actions.push(Action::Send(replica, request.clone()));
+            }
+        } else if max_expires_at.is_some_and(|time| time < now.wall) {
+            // No new request could execute, so the batch times out now.
+            batch.deadline = now.monotonic;
+        } else {
+            let (payload, count) = (request.get_payload(), request.get_operation_count());
+            let attempt = self.send_request(payload, count, max_expires_at, None, now, actions);
+            self.in_flight[index].replace_attempt(attempt);
+        }
+    }
+
+    /// Returns for how long requests have been sent and none has been answered.
+    fn get_silence(&self) -> Duration {
+        (self.unanswered_since).map_or(Duration::ZERO, |since| self.last_input_at - since)
+    }
+
+    /// Returns the index of the next batch in `queue` and when it is due, or `None` if it must wait
+    /// for a request in flight.
+    fn find_next_batch(&self, queue: &BatchQueue<Token>) -> Option<(usize, Duration)> {
+        let retry_timeout = self.retry_timer.get_timeout();
+        // Under a lasting backlog the oldest batch is always about to expire. If it went first, every
+        // batch would expire in flight.
+        let min_opened_at = (self.last_input_at + retry_timeout).saturating_sub(self.timeout);
+        let (index, batch) = queue.find_batch(min_opened_at)?;
+        let is_stalled = !self.in_flight.is_empty() && self.get_silence() >= retry_timeout;
+        let has_room = !is_stalled && self.window.has_room_for(batch.get_request_bytes());
+        has_room.then(|| match queue.is_sealed(index) {
+            true => (index, batch.opened_at),
+            false => (index, self.pacer.get_next_send_time()),
         })
     }
 
     fn pop_due_batch(&self, now: Duration) -> Option<Batch<Token>> {
         let mut queue = self.queue.lock();
-        let is_due = self
-            .get_send_time(&queue)
-            .is_some_and(|send_time| send_time <= now);
-        queue.pop_oldest_if(|_| is_due)
+        let (index, _) = (self.find_next_batch(&queue)).filter(|&(_, due_at)| due_at <= now)?;
+        queue.remove_batch(index)
     }
 
     fn send_batches(&mut self, now: Now, actions: &mut Vec<Action<Token>>) {
         while let Some(batch) = self.pop_due_batch(now.monotonic) {
-            let queued_time = now.monotonic.saturating_sub(batch.opened_at);
-            if queued_time > self.get_queue_timeout() {
-                let error = NotSent::Timeout(queued_time).into();
-                push_completion(batch.submissions, Err(error), actions);
-                continue;
-            }
-            let direct_route = self
-                .router
-                .choose_direct_route(batch.payload.as_bytes().len(), now.monotonic);
-            let request = self.send_request(
-                batch.payload.as_bytes(),
-                batch.operation_count,
+            let (payload, count) = (batch.payload.as_bytes(), batch.operation_count);
+            let direct_route = self.router.choose_direct_route(payload.len());
+            let attempt = self.send_request(
+                payload,
+                count,
                 batch.max_expires_at,
                 direct_route,
                 now,
                 actions,
             );
-            let oldest_age = self
-                .in_flight
-                .first()
-                .map(|oldest| now.monotonic - oldest.first_signed_at);
-            self.pacer.record_send(
-                batch.operation_count,
-                oldest_age.unwrap_or_default(),
-                now.monotonic,
-            );
-            self.window.record_send(request.as_bytes().len());
-            let mut sent = InFlightBatch::new(
-                request,
-                direct_route.map(|(leader, _)| leader),
-                batch.submissions,
-                batch.opened_at + self.timeout,
-                batch.max_expires_at,
-                now.monotonic,
-            );
-            // One fall-back at a time lets a full link drain.
-            if self.router.is_broadcast_slow()
-                && self.in_flight.iter().any(InFlightBatch::is_signed_again)
-            {
-                sent.postpone_fallback();
-            }
-            self.in_flight.push(sent);
+            let oldest_age = self.in_flight.first().map_or(Duration::ZERO, |oldest| {
+                now.monotonic - oldest.get_first_signing_time()
+            });
+            self.pacer.record_send(count, oldest_age, now.monotonic);
+            self.window.record_send(batch.get_request_bytes());
+            self.unanswered_since.get_or_insert(now.monotonic);
+            self.in_flight.push(InFlightBatch {
+                attempt,
+                earlier_attempts: Vec::new(),
+                retry_at: now.monotonic + self.retry_timer.get_interval(0),
+                expiry_count: 0,
+                deadline: batch.opened_at + self.timeout,
+                max_expires_at: batch.max_expires_at,
+                submissions: batch.submissions,
+                quorum: ReplyQuorum::default(),
+                last_refusal: None,
+            });
         }
     }
 
@@ -434,15 +460,16 @@ impl<Token> Session<Token> {
         direct_route: Option<(ReplicaIndex, Route)>,
         now: Now,
         actions: &mut Vec<Action<Token>>,
-    ) -> Request {
+    ) -> Attempt {
+        let leader = direct_route.map(|(leader, _)| leader);
         let route = direct_route.map_or(Route::BROADCAST, |(_, route)| route);
         let request = self.sign_request(payload, operation_count, max_expires_at, route, now);
         let receivers = self
             .router
             .list_connected()
-            .filter(|&replica| direct_route.is_none_or(|(leader, _)| replica == leader));
+            .filter(|&replica| leader.is_none_or(|leader| replica == leader));
         actions.extend(receivers.map(|replica| Action::Send(replica, request.clone())));
-        request
+        Attempt::new(request, leader, now.monotonic)
     }
 
     /// Signs `payload`, which must fit in a request, under the next nonce.

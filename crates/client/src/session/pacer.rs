@@ -7,25 +7,15 @@
 
 use std::time::Duration;
 
-const BASE_LATENCY_FRACTION: f64 = 0.125;
-const QUEUEING_DELAY_GAIN: f64 = 0.5;
-/// The part of the interval that follows the base latency is at most this multiple of the other.
-const MAX_BASE_INTERVAL_RATIO: u32 = 3;
-/// A congestion interval up to this long stems from the variation of an unloaded cluster's latency.
-const IGNORED_CONGESTION_INTERVAL: Duration = Duration::from_millis(1);
-const MAX_INTERVAL: Duration = Duration::from_millis(500);
-/// The base latency until the first reply.
-const ASSUMED_BASE_LATENCY: Duration = Duration::from_millis(50);
-/// The weight of a higher sample in the smoothed latency. A lower sample replaces it.
-const RISE_WEIGHT: f64 = 0.25;
+use super::retry_timer::{MAX_PAUSE, MAX_RETRY_INTERVAL};
+
 /// The base latency is the lowest sample of the current and the previous window.
 const BASE_WINDOW: Duration = Duration::from_secs(60);
-
-/// A queue that has not drained for one to two windows of this length is a standing queue.
-const STANDING_QUEUE_WINDOW: Duration = Duration::from_millis(50);
-/// A standing queue means too many requests, not a pause, so it lengthens the interval much more.
+/// The weight of a new sample in a smoothed latency.
+pub(super) const SAMPLE_WEIGHT: f64 = 0.25;
+/// A queue that outlasts [`MAX_PAUSE`] means too many requests, so it lengthens the interval by this
+/// multiple of its delay, up to [`MAX_PAUSE`]. Any other delay lengthens it by half.
 const STANDING_QUEUE_GAIN: u32 = 3;
-const MAX_STANDING_INTERVAL: Duration = Duration::from_millis(50);
 /// The latency varies by this much plus `1 / JITTER_DIVISOR` of the base for reasons that larger
 /// batches cannot remove, such as a busy disk or a missing replica.
 const MIN_JITTER: Duration = Duration::from_millis(1);
@@ -57,6 +47,7 @@ impl WindowedMinimum {
 /// Estimates latency and derives the time of the next request from it.
 #[derive(Debug, Default)]
 pub(super) struct Pacer {
+    /// Only a rise is smoothed: a lower sample replaces it.
     smoothed_latency: Duration,
     base_latency: WindowedMinimum,
     recent_latency: WindowedMinimum,
@@ -67,12 +58,11 @@ pub(super) struct Pacer {
 }
 
 impl Pacer {
-    /// Records that a request was answered at `now`, `latency` after it was signed, and returns
-    /// the queueing delay.
-    pub(super) fn record_latency(&mut self, latency: Duration, now: Duration) -> Duration {
+    /// Records that a request was answered at `now`, `latency` after it was signed.
+    pub(super) fn record_latency(&mut self, latency: Duration, now: Duration) {
         self.smoothed_latency = match latency.checked_sub(self.smoothed_latency) {
             Some(rise) if !self.smoothed_latency.is_zero() => {
-                self.smoothed_latency + rise.mul_f64(RISE_WEIGHT)
+                self.smoothed_latency + rise.mul_f64(SAMPLE_WEIGHT)
             }
             _ => latency,
         };
@@ -80,11 +70,10 @@ impl Pacer {
         let queueing_delay = self.smoothed_latency.saturating_sub(base_latency);
         let standing_delay = self
             .recent_latency
-            .record_sample(latency, STANDING_QUEUE_WINDOW, now)
+            .record_sample(latency, MAX_PAUSE, now)
             .saturating_sub(base_latency + MIN_JITTER + base_latency / JITTER_DIVISOR);
-        self.congestion_interval = queueing_delay.mul_f64(QUEUEING_DELAY_GAIN)
-            + (standing_delay * STANDING_QUEUE_GAIN).min(MAX_STANDING_INTERVAL);
-        latency - base_latency
+        self.congestion_interval =
+            queueing_delay / 2 + (standing_delay * STANDING_QUEUE_GAIN).min(MAX_PAUSE);
     }
 
     /// Records a request that follows one unanswered for `oldest_age`. That age shows a queue before
@@ -96,35 +85,23 @@ impl Pacer {
         now: Duration,
     ) {
         (self.last_sent_at, self.last_operation_count) = (now, operation_count);
-        let queueing_delay = oldest_age.saturating_sub(
-            self.base_latency
-                .get_minimum()
-                .unwrap_or(ASSUMED_BASE_LATENCY),
-        );
-        self.congestion_interval = self
-            .congestion_interval
-            .max(queueing_delay.mul_f64(QUEUEING_DELAY_GAIN));
+        let queueing_delay = oldest_age.saturating_sub(self.get_base_latency());
+        self.congestion_interval = self.congestion_interval.max(queueing_delay / 2);
     }
 
     /// Returns the earliest time at which a batch that is not full may be sent.
     pub(super) fn get_next_send_time(&self) -> Duration {
         // A wait delays every operation of a batch but saves only one request, so a busy bank waits less.
-        let fraction = BASE_LATENCY_FRACTION / (self.last_operation_count.max(1) as f64).sqrt();
-        let base_interval = self.get_base_latency().mul_f64(fraction);
+        let batch_factor = (self.last_operation_count.max(1) as f64).sqrt();
+        let base_interval = (self.get_base_latency() / JITTER_DIVISOR).div_f64(batch_factor);
         // Without a queue the cluster has capacity to spare, and waiting would only add latency.
-        let base_interval = base_interval.min(self.congestion_interval * MAX_BASE_INTERVAL_RATIO);
-        let congestion_interval = self
-            .congestion_interval
-            .saturating_sub(IGNORED_CONGESTION_INTERVAL);
-        self.last_sent_at + (base_interval + congestion_interval).min(MAX_INTERVAL)
+        let base_interval = base_interval.min(self.congestion_interval * STANDING_QUEUE_GAIN);
+        let congestion_interval = self.congestion_interval.saturating_sub(MIN_JITTER);
+        self.last_sent_at + (base_interval + congestion_interval).min(MAX_RETRY_INTERVAL)
     }
 
     pub(super) fn get_base_latency(&self) -> Duration {
         self.base_latency.get_minimum().unwrap_or_default()
-    }
-
-    pub(super) fn get_smoothed_latency(&self) -> Duration {
-        self.smoothed_latency
     }
 }
 

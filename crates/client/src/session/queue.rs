@@ -9,6 +9,7 @@ use heronfield_protocol::request::{
 };
 use heronfield_protocol::{Compact, Timestamp};
 
+use super::Limits;
 use crate::NotSent;
 
 /// The callers of one batch, each with its number of operations, in order.
@@ -31,11 +32,11 @@ impl<Token> Batch<Token> {
     }
 }
 
-/// A batch accepts submissions for this long, so that none loses more of its timeout.
-const MAX_OPEN_TIME: Duration = Duration::from_millis(600);
+/// A batch accepts submissions for the timeout over this, so that none loses more of its timeout.
+const OPEN_TIME_DIVISOR: u32 = 16;
 
 /// Beyond this size a request's fixed cost no longer matters, and smaller ones share a block more fairly.
-const MAX_OPEN_BYTES: usize = 48 << 10;
+pub(super) const MAX_OPEN_BYTES: usize = 48 << 10;
 
 const MAX_PAYLOAD_BYTES: usize = MAX_REQUEST_BYTES - REQUEST_OVERHEAD_BYTES;
 
@@ -44,14 +45,16 @@ pub(crate) struct BatchQueue<Token> {
     batches: VecDeque<Batch<Token>>,
     queued_bytes: usize,
     max_queued_bytes: usize,
+    max_open_time: Duration,
 }
 
 impl<Token> BatchQueue<Token> {
-    pub(super) fn new(max_queued_bytes: usize) -> Self {
+    pub(super) fn new(limits: Limits) -> Self {
         Self {
             batches: VecDeque::new(),
             queued_bytes: 0,
-            max_queued_bytes,
+            max_queued_bytes: limits.max_queued_bytes,
+            max_open_time: limits.timeout / OPEN_TIME_DIVISOR,
         }
     }
 
@@ -75,7 +78,7 @@ impl<Token> BatchQueue<Token> {
         let operation_count = operations.len();
         if let Some(batch) = self.batches.back_mut() {
             let start = batch.payload.as_bytes().len();
-            if now < batch.opened_at + MAX_OPEN_TIME
+            if now < batch.opened_at + self.max_open_time
                 && batch.max_expires_at == max_expires_at
                 && start < MAX_OPEN_BYTES
                 && (1..=MAX_REQUEST_OPERATIONS - batch.operation_count).contains(&operation_count)
@@ -119,17 +122,30 @@ impl<Token> BatchQueue<Token> {
         self.batches.front()
     }
 
-    /// Returns whether the oldest batch can no longer grow.
-    pub(super) fn is_oldest_sealed(&self) -> bool {
-        self.batches.len() > 1
+    /// Returns the oldest batch that was opened at `min_opened_at` or later, or else the newest one,
+    /// with its index.
+    pub(super) fn find_batch(&self, min_opened_at: Duration) -> Option<(usize, &Batch<Token>)> {
+        let index = (self.batches).partition_point(|batch| batch.opened_at < min_opened_at);
+        let index = index.min(self.batches.len().checked_sub(1)?);
+        Some((index, &self.batches[index]))
+    }
+
+    /// Returns whether the batch at `index` can no longer grow.
+    pub(super) fn is_sealed(&self, index: usize) -> bool {
+        index + 1 < self.batches.len()
+    }
+
+    pub(super) fn remove_batch(&mut self, index: usize) -> Option<Batch<Token>> {
+        let batch = self.batches.remove(index)?;
+        self.queued_bytes -= batch.payload.as_bytes().len();
+        Some(batch)
     }
 
     pub(super) fn pop_oldest_if(
         &mut self,
         predicate: impl FnOnce(&Batch<Token>) -> bool,
     ) -> Option<Batch<Token>> {
-        let batch = self.batches.pop_front_if(|batch| predicate(batch))?;
-        self.queued_bytes -= batch.payload.as_bytes().len();
-        Some(batch)
+        self.get_oldest().filter(|batch| predicate(batch))?;
+        self.remove_batch(0)
     }
 }

@@ -1,3 +1,5 @@
+mod flow_control;
+
 use heronfield_protocol::request::{MAX_REQUEST_BYTES, MAX_REQUEST_OPERATIONS};
 use heronfield_protocol::{
     ClusterId, Outcome, RefusalReason, ResultCode, Timestamp, VerifiedRequest, View,
@@ -6,6 +8,7 @@ use heronfield_protocol::{
 use super::*;
 
 const MILLISECOND: Duration = Duration::from_millis(1);
+const SECOND: Duration = Duration::from_secs(1);
 
 /// A session of a seven-replica cluster on a virtual clock. Operations are `u64`s.
 struct Harness {
@@ -184,7 +187,7 @@ fn resend_same_bytes_after_refusal_and_reconnect() {
 #[test]
 fn sign_again_without_replies_and_accept_replies_to_the_first_request() {
     let (mut harness, first) = start_one_request();
-    harness.advance_time(4 * MIN_RETRY_TIMEOUT - MILLISECOND);
+    harness.advance_time(3_499 * MILLISECOND);
     assert_eq!(harness.take_requests(), []);
     harness.advance_time(MILLISECOND);
     let second = harness.take_requests().remove(0);
@@ -196,11 +199,12 @@ fn sign_again_without_replies_and_accept_replies_to_the_first_request() {
 }
 
 #[test]
-fn wait_one_timeout_for_the_quorum_after_a_late_first_reply() {
+fn sign_again_soon_after_more_than_f_replicas_reply_without_a_quorum() {
     let (mut harness, request) = start_one_request();
-    harness.advance_time(2 * MIN_RETRY_TIMEOUT);
+    harness.send_replies(&[5, 6], &request, b"forged");
+    harness.advance_time(2_400 * MILLISECOND);
     harness.send_replies(&[0], &request, b"ok");
-    harness.advance_time(MIN_RETRY_TIMEOUT - MILLISECOND);
+    harness.advance_time(249 * MILLISECOND);
     harness.send_replies(&[1], &request, b"ok");
     assert_eq!(harness.take_requests(), []);
     harness.advance_time(MILLISECOND);
@@ -208,21 +212,25 @@ fn wait_one_timeout_for_the_quorum_after_a_late_first_reply() {
 }
 
 #[test]
-fn postpone_retry_only_while_earlier_requests_are_answered() {
-    let (mut harness, _lost) = start_one_request();
-    (8..10).for_each(|operation| harness.submit_operation(operation));
-    let answered = harness.take_requests().remove(0);
-    harness.apply_input(Input::Disconnected(ReplicaIndex(6)));
+fn sign_again_only_the_request_that_a_later_one_has_overtaken() {
+    let (mut harness, lost) = start_one_request();
+    for operation in 8..10 {
+        harness.advance_time(10 * MILLISECOND);
+        harness.submit_operation(operation);
+    }
+    let [answered, _queued] = &harness.take_requests()[..] else {
+        panic!("expected two requests")
+    };
     harness.advance_time(400 * MILLISECOND);
-    harness.send_replies(&[0, 1, 2], &answered, b"ok");
-    harness.advance_time(700 * MILLISECOND);
-    let payloads = Vec::from_iter(
-        harness
-            .take_requests()
+    harness.send_replies(&[0, 1, 2], answered, b"ok");
+    harness.advance_time(680 * MILLISECOND);
+    let requests = harness.take_requests();
+    assert!(
+        requests
             .iter()
-            .map(|request| request.get_payload()[0]),
+            .map(Request::get_payload)
+            .eq([lost.get_payload()])
     );
-    assert_eq!(payloads, 7_u64.encode_to_vec());
 }
 
 #[test]
@@ -443,34 +451,29 @@ fn broadcast_at_once_when_direct_route_fails() {
         ]
     };
     for (input, is_failure) in build_inputs(&start_direct_request().1) {
-        let (mut harness, _) = start_direct_request();
+        let (mut harness, request) = start_direct_request();
         harness.apply_input(input.clone());
-        let routes = Vec::from_iter(
-            harness
-                .take_requests()
-                .iter()
-                .map(|request| request.get_header().route),
-        );
-        assert_eq!(
-            routes,
-            Vec::from_iter(is_failure.then_some(Route::BROADCAST)),
-            "{input:?}"
-        );
+        let expected = Vec::from_iter(is_failure.then_some(request));
+        assert_eq!(harness.take_requests(), expected, "{input:?}");
     }
 }
 
 #[test]
-fn suspend_direct_requests_after_two_timeouts() {
-    let (mut harness, _) = start_direct_request();
-    for expected_receiver_count in [1, 7] {
-        harness.advance_time(300 * MILLISECOND);
-        let broadcast = harness.take_requests().remove(0);
-        harness.send_replies(&[2, 4, 5], &broadcast, b"ok");
-        harness.submit_operation(9);
-        assert_eq!(
-            std::mem::take(&mut harness.sent).len(),
-            expected_receiver_count
-        );
+fn broadcast_while_direct_requests_are_slower_but_not_while_both_are_slow() {
+    for (broadcast_latency_ms, expected_count) in [(50, 7), (400, 1)] {
+        let (mut harness, mut request) = start_direct_request();
+        let mut latency_ms = 400;
+        let receiver_counts = [(); 10].map(|()| {
+            harness.advance_time(latency_ms * MILLISECOND);
+            harness.send_replies(&[2, 4, 5], &request, b"ok");
+            harness.sent.clear();
+            harness.advance_time(SECOND);
+            harness.submit_operation(9);
+            (request, latency_ms) = (harness.sent[0].1.clone(), broadcast_latency_ms);
+            harness.sent.len()
+        });
+        let broadcasts = receiver_counts.iter().filter(|&&count| count == 7);
+        assert_eq!(broadcasts.count(), expected_count);
     }
 }
 
@@ -506,22 +509,38 @@ fn shrink_window_when_replicas_are_busy() {
 }
 
 #[test]
-fn fall_back_with_oldest_direct_request_first() {
-    for is_route_broken in [false, true] {
-        let (mut harness, oldest) = start_direct_request();
-        harness.advance_time(10 * MILLISECOND);
-        harness.submit_operation(9);
-        harness.advance_time(400 * MILLISECOND);
-        let [fallback] = &harness.take_requests()[..] else {
-            panic!("expected one broadcast")
-        };
-        harness.send_replies(
-            &[2, 4, 5],
-            if is_route_broken { fallback } else { &oldest },
-            b"ok",
-        );
-        assert_eq!(harness.take_requests().len(), usize::from(is_route_broken));
+fn show_the_same_bytes_to_followers_although_leader_has_slowed_direct_requests() {
+    let (mut harness, mut request) = start_direct_request();
+    for operation in 0..10 {
+        harness.advance_time(140 * MILLISECOND);
+        harness.send_replies(&[2, 4, 5], &request, b"ok");
+        harness.submit_operation(operation);
+        request = harness.sent.remove(0).1;
     }
+    harness.advance_time(150 * MILLISECOND);
+    let followers = [0, 2, 3, 4, 5, 6].map(ReplicaIndex);
+    let expected = followers.map(|replica| (replica, request.clone()));
+    assert_eq!(harness.sent, expected);
+    let refusal = BankMessage::Refusal {
+        request_digest: request.get_digest(),
+        reason: RefusalReason::NotLeader,
+    };
+    for replica in followers {
+        harness.apply_input(Input::Message(replica, refusal.clone()));
+    }
+    harness.advance_time(2 * SECOND);
+    assert_eq!(harness.sent, expected);
+}
+
+#[test]
+fn sign_a_broadcast_when_two_repliers_of_a_direct_request_are_silent() {
+    let (mut harness, request) = start_direct_request();
+    harness.send_replies(&[2, 4], &request, b"ok");
+    harness.advance_time(150 * MILLISECOND);
+    assert_eq!(
+        harness.take_requests()[0].get_header().route,
+        Route::BROADCAST
+    );
 }
 
 #[test]
@@ -531,7 +550,7 @@ fn broadcast_within_half_a_second_although_leader_has_stretched_the_latency() {
     harness.submit_operation(8);
     assert_eq!(harness.sent.len(), 1);
     harness.advance_time(500 * MILLISECOND);
-    assert_eq!(harness.sent.len(), 1 + 7);
+    assert_eq!(harness.sent.len(), 1 + 6);
 }
 
 #[test]
@@ -542,7 +561,7 @@ fn keep_one_fallback_in_flight_while_broadcasts_are_slow() {
         harness.submit_operation(operation);
         harness.advance_time(700 * MILLISECOND);
     }
-    assert_eq!(harness.sent.len(), 4 + 7);
+    assert_eq!(harness.sent.len(), 4 + 6);
 }
 
 #[test]
@@ -560,8 +579,8 @@ fn broadcast_whole_queue_although_leader_answers_earlier_requests_one_by_one() {
     }
     harness.advance_time(200 * MILLISECOND);
     let last_payload = requests.last().unwrap().get_payload();
-    let mut broadcasts = harness.take_requests().into_iter();
-    assert!(broadcasts.any(|request| request.get_payload() == last_payload));
+    let mut sent = harness.sent.iter();
+    assert!(sent.any(|(replica, request)| replica.0 != 0 && request.get_payload() == last_payload));
 }
 
 #[test]
@@ -624,7 +643,7 @@ fn sign_again_soon_after_reconnect_whatever_the_outage_and_the_latency() {
         harness.advance_time(outage_ms * MILLISECOND);
         (0..4).for_each(|index| harness.apply_input(Input::Connected(ReplicaIndex(index))));
         let request_count = harness.session.get_request_count();
-        for duration in [in_flight::RECONNECT_TIMEOUT, 3 * MIN_RETRY_TIMEOUT] {
+        for duration in [300 * MILLISECOND, 3 * SECOND] {
             harness.advance_time(duration);
             assert_eq!(
                 harness.session.get_request_count(),
@@ -638,7 +657,7 @@ fn sign_again_soon_after_reconnect_whatever_the_outage_and_the_latency() {
 #[test]
 fn sign_nothing_again_under_overload_when_two_replicas_keep_reconnecting() {
     let mut harness = Harness::connect_session(Limits::default());
-    harness.complete_round_trip(3 * MIN_RETRY_TIMEOUT);
+    harness.complete_round_trip(3 * SECOND);
     harness.apply_input(Input::Disconnected(ReplicaIndex(0)));
     harness.submit_operation(7);
     for replica in (0..30).map(|index| ReplicaIndex(index % 2)) {

@@ -1,20 +1,19 @@
 //! The congestion window: how many bytes of requests a session keeps in flight.
 //!
 //! A backlog is cheapest in the SDK's own queue. At the replicas it would be refused, sent again and
-//! verified again, so the window shrinks when replies show a long queueing delay. A delay that
-//! outlasts the smallest window has another cause, such as a slow disk, and then stops counting.
+//! verified again, and in the bank's own link it would expire.
 
 use std::time::Duration;
 
 use heronfield_protocol::request::BANK_WINDOW_BYTES;
 
+use super::queue::MAX_OPEN_BYTES;
+
 /// Most of what a replica holds for a bank, which leaves room for requests signed again.
 pub(crate) const MAX_WINDOW_BYTES: usize = BANK_WINDOW_BYTES / 4 * 3;
 const INITIAL_WINDOW_BYTES: usize = 512 << 10;
-const MIN_WINDOW_BYTES: usize = 16 << 10;
-const MAX_QUEUEING_DELAY: Duration = Duration::from_millis(250);
-/// Keeps the tolerated delay below the time after which a queued request is signed again.
-const MAX_EXTERNAL_DELAY: Duration = Duration::from_secs(2);
+/// A higher latency shrinks the window. A leader that delays requests for this long is replaced.
+const MAX_LATENCY: Duration = Duration::from_millis(1_500);
 
 /// Returns whether a driver sends a request on a connection on which `queued_size` bytes wait. A
 /// replica that reads too slowly misses the request and fetches it from a peer.
@@ -26,8 +25,7 @@ pub fn can_queue_request(queued_size: usize) -> bool {
 pub(super) struct Window {
     size_bytes: usize,
     in_flight_bytes: usize,
-    /// The part of the queueing delay that a smaller window does not remove.
-    external_delay: Duration,
+    in_flight_count: usize,
 }
 
 impl Default for Window {
@@ -35,74 +33,43 @@ impl Default for Window {
         Self {
             size_bytes: INITIAL_WINDOW_BYTES,
             in_flight_bytes: 0,
-            external_delay: Duration::ZERO,
+            in_flight_count: 0,
         }
     }
 }
 
 impl Window {
-    /// One request always fits.
+    /// One request always fits. Small ones are limited to the number of full ones in the largest window.
     pub(super) fn has_room_for(&self, byte_count: usize) -> bool {
-        self.in_flight_bytes == 0 || self.in_flight_bytes + byte_count <= self.size_bytes
+        self.in_flight_bytes == 0
+            || self.in_flight_bytes + byte_count <= self.size_bytes
+                && self.in_flight_count < MAX_WINDOW_BYTES / MAX_OPEN_BYTES
     }
 
     pub(super) fn record_send(&mut self, byte_count: usize) {
         self.in_flight_bytes += byte_count;
+        self.in_flight_count += 1;
     }
 
-    /// Releases a request. A full window of replies doubles or halves the size.
-    pub(super) fn record_completion(&mut self, byte_count: usize, queueing_delay: Duration) {
-        self.external_delay = self.external_delay.min(queueing_delay);
-        if queueing_delay > MAX_QUEUEING_DELAY + self.external_delay {
-            if self.size_bytes == MIN_WINDOW_BYTES && self.in_flight_bytes == byte_count {
-                self.external_delay = queueing_delay.min(MAX_EXTERNAL_DELAY);
-            }
-            self.size_bytes = self
-                .size_bytes
-                .saturating_sub(byte_count / 2)
-                .max(MIN_WINDOW_BYTES);
-        } else if 2 * self.in_flight_bytes >= self.size_bytes {
-            self.size_bytes = (self.size_bytes + byte_count).min(MAX_WINDOW_BYTES);
+    /// Releases a request. A full window of them multiplies the size by `2 - latency / MAX_LATENCY`, or
+    /// at least by a half. A window that is less than half used does not grow.
+    pub(super) fn record_completion(&mut self, byte_count: usize, latency: Duration) {
+        let gain = (1.0 - latency.div_duration_f64(MAX_LATENCY)).max(-0.5);
+        if gain < 0.0 || 2 * self.in_flight_bytes >= self.size_bytes {
+            let size_bytes = self.size_bytes as f64 + gain * byte_count as f64;
+            self.size_bytes = (size_bytes as usize).min(MAX_WINDOW_BYTES);
         }
         self.in_flight_bytes -= byte_count;
+        self.in_flight_count -= 1;
     }
 
-    /// Stops further requests until those in flight are answered.
+    /// Records that a batch has reached its deadline. Its request may still be queued, uncounted.
+    pub(super) fn record_timeout(&mut self) {
+        self.size_bytes = self.size_bytes.min(MAX_OPEN_BYTES);
+    }
+
+    /// Records that an honest replica has no room for a request.
     pub(super) fn record_busy_refusal(&mut self) {
-        self.external_delay = Duration::ZERO;
-        self.size_bytes = self
-            .size_bytes
-            .min(self.in_flight_bytes / 2)
-            .max(MIN_WINDOW_BYTES);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    const REQUEST_BYTES: usize = 48 << 10;
-
-    /// Fills the window 40 times, and returns the bytes of the last round. `compute_delay` maps the
-    /// bytes in flight to their queueing delay.
-    fn run_rounds(compute_delay: impl Fn(usize) -> Duration) -> usize {
-        let (mut window, mut round_bytes) = (Window::default(), 0);
-        for _ in 0..40 {
-            while window.has_room_for(REQUEST_BYTES) {
-                window.record_send(REQUEST_BYTES);
-            }
-            round_bytes = window.in_flight_bytes;
-            while window.in_flight_bytes > 0 {
-                window.record_completion(REQUEST_BYTES, compute_delay(round_bytes));
-            }
-        }
-        round_bytes
-    }
-
-    #[test]
-    fn reopen_under_a_constant_delay_but_not_under_an_own_queue() {
-        assert!(run_rounds(|_| Duration::from_millis(900)) > MAX_WINDOW_BYTES / 2);
-        let one_megabyte_per_second = |byte_count| Duration::from_micros(byte_count as u64);
-        assert!(run_rounds(one_megabyte_per_second) < 500_000);
+        self.size_bytes = self.size_bytes.min(self.in_flight_bytes / 2);
     }
 }

@@ -54,6 +54,24 @@ fn keep_the_leader_on_contended_hosts() {
 }
 
 #[test]
+fn answer_every_bank_soon_after_an_outage() {
+    let options = CaseOptions {
+        capacity: Some(60_000),
+        ..OPTIONS
+    };
+    let report = run_case(Case::PowerOutage, &options, 1);
+    let measured = &report.measured;
+    assert!(
+        report.violations.is_empty()
+            && measured.max_bank_stall_ms < 1_000.0
+            && measured.drain_ms < 1_500.0
+            && measured.ordered_twice_ratio < 0.05
+            && measured.dropped_count + measured.failed_count == 0,
+        "{report}"
+    );
+}
+
+#[test]
 fn replay_a_case_exactly() {
     let options = CaseOptions {
         banks: 40,
@@ -144,6 +162,16 @@ fn measure_five_message_delays_without_a_fault() {
     );
 }
 
+/// The banks send every request of the pause to the followers too, some after it has committed.
+#[test]
+fn order_overdue_direct_requests_once() {
+    let report = measure_fault(|cluster| cluster.pause_replica(cluster.get_leader(), SECOND / 4));
+    assert!(
+        report.p99_ms > 200.0 && report.ordered_twice_ratio < 0.002,
+        "{report}"
+    );
+}
+
 #[test]
 fn measure_the_latency_of_slow_disks_processors_and_links() {
     let changes: [fn(&mut Hardware); 4] = [
@@ -202,10 +230,11 @@ fn measure_the_stall_and_the_share_of_one_bank() {
 #[test]
 fn count_transfers_that_are_ordered_twice() {
     let report = measure_fault(|cluster| {
-        let node = cluster.get_bank_node(0);
-        cluster
-            .list_machines()
-            .for_each(|machine| cluster.cut_direction(machine, node));
+        for node in cluster.get_bank_node(0)..cluster.get_bank_node(20) {
+            cluster
+                .list_machines()
+                .for_each(|machine| cluster.cut_direction(machine, node));
+        }
         cluster.run_for(SECOND);
         cluster.end_faults();
     });

@@ -3,7 +3,7 @@
 //!
 //! Such a queue is first in, first out, so one flooding bank in it would delay all others. Its limit
 //! follows the rate of the stage, which keeps it short in time whatever limits that rate: a disk, a
-//! link or a processor. A flood then waits in the pool, where banks take turns and forwards go first.
+//! link or a processor. A flood then waits in the pool, where banks take turns after the lanes.
 //! The limit starts small, so a new leader cannot overload its followers and lose the view before anything
 //! commits.
 

@@ -14,7 +14,7 @@ use crate::FullBlock;
 const GENERATION_REQUEST_COUNTS: [usize; 2] = [900_000, 100_000];
 const GENERATION_DURATION: Duration = Duration::from_secs(5);
 
-/// Long enough that a bank cannot find a collision, with which a leader would ignore a forwarded
+/// Long enough that a bank cannot find a collision, with which a leader would ignore an announced
 /// request and be suspected for it.
 type Prefix = [u8; 16];
 

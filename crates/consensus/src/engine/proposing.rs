@@ -23,7 +23,7 @@ use crate::{ConsensusConfig, FullBlock};
 const BLOCKS_PER_ROUND_TRIP: u32 = 12;
 const MAX_BLOCK_INTERVAL: Duration = Duration::from_millis(10);
 /// The most bytes in flight, per follower, of broadcasts that the leader has to relay. They cost it a
-/// copy per follower, so their rate can collapse, and every forward waits behind them.
+/// copy per follower, so their rate can collapse, and every announced request waits behind them.
 const MAX_RELAYED_BYTES: usize = 4 << 20;
 
 impl Consensus {

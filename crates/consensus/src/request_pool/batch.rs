@@ -8,9 +8,9 @@ use heronfield_protocol::{Request, View};
 use super::{Entry, RequestPool, Source, compute_weight, count_inline_bytes};
 use crate::lane::compute_lane_weight;
 
-/// Forwards earn half of each block's bytes, and may save up this much. Honest followers' largest
-/// forwards then fit into two blocks, while faulty followers still leave the banks half on average.
-pub(super) const MAX_FORWARD_CREDIT_BYTES: usize = 2 * MAX_BLOCK_BYTES;
+/// The lanes earn half of each block's bytes, and may save up this much. Honest followers' largest
+/// requests then fit into two blocks, while faulty followers still leave the banks half on average.
+pub(super) const MAX_LANE_CREDIT_BYTES: usize = 2 * MAX_BLOCK_BYTES;
 
 /// What a block may hold, apart from the protocol's size limits.
 #[derive(Clone, Copy)]
@@ -65,14 +65,14 @@ enum Selection {
 }
 
 impl RequestPool {
-    /// Fills a block of `view`: forwarded requests first, within their share, then banks in turn.
+    /// Fills a block of `view`: announced requests first, within their share, then banks in turn.
     pub(crate) fn take_batch(&mut self, view: View, rules: BatchRules<'_>) -> Batch {
         let mut batch = Batch::default();
         self.is_inline_limited = false;
         self.fill_batch(&mut batch, false, view, rules);
         batch.lane_weight = batch.weight;
-        self.forward_credit_bytes = MAX_FORWARD_CREDIT_BYTES
-            .min(self.forward_credit_bytes - batch.byte_count + MAX_BLOCK_BYTES / 2);
+        self.lane_credit_bytes = MAX_LANE_CREDIT_BYTES
+            .min(self.lane_credit_bytes - batch.byte_count + MAX_BLOCK_BYTES / 2);
         self.fill_batch(&mut batch, true, view, rules);
         self.waiting_operation_count = if self.has_waiting_requests([true; 2]) {
             self.waiting_operation_count
@@ -97,10 +97,10 @@ impl RequestPool {
             true => (MAX_BLOCK_OPERATIONS, MAX_BLOCK_BYTES),
             false => (
                 MAX_BLOCK_OPERATIONS / 2,
-                MAX_BLOCK_BYTES.min(self.forward_credit_bytes),
+                MAX_BLOCK_BYTES.min(self.lane_credit_bytes),
             ),
         };
-        // Banks get their half even if one large forward has exceeded the whole limit.
+        // Banks get their half even if one large announced request has exceeded the whole limit.
         let half_inline_bytes = rules.max_inline_bytes.div_ceil(2);
         let max_inline_bytes = match is_from_bank {
             true => rules

@@ -22,7 +22,7 @@ use heronfield_protocol::{
     VerifiedRequest, View,
 };
 
-use self::batch::MAX_FORWARD_CREDIT_BYTES;
+use self::batch::MAX_LANE_CREDIT_BYTES;
 pub(crate) use self::batch::{Batch, BatchRules};
 use self::schedule::Schedule;
 
@@ -117,8 +117,8 @@ pub(crate) struct RequestPool {
     queues: BTreeMap<Source, Queue>,
     /// The queues with unhandled items: of peers, then of banks.
     schedules: [Schedule; 2],
-    /// The bytes that forwards may take in the next block.
-    forward_credit_bytes: usize,
+    /// The bytes that announced requests may take in the next block.
+    lane_credit_bytes: usize,
     memory_bytes: usize,
     capacity_bytes: usize,
     /// An upper bound on the operations that no block of this view names.
@@ -134,7 +134,7 @@ impl RequestPool {
             entries: HashMap::new(),
             queues: BTreeMap::new(),
             schedules: Default::default(),
-            forward_credit_bytes: MAX_FORWARD_CREDIT_BYTES,
+            lane_credit_bytes: MAX_LANE_CREDIT_BYTES,
             memory_bytes: 0,
             capacity_bytes,
             waiting_operation_count: 0,
@@ -327,7 +327,7 @@ impl RequestPool {
         }
     }
 
-    /// Makes every request eligible again for proposing and forwarding.
+    /// Makes every request eligible again for proposing and announcing.
     pub(crate) fn reschedule_all(&mut self) {
         self.schedules = Default::default();
         for (source, queue) in &mut self.queues {

@@ -15,6 +15,8 @@ const PROGRESS_MARGIN: Duration = Duration::from_millis(450);
 const COMMIT_VOTE_COUNT: u32 = 5;
 /// Multiplies the margins after over f failed views. Three such progress timeouts fit into the five seconds within which commits must resume.
 const BACK_OFF_FACTOR: u32 = 3;
+/// Each further failed view doubles how long the back-off lasts, this many times at most: to 43 s.
+const MAX_BACK_OFF_DOUBLINGS: usize = 5;
 /// A due announcement is late after this time plus `COMMIT_VOTE_COUNT` vote delays. It covers the queues
 /// of an overloaded leader, which [`crate::backlog`] and [`crate::link_window`] bound.
 const LANE_MARGIN: Duration = Duration::from_millis(150);
@@ -39,6 +41,7 @@ pub(crate) struct LeaderMonitor {
     time: Duration,
     monotonic: Duration,
     observed_at: Duration,
+    entered_at: Duration,
     progress_at: Duration,
     /// When the view started, or the leader last exceeded a limit without the back-off.
     exceeded_at: Duration,
@@ -79,8 +82,17 @@ impl LeaderMonitor {
 
     pub(crate) fn enter_view(&mut self) {
         self.failed_view_count += 1;
-        self.exceeded_at = self.time;
+        (self.entered_at, self.exceeded_at) = (self.time, self.time);
         self.restart_timers();
+    }
+
+    /// The back-off lasts at least until the view commits. It must end, or it would keep a slow leader.
+    fn is_backed_off(&self, fault_limit: usize) -> bool {
+        let doubling_count = self.failed_view_count.checked_sub(fault_limit + 1);
+        doubling_count.is_some_and(|count| {
+            let factor = BACK_OFF_FACTOR << count.min(MAX_BACK_OFF_DOUBLINGS);
+            self.progress_at <= self.entered_at + factor * PROGRESS_MARGIN
+        })
     }
 
     /// Returns the reason to suspect the leader, if there is one.
@@ -101,7 +113,7 @@ impl LeaderMonitor {
         } else if self.progress_at > self.exceeded_at + BACK_OFF_FACTOR * PROGRESS_MARGIN {
             self.failed_view_count = 0;
         }
-        let is_backed_off = self.failed_view_count > fault_limit;
+        let is_backed_off = self.is_backed_off(fault_limit);
         let get_limit = |margin: Duration| {
             commit_delay + margin * if is_backed_off { BACK_OFF_FACTOR } else { 1 }
         };
@@ -119,5 +131,35 @@ impl LeaderMonitor {
         } else {
             (is_silent && self.is_settled() && !is_backed_off).then_some("it is silent")
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the whole seconds until a leader that commits once a second is found faulty, with f = 2.
+    fn measure_slow_leader_s(failed_view_count: usize) -> Option<u64> {
+        let mut monitor = LeaderMonitor::default();
+        (0..failed_view_count).for_each(|_| monitor.enter_view());
+        (1..10_000).find_map(|tick| {
+            monitor.advance_clock(Duration::from_millis(10 * tick));
+            if tick % 100 == 0 {
+                monitor.record_commit();
+            }
+            let observation = Observation {
+                silence: Duration::ZERO,
+                has_quorum: true,
+                due_since: None,
+                vote_delay: Duration::ZERO,
+            };
+            monitor.find_fault(observation, 2).map(|_| tick / 100)
+        })
+    }
+
+    #[test]
+    fn end_the_back_off_under_a_slow_leader() {
+        let durations_s = [2, 3, 4, 5, 8, 100].map(measure_slow_leader_s);
+        assert_eq!(durations_s, [0, 2, 3, 6, 44, 44].map(Some));
     }
 }

@@ -12,7 +12,7 @@ use super::routing::Router;
 
 /// A request can be lost without evidence. So when nothing is answered for this long beyond the retry
 /// timeout, the oldest batch is signed again, and then whenever its age has doubled.
-const PROBE_DELAY: Duration = Duration::from_secs(3);
+pub(super) const PROBE_DELAY: Duration = Duration::from_secs(3);
 
 /// The newest request of a batch.
 pub(super) struct Attempt {

@@ -32,7 +32,7 @@ use heronfield_protocol::{
 };
 use parking_lot::Mutex;
 
-use self::in_flight::{Attempt, InFlightBatch};
+use self::in_flight::{Attempt, InFlightBatch, PROBE_DELAY};
 pub use self::interface::{Action, ClusterParameters, Completion, Input, Limits};
 use self::pacer::Pacer;
 use self::queue::Batch;
@@ -298,7 +298,8 @@ impl<Token> Session<Token> {
                 self.session_id.0.wrapping_add(self.request_count),
                 latency,
             );
-        } else {
+        } else if latency < PROBE_DELAY {
+            // A longer latency is that of an outage, which says nothing about the route.
             self.router.record_direct_latency(latency);
         }
         self.answered_until = self.answered_until.max(signed_at);

@@ -49,6 +49,10 @@ impl Attempt {
     pub(super) fn record_refusal(&mut self, replica: ReplicaIndex, reason: RefusalReason) -> usize {
         self.refusals.retain(|refusal| refusal.0 != replica);
         self.refusals.push((replica, reason));
+        self.count_refusals(reason)
+    }
+
+    fn count_refusals(&self, reason: RefusalReason) -> usize {
         let matching = self.refusals.iter().filter(|refusal| refusal.1 == reason);
         matching.count()
     }
@@ -95,7 +99,13 @@ impl Attempt {
         is_overtaken
             || has_lost_replier
             || self.lacks_repliers(router)
-            || self.request.get_header().expires_at <= now.wall
+            || self.is_expired(router.get_fault_limit(), now)
+    }
+
+    /// Returns whether the bank's clock or an honest replica finds the request's `expires_at` invalid.
+    fn is_expired(&self, fault_limit: usize, now: Now) -> bool {
+        self.request.get_header().expires_at <= now.wall
+            || self.count_refusals(RefusalReason::InvalidExpiry) > fault_limit
     }
 }
 
@@ -166,6 +176,15 @@ impl<Token> InFlightBatch<Token> {
         let has_age_doubled = now - signed_at >= signed_at - self.get_first_signing_time();
         self.attempt.finished_replicas.len() > fault_limit
             || has_age_doubled && silence.min(now - signed_at) >= retry_timeout + PROBE_DELAY
+    }
+
+    /// Returns whether `max_expires_at` has passed, so that no new request could execute.
+    pub(super) fn is_past_max_expiry(&self, fault_limit: usize, now: Now) -> bool {
+        self.max_expires_at.is_some_and(|time| {
+            time < now.wall
+                || time == self.attempt.request.get_header().expires_at
+                    && self.attempt.is_expired(fault_limit, now)
+        })
     }
 
     pub(super) fn replace_attempt(&mut self, attempt: Attempt) {

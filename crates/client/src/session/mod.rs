@@ -383,8 +383,7 @@ impl<Token> Session<Token> {
             for replica in (batch.attempt).take_receivers(&self.router, now.monotonic) {
                 actions.push(Action::Send(replica, request.clone()));
             }
-        } else if max_expires_at.is_some_and(|time| time < now.wall) {
-            // No new request could execute, so the batch times out now.
+        } else if batch.is_past_max_expiry(fault_limit, now) {
             batch.deadline = now.monotonic;
         } else {
             let (payload, count) = (request.get_payload(), request.get_operation_count());

@@ -667,3 +667,44 @@ fn sign_nothing_again_under_overload_when_two_replicas_keep_reconnecting() {
     }
     assert_eq!(harness.session.get_request_count(), 2);
 }
+
+fn refuse_as_expired(harness: &mut Harness, replicas: &[u16], request: &Request) {
+    let refusal = BankMessage::Refusal {
+        request_digest: request.get_digest(),
+        reason: RefusalReason::InvalidExpiry,
+    };
+    for &index in replicas {
+        harness.apply_input(Input::Message(ReplicaIndex(index), refusal.clone()));
+    }
+}
+
+#[test]
+fn sign_again_when_more_than_f_replicas_refuse_the_expiry() {
+    for (replicas, expected_count) in [(&[5, 6][..], 1), (&[4, 5, 6], 2)] {
+        let (mut harness, request) = start_one_request();
+        refuse_as_expired(&mut harness, replicas, &request);
+        harness.advance_time(500 * MILLISECOND);
+        assert_eq!(harness.session.get_request_count(), expected_count);
+    }
+}
+
+/// The bank's clock is behind, so only the replicas know that `max_expires_at` has passed.
+#[test]
+fn send_other_calls_after_the_replicas_refuse_a_call_past_its_deadline() {
+    let mut harness = Harness::connect_session(Limits::default());
+    let max_expires_at = Some(Timestamp(0).saturating_add(8 * SECOND));
+    (harness.session.share_queue().lock())
+        .push_submission(&[7_u64], max_expires_at, 7, harness.time)
+        .unwrap();
+    harness.advance_time(Duration::ZERO);
+    let request = harness.take_requests().remove(0);
+    refuse_as_expired(&mut harness, &[0, 1, 2, 3, 4, 5, 6], &request);
+    harness.advance_time(SECOND);
+    harness.sent.clear();
+    harness.submit_operation(8);
+    assert_eq!(harness.take_requests().len(), 1);
+    assert!(matches!(
+        harness.completions[0].result,
+        Err(ClientError::OutcomeUnknown(_))
+    ));
+}

@@ -45,6 +45,10 @@ impl Attempt {
         self.request.get_header().route
     }
 
+    fn get_summary(&self) -> (Digest, Duration, Route) {
+        (self.request.get_digest(), self.signed_at, self.get_route())
+    }
+
     /// Records a refusal, and returns how many replicas refuse the request for `reason`.
     pub(super) fn record_refusal(&mut self, replica: ReplicaIndex, reason: RefusalReason) -> usize {
         self.refusals.retain(|refusal| refusal.0 != replica);
@@ -112,8 +116,8 @@ impl Attempt {
 /// A batch with its requests.
 pub(super) struct InFlightBatch<Token> {
     pub attempt: Attempt,
-    /// The digests of earlier requests with the same operations, and when each was signed. Oldest first.
-    pub earlier_attempts: Vec<(Digest, Duration)>,
+    /// The digests of earlier requests with the same operations, with signing times and routes. Oldest first.
+    pub earlier_attempts: Vec<(Digest, Duration, Route)>,
     pub retry_at: Duration,
     /// How often `retry_at` has passed.
     pub expiry_count: u32,
@@ -136,13 +140,13 @@ impl<Token> InFlightBatch<Token> {
         first.map_or(self.attempt.signed_at, |attempt| attempt.1)
     }
 
-    /// Returns when the request with `digest` was signed, if it belongs to this batch.
-    pub(super) fn find_attempt(&self, digest: Digest) -> Option<Duration> {
-        let newest = (self.attempt.request.get_digest(), self.attempt.signed_at);
+    /// Returns the signing time and the route of the request with `digest`, if it belongs to this batch.
+    pub(super) fn find_attempt(&self, digest: Digest) -> Option<(Duration, Route)> {
+        let newest = self.attempt.get_summary();
         let mut attempts = std::iter::once(&newest).chain(&self.earlier_attempts);
         attempts
             .find(|attempt| attempt.0 == digest)
-            .map(|attempt| attempt.1)
+            .map(|attempt| (attempt.1, attempt.2))
     }
 
     /// Records that `replica` may not reply to the newest request any more. Once more than f may not,
@@ -189,7 +193,6 @@ impl<Token> InFlightBatch<Token> {
 
     pub(super) fn replace_attempt(&mut self, attempt: Attempt) {
         let previous = std::mem::replace(&mut self.attempt, attempt);
-        self.earlier_attempts
-            .push((previous.request.get_digest(), previous.signed_at));
+        self.earlier_attempts.push(previous.get_summary());
     }
 }

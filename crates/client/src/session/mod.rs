@@ -272,7 +272,8 @@ impl<Token> Session<Token> {
         let find_attempt = |(index, batch): (usize, &InFlightBatch<Token>)| {
             Some((index, batch.find_attempt(reply.request_digest)?))
         };
-        let Some((index, signed_at)) = self.in_flight.iter().enumerate().find_map(find_attempt)
+        let Some((index, (signed_at, route))) =
+            self.in_flight.iter().enumerate().find_map(find_attempt)
         else {
             return;
         };
@@ -291,7 +292,7 @@ impl<Token> Session<Token> {
         }
         let batch = self.in_flight.remove(index);
         let latency = now - signed_at;
-        let is_broadcast = is_newest_attempt && !batch.attempt.get_route().is_direct();
+        let is_broadcast = !route.is_direct();
         if is_broadcast {
             self.router.record_broadcast(
                 batch.quorum.list_senders(&reply.payload),

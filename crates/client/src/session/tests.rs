@@ -708,3 +708,13 @@ fn send_other_calls_after_the_replicas_refuse_a_call_past_its_deadline() {
         Err(ClientError::OutcomeUnknown(_))
     ));
 }
+
+#[test]
+fn sign_each_call_once_after_learning_a_latency_above_the_probe_delay() {
+    let mut harness = Harness::connect_session(Limits::default());
+    for _ in 0..10 {
+        harness.complete_round_trip(4 * SECOND);
+        harness.sent.clear();
+    }
+    assert_eq!(harness.session.get_request_count(), 10 + 1);
+}

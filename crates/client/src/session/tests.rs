@@ -718,3 +718,16 @@ fn sign_each_call_once_after_learning_a_latency_above_the_probe_delay() {
     }
     assert_eq!(harness.session.get_request_count(), 10 + 1);
 }
+
+#[test]
+fn broadcast_every_49th_request() {
+    let mut harness = Harness::connect_session(Limits::default());
+    let broadcast_indexes = (0..100).filter(|&operation| {
+        harness.submit_operation(operation);
+        let request = harness.take_requests().remove(0);
+        harness.advance_time(50 * MILLISECOND);
+        harness.send_replies(&[0, 1, 2], &request, b"ok");
+        !request.get_header().route.is_direct()
+    });
+    assert_eq!(Vec::from_iter(broadcast_indexes), [0, 49, 98]);
+}

@@ -70,6 +70,11 @@ struct Entry {
 }
 
 impl Entry {
+    /// Returns `false` if a bank's item has outlived its entry, and a peer has sent this new copy.
+    fn matches_source(&self, source: Source) -> bool {
+        self.is_from_bank || matches!(source, Source::Peer(_))
+    }
+
     /// Without a refusal, the bank would wait as if the request were still queued.
     fn build_expiry_refusal(&self) -> Option<AddressedMessage> {
         (self.is_from_bank)
@@ -296,7 +301,7 @@ impl RequestPool {
         let source = Source::Bank(entry.request.get_header().bank_id);
         if let Some(queue) = self.queues.get_mut(&source) {
             while queue.items.front().is_some_and(|item| {
-                item.digest == *digest || !self.entries.contains_key(&item.digest)
+                (self.entries.get(&item.digest)).is_none_or(|entry| !entry.matches_source(source))
             }) {
                 queue.pop_front();
             }
@@ -308,7 +313,9 @@ impl RequestPool {
     pub(crate) fn drop_stale(&mut self, block_time: Timestamp, now: Duration) {
         for (source, queue) in &mut self.queues {
             while let Some(item) = queue.items.front() {
-                if let Some(entry) = self.entries.get(&item.digest) {
+                if let Some(entry) = self.entries.get(&item.digest)
+                    && entry.matches_source(*source)
+                {
                     let is_stale_copy = matches!(source, Source::Peer(_))
                         && (entry.is_from_bank && queue.handled_count > 0
                             || now > item.arrived_at + PEER_REQUEST_LIFETIME);

@@ -269,3 +269,22 @@ fn propose_authenticated_request_only_after_signature_is_verified() {
     );
     assert_eq!(pool.take_batch(VIEW, RULES).requests, [valid]);
 }
+
+#[test]
+fn free_the_window_of_a_bank_although_a_peer_replays_its_committed_request() {
+    let mut pool = RequestPool::new(64 << 20);
+    let requests = [0, 1].map(|nonce| build_request(1, nonce, 1));
+    for request in &requests {
+        insert_from_bank(&mut pool, request);
+    }
+    pool.remove_request(&requests[1].get_digest());
+    pool.insert_request(PEER, requests[1].clone(), Duration::ZERO)
+        .unwrap();
+    pool.remove_request(&requests[0].get_digest());
+    for nonce in 2..100 {
+        let request = build_sized_request(1, nonce, 1, BANK_WINDOW_BYTES / 64);
+        assert!(insert_from_bank(&mut pool, &request), "nonce={nonce}");
+        pool.remove_request(&request.get_digest());
+        pool.drop_stale(Timestamp(0), Duration::ZERO);
+    }
+}

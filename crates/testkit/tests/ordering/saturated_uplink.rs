@@ -139,3 +139,30 @@ fn answer_a_repeated_fetch_only_after_the_first_answer_has_left() {
     cluster.run_for(SECOND);
     assert_eq!(answer_count.get(), 2);
 }
+
+/// Heartbeats do not show this delay, so the view may change. A request waits for three votes at most.
+#[test]
+fn serve_banks_while_only_prepare_votes_are_slow() {
+    let mut cluster = Cluster::start_with_window(4);
+    cluster.set_link_filter(|_, _, message| {
+        let is_prepare = matches!(message, PeerMessage::Prepare(_));
+        Some(Duration::from_millis(450) * u32::from(is_prepare))
+    });
+    let mut submissions = Vec::new();
+    let (leader, mut height) = (cluster.get_leader(), None);
+    for _ in 0..2000 {
+        cluster.submit_request(2, &[leader]);
+        submissions.push((cluster.submit_request(3, &ALL), cluster.time));
+        // The window has just been refilled, so this request waits for a whole commit.
+        let new_height = cluster.get_status(leader).height;
+        if height.replace(new_height) != Some(new_height) {
+            submissions.push((
+                cluster.submit_request(1, &list_all_except(leader)),
+                cluster.time,
+            ));
+        }
+        cluster.run_for(Duration::from_millis(2));
+    }
+    cluster.run_for(4 * SECOND);
+    assert_max_latency(&cluster.list_latencies(&submissions), 3 * 450);
+}

@@ -15,9 +15,14 @@ impl Simulation {
     /// is waiting now. The faults must have ended, and the replicas recovered.
     ///
     /// A leader may lose its view if its ordering thread stalls, and hand over if its links are slower
-    /// than other replicas'. The check then applies to the next leader, at most 2f times.
+    /// than other replicas'. The check then applies to the next leader, at most 2f times. Calls get no
+    /// more time for that.
     pub fn check_leader_keeps_view(&mut self) {
         let mut remaining_change_count = 2 * self.settings.get_fault_limit();
+        let answer_deadline = self.now + STEADY_PERIOD;
+        let has_late_call = |cluster: &Self| {
+            cluster.now >= answer_deadline && cluster.get_longest_wait() >= STEADY_PERIOD
+        };
         loop {
             let (leader, view) = (self.get_leader(), self.invariants.get_highest_view());
             // A suspect that a fault has caused stays valid for the whole view.
@@ -25,17 +30,18 @@ impl Simulation {
                 return;
             }
             let start_time = self.now;
-            let has_kept_view = !self.run_until(STEADY_PERIOD, |cluster| {
-                !cluster.is_ready(leader) || cluster.invariants.get_highest_view() != view
+            let has_kept_view = |cluster: &Self| cluster.invariants.get_highest_view() == view;
+            self.run_until(STEADY_PERIOD, |cluster| {
+                !cluster.is_ready(leader) || !has_kept_view(cluster) || has_late_call(cluster)
             });
             // The leader may only now find damage to its state. Peers also end the view, at a limited
             // rate, for any replica that says it has lost its record.
             if !self.is_ready(leader) || self.requested_view_ends.contains(&view) {
                 return;
             }
-            if has_kept_view {
+            if has_kept_view(self) {
                 self.coverage.count_path("steady_period");
-                let serves_all_banks = self.get_longest_wait() < STEADY_PERIOD;
+                let serves_all_banks = !has_late_call(self);
                 let problem = "a call waits under an honest leader";
                 return self.require_progress(
                     serves_all_banks,
@@ -49,6 +55,7 @@ impl Simulation {
                 let problem = format!("the honest leader lost view {view}");
                 return self.require_progress(false, ViolationKind::LeaderReplaced, &problem);
             }
+            self.coverage.count_path("justified_view_change");
             remaining_change_count -= 1;
         }
     }

@@ -56,8 +56,12 @@ fn read_no_other_payment_from_any_prefix_of_file() {
                 for (mut row, expected) in prefix_rows.into_iter().zip(&complete_rows) {
                     // Nothing shows where an unquoted reference ends.
                     row.reference = expected.reference.clone();
-                    // The date of an id is not a term of the payment.
-                    row.created_at = expected.created_at;
+                    // Nor where a final date ends, which is not a term of the payment.
+                    if rows[0].ends_with(&["created_at"])
+                        && !text.as_bytes()[length].is_ascii_control()
+                    {
+                        row.created_at = expected.created_at;
+                    }
                     assert_eq!(row, *expected, "length={length} of {text:?}");
                 }
             }

@@ -13,7 +13,7 @@ use super::pacer::SAMPLE_WEIGHT;
 use super::retry_timer::MAX_PAUSE;
 
 /// Larger requests are broadcast, which keeps bulk traffic off the leader's uplink.
-const MAX_DIRECT_PAYLOAD_BYTES: usize = 0;
+const MAX_DIRECT_PAYLOAD_BYTES: usize = 4 << 10;
 /// A broadcast follows this many direct requests.
 const PROBE_REQUEST_COUNT: u32 = 48;
 

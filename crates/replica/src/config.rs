@@ -221,6 +221,14 @@ impl ReplicaConfig {
             tls_key: read_key(&self.tls_key_file, public_keys.tls_key)?,
         })
     }
+
+    /// Returns whether any entry of `replicas` has an injected delay, which only a test network does.
+    /// The matrix of delays is symmetric, so this holds for every replica to which a link is delayed.
+    pub(crate) fn has_injected_delay(&self) -> bool {
+        self.replicas
+            .iter()
+            .any(|replica| replica.injected_delay_us > 0)
+    }
 }
 
 impl ReplicaAddress {

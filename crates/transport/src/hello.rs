@@ -62,7 +62,7 @@ pub struct Hello {
     /// What the connection is used for.
     pub kind: ConnectionKind,
     /// The one-way delay that both ends add to everything they receive, the close included.
-    /// Zero outside test networks.
+    /// Zero outside test networks; see [`crate::ListenerOptions::is_injected_delay_allowed`].
     pub injected_delay_us: u32,
     /// A secret that the dialer shares with the listener for the application's use.
     pub secret: Option<Secret>,

@@ -208,6 +208,7 @@ fn start_listener(
         cluster_id: router.cluster_id.0.0,
         thread_count: (get_core_count() / 8).clamp(1, 2),
         max_handshake_count: MAX_HANDSHAKE_COUNT.min(file_limit as usize / 8),
+        is_injected_delay_allowed: config.has_injected_delay(),
         gate: router.get_link_gate(),
     };
     Ok(Listener::bind_address(options, router.clone())?)

@@ -61,6 +61,10 @@ pub struct SingleReplica {
 
 impl SingleReplica {
     pub fn start_replica() -> Self {
+        Self::start_with_config(|_| ())
+    }
+
+    pub fn start_with_config(edit_config: impl FnOnce(&mut ReplicaConfig)) -> Self {
         let (directory, genesis) = (tempfile::tempdir().unwrap(), build_genesis());
         // Port 0 binds a free port, and no connection to it can succeed.
         let address = "127.0.0.1:0".to_owned();
@@ -79,6 +83,7 @@ impl SingleReplica {
         );
         config.monitoring_address = Some(address);
         config.wal.segment_size = (1 << 20).try_into().ok();
+        edit_config(&mut config);
         let config_path = directory.path().join("replica.toml");
         config.write_file(&config_path).unwrap();
 
@@ -105,11 +110,21 @@ impl SingleReplica {
         key: &SigningKey,
         kind: ConnectionKind,
     ) -> Result<RawConnection, CloseReason> {
+        self.connect_with_delay(key, kind, Duration::ZERO)
+    }
+
+    pub fn connect_with_delay(
+        &self,
+        key: &SigningKey,
+        kind: ConnectionKind,
+        injected_delay: Duration,
+    ) -> Result<RawConnection, CloseReason> {
         RawConnection::open_connection(DialOptions {
             address: self.replica.get_listen_address().to_string(),
             identity: Identity::from_seed(&key.expose_seed()).unwrap(),
             remote_key: build_tls_key(INDEX).get_public_key().0,
-            hello: Hello::new(self.genesis.compute_cluster_id().0.0, kind),
+            hello: Hello::new(self.genesis.compute_cluster_id().0.0, kind)
+                .with_injected_delay(injected_delay),
             limits: ConnectionLimits {
                 max_frame_size: 1 << 20,
                 max_queued_size: 64 << 20,

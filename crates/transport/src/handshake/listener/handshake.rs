@@ -17,6 +17,7 @@ pub(super) struct Policy {
     pub(super) tls_config: Arc<ServerConfig>,
     pub(super) cluster_id: [u8; 32],
     pub(super) max_handshake_count: usize,
+    pub(super) is_injected_delay_allowed: bool,
     pub(super) gate: Option<Arc<dyn LinkGate>>,
     pub(super) authorizer: Arc<dyn Authorizer>,
 }
@@ -100,7 +101,10 @@ impl Handshake {
             exchange.flush_records(&mut self.stream)?;
             return Err(CloseReason::UnknownRemoteKey(public_key));
         }
-        let verdict = Hello::decode_frame(&frame, &policy.cluster_id).and_then(|hello| {
+        let verdict = Hello::decode_frame(&frame, &policy.cluster_id).and_then(|mut hello| {
+            if !policy.is_injected_delay_allowed {
+                hello.injected_delay_us = 0;
+            }
             let peer = Peer { public_key, hello };
             let admission = policy.authorizer.admit_peer(&peer)?;
             Ok((

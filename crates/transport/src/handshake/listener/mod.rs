@@ -50,6 +50,8 @@ pub struct ListenerOptions {
     pub thread_count: usize,
     /// The most unauthenticated connections over all threads, for clients and again for replicas.
     pub max_handshake_count: usize,
+    /// Whether to apply [`crate::Hello::injected_delay_us`]. If false, it is read as zero.
+    pub is_injected_delay_allowed: bool,
     /// `None` lets all traffic through.
     pub gate: Option<Arc<dyn LinkGate>>,
 }
@@ -75,6 +77,7 @@ impl Listener {
             tls_config: Arc::new(options.identity.build_server_config()?),
             max_handshake_count: options.max_handshake_count.div_ceil(thread_count),
             cluster_id: options.cluster_id,
+            is_injected_delay_allowed: options.is_injected_delay_allowed,
             gate: options.gate,
             authorizer,
         });

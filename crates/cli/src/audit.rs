@@ -6,22 +6,22 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use clap::Args;
+use heronfield_console::parsers::parse_id;
+use heronfield_console::progress::start_item_progress;
+use heronfield_console::{Output, TextFormat, format_table};
 use heronfield_gateway::time::format_time;
 use heronfield_ledger::{HashSeed, Tables};
 use heronfield_protocol::money::format_minor_units;
 use heronfield_protocol::record::decode_records;
 use heronfield_protocol::{Currency, Digest, Event, Genesis, OperationId};
+use heronfield_setup::accounts_file::read_accounts;
+use heronfield_setup::build_opening_tables;
 use heronfield_state::{OfflineError, StoredState};
 use serde::Serialize;
 use serde_json::Value;
 
-use crate::accounts_file::read_accounts;
-use crate::parsers::parse_id;
-use crate::progress::start_item_progress;
 use crate::record_fields::describe_record;
 use crate::replica_files::ReplicaFiles;
-use crate::setup::build_opening_tables;
-use crate::{Output, TextFormat, format_table};
 
 /// The arguments of `audit`.
 #[derive(Debug, Args)]

@@ -7,6 +7,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
+use heronfield_console::Output;
+use heronfield_console::progress::start_item_progress;
 use heronfield_files::restrict_directory;
 use heronfield_gateway::time::format_time;
 use heronfield_protocol::Checkpoint;
@@ -14,9 +16,7 @@ use heronfield_replica::{ReplicaConfig, open_data_directory};
 use heronfield_storage::{FileSystem, OsFileSystem, create_directory_durably};
 use serde_json::json;
 
-use crate::Output;
 use crate::archive::ensure_outside;
-use crate::progress::start_item_progress;
 use crate::replica_files::ReplicaFiles;
 
 const LOCK_NAME: &str = "backup.lock";

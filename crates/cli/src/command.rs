@@ -2,11 +2,12 @@
 
 use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
+use heronfield_console::system::run_async;
+use heronfield_console::{GlobalOptions, Output};
 
-use crate::system::run_async;
 use crate::{
-    GlobalOptions, Output, archive, audit, backup, bank, bench, cluster, demo, gateway, governance,
-    replica, setup, status, submit, view_reset,
+    archive, audit, backup, bank, cluster, demo, gateway, governance, replica, status, submit,
+    view_reset,
 };
 
 /// A Byzantine fault tolerant settlement ledger.
@@ -44,7 +45,7 @@ pub enum Command {
     #[command(
         after_help = "Example:\n  heronfield bench --cluster network --profile month-end --rate 70000 --duration 60"
     )]
-    Bench(bench::BenchArguments),
+    Bench(heronfield_bench::BenchArguments),
     /// Send one transfer and wait until it is saved
     #[command(
         after_help = "Example:\n  heronfield transfer --config network/bank-1/bank.toml --from 1 --to 2 --amount 12.50"
@@ -107,13 +108,13 @@ pub enum Command {
         subcommand,
         after_help = "Example:\n  heronfield keys bank my-bank --bank-id 17"
     )]
-    Keys(setup::KeysCommand),
+    Keys(heronfield_setup::KeysCommand),
     /// Assemble or inspect the genesis file
     #[command(
         subcommand,
         after_help = "Example:\n  heronfield genesis show genesis.json"
     )]
-    Genesis(setup::GenesisCommand),
+    Genesis(heronfield_setup::GenesisCommand),
     /// Initialize, run and stop one replica
     #[command(
         subcommand,
@@ -164,7 +165,7 @@ impl Command {
             Self::Demo(arguments) => demo::run_demo(&arguments, output),
             Self::Cluster(command) => command.run_command(output),
             Self::Status(arguments) => status::run_status(&arguments, output),
-            Self::Bench(arguments) => bench::run_bench_command(arguments, output),
+            Self::Bench(arguments) => heronfield_bench::run_bench_command(arguments, output),
             Self::Transfer(arguments) => bank::run_transfer(&arguments, output),
             Self::TransferGroup(arguments) => bank::run_transfer_group(&arguments, output),
             Self::Submit(arguments) => submit::run_submit(arguments, output),

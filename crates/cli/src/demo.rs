@@ -8,17 +8,17 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Args;
+use heronfield_bench::{BenchReport, LoadOptions, RunControl, run_bench};
+use heronfield_console::Output;
+use heronfield_console::parsers::parse_seconds;
+use heronfield_console::system::TerminationFlag;
+use heronfield_setup::cluster::{
+    ClusterDirectory, InitOptions, PortReservation, ReplicaProcesses, init_cluster,
+};
 use serde::Serialize;
 
-use crate::Output;
-use crate::bench::{BenchReport, LoadOptions, RunControl, run_bench};
-use crate::cluster::{
-    ClusterDirectory, InitOptions, PortReservation, ReplicaProcesses, init_cluster,
-    print_status_page,
-};
-use crate::parsers::parse_seconds;
+use crate::cluster::print_status_page;
 use crate::status::{ClusterMonitor, StatusReport};
-use crate::system::TerminationFlag;
 
 /// Their 140 connections fit under a limit of 1,024 open files.
 const BANK_COUNT: u32 = 20;

@@ -6,12 +6,14 @@ use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use heronfield_console::Output;
+use heronfield_console::system::{
+    ignore_reload_signals, raise_file_limit, watch_termination_signals,
+};
 use heronfield_files::{Access, create_file};
 use heronfield_gateway::http::{self, Server, TlsFiles, Token};
 
-use crate::Output;
 use crate::bank::ConnectionOptions;
-use crate::system::{ignore_reload_signals, raise_file_limit, watch_termination_signals};
 
 const MIN_OPEN_FILE_COUNT: u64 = 256;
 

@@ -6,16 +6,16 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use clap::Subcommand;
 use heronfield_client::{BankConfig, WriteId};
+use heronfield_console::Output;
+use heronfield_console::json_file::{create_json_file, read_json_file};
+use heronfield_console::parsers::parse_seconds;
 use heronfield_files::Access;
 use heronfield_gateway::governance::{Action, ProposalFile, build_approved_write, is_operator};
 use heronfield_gateway::time::format_time;
 use heronfield_protocol::{Approval, BankId, Genesis, Proposal, SigningKey};
 use serde_json::json;
 
-use crate::Output;
 use crate::bank::{ConnectionOptions, execute_write};
-use crate::json_file::{create_json_file, read_json_file};
-use crate::parsers::parse_seconds;
 
 /// The subcommands of `governance`.
 #[derive(Debug, Subcommand)]

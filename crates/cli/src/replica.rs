@@ -4,11 +4,12 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::Subcommand;
+use heronfield_console::Output;
+use heronfield_console::system::ignore_reload_signals;
 use heronfield_replica::{Environment, ReplicaConfig, run_replica};
 use serde_json::json;
 
-use crate::system::ignore_reload_signals;
-use crate::{Output, setup, status};
+use crate::status;
 
 /// The subcommands of `replica`.
 #[derive(Debug, Subcommand)]
@@ -18,7 +19,7 @@ pub enum ReplicaCommand {
         after_help = "Example:\n  heronfield replica init /var/lib/heronfield --genesis genesis.json --fingerprint 5f1c... \\\n    \
         --accounts-file accounts.csv --addresses a.example:7400,b.example:7400,c.example:7400,d.example:7400"
     )]
-    Init(setup::ReplicaInitArguments),
+    Init(heronfield_setup::ReplicaInitArguments),
     /// Run one replica; SIGTERM hands over the leadership and stops it
     #[command(
         after_help = "Example:\n  heronfield replica run --config network/replica-0/replica.toml"
@@ -39,7 +40,7 @@ impl ReplicaCommand {
     /// Runs the subcommand and prints its result to `output`.
     pub fn run_command(self, output: &Output) -> Result<()> {
         match self {
-            Self::Init(arguments) => setup::run_replica_init(&arguments, output),
+            Self::Init(arguments) => heronfield_setup::run_replica_init(&arguments, output),
             Self::Run { config } => {
                 ignore_reload_signals()?;
                 let config = ReplicaConfig::read_file(&config)?;

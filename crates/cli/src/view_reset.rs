@@ -6,6 +6,8 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
+use heronfield_console::Output;
+use heronfield_console::json_file::{create_json_file, read_json_file};
 use heronfield_files::{Access, create_file};
 use heronfield_gateway::time::format_time;
 use heronfield_protocol::{Genesis, SigningKey, StableCertificate, Timestamp};
@@ -16,8 +18,6 @@ use heronfield_state::OfflineError;
 use heronfield_storage::{DataDirectory, OsFileSystem};
 use serde_json::{Value, json};
 
-use crate::Output;
-use crate::json_file::{create_json_file, read_json_file};
 use crate::replica_files::ReplicaFiles;
 
 /// The subcommands of `view-reset`, in the order of the procedure.

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
-use heronfield::GlobalOptions;
+use heronfield_console::GlobalOptions;
 use heronfield_testkit::chaos::{ChaosOptions, run_chaos};
 use heronfield_testkit::check::{CheckOptions, run_check};
 use heronfield_testkit::faulty_replica::run_faulty_replica;

@@ -8,6 +8,8 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
+use heronfield_console::Output;
+use heronfield_console::progress::start_item_progress;
 use heronfield_replica::{ArchivePolicy, ReplicaConfig};
 use heronfield_state::{ArchiveInventory, StoredState, format_index_name, format_segment_name};
 use heronfield_storage::{FileSystem, OsFileSystem};
@@ -15,13 +17,11 @@ use heronfield_storage::{FileSystem, OsFileSystem};
 use super::overlap::ensure_separate_storage;
 use super::store::{DirectoryStore, Store};
 use super::{CLUSTER_ID_NAME, ExportArguments, Summary, read_intact_segment, write_segment};
-use crate::Output;
-use crate::progress::start_item_progress;
 use crate::replica_files::ReplicaFiles;
 
 pub fn run_export(arguments: &ExportArguments, output: &Output) -> Result<()> {
     if arguments.follow.is_some() {
-        crate::system::ignore_reload_signals()?;
+        heronfield_console::system::ignore_reload_signals()?;
     }
     let files = ReplicaFiles::read_config(&arguments.config)?;
     let policy = ReplicaConfig::read_file(&arguments.config)?.archive;

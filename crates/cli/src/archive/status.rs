@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
+use heronfield_console::Output;
+use heronfield_console::parsers::parse_seconds;
+use heronfield_console::progress::start_item_progress;
 use heronfield_protocol::status::ArchiveStatus;
 use heronfield_replica::{ArchivePolicy, ReplicaConfig};
 
-use crate::Output;
-use crate::parsers::parse_seconds;
-use crate::progress::start_item_progress;
 use crate::status::{ClusterMonitor, StatusReport};
 
 /// The arguments of `archive status`.

@@ -2,13 +2,13 @@
 
 use anyhow::{Result, bail};
 use clap::{Args, Subcommand};
+use heronfield_console::Output;
 use heronfield_protocol::money::format_minor_units;
 use heronfield_protocol::{AccountId, AccountState, Command, Currency, Detail, Operation};
 use serde_json::json;
 
 use super::ConnectionOptions;
 use super::write::WriteOptions;
-use crate::Output;
 
 /// The subcommands of `account`.
 #[derive(Debug, Subcommand)]

@@ -7,13 +7,13 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use clap::Args;
 use heronfield_client::{BankConfig, Client, ClientError, Limits};
+use heronfield_console::parsers::parse_seconds;
+use heronfield_console::progress::start_spinner;
+use heronfield_console::system::run_async;
 use heronfield_gateway::id_index::IndexedClient;
 use heronfield_protocol::{AccountId, AccountState, Detail, Operation, Outcome, ResultCode};
 
-use crate::parsers::parse_seconds;
-use crate::progress::start_spinner;
 use crate::status::ClusterMonitor;
-use crate::system::run_async;
 
 /// How a command reaches the ledger.
 #[derive(Debug, Args)]

@@ -6,13 +6,13 @@ use std::pin::pin;
 use anyhow::{Context, Result};
 use clap::Args;
 use heronfield_client::{Client, QueryError};
+use heronfield_console::Output;
+use heronfield_console::system::watch_termination_signals;
 use heronfield_gateway::http::FeedEvent;
 use heronfield_protocol::activity::Page;
 use serde_json::json;
 
 use super::ConnectionOptions;
-use crate::Output;
-use crate::system::watch_termination_signals;
 
 /// The arguments of `feed`.
 #[derive(Debug, Args)]

@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use clap::Subcommand;
+use heronfield_console::Output;
+use heronfield_console::parsers::parse_seconds;
 use heronfield_gateway::time::format_time;
 use heronfield_protocol::time::convert_to_microseconds;
 use heronfield_protocol::{
@@ -15,8 +17,6 @@ use serde_json::json;
 use super::group::read_group;
 use super::write::{FailedRead, ReferenceOption, WriteOptions};
 use super::{BankConnection, ConnectionOptions, TransferArguments};
-use crate::Output;
-use crate::parsers::parse_seconds;
 
 /// The subcommands of `hold`.
 #[derive(Debug, Subcommand)]

@@ -3,15 +3,15 @@
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use heronfield_client::WriteId;
+use heronfield_console::Output;
+use heronfield_console::UnknownOutcome;
+use heronfield_console::parsers::{parse_id, parse_timestamp};
 use heronfield_gateway::time::format_time;
 use heronfield_protocol::{Detail, OperationId, ResultCode, StoredWrite, Timestamp};
 use serde_json::{Value, json};
 
 use super::ConnectionOptions;
 use super::connection::find_result_code;
-use crate::Output;
-use crate::global_options::UnknownOutcome;
-use crate::parsers::{parse_id, parse_timestamp};
 
 /// Stands in for an unknown `created_at`: a missing id is then `too_old`, not `not_found`, as soon
 /// as any record of the bank has left the state.

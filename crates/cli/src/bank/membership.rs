@@ -6,6 +6,8 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use clap::Subcommand;
 use heronfield_client::BankConfig;
+use heronfield_console::Output;
+use heronfield_console::parsers::{parse_public_key, parse_seconds};
 use heronfield_protocol::time::convert_to_microseconds;
 use heronfield_protocol::{
     BankName, Command, Currency, Detail, Genesis, NewKey, Operation, PublicKey, SigningKey,
@@ -14,8 +16,6 @@ use serde_json::json;
 
 use super::ConnectionOptions;
 use super::write::WriteOptions;
-use crate::parsers::{parse_public_key, parse_seconds};
-use crate::{Output, setup};
 
 /// The subcommands of `bank`.
 #[derive(Debug, Subcommand)]
@@ -25,7 +25,7 @@ pub enum BankCommand {
         after_help = "Example:\n  heronfield bank init my-bank --genesis genesis.json --fingerprint 5f1c... \\\n    \
         --addresses a.example:7400,b.example:7400,c.example:7400,d.example:7400"
     )]
-    Init(setup::BankInitArguments),
+    Init(heronfield_setup::BankInitArguments),
     /// Find a member and its settlement account, as an ISO 20022 payment does
     #[command(
         after_help = "Example:\n  heronfield bank find DEUTDEFF --currency EUR --config bank.toml"
@@ -79,7 +79,7 @@ impl BankCommand {
     /// Runs the subcommand and prints its result to `output`.
     pub fn run_command(self, output: &Output) -> Result<()> {
         match self {
-            Self::Init(arguments) => setup::run_bank_init(&arguments, output),
+            Self::Init(arguments) => heronfield_setup::run_bank_init(&arguments, output),
             Self::Find {
                 name,
                 currency,

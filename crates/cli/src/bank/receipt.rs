@@ -5,15 +5,15 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use clap::{Args, Subcommand};
+use heronfield_console::Output;
+use heronfield_console::parsers::parse_id;
+use heronfield_console::progress::start_spinner;
 use heronfield_files::{Access, replace_file};
 use heronfield_protocol::{Detail, Genesis, Operation, OperationId, Receipt};
 use serde_json::{Value, json};
 
 use super::ConnectionOptions;
 use super::lookup::{EARLIEST_CREATED_AT, describe_failed_lookup};
-use crate::Output;
-use crate::parsers::parse_id;
-use crate::progress::start_spinner;
 use crate::record_fields::describe_record;
 
 /// The subcommands of `receipt`.

@@ -6,6 +6,9 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use clap::{Args, ValueEnum};
 use heronfield_client::Statement;
+use heronfield_console::Output;
+use heronfield_console::parsers::parse_timestamp;
+use heronfield_console::progress::start_spinner;
 use heronfield_files::{Access, OutputFile};
 use heronfield_gateway::http::StatementEntry;
 use heronfield_gateway::statement_export::{StatementExport, StatementFormat, open_statement};
@@ -13,9 +16,6 @@ use heronfield_protocol::{AccountId, Timestamp};
 use serde_json::{Value, json};
 
 use super::ConnectionOptions;
-use crate::Output;
-use crate::parsers::parse_timestamp;
-use crate::progress::start_spinner;
 
 /// The arguments of `statement`.
 #[derive(Debug, Args)]

@@ -2,11 +2,11 @@
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
+use heronfield_console::Output;
 use heronfield_protocol::{AccountId, Amount, Command, Currency, ResultCode, Transfer};
 
 use super::BankConnection;
 use super::write::{FailedRead, ReferenceOption, WriteOptions};
-use crate::Output;
 
 /// The arguments of `transfer` and `hold create`.
 #[derive(Debug, Args)]

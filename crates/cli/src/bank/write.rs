@@ -5,6 +5,10 @@ use std::fmt;
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use heronfield_client::WriteId;
+use heronfield_console::Output;
+use heronfield_console::UnknownOutcome;
+use heronfield_console::parsers::parse_timestamp;
+use heronfield_console::system::run_async;
 use heronfield_gateway::time::format_time;
 use heronfield_protocol::{
     Command, Detail, Operation, OperationId, Outcome, Reference, ResultCode, Timestamp,
@@ -13,10 +17,6 @@ use serde::Serialize;
 
 use super::connection::find_result_code;
 use super::{BankConnection, ConnectionOptions};
-use crate::Output;
-use crate::global_options::UnknownOutcome;
-use crate::parsers::parse_timestamp;
-use crate::system::run_async;
 
 /// The connection and the identity of a write. The same identity takes effect at most once.
 #[derive(Debug, Args)]

@@ -1,28 +1,16 @@
-//! Test networks: a directory with every replica's and bank's files, and its processes.
+//! `cluster init` and `cluster up`: the commands that write and run a test network.
 
-mod delay_matrix;
-mod directory;
-mod init;
-mod ports;
-mod processes;
-mod spawner;
-mod topology;
 mod up;
 
 use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::Subcommand;
-pub use directory::ClusterDirectory;
+use heronfield_console::Output;
 use heronfield_protocol::Genesis;
-pub use init::{InitOptions, init_cluster};
-pub use ports::PortReservation;
-pub use processes::{ReplicaProcesses, Signal};
+use heronfield_setup::cluster::{ClusterDirectory, InitOptions, init_cluster};
 use serde_json::json;
-pub use topology::TopologyOptions;
 pub(crate) use up::print_status_page;
-
-use crate::Output;
 
 /// The subcommands of `cluster`.
 #[derive(Debug, Subcommand)]

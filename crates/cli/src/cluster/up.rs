@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use heronfield_console::Output;
+use heronfield_console::system::TerminationFlag;
 use heronfield_replica::ReplicaConfig;
+use heronfield_setup::cluster::{ClusterDirectory, ReplicaProcesses};
 use serde_json::json;
 
-use super::{ClusterDirectory, ReplicaProcesses};
-use crate::Output;
 use crate::status::ClusterMonitor;
-use crate::system::TerminationFlag;
 
 const SUPERVISION_INTERVAL: Duration = Duration::from_millis(100);
 const STOP_TIMEOUT: Duration = Duration::from_secs(10);

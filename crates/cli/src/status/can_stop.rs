@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use clap::Args;
+use heronfield_console::Output;
+use heronfield_console::parsers::parse_seconds;
 use heronfield_replica::ReplicaConfig;
 use serde::Serialize;
 
 use super::{ClusterMonitor, ReplicaReport, StatusReport};
-use crate::Output;
-use crate::parsers::parse_seconds;
 
 /// The arguments of `replica can-stop`.
 #[derive(Debug, Args)]

@@ -11,12 +11,11 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 pub use can_stop::{CanStopArguments, run_can_stop};
 use clap::Args;
+use heronfield_console::Output;
+use heronfield_console::parsers::parse_seconds;
+use heronfield_setup::cluster::ClusterDirectory;
 pub use monitor::ClusterMonitor;
 pub use report::{ReplicaReport, ReplicaState, StatusReport};
-
-use crate::Output;
-use crate::cluster::ClusterDirectory;
-use crate::parsers::parse_seconds;
 
 /// The arguments of `status`.
 #[derive(Debug, Args)]

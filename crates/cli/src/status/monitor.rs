@@ -6,14 +6,14 @@ use std::{fs, thread};
 
 use anyhow::{Context, Result};
 use heronfield_client::BankConfig;
+use heronfield_console::progress::start_spinner;
 use heronfield_protocol::{Committee, Genesis, SigningKey};
 use heronfield_replica::{
     ReplicaAddress, ReplicaConfig, STATUS_TIMEOUT, find_leader_index, query_statuses,
 };
+use heronfield_setup::cluster::ClusterDirectory;
 
 use super::{ReplicaReport, StatusReport};
-use crate::cluster::ClusterDirectory;
-use crate::progress::start_spinner;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 

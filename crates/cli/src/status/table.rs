@@ -2,10 +2,10 @@
 
 use std::fmt::{self, Display};
 
+use heronfield_console::format_table;
 use heronfield_protocol::status::{Phase, RecoveryProgress};
 
 use super::report::{EvidenceReport, ReplicaReport, ReplicaState, StatusReport};
-use crate::format_table;
 
 impl ReplicaReport {
     /// Describes why the replica is not ready. Empty if it is.

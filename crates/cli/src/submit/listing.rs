@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::Result;
+use heronfield_console::{Output, format_table};
 use heronfield_gateway::iso20022::Transaction;
 use heronfield_gateway::time::format_time;
 use heronfield_gateway::transfer_file::{RowAmount, TransferRow};
@@ -11,7 +12,6 @@ use heronfield_protocol::{AccountId, Amount, Currency, OperationId};
 use serde::Serialize;
 
 use super::Content;
-use crate::{Output, format_table};
 
 /// The number of transfers that the table shows. JSON has all of them.
 const MAX_TABLE_ROW_COUNT: usize = 20;

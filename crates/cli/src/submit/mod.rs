@@ -10,6 +10,10 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
+use heronfield_console::UnknownOutcome;
+use heronfield_console::progress::{start_byte_progress, start_item_progress};
+use heronfield_console::system::run_async;
+use heronfield_console::{Output, TextFormat};
 use heronfield_gateway::execution::{WriteStatus, get_first_created_at, get_result_name};
 use heronfield_gateway::id_index::IndexedClient;
 use heronfield_gateway::iso20022::{self, BusinessTimeZone, DirectoryCache, Document};
@@ -21,10 +25,6 @@ use result_file::ResultFile;
 use summary::Summary;
 
 use crate::bank::ConnectionOptions;
-use crate::global_options::UnknownOutcome;
-use crate::progress::{start_byte_progress, start_item_progress};
-use crate::system::run_async;
-use crate::{Output, TextFormat};
 
 const READ_BUFFER_BYTES: usize = 256 << 10;
 

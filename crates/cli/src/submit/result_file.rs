@@ -6,9 +6,8 @@ use std::io::{self, BufRead, BufReader, BufWriter, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use heronfield_console::UnknownOutcome;
 use heronfield_files::{Access, OutputFile};
-
-use crate::global_options::UnknownOutcome;
 
 /// Passes each id in a result file to a visitor, and whether its result is known.
 type ResultReader = fn(&mut dyn BufRead, &mut dyn FnMut(&str, bool)) -> io::Result<()>;

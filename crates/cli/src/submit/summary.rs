@@ -5,11 +5,10 @@ use std::fmt;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
+use heronfield_console::UnknownOutcome;
 use heronfield_gateway::execution::WriteStatus;
 use heronfield_gateway::iso20022::TransactionStatus;
 use serde::Serialize;
-
-use crate::global_options::UnknownOutcome;
 
 #[derive(Default, Serialize)]
 pub(super) struct Summary {

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use heronfield::cluster::Signal;
+use heronfield_setup::cluster::Signal;
 use serde_json::{Value, json};
 
 use crate::support::{BackgroundCommand, CommandResult, TestCluster};

@@ -6,7 +6,7 @@ use std::num::NonZeroU64;
 use std::sync::mpsc;
 use std::time::Duration;
 
-use heronfield::bench::{LoadOptions, run_bench};
+use heronfield_bench::{LoadOptions, run_bench};
 
 use crate::support::{ACCOUNT_COUNT, BackgroundCommand, TIMEOUT, TestCluster};
 

@@ -187,7 +187,7 @@ fn prefill_shared_history_and_list_resulting_balances() {
         .filter(|metadata| metadata.nlink() == 7);
     assert!(shared_files.map(|metadata| metadata.len()).sum::<u64>() >= 2_000_000);
 
-    let accounts = heronfield::accounts_file::read_accounts(
+    let accounts = heronfield_setup::accounts_file::read_accounts(
         &cluster.directory.get_accounts_path(),
         Default::default(),
     )

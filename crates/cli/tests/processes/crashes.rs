@@ -3,7 +3,7 @@
 use std::thread;
 use std::time::Duration;
 
-use heronfield::cluster::Signal;
+use heronfield_setup::cluster::Signal;
 
 use crate::support::{Load, TestCluster};
 

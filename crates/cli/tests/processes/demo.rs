@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::process::Command;
 
-use heronfield::cluster::Signal;
+use heronfield_setup::cluster::Signal;
 use tempfile::TempDir;
 
 use crate::support::{BackgroundCommand, ClusterPermit, PROGRAM, list_entries};

@@ -3,8 +3,8 @@
 use std::fs;
 use std::net::{Ipv4Addr, TcpListener};
 
-use heronfield::cluster::Signal;
 use heronfield::status::ReplicaState;
+use heronfield_setup::cluster::Signal;
 use rustix::process::{Pid, kill_process};
 use serde_json::json;
 

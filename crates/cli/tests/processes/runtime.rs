@@ -3,9 +3,9 @@
 use std::os::unix::net::UnixDatagram;
 use std::process::Command as ProcessCommand;
 
-use heronfield::cluster::Signal;
 use heronfield_client::{BankConfig, Client, WriteId};
 use heronfield_protocol::{Command, NewKey, ResultCode, SigningKey};
+use heronfield_setup::cluster::Signal;
 
 use crate::support::{BackgroundCommand, PROGRAM, TIMEOUT, TestCluster, wait_until};
 

@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::Path;
 
-use heronfield::cluster::ClusterDirectory;
+use heronfield_setup::cluster::ClusterDirectory;
 
 use crate::support::{TestCluster, list_entries, run_command};
 

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
-use heronfield::cluster::Signal;
+use heronfield_setup::cluster::Signal;
 use rand::RngExt;
 
 use super::cluster::{ChaosCluster, ProcessState};

@@ -9,9 +9,9 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use heronfield::cluster::{ClusterDirectory, ReplicaProcesses, Signal};
 use heronfield_protocol::ReplicaStatus;
 use heronfield_protocol::status::Phase;
+use heronfield_setup::cluster::{ClusterDirectory, ReplicaProcesses, Signal};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use serde::Serialize;

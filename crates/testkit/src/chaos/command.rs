@@ -8,10 +8,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use heronfield::Output;
-use heronfield::accounts_file::read_accounts;
-use heronfield::bench::LoadOptions;
-use heronfield::cluster::{ClusterDirectory, InitOptions, PortReservation, init_cluster};
+use heronfield_bench::LoadOptions;
+use heronfield_console::Output;
+use heronfield_setup::accounts_file::read_accounts;
+use heronfield_setup::cluster::{ClusterDirectory, InitOptions, PortReservation, init_cluster};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 use super::random_schedule::draw_schedule;

@@ -5,9 +5,9 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use heronfield::cluster::ClusterDirectory;
 use heronfield_protocol::{Genesis, ReplicaStatus, SigningKey};
 use heronfield_replica::{ReplicaConfig, query_statuses};
+use heronfield_setup::cluster::ClusterDirectory;
 use parking_lot::Mutex;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(40);

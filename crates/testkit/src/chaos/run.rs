@@ -10,8 +10,8 @@ use std::time::{Duration, Instant};
 use std::{fs, panic, thread};
 
 use anyhow::Result;
-use heronfield::bench::{BenchReport, LoadOptions, RunControl, run_bench};
-use heronfield::cluster::ClusterDirectory;
+use heronfield_bench::{BenchReport, LoadOptions, RunControl, run_bench};
+use heronfield_setup::cluster::ClusterDirectory;
 use serde::Serialize;
 
 use super::cluster::{ChaosCluster, Observations, Recovery};

@@ -5,8 +5,8 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use heronfield::Output;
-use heronfield::progress::start_spinner;
+use heronfield_console::Output;
+use heronfield_console::progress::start_spinner;
 use serde::Serialize;
 
 use super::{HistoryReport, LivenessOptions, MessageLog, SignatureReport, files};

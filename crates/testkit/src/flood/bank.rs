@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use heronfield::cluster::ClusterDirectory;
 use heronfield_client::BankConfig;
 use heronfield_protocol::operation::encode_operations;
 use heronfield_protocol::request::{
@@ -13,6 +12,7 @@ use heronfield_protocol::{
     AccountId, Amount, BankId, ClusterId, Command, Genesis, Operation, OperationId, Reference,
     Request, RequestHeader, Route, SessionId, SigningKey, Timestamp, Transfer,
 };
+use heronfield_setup::cluster::ClusterDirectory;
 use heronfield_transport::{ConnectionKind, Hello, MAX_INJECTED_DELAY};
 
 use super::sender::{Flood, build_stream, send_frames};

@@ -19,7 +19,7 @@ const RECORD_HEADER: [u8; 5] = [22, 3, 1, 0x40, 0];
 
 /// Keeps opening connections to `addresses`.
 pub(super) fn open_connections(addresses: Vec<String>) -> Result<Flood> {
-    heronfield::system::raise_file_limit(2 * MAX_CONNECTION_COUNT as u64)?;
+    heronfield_console::system::raise_file_limit(2 * MAX_CONNECTION_COUNT as u64)?;
     let (guard, stop_signal) = mpsc::channel::<()>();
     let counters = Arc::<Counters>::default();
     let flood = Flood {

@@ -12,8 +12,8 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::{Args, ValueEnum};
-use heronfield::Output;
-use heronfield::cluster::ClusterDirectory;
+use heronfield_console::Output;
+use heronfield_setup::cluster::ClusterDirectory;
 use serde::Serialize;
 
 use self::bank::FloodingBank;

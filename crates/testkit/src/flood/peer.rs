@@ -1,10 +1,10 @@
 //! The floods of a replica, sent with its keys while its own process is down.
 
 use anyhow::Result;
-use heronfield::cluster::ClusterDirectory;
 use heronfield_protocol::peer_message::MAX_PEER_MESSAGE_BYTES;
 use heronfield_protocol::{BankId, Genesis, Height, PeerMessage, View, encode_value};
 use heronfield_replica::{ReplicaConfig, ReplicaKeys};
+use heronfield_setup::cluster::ClusterDirectory;
 use heronfield_state::{TransferMessage, TransferRequest};
 use heronfield_transport::{ConnectionKind, Hello};
 

@@ -9,12 +9,12 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use heronfield::cluster::ClusterDirectory;
 use heronfield_client::{BankConfig, CallResult, Client};
 use heronfield_ledger::OpeningAccount;
 use heronfield_protocol::{
     AccountId, Amount, Command, Operation, OperationId, Reference, Timestamp, Transfer,
 };
+use heronfield_setup::cluster::ClusterDirectory;
 
 use super::{Attempt, RedatingTraffic};
 use crate::chaos::{ChaosCluster, LoadHandle};

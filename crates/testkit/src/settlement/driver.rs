@@ -4,12 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use anyhow::{Context, Result};
-use heronfield::cluster::ClusterDirectory;
 use heronfield_client::{BankConfig, WriteId};
 use heronfield_protocol::{
     AccountAmount, AccountId, ActivityQuery, Amount, BankId, Command, Currency, GovernanceAction,
     Operation, SigningKey, Timestamp,
 };
+use heronfield_setup::cluster::ClusterDirectory;
 
 use super::feed::FeedProgress;
 use super::member::{AnsweredCall, Member};

@@ -8,10 +8,10 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use heronfield::accounts_file::read_accounts;
-use heronfield::cluster::ClusterDirectory;
 use heronfield_model::Model;
 use heronfield_protocol::{AccountState, Amount, Genesis};
+use heronfield_setup::accounts_file::read_accounts;
+use heronfield_setup::cluster::ClusterDirectory;
 
 use super::driver::{Answers, BANK_IDS, Driver};
 use super::feed::{ReceivedFeed, check_records, merge_feeds};

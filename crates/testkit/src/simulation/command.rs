@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use clap::{Args, ValueEnum};
-use heronfield::Output;
-use heronfield::progress::start_item_progress;
+use heronfield_console::Output;
+use heronfield_console::progress::start_item_progress;
 use parking_lot::Mutex;
 use serde::Serialize;
 

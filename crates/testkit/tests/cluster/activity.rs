@@ -6,8 +6,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 
 use anyhow::Result;
-use heronfield::system::run_async;
 use heronfield_client::{BankConfig, Client, QueryError};
+use heronfield_console::system::run_async;
 use heronfield_protocol::{AccountId, Amount, Timestamp};
 use heronfield_testkit::chaos::{ChaosCluster, Target};
 use serde::Deserialize;

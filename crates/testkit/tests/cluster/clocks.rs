@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use heronfield::system::run_async;
 use heronfield_client::{BankConfig, Client, WriteId};
+use heronfield_console::system::run_async;
 use heronfield_protocol::status::Phase;
 use heronfield_protocol::{AccountId, Amount, Command, Hold, Operation, ResultCode, Transfer};
 use heronfield_testkit::chaos::ChaosCluster;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use heronfield::bench::BankRange;
+use heronfield_bench::BankRange;
 use heronfield_testkit::chaos::ChaosCluster;
 use heronfield_testkit::flood::FloodKind;
 

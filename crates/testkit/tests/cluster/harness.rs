@@ -6,9 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use heronfield::bench::{BankRange, LoadOptions};
-use heronfield::cluster::{InitOptions, PortReservation, init_cluster};
+use heronfield_bench::{BankRange, LoadOptions};
 use heronfield_protocol::ReplicaStatus;
+use heronfield_setup::cluster::{InitOptions, PortReservation, init_cluster};
 use heronfield_testkit::chaos::{
     Action, ChaosCluster, ChaosReport, ChaosSetup, LoadHandle, Target, run_scenario,
 };

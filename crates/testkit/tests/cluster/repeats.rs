@@ -1,10 +1,10 @@
 //! Payments that are resent under a later date while their ids expire.
 
 use anyhow::Result;
-use heronfield::accounts_file::read_accounts;
-use heronfield::bench::BankRange;
+use heronfield_bench::BankRange;
 use heronfield_client::{BankConfig, Client};
 use heronfield_protocol::{BankId, Event, ResultCode};
+use heronfield_setup::accounts_file::read_accounts;
 use heronfield_testkit::chaos::{ChaosCluster, Target};
 use heronfield_testkit::redating::RedatingLoad;
 use pollster::block_on;

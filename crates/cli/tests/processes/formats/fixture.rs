@@ -3,10 +3,10 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use heronfield::cluster::PortReservation;
 use heronfield::status::{ClusterMonitor, ReplicaReport};
 use heronfield_protocol::status::Phase;
 use heronfield_replica::ReplicaConfig;
+use heronfield_setup::cluster::PortReservation;
 use serde_json::Value;
 use tempfile::TempDir;
 

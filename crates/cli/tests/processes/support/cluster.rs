@@ -6,10 +6,10 @@ use std::num::NonZeroUsize;
 use std::sync::{Condvar, Mutex};
 use std::{fs, thread};
 
-use heronfield::cluster::{ClusterDirectory, PortReservation, ReplicaProcesses};
 use heronfield::status::{ClusterMonitor, ReplicaReport, StatusReport};
 use heronfield_client::{BankConfig, Client};
 use heronfield_replica::ReplicaConfig;
+use heronfield_setup::cluster::{ClusterDirectory, PortReservation, ReplicaProcesses};
 use tempfile::TempDir;
 
 use super::{CommandResult, PROGRAM, TIMEOUT, run_command};

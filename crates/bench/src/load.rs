@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use crossbeam_channel::{Receiver, Sender, TryRecvError};
 use hashbrown::HashSet;
+use heronfield_console::progress::start_spinner;
 use smallvec::smallvec;
 
 use super::accounts::AccountTable;
@@ -19,7 +20,6 @@ use super::profile::{Population, ProfileStream};
 use super::recorder::Recorder;
 use super::resender::Resender;
 use super::trace::{TraceReader, TraceStreams};
-use crate::progress::start_spinner;
 
 /// Arrivals are refused while this many calls are in flight or unresolved, which bounds memory
 /// under overload.

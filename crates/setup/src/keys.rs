@@ -5,14 +5,13 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use clap::Subcommand;
+use heronfield_console::Output;
+use heronfield_console::json_file::create_json_file;
+use heronfield_console::parsers::parse_bank_id;
 use heronfield_files::{Access, create_private_directories};
 use heronfield_protocol::{BankId, Bic, GenesisBank, GenesisReplica, PublicKey, SigningKey};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-
-use crate::Output;
-use crate::json_file::create_json_file;
-use crate::parsers::parse_bank_id;
 
 pub(super) const CONSENSUS_KEY_NAME: &str = "consensus.key";
 pub(super) const OPERATOR_KEY_NAME: &str = "operator.key";

@@ -6,6 +6,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::Args;
+use heronfield_console::TextFormat;
+use heronfield_console::progress::start_spinner;
 use heronfield_files::{create_private_directories, defer_syncs, sync_file_system};
 use heronfield_protocol::genesis::MAX_REPLICA_COUNT;
 use heronfield_protocol::{BankId, Genesis, Parameters, ReplicaIndex, Timestamp};
@@ -14,10 +16,8 @@ use rayon::prelude::*;
 
 use super::ClusterDirectory;
 use super::topology::{Topology, TopologyOptions};
-use crate::TextFormat;
 use crate::accounts_file::{OpeningAccount, generate_accounts, read_accounts, write_accounts};
-use crate::progress::start_spinner;
-use crate::setup::{
+use crate::{
     ParameterOptions, apply_overrides, assemble_genesis, generate_bank_keys, generate_replica_keys,
     parse_override, write_bank_config, write_opening_state, write_replica_configs,
 };
@@ -61,7 +61,7 @@ pub struct InitOptions {
     #[arg(long, value_name = "SIZE")]
     pub retention: Option<ByteSize>,
     /// The date of the genesis file; a write dated earlier is too_old
-    #[arg(long, value_name = "TIME", default_value = "2000-01-01T00:00:00Z", value_parser = crate::parsers::parse_timestamp)]
+    #[arg(long, value_name = "TIME", default_value = "2000-01-01T00:00:00Z", value_parser = heronfield_console::parsers::parse_timestamp)]
     pub genesis_time: Timestamp,
     /// Genesis parameters.
     #[command(flatten)]
@@ -74,7 +74,7 @@ pub struct InitOptions {
 impl InitOptions {
     /// Parses options as `cluster init` does, without the directory.
     pub fn parse_options<'a>(arguments: impl IntoIterator<Item = &'a str>) -> Result<Self> {
-        crate::parsers::parse_arguments(arguments)
+        heronfield_console::parsers::parse_arguments(arguments)
     }
 
     fn build_parameters(&self) -> Result<Parameters> {

@@ -2,7 +2,7 @@
 
 use hashbrown::HashMap;
 
-use crate::bench::accounts::{AccountReference, AccountTable};
+use crate::accounts::{AccountReference, AccountTable};
 
 /// An account of `accounts.csv`, and the bank index of its owner if that bank is selected.
 pub(super) type OwnedAccount = (AccountReference, Option<u32>);

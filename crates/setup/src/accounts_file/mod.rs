@@ -12,13 +12,12 @@ use std::io::{Read, Write};
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
+use heronfield_console::progress::start_byte_progress;
 use heronfield_files::{Access, OutputFile};
 use heronfield_gateway::table::{Cell, Column, TableError, TableOptions, TableReader};
 pub use heronfield_ledger::OpeningAccount;
 use heronfield_protocol::{AccountId, Amount, BankId, Currency};
 use rayon::prelude::*;
-
-use crate::progress::start_byte_progress;
 
 const COLUMNS: [Column; 5] = [
     Column::new_required("account_id"),

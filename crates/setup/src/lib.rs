@@ -7,6 +7,8 @@
 //!
 //! `cluster init` performs the same steps for every member of a test network.
 
+pub mod accounts_file;
+pub mod cluster;
 mod genesis;
 mod keys;
 mod member;

@@ -1,5 +1,5 @@
 use super::*;
-use crate::bench::BankRange;
+use crate::BankRange;
 
 fn generate_arrivals(profile: Profile, table: &AccountTable, arrival_count: usize) -> Vec<Arrival> {
     ProfileStream::new(&Population::build_for_profile(profile, table), 70_000.0, 1)

@@ -7,12 +7,12 @@ use std::path::Path;
 use anyhow::{Result, ensure};
 use heronfield_gateway::table::TableOptions;
 use heronfield_protocol::Currency;
+use heronfield_setup::accounts_file::read_accounts;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 
 use super::BankRange;
-use crate::accounts_file::read_accounts;
 
 const UNKNOWN_INDEX: u32 = u32::MAX;
 

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use hashbrown::HashSet;
+use heronfield_console::progress::{start_item_progress, start_spinner};
 use heronfield_protocol::{Amount, ResultCode};
 use smallvec::smallvec;
 
@@ -11,7 +12,6 @@ use super::accounts::{AccountReference, AccountTable};
 use super::banks::{Banks, RunClock};
 use super::call::{Answer, Arrival, Call, CompletedArrival};
 use super::recorder::Recorder;
-use crate::progress::{start_item_progress, start_spinner};
 
 const READS_PER_SUBMISSION: usize = 1000;
 /// The time between two banks' warm-up reads.

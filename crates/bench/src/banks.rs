@@ -6,13 +6,13 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail, ensure};
 use crossbeam_channel::Sender;
 use heronfield_client::{BankConfig, Client, ClientPool, Limits};
+use heronfield_console::progress::start_item_progress;
+use heronfield_console::system::raise_file_limit;
 use heronfield_protocol::{Genesis, Operation, Reference, Timestamp};
+use heronfield_setup::cluster::ClusterDirectory;
 use smallvec::SmallVec;
 
 use super::call::{Answer, Arrival, Call, CompletedArrival};
-use crate::cluster::ClusterDirectory;
-use crate::progress::start_item_progress;
-use crate::system::raise_file_limit;
 
 /// Open files beyond the connections: pollers, timers and output files.
 const SPARE_FILE_COUNT: usize = 256;

@@ -5,6 +5,9 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::{Args, Subcommand};
+use heronfield_console::Output;
+use heronfield_console::TextFormat;
+use heronfield_console::json_file::read_json_file;
 use heronfield_gateway::iso20022::BusinessTimeZone;
 use heronfield_gateway::time::format_time;
 use heronfield_protocol::{Genesis, GenesisBank, GenesisReplica, Parameters, Timestamp};
@@ -12,10 +15,7 @@ use serde_json::json;
 
 use super::opening_state::compute_opening_root;
 use super::{Descriptor, apply_overrides, parse_override};
-use crate::Output;
-use crate::TextFormat;
 use crate::accounts_file::{OpeningAccount, read_accounts};
-use crate::json_file::read_json_file;
 
 /// The subcommands of `genesis`.
 #[derive(Debug, Subcommand)]

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use heronfield_console::progress::{start_byte_progress, start_spinner};
 use heronfield_files::create_temporary_directory;
 use heronfield_ledger::{HashSeed, Tables};
 use heronfield_protocol::{Digest, Genesis};
@@ -14,7 +15,6 @@ use rayon::prelude::*;
 use tempfile::TempDir;
 
 use crate::accounts_file::OpeningAccount;
-use crate::progress::{start_byte_progress, start_spinner};
 
 /// Prefilled history ends this long before the genesis block.
 const HISTORY_AGE: Duration = Duration::from_secs(86_400);

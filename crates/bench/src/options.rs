@@ -6,10 +6,10 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use clap::Args;
+use heronfield_console::parsers::{parse_seconds, parse_timestamp};
 use heronfield_protocol::Timestamp;
 
 use super::Profile;
-use crate::parsers::{parse_seconds, parse_timestamp};
 
 const DEFAULT_RATE: NonZeroU64 = NonZeroU64::new(25_000).unwrap();
 const DEFAULT_PROFILE_DURATION: Duration = Duration::from_secs(10);

@@ -8,7 +8,7 @@ use hashbrown::HashSet;
 use heronfield_gateway::table::TableError;
 
 use super::TraceReader;
-use crate::bench::call::Arrival;
+use crate::call::Arrival;
 
 /// Rows cross to the generator threads in chunks of this size, over all streams together.
 const CHUNK_ROW_COUNT: usize = 4096;
@@ -18,14 +18,14 @@ const READ_AHEAD_CHUNK_COUNT: usize = 256;
 const MAX_GROUP_SIZE: usize = 1000;
 
 /// The rows of a trace. All rows of one bank are in one stream, so they keep their order.
-pub(in crate::bench) struct TraceStreams {
+pub(crate) struct TraceStreams {
     streams: Vec<Receiver<Vec<Arrival>>>,
     reader_thread: JoinHandle<Result<HashSet<u64>, TableError>>,
 }
 
 impl TraceStreams {
     /// Starts to parse the rows that are scheduled before `end_us`.
-    pub(in crate::bench) fn start_reader(
+    pub(crate) fn start_reader(
         reader: TraceReader,
         stream_count: usize,
         end_us: u64,
@@ -43,14 +43,12 @@ impl TraceStreams {
     }
 
     /// Returns one iterator per stream. Each blocks until its next row is parsed.
-    pub(in crate::bench) fn list_streams(
-        &self,
-    ) -> impl Iterator<Item = impl Iterator<Item = Arrival>> {
+    pub(crate) fn list_streams(&self) -> impl Iterator<Item = impl Iterator<Item = Arrival>> {
         self.streams.iter().map(|chunks| chunks.iter().flatten())
     }
 
     /// Returns the accounts that other processes credit, or the error that ended the trace early.
-    pub(in crate::bench) fn stop_reader(self) -> Result<HashSet<u64>, TableError> {
+    pub(crate) fn stop_reader(self) -> Result<HashSet<u64>, TableError> {
         drop(self.streams);
         self.reader_thread
             .join()

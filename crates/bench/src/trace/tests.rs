@@ -1,5 +1,5 @@
 use super::*;
-use crate::bench::BankRange;
+use crate::BankRange;
 
 /// Opens `rows`, in which `ID` stands for one fixed id, for two banks with six accounts.
 fn open_trace(rows: &str, bank_range: Option<BankRange>) -> Result<TraceReader, TableError> {

@@ -14,9 +14,9 @@ use crate::Output;
 /// Tells a script that a write may have been applied. 1 is any other failure and 2 a usage error.
 const EXIT_CODE_OUTCOME_UNKNOWN: u8 = 3;
 
-/// As an error or the context of one, selects [`EXIT_CODE_OUTCOME_UNKNOWN`].
+/// As an error or the context of one, selects the exit code for an unknown outcome.
 #[derive(Debug)]
-pub(crate) struct UnknownOutcome(pub String);
+pub struct UnknownOutcome(pub String);
 
 impl fmt::Display for UnknownOutcome {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {

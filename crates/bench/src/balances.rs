@@ -117,7 +117,7 @@ impl BalanceModel {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::bench::accounts::AccountTable;
+    use crate::accounts::AccountTable;
 
     fn build_answer(result: ResultCode, sequence: u64) -> Answer {
         Answer::Result {

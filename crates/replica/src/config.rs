@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use heronfield_files::{Access, replace_file};
+use heronfield_ordering::ConsensusConfig;
 use heronfield_protocol::{Genesis, ReplicaIndex, SigningKey};
-use heronfield_recovery::ConsensusConfig;
 use heronfield_transport::MAX_INJECTED_DELAY;
 use serde::{Deserialize, Serialize};
 

@@ -5,8 +5,8 @@ use std::path::Path;
 use std::sync::Arc;
 
 use heronfield_files::{create_private_directories, restrict_directory, transfer_empty_directory};
+use heronfield_ordering::create_voting_record;
 use heronfield_protocol::Genesis;
-use heronfield_recovery::create_voting_record;
 use heronfield_storage::{DataDirectory, FileSystem, Identity, OsFileSystem};
 
 use crate::{ReplicaConfig, ReplicaError};

@@ -3,8 +3,8 @@
 use std::io;
 use std::path::PathBuf;
 
+use heronfield_ordering::WalStageError;
 use heronfield_protocol::genesis::GenesisError;
-use heronfield_recovery::WalStageError;
 use heronfield_state::StateError;
 use heronfield_storage::{DataDirectoryError, WalError};
 use heronfield_transport::TransportError;

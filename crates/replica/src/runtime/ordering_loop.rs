@@ -6,13 +6,13 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use heronfield_ordering::{
+    OrderingAction, OrderingInput, OrderingStage, Persisted, VerificationResult,
+};
 use heronfield_protocol::authenticator::SessionCredential;
 use heronfield_protocol::encoding::encode_into;
 use heronfield_protocol::{
     PeerMessage, ReplicaIndex, StateCommand, StateEvent, VerifiedRequest, decode_value,
-};
-use heronfield_recovery::{
-    OrderingAction, OrderingInput, OrderingStage, Persisted, VerificationResult,
 };
 use heronfield_transport::{CloseReason, ConnectionId, Connections, Handler, Peer};
 

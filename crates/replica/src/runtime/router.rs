@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use crossbeam_channel::Sender;
+use heronfield_ordering::WalCommand;
 use heronfield_protocol::bank_message::AddressedMessage;
 use heronfield_protocol::{BankId, ClusterId, Now, PublicKey, ReplicaIndex};
-use heronfield_recovery::WalCommand;
 use heronfield_state::{BankKeys, StageId, StateInput};
 use heronfield_transport::LoopHandle;
 use parking_lot::RwLock;

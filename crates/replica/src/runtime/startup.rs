@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use crossbeam_channel::{Receiver, bounded, unbounded};
+use heronfield_ordering::{OrderingSetup, OrderingStage, WalCommand, WalStage};
 use heronfield_protocol::{Genesis, SigningKey};
-use heronfield_recovery::{OrderingSetup, OrderingStage, WalCommand, WalStage};
 use heronfield_state::{StageId, StateConfig};
 use heronfield_storage::FileSystem;
 use heronfield_transport::{

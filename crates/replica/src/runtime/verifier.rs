@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use crossbeam_channel::{Receiver, Sender, unbounded};
-use heronfield_recovery::VerificationJob;
+use heronfield_ordering::VerificationJob;
 
 use super::ordering_loop::OrderingCommand;
 use super::router::Router;

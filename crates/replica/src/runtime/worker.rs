@@ -7,9 +7,9 @@ use std::time::Instant;
 use bytes::Bytes;
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
 use heronfield_ledger::{FeedBlock, HashSeed, Subscriptions};
+use heronfield_ordering::{WalCommand, WalStage};
 use heronfield_protocol::bank_message::AddressedMessage;
 use heronfield_protocol::encode_value;
-use heronfield_recovery::{WalCommand, WalStage};
 use heronfield_state::{StageId, StateAction, StateInput, StateStage};
 
 use super::ordering_loop::OrderingCommand;

@@ -37,7 +37,7 @@ pub(super) struct VoteEviction {
 impl VoteEviction {
     pub(super) fn new(replica_count: usize) -> Self {
         Self {
-            window_block_count: heronfield_recovery::ConsensusConfig::default().window_block_count,
+            window_block_count: heronfield_ordering::ConsensusConfig::default().window_block_count,
             view: None,
             observed_commits: VecDeque::new(),
             peers: vec![PeerState::default(); replica_count],

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use heronfield_recovery::OrderingInput;
+use heronfield_ordering::OrderingInput;
 use heronfield_state::StageId;
 
 use super::process::Stage;

@@ -5,8 +5,8 @@
 
 use std::time::Duration;
 
+use heronfield_ordering::{OrderingAction, OrderingInput};
 use heronfield_protocol::{PeerMessage, StateCommand};
-use heronfield_recovery::{OrderingAction, OrderingInput};
 use heronfield_simulated_disk::DiskStatistics;
 use heronfield_state::{StateAction, StateInput};
 

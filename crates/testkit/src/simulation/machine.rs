@@ -3,8 +3,8 @@
 use std::path::Path;
 use std::time::Duration;
 
+use heronfield_ordering::create_voting_record;
 use heronfield_protocol::{Now, ReplicaIndex, Timestamp};
-use heronfield_recovery::create_voting_record;
 use heronfield_simulated_disk::{DiskSnapshot, SimulatedDisk};
 use heronfield_storage::DataDirectory;
 

@@ -5,12 +5,12 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use heronfield_protocol::authenticator::SessionCredential;
-use heronfield_protocol::{BankMessage, Now, ReplicaIndex, VerifiedRequest};
-use heronfield_recovery::{
+use heronfield_ordering::{
     OrderingAction, OrderingInput, OrderingSetup, OrderingStage, Persisted, VerificationJob,
     VerificationResult, WalCommand, WalStage,
 };
+use heronfield_protocol::authenticator::SessionCredential;
+use heronfield_protocol::{BankMessage, Now, ReplicaIndex, VerifiedRequest};
 use heronfield_replica::policy::{Charge, KeyDirectory, TransferStage, compute_bank_loop_count};
 use heronfield_safety::VotingRecord;
 use heronfield_state::{StageId, StateAction, StateConfig, StateInput, StateStage, build_stages};

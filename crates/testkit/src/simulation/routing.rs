@@ -3,12 +3,12 @@
 use std::hash::Hash;
 use std::time::Duration;
 
+use heronfield_ordering::{OrderingAction, OrderingInput, Persisted};
 use heronfield_protocol::bank_message::AddressedMessage;
 use heronfield_protocol::{
     BankId, BankMessage, PeerMessage, RefusalReason, ReplicaIndex, StateCommand, StateEvent,
     decode_value, encode_value,
 };
-use heronfield_recovery::{OrderingAction, OrderingInput, Persisted};
 use heronfield_replica::policy::{
     Charge, ConnectionTable, can_queue_peer_message, can_queue_transfer_message,
     get_bank_loop_index,

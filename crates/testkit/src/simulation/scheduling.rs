@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use heronfield_recovery::{OrderingAction, OrderingInput};
+use heronfield_ordering::{OrderingAction, OrderingInput};
 use heronfield_state::StageId;
 
 use super::hardware::Work;

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
+use heronfield_ordering::{ConsensusConfig, OrderingAction, OrderingInput};
 use heronfield_protocol::{
     Genesis, PeerMessage, Signed, SignedStatement, StateEvent, Statement, Timestamp,
 };
-use heronfield_recovery::{ConsensusConfig, OrderingAction, OrderingInput};
 
 use super::{NodeId, Simulation};
 

@@ -4,8 +4,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use heronfield_client::Limits;
+use heronfield_ordering::ConsensusConfig;
 use heronfield_protocol::{Parameters, ReplicaIndex};
-use heronfield_recovery::ConsensusConfig;
 use heronfield_state::StateConfig;
 use heronfield_storage::WalConfig;
 

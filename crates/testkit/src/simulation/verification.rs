@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use heronfield_client::session::Input;
+use heronfield_ordering::WalStage;
 use heronfield_protocol::{PeerMessage, encode_value};
-use heronfield_recovery::WalStage;
 
 use super::cluster_keys::list_opening_accounts;
 use super::machine::WAL_PATH;

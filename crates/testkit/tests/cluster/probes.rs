@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use heronfield_client::BankConfig;
+use heronfield_ordering::WalStage;
 use heronfield_protocol::operation::encode_operations;
 use heronfield_protocol::{
     AccountId, BankId, BankMessage, Genesis, Operation, Prepare, RefusalReason, Request,
     RequestHeader, Route, SessionId, Signed, SignedStatement, SigningKey, Statement, Timestamp,
     decode_value,
 };
-use heronfield_recovery::WalStage;
 use heronfield_storage::{OsFileSystem, Wal, WalAppend, WalConfig, WalRecovery};
 use heronfield_testkit::chaos::{ChaosCluster, Target, copy_directory};
 use heronfield_testkit::check::ReceivedStatement;

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
+use heronfield_ordering::OrderingInput;
 use heronfield_protocol::peer_message::{HandshakeResponse, WitnessedVotes};
 use heronfield_protocol::{BlockRef, Digest, Height, PeerMessage, Prepare, ReplicaIndex};
-use heronfield_recovery::OrderingInput;
 
 use crate::cluster::Cluster;
 

@@ -6,9 +6,9 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
+use heronfield_ordering::view_reset::{Plan, PlanError, Report};
+use heronfield_ordering::{ConsensusConfig, OrderingAction, OrderingInput};
 use heronfield_protocol::*;
-use heronfield_recovery::view_reset::{Plan, PlanError, Report};
-use heronfield_recovery::{ConsensusConfig, OrderingAction, OrderingInput};
 use heronfield_testkit::simulation::{Crash, DialTiming, Settings, Simulation};
 
 pub const REPLICA_COUNT: usize = 7;

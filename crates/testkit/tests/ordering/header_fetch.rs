@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
+use heronfield_ordering::OrderingInput;
 use heronfield_protocol::{Block, Digest, PeerMessage, ReplicaIndex};
-use heronfield_recovery::OrderingInput;
 
 use crate::cluster::{Cluster, REPLICA_COUNT};
 use crate::{ALL, SECOND, get_follower, list_all_except};

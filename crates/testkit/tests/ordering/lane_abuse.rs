@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
+use heronfield_ordering::{ConsensusConfig, OrderingInput};
 use heronfield_protocol::{PeerMessage, ReplicaIndex, Route};
-use heronfield_recovery::{ConsensusConfig, OrderingInput};
 use heronfield_testkit::lies::Lie;
 use heronfield_testkit::simulation::{Hardware, Settings};
 

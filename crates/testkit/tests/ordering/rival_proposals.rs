@@ -4,9 +4,9 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use heronfield_ordering::OrderingInput;
 use heronfield_protocol::peer_message::Proposal;
 use heronfield_protocol::{Block, BlockHeader, Height, PeerMessage, ReplicaIndex, Timestamp};
-use heronfield_recovery::OrderingInput;
 
 use crate::cluster::Cluster;
 use crate::{ALL, SECOND, get_follower, list_all_except};

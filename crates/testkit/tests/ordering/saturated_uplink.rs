@@ -4,8 +4,8 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use heronfield_ordering::OrderingInput;
 use heronfield_protocol::{PeerMessage, ReplicaIndex};
-use heronfield_recovery::OrderingInput;
 use heronfield_testkit::simulation::{Hardware, Settings};
 
 use crate::cluster::{Cluster, build_settings};

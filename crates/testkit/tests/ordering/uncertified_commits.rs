@@ -5,8 +5,8 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use heronfield_ordering::{ConsensusConfig, OrderingInput};
 use heronfield_protocol::*;
-use heronfield_recovery::{ConsensusConfig, OrderingInput};
 
 use crate::cluster::Cluster;
 use crate::{ALL, SECOND, assert_max_latency, get_follower};

@@ -5,9 +5,9 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
+use heronfield_ordering::OrderingInput;
 use heronfield_protocol::status::Phase;
 use heronfield_protocol::{Block, BlockHeader, PeerMessage, ReplicaIndex};
-use heronfield_recovery::OrderingInput;
 use heronfield_testkit::simulation::{Crash, Settings, Simulation};
 
 use crate::scenario::{SECOND, Scenario, start_cluster, start_cluster_with};

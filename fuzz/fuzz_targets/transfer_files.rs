@@ -2,9 +2,9 @@
 
 #![no_main]
 
-use heronfield_gateway::iso20022::{BusinessTimeZone, read_document};
-use heronfield_gateway::table::TableOptions;
-use heronfield_gateway::transfer_file::read_rows;
+use heronfield_interchange::iso20022::{BusinessTimeZone, read_document};
+use heronfield_interchange::table::TableOptions;
+use heronfield_interchange::transfer_file::read_rows;
 
 const HEADER: &[u8] = b"id,created_at,debit_account,credit_account,amount,currency,reference\n";
 

@@ -9,7 +9,7 @@ use clap::Args;
 use heronfield_console::parsers::parse_id;
 use heronfield_console::progress::start_item_progress;
 use heronfield_console::{Output, TextFormat, format_table};
-use heronfield_gateway::time::format_time;
+use heronfield_interchange::time::format_time;
 use heronfield_ledger::{HashSeed, Tables};
 use heronfield_protocol::money::format_minor_units;
 use heronfield_protocol::record::decode_records;

@@ -10,7 +10,7 @@ use clap::{Args, Subcommand};
 use heronfield_console::Output;
 use heronfield_console::progress::start_item_progress;
 use heronfield_files::restrict_directory;
-use heronfield_gateway::time::format_time;
+use heronfield_interchange::time::format_time;
 use heronfield_protocol::Checkpoint;
 use heronfield_replica::{ReplicaConfig, open_data_directory};
 use heronfield_storage::{FileSystem, OsFileSystem, create_directory_durably};

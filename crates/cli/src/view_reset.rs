@@ -9,7 +9,7 @@ use clap::{Args, Subcommand};
 use heronfield_console::Output;
 use heronfield_console::json_file::{create_json_file, read_json_file};
 use heronfield_files::{Access, create_file};
-use heronfield_gateway::time::format_time;
+use heronfield_interchange::time::format_time;
 use heronfield_ordering::WalStage;
 use heronfield_ordering::view_reset::{Plan, Report, StoppedReplica};
 use heronfield_protocol::{Genesis, SigningKey, StableCertificate, Timestamp};

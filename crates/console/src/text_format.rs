@@ -2,8 +2,8 @@
 
 use clap::Args;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use heronfield_gateway::table::{DecimalSeparator, TableOptions};
-use heronfield_gateway::text::Encoding;
+use heronfield_interchange::table::{DecimalSeparator, TableOptions};
+use heronfield_interchange::text::Encoding;
 
 /// How the text and the amounts of a file are written.
 #[derive(Clone, Debug, Default, Args)]

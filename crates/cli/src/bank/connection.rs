@@ -10,7 +10,7 @@ use heronfield_client::{BankConfig, Client, ClientError, Limits};
 use heronfield_console::parsers::parse_seconds;
 use heronfield_console::progress::start_spinner;
 use heronfield_console::system::run_async;
-use heronfield_gateway::id_index::IndexedClient;
+use heronfield_interchange::id_index::IndexedClient;
 use heronfield_protocol::{AccountId, AccountState, Detail, Operation, Outcome, ResultCode};
 
 use crate::status::ClusterMonitor;

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use anyhow::Result;
 use heronfield_console::{Output, format_table};
-use heronfield_gateway::iso20022::Transaction;
-use heronfield_gateway::time::format_time;
-use heronfield_gateway::transfer_file::{RowAmount, TransferRow};
+use heronfield_interchange::iso20022::Transaction;
+use heronfield_interchange::time::format_time;
+use heronfield_interchange::transfer_file::{RowAmount, TransferRow};
 use heronfield_protocol::money::format_minor_units;
 use heronfield_protocol::{AccountId, Amount, Currency, OperationId};
 use serde::Serialize;

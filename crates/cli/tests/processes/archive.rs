@@ -5,7 +5,7 @@ mod refill;
 
 use std::fs;
 
-use heronfield_gateway::time::parse_time;
+use heronfield_interchange::time::parse_time;
 use heronfield_protocol::{Command, Operation};
 use heronfield_state::parse_segment_name;
 use serde_json::json;

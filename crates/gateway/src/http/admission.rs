@@ -7,12 +7,12 @@ use axum::body::Body;
 use axum::extract::{DefaultBodyLimit, Request, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::Response;
+use heronfield_interchange::text::Quoted;
 use heronfield_protocol::Digest;
 use tower_service::Service;
 
 use super::body::BodyBudget;
 use super::problem::{Problem, convert_to_problem};
-use crate::text::Quoted;
 
 const MIN_TOKEN_LENGTH: usize = 16;
 const MAX_JSON_BYTES: u32 = 8 << 20;

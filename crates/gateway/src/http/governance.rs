@@ -4,6 +4,8 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
 use heronfield_client::WriteId;
+use heronfield_interchange::governance::{ProposalFile, build_approved_write};
+use heronfield_interchange::versioned_file::VersionedFile;
 use heronfield_protocol::genesis::MAX_REPLICA_COUNT;
 use heronfield_protocol::{Approval, BankId};
 use serde::Deserialize;
@@ -14,8 +16,6 @@ use super::SharedGateway;
 use super::problem::Problem;
 use super::values::{KeyText, SignatureText};
 use super::writes::{WriteResponse, WriteResult, build_response};
-use crate::governance::{ProposalFile, build_approved_write};
-use crate::versioned_file::VersionedFile;
 
 /// The files that `heronfield governance propose` and `approve` write, unchanged.
 #[derive(Deserialize, ToSchema)]

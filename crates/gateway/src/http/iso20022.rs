@@ -6,14 +6,14 @@ use axum::body::Bytes;
 use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
+use heronfield_interchange::execution::run_blocking;
+use heronfield_interchange::iso20022::{
+    BusinessTimeZone, IsoError, process_document, read_document, write_status_report,
+};
+use heronfield_interchange::text::decode_text;
 
 use super::SharedGateway;
 use super::problem::Problem;
-use crate::execution::run_blocking;
-use crate::iso20022::{
-    BusinessTimeZone, IsoError, process_document, read_document, write_status_report,
-};
-use crate::text::decode_text;
 
 pub(super) const PATH: &str = "/v1/iso20022";
 

@@ -26,6 +26,8 @@ use axum::http::StatusCode;
 use axum::routing::get;
 use axum::{Json, Router};
 use heronfield_client::Client;
+use heronfield_interchange::id_index::IndexedClient;
+use heronfield_interchange::iso20022::DirectoryCache;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
@@ -38,8 +40,6 @@ pub use server::{Server, ServerError, TlsFiles};
 pub use statements::StatementEntry;
 
 use self::problem::Problem;
-use crate::id_index::IndexedClient;
-use crate::iso20022::DirectoryCache;
 
 const MAX_STREAM_COUNT: usize = 256;
 

@@ -10,13 +10,13 @@ use axum::handler::Handler;
 use axum_server::Handle;
 use axum_server::accept::NoDelayAcceptor;
 use axum_server::tls_rustls::{RustlsAcceptor, RustlsConfig};
+use heronfield_interchange::id_index::IndexedClient;
 use hyper_util::rt::TokioTimer;
 use tokio::net::TcpSocket;
 use tokio::sync::watch;
 
 use super::admission::{Admission, admit_request};
 use super::{Token, build_router};
-use crate::id_index::IndexedClient;
 
 /// How long a connection may stay idle, or take to send the headers of a request.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(120);
@@ -117,7 +117,7 @@ impl Server {
         can_change_keys: bool,
         shutdown: impl Future<Output = ()> + Send + 'static,
     ) -> io::Result<()> {
-        crate::iso20022::BusinessTimeZone::from_client(client.get_client())
+        heronfield_interchange::iso20022::BusinessTimeZone::from_client(client.get_client())
             .map_err(io::Error::other)?;
         let handle = Handle::new();
         let mut server = axum_server::from_tcp(self.listener)?

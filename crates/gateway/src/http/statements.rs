@@ -8,6 +8,9 @@ use axum::extract::{Path, Query, State};
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use heronfield_client::{Client, QueryError};
+use heronfield_interchange::statement_export::{
+    StatementError, StatementExport, StatementFormat, open_statement,
+};
 use heronfield_protocol::{AccountId, Amount, Currency, Receipt, Timestamp};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -15,7 +18,6 @@ use utoipa::{IntoParams, ToSchema};
 use super::problem::Problem;
 use super::values::{AccountNumber, CurrencyCode, Decimal, Id, Time};
 use super::{Gateway, SharedGateway};
-use crate::statement_export::{StatementError, StatementExport, StatementFormat, open_statement};
 
 impl From<StatementError> for Problem {
     fn from(error: StatementError) -> Self {

@@ -3,6 +3,8 @@
 use std::borrow::Cow;
 use std::fmt;
 
+use heronfield_interchange::text::Quoted;
+use heronfield_interchange::time::format_time;
 use heronfield_protocol::{Amount, Reference, Timestamp};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use utoipa::openapi::RefOr;
@@ -10,8 +12,6 @@ use utoipa::openapi::schema::{ObjectBuilder, Schema, SchemaFormat, Type};
 use utoipa::{PartialSchema, ToSchema};
 
 use super::problem::Problem;
-use crate::text::Quoted;
-use crate::time::format_time;
 
 /// Defines a newtype that is a JSON string, with its parser, its formatter and its schema.
 macro_rules! define_string_value {
@@ -135,7 +135,9 @@ define_string_value!(
     "12.50",
     |text| {
         let magnitude = text.strip_prefix('-').unwrap_or(text);
-        let is_decimal = magnitude.splitn(2, '.').all(crate::table::is_digits);
+        let is_decimal = magnitude
+            .splitn(2, '.')
+            .all(heronfield_interchange::table::is_digits);
         is_decimal.then(|| text.to_owned())
     },
     std::convert::identity,

@@ -3,15 +3,17 @@
 use axum::Json;
 use axum::http::StatusCode;
 use heronfield_client::{CallResult, WriteId};
+use heronfield_interchange::execution::{
+    WriteStatus, get_first_created_at, get_result_name, get_sequence,
+};
+use heronfield_interchange::id_index::IndexedClient;
+use heronfield_interchange::time::check_not_in_future;
 use heronfield_protocol::{Command, OperationId, Timestamp};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::problem::Problem;
 use super::values::{FieldError, Id, Time};
-use crate::execution::{WriteStatus, get_first_created_at, get_result_name, get_sequence};
-use crate::id_index::IndexedClient;
-use crate::time::check_not_in_future;
 
 /// What is known about one write.
 #[derive(Debug, Serialize, ToSchema)]

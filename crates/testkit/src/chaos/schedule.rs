@@ -5,7 +5,7 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use heronfield_gateway::table::{Cell, Column, TableError, TableReader};
+use heronfield_interchange::table::{Cell, Column, TableError, TableReader};
 
 use super::damage::Damage;
 use crate::faulty_replica::DiskFault;

@@ -4,7 +4,7 @@ use std::fmt::Write;
 use std::fs;
 
 use heronfield_client::WriteId;
-use heronfield_gateway::time::format_time;
+use heronfield_interchange::time::format_time;
 use heronfield_protocol::{Command, Operation, Timestamp};
 use pollster::block_on;
 use serde_json::json;

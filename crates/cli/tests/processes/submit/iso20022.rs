@@ -3,12 +3,12 @@
 use std::time::Duration;
 use std::{fs, thread};
 
-use heronfield_gateway::execution::WriteStatus;
-use heronfield_gateway::id_index::IndexedClient;
-use heronfield_gateway::iso20022::{
+use heronfield_interchange::execution::WriteStatus;
+use heronfield_interchange::id_index::IndexedClient;
+use heronfield_interchange::iso20022::{
     BusinessTimeZone, DirectoryCache, process_document, read_document,
 };
-use heronfield_gateway::time::format_time;
+use heronfield_interchange::time::format_time;
 use heronfield_protocol::{Amount, Currency, Timestamp};
 use rustix::process::Signal;
 use tokio::runtime::Runtime;
@@ -17,7 +17,7 @@ use crate::membership::enact_action;
 use crate::support::{OPENING_BALANCE, TestCluster, wait_until};
 
 /// Pays 100.00 EUR from bank 1 to bank 2.
-const MESSAGE: &str = include_str!("../../../../gateway/tests/fixtures/pacs.008.single.xml");
+const MESSAGE: &str = include_str!("../../../../interchange/tests/fixtures/pacs.008.single.xml");
 const CREATION_TIME: &str = "2026-12-01T09:30:00Z";
 const HOUR: Duration = Duration::from_secs(3600);
 

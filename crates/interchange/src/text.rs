@@ -37,7 +37,7 @@ pub(crate) fn is_invisible(character: char) -> bool {
 }
 
 /// Displays a value in an error message: in quotes, escaped and shortened.
-pub(crate) struct Quoted<'a>(pub &'a str);
+pub struct Quoted<'a>(pub &'a str);
 
 impl fmt::Display for Quoted<'_> {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {

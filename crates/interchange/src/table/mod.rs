@@ -8,7 +8,7 @@
 //! a spreadsheet displays. A value that has two plausible readings, or may be truncated, is refused.
 //!
 //! ```
-//! use heronfield_gateway::table::{Column, TableOptions, TableReader};
+//! use heronfield_interchange::table::{Column, TableOptions, TableReader};
 //!
 //! const COLUMNS: [Column; 2] = [Column::new_required("account_id"), Column::new_optional("note")];
 //! let text = "Accounts, January\n\nNote;Account ID\nfirst;7\n";
@@ -16,7 +16,7 @@
 //! while let Some([account_id, note]) = reader.read_row()? {
 //!     assert_eq!((account_id.parse_u64()?, note.text), (7, "first"));
 //! }
-//! # Ok::<(), heronfield_gateway::table::TableError>(())
+//! # Ok::<(), heronfield_interchange::table::TableError>(())
 //! ```
 
 mod cell;
@@ -42,8 +42,8 @@ pub use error::TableError;
 use header::Header;
 use heronfield_protocol::Currency;
 use ignored_text::IgnoredText;
-pub use number::DecimalSeparator;
-pub(crate) use number::{is_digits, is_leading_group, remove_trailing_zeros};
+pub use number::{DecimalSeparator, is_digits};
+pub(crate) use number::{is_leading_group, remove_trailing_zeros};
 use record::RecordReader;
 
 use crate::text::{Encoding, decode_text};

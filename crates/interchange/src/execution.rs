@@ -172,9 +172,7 @@ pub(crate) async fn run_operations(
 }
 
 /// Runs a long computation without delaying the other tasks of a worker thread.
-pub(crate) async fn run_blocking<T: Send + 'static>(
-    compute: impl FnOnce() -> T + Send + 'static,
-) -> T {
+pub async fn run_blocking<T: Send + 'static>(compute: impl FnOnce() -> T + Send + 'static) -> T {
     let result = tokio::task::spawn_blocking(compute).await;
     match result.map_err(tokio::task::JoinError::try_into_panic) {
         Ok(value) => value,

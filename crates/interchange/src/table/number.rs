@@ -136,7 +136,8 @@ pub(crate) fn is_leading_group(text: &str) -> bool {
     is_digits(text) && text.len() <= 3 && !text.starts_with('0')
 }
 
-pub(crate) fn is_digits(text: &str) -> bool {
+/// Returns whether `text` consists of one or more ASCII digits.
+pub fn is_digits(text: &str) -> bool {
     !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit())
 }
 

@@ -140,13 +140,16 @@ fn read_last_durable_prepare(cluster: &ChaosCluster, index: usize) -> Result<Opt
         .map(|vote| vote.get_position()))
 }
 
-/// Restarts replica `index`, and returns the oldest append that its WAL held in between.
+/// Restarts replica `index`, and returns the oldest append with a block that its WAL held in between.
 fn read_oldest_append(cluster: &mut ChaosCluster, index: usize) -> Result<WalAppend> {
     cluster.inject_steps(&["kill"], &[index])?;
     let recovery = Wal::open_log(Arc::new(OsFileSystem), copy_wal(cluster, index)?.path())?;
     cluster.inject_steps(&["start"], &[index])?;
     match recovery {
-        WalRecovery::Intact { mut appends, .. } => Ok(appends.remove(0)),
+        WalRecovery::Intact { appends, .. } => appends
+            .into_iter()
+            .find(|append| append.height > 0)
+            .context("the WAL has no block"),
         WalRecovery::Lost(loss) => Err(loss.into()),
     }
 }

@@ -10,7 +10,7 @@ use heronfield_interchange::iso20022::{
 };
 use heronfield_interchange::time::format_time;
 use heronfield_protocol::{Amount, Currency, Timestamp};
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, waitid};
 use tokio::runtime::Runtime;
 
 use crate::membership::enact_action;
@@ -131,9 +131,16 @@ fn reject_a_payment_whose_deadline_passes_during_an_outage() {
     let settled = (WriteStatus::Applied, None);
     assert_eq!(process_text(&build_message()), [settled]);
 
+    let process_ids =
+        Vec::from_iter((0..7).flat_map(|index| cluster.processes.get_process_id(index)));
     let mut signal_replicas =
         |signal| (0..7).for_each(|index| cluster.processes.send_signal(index, signal).unwrap());
     signal_replicas(Signal::STOP);
+    // The threads of a process keep running until one of them has received the signal.
+    for process_id in process_ids {
+        let id = WaitId::Pid(Pid::from_raw(process_id as i32).unwrap());
+        waitid(id, WaitIdOptions::STOPPED).unwrap();
+    }
     let deadline = format_time(Timestamp::read_clock().saturating_add(Duration::from_secs(1)));
     let expiring = (build_message().replace("T-1", "T-2")).replace(
         "<NbOfTxs>",

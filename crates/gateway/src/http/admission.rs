@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::Router;
 use axum::body::Body;
 use axum::extract::{DefaultBodyLimit, Request, State};
-use axum::http::{HeaderMap, StatusCode, header};
+use axum::http::{HeaderMap, Method, StatusCode, header};
 use axum::response::Response;
 use heronfield_interchange::text::Quoted;
 use heronfield_protocol::Digest;
@@ -91,7 +91,7 @@ pub(super) async fn admit_request(
     }
     // No write reads the query, so a parameter such as `dry_run=true` would be ignored and money would move.
     let query = parts.uri.query().unwrap_or_default();
-    if !parts.method.is_safe() && !query.is_empty() {
+    if parts.method == Method::POST && !query.is_empty() {
         return Err(Problem::from_field(
             "query",
             format_args!(

@@ -54,19 +54,21 @@ impl Expiry {
             StateFile::Image(count) | StateFile::PartialImage(count) => count < first_image,
             _ => false,
         });
-        if files.len() <= BATCH_FILE_COUNT {
-            self.schedule.pop_front();
-        }
+        let is_last_batch = files.len() <= BATCH_FILE_COUNT;
         files.truncate(BATCH_FILE_COUNT);
         if let Some(archive) = context.archive.as_ref().filter(|_| !files.is_empty()) {
-            for &file in &files {
-                match archive_file(context, archive, &summary, file) {
-                    // A segment is then fetched as a gap of the archive, and an index is rebuilt.
-                    Err(error) if is_unreadable_source(context, file, &error)? => {}
-                    result => result?,
+            match archive_files(context, archive, &summary, &files) {
+                // The archive's directory was removed meanwhile. The next step creates it again.
+                Err(error) if error.is_not_found() => {
+                    tracing::warn!(%error, "cannot archive expired files; retrying");
+                    self.schedule[0].0 = now + context.config.removal_delay;
+                    return Ok(());
                 }
+                result => result?,
             }
-            archive.sync_entries()?;
+        }
+        if is_last_batch {
+            self.schedule.pop_front();
         }
         (context.images.write()).retain(|image, _| image.record_count >= first_image);
         for file in files {
@@ -85,6 +87,22 @@ impl Expiry {
         }
         Ok(())
     }
+}
+
+fn archive_files(
+    context: &Context,
+    archive: &Directory,
+    summary: &StateSummary,
+    files: &[StateFile],
+) -> Result<(), IoError> {
+    for &file in files {
+        match archive_file(context, archive, summary, file) {
+            // A segment is then fetched as a gap of the archive, and an index is rebuilt.
+            Err(error) if is_unreadable_source(context, file, &error)? => {}
+            result => result?,
+        }
+    }
+    archive.sync_entries()
 }
 
 /// Returns whether `error` arose because `file` in the state directory is missing or unreadable.

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use axum::Router;
 use axum::body::Body;
 use axum::extract::{DefaultBodyLimit, Request, State};
-use axum::http::{HeaderMap, Method, StatusCode, header};
+use axum::http::{HeaderMap, Method, StatusCode, Uri, header};
 use axum::response::Response;
+use axum::routing::post;
 use heronfield_interchange::text::Quoted;
 use heronfield_protocol::Digest;
 use tower_service::Service;
@@ -61,18 +62,36 @@ impl Token {
 /// It wraps the router instead of being a layer of it, because a layer costs each request several allocations.
 pub(super) struct Admission {
     router: Router,
+    /// No write reads the query, so a parameter such as `dry_run=true` would be ignored and money would move.
+    read_only_router: Router,
     token: Token,
     budget: BodyBudget,
 }
 
 impl Admission {
     pub(super) fn new(router: Router, token: Token) -> Self {
+        let paths = super::build_openapi().paths.paths;
+        let write_paths = paths.iter().filter(|(_, item)| item.post.is_some());
+        let read_only_router = write_paths
+            .fold(Router::new(), |refusals, (path, _)| {
+                refusals.route(path, post(refuse_query))
+            })
+            .fallback_service(router.clone());
         Self {
             router,
+            read_only_router,
             token,
             budget: BodyBudget::default(),
         }
     }
+}
+
+async fn refuse_query(uri: Uri) -> Problem {
+    let query = Quoted(uri.query().unwrap_or_default());
+    Problem::from_field(
+        "query",
+        format_args!("{query} is not supported; a write takes its terms only from the body"),
+    )
 }
 
 /// Checks the token, and only then reads the body.
@@ -89,17 +108,11 @@ pub(super) async fn admit_request(
             detail,
         ));
     }
-    // No write reads the query, so a parameter such as `dry_run=true` would be ignored and money would move.
-    let query = parts.uri.query().unwrap_or_default();
-    if parts.method == Method::POST && !query.is_empty() {
-        return Err(Problem::from_field(
-            "query",
-            format_args!(
-                "{} is not supported; a write takes its terms only from the body",
-                Quoted(query)
-            ),
-        ));
-    }
+    let has_query = parts.uri.query().is_some_and(|query| !query.is_empty());
+    let router = match parts.method == Method::POST && has_query {
+        true => &admission.read_only_router,
+        false => &admission.router,
+    };
     let max_bytes = match parts.uri.path() {
         super::iso20022::PATH => MAX_XML_BYTES,
         _ => MAX_JSON_BYTES,
@@ -107,6 +120,6 @@ pub(super) async fn admit_request(
     let (contents, _permit) = admission.budget.read_body(body, max_bytes).await?;
     let mut request = Request::from_parts(parts, Body::from(contents));
     DefaultBodyLimit::disable().apply(&mut request);
-    let Ok(response) = admission.router.clone().call(request).await;
+    let Ok(response) = router.clone().call(request).await;
     Ok(convert_to_problem(response).await)
 }

@@ -47,8 +47,18 @@ broadcasts nearly tripled the p99. The third row showed that handover mistook lo
 - The back-off first ended when a view had lasted some time, and then only when a leader met the plain limits. Under the second rule a slow
   liar stayed for ever, which `replace_leaders_that_obstruct_commits` caught on real processes. It now also ends after a time that doubles.
 
+## On separate machines
+
+`docs/performance.md` has the alternating runs. The p99 of `uniform` first looked worse than that of 0.1. I suspected the SDK's broadcasts and tried two
+changes, three runs each: a broadcast every 129th request gave 197 to 284 ms, and margins of 100 instead of 50 ms gave 187 to 267 ms. Unchanged it was
+213 to 277 ms, and 0.1 had 237 to 320 ms. So the p99 was noise, and neither was kept. Neither removed the 2 to 6 ms at the median.
+
+Faults were aimed at replica 1, which usually leads after a start. In 10 of 26 runs replica 2 led, and those were discarded.
+
 ## Left open
 
+- A leader with 5% loss handed over in one of three runs, and a delayed one in two of three. Two guesses, both untested: under loss the mean round trip dips below the
+  threshold, which restarts the second; and 4 s of load is too short for 3 s as a fast leader without one slow sample.
 - A leader that orders only announced requests, just in time, [stays](lane-fairness.md). Two liars can also move leadership one to six times in 20 s by skewing round trips, and
   16 times if one honest disk takes 600 ms per sync.
 - At half a core and 100 Mbit/s, overload still causes one to three view changes. Throughput under overload and floods is below 90% of capacity, as before.

@@ -158,7 +158,7 @@ On daad0f3, after the SDK's changes to feeds (9348e86) and to the pacer, no run 
   Replaced after: slow 1.46 to 1.48 s, censoring 1.10 to 1.11 s.
 - **Simulator:** 8,100 seeds from 1290600000, none failed; commits resumed within 3.3 s.
 
-## Not covered
+## Not covered up to the sixth round
 
 - P3 and P7 on separate machines, where signed messages are not recorded. P6 was checked only by the simulator.
 - Holds, groups, governance, statements and the gateway on real processes; the content of feeds; 60 GB of state; an outage of ten minutes.
@@ -171,3 +171,27 @@ On daad0f3, after the SDK's changes to feeds (9348e86) and to the pacer, no run 
 On 32ae5bb, twelve more runs of 330 s (seeds 1401700 to 1401711, 323 million calls) had no violation, and twelve runs of the faulty leaders met their goals. The longest stall outside an
 outage was 1.4 s, but one bank waited 4.2 s in seed 1401701, for an undetermined reason. Four runs with consecutive outages left 810,724 calls unsent and 385,210 otherwise unanswered, more than
 in the round before. Seeds and machines differ, so a regression is neither shown nor excluded.
+
+## Through the gateway and `submit`, with expiring ids
+
+A checker that shares no code with the product recorded three more banks beside `chaos` with 1,800. They used two gateways, `submit`, `lookup`, `receipt` and `statement`, with
+about 5 s of retention. They resent unchanged, re-dated and conflicting payments, and lost their processes and id indexes. Replicas had kills, power losses, partitions,
+wiped disks, clock steps, lies and 25 s without a quorum. Every answer was compared with the final statements and seven audits.
+
+| Version | Runs | Result |
+|---|---|---|
+| 0.1 | 50 s | 525 ids paid more than once |
+| f28e14b, before the lanes | Five, 5.9 million calls | No wrong answer. Single banks waited up to 16.5 s, at load averages up to 305 on 32 cores |
+| 3f50b0e | Four, 5.5 million calls | No wrong answer |
+| c2663c9 | Four, 5.5 million calls | No wrong answer. With at most f faults, the longest commit gap was 1.2 s and the longest wait of a bank 3.2 s |
+
+`chaos` at 70,000/s on 4154618 had no violation in 13.5 million calls.
+
+A directed test found one double payment: a re-dated write that the id index has answered as a duplicate is still applied when it is then sent through the SDK alone.
+That remains, and P8 now says so. The review also narrowed three other sentences, on clocks and on the index's seven days.
+
+Not covered: P4, P6, holds, groups, governance, keys, backups, view reset, export, floods and upgrades. P3 and P7 rest on the project's checker. The outage exceeds the retention, so
+30 to 57% of the accounts had an unknown outcome and their balances were not replayed.
+
+**One replaced test is weaker.** `keep_the_leader_while_its_followers_vote_slowly` delayed only prepares, by 450 ms. That now causes two view changes, because heartbeats do not show
+the delay. The review accepted slow syncs in its place, since no link delays one kind of message, and kept the old fault under a limit on latency.

@@ -57,6 +57,8 @@ Faults were aimed at replica 1, which usually leads after a start. In 10 of 26 r
 
 ## Left open
 
+- Through restarts, the p50 is 0.6 to 0.8 ms and the p99.9 5 to 13 ms above those of 0.1. About 0.5 ms predates the lanes and may be the verification of commit
+  certificates. The tail is unexplained, as is the slowest call under two bad leaders, 1.26 against 1.09 s.
 - A leader with 5% loss handed over in one of three runs, and a delayed one in two of three. Two guesses, both untested: under loss the mean round trip dips below the
   threshold, which restarts the second; and 4 s of load is too short for 3 s as a fast leader without one slow sample.
 - A leader that orders only announced requests, just in time, [stays](lane-fairness.md). Two liars can also move leadership one to six times in 20 s by skewing round trips, and

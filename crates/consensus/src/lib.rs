@@ -8,6 +8,7 @@
 mod backlog;
 mod block_clock;
 mod block_tree;
+mod checkpoint_tracker;
 mod committed_tail;
 mod config;
 mod engine;
@@ -26,9 +27,10 @@ mod session_keys;
 pub mod validation;
 mod verification;
 mod vote_log;
+mod wal_queue;
 
 pub use block_clock::MAX_CLOCK_SKEW;
 pub use config::ConsensusConfig;
-pub use engine::{Consensus, ConsensusSetup, Outbox, Participation};
+pub use engine::{Consensus, ConsensusSetup, HandshakeEvent, Outbox, Participation};
 pub use log_entry::{FullBlock, LogEntry};
 pub use verification::{VerificationJob, VerificationResult};

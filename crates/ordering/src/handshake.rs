@@ -8,9 +8,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use heronfield_consensus::Outbox;
-use heronfield_protocol::peer_message::HandshakeResponse;
-use heronfield_protocol::{Committee, PeerMessage, ReplicaIndex};
+use heronfield_consensus::Consensus;
+use heronfield_protocol::{Committee, ReplicaIndex};
 
 /// After enough answers, the other peers have this long to show a forgotten signature.
 const GRACE_PERIOD: Duration = Duration::from_millis(300);
@@ -68,28 +67,28 @@ impl Handshake {
 
     /// Asks `peer` unless it has given a usable answer. Peers are asked after completion too, because
     /// a late answer can still reveal a rollback.
-    pub(crate) fn send_request(&self, peer: ReplicaIndex, outbox: &mut Outbox) {
+    pub(crate) fn send_request(&self, peer: ReplicaIndex, consensus: &mut Consensus) {
         if self
             .answers
             .get(&peer)
             .is_some_and(|&answer| !self.is_usable(answer))
         {
-            outbox.send_message(peer, PeerMessage::HandshakeRequest(self.nonce));
+            consensus.request_handshake(peer, self.nonce);
         }
     }
 
-    pub(crate) fn record_response(&mut self, sender: ReplicaIndex, response: &HandshakeResponse) {
-        if response.nonce == self.nonce {
-            self.answers.insert(sender, Some(response.is_record_lost));
+    pub(crate) fn record_answer(&mut self, sender: ReplicaIndex, nonce: u64, is_record_lost: bool) {
+        if nonce == self.nonce {
+            self.answers.insert(sender, Some(is_record_lost));
         }
     }
 
     /// Repeats unanswered requests. Returns `true` once, when the handshake completes.
-    pub(crate) fn advance_handshake(&mut self, outbox: &mut Outbox, now: Duration) -> bool {
+    pub(crate) fn advance_handshake(&mut self, consensus: &mut Consensus, now: Duration) -> bool {
         if now >= self.next_request_at {
             self.next_request_at = now + RETRY_INTERVAL;
             for &peer in self.answers.keys() {
-                self.send_request(peer, outbox);
+                self.send_request(peer, consensus);
             }
         }
         if self.is_complete || self.get_progress().0 < self.required_count {

@@ -11,8 +11,10 @@ mod ordering_stage;
 pub mod view_reset;
 mod wal_stage;
 
-pub use heronfield_consensus::{ConsensusConfig, VerificationJob, VerificationResult};
-pub use ordering_interface::{OrderingAction, OrderingInput, OrderingSetup};
+pub use heronfield_consensus::{
+    ConsensusConfig, ConsensusSetup, VerificationJob, VerificationResult,
+};
+pub use ordering_interface::{OrderingAction, OrderingInput};
 pub use ordering_stage::OrderingStage;
 pub use wal_stage::{
     Persisted, RecoveredLog, WalCommand, WalStage, WalStageError, create_voting_record,

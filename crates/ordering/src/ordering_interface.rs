@@ -1,28 +1,11 @@
 //! What the runtime and the simulator exchange with the [`OrderingStage`](crate::OrderingStage).
 
-use heronfield_consensus::{ConsensusConfig, VerificationJob, VerificationResult};
+use heronfield_consensus::{VerificationJob, VerificationResult};
 use heronfield_protocol::authenticator::SessionCredential;
 use heronfield_protocol::bank_message::AddressedMessage;
-use heronfield_protocol::{
-    Genesis, PeerMessage, ReplicaIndex, SigningKey, StateCommand, StateEvent, VerifiedRequest,
-};
+use heronfield_protocol::{PeerMessage, ReplicaIndex, StateCommand, StateEvent, VerifiedRequest};
 
 use crate::{Persisted, WalCommand};
-
-/// The identity and settings of one replica.
-#[derive(Debug)]
-pub struct OrderingSetup<'a> {
-    /// The genesis file.
-    pub genesis: &'a Genesis,
-    /// This replica's index in it.
-    pub index: ReplicaIndex,
-    /// This replica's consensus key.
-    pub consensus_key: SigningKey,
-    /// The local limits.
-    pub config: ConsensusConfig,
-    /// A random number, new at every start.
-    pub nonce: u64,
-}
 
 /// An event for the ordering stage.
 #[derive(Debug)]

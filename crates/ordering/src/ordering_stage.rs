@@ -9,7 +9,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use heronfield_consensus::{Consensus, ConsensusConfig, ConsensusSetup, Participation};
+use heronfield_consensus::{
+    Consensus, ConsensusConfig, ConsensusSetup, HandshakeEvent, Participation,
+};
 use heronfield_protocol::status::{Phase, RecoveryProgress};
 use heronfield_protocol::{
     Height, Now, PeerMessage, ReplicaIndex, ReplicaStatus, StateCommand, StateEvent,
@@ -17,7 +19,7 @@ use heronfield_protocol::{
 
 use crate::execution_feed::ExecutionFeed;
 use crate::handshake::Handshake;
-use crate::{OrderingAction, OrderingInput, OrderingSetup, RecoveredLog, WalCommand};
+use crate::{OrderingAction, OrderingInput, RecoveredLog, WalCommand};
 
 /// A stopping leader exits after this long even if its handover has not finished.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(2);
@@ -50,22 +52,10 @@ pub struct OrderingStage {
 }
 
 impl OrderingStage {
-    /// Resumes from what the WAL held.
-    pub fn new(setup: OrderingSetup<'_>, log: RecoveredLog, now: Now) -> Self {
-        let OrderingSetup {
-            genesis,
-            index,
-            consensus_key,
-            config,
-            nonce,
-        } = setup;
+    /// Resumes from what the WAL held. `nonce` is a random number, new at every start.
+    pub fn new(setup: ConsensusSetup<'_>, log: RecoveredLog, nonce: u64, now: Now) -> Self {
+        let (index, config) = (setup.index, setup.config);
         let is_record_lost = log.record.is_lost();
-        let setup = ConsensusSetup {
-            genesis,
-            index,
-            consensus_key,
-            config,
-        };
         let consensus = Consensus::new(setup, log.record, log.entry, now);
         Self {
             index,
@@ -92,8 +82,7 @@ impl OrderingStage {
             OrderingInput::Peer { sender, message } => self.handle_message(sender, message, now),
             OrderingInput::PeerConnected(peer) => {
                 self.consensus.handle_connection(peer, now);
-                self.handshake
-                    .send_request(peer, &mut self.consensus.outbox);
+                self.handshake.send_request(peer, &mut self.consensus);
             }
             OrderingInput::PeerDisconnected(peer) => self.consensus.handle_disconnection(peer, now),
             OrderingInput::Persisted(persisted) => {
@@ -116,7 +105,7 @@ impl OrderingStage {
     pub fn flush_actions(&mut self, now: Now, actions: &mut Vec<OrderingAction>) {
         if self
             .handshake
-            .advance_handshake(&mut self.consensus.outbox, now.monotonic)
+            .advance_handshake(&mut self.consensus, now.monotonic)
         {
             self.complete_handshake();
         }
@@ -124,21 +113,7 @@ impl OrderingStage {
         self.consensus.advance_protocol(now);
         self.feed_state(now, actions);
         self.request_view_change(now);
-
-        let outbox = &mut self.consensus.outbox;
-        actions.extend(outbox.messages.drain(..).map(|(peer, message)| match peer {
-            Some(peer) => OrderingAction::Send { peer, message },
-            None => OrderingAction::Broadcast(message),
-        }));
-        actions.extend(
-            outbox
-                .verification_jobs
-                .drain(..)
-                .map(OrderingAction::Verify),
-        );
-        if !outbox.refusals.is_empty() {
-            actions.push(OrderingAction::Refuse(std::mem::take(&mut outbox.refusals)));
-        }
+        self.flush_outbox(actions);
         let truncation_height = self.truncation_height.take();
         if let Some((record, entry, byte_count)) =
             self.consensus.take_append(truncation_height.is_some(), now)
@@ -224,32 +199,34 @@ impl OrderingStage {
     }
 
     fn handle_message(&mut self, sender: ReplicaIndex, message: PeerMessage, now: Now) {
-        let committee = self.consensus.get_committee();
-        let is_peer = sender != self.index && committee.get_key(sender).is_some();
-        if !is_peer || !self.consensus.admit_message(sender, now) {
-            return;
+        match self.consensus.handle_message(sender, message, now) {
+            Some(HandshakeEvent::Answered {
+                nonce,
+                is_record_lost,
+            }) => self.handshake.record_answer(sender, nonce, is_record_lost),
+            Some(HandshakeEvent::LossDetected) => {
+                tracing::warn!(peer = %sender, "a peer holds a signature that the voting record lacks");
+                // The fence must cover this process's own signatures, so earlier answers do not count.
+                let nonce = self.handshake.get_nonce().wrapping_add(1);
+                self.handshake =
+                    Handshake::new(self.index, self.consensus.get_committee(), nonce, true);
+                self.update_readiness(now);
+            }
+            None => {}
         }
-        if let PeerMessage::HandshakeResponse(response) = &message {
-            self.handshake.record_response(sender, response);
-        }
-        if matches!(
-            message,
-            PeerMessage::HandshakeResponse(_) | PeerMessage::Heartbeat(_) | PeerMessage::NewView(_)
-        ) {
-            self.detect_loss(sender, &message, now);
-        }
-        self.consensus.handle_message(sender, message, now);
     }
 
-    /// Restarts the handshake if `message` holds a signature that the voting record has forgotten.
-    fn detect_loss(&mut self, sender: ReplicaIndex, message: &PeerMessage, now: Now) {
-        if self.consensus.detect_loss(sender, message, now) {
-            tracing::warn!(peer = %sender, "a peer holds a signature that the voting record lacks");
-            // The fence must cover this process's own signatures, so earlier answers do not count.
-            let nonce = self.handshake.get_nonce().wrapping_add(1);
-            self.handshake =
-                Handshake::new(self.index, self.consensus.get_committee(), nonce, true);
-            self.update_readiness(now);
+    fn flush_outbox(&mut self, actions: &mut Vec<OrderingAction>) {
+        let outbox = self.consensus.take_outbox();
+        let messages = outbox.messages.into_iter();
+        actions.extend(messages.map(|(peer, message)| match peer {
+            Some(peer) => OrderingAction::Send { peer, message },
+            None => OrderingAction::Broadcast(message),
+        }));
+        let jobs = outbox.verification_jobs.into_iter();
+        actions.extend(jobs.map(OrderingAction::Verify));
+        if !outbox.refusals.is_empty() {
+            actions.push(OrderingAction::Refuse(outbox.refusals));
         }
     }
 
@@ -399,8 +376,7 @@ impl OrderingStage {
             && self.is_caught_up()
         {
             self.next_view_change_request_at = now.monotonic + VIEW_CHANGE_REQUEST_INTERVAL;
-            let request = PeerMessage::ViewChangeRequest(self.consensus.get_view());
-            self.consensus.outbox.broadcast_message(request);
+            self.consensus.request_view_change();
         }
     }
 

@@ -118,7 +118,7 @@ impl Consensus {
         }
         if let Some(stable) = certificates
             .stable
-            .filter(|stable| self.is_new_checkpoint(&stable.statement))
+            .filter(|stable| self.checkpoints.is_new(&stable.statement))
             && let Some(stable) = self.verify_from(sender, stable, now)
         {
             self.adopt_stable_certificate(stable, now);
@@ -140,10 +140,7 @@ impl Consensus {
             return;
         }
         self.next_heartbeat_at = now.monotonic + HEARTBEAT_INTERVAL;
-        if self.unsynced_since.is_none() {
-            // A leader that proposes nothing must not preserve one long sync in the timeouts.
-            self.sync_time -= self.sync_time / 16;
-        }
+        self.wal_queue.decay_sync_time();
         let heartbeat = self.build_heartbeat(self.get_latest_certificates(), now);
         self.outbox.broadcast_message(heartbeat);
         let last_commit_at = self.view.last_commit_at.unwrap_or_default();
@@ -165,7 +162,7 @@ impl Consensus {
     pub(super) fn get_latest_certificates(&self) -> LatestCertificates {
         LatestCertificates {
             commit: self.commit_certificate.as_deref().cloned(),
-            stable: self.stable_certificate.as_deref().cloned(),
+            stable: self.get_stable_certificate().cloned(),
         }
     }
 

@@ -13,17 +13,10 @@ impl Consensus {
         self.commits.check_invariants();
         self.suspects.check_invariants();
         self.timeouts.check_invariants();
-        self.checkpoints.check_invariants();
+        self.checkpoints.votes.check_invariants();
+        self.wal_queue.check_invariants();
         self.check_commit_heights();
         self.check_view_state();
-        let unlogged_bytes: usize = (self.unlogged_blocks.iter())
-            .map(|full| full.get_memory_bytes())
-            .sum();
-        assert!(
-            unlogged_bytes <= self.unsynced_bytes,
-            "unsynced_bytes={} omits some of unlogged_bytes={unlogged_bytes}",
-            self.unsynced_bytes
-        );
     }
 
     fn check_commit_heights(&self) {

@@ -7,7 +7,6 @@ use heronfield_protocol::{Now, PeerMessage};
 use heronfield_safety::{PendingRecord, Verified};
 
 use super::Consensus;
-use crate::config::WAL_BYTES_PER_BLOCK;
 use crate::{FullBlock, LogEntry};
 
 impl Consensus {
@@ -20,35 +19,25 @@ impl Consensus {
         is_forced: bool,
         now: Now,
     ) -> Option<(PendingRecord, LogEntry, usize)> {
-        if !is_forced && !self.signer.has_unsaved_changes() && self.unlogged_blocks.is_empty() {
+        if !is_forced && !self.signer.has_unsaved_changes() && !self.wal_queue.has_unlogged_blocks()
+        {
             return None;
         }
         let replicas = self.committee.list_replicas().filter(|_| is_forced);
+        let (blocks, byte_count) = self.wal_queue.start_append(now.monotonic);
         let entry = LogEntry {
-            blocks: std::mem::take(&mut self.unlogged_blocks),
+            blocks,
             certificates: self.get_latest_certificates(),
             witnessed: replicas
                 .map(|signer| self.get_witnessed_votes(signer))
                 .collect(),
         };
-        let block_bytes: usize = entry.blocks.iter().map(FullBlock::get_memory_bytes).sum();
-        self.unsynced_bytes += WAL_BYTES_PER_BLOCK;
-        self.unsynced_since.get_or_insert(now.monotonic);
-        Some((
-            self.signer.take_pending_record(),
-            entry,
-            block_bytes + WAL_BYTES_PER_BLOCK,
-        ))
+        Some((self.signer.take_pending_record(), entry, byte_count))
     }
 
     /// Counts this replica's own `messages`, which appends of `byte_count` bytes have released.
     pub fn handle_persisted(&mut self, messages: Vec<PeerMessage>, byte_count: usize, now: Now) {
-        self.unsynced_bytes -= byte_count;
-        let sync_time = self
-            .unsynced_since
-            .map_or(Duration::ZERO, |since| now.monotonic - since);
-        self.sync_time = sync_time.max((self.sync_time + sync_time) / 2);
-        self.unsynced_since = (self.unsynced_bytes > 0).then_some(now.monotonic);
+        self.wal_queue.record_sync(byte_count, now.monotonic);
         for message in messages {
             let Some(statement) = message.get_statement() else {
                 continue;
@@ -58,7 +47,7 @@ impl Consensus {
             {
                 self.vote_lag.record_progress(vote.statement.0.height);
             }
-            self.handle_message(self.index, message.clone(), now);
+            self.dispatch_message(self.index, message.clone(), now);
             if !self.get_record().is_fenced() {
                 self.last_sent
                     .insert(statement.get_kind_and_position().0, message);
@@ -67,18 +56,15 @@ impl Consensus {
     }
 
     pub(super) fn log_block(&mut self, full: FullBlock) {
-        self.unsynced_bytes += full.get_memory_bytes();
-        self.unlogged_blocks.push(full);
+        self.wal_queue.push_block(full);
     }
 
-    /// Returns the smoothed duration of a sync, or the age of the current one if that is more.
     pub(super) fn get_sync_time(&self, now: Now) -> Duration {
-        self.sync_time
-            .max(now.monotonic - self.unsynced_since.unwrap_or(now.monotonic))
+        self.wal_queue.get_sync_time(now.monotonic)
     }
 
     pub(super) fn is_log_congested(&self) -> bool {
-        self.unsynced_bytes > self.config.in_flight_bytes
+        self.wal_queue.get_unsynced_bytes() > self.config.in_flight_bytes
     }
 
     pub(super) fn restore_from_log(&mut self, log: LogEntry, now: Now) {

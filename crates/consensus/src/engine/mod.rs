@@ -24,15 +24,16 @@ use heronfield_protocol::bank_message::AddressedMessage;
 use heronfield_protocol::statement::Equivocation;
 use heronfield_protocol::status::Phase;
 use heronfield_protocol::{
-    BlockRef, Certificate, Checkpoint, Commit, Committee, Digest, Evidence, Genesis, Height,
-    InlineRequests, Now, PeerMessage, Prepare, ReplicaIndex, ReplicaStatus, Signed, SigningKey,
-    Slot, StableCertificate, Suspect, Timeout, TimeoutCertificate, View,
+    BlockRef, Certificate, Commit, Committee, Digest, Evidence, Genesis, Height, InlineRequests,
+    Now, PeerMessage, Prepare, ReplicaIndex, ReplicaStatus, Signed, SigningKey, Slot, Suspect,
+    Timeout, TimeoutCertificate, View,
 };
 use heronfield_safety::{Signer, Verified, VotingRecord};
 
 use crate::backlog::Backlog;
 use crate::block_clock::BlockClock;
 use crate::block_tree::BlockTree;
+use crate::checkpoint_tracker::CheckpointTracker;
 use crate::committed_tail::CommittedTail;
 use crate::config::WAL_BYTES_PER_BLOCK;
 use crate::fetcher::Fetcher;
@@ -46,10 +47,9 @@ use crate::recent_requests::RecentRequests;
 use crate::request_pool::RequestPool;
 use crate::session_keys::SessionKeys;
 use crate::vote_log::VoteLog;
-use crate::{ConsensusConfig, FullBlock, LogEntry, VerificationJob};
+use crate::wal_queue::WalQueue;
+use crate::{ConsensusConfig, LogEntry, VerificationJob};
 
-/// The checkpoint votes kept per replica: more than the run-ahead bound can leave unstable.
-const CHECKPOINT_VOTE_CAPACITY: usize = 1024;
 /// The suspects and timeouts kept per replica.
 const VIEW_VOTE_CAPACITY: usize = 8;
 
@@ -58,6 +58,8 @@ const VIEW_VOTE_CAPACITY: usize = 8;
 pub struct ConsensusSetup<'a> {
     /// The genesis file.
     pub genesis: &'a Genesis,
+    /// Its replica set.
+    pub committee: Committee,
     /// This replica's index in it.
     pub index: ReplicaIndex,
     /// This replica's consensus key.
@@ -77,6 +79,21 @@ pub enum Participation {
     Stopping,
 }
 
+/// What a peer's message means for the start-up handshake.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum HandshakeEvent {
+    /// The peer has answered a handshake request.
+    Answered {
+        /// The nonce of the request.
+        nonce: u64,
+        /// Whether the peer has lost its own voting record.
+        is_record_lost: bool,
+    },
+    /// The peer holds a signature that the voting record lacks. The replica has stopped voting, and
+    /// needs a new handshake.
+    LossDetected,
+}
+
 /// Work for the runtime. Newly signed messages are not here: they leave only through the WAL.
 #[derive(Debug, Default)]
 pub struct Outbox {
@@ -90,12 +107,12 @@ pub struct Outbox {
 
 impl Outbox {
     /// Queues `message` for `peer`.
-    pub fn send_message(&mut self, peer: ReplicaIndex, message: PeerMessage) {
+    pub(crate) fn send_message(&mut self, peer: ReplicaIndex, message: PeerMessage) {
         self.messages.push((Some(peer), message));
     }
 
     /// Queues `message` for all peers.
-    pub fn broadcast_message(&mut self, message: PeerMessage) {
+    pub(crate) fn broadcast_message(&mut self, message: PeerMessage) {
         self.messages.push((None, message));
     }
 }
@@ -139,13 +156,11 @@ struct ViewState {
 /// One replica's part in ordering.
 #[derive(Debug)]
 pub struct Consensus {
-    /// The messages produced so far. The caller drains it.
-    pub outbox: Outbox,
+    outbox: Outbox,
     index: ReplicaIndex,
     committee: Committee,
     config: ConsensusConfig,
     max_request_lifetime: Duration,
-    checkpoint_interval: Duration,
     participation: Participation,
     signer: Signer,
     peers: Peers,
@@ -162,6 +177,8 @@ pub struct Consensus {
     session_keys: SessionKeys,
     tree: BlockTree,
     tail: CommittedTail,
+    checkpoints: CheckpointTracker,
+    wal_queue: WalQueue,
     fetcher: Fetcher,
     view: ViewState,
     monitor: LeaderMonitor,
@@ -171,32 +188,21 @@ pub struct Consensus {
     commits: VoteLog<Commit>,
     suspects: VoteLog<Suspect>,
     timeouts: VoteLog<Timeout>,
-    checkpoints: VoteLog<Checkpoint>,
     /// Statements with q votes whose signatures are not yet verified.
     prepare_quorums: BTreeMap<Slot, Prepare>,
     commit_quorums: BTreeMap<Height, Commit>,
-    checkpoint_quorums: BTreeMap<u64, Checkpoint>,
     equivocations: BTreeMap<ReplicaIndex, Equivocation>,
     /// The last signed message of each kind, by signature domain.
     last_sent: BTreeMap<&'static str, PeerMessage>,
 
     commit_certificate: Option<Verified<Certificate<Commit>>>,
-    stable_certificate: Option<Verified<StableCertificate>>,
-    /// The higher of the blocks of these two certificates, which every heartbeat carries.
+    /// The higher of the blocks of this and the stable certificate, which every heartbeat carries.
     commit_target: BlockRef,
-    /// A local checkpoint that the signer has not accepted yet.
-    unsigned_checkpoint: Option<Checkpoint>,
     /// Since when the tip has stood still below the stable checkpoint.
     stalled_since: Option<Duration>,
     /// The height at which certificates contradict the committed chain. It takes over f faults.
     fork_height: Option<Height>,
     committed_operation_count: u64,
-
-    /// Blocks for the next append, and the bytes of all appends that await their sync.
-    unlogged_blocks: Vec<FullBlock>,
-    unsynced_bytes: usize,
-    unsynced_since: Option<Duration>,
-    sync_time: Duration,
 
     next_heartbeat_at: Duration,
     next_resend_at: Duration,
@@ -209,11 +215,11 @@ impl Consensus {
     pub fn new(setup: ConsensusSetup<'_>, record: VotingRecord, log: LogEntry, now: Now) -> Self {
         let ConsensusSetup {
             genesis,
+            committee,
             index,
             consensus_key,
             mut config,
         } = setup;
-        let committee = genesis.build_committee();
         // Half of the bound must hold a checkpoint interval of empty blocks, or ordering could stop
         // before the checkpoint that would let it continue.
         let block_count = genesis.parameters.checkpoint_block_count + 3 * config.window_block_count;
@@ -221,12 +227,12 @@ impl Consensus {
             .run_ahead_bytes
             .max(2 * WAL_BYTES_PER_BLOCK * block_count as usize);
         let block_vote_capacity = 4 * config.window_block_count as usize;
+        let checkpoint_interval = Duration::from_micros(genesis.parameters.checkpoint_interval_us);
         let mut consensus = Self {
             outbox: Outbox::default(),
             index,
             config,
             max_request_lifetime: genesis.parameters.get_max_request_lifetime(),
-            checkpoint_interval: Duration::from_micros(genesis.parameters.checkpoint_interval_us),
             participation: Participation::Following,
             signer: Signer::new(index, committee.clone(), consensus_key, record),
             peers: Peers::new(index, &committee),
@@ -239,6 +245,8 @@ impl Consensus {
             session_keys: SessionKeys::default(),
             tree: BlockTree::default(),
             tail: CommittedTail::new(committee.get_genesis_block(), genesis.timestamp),
+            checkpoints: CheckpointTracker::new(&committee, checkpoint_interval),
+            wal_queue: WalQueue::default(),
             fetcher: Fetcher::default(),
             view: ViewState::default(),
             monitor: LeaderMonitor::default(),
@@ -249,23 +257,15 @@ impl Consensus {
             commits: VoteLog::new(&committee, block_vote_capacity),
             suspects: VoteLog::new(&committee, VIEW_VOTE_CAPACITY),
             timeouts: VoteLog::new(&committee, VIEW_VOTE_CAPACITY),
-            checkpoints: VoteLog::new(&committee, CHECKPOINT_VOTE_CAPACITY),
             prepare_quorums: BTreeMap::new(),
             commit_quorums: BTreeMap::new(),
-            checkpoint_quorums: BTreeMap::new(),
             equivocations: BTreeMap::new(),
             last_sent: BTreeMap::new(),
             commit_certificate: None,
-            stable_certificate: None,
             commit_target: committee.get_genesis_block(),
-            unsigned_checkpoint: None,
             stalled_since: None,
             fork_height: None,
             committed_operation_count: 0,
-            unlogged_blocks: Vec::new(),
-            unsynced_bytes: 0,
-            unsynced_since: None,
-            sync_time: Duration::ZERO,
             next_heartbeat_at: now.monotonic,
             next_resend_at: now.monotonic,
             next_pool_scan_at: now.monotonic,
@@ -286,13 +286,31 @@ impl Consensus {
         self.signer.get_record()
     }
 
+    /// Asks `peer` what this replica may have forgotten. The answer names `nonce`.
+    pub fn request_handshake(&mut self, peer: ReplicaIndex, nonce: u64) {
+        let request = PeerMessage::HandshakeRequest(nonce);
+        self.outbox.send_message(peer, request);
+    }
+
+    /// Asks the peers to end the current view, which is at or below this replica's fence.
+    pub fn request_view_change(&mut self) {
+        let request = PeerMessage::ViewChangeRequest(self.get_view());
+        self.outbox.broadcast_message(request);
+    }
+
     /// See [`Signer::complete_handshake`].
     pub fn complete_handshake(&mut self, fence: View) {
         self.signer.complete_handshake(fence);
     }
 
     /// Applies [`Signer::detect_loss`] to `message`, and mutes `sender` if it shows a forgery.
-    pub fn detect_loss(&mut self, sender: ReplicaIndex, message: &PeerMessage, now: Now) -> bool {
+    fn detect_loss(&mut self, sender: ReplicaIndex, message: &PeerMessage, now: Now) -> bool {
+        if !matches!(
+            message,
+            PeerMessage::HandshakeResponse(_) | PeerMessage::Heartbeat(_) | PeerMessage::NewView(_)
+        ) {
+            return false;
+        }
         let mut statements = message.list_statements().into_iter();
         let Some(statement) = statements.find(|statement| self.signer.is_unrecorded(statement))
         else {
@@ -301,6 +319,7 @@ impl Consensus {
         let is_loss = self.signer.detect_loss(&statement);
         if is_loss {
             self.last_sent.clear();
+            self.set_participation(Participation::Following, now);
         } else {
             self.mute_peer(sender, now);
         }
@@ -320,8 +339,31 @@ impl Consensus {
         }
     }
 
-    /// Records a message from `sender`, which the connection has authenticated as another member.
-    pub fn handle_message(&mut self, sender: ReplicaIndex, message: PeerMessage, now: Now) {
+    /// Records a message from the authenticated `sender`, unless that is muted or no peer.
+    #[must_use]
+    pub fn handle_message(
+        &mut self,
+        sender: ReplicaIndex,
+        message: PeerMessage,
+        now: Now,
+    ) -> Option<HandshakeEvent> {
+        let is_peer = sender != self.index && self.committee.get_key(sender).is_some();
+        if !is_peer || !self.peers[sender].record_message(now.monotonic) {
+            return None;
+        }
+        let event = match &message {
+            _ if self.detect_loss(sender, &message, now) => Some(HandshakeEvent::LossDetected),
+            PeerMessage::HandshakeResponse(response) => Some(HandshakeEvent::Answered {
+                nonce: response.nonce,
+                is_record_lost: response.is_record_lost,
+            }),
+            _ => None,
+        };
+        self.dispatch_message(sender, message, now);
+        event
+    }
+
+    fn dispatch_message(&mut self, sender: ReplicaIndex, message: PeerMessage, now: Now) {
         let statement = message.get_statement();
         if statement.is_some_and(|statement| statement.get_signer() != sender) {
             return self.mute_peer(sender, now);
@@ -371,9 +413,9 @@ impl Consensus {
         }
     }
 
-    /// Notes that `sender` is alive, and returns whether its message should be handled.
-    pub fn admit_message(&mut self, sender: ReplicaIndex, now: Now) -> bool {
-        self.peers[sender].record_message(now.monotonic)
+    /// Takes the work that has been produced so far.
+    pub fn take_outbox(&mut self) -> Outbox {
+        std::mem::take(&mut self.outbox)
     }
 
     /// Does everything that the inputs so far and the time allow.
@@ -388,7 +430,7 @@ impl Consensus {
         self.vote_on_proposals(now);
         self.certify_prepares(now);
         self.propose_blocks(now);
-        self.sign_checkpoint();
+        self.checkpoints.sign_checkpoint(&mut self.signer);
         self.scan_pool(now);
         (self.outbox.refusals).append(&mut self.pool.expiry_refusals);
         self.run_fetches(now);
@@ -427,7 +469,7 @@ impl Consensus {
             peers: self.peers.list_statuses(now.monotonic),
             alarms: fork_alarm
                 .into_iter()
-                .chain(self.find_checkpoint_alarm())
+                .chain(self.checkpoints.find_alarm(&self.tail))
                 .chain(self.clock.list_alarms(self.tail.get_tip_timestamp(), now))
                 .collect(),
             equivocations: self.equivocations.values().copied().collect(),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use crossbeam_channel::{Receiver, bounded, unbounded};
-use heronfield_ordering::{OrderingSetup, OrderingStage, WalCommand, WalStage};
+use heronfield_ordering::{ConsensusSetup, OrderingStage, WalCommand, WalStage};
 use heronfield_protocol::{Genesis, SigningKey};
 use heronfield_state::{StageId, StateConfig};
 use heronfield_storage::FileSystem;
@@ -242,16 +242,17 @@ impl Replica {
             router.wal_queue.clone(),
             run,
         )?);
-        let setup = OrderingSetup {
+        let setup = ConsensusSetup {
             genesis,
+            committee: genesis.build_committee(),
             index: router.index,
             consensus_key,
             config: config.consensus,
-            nonce: rand::random(),
         };
         Ok(OrderingStage::new(
             setup,
             recovered_log,
+            rand::random(),
             router.read_clocks(),
         ))
     }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use heronfield_ordering::{
-    OrderingAction, OrderingInput, OrderingSetup, OrderingStage, Persisted, VerificationJob,
+    ConsensusSetup, OrderingAction, OrderingInput, OrderingStage, Persisted, VerificationJob,
     VerificationResult, WalCommand, WalStage,
 };
 use heronfield_protocol::authenticator::SessionCredential;
@@ -142,13 +142,14 @@ impl Process {
         if log.get_record().is_lost() {
             coverage.count_path("loss_reported_by_wal");
         }
-        let setup = OrderingSetup {
+        let setup = ConsensusSetup {
             genesis: &keys.genesis,
+            committee: keys.committee.clone(),
             index,
             consensus_key: keys.consensus_keys[usize::from(index)].clone(),
             config: settings.consensus,
-            nonce: random.draw_seed(),
         };
+        let nonce = random.draw_seed();
         let state_config = build_state_config(index, &directory, settings, random);
         let record = log.get_record().clone();
         let core_count = machine
@@ -162,7 +163,7 @@ impl Process {
             bank_loops: (0..loop_count).map(create_loop).collect(),
             bank_keys: KeyDirectory::from_genesis(&keys.genesis),
             transfer: TransferStage::new(settings.replica_count),
-            ordering: OrderingStage::new(setup, log, machine.read_clocks(now)),
+            ordering: OrderingStage::new(setup, log, nonce, machine.read_clocks(now)),
             wal,
             state_stages: build_stages(state_config, &keys.genesis, file_system),
             ordering_charges: Vec::new(),

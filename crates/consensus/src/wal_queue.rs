@@ -1,0 +1,80 @@
+//! What is on its way to the WAL, and how long a sync takes.
+
+use std::time::Duration;
+
+use crate::FullBlock;
+use crate::config::WAL_BYTES_PER_BLOCK;
+
+/// The blocks for the next append, and the appends that await their sync.
+#[derive(Debug, Default)]
+pub(crate) struct WalQueue {
+    unlogged_blocks: Vec<FullBlock>,
+    /// Includes `unlogged_blocks`.
+    unsynced_bytes: usize,
+    /// When the current sync began.
+    unsynced_since: Option<Duration>,
+    sync_time: Duration,
+}
+
+impl WalQueue {
+    pub(crate) fn push_block(&mut self, full: FullBlock) {
+        self.unsynced_bytes += full.get_memory_bytes();
+        self.unlogged_blocks.push(full);
+    }
+
+    pub(crate) fn has_unlogged_blocks(&self) -> bool {
+        !self.unlogged_blocks.is_empty()
+    }
+
+    pub(crate) fn get_unsynced_bytes(&self) -> usize {
+        self.unsynced_bytes
+    }
+
+    /// Returns the blocks of the next append, and the size to pass to [`Self::record_sync`].
+    pub(crate) fn start_append(&mut self, now: Duration) -> (Vec<FullBlock>, usize) {
+        let byte_count = self.count_unlogged_bytes() + WAL_BYTES_PER_BLOCK;
+        self.unsynced_bytes += WAL_BYTES_PER_BLOCK;
+        self.unsynced_since.get_or_insert(now);
+        (std::mem::take(&mut self.unlogged_blocks), byte_count)
+    }
+
+    /// Notes that appends of `byte_count` bytes are durable.
+    pub(crate) fn record_sync(&mut self, byte_count: usize, now: Duration) {
+        self.unsynced_bytes -= byte_count;
+        let sync_time = self.get_sync_age(now);
+        self.sync_time = sync_time.max((self.sync_time + sync_time) / 2);
+        self.unsynced_since = (self.unsynced_bytes > 0).then_some(now);
+    }
+
+    /// Shortens the sync time if no sync is running. A leader that proposes nothing must not
+    /// preserve one long sync in the timeouts.
+    pub(crate) fn decay_sync_time(&mut self) {
+        if self.unsynced_since.is_none() {
+            self.sync_time -= self.sync_time / 16;
+        }
+    }
+
+    /// Returns the smoothed duration of a sync, or the age of the current one if that is more.
+    pub(crate) fn get_sync_time(&self, now: Duration) -> Duration {
+        self.sync_time.max(self.get_sync_age(now))
+    }
+
+    /// Panics unless `unsynced_bytes` covers the blocks of the next append.
+    pub(crate) fn check_invariants(&self) {
+        let unlogged_bytes = self.count_unlogged_bytes();
+        assert!(
+            unlogged_bytes <= self.unsynced_bytes,
+            "unsynced_bytes={} omits some of unlogged_bytes={unlogged_bytes}",
+            self.unsynced_bytes
+        );
+    }
+
+    fn get_sync_age(&self, now: Duration) -> Duration {
+        now - self.unsynced_since.unwrap_or(now)
+    }
+
+    fn count_unlogged_bytes(&self) -> usize {
+        let blocks = self.unlogged_blocks.iter();
+        blocks.map(FullBlock::get_memory_bytes).sum()
+    }
+}

@@ -11,11 +11,11 @@ use heronfield_console::json_file::{create_json_file, read_json_file};
 use heronfield_files::{Access, create_file};
 use heronfield_interchange::time::format_time;
 use heronfield_ordering::WalStage;
-use heronfield_ordering::view_reset::{Plan, Report, StoppedReplica};
 use heronfield_protocol::{Genesis, SigningKey, StableCertificate, Timestamp};
 use heronfield_replica::{ReplicaConfig, open_data_directory};
 use heronfield_state::OfflineError;
 use heronfield_storage::{DataDirectory, OsFileSystem};
+use heronfield_view_reset::{Plan, Report, StoppedReplica};
 use serde_json::{Value, json};
 
 use crate::replica_files::ReplicaFiles;

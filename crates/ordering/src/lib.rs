@@ -8,7 +8,6 @@ mod execution_feed;
 mod handshake;
 mod ordering_interface;
 mod ordering_stage;
-pub mod view_reset;
 mod wal_stage;
 
 pub use heronfield_consensus::{

@@ -67,8 +67,10 @@ impl Persisted {
 /// What the WAL held at start.
 #[derive(Debug)]
 pub struct RecoveredLog {
-    pub(crate) record: VotingRecord,
-    pub(crate) entry: LogEntry,
+    /// The newest voting record.
+    pub record: VotingRecord,
+    /// The merged entries of all appends.
+    pub entry: LogEntry,
     /// Whether an incomplete last append was dropped.
     pub had_torn_tail: bool,
 }
@@ -156,7 +158,7 @@ impl WalStage {
     }
 
     /// Returns the append that stores `entry` with a voting record.
-    pub(crate) fn build_append<'a>(
+    pub fn build_append<'a>(
         &'a mut self,
         entry: &'a LogEntry,
     ) -> impl DurableLog<Error = WalError> {

@@ -1,12 +1,12 @@
 //! The operators' steps of a view reset, on the disks of stopped replicas.
 
 use heronfield_ordering::WalStage;
-use heronfield_ordering::view_reset::{Report, StoppedReplica};
 use heronfield_protocol::Height;
 use heronfield_state::StoredState;
 use heronfield_storage::{
     DataDirectory, IoError, create_directory_durably, read_file, replace_file,
 };
+use heronfield_view_reset::{Report, StoppedReplica};
 
 use super::machine::{DATA_PATH, STATE_PATH};
 use super::{NodeId, Simulation};

@@ -6,10 +6,10 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use heronfield_ordering::view_reset::{Plan, PlanError, Report};
 use heronfield_ordering::{ConsensusConfig, OrderingAction, OrderingInput};
 use heronfield_protocol::*;
 use heronfield_testkit::simulation::{Crash, DialTiming, Settings, Simulation};
+use heronfield_view_reset::{Plan, PlanError, Report};
 
 pub const REPLICA_COUNT: usize = 7;
 const ONE_WAY_DELAY: Duration = Duration::from_millis(10);

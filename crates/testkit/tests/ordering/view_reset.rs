@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use heronfield_consensus::FullBlock;
 use heronfield_ordering::OrderingInput;
-use heronfield_ordering::view_reset::{Plan, PlanError, Report, ResetApproval};
 use heronfield_protocol::peer_message::{Heartbeat, LatestCertificates};
 use heronfield_protocol::{
     Block, BlockHeader, ClusterId, Height, PeerMessage, ReplicaIndex, Request, RulesVersion,
     SigningKey, StateEvent, View,
 };
+use heronfield_view_reset::{Plan, PlanError, Report, ResetApproval};
 
 use crate::cluster::Cluster;
 use crate::{ALL, SECOND, assert_max_latency};

@@ -19,14 +19,14 @@ const FORMAT_VERSION: u32 = 2;
 pub struct Report {
     /// The replica.
     pub index: ReplicaIndex,
-    pub(super) nonce: u64,
+    pub(crate) nonce: u64,
     /// When the report was made.
     pub created_at: Timestamp,
     /// Whether the voting record covers every vote of the replica's view.
     pub is_record_intact: bool,
-    pub(super) view_proof: Option<TimeoutCertificate>,
-    pub(super) high_certificate: Certificate<Prepare>,
-    pub(super) certificates: LatestCertificates,
+    pub(crate) view_proof: Option<TimeoutCertificate>,
+    pub(crate) high_certificate: Certificate<Prepare>,
+    pub(crate) certificates: LatestCertificates,
     /// The certificate of the state on the replica's disk.
     pub stored: Option<StableCertificate>,
     /// The logged blocks, in any order and on any branch.
@@ -83,7 +83,7 @@ impl Report {
     }
 
     /// Returns the certificates of checkpoints.
-    pub(super) fn list_stable_certificates(&self) -> impl Iterator<Item = &StableCertificate> {
+    pub(crate) fn list_stable_certificates(&self) -> impl Iterator<Item = &StableCertificate> {
         self.stored.iter().chain(&self.certificates.stable)
     }
 

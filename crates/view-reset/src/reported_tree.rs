@@ -8,10 +8,10 @@ use heronfield_protocol::{
     Block, BlockRef, Checkpoint, ClusterId, Digest, Genesis, Timestamp, VerifiedRequest, View,
 };
 
-use super::Report;
+use crate::Report;
 
 /// The complete, well-formed blocks that descend from the checkpoint without a gap.
-pub(super) struct ReportedTree<'a> {
+pub(crate) struct ReportedTree<'a> {
     cluster_id: ClusterId,
     checkpoint: Checkpoint,
     blocks: HashMap<Digest, &'a FullBlock>,

@@ -15,8 +15,8 @@ use heronfield_protocol::{
     Statement, Timestamp, View,
 };
 
-use super::Report;
-use super::reported_tree::ReportedTree;
+use crate::Report;
+use crate::reported_tree::ReportedTree;
 
 /// Why the reports give no plan.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -54,9 +54,9 @@ pub struct Plan {
     pub dropped_height: Option<Height>,
     /// Whether the chain provably includes every committed block, if the reports are truthful and current.
     pub is_lossless: bool,
-    pub(super) report_nonces: BTreeMap<ReplicaIndex, u64>,
+    pub(crate) report_nonces: BTreeMap<ReplicaIndex, u64>,
     /// The blocks after the checkpoint up to the reset block, and their newest certificates.
-    pub(super) entry: LogEntry,
+    pub(crate) entry: LogEntry,
 }
 
 impl Plan {

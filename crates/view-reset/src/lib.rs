@@ -13,6 +13,7 @@ mod reported_tree;
 use std::collections::HashSet;
 
 use heronfield_consensus::LogEntry;
+use heronfield_ordering::{RecoveredLog, WalStage};
 use heronfield_protocol::{
     BlockRef, CertificateError, Committee, Genesis, ReplicaIndex, SigningKey, StableCertificate,
     Timestamp, View,
@@ -23,7 +24,6 @@ use heronfield_storage::WalError;
 
 pub use self::plan::{Plan, PlanError};
 pub use self::report::{Report, ReportError};
-use crate::{RecoveredLog, WalStage};
 
 /// Why a step of the procedure failed.
 #[derive(Debug, thiserror::Error)]

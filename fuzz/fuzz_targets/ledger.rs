@@ -9,8 +9,8 @@ use heronfield_ledger::{
 use heronfield_protocol::outcome::decode_outcomes;
 use heronfield_protocol::record::split_records;
 use heronfield_protocol::{
-    AccountId, Amount, BankId, BankMessage, ClusterId, Currency, Digest, GenesisBank, Parameters,
-    PublicKey, RequestHeader, Route, SessionId, Timestamp,
+    AccountId, Amount, BankId, ClusterId, Currency, Digest, GenesisBank, Parameters, PublicKey,
+    RequestHeader, Route, SessionId, Timestamp,
 };
 
 const SEED: HashSeed = HashSeed([0; 16]);
@@ -81,9 +81,7 @@ libfuzzer_sys::fuzz_target!(|payloads: Vec<(u8, &[u8])>| {
         history
             .0
             .extend(split_records(&output.records).map(|record| record.unwrap().to_vec()));
-        if let Some(BankMessage::Reply(reply)) =
-            output.replies.last().map(|addressed| &addressed.message)
-        {
+        if let Some(reply) = output.replies.last() {
             let _ = decode_outcomes(&reply.payload, header.operation_count.into());
         }
         // The same bytes as a peer's records and as a replica's reply.

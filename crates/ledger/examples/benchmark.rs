@@ -183,9 +183,6 @@ fn measure_execution(
             }
         }
         for reply in output.replies {
-            let BankMessage::Reply(reply) = reply.message else {
-                unreachable!("execution refuses no request")
-            };
             let outcomes = decode_outcomes(&reply.payload, options.request_size as usize).unwrap();
             assert!(
                 outcomes

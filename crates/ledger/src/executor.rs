@@ -17,16 +17,14 @@ mod recorder;
 mod repeats;
 mod run;
 
-use heronfield_protocol::bank_message::AddressedMessage;
 use heronfield_protocol::{
-    BankMessage, BlockContext, ClusterId, CommittedBlock, Digest, FormatError, Parameters,
-    RequestHeader, Timestamp,
+    BlockContext, ClusterId, Digest, FormatError, Parameters, RequestHeader, Timestamp,
 };
 use plan::BlockPlan;
 use recorder::{BlockRecords, Recorder};
 
 use crate::activity::{FeedBlock, FeedBlockBuilder};
-use crate::{ApplyError, CoverageError, HistoryIndex, PageJob, RowChanges, Tables};
+use crate::{ApplyError, CoverageError, HistoryIndex, LedgerReply, PageJob, RowChanges, Tables};
 
 /// Access to the retained records of earlier blocks.
 pub trait HistoryReader {
@@ -88,7 +86,7 @@ pub struct BlockOutput {
     /// The encoded records, to be appended to the history.
     pub records: Vec<u8>,
     /// The replies that are owed and need no job, in order.
-    pub replies: Vec<AddressedMessage>,
+    pub replies: Vec<LedgerReply>,
     /// The queries to be answered off the execution thread.
     pub page_jobs: Vec<PageJob>,
     /// Present while a subscription may be live.
@@ -160,38 +158,6 @@ impl Executor {
     /// Returns the tables and the index, so that fetched records can be added to both.
     pub fn into_parts(self) -> (Tables, HistoryIndex) {
         (self.tables, self.index)
-    }
-
-    /// Executes the next block. The output has only the replies that `block.replier` owes.
-    pub fn execute_block<R: HistoryReader>(
-        &mut self,
-        block: &CommittedBlock,
-        reader: &R,
-    ) -> Result<BlockOutput, ExecutionError<R::Error>> {
-        let requests: Vec<_> = (block.requests.iter())
-            .map(|request| RequestContent {
-                header: request.get_header(),
-                digest: request.get_digest(),
-                payload: request.get_payload(),
-                should_reply: block
-                    .replier
-                    .is_some_and(|replier| request.get_header().route.has_replier(replier)),
-            })
-            .collect();
-        let mut output = self.execute_requests(block.block.get_context(), &requests, reader)?;
-        if let Some(feed_block) = &mut output.feed_block {
-            feed_block.set_replier(block.replier, block.block.view);
-        }
-        if block.replier.is_none() {
-            output.replies.clear();
-            output.page_jobs.clear();
-        }
-        for addressed in &mut output.replies {
-            if let BankMessage::Reply(reply) = &mut addressed.message {
-                reply.view = block.block.view;
-            }
-        }
-        Ok(output)
     }
 
     /// Executes `requests` as one block.

@@ -19,6 +19,7 @@ pub use activity::{
 pub use executor::{BlockOutput, ExecutionError, Executor, HistoryReader, RequestContent};
 pub use hash_seed::HashSeed;
 pub use history_index::{CoverageError, HistoryIndex};
+pub use reply_address::LedgerReply;
 pub use tables::rows::AccountRow;
 pub use tables::{
     ApplyError, CurrencyTotals, ImageError, ImageImporter, ImageManifest, MAX_CHUNK_HEIGHT, Mirror,

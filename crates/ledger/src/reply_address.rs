@@ -1,11 +1,23 @@
-//! Where the replies to one request go.
+//! The replies to one request, and where they go.
 
 use bytes::Bytes;
-use heronfield_protocol::bank_message::AddressedMessage;
 use heronfield_protocol::outcome::encode_outcomes;
-use heronfield_protocol::{BankId, BankMessage, Digest, Outcome, Reply, SessionId, View};
+use heronfield_protocol::{BankId, Digest, Outcome, SessionId};
 
 use crate::RequestContent;
+
+/// The outcomes of one request, or one page of its subscription.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LedgerReply {
+    /// The bank that sent the request.
+    pub bank_id: BankId,
+    /// The client of that bank.
+    pub session_id: SessionId,
+    /// The digest of the request.
+    pub request_digest: Digest,
+    /// The encoded outcomes.
+    pub payload: Bytes,
+}
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct ReplyAddress {
@@ -23,21 +35,17 @@ impl ReplyAddress {
         }
     }
 
-    pub fn build_reply(&self, payload: Bytes) -> AddressedMessage {
-        let reply = Reply {
-            request_digest: self.request_digest,
-            view: View::default(),
-            payload,
-        };
-        AddressedMessage {
+    pub fn build_reply(&self, payload: Bytes) -> LedgerReply {
+        LedgerReply {
             bank_id: self.bank_id,
             session_id: self.session_id,
-            message: BankMessage::Reply(reply),
+            request_digest: self.request_digest,
+            payload,
         }
     }
 
     /// Builds the reply to a request with one operation.
-    pub fn build_single_reply(&self, outcome: Outcome) -> AddressedMessage {
+    pub fn build_single_reply(&self, outcome: Outcome) -> LedgerReply {
         self.build_reply(encode_outcomes(&[outcome]).into())
     }
 }

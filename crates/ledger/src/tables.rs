@@ -25,7 +25,7 @@ use std::collections::BTreeMap;
 pub use apply::ApplyError;
 pub(crate) use apply::get_transfer_accounts;
 use borsh::{BorshDeserialize, BorshSerialize};
-use heronfield_protocol::prefetch::{PREFETCH_BURST_SIZE, prefetch_line};
+use heronfield_prefetch::{PREFETCH_BURST_SIZE, prefetch_line};
 use heronfield_protocol::{AccountId, AccountState, BankId, Currency, Digest, Timestamp, Transfer};
 pub use image::{ImageError, ImageImporter, ImageManifest, MAX_CHUNK_HEIGHT, Snapshot};
 use lookups::Lookups;

@@ -9,7 +9,7 @@
 
 mod bucket_array;
 
-use heronfield_protocol::prefetch::{prefetch_line, prefetch_lines};
+use heronfield_prefetch::{prefetch_line, prefetch_lines};
 use wide::u32x4;
 use zerocopy::FromBytes;
 

@@ -3,7 +3,8 @@
 use std::collections::VecDeque;
 
 use heronfield_consensus::Consensus;
-use heronfield_protocol::{Checkpoint, CommittedBlock, Digest, Height, ReplicaIndex, StateCommand};
+use heronfield_pipeline::{CommittedBlock, StateCommand};
+use heronfield_protocol::{Checkpoint, Digest, Height, ReplicaIndex};
 
 /// The position of execution in one generation of the state.
 #[derive(Debug)]

@@ -1,9 +1,10 @@
 //! What the runtime and the simulator exchange with the [`OrderingStage`](crate::OrderingStage).
 
 use heronfield_consensus::{VerificationJob, VerificationResult};
+use heronfield_pipeline::{StateCommand, StateEvent};
 use heronfield_protocol::authenticator::SessionCredential;
 use heronfield_protocol::bank_message::AddressedMessage;
-use heronfield_protocol::{PeerMessage, ReplicaIndex, StateCommand, StateEvent, VerifiedRequest};
+use heronfield_protocol::{PeerMessage, ReplicaIndex, VerifiedRequest};
 
 use crate::{Persisted, WalCommand};
 

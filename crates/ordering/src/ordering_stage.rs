@@ -12,10 +12,9 @@ use std::time::Duration;
 use heronfield_consensus::{
     Consensus, ConsensusConfig, ConsensusSetup, HandshakeEvent, Participation,
 };
+use heronfield_pipeline::{StateCommand, StateEvent};
 use heronfield_protocol::status::{Phase, RecoveryProgress};
-use heronfield_protocol::{
-    Height, Now, PeerMessage, ReplicaIndex, ReplicaStatus, StateCommand, StateEvent,
-};
+use heronfield_protocol::{Height, Now, PeerMessage, ReplicaIndex, ReplicaStatus};
 
 use crate::execution_feed::ExecutionFeed;
 use crate::handshake::Handshake;

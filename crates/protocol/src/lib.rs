@@ -25,8 +25,6 @@ pub mod operation;
 pub mod outcome;
 pub mod parameters;
 pub mod peer_message;
-pub mod pipeline;
-pub mod prefetch;
 pub mod receipt;
 pub mod record;
 mod replica_set;
@@ -61,7 +59,6 @@ pub use operation::{
 pub use outcome::{AccountState, Detail, HoldState, Outcome, ResultCode, StoredWrite};
 pub use parameters::Parameters;
 pub use peer_message::PeerMessage;
-pub use pipeline::{CommittedBlock, StateCommand, StateEvent};
 pub use receipt::{Receipt, ReceiptError};
 pub use record::{
     Event, Movement, Posting, Record, RecordedWrite, ReleaseReason, RepeatEvent, WriteEvent,

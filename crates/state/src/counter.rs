@@ -1,6 +1,6 @@
 //! Events that a runtime may count.
 
-use heronfield_protocol::StateEvent;
+use heronfield_pipeline::StateEvent;
 
 use crate::StateAction;
 

@@ -28,6 +28,7 @@ mod opening;
 mod pacer;
 mod query;
 mod recovery;
+mod replies;
 mod spare_files;
 mod stage;
 mod stages;
@@ -51,6 +52,7 @@ pub use offline::{
 pub use opening::{
     OpeningState, OpeningWriteError, OpeningWriter, compute_opening_root, share_state_directory,
 };
+pub use replies::{FeedInput, FeedStage};
 pub use stage::{
     BankKeys, StageId, StateAction, StateInput, StateStage, route_command, route_peer_message,
 };

@@ -7,15 +7,14 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
-use heronfield_ledger::FeedBlock;
+use heronfield_pipeline::{StateCommand, StateEvent};
 use heronfield_protocol::bank_message::AddressedMessage;
 use heronfield_protocol::status::ArchiveStatus;
-use heronfield_protocol::{BankId, Now, PublicKey, ReplicaIndex, StateCommand, StateEvent};
+use heronfield_protocol::{BankId, Now, PublicKey, ReplicaIndex};
 
 use crate::internal::InternalMessage;
 use crate::message::TransferMessage;
-use crate::{StateCounter, StateError};
+use crate::{FeedInput, StateCounter, StateError};
 
 /// A state stage. Each may block on the file system, so each needs its own thread.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -98,8 +97,8 @@ pub enum StateAction {
     Event(StateEvent),
     /// Send messages to banks.
     Replies(Vec<AddressedMessage>),
-    /// Pass a block and its records to [`heronfield_ledger::Subscriptions`], and send the pages.
-    Publish(FeedBlock, Bytes),
+    /// Pass a block to the [`crate::FeedStage`], and send the pages.
+    Publish(FeedInput),
     /// Send the encoding of `message` on the peer's transfer connection, or drop it.
     Peer {
         /// The destination.

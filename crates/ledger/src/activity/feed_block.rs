@@ -1,6 +1,6 @@
 //! What execution passes to the thread of the live feeds.
 
-use heronfield_protocol::{BankId, PublicKey, ReplicaIndex, Timestamp, View};
+use heronfield_protocol::{BankId, PublicKey, ReplicaIndex, Timestamp};
 
 use super::subscriptions::Subscription;
 use crate::Tables;
@@ -19,20 +19,12 @@ pub(crate) struct FeedPosition {
 #[derive(Debug)]
 pub struct FeedBlock {
     pub(crate) start: FeedPosition,
-    pub(super) view: View,
     /// Whether the previous block was not published, which ends all earlier subscriptions.
     pub(super) is_first: bool,
     /// In request order.
     pub(super) new_subscriptions: Vec<Subscription>,
     /// The valid keys after the block, if they have changed.
     pub(super) bank_keys: Option<Vec<(BankId, Vec<PublicKey>)>>,
-}
-
-impl FeedBlock {
-    /// Sets the replica that sends the pages, and the view that they name. Without one, none is sent.
-    pub fn set_replier(&mut self, replier: Option<ReplicaIndex>, view: View) {
-        (self.start.replier, self.view) = (replier, view);
-    }
 }
 
 /// Builds a [`FeedBlock`] for each block in which a subscription may be live.
@@ -64,7 +56,6 @@ impl FeedBlockBuilder {
         self.last_end = (start.timestamp < last_end).then_some(last_end);
         Some(FeedBlock {
             start,
-            view: View::default(),
             is_first,
             new_subscriptions,
             bank_keys: (previous_key_version != self.key_version).then(|| tables.list_bank_keys()),

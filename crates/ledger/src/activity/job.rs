@@ -1,14 +1,13 @@
 //! An ordered query whose reply is still to be built from the history.
 
 use heronfield_protocol::activity::{HistoryRange, StatementStart};
-use heronfield_protocol::bank_message::AddressedMessage;
 use heronfield_protocol::{
     AccountState, Amount, BankId, Compact, Detail, Outcome, Record, ResultCode, Timestamp,
 };
 
 use super::pager::Pager;
 use super::{PageError, PageSource, Subject};
-use crate::reply_address::ReplyAddress;
+use crate::reply_address::{LedgerReply, ReplyAddress};
 
 /// The state of the ledger where a query was ordered.
 #[derive(Clone, Copy, Debug)]
@@ -170,7 +169,7 @@ impl PageJob {
     pub fn run_step<S: PageSource>(
         &mut self,
         source: &S,
-    ) -> Result<Option<AddressedMessage>, PageError<S::Error>> {
+    ) -> Result<Option<LedgerReply>, PageError<S::Error>> {
         let sequence = self.position.sequence;
         let outcome = match self.compute_detail(source) {
             Ok(None) => return Ok(None),

@@ -8,17 +8,16 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 use heronfield_protocol::activity::{HEARTBEAT_INTERVAL_US, MAX_SUBSCRIPTION_US, Page};
-use heronfield_protocol::bank_message::AddressedMessage;
 use heronfield_protocol::outcome::OutcomeEncoder;
 use heronfield_protocol::record::take_record;
 use heronfield_protocol::{
-    BankId, BankMessage, Compact, Detail, Outcome, PublicKey, Record, ReplicaSet, ResultCode,
+    BankId, Compact, Detail, Outcome, PublicKey, Record, ReplicaIndex, ReplicaSet, ResultCode,
     SessionId, Timestamp,
 };
 
 use super::feed_block::{FeedBlock, FeedPosition};
 use crate::hash_seed::{HashSeed, SeededMap};
-use crate::reply_address::ReplyAddress;
+use crate::reply_address::{LedgerReply, ReplyAddress};
 use crate::{RequestContent, Tables};
 
 /// A further subscription of a bank ends its oldest.
@@ -38,7 +37,7 @@ struct Batch {
     page_count: usize,
     byte_count: usize,
     /// Empty unless this replica is a standby.
-    pending_replies: Vec<AddressedMessage>,
+    pending_replies: Vec<LedgerReply>,
 }
 
 #[derive(Debug)]
@@ -108,14 +107,14 @@ impl Subscription {
             || self.batch.byte_count >= MAX_BATCH_BYTES
     }
 
-    fn send_batch(&mut self, now: Timestamp, replies: &mut Vec<AddressedMessage>) {
+    fn send_batch(&mut self, now: Timestamp, replies: &mut Vec<LedgerReply>) {
         let batch = &mut self.batch;
         (batch.started_at, batch.page_count, batch.byte_count) = (now, 0, 0);
         replies.append(&mut batch.pending_replies);
     }
 
     /// Ends the page at `position`.
-    fn finish_page(&mut self, position: FeedPosition, replies: &mut Vec<AddressedMessage>) {
+    fn finish_page(&mut self, position: FeedPosition, replies: &mut Vec<LedgerReply>) {
         let end_index = position.record_count;
         let page = Page {
             end_index,
@@ -151,7 +150,7 @@ pub struct Subscriptions {
     heartbeat_timers: BinaryHeap<Timer>,
     /// One timer per page that has entries.
     page_timers: BinaryHeap<Timer>,
-    replies: Vec<AddressedMessage>,
+    replies: Vec<LedgerReply>,
 }
 
 impl Subscriptions {
@@ -165,8 +164,14 @@ impl Subscriptions {
         }
     }
 
-    /// Returns the pages to send after `block`, whose encoded records are `records`.
-    pub fn publish_block(&mut self, block: FeedBlock, mut records: &[u8]) -> Vec<AddressedMessage> {
+    /// Returns the pages that `replier` sends after `block`, whose encoded records are `records`.
+    /// Without a `replier`, none is sent.
+    pub fn publish_block(
+        &mut self,
+        block: FeedBlock,
+        mut records: &[u8],
+        replier: Option<ReplicaIndex>,
+    ) -> Vec<LedgerReply> {
         if block.is_first {
             self.banks.clear();
         }
@@ -175,8 +180,11 @@ impl Subscriptions {
                 subscriptions.retain(|subscription| keys.contains(&subscription.public_key));
             }
         }
-        let (mut position, mut new_subscriptions) =
-            (block.start, block.new_subscriptions.into_iter().peekable());
+        let mut position = FeedPosition {
+            replier,
+            ..block.start
+        };
+        let mut new_subscriptions = block.new_subscriptions.into_iter().peekable();
         loop {
             while let Some(subscription) =
                 new_subscriptions.next_if(|next| next.page.start_index == position.record_count)
@@ -194,11 +202,6 @@ impl Subscriptions {
             }
         }
         self.finish_due_pages(position);
-        for addressed in &mut self.replies {
-            if let BankMessage::Reply(reply) = &mut addressed.message {
-                reply.view = block.view;
-            }
-        }
         std::mem::take(&mut self.replies)
     }
 

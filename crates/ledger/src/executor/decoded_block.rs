@@ -4,8 +4,8 @@ use std::cmp::Reverse;
 use std::convert::Infallible;
 use std::ops::Range;
 
+use heronfield_prefetch::PREFETCH_BURST_SIZE;
 use heronfield_protocol::operation::decode_versioned_operations;
-use heronfield_protocol::prefetch::PREFETCH_BURST_SIZE;
 use heronfield_protocol::{AccountId, BlockContext, Command, Operation, OperationId, ResultCode};
 
 use super::RequestContent;

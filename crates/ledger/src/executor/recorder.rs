@@ -3,7 +3,6 @@
 
 use std::mem::ManuallyDrop;
 
-use heronfield_protocol::bank_message::AddressedMessage;
 use heronfield_protocol::record::MAX_RECORD_BYTES;
 use heronfield_protocol::{
     AccountState, ActivityQuery, Command, Compact, Event, Record, Timestamp, WriteEvent,
@@ -14,7 +13,7 @@ use super::{BlockOutput, Executor, RequestContent};
 use crate::activity::{
     FeedBlockBuilder, FeedPosition, PageJob, ReadPosition, Subject, Subscription,
 };
-use crate::reply_address::ReplyAddress;
+use crate::reply_address::{LedgerReply, ReplyAddress};
 use crate::tables::RowHints;
 use crate::{ApplyError, HistoryIndex, Tables};
 
@@ -23,7 +22,7 @@ pub(super) struct Recorder<'a> {
     pub index: &'a mut HistoryIndex,
     pub timestamp: Timestamp,
     pub records: &'a mut BlockRecords,
-    pub replies: Vec<AddressedMessage>,
+    pub replies: Vec<LedgerReply>,
     page_jobs: Vec<PageJob>,
     feed_builder: &'a mut FeedBlockBuilder,
     start: FeedPosition,

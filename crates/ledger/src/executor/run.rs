@@ -5,8 +5,8 @@ mod ids;
 use std::mem::ManuallyDrop;
 
 use bytes::Bytes;
+use heronfield_prefetch::{PREFETCH_BURST_SIZE, prefetch_lines};
 use heronfield_protocol::outcome::OutcomeEncoder;
-use heronfield_protocol::prefetch::{PREFETCH_BURST_SIZE, prefetch_lines};
 use heronfield_protocol::{
     ActivityQuery, BlockContext, ClusterId, Command, Operation, Outcome, ResultCode, Timestamp,
     WriteEvent,

@@ -3,7 +3,7 @@
 //! The pieces are first parsed in parallel. Each thread then owns a partition of the shards and inserts
 //! that partition's entries from all pieces, so it needs no lock and touches few pages.
 
-use heronfield_protocol::prefetch::PREFETCH_BURST_SIZE;
+use heronfield_prefetch::PREFETCH_BURST_SIZE;
 use heronfield_protocol::record::{RecordHeader, take_record};
 use heronfield_protocol::{BankId, FormatError, OperationId};
 use rayon::prelude::*;

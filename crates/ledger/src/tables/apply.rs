@@ -7,7 +7,7 @@ mod governance;
 
 use std::mem::offset_of;
 
-use heronfield_protocol::prefetch::PREFETCH_BURST_SIZE;
+use heronfield_prefetch::PREFETCH_BURST_SIZE;
 use heronfield_protocol::{
     AccountId, BankId, Command, Compact, Currency, Event, FormatError, OperationId, PublicKey,
     Record, ResultCode, Timestamp, Transfer, WriteEvent,

@@ -1,6 +1,6 @@
 //! What execution has written to one table, on its way to the mirror.
 
-use heronfield_protocol::prefetch::LINE_BYTES;
+use heronfield_prefetch::LINE_BYTES;
 
 use super::pages::{Line, Pages};
 

@@ -8,8 +8,8 @@
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use heronfield_prefetch::PREFETCH_BURST_SIZE;
 use heronfield_protocol::merkle::{self, FAN_OUT};
-use heronfield_protocol::prefetch::PREFETCH_BURST_SIZE;
 use heronfield_protocol::{AccountId, Currency, Digest};
 
 use super::lookups::Lookups;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use heronfield_protocol::prefetch::LINE_BYTES;
+use heronfield_prefetch::LINE_BYTES;
 use rayon::prelude::*;
 
 /// The size of a Merkle leaf. Four accounts per leaf keep the tree at 11 bytes per account.

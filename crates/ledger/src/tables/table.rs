@@ -2,8 +2,8 @@
 
 use std::marker::PhantomData;
 
+use heronfield_prefetch::{LINE_BYTES, PREFETCH_BURST_SIZE, prefetch_line};
 use heronfield_protocol::merkle::MerkleTree;
-use heronfield_protocol::prefetch::{LINE_BYTES, PREFETCH_BURST_SIZE, prefetch_line};
 
 use super::change_log::{ChangeLog, LINE_WORD_COUNT, TableChanges, Word};
 use super::pages::{LEAF_BYTES, LEAF_LINE_COUNT, Pages};

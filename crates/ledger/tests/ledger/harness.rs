@@ -4,7 +4,6 @@ use std::cell::Cell;
 use std::sync::LazyLock;
 
 use heronfield_ledger::*;
-use heronfield_protocol::bank_message::AddressedMessage;
 use heronfield_protocol::operation::encode_operations;
 use heronfield_protocol::outcome::decode_outcomes;
 use heronfield_protocol::record::{MAX_RECORD_BYTES, split_records};
@@ -386,10 +385,7 @@ pub fn approve_proposal(proposal: &Proposal) -> Write<'static> {
     proposal.build_write(approvals.collect::<Vec<_>>().try_into().unwrap())
 }
 
-pub fn decode_reply(reply: &AddressedMessage, operation_count: usize) -> Vec<Outcome> {
-    let BankMessage::Reply(reply) = &reply.message else {
-        panic!("expected a reply: {reply:?}")
-    };
+pub fn decode_reply(reply: &LedgerReply, operation_count: usize) -> Vec<Outcome> {
     decode_outcomes(&reply.payload, operation_count).unwrap()
 }
 

@@ -1,7 +1,7 @@
-//! Subscriptions, and which replica sends which reply.
+//! Subscriptions, and which replica sends which page when.
 
+use heronfield_ledger::LedgerReply;
 use heronfield_protocol::activity::MAX_PAGE_BYTES;
-use heronfield_protocol::bank_message::AddressedMessage;
 use heronfield_protocol::*;
 
 use crate::activity::{build_parameters, list_entries, list_expected_feed, unwrap_page};
@@ -26,12 +26,7 @@ fn build_subscription(ledger: &TestLedger, interval_us: u64, duration_us: u64) -
 
 /// Executes a block and returns the pages that it sends to the subscriber.
 fn collect_live_pages(ledger: &mut TestLedger, requests: &[TestRequest]) -> Vec<Page> {
-    let output = ledger.try_execute_block(requests).unwrap();
-    let Some(mut block) = output.feed_block else {
-        return Vec::new();
-    };
-    block.set_replier(Some(ReplicaIndex(0)), View(0));
-    let replies = ledger.subscriptions.publish_block(block, &output.records);
+    let replies = execute_as_replica(ledger, 0, requests);
     (replies
         .iter()
         .filter(|reply| reply.session_id == FEED_SESSION))
@@ -107,83 +102,17 @@ fn send_heartbeats_split_large_pages_and_stop_for_a_revoked_key() {
     assert_eq!(collect_live_pages(&mut ledger, &requests), []);
 }
 
-/// Executes `requests` as replica `replier`, and returns the messages that it sends.
+/// Executes `requests` as replica `replier`, and returns the pages that it sends.
 fn execute_as_replica(
     ledger: &mut TestLedger,
-    replier: Option<u16>,
+    replier: u16,
     requests: &[TestRequest],
-) -> Vec<AddressedMessage> {
-    let sign_request = |request: &TestRequest| {
-        Request::build_signed(
-            request.header,
-            &request.payload,
-            CLUSTER_ID,
-            &OPERATOR_KEYS[0],
-        )
-        .unwrap()
+) -> Vec<LedgerReply> {
+    let output = ledger.try_execute_block(requests).unwrap();
+    let publish_block = |block| {
+        (ledger.subscriptions).publish_block(block, &output.records, Some(ReplicaIndex(replier)))
     };
-    let requests: Vec<_> = requests.iter().map(sign_request).collect();
-    let block = Block::new(BlockHeader {
-        rules: heronfield_protocol::RulesVersion::CURRENT,
-        epoch: 0,
-        view: View(5),
-        height: Height(1),
-        parent_digest: Digest::default(),
-        timestamp: ledger.now,
-        calendar_time: ledger.now,
-        request_digests: requests.iter().map(Request::get_digest).collect(),
-    });
-    let block = CommittedBlock {
-        block,
-        requests,
-        replier: replier.map(ReplicaIndex),
-    };
-    let output = ledger
-        .executor
-        .execute_block(&block, &ledger.history)
-        .unwrap();
-    let mut replies = output.replies;
-    if let Some(block) = output.feed_block {
-        replies.extend(ledger.subscriptions.publish_block(block, &output.records));
-    }
-    assert!(
-        replies.iter().all(
-            |reply| matches!(&reply.message, BankMessage::Reply(reply) if reply.view == View(5))
-        )
-    );
-    replies
-}
-
-/// Returns the session of each message of [`execute_as_replica`].
-fn list_receivers(
-    ledger: &mut TestLedger,
-    replier: Option<u16>,
-    requests: &[TestRequest],
-) -> Vec<u64> {
-    let replies = execute_as_replica(ledger, replier, requests);
-    replies.iter().map(|reply| reply.session_id.0).collect()
-}
-
-#[test]
-fn send_pages_of_earlier_subscriptions_beside_the_replies_that_a_route_names() {
-    for (replier, expected) in [
-        (Some(0), &[1, 77, 77, 77][..]),
-        (Some(1), &[77, 77, 77]),
-        (None, &[]),
-    ] {
-        let mut ledger = TestLedger::default();
-        let subscription = [build_subscription(&ledger, 0, 1_000_000)];
-        list_receivers(&mut ledger, replier, &subscription);
-        let write = ledger.build_write(build_transfer_command(1, 2, 5));
-        let mut transfer = ledger.build_request(1, &[Operation::Write(write)]);
-        transfer.header.route = Route::build_direct([ReplicaIndex(0)], 0);
-        let requests = [build_subscription(&ledger, 0, 2_000_000), transfer];
-        assert_eq!(
-            list_receivers(&mut ledger, replier, &requests),
-            expected,
-            "replier={replier:?}"
-        );
-    }
+    output.feed_block.map(publish_block).unwrap_or_default()
 }
 
 #[test]
@@ -191,14 +120,15 @@ fn send_identical_pages_in_batches_from_a_standby() {
     let [active_blocks, standby_blocks] = [0, STANDBY_INDEX].map(|replier| {
         let mut ledger = TestLedger::default();
         Vec::from_iter((0..100).map(|block_index| {
-            ledger.now.0 += if block_index < 50 { 1000 } else { 100_000 };
+            // Each block also advances the time by 1 ms.
+            ledger.now.0 += if block_index < 50 { 0 } else { 99_000 };
             let write = ledger.build_write(build_transfer_command(1, 2, 1));
             let requests = match block_index {
                 0 | 40 => vec![build_subscription(&ledger, 0, u64::MAX)],
                 ..62 => vec![ledger.build_request(1, &[Operation::Write(write)])],
                 _ => Vec::new(),
             };
-            let mut replies = execute_as_replica(&mut ledger, Some(replier), &requests);
+            let mut replies = execute_as_replica(&mut ledger, replier, &requests);
             replies.retain(|reply| reply.session_id == FEED_SESSION);
             replies
         }))

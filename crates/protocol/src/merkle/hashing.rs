@@ -6,12 +6,12 @@
 
 use blake3::platform::{Platform, words_from_le_bytes_32};
 use blake3::{BLOCK_LEN, CHUNK_LEN, IncrementCounter};
+use heronfield_prefetch::prefetch_lines;
 use zerocopy::IntoBytes as _;
 
 use super::FAN_OUT;
 use crate::Digest;
 use crate::compact::FormatError;
-use crate::prefetch::prefetch_lines;
 use crate::record::split_records;
 
 const LEAF_KEY: &[u8; 32] = b"heronfield/merkle/leaf\0\0\0\0\0\0\0\0\0\0";

@@ -3,9 +3,10 @@
 //! Each write's `created_at` is XORed with that of the payload's previous write, if there is one.
 //! Close times then take one to three bytes instead of eight.
 
+use heronfield_prefetch::{LINE_BYTES, prefetch_address};
+
 use super::Operation;
 use crate::compact::{Compact, FormatError, Output, require_end};
-use crate::prefetch::{LINE_BYTES, prefetch_address};
 use crate::{RulesVersion, Timestamp};
 
 /// How far decoding prefetches ahead.

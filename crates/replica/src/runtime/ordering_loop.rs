@@ -9,11 +9,10 @@ use std::time::{Duration, Instant};
 use heronfield_ordering::{
     OrderingAction, OrderingInput, OrderingStage, Persisted, VerificationResult,
 };
+use heronfield_pipeline::{StateCommand, StateEvent};
 use heronfield_protocol::authenticator::SessionCredential;
 use heronfield_protocol::encoding::encode_into;
-use heronfield_protocol::{
-    PeerMessage, ReplicaIndex, StateCommand, StateEvent, VerifiedRequest, decode_value,
-};
+use heronfield_protocol::{PeerMessage, ReplicaIndex, VerifiedRequest, decode_value};
 use heronfield_transport::{CloseReason, ConnectionId, Connections, Handler, Peer};
 
 use super::busy_polling::BusyPolling;

@@ -7,7 +7,7 @@ use crossbeam_channel::Sender;
 use heronfield_ordering::WalCommand;
 use heronfield_protocol::bank_message::AddressedMessage;
 use heronfield_protocol::{BankId, ClusterId, Now, PublicKey, ReplicaIndex};
-use heronfield_state::{BankKeys, StageId, StateInput};
+use heronfield_state::{BankKeys, FeedInput, StageId, StateInput};
 use heronfield_transport::LoopHandle;
 use parking_lot::RwLock;
 
@@ -15,7 +15,7 @@ use super::bank_loop::BankCommand;
 use super::ordering_loop::OrderingCommand;
 use super::transfer_loop::TransferCommand;
 use super::verifier::VerifierQueue;
-use super::worker::{FeedInput, WorkerMessage};
+use super::worker::WorkerMessage;
 use crate::monitoring::{Metrics, SharedStatus};
 use crate::policy::{self, Charge, KeyDirectory};
 use crate::{ReplicaError, TrafficFilter};

@@ -7,7 +7,7 @@ use std::time::Instant;
 use crossbeam_channel::{Receiver, bounded, unbounded};
 use heronfield_ordering::{ConsensusSetup, OrderingStage, WalCommand, WalStage};
 use heronfield_protocol::{Genesis, SigningKey};
-use heronfield_state::{StageId, StateConfig};
+use heronfield_state::{FeedInput, StageId, StateConfig};
 use heronfield_storage::FileSystem;
 use heronfield_transport::{
     ConnectionKind, Dialer, EventLoop, Identity, Listener, ListenerOptions, raise_file_limit,
@@ -24,8 +24,7 @@ use super::status_loop::StatusLoop;
 use super::transfer_loop::{TransferCommand, TransferLoop};
 use super::verifier::{CountedJob, VerifierQueue, run_verifier};
 use super::worker::{
-    FeedInput, MAX_FEED_BLOCK_COUNT, Worker, WorkerMessage, run_feed_stage, run_state_stage,
-    run_wal_stage,
+    MAX_FEED_BLOCK_COUNT, Worker, WorkerMessage, run_feed_stage, run_state_stage, run_wal_stage,
 };
 use super::{Environment, Replica};
 use crate::monitoring::{Metrics, MonitoringServer, MonitoringSources, SharedStatus};

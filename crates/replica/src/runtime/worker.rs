@@ -4,13 +4,11 @@ use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::Instant;
 
-use bytes::Bytes;
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
-use heronfield_ledger::{FeedBlock, HashSeed, Subscriptions};
 use heronfield_ordering::{WalCommand, WalStage};
 use heronfield_protocol::bank_message::AddressedMessage;
 use heronfield_protocol::encode_value;
-use heronfield_state::{StageId, StateAction, StateInput, StateStage};
+use heronfield_state::{FeedInput, FeedStage, StageId, StateAction, StateInput, StateStage};
 
 use super::ordering_loop::OrderingCommand;
 use super::router::{ChargedStateInput, Router};
@@ -24,9 +22,6 @@ const MAX_TRANSFER_MESSAGE_COUNT: usize = 16;
 
 /// Execution waits while the feed thread has this many blocks queued.
 pub(super) const MAX_FEED_BLOCK_COUNT: usize = 64;
-
-/// An executed block and its records.
-pub(super) type FeedInput = (FeedBlock, Bytes);
 
 pub(super) enum WorkerMessage<T> {
     Input(T),
@@ -159,9 +154,9 @@ pub(super) fn run_state_stage(
 
 /// Sends the pages of the live feeds.
 pub(super) fn run_feed_stage(queue: &Receiver<WorkerMessage<FeedInput>>, router: &Router) {
-    let mut subscriptions = Subscriptions::new(HashSeed(rand::random()));
-    for (block, records) in queue.iter().map_while(WorkerMessage::into_input) {
-        send_replies(router, subscriptions.publish_block(block, &records));
+    let mut stage = FeedStage::new(rand::random());
+    for input in queue.iter().map_while(WorkerMessage::into_input) {
+        send_replies(router, stage.publish_block(input));
     }
 }
 
@@ -181,11 +176,7 @@ fn perform_state_action(router: &Router, action: StateAction) {
                 .send_command(OrderingCommand::State(event)),
         ),
         StateAction::Replies(replies) => send_replies(router, replies),
-        StateAction::Publish(block, records) => drop(
-            router
-                .feed_queue
-                .send(WorkerMessage::Input((block, records))),
-        ),
+        StateAction::Publish(input) => drop(router.feed_queue.send(WorkerMessage::Input(input))),
         StateAction::Peer { receiver, message } => {
             router
                 .transfer_loop

@@ -7,8 +7,9 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use heronfield_pipeline::StateEvent;
+use heronfield_protocol::StateSummary;
 use heronfield_protocol::status::ArchiveStatus;
-use heronfield_protocol::{StateEvent, StateSummary};
 use heronfield_storage::IoError;
 use rangemap::RangeSet;
 

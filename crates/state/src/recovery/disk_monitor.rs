@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use heronfield_protocol::{StateEvent, StateSummary};
+use heronfield_pipeline::StateEvent;
+use heronfield_protocol::StateSummary;
 use heronfield_storage::IoError;
 
 use crate::StateAction;

@@ -7,8 +7,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use heronfield_pipeline::StateEvent;
 use heronfield_protocol::status::Phase;
-use heronfield_protocol::{Height, ReplicaIndex, StateEvent};
+use heronfield_protocol::{Height, ReplicaIndex};
 
 use super::Resources;
 use super::builder::{StateBuilder, Step};

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use heronfield_protocol::{ReplicaIndex, StateEvent};
+use heronfield_pipeline::StateEvent;
+use heronfield_protocol::ReplicaIndex;
 use heronfield_storage::IoError;
 
 use super::Resources;

@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use heronfield_protocol::{StateEvent, StateSummary};
+use heronfield_pipeline::StateEvent;
+use heronfield_protocol::StateSummary;
 use heronfield_storage::{AlignedBuffer, IoError};
 
 use super::Resources;

@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use heronfield_ledger::Executor;
-use heronfield_protocol::{
-    CommittedBlock, Height, Now, StateCommand, StateEvent, StateSummary, Timestamp,
-};
+use heronfield_pipeline::{CommittedBlock, StateCommand, StateEvent};
+use heronfield_protocol::{Height, Now, StateSummary, Timestamp};
 
 use crate::context::Context;
 use crate::history::BlockReader;
 use crate::internal::{Batch, LoadedState, Message, PendingCheckpoint, Suspension};
+use crate::replies::{FeedInput, build_messages, list_request_contents};
 use crate::{BankKeys, StageId, StateAction, StateError, StateInput, StateStage};
 
 /// With more checkpoints on their way to the disk, [`StateEvent::Executed`] is withheld.
@@ -173,19 +173,25 @@ impl Execution {
     ) -> Result<(), String> {
         let block = &committed.block;
         assert_eq!(block.height, self.height.get_next(), "heights have a gap");
+        let requests = list_request_contents(committed);
         let output = self
             .executor
-            .execute_block(committed, &BlockReader::new(context))
+            .execute_requests(block.get_context(), &requests, &BlockReader::new(context))
             .map_err(|error| error.to_string())?;
         self.height = block.height;
         // A bank that has seen the reply to a key change may connect with the new key at once.
         self.report_bank_keys(actions);
         if !output.replies.is_empty() {
-            actions.push(StateAction::Replies(output.replies));
+            actions.push(StateAction::Replies(build_messages(
+                output.replies,
+                block.view,
+            )));
         }
         let records = Bytes::from(output.records.into_boxed_slice());
-        actions
-            .extend((output.feed_block).map(|block| StateAction::Publish(block, records.clone())));
+        if let Some(feed_block) = output.feed_block {
+            let input = FeedInput::new(committed, feed_block, records.clone());
+            actions.push(StateAction::Publish(input));
+        }
         if !records.is_empty() {
             (context.history).push_recent(output.first_record_index, records.clone());
             self.interval.records.push(records);

@@ -9,9 +9,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use heronfield_protocol::{
-    Checkpoint, Height, Now, StableCertificate, StateCommand, StateEvent, StateSummary,
-};
+use heronfield_pipeline::{StateCommand, StateEvent};
+use heronfield_protocol::{Checkpoint, Height, Now, StableCertificate, StateSummary};
 
 use crate::certified::CertifiedState;
 use crate::context::Context;

@@ -9,13 +9,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use heronfield_ledger::{PageError, PageJob};
-use heronfield_protocol::{BankId, Now};
+use heronfield_protocol::{BankId, Now, View};
 
 use crate::context::Context;
 use crate::directory::StateFile;
 use crate::history::ReadError;
 use crate::internal::Message;
 use crate::query::HistorySource;
+use crate::replies::build_messages;
 use crate::{StageId, StateAction, StateError, StateInput, StateStage};
 
 /// Only the oldest query of a bank holds a partial page, so these are small.
@@ -81,7 +82,11 @@ impl QueryStage {
             .expect("the key was just found");
         match queue[0].run_step(&self.source) {
             Ok(None) => return,
-            Ok(Some(reply)) => actions.push(StateAction::Replies(vec![reply])),
+            // A page belongs to no block, so it gives no hint of the leader.
+            Ok(Some(reply)) => actions.push(StateAction::Replies(build_messages(
+                [reply],
+                View::default(),
+            ))),
             Err(PageError::Read(ReadError::Damaged(number))) => {
                 actions.push(
                     Message::Damaged(StateFile::Segment(number)).address_to(StageId::Recovery),

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
+use heronfield_pipeline::{StateCommand, StateEvent};
 use heronfield_protocol::*;
 use heronfield_simulated_disk::SimulatedDisk;
 use heronfield_state::*;

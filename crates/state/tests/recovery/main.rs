@@ -7,6 +7,7 @@ mod offline;
 mod power_loss;
 mod query;
 mod replica;
+mod replies;
 mod running;
 mod transfer;
 mod workload;

@@ -2,7 +2,8 @@
 
 use std::path::Path;
 
-use heronfield_protocol::{Parameters, StateCommand};
+use heronfield_pipeline::StateCommand;
+use heronfield_protocol::Parameters;
 use heronfield_state::{StateCounter, StateError, route_command, share_state_directory};
 
 use crate::cluster::Cluster;

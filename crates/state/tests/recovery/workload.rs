@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::path::Path;
 
 use heronfield_ledger::{HashSeed, OpeningAccount, Tables};
+use heronfield_pipeline::CommittedBlock;
 use heronfield_protocol::operation::encode_operations;
 use heronfield_protocol::*;
 use heronfield_simulated_disk::SimulatedDisk;
@@ -92,6 +93,9 @@ pub struct Chain {
     pub blocks: Vec<CommittedBlock>,
     pub operations_per_block: usize,
     pub reference_lengths: Range<usize>,
+    /// The view of the next blocks, and the route of their requests.
+    pub view: View,
+    pub route: Route,
     committee: Committee,
     bank_key: SigningKey,
     random: Xoshiro256PlusPlus,
@@ -104,6 +108,8 @@ impl Chain {
             blocks: Vec::new(),
             operations_per_block: 7,
             reference_lengths: 0..20,
+            view: View(0),
+            route: Route::BROADCAST,
             committee: genesis.build_committee(),
             bank_key: build_key(4, 0),
             random: Xoshiro256PlusPlus::seed_from_u64(7),
@@ -132,7 +138,7 @@ impl Chain {
         let block = Block::new(BlockHeader {
             rules: heronfield_protocol::RulesVersion::CURRENT,
             epoch: 0,
-            view: View(0),
+            view: self.view,
             height,
             parent_digest: parent.unwrap_or(self.committee.get_genesis_block()).digest,
             timestamp,
@@ -163,7 +169,7 @@ impl Chain {
             bank_id: BankId(1),
             public_key: self.bank_key.get_public_key(),
             session_id: SessionId(0),
-            route: Route::BROADCAST,
+            route: self.route,
             nonce: 0,
             expires_at,
             operation_count: operations.len() as u16,

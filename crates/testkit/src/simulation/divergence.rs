@@ -1,7 +1,8 @@
 //! Silent divergence: one machine executes a transfer with another amount.
 
+use heronfield_pipeline::CommittedBlock;
 use heronfield_protocol::operation::{decode_operations, encode_operations};
-use heronfield_protocol::{Command, CommittedBlock, Operation, OperationId, Request, Write};
+use heronfield_protocol::{Command, Operation, OperationId, Request, Write};
 
 use super::{NodeId, Simulation};
 

@@ -6,7 +6,8 @@
 use std::time::Duration;
 
 use heronfield_ordering::{OrderingAction, OrderingInput};
-use heronfield_protocol::{PeerMessage, StateCommand};
+use heronfield_pipeline::StateCommand;
+use heronfield_protocol::PeerMessage;
 use heronfield_simulated_disk::DiskStatistics;
 use heronfield_state::{StateAction, StateInput};
 

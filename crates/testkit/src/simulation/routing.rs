@@ -4,10 +4,10 @@ use std::hash::Hash;
 use std::time::Duration;
 
 use heronfield_ordering::{OrderingAction, OrderingInput, Persisted};
+use heronfield_pipeline::{StateCommand, StateEvent};
 use heronfield_protocol::bank_message::AddressedMessage;
 use heronfield_protocol::{
-    BankId, BankMessage, PeerMessage, RefusalReason, ReplicaIndex, StateCommand, StateEvent,
-    decode_value, encode_value,
+    BankId, BankMessage, PeerMessage, RefusalReason, ReplicaIndex, decode_value, encode_value,
 };
 use heronfield_replica::policy::{
     Charge, ConnectionTable, can_queue_peer_message, can_queue_transfer_message,

@@ -3,9 +3,8 @@
 use std::time::Duration;
 
 use heronfield_ordering::{ConsensusConfig, OrderingAction, OrderingInput};
-use heronfield_protocol::{
-    Genesis, PeerMessage, Signed, SignedStatement, StateEvent, Statement, Timestamp,
-};
+use heronfield_pipeline::StateEvent;
+use heronfield_protocol::{Genesis, PeerMessage, Signed, SignedStatement, Statement, Timestamp};
 
 use super::{NodeId, Simulation};
 

@@ -7,6 +7,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use heronfield_ordering::{ConsensusConfig, OrderingAction, OrderingInput};
+use heronfield_pipeline::{StateCommand, StateEvent};
 use heronfield_protocol::*;
 use heronfield_testkit::simulation::{Crash, DialTiming, Settings, Simulation};
 use heronfield_view_reset::{Plan, PlanError, Report};

@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use heronfield_consensus::FullBlock;
 use heronfield_ordering::OrderingInput;
+use heronfield_pipeline::StateEvent;
 use heronfield_protocol::peer_message::{Heartbeat, LatestCertificates};
 use heronfield_protocol::{
     Block, BlockHeader, ClusterId, Height, PeerMessage, ReplicaIndex, Request, RulesVersion,
-    SigningKey, StateEvent, View,
+    SigningKey, View,
 };
 use heronfield_view_reset::{Plan, PlanError, Report, ResetApproval};
 

@@ -1,9 +1,9 @@
 //! What a replica may execute, answer and discard: agreement, P4 and P6.
 
+use heronfield_pipeline::{CommittedBlock, StateEvent};
 use heronfield_protocol::outcome::decode_outcomes;
 use heronfield_protocol::{
-    Checkpoint, CommittedBlock, Compact, Height, Operation, ReplicaStatus, Reply, ResultCode,
-    StateEvent,
+    Checkpoint, Compact, Height, Operation, ReplicaStatus, Reply, ResultCode,
 };
 
 use super::{Invariants, NodeId, QueryCancellation};

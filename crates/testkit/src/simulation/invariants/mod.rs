@@ -13,9 +13,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hashbrown::HashMap;
+use heronfield_pipeline::CommittedBlock;
 use heronfield_protocol::{
-    Block, BlockRef, Checkpoint, CommittedBlock, Committee, Digest, Height, ReplicaIndex,
-    SignedStatement, Slot, Statement, Suspect, View,
+    Block, BlockRef, Checkpoint, Committee, Digest, Height, ReplicaIndex, SignedStatement, Slot,
+    Statement, Suspect, View,
 };
 use heronfield_safety::VotingRecord;
 

@@ -13,9 +13,10 @@ use heronfield_ledger::{
     RequestContent, Span, Tables,
 };
 use heronfield_model::{Mismatch, Model};
+use heronfield_pipeline::CommittedBlock;
 use heronfield_protocol::outcome::decode_outcomes;
 use heronfield_protocol::record::split_records;
-use heronfield_protocol::{BankMessage, CommittedBlock, Compact, Digest, Genesis, Record};
+use heronfield_protocol::{Compact, Digest, Genesis, Record};
 
 use crate::settlement::traffic::classify_event;
 use crate::simulation::coverage::Coverage;
@@ -133,12 +134,10 @@ impl OutcomeChecker {
             replies.extend(steps.find_map(Result::transpose).and_then(Result::ok));
         }
         let mut payloads = HashMap::new();
-        for addressed in replies {
-            if let BankMessage::Reply(reply) = addressed.message {
-                payloads
-                    .entry(reply.request_digest)
-                    .or_insert(reply.payload);
-            }
+        for reply in replies {
+            payloads
+                .entry(reply.request_digest)
+                .or_insert(reply.payload);
         }
         let take_payload =
             |content: &RequestContent<'_>| payloads.remove(&content.digest).unwrap_or_default();

@@ -4,8 +4,8 @@
 //! *generation*, and [`StateEvent::Unavailable`] closes it. Commands that were in flight meanwhile
 //! name the old generation, and the state ignores them.
 
-use crate::status::RecoveryProgress;
-use crate::{Block, Checkpoint, Height, ReplicaIndex, Request, StableCertificate};
+use heronfield_protocol::status::RecoveryProgress;
+use heronfield_protocol::{Block, Checkpoint, Height, ReplicaIndex, Request, StableCertificate};
 
 /// A committed block with its requests.
 #[derive(Clone, Debug)]

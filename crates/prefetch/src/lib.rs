@@ -22,9 +22,9 @@ pub fn prefetch_lines<T: ?Sized>(value: &T) {
     }
 }
 
-/// Does nothing except on x86-64.
+/// Starts loading the cache line at `address`, which need not be valid. Does nothing except on x86-64.
 #[inline(always)]
-pub(crate) fn prefetch_address(address: *const u8) {
+pub fn prefetch_address(address: *const u8) {
     #[cfg(target_arch = "x86_64")]
     // SAFETY: SSE is part of x86-64, and a prefetch of any address affects only the cache.
     unsafe {

@@ -100,11 +100,9 @@ impl Banks {
                 progress.set_position(connected_count);
                 progress_at = Instant::now();
             }
-            match self
-                .clients
-                .iter()
-                .find(|client| client.get_connected_count() <= replica_count / 3)
-            {
+            match self.clients.iter().find(|client| {
+                client.get_connected_count() <= client.get_committee().get_fault_limit()
+            }) {
                 None if progress_at.elapsed() >= CONNECT_IDLE_TIMEOUT => break,
                 Some(client) if progress_at.elapsed() >= CONNECT_TIMEOUT => {
                     let errors = client

@@ -78,10 +78,9 @@ struct CurrencyReport {
 pub fn run_audit(arguments: &AuditArguments, output: &Output) -> Result<()> {
     let files = match (&arguments.config, &arguments.directory, &arguments.genesis) {
         (Some(path), ..) => ReplicaFiles::read_config(path)?,
-        (None, Some(directory), Some(path)) => ReplicaFiles {
-            genesis: Genesis::read_file(path)?,
-            directory: directory.clone(),
-        },
+        (None, Some(directory), Some(path)) => {
+            ReplicaFiles::new(Genesis::read_file(path)?, directory.clone())
+        }
         _ => unreachable!("clap requires --config, or DIR and --genesis"),
     };
     for path in &arguments.archives {

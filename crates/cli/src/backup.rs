@@ -53,8 +53,8 @@ impl BackupCommand {
         let (Self::Create(arguments) | Self::Restore(arguments)) = &self;
         let replica = ReplicaFiles::read_config(&arguments.config)?;
         let backup = ReplicaFiles {
-            genesis: replica.genesis.clone(),
             directory: arguments.directory.clone(),
+            ..replica.clone()
         };
         let checkpoint = match self {
             Self::Create(_) => create_backup(&replica, &backup)?,
@@ -115,7 +115,7 @@ fn restore_backup(
     let _lock = open_data_directory(
         &OsFileSystem,
         &ReplicaConfig::read_file(config_path)?,
-        &replica.genesis,
+        &replica.committee,
     )?;
     copy_state(backup, replica)
 }

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use heronfield_protocol::Genesis;
+use heronfield_protocol::{Committee, Genesis};
 use heronfield_replica::ReplicaConfig;
 use heronfield_state::{OfflineError, StoredState};
 use heronfield_storage::{FileSystem, OsFileSystem};
@@ -13,19 +13,27 @@ use heronfield_storage::{FileSystem, OsFileSystem};
 const ATTEMPT_COUNT: usize = 3;
 
 /// A data directory or a backup, with the genesis file that authenticates it.
+#[derive(Clone)]
 pub struct ReplicaFiles {
     pub genesis: Genesis,
+    pub committee: Committee,
     pub directory: PathBuf,
 }
 
 impl ReplicaFiles {
+    pub fn new(genesis: Genesis, directory: PathBuf) -> Self {
+        Self {
+            committee: genesis.build_committee(),
+            genesis,
+            directory,
+        }
+    }
+
     /// Locates the data directory of the `replica.toml` at `path`.
     pub fn read_config(path: &Path) -> Result<Self> {
         let config = ReplicaConfig::read_file(path)?;
-        Ok(Self {
-            genesis: Genesis::read_file(&config.genesis_file)?,
-            directory: config.data_directory,
-        })
+        let genesis = Genesis::read_file(&config.genesis_file)?;
+        Ok(Self::new(genesis, config.data_directory))
     }
 
     pub fn get_state_path(&self) -> PathBuf {
@@ -53,8 +61,14 @@ impl ReplicaFiles {
                 .map(PathBuf::as_path),
         );
         let mut attempt = || {
-            StoredState::open_directory(&file_system, &self.genesis, &state_path, &archives)
-                .and_then(&mut read)
+            StoredState::open_directory(
+                &file_system,
+                &self.genesis,
+                &self.committee,
+                &state_path,
+                &archives,
+            )
+            .and_then(&mut read)
         };
         let mut result = attempt();
         for _ in 1..ATTEMPT_COUNT {

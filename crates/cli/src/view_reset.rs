@@ -126,15 +126,16 @@ impl LockedReplica {
         let config = ReplicaConfig::read_file(config_path)?;
         let genesis = Genesis::read_file(&config.genesis_file)?;
         let keys = config.load_keys(&genesis)?;
-        let directory = open_data_directory(&OsFileSystem, &config, &genesis)?;
+        let committee = genesis.build_committee();
+        let directory = open_data_directory(&OsFileSystem, &config, &committee)?;
         let wal = WalStage::open_log(
             Arc::new(OsFileSystem),
             &directory.get_wal_path(),
             config.wal.build_config(),
-            &genesis.build_committee(),
+            &committee,
         )?;
         Ok(Self {
-            replica: StoppedReplica::new(&genesis, config.index, keys.consensus_key, wal),
+            replica: StoppedReplica::new(committee, config.index, keys.consensus_key, wal),
             tls_key: keys.tls_key,
             _directory: directory,
         })
@@ -148,7 +149,7 @@ fn write_report(config_path: &Path, report_path: &Path) -> Result<Value> {
     let locked = LockedReplica::open_replica(config_path)?;
     let stored = read_stored_certificate(&files)?;
     let report = (locked.replica).create_report(stored, rand::random(), Timestamp::read_clock())?;
-    let contents = report.sign_report(&files.genesis, &locked.tls_key);
+    let contents = report.sign_report(&files.committee, &locked.tls_key);
     create_file(report_path, Access::Private, contents)
         .with_context(|| format!("cannot create {}", report_path.display()))?;
     Ok(json!({
@@ -169,8 +170,16 @@ fn read_stored_certificate(files: &ReplicaFiles) -> Result<Option<StableCertific
 
 impl PlanArguments {
     fn derive_plan(&self) -> Result<Plan> {
-        let genesis = ReplicaFiles::read_config(&self.config)?.genesis;
-        let read_report = |path| anyhow::Ok(Report::verify_report(&fs::read(path)?, &genesis)?);
+        let ReplicaFiles {
+            genesis, committee, ..
+        } = ReplicaFiles::read_config(&self.config)?;
+        let read_report = |path| {
+            anyhow::Ok(Report::verify_report(
+                &fs::read(path)?,
+                &genesis,
+                &committee,
+            )?)
+        };
         let reports = self.report_files.iter().map(|path| {
             read_report(path).with_context(|| format!("cannot use report {}", path.display()))
         });
@@ -180,6 +189,7 @@ impl PlanArguments {
         );
         Ok(Plan::derive_plan(
             &genesis,
+            &committee,
             &reports,
             self.reset_number,
             clock,

@@ -6,7 +6,9 @@ use std::time::{Duration, Instant};
 
 use futures_channel::oneshot;
 use futures_timer::Delay;
-use heronfield_protocol::{BankId, Genesis, Operation, ReplicaIndex, ResultCode, Timestamp};
+use heronfield_protocol::{
+    BankId, Committee, Genesis, Operation, ReplicaIndex, ResultCode, Timestamp,
+};
 
 use crate::network_thread::{Command, SharedSession};
 use crate::query::QueryCommand;
@@ -122,7 +124,7 @@ impl Client {
     /// must not block, or before this returns if the submission is refused.
     ///
     /// ```no_run
-    /// # use heronfield_protocol::{AccountId, Operation};
+    /// # use heronfield_protocol::{Committee, AccountId, Operation};
     /// # fn run_example(client: heronfield_client::Client) {
     /// let reads = [1, 2, 3].map(|number| Operation::GetAccount(AccountId(number)));
     /// client.submit_operations(&reads, |results| println!("{results:?}"));
@@ -196,6 +198,11 @@ impl Client {
     /// Returns the genesis file of the cluster.
     pub fn get_genesis(&self) -> &Genesis {
         self.0.pool.get_genesis()
+    }
+
+    /// Returns the replica set of the cluster, which verifies receipts.
+    pub fn get_committee(&self) -> &Committee {
+        self.0.pool.get_committee()
     }
 
     /// Returns how many replicas are connected now.

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use heronfield_protocol::authenticator::SessionKey;
 use heronfield_protocol::outcome::MAX_OUTCOME_BYTES;
 use heronfield_protocol::request::{BANK_WINDOW_BYTES, MAX_REQUEST_OPERATIONS};
-use heronfield_protocol::{Genesis, ReplicaIndex, SessionId, SigningKey};
+use heronfield_protocol::{Committee, Genesis, ReplicaIndex, SessionId, SigningKey};
 use heronfield_transport::{
     ConnectionKind, ConnectionLimits, DialOptions, Dialer, EventLoop, Hello, Identity, LoopHandle,
     Secret, ThreadGuard,
@@ -41,6 +41,7 @@ pub struct ClientPool(Arc<PoolState>);
 
 struct PoolState {
     genesis: Genesis,
+    committee: Committee,
     cluster: ClusterParameters,
     origin: Instant,
     threads: Vec<(LoopHandle<Command>, ThreadGuard)>,
@@ -65,6 +66,7 @@ impl ClientPool {
             .collect::<Result<_, ConfigError>>()?;
         let cluster = ClusterParameters::from(&genesis);
         Ok(Self(Arc::new(PoolState {
+            committee: genesis.build_committee(),
             genesis,
             cluster,
             origin,
@@ -102,7 +104,7 @@ impl ClientPool {
                 session,
                 shared: shared.clone(),
                 queries: Box::new(QueryTable::new(
-                    replicas.len(),
+                    self.0.committee.clone(),
                     config.spare_feed_replica_count,
                 )),
                 replicas,
@@ -166,6 +168,11 @@ impl ClientPool {
     /// Returns the genesis file of the cluster.
     pub fn get_genesis(&self) -> &Genesis {
         &self.0.genesis
+    }
+
+    /// Returns the replica set of the cluster.
+    pub fn get_committee(&self) -> &Committee {
+        &self.0.committee
     }
 
     /// Returns the monotonic time that the sessions use.

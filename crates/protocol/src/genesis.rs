@@ -247,17 +247,17 @@ impl Genesis {
         ClusterId(Digest::compute_encoded("heronfield/genesis", self))
     }
 
-    /// Builds the committee. This hashes the whole content, so keep the result.
+    /// Builds the committee. This hashes the whole content, so a process does it once and passes the result on.
     pub fn build_committee(&self) -> Committee {
         let keys = self.replicas.iter().map(|replica| replica.consensus_key);
         Committee::new(self.compute_cluster_id(), keys.collect())
     }
 
-    /// Builds checkpoint 0, which describes the opening state.
-    pub fn build_checkpoint(&self) -> Checkpoint {
+    /// Builds checkpoint 0, which describes the opening state. `committee` is that of this file.
+    pub fn build_checkpoint(&self, committee: &Committee) -> Checkpoint {
         Checkpoint {
             number: 0,
-            block: self.build_committee().get_genesis_block(),
+            block: committee.get_genesis_block(),
             timestamp: self.timestamp,
             state_root: self.state_root,
         }

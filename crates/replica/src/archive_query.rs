@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use heronfield_protocol::{
-    DecodeError, Digest, Genesis, ReplicaIndex, SigningKey, decode_value, encode_value,
+    Committee, DecodeError, Digest, Genesis, ReplicaIndex, SigningKey, decode_value, encode_value,
 };
 use heronfield_transport::{
     ConnectionKind, ConnectionLimits, DialOptions, Hello, Identity, QueryConnection, QueryError,
@@ -62,6 +62,7 @@ impl PeerArchive {
     /// Connects to replica `index` at `address`, with the TLS key of another replica.
     pub fn connect_peer(
         genesis: &Genesis,
+        committee: &Committee,
         index: ReplicaIndex,
         address: impl Into<ReplicaAddress>,
         tls_key: &SigningKey,
@@ -71,7 +72,7 @@ impl PeerArchive {
             address: replica.address.clone(),
             identity: Identity::from_seed(&tls_key.expose_seed())?,
             remote_key: genesis.replicas[usize::from(index)].tls_key.0,
-            hello: Hello::new(genesis.compute_cluster_id().0.0, ConnectionKind::Archive)
+            hello: Hello::new(committee.get_cluster_id().0.0, ConnectionKind::Archive)
                 .with_injected_delay(replica.get_injected_delay()),
             limits: LIMITS,
             tag: 0,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use heronfield_files::{create_private_directories, restrict_directory, transfer_empty_directory};
 use heronfield_ordering::create_voting_record;
-use heronfield_protocol::Genesis;
+use heronfield_protocol::Committee;
 use heronfield_storage::{DataDirectory, FileSystem, Identity, OsFileSystem};
 
 use crate::{ReplicaConfig, ReplicaError};
@@ -15,18 +15,18 @@ use crate::{ReplicaConfig, ReplicaError};
 /// creates. The directory stays locked until the result is dropped.
 pub fn initialize_data_directory(
     config: &ReplicaConfig,
-    genesis: &Genesis,
+    committee: &Committee,
 ) -> Result<DataDirectory, ReplicaError> {
-    let (file_system, identity) = (Arc::new(OsFileSystem), build_identity(config, genesis));
+    let (file_system, identity) = (Arc::new(OsFileSystem), build_identity(config, committee));
     prepare_top_directory(config);
     let directory =
         DataDirectory::create_for_replica(&*file_system, &config.data_directory, identity)?;
-    let (wal_config, committee) = (config.wal.build_config(), genesis.build_committee());
+
     create_voting_record(
         file_system,
         &directory.get_wal_path(),
-        wal_config,
-        &committee,
+        config.wal.build_config(),
+        committee,
     )
     .map_err(ReplicaError::WalCreation)?;
     Ok(directory)
@@ -36,9 +36,9 @@ pub fn initialize_data_directory(
 pub fn open_data_directory(
     file_system: &dyn FileSystem,
     config: &ReplicaConfig,
-    genesis: &Genesis,
+    committee: &Committee,
 ) -> Result<DataDirectory, ReplicaError> {
-    let identity = build_identity(config, genesis);
+    let identity = build_identity(config, committee);
     prepare_top_directory(config);
     let directory = DataDirectory::open_for_replica(file_system, &config.data_directory, identity)?;
     for path in [
@@ -71,9 +71,9 @@ fn warn_on_error(path: &Path, result: io::Result<()>) {
     }
 }
 
-fn build_identity(config: &ReplicaConfig, genesis: &Genesis) -> Identity {
+fn build_identity(config: &ReplicaConfig, committee: &Committee) -> Identity {
     Identity {
-        cluster_id: genesis.compute_cluster_id().0.0,
+        cluster_id: committee.get_cluster_id().0.0,
         replica_index: config.index.0.into(),
     }
 }

@@ -45,20 +45,25 @@ impl From<&str> for ReplicaAddress {
 /// replica's TLS key.
 pub fn query_statuses(
     genesis: &Genesis,
+    committee: &Committee,
     addresses: impl IntoIterator<Item = impl Into<ReplicaAddress>>,
     key: &SigningKey,
     timeout: Duration,
 ) -> Result<Vec<Result<ReplicaStatus, StatusQueryError>>, TransportError> {
-    query_targets(list_status_targets(genesis, addresses, key)?, timeout)
+    query_targets(
+        list_status_targets(genesis, committee, addresses, key)?,
+        timeout,
+    )
 }
 
 pub(crate) fn list_status_targets(
     genesis: &Genesis,
+    committee: &Committee,
     addresses: impl IntoIterator<Item = impl Into<ReplicaAddress>>,
     key: &SigningKey,
 ) -> Result<Vec<DialOptions>, TransportError> {
     let replicas = Vec::from_iter(addresses.into_iter().map(Into::into));
-    let hello = Hello::new(genesis.compute_cluster_id().0.0, ConnectionKind::Status);
+    let hello = Hello::new(committee.get_cluster_id().0.0, ConnectionKind::Status);
     let addresses = replicas.iter().map(|replica| &replica.address);
     let mut targets = list_dial_options(genesis, addresses, key, hello, LIMITS)?;
     for (target, replica) in targets.iter_mut().zip(&replicas) {

@@ -142,8 +142,9 @@ pub fn run_replica_init(arguments: &ReplicaInitArguments, output: &Output) -> Re
     );
     genesis.write_file(&directory.join(GENESIS_NAME))?;
     let resolved_config = write_replica_configs(directory, &config, &genesis)?;
-    opening_state
-        .link_into(&initialize_data_directory(&resolved_config, &genesis)?.get_state_path())?;
+    opening_state.link_into(
+        &initialize_data_directory(&resolved_config, &genesis.build_committee())?.get_state_path(),
+    )?;
     output.print_result(
         &json!({ "index": index, "config_file": config_path }),
         format!(

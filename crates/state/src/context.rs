@@ -56,7 +56,12 @@ pub struct Context {
 
 impl Context {
     /// Performs no I/O.
-    pub fn new(config: StateConfig, genesis: &Genesis, file_system: Arc<dyn FileSystem>) -> Self {
+    pub fn new(
+        config: StateConfig,
+        genesis: &Genesis,
+        committee: &Committee,
+        file_system: Arc<dyn FileSystem>,
+    ) -> Self {
         let geometry = Geometry::new(&genesis.parameters);
         let directory = Directory::new(Arc::clone(&file_system), &config.state_directory)
             .with_io_size(IoSize::Small);
@@ -66,8 +71,8 @@ impl Context {
         Self {
             parameters: genesis.parameters,
             geometry,
-            committee: genesis.build_committee(),
-            opening: genesis.build_checkpoint(),
+            committee: committee.clone(),
+            opening: genesis.build_checkpoint(committee),
             index_files: IndexFiles::new(geometry, directory.clone(), archive.clone()),
             activity_collector: RwLock::default(),
             archive,

@@ -35,7 +35,7 @@ mod stages;
 
 use std::sync::Arc;
 
-use heronfield_protocol::Genesis;
+use heronfield_protocol::{Committee, Genesis};
 use heronfield_storage::FileSystem;
 
 pub use archive_inventory::ArchiveInventory;
@@ -61,9 +61,15 @@ pub use stage::{
 pub fn build_stages(
     config: StateConfig,
     genesis: &Genesis,
+    committee: &Committee,
     file_system: Arc<dyn FileSystem>,
 ) -> Vec<Box<dyn StateStage>> {
-    let context = Arc::new(context::Context::new(config, genesis, file_system));
+    let context = Arc::new(context::Context::new(
+        config,
+        genesis,
+        committee,
+        file_system,
+    ));
     vec![
         Box::new(stages::ExecutionStage::new(Arc::clone(&context))),
         Box::new(stages::CheckpointStage::new(Arc::clone(&context))),

@@ -10,7 +10,9 @@ mod segment_stream;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use heronfield_protocol::{Checkpoint, Digest, Genesis, StableCertificate, StateSummary};
+use heronfield_protocol::{
+    Checkpoint, Committee, Digest, Genesis, StableCertificate, StateSummary,
+};
 use heronfield_storage::{FileSystem, IoError};
 
 pub use audit::AuditReport;
@@ -64,6 +66,7 @@ impl StoredState {
     pub fn open_directory(
         file_system: &Arc<dyn FileSystem>,
         genesis: &Genesis,
+        committee: &Committee,
         state_path: &Path,
         archive_paths: &[&Path],
     ) -> Result<Self, OfflineError> {
@@ -72,8 +75,7 @@ impl StoredState {
         let path = directory.get_path(StateFile::Checkpoint);
         let claim =
             ClaimedState::read_file(&directory)?.ok_or(OfflineError::BadFile(path.clone()))?;
-        let certified =
-            claim.verify_certificate(&genesis.build_committee(), &genesis.build_checkpoint());
+        let certified = claim.verify_certificate(committee, &genesis.build_checkpoint(committee));
         let certified = certified.ok_or(StateError::ForeignState(path))?;
         let geometry = Geometry::new(&genesis.parameters);
         let sealed_count = geometry.get_segment_number(certified.summary.record_count);

@@ -15,8 +15,8 @@ use std::collections::HashSet;
 use heronfield_consensus::LogEntry;
 use heronfield_ordering::{RecoveredLog, WalStage};
 use heronfield_protocol::{
-    BlockRef, CertificateError, Committee, Genesis, ReplicaIndex, SigningKey, StableCertificate,
-    Timestamp, View,
+    BlockRef, CertificateError, Committee, ReplicaIndex, SigningKey, StableCertificate, Timestamp,
+    View,
 };
 pub use heronfield_safety::ResetApproval;
 use heronfield_safety::{ResetRefusal, ResetSigner, Verified};
@@ -70,12 +70,11 @@ pub struct StoppedReplica {
 impl StoppedReplica {
     /// Takes over the result of [`WalStage::open_log`].
     pub fn new(
-        genesis: &Genesis,
+        committee: Committee,
         index: ReplicaIndex,
         consensus_key: SigningKey,
         (wal, log): (WalStage, RecoveredLog),
     ) -> Self {
-        let committee = genesis.build_committee();
         Self {
             index,
             signer: ResetSigner::new(index, committee.clone(), consensus_key, log.record),

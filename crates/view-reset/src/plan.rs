@@ -11,8 +11,8 @@ use heronfield_consensus::{FullBlock, LogEntry, MAX_CLOCK_SKEW};
 use heronfield_protocol::committee::EPOCH;
 use heronfield_protocol::peer_message::LatestCertificates;
 use heronfield_protocol::{
-    Block, BlockHeader, BlockRef, Checkpoint, Genesis, Height, ReplicaIndex, RulesVersion, Slot,
-    Statement, Timestamp, View,
+    Block, BlockHeader, BlockRef, Checkpoint, Committee, Genesis, Height, ReplicaIndex,
+    RulesVersion, Slot, Statement, Timestamp, View,
 };
 
 use crate::Report;
@@ -63,11 +63,11 @@ impl Plan {
     /// Derives the plan from verified `reports`, in any order. `reset_number` defaults to the next.
     pub fn derive_plan(
         genesis: &Genesis,
+        committee: &Committee,
         reports: &[Report],
         reset_number: Option<u32>,
         clock: Timestamp,
     ) -> Result<Self, PlanError> {
-        let committee = genesis.build_committee();
         let report_nonces = collect_nonces(reports, committee.get_quorum_size())?;
         let stored = reports.iter().filter_map(|report| report.stored.as_ref());
         let checkpoint = (stored.map(|stored| stored.statement))
@@ -80,7 +80,8 @@ impl Plan {
             .fold(View(0), View::max);
         let reset_view = choose_reset_view(last_view, reset_number)?;
 
-        let tree = ReportedTree::build_tree(genesis, checkpoint, reports);
+        let tree =
+            ReportedTree::build_tree(genesis, committee.get_cluster_id(), checkpoint, reports);
         let (locked, is_highest_lock) = choose_locked_block(locks, checkpoint.block, &tree);
         check_report_times(reports, tree.get_calendar_time(&locked), clock)?;
         let last_block = tree.find_highest_valid_descendant(locked, last_view, clock);

@@ -49,8 +49,8 @@ pub enum ReportError {
 
 impl Report {
     /// Returns the contents of the report's file.
-    pub fn sign_report(&self, genesis: &Genesis, tls_key: &SigningKey) -> Vec<u8> {
-        let signature = tls_key.sign_message(&self.build_message(genesis));
+    pub fn sign_report(&self, committee: &Committee, tls_key: &SigningKey) -> Vec<u8> {
+        let signature = tls_key.sign_message(&self.build_message(committee));
         [
             DOMAIN.as_bytes(),
             &encode_value(&(FORMAT_VERSION, signature, self)),
@@ -59,7 +59,11 @@ impl Report {
     }
 
     /// Decodes a report's file, and verifies its signature and its certificates.
-    pub fn verify_report(contents: &[u8], genesis: &Genesis) -> Result<Self, ReportError> {
+    pub fn verify_report(
+        contents: &[u8],
+        genesis: &Genesis,
+        committee: &Committee,
+    ) -> Result<Self, ReportError> {
         let (version, body) = (contents.strip_prefix(DOMAIN.as_bytes()))
             .and_then(<[u8]>::split_first_chunk)
             .ok_or(ReportError::Malformed)?;
@@ -72,13 +76,13 @@ impl Report {
         let signer = genesis.replicas.get(usize::from(report.index));
         let claim = signer.map(|signer| SignatureClaim {
             public_key: signer.tls_key,
-            message: report.build_message(genesis),
+            message: report.build_message(committee),
             signature,
         });
         if !claim.is_some_and(|claim| claim.verify_signature()) {
             return Err(ReportError::Signature(report.index));
         }
-        report.verify_certificates(&genesis.build_committee())?;
+        report.verify_certificates(committee)?;
         Ok(report)
     }
 
@@ -95,8 +99,8 @@ impl Report {
         (self.list_stable_certificates()).try_for_each(|stable| stable.verify_signatures(committee))
     }
 
-    fn build_message(&self, genesis: &Genesis) -> Message {
+    fn build_message(&self, committee: &Committee) -> Message {
         let digest = Digest::compute_encoded(DOMAIN, self);
-        Message::new(DOMAIN, genesis.compute_cluster_id(), digest)
+        Message::new(DOMAIN, committee.get_cluster_id(), digest)
     }
 }

@@ -18,9 +18,14 @@ pub(crate) struct ReportedTree<'a> {
 }
 
 impl<'a> ReportedTree<'a> {
-    pub fn build_tree(genesis: &Genesis, checkpoint: Checkpoint, reports: &'a [Report]) -> Self {
+    pub fn build_tree(
+        genesis: &Genesis,
+        cluster_id: ClusterId,
+        checkpoint: Checkpoint,
+        reports: &'a [Report],
+    ) -> Self {
         let mut tree = Self {
-            cluster_id: genesis.compute_cluster_id(),
+            cluster_id,
             checkpoint,
             blocks: HashMap::new(),
         };

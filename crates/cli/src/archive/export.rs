@@ -146,7 +146,7 @@ fn record_pruned_segments(
 /// Marks `store` as this cluster's. Another cluster's segments have the same names, and an export
 /// would replace them as damaged.
 fn claim_store(store: &dyn Store, files: &ReplicaFiles) -> Result<()> {
-    let cluster_id = files.genesis.compute_cluster_id().to_string();
+    let cluster_id = files.committee.get_cluster_id().to_string();
     let Some(is_same_cluster) = store.compare_object(CLUSTER_ID_NAME, cluster_id.as_bytes())?
     else {
         ensure!(

@@ -141,7 +141,7 @@ fn run_fetch(arguments: &FetchArguments, output: &Output) -> Result<()> {
     let numbers = arguments.from_segment..state.get_first_stored_segment();
     let Some(options) = &arguments.store else {
         let config = ReplicaConfig::read_file(&arguments.config)?;
-        let mut peers = PeerSources::connect_peers(&config, &files.genesis)?;
+        let mut peers = PeerSources::connect_peers(&config, &files.genesis, &files.committee)?;
         let summary = fetch_segments(&files, numbers, |number| {
             Ok(peers.read_intact_segment(&state, number))
         })?;

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use heronfield_protocol::{Genesis, ReplicaIndex};
+use heronfield_protocol::{Committee, Genesis, ReplicaIndex};
 use heronfield_replica::{ArchiveQueryError, PeerArchive, ReplicaConfig};
 use heronfield_state::StoredState;
 
@@ -16,12 +16,22 @@ pub struct PeerSources(VecDeque<(ReplicaIndex, PeerArchive)>);
 
 impl PeerSources {
     /// Prepares a connection to every other replica. Each is opened at its first use.
-    pub fn connect_peers(config: &ReplicaConfig, genesis: &Genesis) -> Result<Self> {
+    pub fn connect_peers(
+        config: &ReplicaConfig,
+        genesis: &Genesis,
+        committee: &Committee,
+    ) -> Result<Self> {
         let tls_key = config.load_keys(genesis)?.tls_key;
         let mut peers = VecDeque::new();
         for (index, replica) in (0..).map(ReplicaIndex).zip(&config.replicas) {
             if index != config.index {
-                let archive = PeerArchive::connect_peer(genesis, index, replica.clone(), &tls_key)?;
+                let archive = PeerArchive::connect_peer(
+                    genesis,
+                    committee,
+                    index,
+                    replica.clone(),
+                    &tls_key,
+                )?;
                 peers.push_back((index, archive));
             }
         }

@@ -105,10 +105,11 @@ fn read_receipt(path: &Path) -> Result<Receipt> {
 }
 
 fn verify_receipt(receipt: &Receipt, genesis: &Genesis) -> Result<Value> {
-    let record = receipt.verify_proof(&genesis.build_committee(), &genesis.parameters)?;
+    let committee = genesis.build_committee();
+    let record = receipt.verify_proof(&committee, &genesis.parameters)?;
     let mut fields = describe_record(receipt.record_index, &record);
     fields["checkpoint"] = receipt.certificate.statement.number.into();
-    fields["fingerprint"] = json!(genesis.compute_cluster_id());
+    fields["fingerprint"] = json!(committee.get_cluster_id());
     fields["is_valid"] = true.into();
     Ok(fields)
 }

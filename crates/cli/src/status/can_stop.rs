@@ -7,6 +7,7 @@ use anyhow::{Result, bail, ensure};
 use clap::Args;
 use heronfield_console::Output;
 use heronfield_console::parsers::parse_seconds;
+use heronfield_protocol::Committee;
 use heronfield_replica::ReplicaConfig;
 use serde::Serialize;
 
@@ -42,9 +43,15 @@ struct Verdict {
 pub fn run_can_stop(arguments: &CanStopArguments, output: &Output) -> Result<()> {
     let config = ReplicaConfig::read_file(&arguments.config)?;
     let index = config.index.into();
-    let evaluate_report =
-        |report: &StatusReport| compute_verdict(report, index, arguments.spare.into());
     let monitor = ClusterMonitor::open_replica(&config)?;
+    let evaluate_report = |report: &StatusReport| {
+        compute_verdict(
+            monitor.get_committee(),
+            report,
+            index,
+            arguments.spare.into(),
+        )
+    };
     let report = monitor.poll_until(arguments.wait, |report| evaluate_report(report).can_stop)?;
     let verdict = evaluate_report(&report);
     let Verdict {
@@ -75,8 +82,13 @@ pub fn run_can_stop(arguments: &CanStopArguments, output: &Output) -> Result<()>
     Ok(())
 }
 
-fn compute_verdict(report: &StatusReport, own_index: usize, spare_count: usize) -> Verdict {
-    let quorum_size = report.replicas.len() - report.replicas.len() / 3;
+fn compute_verdict(
+    committee: &Committee,
+    report: &StatusReport,
+    own_index: usize,
+    spare_count: usize,
+) -> Verdict {
+    let quorum_size = committee.get_quorum_size();
     let is_other_ready = |index: usize| {
         index != own_index
             && report
@@ -95,7 +107,7 @@ fn compute_verdict(report: &StatusReport, own_index: usize, spare_count: usize) 
         })
         .count();
     let required_count = quorum_size + spare_count;
-    let endangered_segment = find_endangered_segment(report, own_index, spare_count);
+    let endangered_segment = find_endangered_segment(committee, report, own_index, spare_count);
     let has_gap = |replica: &&ReplicaReport| {
         (replica.archive.as_ref()).is_some_and(|archive| archive.missing_count > 0)
     };
@@ -113,6 +125,7 @@ fn compute_verdict(report: &StatusReport, own_index: usize, spare_count: usize) 
 /// Statements need f+1 holders. Only a gap counts, because a refill from this replica closes it:
 /// what the others have pruned is in their stores, and waiting would not bring it back.
 fn find_endangered_segment(
+    committee: &Committee,
     report: &StatusReport,
     own_index: usize,
     spare_count: usize,
@@ -120,7 +133,7 @@ fn find_endangered_segment(
     let own_archive = report.replicas[own_index].archive.as_ref()?;
     let others = (report.replicas.iter()).filter(|replica| replica.index != own_index);
     let archives = Vec::from_iter(others.filter_map(|replica| replica.archive.as_ref()));
-    let required_count = report.replicas.len() / 3 + 1 + spare_count;
+    let required_count = committee.get_fault_limit() + 1 + spare_count;
     // The holders change only at the bounds of a range.
     (archives.iter().chain([&own_archive]))
         .flat_map(|archive| {
@@ -142,11 +155,16 @@ fn find_endangered_segment(
 
 #[cfg(test)]
 mod tests {
-    use heronfield_protocol::ReplicaIndex;
     use heronfield_protocol::status::{ArchiveStatus, PeerStatus};
+    use heronfield_protocol::{ClusterId, PublicKey, ReplicaIndex};
 
     use super::*;
     use crate::status::ReplicaState;
+
+    fn compute_verdict(report: &StatusReport, own_index: usize, spare_count: usize) -> Verdict {
+        let committee = Committee::new(ClusterId::default(), vec![PublicKey([0; 32]); 7]);
+        super::compute_verdict(&committee, report, own_index, spare_count)
+    }
 
     /// Builds seven ready replicas, of which the pairs with `is_connected` reach each other.
     fn build_report(is_connected: impl Fn(u16, u16) -> bool) -> StatusReport {

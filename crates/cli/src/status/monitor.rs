@@ -77,10 +77,16 @@ impl ClusterMonitor {
         })
     }
 
+    /// Returns the replica set.
+    pub fn get_committee(&self) -> &Committee {
+        &self.committee
+    }
+
     /// Queries every replica once, in parallel.
     pub fn fetch_report(&self) -> Result<StatusReport> {
         let answers = query_statuses(
             &self.genesis,
+            &self.committee,
             self.addresses.clone(),
             &self.key,
             STATUS_TIMEOUT,

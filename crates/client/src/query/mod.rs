@@ -149,8 +149,8 @@ impl Client {
         let mut receiver = QueryReceiver::register_query(self, false);
         let (mut send_at, mut retry_timeout) = (Instant::now(), INITIAL_RETRY_TIMEOUT);
         let mut error = QueryError::Timeout(timeout);
-        let replica_count = self.get_genesis().replicas.len();
-        let fault_limit = replica_count / 3;
+        let replica_count = self.get_committee().get_replica_count();
+        let fault_limit = self.get_committee().get_fault_limit();
         let required_count = match query {
             ActivityQuery::GetReceipt { .. } => 1,
             _ => fault_limit + 1,
@@ -193,4 +193,10 @@ impl Client {
         }
         Err(error)
     }
+}
+
+#[cfg(test)]
+fn build_test_committee() -> heronfield_protocol::Committee {
+    use heronfield_protocol::{ClusterId, Committee, PublicKey};
+    Committee::new(ClusterId::default(), vec![PublicKey([0; 32]); 7])
 }

@@ -10,13 +10,10 @@ impl Client {
     /// Returns a verified receipt for the record at `record_index`, which a look-up, a statement or
     /// the feed provides. A new record has one after the next stable checkpoint, within about a second.
     pub async fn get_receipt(&self, record_index: u64) -> Result<Receipt, QueryError> {
-        let genesis = self.get_genesis();
-        let committee = genesis.build_committee();
+        let (committee, parameters) = (self.get_committee(), &self.get_genesis().parameters);
         let is_valid = |receipt: &Receipt| {
             receipt.record_index == record_index
-                && receipt
-                    .verify_proof(&committee, &genesis.parameters)
-                    .is_ok()
+                && receipt.verify_proof(committee, parameters).is_ok()
         };
         let verify_payload = |payload: &[u8]| {
             decode_detail(payload)

@@ -52,6 +52,7 @@ pub(super) struct FeedSources {
     sources: Vec<Source>,
     /// All replica indexes in a random order, which spreads the banks over the replicas.
     preference: Vec<usize>,
+    fault_limit: usize,
     /// The weighted number of pages.
     page_count: u32,
     next_decay_at: Duration,
@@ -59,8 +60,8 @@ pub(super) struct FeedSources {
 
 impl FeedSources {
     /// `spare_count` replicas are active beyond f+1.
-    pub(super) fn new(preference: Vec<usize>, spare_count: usize) -> Self {
-        let active_count = (preference.len() / 3 + 1).saturating_add(spare_count);
+    pub(super) fn new(preference: Vec<usize>, fault_limit: usize, spare_count: usize) -> Self {
+        let active_count = (fault_limit + 1).saturating_add(spare_count);
         let mut sources = vec![Source::default(); preference.len()];
         for &index in preference.iter().take(active_count) {
             sources[index].is_active = true;
@@ -68,6 +69,7 @@ impl FeedSources {
         Self {
             sources,
             preference,
+            fault_limit,
             page_count: 0,
             next_decay_at: Duration::ZERO,
         }
@@ -116,7 +118,7 @@ impl FeedSources {
         if earlier_senders.contains_replica(replica) {
             return false;
         }
-        let is_quorum = earlier_senders.count_replicas() == self.sources.len() / 3;
+        let is_quorum = earlier_senders.count_replicas() == self.fault_limit;
         if is_quorum {
             self.record_quorum(earlier_senders, first_copy_at, now);
         }
@@ -187,7 +189,7 @@ mod tests {
 
     /// Replicas 0, 1 and 2 are active.
     fn build_sources() -> FeedSources {
-        let mut sources = FeedSources::new((0..7).collect(), 0);
+        let mut sources = FeedSources::new((0..7).collect(), 2, 0);
         (0..7).for_each(|index| sources.set_connected(ReplicaIndex(index), true));
         sources
     }

@@ -4,7 +4,9 @@ use std::collections::{HashMap, VecDeque};
 use std::time::Duration;
 
 use heronfield_protocol::outcome::peek_page_bounds;
-use heronfield_protocol::{ActivityQuery, Digest, ReplicaIndex, ReplicaSet, Reply, Request};
+use heronfield_protocol::{
+    ActivityQuery, Committee, Digest, ReplicaIndex, ReplicaSet, Reply, Request,
+};
 use rand::seq::SliceRandom;
 
 use super::channel::{QueryEvent, QuerySender};
@@ -48,8 +50,8 @@ struct Attempt {
 }
 
 impl Attempt {
-    fn needs_replies(&self, replica_count: usize) -> bool {
-        self.answering_replicas.count_replicas() <= replica_count / 3
+    fn needs_replies(&self, fault_limit: usize) -> bool {
+        self.answering_replicas.count_replicas() <= fault_limit
     }
 }
 
@@ -95,20 +97,24 @@ impl Entry {
 
 /// Routes replies to queries.
 pub(crate) struct QueryTable {
-    replica_count: usize,
+    committee: Committee,
     entries: Vec<Entry>,
     sources: FeedSources,
     has_new_sources: bool,
 }
 
 impl QueryTable {
-    pub(crate) fn new(replica_count: usize, spare_feed_replica_count: usize) -> Self {
-        let mut replicas = Vec::from_iter(0..replica_count);
+    pub(crate) fn new(committee: Committee, spare_feed_replica_count: usize) -> Self {
+        let mut replicas = Vec::from_iter(0..committee.get_replica_count());
         replicas.shuffle(&mut rand::rng());
         Self {
-            replica_count,
             entries: Vec::new(),
-            sources: FeedSources::new(replicas, spare_feed_replica_count),
+            sources: FeedSources::new(
+                replicas,
+                committee.get_fault_limit(),
+                spare_feed_replica_count,
+            ),
+            committee,
             has_new_sources: false,
         }
     }
@@ -135,7 +141,7 @@ impl QueryTable {
                         is_feed,
                         senders: HashMap::from([(query_id, sender)]),
                         attempts: VecDeque::new(),
-                        tally: Tally::new(self.replica_count),
+                        tally: Tally::new(&self.committee),
                         lacking_replicas: ReplicaSet::default(),
                     }),
                 }
@@ -170,7 +176,7 @@ impl QueryTable {
             .iter()
             .filter_map(|entry| entry.attempts.front());
         newest_attempts
-            .filter(|attempt| attempt.needs_replies(self.replica_count))
+            .filter(|attempt| attempt.needs_replies(self.committee.get_fault_limit()))
             .map(|attempt| &attempt.request)
     }
 
@@ -187,11 +193,11 @@ impl QueryTable {
         replica: ReplicaIndex,
         digest: Digest,
     ) -> Option<&Request> {
-        let replica_count = self.replica_count;
+        let fault_limit = self.committee.get_fault_limit();
         let attempt = self.find_newest_attempt(digest)?;
         attempt.refusing_replicas.remove_replica(replica);
         attempt
-            .needs_replies(replica_count)
+            .needs_replies(fault_limit)
             .then_some(&attempt.request)
     }
 
@@ -282,14 +288,15 @@ mod tests {
     };
 
     use super::*;
+    use crate::query::build_test_committee;
 
     fn build_feed_table() -> QueryTable {
-        let mut table = QueryTable::new(7, 0);
+        let mut table = QueryTable::new(build_test_committee(), 0);
         table.entries.push(Entry {
             is_feed: true,
             senders: HashMap::new(),
             attempts: VecDeque::new(),
-            tally: Tally::new(7),
+            tally: Tally::new(&table.committee),
             lacking_replicas: ReplicaSet::default(),
         });
         table

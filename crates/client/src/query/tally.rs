@@ -7,7 +7,7 @@ use std::collections::hash_map::Entry;
 use std::collections::{HashMap, VecDeque};
 use std::time::Duration;
 
-use heronfield_protocol::{Digest, ReplicaIndex, ReplicaSet};
+use heronfield_protocol::{Committee, Digest, ReplicaIndex, ReplicaSet};
 
 /// How many pages a replica may be ahead of the quorum and still count towards it.
 const MAX_PAYLOADS_PER_REPLICA: usize = 128;
@@ -34,13 +34,15 @@ pub(super) struct PayloadStatus {
 pub(super) struct Tally {
     /// By replica index, oldest first.
     recent_digests: Vec<VecDeque<Digest>>,
+    fault_limit: usize,
     votes: HashMap<Digest, Votes>,
 }
 
 impl Tally {
-    pub(super) fn new(replica_count: usize) -> Self {
+    pub(super) fn new(committee: &Committee) -> Self {
         Self {
-            recent_digests: vec![VecDeque::new(); replica_count],
+            recent_digests: vec![VecDeque::new(); committee.get_replica_count()],
+            fault_limit: committee.get_fault_limit(),
             votes: HashMap::new(),
         }
     }
@@ -55,7 +57,7 @@ impl Tally {
         payload: &[u8],
         now: Duration,
     ) -> PayloadStatus {
-        let quorum_size = self.recent_digests.len() / 3 + 1;
+        let quorum_size = self.fault_limit + 1;
         let digest = Digest::hash_bytes("heronfield/reply", payload);
         if self.recent_digests[usize::from(replica)].len() == MAX_PAYLOADS_PER_REPLICA {
             self.evict_oldest_digest(replica);
@@ -81,7 +83,7 @@ impl Tally {
     /// tally in the CPU cache. The caller must then discard late copies of those pages.
     pub(super) fn evict_digests_before(&mut self, digest: Digest) {
         let senders = self.votes[&digest].senders;
-        if senders.count_replicas() <= self.recent_digests.len() / 3 {
+        if senders.count_replicas() <= self.fault_limit {
             return;
         }
         let replicas = (0..).map(ReplicaIndex).take(self.recent_digests.len());
@@ -111,10 +113,11 @@ impl Tally {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::query::build_test_committee;
 
     #[test]
     fn report_each_page_once_although_replicas_are_far_apart() {
-        let mut tally = Tally::new(7);
+        let mut tally = Tally::new(&build_test_committee());
         for replica in (0..7).map(ReplicaIndex) {
             let agreed_count = (0..100_u8)
                 .filter(|&page| tally.add_reply(replica, &[page], Duration::ZERO).is_agreed)
@@ -129,7 +132,7 @@ mod tests {
 
     #[test]
     fn report_each_identical_heartbeat_once() {
-        let mut tally = Tally::new(7);
+        let mut tally = Tally::new(&build_test_committee());
         for replicas in [0..7, 0..7, 2..7] {
             assert_eq!(
                 replicas
@@ -144,7 +147,7 @@ mod tests {
 
     #[test]
     fn give_two_flooding_replicas_no_quorum_and_bounded_memory() {
-        let mut tally = Tally::new(7);
+        let mut tally = Tally::new(&build_test_committee());
         tally.add_reply(ReplicaIndex(0), b"honest", Duration::ZERO);
         tally.add_reply(ReplicaIndex(1), b"honest", Duration::ZERO);
         for number in (0..10_000_u32).map(|number| number / 2 % 300) {

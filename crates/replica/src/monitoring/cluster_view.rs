@@ -119,13 +119,14 @@ impl ClusterPoller {
     pub(super) fn new(sources: &MonitoringSources) -> Result<Self, TransportError> {
         let MonitoringSources {
             genesis,
+            committee,
             config,
             tls_key,
             ..
         } = sources;
-        let targets = list_status_targets(genesis, config.replicas.clone(), tls_key)?;
+        let targets = list_status_targets(genesis, committee, config.replicas.clone(), tls_key)?;
         Ok(Self {
-            committee: genesis.build_committee(),
+            committee: committee.clone(),
             local_index: config.index,
             replicas: Vec::from_iter(targets.into_iter().map(|target| ReplicaPoller {
                 target,

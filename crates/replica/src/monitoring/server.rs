@@ -12,7 +12,7 @@ use axum::http::header::{CONTENT_SECURITY_POLICY, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, get};
 use axum::{Json, Router};
-use heronfield_protocol::{Genesis, SigningKey};
+use heronfield_protocol::{Committee, Genesis, SigningKey};
 use heronfield_storage::FileSystem;
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -42,6 +42,7 @@ pub(crate) struct MonitoringSources {
     pub file_system: Arc<dyn FileSystem>,
     pub config: ReplicaConfig,
     pub genesis: Genesis,
+    pub committee: Committee,
     pub tls_key: SigningKey,
 }
 

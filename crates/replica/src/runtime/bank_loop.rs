@@ -37,7 +37,7 @@ pub(super) struct BankLoop {
 impl BankLoop {
     pub fn new(config: &ReplicaConfig, router: Arc<Router>) -> Self {
         Self {
-            stage: BankStage::new(router.cluster_id),
+            stage: BankStage::new(router.committee.get_cluster_id()),
             input_interval: InputInterval::new(config.max_input_interval_us, Instant::now()),
             io: FilteredIo::new(router.traffic_filter.clone()),
             frame: Vec::new(),

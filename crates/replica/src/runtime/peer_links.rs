@@ -46,7 +46,7 @@ impl PeerLinks {
             address: replica.address.clone(),
             identity: identity.clone(),
             remote_key: router.replica_keys[index].0,
-            hello: Hello::new(router.cluster_id.0.0, kind)
+            hello: Hello::new(router.committee.get_cluster_id().0.0, kind)
                 .with_injected_delay(replica.get_injected_delay()),
             limits: get_limits(kind),
             tag: index as u64,

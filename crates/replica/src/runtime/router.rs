@@ -6,7 +6,7 @@ use std::time::Instant;
 use crossbeam_channel::Sender;
 use heronfield_ordering::WalCommand;
 use heronfield_protocol::bank_message::AddressedMessage;
-use heronfield_protocol::{BankId, ClusterId, Now, PublicKey, ReplicaIndex};
+use heronfield_protocol::{BankId, Committee, Now, PublicKey, ReplicaIndex};
 use heronfield_state::{BankKeys, FeedInput, StageId, StateInput};
 use heronfield_transport::LoopHandle;
 use parking_lot::RwLock;
@@ -25,7 +25,7 @@ pub(super) type ChargedStateInput = (StateInput, Option<Charge>);
 
 pub(super) struct Router {
     pub index: ReplicaIndex,
-    pub cluster_id: ClusterId,
+    pub committee: Committee,
     /// The TLS keys of all replicas, in index order.
     pub replica_keys: Vec<PublicKey>,
     pub bank_keys: RwLock<KeyDirectory>,

@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use crossbeam_channel::{Receiver, bounded, unbounded};
 use heronfield_ordering::{ConsensusSetup, OrderingStage, WalCommand, WalStage};
-use heronfield_protocol::{Genesis, SigningKey};
+use heronfield_protocol::{Committee, Genesis, SigningKey};
 use heronfield_state::{FeedInput, StageId, StateConfig};
 use heronfield_storage::FileSystem;
 use heronfield_transport::{
@@ -41,12 +41,13 @@ pub(super) fn start_replica(
     environment: Environment,
 ) -> Result<Replica, ReplicaError> {
     let genesis = Genesis::read_file(&config.genesis_file)?;
+    let committee = genesis.build_committee();
     let keys = config.load_keys(&genesis)?;
     let identity = Identity::from_seed(&keys.tls_key.expose_seed())?;
     let file_limit = raise_file_limit(genesis.banks.len() as u64 + RESERVED_FILE_COUNT)?;
-    let (router, inputs) = build_router(config, &genesis, &environment)?;
+    let (router, inputs) = build_router(config, &genesis, &committee, &environment)?;
     let file_system = environment.file_system;
-    let directory = open_data_directory(&*file_system, config, &genesis)?;
+    let directory = open_data_directory(&*file_system, config, &committee)?;
 
     let monitoring_server = MonitoringServer::start_server(MonitoringSources {
         metrics: router.metrics.clone(),
@@ -54,6 +55,7 @@ pub(super) fn start_replica(
         file_system: file_system.clone(),
         config: config.clone(),
         genesis: genesis.clone(),
+        committee,
         tls_key: keys.tls_key,
     })?;
     let listener = start_listener(config, &identity, file_limit, &router)?;
@@ -130,6 +132,7 @@ struct Inputs {
 fn build_router(
     config: &ReplicaConfig,
     genesis: &Genesis,
+    committee: &Committee,
     environment: &Environment,
 ) -> Result<(Arc<Router>, Inputs), ReplicaError> {
     let dialer = Dialer::start_threads(1)?;
@@ -161,7 +164,7 @@ fn build_router(
     status.is_archive_discarded = config.archive == ArchivePolicy::Discard;
     let router = Router {
         index: config.index,
-        cluster_id: genesis.compute_cluster_id(),
+        committee: committee.clone(),
         replica_keys: genesis
             .replicas
             .iter()
@@ -204,7 +207,7 @@ fn start_listener(
     let options = ListenerOptions {
         address: config.listen_address.clone(),
         identity: identity.clone(),
-        cluster_id: router.cluster_id.0.0,
+        cluster_id: router.committee.get_cluster_id().0.0,
         thread_count: (get_core_count() / 8).clamp(1, 2),
         max_handshake_count: MAX_HANDSHAKE_COUNT.min(file_limit as usize / 8),
         is_injected_delay_allowed: config.has_injected_delay(),
@@ -228,7 +231,7 @@ impl Replica {
             file_system,
             &wal_path,
             config.wal.build_config(),
-            &genesis.build_committee(),
+            &router.committee,
         )
         .map_err(ReplicaError::Wal)?;
         if let Some(block) = recovered_log.get_record().get_unapplied_reset() {
@@ -243,7 +246,7 @@ impl Replica {
         )?);
         let setup = ConsensusSetup {
             genesis,
-            committee: genesis.build_committee(),
+            committee: router.committee.clone(),
             index: router.index,
             consensus_key,
             config: config.consensus,
@@ -305,7 +308,12 @@ impl Replica {
             rand::random(),
         );
         config.state.apply_to(&mut state_config);
-        let stages = heronfield_state::build_stages(state_config, genesis, file_system);
+        let stages = heronfield_state::build_stages(
+            state_config,
+            genesis,
+            &self.router.committee,
+            file_system,
+        );
         for ((stage_id, stage), queue) in StageId::ALL.into_iter().zip(stages).zip(queues) {
             let sender = self.router.state_queues[stage_id as usize].clone();
             let run = move |router: &Router| run_state_stage(stage_id, stage, &queue, router);

@@ -95,7 +95,7 @@ impl SingleReplica {
         build_tls_key(INDEX)
             .write_file(&config.tls_key_file)
             .unwrap();
-        initialize_data_directory(&config, &genesis).unwrap();
+        initialize_data_directory(&config, &genesis.build_committee()).unwrap();
         let replica = Replica::start_threads(&config, Environment::default()).unwrap();
         Self {
             replica,

@@ -203,6 +203,7 @@ fn write_cluster(directory: &ClusterDirectory, options: &InitOptions) -> Result<
         state_root: opening_state.root,
         ..genesis
     };
+    let committee = genesis.build_committee();
 
     let _spinner = start_spinner("Writing the replicas' files");
     write_accounts(&directory.get_accounts_path(), &opening_state.accounts)?;
@@ -212,7 +213,8 @@ fn write_cluster(directory: &ClusterDirectory, options: &InitOptions) -> Result<
         .try_for_each(|(index, config)| {
             let config =
                 write_replica_configs(&directory.get_replica_directory(index), config, &genesis)?;
-            opening_state.link_into(&initialize_data_directory(&config, &genesis)?.get_state_path())
+            opening_state
+                .link_into(&initialize_data_directory(&config, &committee)?.get_state_path())
         })?;
     if is_sync_deferred {
         let root = directory.get_root();

@@ -60,7 +60,12 @@ impl Downloads {
             u64::from(u32::from_le_bytes(random.0.as_chunks().0[0])) + 1 + request_id_base;
         let timeout = context.config.request_timeout;
         Self {
-            fetcher: Fetcher::new(&context.list_peers(), timeout, first_request_id),
+            fetcher: Fetcher::new(
+                &context.list_peers(),
+                context.committee.get_fault_limit(),
+                timeout,
+                first_request_id,
+            ),
             roots: None,
             image: None,
             segments: BTreeMap::new(),

@@ -83,7 +83,12 @@ pub struct Fetcher {
 
 impl Fetcher {
     /// Creates a fetcher whose request ids start at `first_request_id`.
-    pub fn new(peers: &[ReplicaIndex], timeout: Duration, first_request_id: u64) -> Self {
+    pub fn new(
+        peers: &[ReplicaIndex],
+        fault_limit: usize,
+        timeout: Duration,
+        first_request_id: u64,
+    ) -> Self {
         let create_peer = || Peer {
             window: 2,
             in_flight_count: 0,
@@ -95,7 +100,7 @@ impl Fetcher {
         Self {
             timeout,
             peers: peers.iter().map(|&index| (index, create_peer())).collect(),
-            fault_limit: peers.len() / 3,
+            fault_limit,
             needed: BTreeMap::new(),
             queued: BTreeSet::new(),
             in_flight: BTreeMap::new(),
@@ -320,7 +325,7 @@ mod tests {
             number: 0,
             record_count: 1,
         };
-        let mut fetcher = Fetcher::new(&peers, timeout, 1);
+        let mut fetcher = Fetcher::new(&peers, 0, timeout, 1);
         fetcher.add_request(request);
         fetcher.report_verdict(
             Answer {

@@ -32,7 +32,7 @@ pub struct Cluster {
     pub has_load: bool,
     pub now: Now,
     pub stable: StableCertificate,
-    committee: Committee,
+    pub committee: Committee,
     step_count: u64,
     /// By arrival time and send order.
     network: BTreeMap<(Duration, u64), (ReplicaIndex, ReplicaIndex, Vec<u8>)>,
@@ -65,7 +65,7 @@ impl Cluster {
             log_length: 30,
             has_load: true,
             now: Now::default(),
-            stable: certify_checkpoint(&committee, genesis.build_checkpoint()),
+            stable: certify_checkpoint(&committee, genesis.build_checkpoint(&committee)),
             committee,
             genesis,
             step_count: 0,

@@ -20,6 +20,7 @@ fn open_state(cluster: &Cluster, path: &str, archive_paths: &[&Path]) -> StoredS
     StoredState::open_directory(
         &file_system,
         &cluster.genesis,
+        &cluster.committee,
         Path::new(path),
         archive_paths,
     )

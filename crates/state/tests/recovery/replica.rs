@@ -92,7 +92,12 @@ impl Replica {
 
     pub fn start_process(&mut self, genesis: &Genesis) {
         self.config.hash_seed = Digest::hash_bytes("test", &self.config.hash_seed).0;
-        let stages = build_stages(self.config.clone(), genesis, self.disk.mount_file_system());
+        let stages = build_stages(
+            self.config.clone(),
+            genesis,
+            &genesis.build_committee(),
+            self.disk.mount_file_system(),
+        );
         self.stages = stages
             .into_iter()
             .map(|stage| (stage, VecDeque::new()))

@@ -247,7 +247,7 @@ fn reload_when_asked_to_synchronize_at_the_head() {
     cluster.has_load = false;
     cluster.wait_until_caught_up(1);
     let (generation, _) = cluster.replicas[1].feed.take().unwrap();
-    let command = heronfield_protocol::StateCommand::Synchronize { generation };
+    let command = heronfield_pipeline::StateCommand::Synchronize { generation };
     cluster.replicas[1].queue_input(heronfield_state::route_command(command));
     cluster.wait_until_caught_up(1);
     cluster.has_load = true;

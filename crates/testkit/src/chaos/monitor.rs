@@ -5,7 +5,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use heronfield_protocol::{Genesis, ReplicaStatus, SigningKey};
+use heronfield_protocol::{Committee, Genesis, ReplicaStatus, SigningKey};
 use heronfield_replica::{ReplicaConfig, query_statuses};
 use heronfield_setup::cluster::ClusterDirectory;
 use parking_lot::Mutex;
@@ -27,6 +27,7 @@ impl Monitor {
     pub fn start_polling(directory: &ClusterDirectory) -> Result<Self> {
         let config = ReplicaConfig::read_file(&directory.get_replica_config_path(0))?;
         let genesis = Genesis::read_file(&config.genesis_file)?;
+        let committee = genesis.build_committee();
         let key = config.load_keys(&genesis)?.tls_key;
         let shared = Arc::new(Mutex::new(vec![
             Subscription::default();
@@ -35,7 +36,7 @@ impl Monitor {
         let weak = Arc::downgrade(&shared);
         thread::spawn(move || {
             while let Some(subscriptions) = Weak::upgrade(&weak) {
-                poll_statuses(&subscriptions, &config, &genesis, &key);
+                poll_statuses(&subscriptions, &config, &genesis, &committee, &key);
                 thread::sleep(POLL_INTERVAL);
             }
         });
@@ -60,6 +61,7 @@ fn poll_statuses(
     subscriptions: &Mutex<Vec<Subscription>>,
     config: &ReplicaConfig,
     genesis: &Genesis,
+    committee: &Committee,
     key: &SigningKey,
 ) {
     let queried_at = Instant::now();
@@ -67,7 +69,7 @@ fn poll_statuses(
     let addresses: Vec<_> = (subscriptions.lock().iter().zip(&config.replicas))
         .map(|(subscription, replica)| subscription.valid_since.map_or("", |_| &replica.address))
         .collect();
-    match query_statuses(genesis, addresses, key, QUERY_TIMEOUT) {
+    match query_statuses(genesis, committee, addresses, key, QUERY_TIMEOUT) {
         Ok(answers) => {
             for (subscription, answer) in subscriptions.lock().iter_mut().zip(answers) {
                 if answer.is_ok()

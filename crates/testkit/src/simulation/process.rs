@@ -165,7 +165,7 @@ impl Process {
             transfer: TransferStage::new(settings.replica_count),
             ordering: OrderingStage::new(setup, log, nonce, machine.read_clocks(now)),
             wal,
-            state_stages: build_stages(state_config, &keys.genesis, file_system),
+            state_stages: build_stages(state_config, &keys.genesis, &keys.committee, file_system),
             ordering_charges: Vec::new(),
             ordering_inputs: Vec::new(),
             wal_commands: Vec::new(),

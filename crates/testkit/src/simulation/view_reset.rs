@@ -1,7 +1,7 @@
 //! The operators' steps of a view reset, on the disks of stopped replicas.
 
 use heronfield_ordering::WalStage;
-use heronfield_protocol::Height;
+use heronfield_protocol::{Committee, Height};
 use heronfield_state::StoredState;
 use heronfield_storage::{
     DataDirectory, IoError, create_directory_durably, read_file, replace_file,
@@ -12,6 +12,11 @@ use super::machine::{DATA_PATH, STATE_PATH};
 use super::{NodeId, Simulation};
 
 impl Simulation {
+    /// Returns the replica set.
+    pub fn get_committee(&self) -> &Committee {
+        &self.keys.committee
+    }
+
     /// Copies the state of the stopped replica on `source` to the wiped disk of `machine`, as the
     /// restore of a backup does.
     pub fn copy_state(&mut self, source: NodeId, machine: NodeId) -> Result<(), IoError> {
@@ -39,7 +44,7 @@ impl Simulation {
         let log = WalStage::open_log(file_system, &wal_path, self.settings.wal, &keys.committee);
         let key = keys.consensus_keys[usize::from(machine.index)].clone();
         StoppedReplica::new(
-            &keys.genesis,
+            keys.committee.clone(),
             machine.index,
             key,
             log.expect("the disk has no faults"),
@@ -49,8 +54,10 @@ impl Simulation {
     /// Returns the report of the stopped replica on `machine`, after a round trip through its file format.
     pub fn create_reset_report(&mut self, machine: NodeId) -> Report {
         let (genesis, nonce) = (&self.keys.genesis, self.random.draw_seed());
+        let committee = &self.keys.committee;
         let file_system = self.machines[machine].disk.mount_file_system();
-        let state = StoredState::open_directory(&file_system, genesis, STATE_PATH.as_ref(), &[]);
+        let state =
+            StoredState::open_directory(&file_system, genesis, committee, STATE_PATH.as_ref(), &[]);
         let certificate = state
             .ok()
             .and_then(|state| state.get_certificate().cloned());
@@ -59,8 +66,9 @@ impl Simulation {
         let key = &self.keys.tls_keys[usize::from(self.machines[machine].index)];
         let contents = report
             .expect("the disk has no faults")
-            .sign_report(genesis, key);
-        Report::verify_report(&contents, genesis).expect("the report has just been signed")
+            .sign_report(committee, key);
+        Report::verify_report(&contents, genesis, committee)
+            .expect("the report has just been signed")
     }
 
     /// Tells the checks that a view reset has dropped the blocks above `height`, so that others may

@@ -158,6 +158,7 @@ impl Cluster {
     pub fn derive_plan(&self, reports: &[Report], number: Option<u32>) -> Result<Plan, PlanError> {
         Plan::derive_plan(
             self.simulation.get_genesis(),
+            self.simulation.get_committee(),
             reports,
             number,
             self.read_wall_clock(),

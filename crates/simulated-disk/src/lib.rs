@@ -23,7 +23,7 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use heronfield_storage::FileSystem;
+use heronfield_storage::{FileSystem, IoOperation};
 use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
@@ -64,8 +64,17 @@ struct DiskState {
     operations_until_crash: Option<u64>,
     has_crashed: bool,
     fails_next_sync: bool,
+    scheduled_removal: Option<ScheduledRemoval>,
     capacity: Option<u64>,
     statistics: DiskStatistics,
+}
+
+/// See [`SimulatedDisk::remove_directory_before`].
+#[derive(Debug)]
+struct ScheduledRemoval {
+    directory: PathBuf,
+    operation: IoOperation,
+    skipped_count: u64,
 }
 
 impl SimulatedDisk {
@@ -79,6 +88,7 @@ impl SimulatedDisk {
             operations_until_crash: None,
             has_crashed: false,
             fails_next_sync: false,
+            scheduled_removal: None,
             capacity: None,
             statistics: DiskStatistics::default(),
         };
@@ -123,6 +133,26 @@ impl SimulatedDisk {
     /// Returns whether the crash scheduled by [`Self::crash_after_operations`] has happened.
     pub fn has_crashed(&self) -> bool {
         self.state.lock().has_crashed
+    }
+
+    /// Lets `skipped_count` more calls of `operation` on `directory` or its files succeed, and removes
+    /// it with its contents just before the next one, as another process could.
+    pub fn remove_directory_before(
+        &self,
+        directory: &Path,
+        operation: IoOperation,
+        skipped_count: u64,
+    ) {
+        self.state.lock().scheduled_removal = Some(ScheduledRemoval {
+            directory: directory.to_owned(),
+            operation,
+            skipped_count,
+        });
+    }
+
+    /// Returns whether the removal of [`Self::remove_directory_before`] has yet to happen.
+    pub fn has_scheduled_removal(&self) -> bool {
+        self.state.lock().scheduled_removal.is_some()
     }
 
     /// Makes the next sync fail, and loses a random part of that file's unsynced writes. Later

@@ -31,6 +31,18 @@ impl DiskState {
         Ok(())
     }
 
+    /// Removes the scheduled directory if `operation` on `path` is the call that it waits for.
+    fn run_due_removal(&mut self, operation: IoOperation, path: &Path) -> io::Result<()> {
+        let removal = self.scheduled_removal.take_if(|removal| {
+            let is_matching =
+                removal.operation == operation && path.starts_with(&removal.directory);
+            let is_due = is_matching && removal.skipped_count == 0;
+            removal.skipped_count = removal.skipped_count.saturating_sub(is_matching.into());
+            is_due
+        });
+        removal.map_or(Ok(()), |removal| self.tree.remove_entry(&removal.directory))
+    }
+
     /// Counts a sync, and fails if a sync failure is scheduled.
     fn begin_sync(&mut self) -> io::Result<()> {
         self.statistics.sync_count += 1;
@@ -77,7 +89,9 @@ impl Mount {
     ) -> Result<T, IoError> {
         let mut state = self.state.lock();
         let result = match state.process_number == self.process_number && !state.has_crashed {
-            true => call(&mut state),
+            true => state
+                .run_due_removal(operation, path)
+                .and_then(|()| call(&mut state)),
             false => Err(io::Error::other("simulated crash")),
         };
         result.map_err(|cause| IoError::new(operation, path, cause))
@@ -185,6 +199,7 @@ impl FileSystem for Mount {
 
     fn get_free_space(&self, path: &Path) -> Result<u64, IoError> {
         self.access_disk(IoOperation::GetFreeSpace, path, |state| {
+            state.tree.check_exists(path)?;
             Ok(state.get_free_space())
         })
     }

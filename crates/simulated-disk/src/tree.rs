@@ -96,6 +96,10 @@ impl Tree {
         inode.expect("a file with an entry or a handle is never collected")
     }
 
+    pub fn check_exists(&self, path: &Path) -> io::Result<()> {
+        self.find_node(path).map(drop)
+    }
+
     pub fn find_file(&self, path: &Path) -> io::Result<FileId> {
         match self.find_node(path)? {
             Node::File(file_id) => Ok(file_id),
@@ -128,6 +132,11 @@ impl Tree {
 
     pub fn remove_file(&mut self, path: &Path) -> io::Result<()> {
         self.find_file(path)?;
+        self.remove_entry(path)
+    }
+
+    /// Removes a file, or a directory with its contents.
+    pub fn remove_entry(&mut self, path: &Path) -> io::Result<()> {
         let (parent_index, name) = self.find_parent(path)?;
         self.directories[parent_index].change_entries(Some(name), None);
         Ok(())

@@ -10,7 +10,7 @@ use heronfield_protocol::status::ArchiveStatus;
 use heronfield_protocol::{
     Checkpoint, Committee, Genesis, ImageRef, Parameters, ReplicaIndex, StateSummary,
 };
-use heronfield_storage::FileSystem;
+use heronfield_storage::{FileSystem, IoError};
 use parking_lot::RwLock;
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
 
@@ -86,6 +86,21 @@ impl Context {
             has_queued_certificates: AtomicBool::default(),
             sealed_tree: RwLock::default(),
             config,
+        }
+    }
+
+    /// Returns `None` for an error that a removal of the archive has caused. An operator may remove
+    /// it at any time, and the next step of recovery creates it again.
+    pub fn tolerate_archive_removal<T>(
+        &self,
+        result: Result<T, IoError>,
+    ) -> Result<Option<T>, IoError> {
+        match (result, &self.archive) {
+            (Err(error), Some(archive)) if archive.is_removal(&error) => {
+                tracing::warn!(%error, "the archive was removed while in use");
+                Ok(None)
+            }
+            (result, _) => result.map(Some),
         }
     }
 

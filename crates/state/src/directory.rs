@@ -137,6 +137,11 @@ impl Directory {
         Ok(())
     }
 
+    /// Returns whether `error` reports that this directory, or a file in it, does not exist.
+    pub fn is_removal(&self, error: &IoError) -> bool {
+        error.is_not_found() && error.path.starts_with(&self.path)
+    }
+
     /// Refuses a segment or image whose name has another format version. A missing directory passes.
     pub fn check_format_versions(&self) -> Result<(), StateError> {
         let names = match self.file_system.list_directory(&self.path) {

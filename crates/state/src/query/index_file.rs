@@ -64,7 +64,11 @@ impl IndexFiles {
 
     /// Returns the files of both directories.
     pub fn list_files(&self) -> Result<Vec<StateFile>, IoError> {
-        let lists = self.directories.iter().map(Directory::list_files);
+        let lists = (self.directories.iter().map(Directory::list_files)).filter(|list| {
+            !list
+                .as_ref()
+                .is_err_and(|error| self.is_archive_removal(error))
+        });
         Ok(lists.collect::<Result<Vec<_>, _>>()?.concat())
     }
 
@@ -135,8 +139,14 @@ impl IndexFiles {
         }
     }
 
+    fn is_archive_removal(&self, error: &IoError) -> bool {
+        (self.directories.get(1)).is_some_and(|archive| archive.is_removal(error))
+    }
+
     fn store_error(&self, result: Result<(), IoError>) {
-        if let Err(error) = result {
+        if let Err(error) = result
+            && !self.is_archive_removal(&error)
+        {
             *self.fatal_error.lock() = Some(error);
         }
     }

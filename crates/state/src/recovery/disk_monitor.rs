@@ -55,7 +55,6 @@ impl DiskMonitor {
         if now < self.next_check {
             return Ok(());
         }
-        self.next_check = now + CHECK_INTERVAL;
         let required_bytes =
             context.config.low_disk_bytes + self.predict_growth(context, summary, now);
         let mut text = None;
@@ -70,6 +69,7 @@ impl DiskMonitor {
                 ));
             }
         }
+        self.next_check = now + CHECK_INTERVAL;
         let has_changed = self.is_alarm_raised.replace(text.is_some()) != Some(text.is_some());
         if let Some(text) = text.as_ref().filter(|_| has_changed) {
             tracing::warn!("{text}");

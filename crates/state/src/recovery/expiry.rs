@@ -57,14 +57,10 @@ impl Expiry {
         let is_last_batch = files.len() <= BATCH_FILE_COUNT;
         files.truncate(BATCH_FILE_COUNT);
         if let Some(archive) = context.archive.as_ref().filter(|_| !files.is_empty()) {
-            match archive_files(context, archive, &summary, &files) {
-                // The archive's directory was removed meanwhile. The next step creates it again.
-                Err(error) if error.is_not_found() => {
-                    tracing::warn!(%error, "cannot archive expired files; retrying");
-                    self.schedule[0].0 = now + context.config.removal_delay;
-                    return Ok(());
-                }
-                result => result?,
+            let result = archive_files(context, archive, &summary, &files);
+            if context.tolerate_archive_removal(result)?.is_none() {
+                self.schedule[0].0 = now + context.config.removal_delay;
+                return Ok(());
             }
         }
         if is_last_batch {

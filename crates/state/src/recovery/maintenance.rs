@@ -142,16 +142,15 @@ impl Maintenance {
         resources.downloads.verify_answers(now, actions)?;
         self.repair.advance_repair(resources, &summary, actions)?;
         resources.downloads.send_requests(now, actions);
-        (self.disk_monitor).check_space(&self.context, &summary, now, actions)?;
+        let result = (self.disk_monitor).check_space(&self.context, &summary, now, actions);
+        self.context.tolerate_archive_removal(result)?;
         if let Some(archive) = &mut self.archive {
-            let has_free_space = self.disk_monitor.has_free_space();
-            archive.advance_jobs(
+            let (downloads, has_free_space) = (
                 &mut resources.archive_downloads,
-                &summary,
-                has_free_space,
-                now,
-                actions,
-            )?;
+                self.disk_monitor.has_free_space(),
+            );
+            let result = archive.advance_jobs(downloads, &summary, has_free_space, now, actions);
+            self.context.tolerate_archive_removal(result)?;
         }
         Ok(())
     }

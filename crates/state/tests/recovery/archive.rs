@@ -6,6 +6,7 @@ use std::time::Duration;
 use heronfield_protocol::ResultCode;
 use heronfield_simulated_disk::ReadFault;
 use heronfield_state::{ArchiveInventory, StateCounter, format_index_name, format_segment_name};
+use heronfield_storage::IoOperation;
 
 use crate::cluster::Cluster;
 use crate::damage::{Damage, damage_file};
@@ -248,4 +249,58 @@ fn complete_a_refill_after_a_power_loss_at_each_operation_on_a_segment() {
     }
     wait_for_missing_count(&mut cluster, 1, 0);
     assert!(read_segments(&cluster, 1) == read_segments(&cluster, 0));
+}
+
+/// Removes the archive of replica 1 just before a call of `operation` on it.
+#[track_caller]
+fn remove_archive_before(cluster: &mut Cluster, operation: IoOperation, skipped_count: u64) {
+    let disk = cluster.replicas[1].disk.clone();
+    disk.remove_directory_before(ARCHIVE_PATH.as_ref(), operation, skipped_count);
+    cluster.run_until(|_| !disk.has_scheduled_removal());
+}
+
+#[track_caller]
+fn wait_for_complete_archive(cluster: &mut Cluster) {
+    // The status is outdated until the next listing.
+    cluster.run_blocks(110);
+    wait_for_missing_count(cluster, 1, 0);
+    assert!(
+        cluster.replicas[1].is_running(),
+        "error={:?}",
+        cluster.replicas[1].error
+    );
+    assert!(read_segments(cluster, 1) == read_segments(cluster, 0));
+}
+
+#[test]
+fn restore_an_archive_that_is_removed_at_each_operation_of_an_expiry() {
+    use IoOperation::{CreateHardLink, Remove, SyncDirectory};
+    let mut cluster = start_archiving_cluster(4);
+    for operation in [Remove, CreateHardLink, SyncDirectory] {
+        cluster.has_load = true;
+        remove_archive_before(&mut cluster, operation, 0);
+        cluster.has_load = false;
+        wait_for_complete_archive(&mut cluster);
+    }
+}
+
+#[test]
+fn restore_an_archive_that_is_removed_at_each_operation_of_a_refill() {
+    use IoOperation::{GetFreeSpace, ListDirectory, Remove, Rename, SyncDirectory};
+    let mut cluster = start_archiving_cluster(4);
+    // Each skipped call reaches another caller: the disk monitor, the listings of the segments and
+    // of the indexes, and the write of an index.
+    for (operation, skipped_counts) in [
+        (GetFreeSpace, 0..2),
+        (ListDirectory, 2..5),
+        (Rename, 0..2),
+        (SyncDirectory, 0..1),
+        (Remove, 0..1),
+    ] {
+        for skipped_count in skipped_counts {
+            replace_disk(&mut cluster, 1);
+            remove_archive_before(&mut cluster, operation, skipped_count);
+            wait_for_complete_archive(&mut cluster);
+        }
+    }
 }

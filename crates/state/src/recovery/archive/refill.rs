@@ -136,10 +136,10 @@ impl Refill {
             downloads.cancel_all();
         }
         if let Some(download) = downloads.take_segments().pop() {
+            (self.current, self.has_changed) = (None, true);
             let target = download.target;
             let segment = download.finish_download(&self.archive, AlignedBuffer::default())?;
             self.publish_segment(target, &segment)?;
-            (self.current, self.has_changed) = (None, true);
             return Ok(Some(target.number));
         }
         self.abandon_if_stalled(downloads, now);

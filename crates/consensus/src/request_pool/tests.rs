@@ -57,7 +57,7 @@ fn take_bank_ids(pool: &mut RequestPool, view: View) -> Vec<u32> {
 }
 
 #[test]
-fn serve_forwards_first_and_banks_in_turn() {
+fn serve_lanes_first_and_banks_in_turn() {
     let mut pool = RequestPool::new(64 << 20);
     for nonce in 0..20 {
         assert!(insert_from_bank(&mut pool, &build_request(1, nonce, 2000)));
@@ -69,7 +69,7 @@ fn serve_forwards_first_and_banks_in_turn() {
 }
 
 #[test]
-fn order_six_largest_forwards_in_two_blocks_and_leave_banks_half_of_later_ones() {
+fn order_six_largest_announced_requests_in_two_blocks_and_leave_banks_half_of_later_ones() {
     let mut pool = RequestPool::new(64 << 20);
     let payload_bytes = MAX_REQUEST_BYTES - REQUEST_OVERHEAD_BYTES;
     let build_largest = |bank_id, nonce| build_sized_request(bank_id, nonce, 1, payload_bytes);
@@ -213,7 +213,7 @@ fn keep_an_announced_request_when_the_copy_from_another_peer_becomes_stale() {
 }
 
 #[test]
-fn forward_bank_request_that_leader_sent_first() {
+fn announce_bank_request_that_leader_sent_first() {
     let mut pool = RequestPool::new(1 << 20);
     let (request, unsolicited) = (build_request(1, 0, 1), build_request(2, 0, 1));
     pool.insert_request(PEER, request.clone(), Duration::ZERO)

@@ -64,7 +64,7 @@ impl BankLoop {
         }
     }
 
-    fn forward_requests(&mut self, connections: &mut Connections) {
+    fn submit_to_ordering(&mut self, connections: &mut Connections) {
         let (AdmissionOutput { requests, refusals }, charge) = self.stage.flush_batch();
         if let Some(charge) = charge.filter(|_| !requests.is_empty()) {
             let started_at = connections.get_time();
@@ -156,7 +156,7 @@ impl Handler for BankLoop {
     }
 
     fn finish_iteration(&mut self, connections: &mut Connections) -> Option<Instant> {
-        self.forward_requests(connections);
+        self.submit_to_ordering(connections);
         self.input_interval
             .update_duration(|| self.router.status.get_status(), connections.get_time());
         let deadline = self.stage.resume_connections(connections);

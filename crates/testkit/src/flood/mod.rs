@@ -41,7 +41,8 @@ pub enum FloodKind {
     /// A peer sends signed messages for ever higher views and never reads
     FutureViews,
     /// A peer sends frames of the maximum size that are full of small, validly signed requests
-    Forwards,
+    #[value(alias = "forwards")]
+    LaneRequests,
     /// A peer asks for history and never reads the answers
     UnreadTransfers,
 }
@@ -61,7 +62,7 @@ impl FloodKind {
             Self::OversizedFrames => load_bank()?.send_oversized_frames(),
             Self::HalfOpen => half_open::open_connections(load_bank()?.list_addresses()),
             Self::FutureViews => load_peer()?.send_future_views(),
-            Self::Forwards => load_peer()?.send_forwards(),
+            Self::LaneRequests => load_peer()?.send_lane_requests(),
             Self::UnreadTransfers => load_peer()?.leave_transfers_unread(),
         }
     }

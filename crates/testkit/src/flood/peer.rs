@@ -48,7 +48,7 @@ impl FloodingPeer {
         })
     }
 
-    pub fn send_forwards(self) -> Result<Flood> {
+    pub fn send_lane_requests(self) -> Result<Flood> {
         let streams = self.build_streams(ConnectionKind::Consensus)?;
         let signer = RequestSigner {
             cluster_id: self.genesis.compute_cluster_id(),

@@ -49,9 +49,9 @@ pub enum Lie {
     /// Corrupts, replays, delays or withholds state, blocks and requests that peers fetch, and
     /// advertises old or forged certificates.
     BadState,
-    /// Ignores the requests of the banks for which [`is_censored`] holds, even when forwarded.
+    /// Ignores the requests of the banks for which [`is_censored`] holds, even when announced.
     Censor,
-    /// Ignores the requests of all banks, unless a follower forwards them.
+    /// Ignores the requests of all banks, unless a follower announces them.
     IgnoreBanks,
     /// Delays each proposal by 400 ms.
     SlowLeader,

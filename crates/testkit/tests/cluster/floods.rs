@@ -100,7 +100,7 @@ fn serve_banks_during_floods_of_a_peer() {
         cluster.inject_steps(&["kill"], &[0])?;
         run_floods(
             cluster,
-            &[FloodKind::UnreadTransfers, FloodKind::Forwards],
+            &[FloodKind::UnreadTransfers, FloodKind::LaneRequests],
             0,
         )
     });

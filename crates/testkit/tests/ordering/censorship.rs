@@ -17,7 +17,7 @@ const MAX_CENSORED_LATENCY_MS: u64 = 1200;
 const STEP: Duration = Duration::from_millis(50);
 const CENSORED_BANK_ID: u32 = 1;
 
-fn is_censored_forward(message: &PeerMessage) -> bool {
+fn is_censored_lane_message(message: &PeerMessage) -> bool {
     let is_censored = |request: &Request| request.get_header().bank_id.0 == CENSORED_BANK_ID;
     matches!(message, PeerMessage::Requests(requests) if requests.iter().any(is_censored))
 }
@@ -44,7 +44,7 @@ fn measure_censored_latency(
     Duration::MAX
 }
 
-/// Checks that a request commits in time although the leader drops every forward.
+/// Checks that a request commits in time although the leader ignores every lane.
 #[track_caller]
 fn assert_censored_request_commits(conceal_omission: impl FnMut(&mut Cluster, usize, Digest)) {
     let mut cluster = Cluster::start_replicas();
@@ -82,7 +82,7 @@ fn send_spurious_proposal(cluster: &mut Cluster, leader: usize, digest: Digest, 
 
 #[test]
 fn replace_leader_that_names_request_in_block_that_never_commits() {
-    // The proposal arrives before, and then after, the followers forward the request.
+    // The proposal arrives before, and then after, the followers announce the request.
     for delay in [STEP / 2, 6 * STEP] {
         let mut is_sent = false;
         assert_censored_request_commits(|cluster, leader, digest| {
@@ -106,7 +106,7 @@ fn measure_latency_under_two_censors(throttle_steps: [u32; 2]) -> Duration {
         {
             Some(9 * STEP)
         }
-        _ if censors.contains(&receiver) && is_censored_forward(message) => None,
+        _ if censors.contains(&receiver) && is_censored_lane_message(message) => None,
         _ => Some(Duration::ZERO),
     });
     let mut step_counts = [0; 2];
@@ -132,13 +132,13 @@ fn replace_two_leaders_that_combine_every_timer_exemption() {
     assert_max_latency(&throttle_steps.map(measure_latency_under_two_censors), 3900);
 }
 
-/// A colluding bank's requests fill the followers' forwards, and the leader orders each just in time.
+/// A colluding bank's requests fill the followers' lanes, and the leader orders each just in time.
 #[test]
-fn replace_leader_whose_colluding_bank_occupies_the_forwards() {
+fn replace_leader_whose_colluding_bank_occupies_the_lanes() {
     let mut cluster = Cluster::start_replicas();
     let leader = cluster.get_leader();
     cluster.set_link_filter(move |_, receiver, message| match message {
-        _ if receiver == leader && is_censored_forward(message) => None,
+        _ if receiver == leader && is_censored_lane_message(message) => None,
         PeerMessage::Requests(_) if receiver == leader => Some(15 * STEP),
         _ => Some(Duration::ZERO),
     });
@@ -191,7 +191,7 @@ fn keep_leader_when_withheld_requests_declare_many_operations() {
 
 /// The leader's backlog limit has grown to the rate of a flood when its commits stop.
 #[test]
-fn bound_relayed_bodies_ahead_of_forwards_when_commit_rate_collapses() {
+fn bound_relayed_bodies_ahead_of_lanes_when_commit_rate_collapses() {
     let mut cluster = Cluster::start_replicas();
     cluster.restart_with_run_ahead(256 << 20);
     let leader = cluster.get_leader();

@@ -99,7 +99,7 @@ fn keep_the_view_despite_a_lying_bank() {
     cluster.run_for(15 * SECOND);
     cluster.verify_promises();
     assert_eq!(cluster.get_view(), view);
-    assert!(cluster.count_path("request_forward") > 0);
+    assert!(cluster.count_path("lane_requests") > 0);
 }
 
 #[test]

@@ -40,7 +40,7 @@ pub(super) fn silence_two_leaders(options: &CaseOptions, seed: u64) -> Trial {
     trial
 }
 
-/// The leader refuses the largest bank's connection and holds forwards back. Its bodies follow its
+/// The leader refuses the largest bank's connection and delays the lanes. Its bodies follow its
 /// proposals late, so that its followers look congested.
 pub(super) fn feign_overload(options: &CaseOptions, seed: u64) -> Trial {
     let (trial, ..) = fail_leader(options, seed, |cluster, leader| {

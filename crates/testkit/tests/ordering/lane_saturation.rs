@@ -1,4 +1,4 @@
-//! A leader that gets banks' requests only as forwards.
+//! A leader that gets banks' requests only through lanes.
 
 use std::time::Duration;
 
@@ -7,7 +7,7 @@ use crate::{ALL, SECOND, assert_max_latency, list_all_except};
 
 /// Sends the followers alone 200,000 operations per second for three seconds, from `bank_count` banks.
 #[track_caller]
-fn assert_forwards_carry_peak_load(bank_count: u32) {
+fn assert_lanes_carry_peak_load(bank_count: u32) {
     let mut cluster = Cluster::start_replicas();
     let (view, followers) = (cluster.get_view(), list_all_except(cluster.get_leader()));
     let mut submissions = Vec::new();
@@ -24,23 +24,23 @@ fn assert_forwards_carry_peak_load(bank_count: u32) {
 }
 
 #[test]
-fn forward_the_peak_load_of_one_bank() {
-    assert_forwards_carry_peak_load(1);
+fn announce_the_peak_load_of_one_bank() {
+    assert_lanes_carry_peak_load(1);
 }
 
 #[test]
 fn keep_the_leader_while_fifteen_banks_withhold_requests_from_it() {
-    assert_forwards_carry_peak_load(15);
+    assert_lanes_carry_peak_load(15);
 }
 
 #[test]
 fn keep_the_leader_while_a_hundred_banks_withhold_the_peak_load_from_it() {
-    assert_forwards_carry_peak_load(100);
+    assert_lanes_carry_peak_load(100);
 }
 
 /// Each follower gets other requests, and together they are far more than the leader can relay.
 #[test]
-fn keep_the_leader_while_colluding_banks_saturate_the_forwards() {
+fn keep_the_leader_while_colluding_banks_saturate_the_lanes() {
     let mut cluster = Cluster::start_replicas();
     cluster.restart_with_run_ahead(256 << 20);
     cluster.uplink_byte_time = Duration::from_nanos(8);
@@ -72,7 +72,7 @@ fn serve_a_bank_through_the_lanes_while_blocks_are_full() {
 }
 
 #[test]
-fn forward_one_request_of_each_bank_before_any_backlog() {
+fn announce_one_request_of_each_bank_before_any_backlog() {
     let mut cluster = Cluster::start_replicas();
     let followers = list_all_except(cluster.get_leader());
     let first_digests = Vec::from_iter(
@@ -96,9 +96,9 @@ fn admit_requests_on_a_leader_whose_clock_was_set_back() {
     assert_max_latency(&latencies, 42);
 }
 
-/// The requests that wait for a forward are older than most of the leader's delay.
+/// The requests that wait for an announcement are older than most of the leader's delay.
 #[test]
-fn replace_a_slow_leader_while_forwards_are_saturated() {
+fn replace_a_slow_leader_while_lanes_are_saturated() {
     let mut cluster = Cluster::start_replicas();
     let (view, leader) = (cluster.get_view(), cluster.get_leader());
     cluster.set_link_filter(move |sender, _, _| {

@@ -209,3 +209,6 @@ impl Connection {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

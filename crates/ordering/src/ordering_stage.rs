@@ -6,6 +6,8 @@
 //! to the head. A handshake that is repeated for a lost voting record asks nothing more of a state
 //! that was already ready.
 
+mod status;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -14,7 +16,7 @@ use heronfield_consensus::{
 };
 use heronfield_pipeline::{StateCommand, StateEvent};
 use heronfield_protocol::status::{Phase, RecoveryProgress};
-use heronfield_protocol::{Height, Now, PeerMessage, ReplicaIndex, ReplicaStatus};
+use heronfield_protocol::{Height, Now, PeerMessage, ReplicaIndex};
 
 use crate::execution_feed::ExecutionFeed;
 use crate::handshake::Handshake;
@@ -23,8 +25,6 @@ use crate::{OrderingAction, OrderingInput, RecoveredLog, WalCommand};
 /// A stopping leader exits after this long even if its handover has not finished.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(2);
 const VIEW_CHANGE_REQUEST_INTERVAL: Duration = Duration::from_millis(250);
-/// A recovery normally needs one state transfer. This many without becoming ready raise an alarm.
-const STALLED_TRANSFER_COUNT: u32 = 4;
 
 /// The stage that orders requests. See the module documentation.
 #[derive(Debug)]
@@ -162,39 +162,6 @@ impl OrderingStage {
                 self.required_checkpoint_number
             );
         }
-    }
-
-    /// Returns a snapshot for `status` and metrics.
-    pub fn get_status(&self, now: Now) -> ReplicaStatus {
-        let mut status = self.consensus.get_status(now);
-        status.is_ready = self.is_ready;
-        status.progress = self.get_progress(now);
-        status.executed_height = self
-            .feed
-            .as_ref()
-            .map(ExecutionFeed::get_executed_height)
-            .unwrap_or_default();
-        status.stable_checkpoint = self.feed.as_ref().and_then(ExecutionFeed::get_matched);
-        let alarms = self.alarms.iter();
-        status
-            .alarms
-            .extend(alarms.map(|(&kind, text)| (kind.to_owned(), text.clone())));
-        if self.consensus.get_record().is_fenced() {
-            let text = "the voting record was lost; the replica votes again after a view change";
-            status
-                .alarms
-                .insert("voting_record_lost".to_owned(), text.to_owned());
-        }
-        if self.transfer_count >= STALLED_TRANSFER_COUNT {
-            let text = format!(
-                "{} state transfers ended after the next block was evicted; \
-                 raise consensus.catch_up_bytes ({}) or speed up this replica's disk and network",
-                self.transfer_count - 1,
-                self.config.catch_up_bytes
-            );
-            status.alarms.insert("catch_up_stalled".to_owned(), text);
-        }
-        status
     }
 
     fn handle_message(&mut self, sender: ReplicaIndex, message: PeerMessage, now: Now) {
@@ -376,39 +343,6 @@ impl OrderingStage {
         {
             self.next_view_change_request_at = now.monotonic + VIEW_CHANGE_REQUEST_INTERVAL;
             self.consensus.request_view_change();
-        }
-    }
-
-    fn get_progress(&self, now: Now) -> RecoveryProgress {
-        let Some(feed) = &self.feed else {
-            return self.state_progress;
-        };
-        let (phase, completed, total) = if self.stop_deadline.is_some() {
-            (Phase::Stopping, 0, 0)
-        } else if self.is_ready {
-            (
-                self.consensus.find_impairment(now).unwrap_or(Phase::Ready),
-                0,
-                0,
-            )
-        } else if !self.handshake.is_complete() {
-            let (answer_count, required_count) = self.handshake.get_progress();
-            (Phase::Handshake, answer_count as u64, required_count as u64)
-        } else if self.is_caught_up() {
-            (Phase::Fenced, 0, 0)
-        } else {
-            let target_height = self.consensus.get_commit_target_height();
-            (
-                Phase::CatchingUp,
-                feed.get_executed_height().0,
-                target_height.0,
-            )
-        };
-        RecoveryProgress {
-            phase,
-            completed,
-            total,
-            remaining_ms: None,
         }
     }
 }

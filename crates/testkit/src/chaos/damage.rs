@@ -10,22 +10,11 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use walkdir::WalkDir;
 
+pub use crate::simulation::Damage;
+
 /// The sticky bit marks a file on which the faulty replica's reads fail. Like a bad sector, it stays
 /// with the inode.
 pub(crate) const UNREADABLE_MODE_BIT: u32 = 0o1000;
-
-/// What happens to a file.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Damage {
-    /// One random bit changes.
-    FlipBit,
-    /// The file ends at a random offset.
-    Truncate,
-    /// The file disappears.
-    Remove,
-    /// Every read of the file fails with `EIO`, until it is replaced.
-    FailRead,
-}
 
 /// Returns the non-empty files below `directory`, relative to it and sorted.
 pub fn list_files(directory: &Path) -> Vec<PathBuf> {

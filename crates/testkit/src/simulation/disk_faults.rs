@@ -27,7 +27,7 @@ pub enum Damage {
     Truncate,
     /// It is deleted.
     Remove,
-    /// Reading one random byte fails with `EIO`.
+    /// Reads fail with `EIO` until it is replaced: of one random byte on a simulated disk, else all.
     FailRead,
 }
 

@@ -54,7 +54,7 @@ checked on every uncertified ancestor.
 
 ## Results on a virtual clock
 
-`crates/recovery/tests/ordering`, 20 ms round trips, no disk or CPU time, submit to commit (the reply
+`crates/testkit/tests/ordering`, 20 ms round trips, no disk or CPU time, submit to commit (the reply
 adds 10 ms). The figures are the limits that the tests assert.
 
 | Case | Worst latency |

@@ -8,7 +8,7 @@ was in liveness, most in the heuristics that judge a leader.
 
 ## Defects
 
-Times are from the virtual-clock cluster in `crates/recovery/tests/ordering`, with 20 ms round trips.
+Times are from the virtual-clock cluster in `crates/testkit/tests/ordering`, with 20 ms round trips.
 
 | # | Defect | Before | Fix | Test |
 |---|---|---|---|---|

@@ -62,7 +62,7 @@ whose parent is not its state's last one.
 
 ## Tests
 
-`crates/recovery/tests/ordering/view_reset.rs` loses three to six disks at each phase of a commit, while the harness
+`crates/testkit/tests/ordering/view_reset.rs` loses three to six disks at each phase of a commit, while the harness
 asserts that no executed block is replaced and that no key signs twice. `crates/cli/tests/processes/view_reset.rs`
 runs the commands on real processes: four disks lost under load, and all seven with one backup. Without
 the filter on old certificates, `ignore_certificates_of_dropped_blocks` fails. The seeded simulator does not run resets.

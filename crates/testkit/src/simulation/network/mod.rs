@@ -4,6 +4,7 @@
 //! it lasts beyond the silence timeout, the connection closes and those frames are lost. A closed
 //! connection is redialled once both nodes run and can reach each other.
 
+mod channel;
 mod medium;
 mod queues;
 #[cfg(test)]
@@ -12,16 +13,10 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use borsh::BorshSerialize;
 use hashbrown::HashMap;
-use heronfield_protocol::{BankMessage, PeerMessage};
-use heronfield_replica::policy::get_limits;
-use heronfield_transport::ConnectionKind;
-use heronfield_transport::timeouts::{
-    DIAL_STEP_TIMEOUT, MAX_CLIENT_REDIAL_DELAY, MAX_REPLICA_REDIAL_DELAY, MIN_REDIAL_DELAY,
-    SILENCE_TIMEOUT,
-};
+use heronfield_transport::timeouts::{DIAL_STEP_TIMEOUT, MIN_REDIAL_DELAY, SILENCE_TIMEOUT};
 
+pub use self::channel::{Channel, Frame, count_encoded_bytes};
 pub use self::medium::{ETHERNET_PACKET_BYTES, LinkConditions};
 use self::medium::{Flow, Medium};
 pub use self::queues::NodeConnections;
@@ -29,9 +24,6 @@ use self::queues::Queues;
 use super::event_queue::EventQueue;
 use super::hardware::HANDSHAKE_TIME;
 use super::random::Random;
-
-/// The length that precedes each frame.
-const FRAME_HEADER_BYTES: usize = 4;
 
 /// A machine or a bank. Machines come first, and machine `i < n` runs replica `i`.
 pub type NodeId = usize;
@@ -45,68 +37,6 @@ pub enum DialTiming {
     Random,
     /// The transport's back-off, and then a handshake that waits for the listener's earlier ones.
     Realistic,
-}
-
-/// The kinds of connection between two nodes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Channel {
-    Consensus,
-    Transfer,
-    Bank,
-}
-
-impl Channel {
-    /// Returns the size of a send queue at which the connection closes.
-    fn get_max_queued_size(self) -> usize {
-        let kind = match self {
-            Self::Consensus => ConnectionKind::Consensus,
-            Self::Transfer => ConnectionKind::StateTransfer,
-            Self::Bank => ConnectionKind::Bank {
-                bank_id: 0,
-                session_id: 0,
-            },
-        };
-        get_limits(kind).max_queued_size
-    }
-
-    fn get_max_redial_delay(self) -> Duration {
-        match self {
-            Self::Bank => MAX_CLIENT_REDIAL_DELAY,
-            Self::Consensus | Self::Transfer => MAX_REPLICA_REDIAL_DELAY,
-        }
-    }
-}
-
-/// What a connection carries.
-#[derive(Clone, Debug)]
-pub enum Frame {
-    Peer(PeerMessage),
-    Transfer(Vec<u8>),
-    Request(Vec<u8>),
-    Reply(BankMessage),
-}
-
-pub fn count_encoded_bytes(value: &impl BorshSerialize) -> usize {
-    borsh::object_length(value).expect("the length fits in usize")
-}
-
-impl Frame {
-    fn count_bytes(&self) -> usize {
-        let payload_bytes = match self {
-            Self::Peer(message) => count_encoded_bytes(message),
-            Self::Reply(message) => count_encoded_bytes(message),
-            Self::Transfer(bytes) | Self::Request(bytes) => bytes.len(),
-        };
-        FRAME_HEADER_BYTES + payload_bytes
-    }
-
-    fn get_channel(&self) -> Channel {
-        match self {
-            Self::Peer(_) => Channel::Consensus,
-            Self::Transfer(_) => Channel::Transfer,
-            Self::Request(..) | Self::Reply(_) => Channel::Bank,
-        }
-    }
 }
 
 /// What a node learns from a connection.

@@ -1,5 +1,6 @@
 use heronfield_replica::policy::ConnectionTable;
 
+use super::channel::FRAME_HEADER_BYTES;
 use super::*;
 
 const DELAY: Duration = Duration::from_millis(10);

@@ -1,0 +1,84 @@
+//! The lies that a schedule can name.
+
+use clap::ValueEnum;
+use serde::{Deserialize, Serialize};
+
+/// A way in which a replica deviates from the protocol.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum, Serialize, Deserialize)]
+#[value(rename_all = "snake_case")]
+#[serde(rename_all = "snake_case")]
+pub enum Lie {
+    /// Proposes different chains to different peers, echoes every peer's vote as its own, and
+    /// names the genesis certificate in its timeouts.
+    Equivocate,
+    /// Proposes a few blocks of another chain to f peers, returns to the real one, and repeats.
+    AlternateChains,
+    /// Sends banks wrong outcomes. All liars send the same ones.
+    WrongReply,
+    /// Corrupts, replays, delays or withholds state, blocks and requests that peers fetch, and
+    /// advertises old or forged certificates.
+    BadState,
+    /// Ignores the requests of the banks for which [`super::is_censored`] holds, even when announced.
+    Censor,
+    /// Ignores the requests of all banks, unless a follower announces them.
+    IgnoreBanks,
+    /// Delays each proposal by 400 ms.
+    SlowLeader,
+    /// Keeps its connections open and sends nothing.
+    Silent,
+    /// Sends no checkpoint votes.
+    WithholdCheckpoints,
+    /// Signs checkpoints with a wrong state root.
+    WrongCheckpoint,
+    /// Sends validly signed messages for ever higher views, heights and checkpoint numbers.
+    Flood,
+    /// Answers handshakes as if it had seen nothing, and keeps asking for view changes.
+    UnderstateHandshake,
+    /// Hides its proposals from f peers, serves them no blocks, and sends banks no replies.
+    HideProposals,
+    /// Proposes a chain that branches off below the highest certificate.
+    RevertChain,
+    /// Proposes blocks with replayed, repeated or unknown requests, or with wrong timestamps.
+    InvalidProposal,
+    /// Sends old messages again, its own and its peers'.
+    Replay,
+    /// Sends its commit and checkpoint votes with invalid signatures, and to only some peers.
+    InvalidSignatures,
+    /// Invalidates the signature of each direct request that it relays, and keeps the MACs.
+    InvalidRequestSignatures,
+    /// Changes random bytes of its messages.
+    Corrupt,
+    /// Sends nothing to f peers and no checkpoint votes or certificates to the others, and evicts each
+    /// commit vote from their vote logs as soon as it has completed a quorum.
+    EvictCommitVotes,
+    /// Sends half of its peers the prepare votes of even heights, the others those of odd heights, and
+    /// no commit votes.
+    AlternatePrepares,
+    /// Proposes a block whose parent names waiting requests in a view that the receiver will lead.
+    FutureAncestors,
+    /// Complains about and suspects every leader, acknowledges requests that it lacks, reports a sync
+    /// time of zero, and sends no prepare or commit votes.
+    AccuseLeader,
+    /// Ignores all banks, reports the highest delays, and sends no acknowledgement, complaint or suspect.
+    OverstateDelays,
+    /// Forges echoes, so that the leader and its successor measure long round trips and the others none.
+    SkewRoundTrips,
+    /// Asks for announced requests that it has, announces unknown ones, and sends each peer
+    /// different unsolicited requests.
+    FloodLanes,
+    /// Ignores all banks, and orders announced requests shortly before their deadline.
+    ThrottleLanes,
+}
+
+impl std::str::FromStr for Lie {
+    type Err = String;
+
+    fn from_str(name: &str) -> Result<Self, String> {
+        ValueEnum::from_str(name, true).map_err(|_| {
+            let values = Self::value_variants().iter();
+            let values = values.filter_map(Self::to_possible_value);
+            let names: Vec<_> = values.map(|value| value.get_name().to_owned()).collect();
+            format!("unknown lie {name:?}, expected one of {}", names.join(", "))
+        })
+    }
+}

@@ -13,7 +13,6 @@ mod committed_tail;
 mod config;
 mod engine;
 mod fetcher;
-mod handover;
 mod inline_policy;
 mod lag_detector;
 mod lane;

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use heronfield_protocol::peer_message::Complaint;
 use heronfield_protocol::status::PeerStatus;
 use heronfield_protocol::{Committee, Height, ReplicaIndex, TokenBucket, View};
 
@@ -29,10 +30,9 @@ pub(crate) struct PeerReport {
     pub(crate) is_ready: bool,
     pub(crate) is_impaired: bool,
     pub(crate) tail_start: Height,
-    /// The view whose leader it finds at fault.
-    pub(crate) complaint: Option<View>,
+    pub(crate) view: View,
+    pub(crate) complaint: Option<Complaint>,
     pub(crate) sync_time: Duration,
-    pub(crate) quorum_round_trip: Duration,
 }
 
 #[derive(Debug)]
@@ -44,10 +44,8 @@ pub(crate) struct Peer {
     pub(crate) unverified_bytes: usize,
     pub(crate) link_window: LinkWindow,
     is_connected: bool,
-    last_heard_at: Duration,
+    pub(crate) last_heard_at: Duration,
     pub(crate) round_trip: Option<Duration>,
-    /// Unlike `round_trip`, it shows frequent short delays, such as those of packet loss.
-    pub(crate) mean_round_trip: Option<Duration>,
     muted_until: Duration,
     avoided_until: Duration,
     serving_budget: TokenBucket,
@@ -64,7 +62,6 @@ impl Peer {
             is_connected: false,
             last_heard_at: Duration::ZERO,
             round_trip: None,
-            mean_round_trip: None,
             muted_until: Duration::ZERO,
             avoided_until: Duration::ZERO,
             serving_budget: TokenBucket::new(SERVING_BURST),
@@ -86,10 +83,6 @@ impl Peer {
 
     pub(crate) fn is_live(&self, now: Duration) -> bool {
         self.is_connected && now < self.last_heard_at + SILENCE_TIMEOUT
-    }
-
-    pub(crate) fn get_silence(&self, now: Duration) -> Duration {
-        now - self.last_heard_at
     }
 
     pub(crate) fn has_lane_budget(&self, now: Duration) -> bool {
@@ -114,15 +107,11 @@ impl Peer {
         self.avoided_until = now + AVOID_DURATION;
     }
 
-    /// Follows a decrease quickly and an increase slowly, so that one stall is soon forgotten.
+    /// Keeps a mean, which shows packet loss. One short sample removes most of the effect of a stall.
     pub(crate) fn record_round_trip(&mut self, sample: Duration) {
         let sample = sample.min(MAX_ROUND_TRIP_SAMPLE);
-        self.mean_round_trip = Some((self.mean_round_trip.unwrap_or(sample) * 7 + sample) / 8);
-        self.round_trip = Some(match self.round_trip {
-            None => sample,
-            Some(estimate) if sample < estimate => (estimate + sample) / 2,
-            Some(estimate) => (estimate * 7 + sample) / 8,
-        });
+        let mean = (self.round_trip.unwrap_or(sample) * 7 + sample) / 8;
+        self.round_trip = Some(mean.min(2 * sample));
     }
 
     pub(crate) fn can_be_served(&self, now: Duration) -> bool {

@@ -96,6 +96,15 @@ pub struct Proposal {
     pub view_proof: Option<TimeoutCertificate>,
 }
 
+/// What a follower finds wrong with its leader, by increasing severity.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Complaint {
+    /// Another replica would be faster. 2f simultaneous complaints end the view.
+    Slow,
+    /// The leader has missed a deadline. f+1 simultaneous complaints end the view.
+    Faulty,
+}
+
 /// A replica's progress.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Heartbeat {
@@ -107,12 +116,10 @@ pub struct Heartbeat {
     pub is_ready: bool,
     /// Whether its clock is skewed, or its votes or execution lag. Only the peers' status shows it.
     pub is_impaired: bool,
-    /// Whether the sender currently finds the leader of `view` at fault.
-    pub is_complaining: bool,
+    /// The sender's current complaint about the leader of `view`.
+    pub complaint: Option<Complaint>,
     /// The duration of the sender's WAL syncs.
     pub sync_time_us: u64,
-    /// The sender's round trip to its 2f-th fastest peer.
-    pub quorum_round_trip_us: u64,
     /// The sender's clocks.
     pub clocks: ClockReport,
     /// The lowest height of the committed blocks that the sender still serves.

@@ -179,7 +179,7 @@ impl Consensus {
         self.recent_requests.insert_block(&full);
         let operation_count = full.count_operations();
         self.committed_operation_count += operation_count as u64;
-        self.handover.record_commit(operation_count);
+        self.monitor.record_block(operation_count);
         for backlog in [&mut self.view.commit_backlog, &mut self.view.relay_backlog] {
             backlog.record_progress(key.0, self.vote_delay, now.monotonic);
         }

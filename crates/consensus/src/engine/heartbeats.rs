@@ -42,9 +42,9 @@ impl Consensus {
             is_ready: heartbeat.is_ready,
             is_impaired: heartbeat.is_impaired,
             tail_start: heartbeat.tail_start,
-            complaint: heartbeat.is_complaining.then_some(heartbeat.view),
+            view: heartbeat.view,
+            complaint: heartbeat.complaint,
             sync_time: Duration::from_micros(heartbeat.sync_time_us),
-            quorum_round_trip: Duration::from_micros(heartbeat.quorum_round_trip_us),
         });
         self.clock.record_report(sender, heartbeat.clocks, now);
         self.handle_certificates(sender, heartbeat.certificates, now);
@@ -65,23 +65,7 @@ impl Consensus {
         self.peers[sender]
             .link_window
             .record_echo(sent_at_us, sample);
-        self.update_delays(now);
-    }
-
-    fn update_delays(&mut self, now: Now) {
-        let (peers, fault_limit, now) =
-            (&self.peers, self.committee.get_fault_limit(), now.monotonic);
-        self.round_trip = peers.select_delay(2 * fault_limit, now, |peer| peer.round_trip);
-        self.vote_delay = peers.select_delay(2 * fault_limit, now, |peer| {
-            Some(peer.round_trip? + peer.report.filter(|report| report.is_ready)?.sync_time)
-        });
-        let reference = peers.select_delay(fault_limit + 1, now, |peer| {
-            Some(peer.report?.quorum_round_trip)
-        });
-        let own = peers.select_delay(2 * fault_limit, now, |peer| peer.mean_round_trip);
-        tracing::debug!(?own, ?reference, ?self.vote_delay, "measured the round trips");
-        self.handover
-            .record_round_trips(own, reference, self.monitor.get_time());
+        tracing::trace!(%sender, ?sample, "measured a round trip");
     }
 
     /// Adopts the view, the evidence and the certificates in a handshake response.
@@ -172,9 +156,8 @@ impl Consensus {
             view: self.get_view(),
             is_ready: self.is_participating(),
             is_impaired: self.find_impairment(now).is_some(),
-            is_complaining: self.view.is_complaining,
+            complaint: self.view.complaint.map(|(complaint, _)| complaint),
             sync_time_us: convert_to_microseconds(self.get_sync_time(now)),
-            quorum_round_trip_us: convert_to_microseconds(self.handover.round_trip),
             clocks: self.clock.build_report(now),
             tail_start: self.tail.get_start_height(),
             certificates,

@@ -38,6 +38,16 @@ impl Consensus {
                 .saturating_sub(self.lane.get_weight()),
             &|request| is_valid_at(request, calendar_time, lifetime),
         );
+        for request in &requests {
+            let bank_id = request.get_header().bank_id;
+            if self.session_keys.has_bank(bank_id)
+                && !self
+                    .pool
+                    .is_proposed_in(&request.get_digest(), self.get_view())
+            {
+                self.monitor.record_delayed_bank(bank_id);
+            }
+        }
         if !requests.is_empty() {
             // Twice what a peer charges for the digests and the bodies, so that no peer drops them.
             self.peers[self.index].charge_lane_items(4 * requests.len(), now.monotonic);

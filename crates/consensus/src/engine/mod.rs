@@ -10,6 +10,7 @@ mod heartbeats;
 mod invariants;
 mod lanes;
 mod logging;
+mod monitoring;
 mod proofs;
 mod proposing;
 mod requests;
@@ -21,6 +22,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use heronfield_protocol::bank_message::AddressedMessage;
+use heronfield_protocol::peer_message::Complaint;
 use heronfield_protocol::statement::Equivocation;
 use heronfield_protocol::status::Phase;
 use heronfield_protocol::{
@@ -37,7 +39,6 @@ use crate::checkpoint_tracker::CheckpointTracker;
 use crate::committed_tail::CommittedTail;
 use crate::config::WAL_BYTES_PER_BLOCK;
 use crate::fetcher::Fetcher;
-use crate::handover::HandoverPolicy;
 use crate::inline_policy::InlinePolicy;
 use crate::lag_detector::LagDetector;
 use crate::lane::Lane;
@@ -148,8 +149,8 @@ struct ViewState {
     /// The unexecuted requests from banks' queues, and those from followers' lanes.
     execution_backlog: Backlog,
     lane_backlog: Backlog,
-    /// Whether the monitor finds the leader at fault.
-    is_complaining: bool,
+    /// The monitor's current complaint, and its reason.
+    complaint: Option<(Complaint, &'static str)>,
     inline_policy: InlinePolicy,
 }
 
@@ -182,7 +183,6 @@ pub struct Consensus {
     fetcher: Fetcher,
     view: ViewState,
     monitor: LeaderMonitor,
-    handover: HandoverPolicy,
 
     prepares: VoteLog<Prepare>,
     commits: VoteLog<Commit>,
@@ -205,6 +205,7 @@ pub struct Consensus {
     committed_operation_count: u64,
 
     next_heartbeat_at: Duration,
+    next_observation_at: Duration,
     next_resend_at: Duration,
     next_pool_scan_at: Duration,
     next_proposal_at: Option<Duration>,
@@ -228,6 +229,7 @@ impl Consensus {
             .max(2 * WAL_BYTES_PER_BLOCK * block_count as usize);
         let block_vote_capacity = 4 * config.window_block_count as usize;
         let checkpoint_interval = Duration::from_micros(genesis.parameters.checkpoint_interval_us);
+        let leader = committee.get_leader(record.get_view());
         let mut consensus = Self {
             outbox: Outbox::default(),
             index,
@@ -249,8 +251,7 @@ impl Consensus {
             wal_queue: WalQueue::default(),
             fetcher: Fetcher::default(),
             view: ViewState::default(),
-            monitor: LeaderMonitor::default(),
-            handover: HandoverPolicy::default(),
+            monitor: LeaderMonitor::new(leader),
             lane: Lane::default(),
             vote_delay: Duration::ZERO,
             prepares: VoteLog::new(&committee, block_vote_capacity),
@@ -267,6 +268,7 @@ impl Consensus {
             fork_height: None,
             committed_operation_count: 0,
             next_heartbeat_at: now.monotonic,
+            next_observation_at: now.monotonic,
             next_resend_at: now.monotonic,
             next_pool_scan_at: now.monotonic,
             next_proposal_at: None,
@@ -333,8 +335,6 @@ impl Consensus {
             self.pool.clear_requests();
             (self.vote_lag, self.execution_lag) = Default::default();
             self.lane.clear_announcements();
-            self.monitor.restart_timers();
-            self.view.is_complaining = false;
             self.next_heartbeat_at = now.monotonic;
         }
     }
@@ -426,6 +426,7 @@ impl Consensus {
         self.certify_commit(now);
         self.certify_checkpoints(now);
         self.commit_decided_blocks(now);
+        self.observe_leader(now);
         self.run_view_change(now);
         self.vote_on_proposals(now);
         self.certify_prepares(now);
@@ -444,7 +445,9 @@ impl Consensus {
             .into_iter()
             .flatten()
             .fold(
-                self.next_heartbeat_at.min(self.next_pool_scan_at),
+                self.next_heartbeat_at
+                    .min(self.next_pool_scan_at)
+                    .min(self.next_observation_at),
                 Duration::min,
             )
     }

@@ -8,9 +8,7 @@ use heronfield_protocol::{
 };
 use heronfield_safety::Verified;
 
-use super::{Consensus, Participation, ViewState};
-use crate::config::WAL_BYTES_PER_BLOCK;
-use crate::leader_monitor::Observation;
+use super::{Consensus, ViewState};
 use crate::peers::VIEW_CHANGE_COST;
 
 /// A replica that has lost its record can end a view only after the view has committed this long.
@@ -34,7 +32,7 @@ impl Consensus {
         if proof.get_opened_view() > self.get_view()
             && let Some(proof) = self.verify_from(sender, proof, now)
         {
-            self.enter_view(&proof);
+            self.enter_view(&proof, now);
         }
     }
 
@@ -80,7 +78,7 @@ impl Consensus {
         }
         self.view.timeouts.insert(sender, timeout);
         if let Some(proof) = self.build_timeout_certificate() {
-            self.enter_view(&proof);
+            self.enter_view(&proof, now);
         }
     }
 
@@ -105,13 +103,13 @@ impl Consensus {
         Verified::new(certificate, &self.committee).ok()
     }
 
-    pub(super) fn enter_view(&mut self, proof: &Verified<TimeoutCertificate>) {
+    pub(super) fn enter_view(&mut self, proof: &Verified<TimeoutCertificate>, now: Now) {
         let view = proof.get_opened_view();
         if view <= self.get_view() {
             return;
         }
-        self.monitor.enter_view();
-        self.handover.enter_view();
+        self.charge_complaint(now);
+        self.monitor.enter_view(self.committee.get_leader(view));
         self.lane.clear_announcements();
         self.signer.enter_view(proof);
         tracing::info!(%view, leader = %self.get_leader(), "entered a view");
@@ -174,59 +172,6 @@ impl Consensus {
             let (view, leader) = (self.get_view(), self.get_leader());
             tracing::info!(%view, %leader, reason, vote_delay = ?self.vote_delay, "suspecting the leader");
         }
-    }
-
-    fn find_reason_to_suspect(&mut self, now: Now) -> Option<&'static str> {
-        if self.is_leader() {
-            return if !self.signer.can_propose() {
-                Some("it has restarted in its own view")
-            } else if self.participation == Participation::Stopping
-                && !self.has_uncommitted_proposal()
-            {
-                Some("it is stopping")
-            } else if self.handover.should_hand_over() {
-                Some("other replicas reach a quorum faster")
-            } else {
-                None
-            };
-        }
-        let fault = self.find_leader_fault(now);
-        if std::mem::replace(&mut self.view.is_complaining, fault.is_some()) != fault.is_some() {
-            self.next_heartbeat_at = now.monotonic;
-        }
-        let leader = &self.peers[self.get_leader()];
-        if self.monitor.is_settled()
-            && (!leader.is_live(now.monotonic)
-                || leader.report.is_some_and(|report| !report.is_ready))
-        {
-            return Some("it is disconnected or not ready");
-        }
-        // A suspect lasts for the whole view, so unrelated delays of f+1 links would add up.
-        let complaints =
-            (self.peers.list_live(now.monotonic)).filter_map(|(_, peer)| peer.report?.complaint);
-        fault.filter(|_| {
-            complaints.filter(|&view| view == self.get_view()).count()
-                >= self.committee.get_fault_limit()
-        })
-    }
-
-    fn find_leader_fault(&mut self, now: Now) -> Option<&'static str> {
-        // No leader could propose until an honest replica signs, so the timer starts again.
-        let slack = self.config.window_block_count as usize * WAL_BYTES_PER_BLOCK;
-        if self.compute_run_ahead(&self.get_tip_position()) + slack
-            >= self.get_idle_run_ahead_limit()
-            && self.is_honest_checkpoint_late(now)
-        {
-            self.monitor.restart_timers();
-        }
-        let fault_limit = self.committee.get_fault_limit();
-        let observation = Observation {
-            silence: self.peers[self.get_leader()].get_silence(now.monotonic),
-            has_quorum: self.peers.list_live(now.monotonic).count() >= 2 * fault_limit,
-            due_since: self.find_lane_due_time(now).filter(|_| !self.is_behind()),
-            vote_delay: self.vote_delay.max(self.get_sync_time(now)),
-        };
-        self.monitor.find_fault(observation, fault_limit)
     }
 
     fn build_evidence(&mut self, now: Now) -> Option<Verified<Evidence>> {

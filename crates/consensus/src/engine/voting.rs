@@ -45,7 +45,7 @@ impl Consensus {
             let Some(proof) = self.verify_from(sender, proof, now) else {
                 return;
             };
-            self.enter_view(&proof);
+            self.enter_view(&proof, now);
             self.view.leader_proof = Some(proof);
         }
         if block.view != self.get_view() {

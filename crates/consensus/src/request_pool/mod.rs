@@ -286,6 +286,10 @@ impl RequestPool {
         self.entries.contains_key(digest)
     }
 
+    pub(crate) fn is_proposed_in(&self, digest: &Digest, view: View) -> bool {
+        (self.entries.get(digest)).is_some_and(|entry| entry.proposed_in == Some(view))
+    }
+
     /// Returns whether the request has waited since `time`. A copy that arrived after its commit has not.
     pub(crate) fn has_request_since(&self, digest: &Digest, time: Duration) -> bool {
         self.entries

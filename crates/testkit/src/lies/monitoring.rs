@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use heronfield_protocol::peer_message::Complaint;
 use heronfield_protocol::time::convert_to_microseconds;
 use heronfield_protocol::{
     BankId, Digest, PeerMessage, ReplicaIndex, Request, RequestHeader, Route, SessionId, Suspect,
@@ -22,7 +23,7 @@ impl Liar {
     pub(super) fn accuse_leader(&self, mut message: PeerMessage) -> Vec<PeerMessage> {
         match &mut message {
             PeerMessage::Heartbeat(heartbeat) => {
-                (heartbeat.is_complaining, heartbeat.sync_time_us) = (true, 0);
+                (heartbeat.complaint, heartbeat.sync_time_us) = (Some(Complaint::Faulty), 0);
                 let suspect = self.signer.sign_statement(Suspect(heartbeat.view));
                 return vec![message, PeerMessage::Suspect(suspect)];
             }
@@ -43,7 +44,7 @@ impl Liar {
         match &mut message {
             PeerMessage::Heartbeat(heartbeat) => {
                 self.view = heartbeat.view;
-                heartbeat.quorum_round_trip_us = 1;
+                heartbeat.complaint = Some(Complaint::Faulty);
             }
             PeerMessage::HeartbeatEcho(sent_at_us) => {
                 let leaders = [self.view, self.view.get_next()]
@@ -96,8 +97,7 @@ impl Liar {
 pub(super) fn overstate_delays(mut message: PeerMessage) -> Option<PeerMessage> {
     match &mut message {
         PeerMessage::Heartbeat(heartbeat) => {
-            heartbeat.is_complaining = false;
-            (heartbeat.sync_time_us, heartbeat.quorum_round_trip_us) = (u64::MAX, u64::MAX);
+            (heartbeat.complaint, heartbeat.sync_time_us) = (None, u64::MAX);
         }
         PeerMessage::HeartbeatEcho(sent_at_us) => *sent_at_us = 0,
         PeerMessage::Acknowledgement { .. } | PeerMessage::Suspect(_) => return None,

@@ -14,7 +14,7 @@ impl Simulation {
     /// Checks that an honest leader keeps its view for a while, and meanwhile answers every call that
     /// is waiting now. The faults must have ended, and the replicas recovered.
     ///
-    /// A leader may lose its view if its ordering thread stalls, and hand over if its links are slower
+    /// A leader may lose its view if its ordering thread stalls, or if its links are slower
     /// than other replicas'. The check then applies to the next leader, at most 2f times. Calls get no
     /// more time for that.
     pub fn check_leader_keeps_view(&mut self) {
@@ -49,8 +49,8 @@ impl Simulation {
                     problem,
                 );
             }
-            let is_justified = self.machines[leader].stalled_until > start_time
-                || self.invariants.has_suspected(leader, view) && self.has_slow_links(leader);
+            let is_justified =
+                self.machines[leader].stalled_until > start_time || self.has_slow_links(leader);
             if !is_justified || remaining_change_count == 0 {
                 let problem = format!("the honest leader lost view {view}");
                 return self.require_progress(false, ViolationKind::LeaderReplaced, &problem);
@@ -60,37 +60,24 @@ impl Simulation {
         }
     }
 
-    /// Returns whether the links of `leader` to a quorum are slower than those of f+1 peers, and by a
-    /// quarter once the measurement error is added. Byzantine replicas count as against the leader.
+    /// Returns whether the round trip to `leader` exceeds the (f+1)-th shortest one for 2f followers, and
+    /// by a quarter once the measurement error is added. Byzantine replicas count as against the leader.
     fn has_slow_links(&self, leader: NodeId) -> bool {
         let fault_limit = self.settings.get_fault_limit();
-        let compute_round_trip = |machine, byzantine_delay| {
-            self.select_peer_delay(machine, 2 * fault_limit, byzantine_delay, |peer| {
-                2 * self.network.get_consensus_delay(machine, peer)
-            })
-        };
-        let own = compute_round_trip(leader, Duration::MAX);
-        let reference = self.select_peer_delay(leader, fault_limit + 1, Duration::ZERO, |peer| {
-            compute_round_trip(peer, Duration::ZERO)
-        });
         let max_error = self.settings.jitter + 2 * self.settings.max_stage_latency;
-        own > reference && own + max_error > reference * 5 / 4
-    }
-
-    /// Returns the `rank`-th lowest delay of the peers of `machine`.
-    fn select_peer_delay(
-        &self,
-        machine: NodeId,
-        rank: usize,
-        byzantine_delay: Duration,
-        get_delay: impl Fn(NodeId) -> Duration,
-    ) -> Duration {
-        let peers = (0..self.settings.replica_count).filter(|&peer| peer != machine);
-        let mut delays = Vec::from_iter(peers.map(|peer| match self.machines[peer].is_byzantine {
-            true => byzantine_delay,
-            false => get_delay(peer),
-        }));
-        delays.sort_unstable();
-        delays[rank - 1]
+        let list_peers =
+            |machine| (0..self.settings.replica_count).filter(move |&peer| peer != machine);
+        let can_complain = |&follower: &NodeId| {
+            let get_round_trip = |peer: NodeId| match self.machines[peer].is_byzantine {
+                true => Duration::ZERO,
+                false => 2 * self.network.get_consensus_delay(follower, peer),
+            };
+            let mut round_trips = Vec::from_iter(list_peers(follower).map(get_round_trip));
+            round_trips.sort_unstable();
+            let (round_trip, reference) = (get_round_trip(leader), round_trips[fault_limit]);
+            self.machines[follower].is_byzantine
+                || round_trip > reference && round_trip + max_error > reference * 5 / 4
+        };
+        list_peers(leader).filter(can_complain).count() >= 2 * fault_limit
     }
 }

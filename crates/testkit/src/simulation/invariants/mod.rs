@@ -210,7 +210,7 @@ impl Invariants {
         })
     }
 
-    pub fn has_suspected(&self, machine: NodeId, view: View) -> bool {
+    fn has_suspected(&self, machine: NodeId, view: View) -> bool {
         let key = (Suspect::DOMAIN, Suspect(view).get_position());
         self.machines[machine].statements.contains_key(&key)
     }

@@ -1,10 +1,17 @@
-//! Decides when a follower suspects its leader.
+//! Decides when a follower complains about its leader.
 //!
-//! Its limits are multiples of the *vote delay*: the round trip to, and a sync of, the slowest peer that
-//! a quorum needs. No leader can make that shorter. Its clock stops while this replica is paused.
+//! Its deadlines are multiples of the *vote delay*: the round trip to, and a sync of, the slowest peer that
+//! a quorum needs. No leader can make that shorter. Its clock runs only while this replica runs and hears
+//! from a quorum, because no leader could do better otherwise.
+
+mod slowness;
 
 use std::time::Duration;
 
+use heronfield_protocol::peer_message::Complaint;
+use heronfield_protocol::{BankId, ReplicaIndex};
+
+use self::slowness::SlownessDetector;
 use crate::config::TICK_INTERVAL;
 
 /// The leader must send a message within this time plus one vote delay: over two heartbeat intervals.
@@ -23,39 +30,56 @@ const LANE_MARGIN: Duration = Duration::from_millis(150);
 /// The limit on the time with a late announcement, less the time without one.
 const MAX_LATENESS: Duration = Duration::from_millis(400);
 
-/// What a follower knows of its leader at one moment.
+/// Returns the time without a message after which a peer is silent.
+pub(crate) fn compute_silence_timeout(vote_delay: Duration) -> Duration {
+    SILENCE_MARGIN + vote_delay
+}
+
+/// What a replica knows of its leader and its peers at one moment.
+#[derive(Default)]
 pub(crate) struct Observation {
-    /// The time since the leader's last message.
-    pub(crate) silence: Duration,
-    /// Whether 2f peers are live.
+    pub(crate) is_leader_silent: bool,
+    /// Whether 2f peers are ready and not silent.
     pub(crate) has_quorum: bool,
     /// Since when the first announcement is due, on [`LeaderMonitor::get_time`].
     pub(crate) due_since: Option<Duration>,
     pub(crate) vote_delay: Duration,
+    /// Each peer, and whether the round trip to it is much longer than to most.
+    pub(crate) slow_round_trips: Vec<(ReplicaIndex, bool)>,
+    /// The number of banks that have connected.
+    pub(crate) bank_count: usize,
 }
 
 /// See the module documentation.
 #[derive(Debug, Default)]
 pub(crate) struct LeaderMonitor {
-    /// The time for which this replica has run, and the monotonic time of that reading.
+    /// The monitor's clock, and the monotonic time of that reading.
     time: Duration,
     monotonic: Duration,
+    has_quorum: bool,
     observed_at: Duration,
     entered_at: Duration,
     progress_at: Duration,
     /// When the view started, or the leader last exceeded a limit without the back-off.
     exceeded_at: Duration,
     lateness: Duration,
-    /// When this replica was last paused or without a quorum.
+    /// When the clock last stood still.
     interrupted_at: Duration,
     /// The view changes since a leader last met the limits. Beyond f of them, the cause is not the leader.
     failed_view_count: usize,
+    slowness: SlownessDetector,
 }
 
 impl LeaderMonitor {
+    pub(crate) fn new(leader: ReplicaIndex) -> Self {
+        let mut monitor = Self::default();
+        monitor.slowness.enter_view(leader);
+        monitor
+    }
+
     pub(crate) fn advance_clock(&mut self, monotonic: Duration) {
         let elapsed = monotonic - std::mem::replace(&mut self.monotonic, monotonic);
-        let running_time = elapsed.min(4 * TICK_INTERVAL);
+        let running_time = elapsed.min(4 * TICK_INTERVAL) * u32::from(self.has_quorum);
         self.time += running_time;
         if running_time < elapsed {
             self.interrupted_at = self.time;
@@ -76,11 +100,21 @@ impl LeaderMonitor {
         self.progress_at = self.time;
     }
 
+    pub(crate) fn record_block(&mut self, operation_count: usize) {
+        self.slowness.record_block(operation_count);
+    }
+
+    /// Records that no block names an overdue request of `bank_id`, which has connected.
+    pub(crate) fn record_delayed_bank(&mut self, bank_id: BankId) {
+        self.slowness.record_delayed_bank(bank_id, self.time);
+    }
+
     pub(crate) fn restart_timers(&mut self) {
         (self.progress_at, self.lateness) = (self.time, Duration::ZERO);
     }
 
-    pub(crate) fn enter_view(&mut self) {
+    pub(crate) fn enter_view(&mut self, leader: ReplicaIndex) {
+        self.slowness.enter_view(leader);
         self.failed_view_count += 1;
         (self.entered_at, self.exceeded_at) = (self.time, self.time);
         self.restart_timers();
@@ -95,41 +129,51 @@ impl LeaderMonitor {
         })
     }
 
-    /// Returns the reason to suspect the leader, if there is one.
-    pub(crate) fn find_fault(
+    /// Returns the complaint about the leader and its reason, if there is one.
+    pub(crate) fn find_complaint(
         &mut self,
-        observation: Observation,
+        observation: &Observation,
         fault_limit: usize,
-    ) -> Option<&'static str> {
+    ) -> Option<(Complaint, &'static str)> {
         let elapsed = self.time - std::mem::replace(&mut self.observed_at, self.time);
+        self.has_quorum = observation.has_quorum;
         let commit_delay = COMMIT_VOTE_COUNT * observation.vote_delay;
-        let is_silent = observation.silence >= SILENCE_MARGIN + observation.vote_delay;
-        let is_overdue = |since, margin| self.time > since + commit_delay + margin;
-        if is_silent
-            || is_overdue(self.progress_at, PROGRESS_MARGIN)
-            || (observation.due_since).is_some_and(|since| is_overdue(since, LANE_MARGIN))
+        let [commit_excess, lane_excess] =
+            [Some(self.progress_at), observation.due_since].map(|since| {
+                self.time
+                    .saturating_sub(since.unwrap_or(self.time) + commit_delay)
+            });
+        // As for replicas, a third of the banks are assumed not to collude.
+        let delays_banks = !lane_excess.is_zero()
+            || 3 * self.slowness.count_delayed_banks(self.time) > observation.bank_count;
+        for &(peer, is_slow) in &observation.slow_round_trips {
+            let is_slow = is_slow || peer == self.slowness.leader && delays_banks;
+            self.slowness.record_sample(peer, is_slow, elapsed);
+        }
+        self.slowness.update_loads(elapsed);
+
+        if observation.is_leader_silent
+            || commit_excess > PROGRESS_MARGIN
+            || lane_excess > LANE_MARGIN
         {
             self.exceeded_at = self.time;
         } else if self.progress_at > self.exceeded_at + BACK_OFF_FACTOR * PROGRESS_MARGIN {
             self.failed_view_count = 0;
         }
         let is_backed_off = self.is_backed_off(fault_limit);
-        let get_limit = |margin: Duration| {
-            commit_delay + margin * if is_backed_off { BACK_OFF_FACTOR } else { 1 }
+        let factor = if is_backed_off { BACK_OFF_FACTOR } else { 1 };
+        self.lateness = match lane_excess > factor * LANE_MARGIN {
+            true => self.lateness + elapsed,
+            false => self.lateness.saturating_sub(elapsed),
         };
-        self.lateness = match observation.due_since {
-            Some(since) if self.time > since + get_limit(LANE_MARGIN) => self.lateness + elapsed,
-            _ => self.lateness.saturating_sub(elapsed),
-        };
-        if !observation.has_quorum {
-            self.interrupted_at = self.time;
-        }
-        if self.time >= self.progress_at + get_limit(PROGRESS_MARGIN) {
-            Some("nothing commits")
+        if commit_excess >= factor * PROGRESS_MARGIN {
+            Some((Complaint::Faulty, "nothing commits"))
         } else if self.lateness >= MAX_LATENESS {
-            Some("announced requests commit late")
+            Some((Complaint::Faulty, "announced requests commit late"))
+        } else if observation.is_leader_silent && self.is_settled() && !is_backed_off {
+            Some((Complaint::Faulty, "it is silent"))
         } else {
-            (is_silent && self.is_settled() && !is_backed_off).then_some("it is silent")
+            (self.slowness.is_leader_slow()).then_some((Complaint::Slow, "it is slow"))
         }
     }
 }
@@ -141,19 +185,17 @@ mod tests {
     /// Returns the whole seconds until a leader that commits once a second is found faulty, with f = 2.
     fn measure_slow_leader_s(failed_view_count: usize) -> Option<u64> {
         let mut monitor = LeaderMonitor::default();
-        (0..failed_view_count).for_each(|_| monitor.enter_view());
+        (0..failed_view_count).for_each(|_| monitor.enter_view(ReplicaIndex(0)));
         (1..10_000).find_map(|tick| {
             monitor.advance_clock(Duration::from_millis(10 * tick));
             if tick % 100 == 0 {
                 monitor.record_commit();
             }
             let observation = Observation {
-                silence: Duration::ZERO,
                 has_quorum: true,
-                due_since: None,
-                vote_delay: Duration::ZERO,
+                ..Observation::default()
             };
-            monitor.find_fault(observation, 2).map(|_| tick / 100)
+            monitor.find_complaint(&observation, 2).map(|_| tick / 100)
         })
     }
 

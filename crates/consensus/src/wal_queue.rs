@@ -11,6 +11,7 @@ pub(crate) struct WalQueue {
     unlogged_blocks: Vec<FullBlock>,
     /// Includes `unlogged_blocks`.
     unsynced_bytes: usize,
+    synced_bytes: u64,
     /// When the current sync began.
     unsynced_since: Option<Duration>,
     sync_time: Duration,
@@ -30,6 +31,15 @@ impl WalQueue {
         self.unsynced_bytes
     }
 
+    /// Returns an offset within the next append.
+    pub(crate) fn get_end_offset(&self) -> u64 {
+        self.synced_bytes + self.unsynced_bytes as u64
+    }
+
+    pub(crate) fn is_durable(&self, offset: u64) -> bool {
+        offset < self.synced_bytes
+    }
+
     /// Returns the blocks of the next append, and the size to pass to [`Self::record_sync`].
     pub(crate) fn start_append(&mut self, now: Duration) -> (Vec<FullBlock>, usize) {
         let byte_count = self.count_unlogged_bytes() + WAL_BYTES_PER_BLOCK;
@@ -41,6 +51,7 @@ impl WalQueue {
     /// Notes that appends of `byte_count` bytes are durable.
     pub(crate) fn record_sync(&mut self, byte_count: usize, now: Duration) {
         self.unsynced_bytes -= byte_count;
+        self.synced_bytes += byte_count as u64;
         let sync_time = self.get_sync_age(now);
         self.sync_time = sync_time.max((self.sync_time + sync_time) / 2);
         self.unsynced_since = (self.unsynced_bytes > 0).then_some(now);

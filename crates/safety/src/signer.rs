@@ -60,8 +60,9 @@ pub enum RuleViolation {
 pub struct Signer {
     identity: Arc<Identity>,
     record: VotingRecord,
-    /// The highest view in which an earlier process may have proposed; `None` before the handshake.
-    start_fence: Option<View>,
+    /// The highest view that an earlier process has recorded.
+    start_view: View,
+    is_handshake_complete: bool,
     withheld: Vec<Withheld>,
     has_unsaved_changes: bool,
     snapshot_count: u64,
@@ -78,8 +79,9 @@ impl Signer {
         record.report_nonce = None;
         Self {
             identity: Arc::new(Identity::new(index, committee, key)),
+            start_view: record.get_view(),
             record,
-            start_fence: None,
+            is_handshake_complete: false,
             withheld: Vec::new(),
             has_unsaved_changes: false,
             snapshot_count: 0,
@@ -114,7 +116,7 @@ impl Signer {
     /// A lost record adopts the fence permanently. Any other repeats its last statements.
     pub fn complete_handshake(&mut self, fence: View) {
         let fence = fence.max(self.record.get_view());
-        self.start_fence = Some(fence);
+        self.is_handshake_complete = true;
         if self.record.is_lost() {
             self.record.coverage = Coverage::AboveFence(fence);
         } else if !self.record.is_fenced() {
@@ -146,7 +148,7 @@ impl Signer {
             self.is_unrecorded(statement) && claim().is_some_and(|claim| claim.verify_signature());
         if is_loss {
             self.record.coverage = Coverage::Lost;
-            self.start_fence = None;
+            self.is_handshake_complete = false;
             self.withheld.clear();
             self.has_unsaved_changes = true;
         }
@@ -163,7 +165,8 @@ impl Signer {
         }
     }
 
-    /// Returns whether the replica leads the current view and no earlier process can have.
+    /// Returns whether the replica leads the current view and no earlier process has recorded it. The
+    /// caller proposes only once the view is durable, so that no slot gets two proposals.
     pub fn can_propose(&self) -> bool {
         self.check_proposer().is_ok()
     }
@@ -306,7 +309,7 @@ impl Signer {
     }
 
     fn check_coverage(&self, view: View) -> Result<(), RuleViolation> {
-        if self.start_fence.is_none() {
+        if !self.is_handshake_complete {
             return Err(RuleViolation::HandshakePending);
         }
         if !self.record.covers_view(view) {
@@ -336,7 +339,7 @@ impl Signer {
         if self.identity.committee.get_leader(view) != self.identity.index {
             return Err(RuleViolation::NotLeader(view));
         }
-        if self.start_fence >= Some(view) {
+        if self.start_view >= view {
             return Err(RuleViolation::Fenced(view));
         }
         Ok(())

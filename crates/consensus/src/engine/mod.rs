@@ -121,6 +121,8 @@ impl Outbox {
 /// What a replica forgets when it enters a view.
 #[derive(Debug, Default)]
 struct ViewState {
+    /// Where the WAL records that this replica has entered the view.
+    wal_offset: u64,
     /// When a block of this view was first and last proven committed.
     first_commit_at: Option<Duration>,
     last_commit_at: Option<Duration>,

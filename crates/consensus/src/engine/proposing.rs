@@ -31,6 +31,7 @@ impl Consensus {
         self.next_proposal_at = None;
         while self.participation == Participation::Voting
             && self.signer.can_propose()
+            && self.wal_queue.is_durable(self.view.wal_offset)
             && !self.is_log_congested()
             && self.propose_block(now).is_some()
         {}

@@ -102,6 +102,47 @@ fn keep_every_banks_rate_while_the_leader_throttles_the_lanes() {
 }
 
 #[test]
+fn replace_a_leader_that_delays_banks_within_every_deadline() {
+    for lie in [Lie::IgnoreBanks, Lie::ThrottleLanes] {
+        let mut simulation = start_load(build_load_settings(7), 200.0);
+        simulation.run_for(2 * SECOND);
+        simulation.set_lie(simulation.get_leader(), Some(lie));
+        simulation.run_for(2 * SECOND);
+        let period = simulation.run_period(SECOND);
+        simulation.run_for(SECOND);
+        let report = simulation.measure_load(&period);
+        assert!(report.p99_ms < 70.0, "{lie:?}: {report}");
+    }
+}
+
+#[test]
+fn keep_the_leader_while_liars_accuse_it_and_one_of_four_banks_avoids_it() {
+    let mut simulation = start_load(build_load_settings(7), 200.0);
+    simulation.run_for(2 * SECOND);
+    simulation.cut_direction(simulation.get_bank_node(0), simulation.get_leader());
+    let report = measure_lie(&mut simulation, Lie::AccuseLeader, 2, 4 * SECOND);
+    assert!(
+        report.view_changes == 0 && report.p99_ms > 100.0,
+        "{report}"
+    );
+}
+
+#[test]
+fn keep_the_leader_while_no_quorum_runs() {
+    let mut simulation = start_load(build_load_settings(7), 200.0);
+    for machine in [2, 3, 4].map(|distance| simulation.get_follower(distance)) {
+        simulation.pause_replica(machine, 8 * SECOND);
+        simulation.schedule_action(8 * SECOND, move |cluster| cluster.resume_replica(machine));
+    }
+    let period = simulation.run_period(11 * SECOND);
+    let report = simulation.measure_load(&period);
+    assert!(
+        report.view_changes == 0 && (7_900.0..9_000.0).contains(&report.max_commit_gap_ms),
+        "{report}"
+    );
+}
+
+#[test]
 fn keep_the_latency_while_followers_skew_round_trips_between_unequal_sites() {
     let compute_row = |first: u64| {
         Vec::from_iter((0..7).map(|second| {

@@ -45,7 +45,7 @@ enum BuiltMessage {
     /// With the sender's own suspect as evidence, and a hidden high certificate.
     Timeout,
     Requests(Vec<Age>),
-    Announcement(u8, Vec<Age>),
+    Announcement(u64, u8, Vec<Age>),
     Acknowledgement(u8, Vec<u8>),
     GetBlocks(Age, u8),
     Blocks(Age, Vec<Age>),
@@ -159,7 +159,8 @@ impl FaultySender<'_> {
                 }))
             }
             BuiltMessage::Requests(ages) => PeerMessage::Requests(list_requests(ages)),
-            BuiltMessage::Announcement(number, ages) => PeerMessage::Announcement {
+            BuiltMessage::Announcement(time_us, number, ages) => PeerMessage::Announcement {
+                committed_until: Timestamp(time_us),
                 number: number.into(),
                 digests: list_digests(ages),
             },

@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use heronfield_protocol::{Height, PeerMessage, ReplicaIndex, ReplicaSet, Request};
+use heronfield_protocol::{Height, PeerMessage, ReplicaIndex, ReplicaSet, Request, Timestamp};
 
 use crate::request_pool::compute_weight;
 
@@ -27,8 +27,9 @@ struct Announcement {
     /// The number of leading requests that have committed or expired.
     settled_count: usize,
     weight: usize,
-    /// The committed height when it was announced.
+    /// The height and the timestamp of the last committed block when it was announced.
     height: Height,
+    committed_until: Timestamp,
     announced_at: Duration,
     served_peers: ReplicaSet,
     acknowledging_peers: ReplicaSet,
@@ -39,6 +40,7 @@ struct Announcement {
 impl Announcement {
     fn build_message(&self) -> PeerMessage {
         PeerMessage::Announcement {
+            committed_until: self.committed_until,
             number: self.number,
             digests: self.requests.iter().map(Request::get_digest).collect(),
         }
@@ -72,6 +74,7 @@ impl Lane {
         &mut self,
         requests: Vec<Request>,
         height: Height,
+        committed_until: Timestamp,
         now: Duration,
     ) -> PeerMessage {
         let announcement = Announcement {
@@ -80,6 +83,7 @@ impl Lane {
             requests,
             settled_count: 0,
             height,
+            committed_until,
             announced_at: now,
             served_peers: ReplicaSet::default(),
             acknowledging_peers: ReplicaSet::default(),

@@ -48,11 +48,23 @@ impl RecentRequests {
         }
     }
 
-    /// Returns the timestamp of the block that committed `digest`, if that was recent.
-    pub(crate) fn get_commit_time(&self, digest: &Digest) -> Option<Timestamp> {
+    pub(crate) fn has_request(&self, digest: &Digest) -> bool {
         let prefix = get_prefix(digest);
         let mut maps = (self.0.iter()).flat_map(|maps| [&maps.current, &maps.previous]);
-        maps.find_map(|map| map.get(&prefix)).copied()
+        maps.any(|map| map.contains_key(&prefix))
+    }
+
+    /// Forgets `digest` if the timestamp of its block is at most `max_timestamp`.
+    pub(crate) fn forget_commit(&mut self, digest: &Digest, max_timestamp: Timestamp) {
+        let prefix = get_prefix(digest);
+        for map in (self.0.iter_mut()).flat_map(|maps| [&mut maps.current, &mut maps.previous]) {
+            if map
+                .get(&prefix)
+                .is_some_and(|&timestamp| timestamp <= max_timestamp)
+            {
+                map.remove(&prefix);
+            }
+        }
     }
 }
 
@@ -85,7 +97,10 @@ mod tests {
         let mut recent = RecentRequests::default();
         let requests = [request].into();
         recent.insert_block(&FullBlock { block, requests });
-        assert_eq!(recent.get_commit_time(&committed), Some(Timestamp(7)));
-        assert_eq!(recent.get_commit_time(&other), None);
+        assert!(!recent.has_request(&other));
+        recent.forget_commit(&committed, Timestamp(6));
+        assert!(recent.has_request(&committed));
+        recent.forget_commit(&committed, Timestamp(7));
+        assert!(!recent.has_request(&committed));
     }
 }

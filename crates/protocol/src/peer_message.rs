@@ -72,6 +72,8 @@ pub enum PeerMessage {
     InlineRequests(InlineRequests),
     /// A follower's overdue requests.
     Announcement {
+        /// The timestamp of the last block that the sender had committed.
+        committed_until: Timestamp,
         /// Counts the sender's announcements.
         number: u64,
         /// Empty when repeated after [`Self::Requests`].

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use heronfield_protocol::{Digest, Height, Now, PeerMessage, ReplicaIndex, Request};
+use heronfield_protocol::{Digest, Height, Now, PeerMessage, ReplicaIndex, Request, Timestamp};
 
 use super::Consensus;
 use crate::config::TICK_INTERVAL;
@@ -51,9 +51,12 @@ impl Consensus {
         if !requests.is_empty() {
             // Twice what a peer charges for the digests and the bodies, so that no peer drops them.
             self.peers[self.index].charge_lane_items(4 * requests.len(), now.monotonic);
-            let message =
-                self.lane
-                    .announce_requests(requests, self.tail.get_tip().height, now.monotonic);
+            let message = self.lane.announce_requests(
+                requests,
+                self.tail.get_tip().height,
+                self.tail.get_tip_timestamp(),
+                now.monotonic,
+            );
             self.outbox.broadcast_message(message);
         }
     }
@@ -90,6 +93,7 @@ impl Consensus {
     pub(super) fn handle_announcement(
         &mut self,
         sender: ReplicaIndex,
+        committed_until: Timestamp,
         number: u64,
         digests: &[Digest],
         now: Now,
@@ -101,8 +105,12 @@ impl Consensus {
         }
         let mut missing_indexes = Vec::new();
         for (index, digest) in (0..).zip(digests) {
+            if self.is_leader() {
+                // A sender that skipped the block with this request waits until it is ordered again.
+                self.recent_requests.forget_commit(digest, committed_until);
+            }
             let is_known = !self.is_participating()
-                || self.is_just_committed(digest)
+                || self.recent_requests.has_request(digest)
                 || match self.is_leader() {
                     true => self.pool.promote_request(sender, digest, now.monotonic),
                     false => self.pool.has_request(digest),
@@ -129,9 +137,14 @@ impl Consensus {
             self.outbox
                 .send_message(sender, PeerMessage::Requests(requests));
             // The connection is FIFO, so the answer to this shows that the requests have arrived.
-            let digests = Vec::new();
-            self.outbox
-                .send_message(sender, PeerMessage::Announcement { number, digests });
+            self.outbox.send_message(
+                sender,
+                PeerMessage::Announcement {
+                    committed_until: Timestamp(0),
+                    number,
+                    digests: Vec::new(),
+                },
+            );
         }
     }
 }

@@ -384,9 +384,11 @@ impl Consensus {
             | PeerMessage::InlineRequests(InlineRequests { requests, .. }) => {
                 self.handle_peer_requests(sender, requests, now)
             }
-            PeerMessage::Announcement { number, digests } => {
-                self.handle_announcement(sender, number, &digests, now)
-            }
+            PeerMessage::Announcement {
+                committed_until,
+                number,
+                digests,
+            } => self.handle_announcement(sender, committed_until, number, &digests, now),
             PeerMessage::Acknowledgement {
                 number,
                 missing_indexes,

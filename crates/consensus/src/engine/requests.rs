@@ -1,10 +1,8 @@
 //! Admits requests to the pool, from banks and from peers.
 
-use std::time::Duration;
-
 use heronfield_protocol::authenticator::SessionCredential;
 use heronfield_protocol::bank_message::AddressedMessage;
-use heronfield_protocol::{Digest, Now, RefusalReason, ReplicaIndex, Request, VerifiedRequest};
+use heronfield_protocol::{Now, RefusalReason, ReplicaIndex, Request, VerifiedRequest};
 
 use super::{Consensus, Participation};
 use crate::config::TICK_INTERVAL;
@@ -13,9 +11,6 @@ use crate::validation::is_valid_at;
 use crate::verification::VERIFICATION_BATCH_SIZE;
 use crate::{VerificationJob, VerificationResult};
 
-/// A leader orders an announced request again if it committed longer ago than this: the follower may
-/// have missed that block through a state transfer, and would otherwise suspect censorship.
-const REORDER_AGE: Duration = Duration::from_secs(1);
 const MAX_UNVERIFIED_BYTES: usize = 8 << 20;
 
 impl Consensus {
@@ -47,11 +42,7 @@ impl Consensus {
             return Err((request.into_request(), RefusalReason::InvalidExpiry));
         }
         // Execution replies whether or not the request has arrived here.
-        if self
-            .recent_requests
-            .get_commit_time(&request.get_digest())
-            .is_some()
-        {
+        if self.recent_requests.has_request(&request.get_digest()) {
             return Ok(());
         }
         let source = Source::Bank(request.get_header().bank_id);
@@ -82,7 +73,7 @@ impl Consensus {
         }
         requests.retain(|request| {
             let digest = request.get_digest();
-            if self.is_just_committed(&digest)
+            if self.recent_requests.has_request(&digest)
                 || self.pool.promote_request(sender, &digest, now.monotonic)
             {
                 return false;
@@ -130,19 +121,13 @@ impl Consensus {
             self.mute_peer(sender, now);
         }
         for request in valid {
-            if self.is_participating() && !self.is_just_committed(&request.get_digest()) {
+            if self.is_participating() && !self.recent_requests.has_request(&request.get_digest()) {
                 // A full queue drops the request, like a full verification backlog.
                 let _ = self
                     .pool
                     .insert_request(Source::Peer(sender), request, now.monotonic);
             }
         }
-    }
-
-    pub(super) fn is_just_committed(&self, digest: &Digest) -> bool {
-        let reorder_before = self.tail.get_tip_timestamp().saturating_sub(REORDER_AGE);
-        let commit_time = self.recent_requests.get_commit_time(digest);
-        commit_time.is_some_and(|commit_time| commit_time >= reorder_before)
     }
 
     pub(super) fn scan_pool(&mut self, now: Now) {

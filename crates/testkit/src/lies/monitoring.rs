@@ -6,6 +6,7 @@ use heronfield_protocol::peer_message::Complaint;
 use heronfield_protocol::time::convert_to_microseconds;
 use heronfield_protocol::{
     BankId, Digest, PeerMessage, ReplicaIndex, Request, RequestHeader, Route, SessionId, Suspect,
+    Timestamp,
 };
 use rand::RngExt;
 
@@ -66,6 +67,7 @@ impl Liar {
             } => *missing_indexes = (0..).take(FLOOD_DIGEST_COUNT).collect(),
             PeerMessage::Heartbeat(_) => {
                 let announcement = PeerMessage::Announcement {
+                    committed_until: Timestamp(u64::MAX),
                     number: self.random.random(),
                     digests: vec![Digest(self.random.random()); FLOOD_DIGEST_COUNT],
                 };

@@ -23,7 +23,7 @@ A network that discards its archive cannot rebuild an index. Keeping archives on
 release 0.1 made. So 2f+1 replicas declare the policy in their status, and the index skips what they lack.
 
 The ledger stores no `MsgId`, so a pacs.028 with only a message and a `TxId` could not be told from one for the settled
-payment. A conflict therefore leaves markers with ids derived from the message.
+payment. A conflict therefore leaves markers with ids derived from the message. [Fingerprints](status-requests.md) came later.
 
 ## Measurements
 

@@ -91,7 +91,7 @@ impl Model {
             sequence: write.sequence,
             created_at: write.created_at,
             kind: write.kind,
-            terms_digest: write.terms.digest,
+            terms_digest: write.terms.digest.clone(),
             has_moved_money: write.has_moved_money,
             ..*stored.clone()
         };

@@ -50,7 +50,7 @@ impl Terms {
             currency,
             reference,
             timeout_us,
-            digest: write.terms_digest,
+            digest: write.terms_digest.clone(),
         }
     }
 
@@ -59,10 +59,21 @@ impl Terms {
         self.currency = self.currency.or(self.debit_account.and_then(find_currency));
     }
 
+    pub fn has_other_fingerprints(&self, write: &Write<'_>) -> bool {
+        is_contradiction(
+            self.digest.as_ref().map(TermsDigest::get_fingerprints),
+            write
+                .terms_digest
+                .as_ref()
+                .map(TermsDigest::get_fingerprints),
+        )
+    }
+
     pub fn is_repeated_by(&self, other: &Self, rules: RulesVersion) -> bool {
+        let format_digest = |terms: &Self| terms.digest.as_ref().map(TermsDigest::to_string);
         let has_other_details = self.reference != other.reference
             || self.timeout_us != other.timeout_us
-            || is_contradiction(self.digest, other.digest);
+            || is_contradiction(format_digest(self), format_digest(other));
         self.encoding == other.encoding
             && !is_contradiction(self.currency, other.currency)
             && (rules == RulesVersion::V1 || !has_other_details)

@@ -97,7 +97,9 @@ impl Model {
         let mut outcome = Outcome::new(first.result, first.sequence);
         if !first.terms.is_repeated_by(&Terms::new(write), self.rules) {
             outcome.result = ResultCode::IdConflict;
-        } else if has_dates && write.created_at != first.created_at {
+        } else if has_dates
+            && (write.created_at != first.created_at || first.terms.has_other_fingerprints(write))
+        {
             outcome.detail = Detail::Repeat {
                 first_created_at: first.created_at,
             };

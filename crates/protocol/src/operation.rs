@@ -23,8 +23,7 @@ pub use new_key::NewKey;
 pub use payload::{
     PayloadEncoder, decode_operations, decode_versioned_operations, encode_operations,
 };
-pub use terms::TermsDigest;
-pub(crate) use terms::is_equal_or_absent;
+pub use terms::{Fingerprint, MAX_FINGERPRINTS, TermsDigest};
 pub use write_kind::WriteKind;
 
 use crate::compact::{Compact, FormatError, Output, implement_compact_enum};
@@ -145,7 +144,7 @@ impl<'a> Compact<'a> for Write<'a> {
         output
             .convert_created_at(self.created_at)
             .encode_into(output);
-        TermsDigest::encode_prefix(self.terms_digest, output);
+        TermsDigest::encode_prefix(self.terms_digest.as_ref(), output);
         self.command.encode_into(output);
     }
 

@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// An upper bound on the encoded size of one outcome, other than a [`Page`] or a [`Receipt`].
-pub const MAX_OUTCOME_BYTES: usize = 272;
+pub const MAX_OUTCOME_BYTES: usize = 376;
 
 /// The answer to one operation.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -68,8 +68,9 @@ pub enum Detail {
     Statement(Box<StatementStart>),
     /// The answer to [`Operation::FindBank`](crate::Operation::FindBank).
     Bank(Box<DirectoryEntry>),
-    /// The write has the id and the terms of an earlier one, but another `created_at`. The result and
-    /// the sequence are those of the earlier write, and nothing took effect again.
+    /// The write has the id and the terms of an earlier one, but another `created_at` or other
+    /// fingerprints. The result and the sequence are those of the earlier write, and nothing took
+    /// effect again.
     ///
     /// An unchanged resend has no such mark: it cannot be told from a retry of the first attempt.
     Repeat {

@@ -148,7 +148,7 @@ impl<'a> Compact<'a> for WriteEvent<'a> {
         self.age_us.encode_into(output);
         self.result.encode_into(output);
         self.counterparty_id.encode_into(output);
-        TermsDigest::encode_prefix(self.terms_digest, output);
+        TermsDigest::encode_prefix(self.terms_digest.as_ref(), output);
         self.command.encode_into(output);
     }
 

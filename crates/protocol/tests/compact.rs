@@ -1,7 +1,7 @@
 //! The compact encodings of operations, outcomes and records.
 
 use heronfield_protocol::operation::{
-    MAX_REFERENCE_BYTES, PayloadEncoder, decode_operations, encode_operations,
+    MAX_FINGERPRINTS, MAX_REFERENCE_BYTES, PayloadEncoder, decode_operations, encode_operations,
 };
 use heronfield_protocol::outcome::{MAX_OUTCOME_BYTES, decode_outcomes, encode_outcomes};
 use heronfield_protocol::record::{decode_records, split_records};
@@ -133,11 +133,12 @@ fn refuse_a_malformed_payload_as_a_whole() {
 
 #[test]
 fn decode_outcomes_of_the_largest_size() {
+    let fingerprints = vec![[0; 4]; MAX_FINGERPRINTS].try_into().unwrap();
     let stored_write = StoredWrite {
         held_transfer: None,
         created_at: Timestamp(u64::MAX),
         kind: WriteKind::Transfer,
-        terms_digest: Some(TermsDigest::hash_fields(&[])),
+        terms_digest: Some(TermsDigest::hash_fields(&[]).with_fingerprints(fingerprints)),
         has_moved_money: true,
         record_index: u64::MAX,
         sequence: u64::MAX,

@@ -16,7 +16,7 @@ pub(super) struct Summary {
     applied_count: u64,
     rejected_count: u64,
     unknown_count: u64,
-    /// The applied and rejected transfers that repeat a write with another `created_at`.
+    /// The applied and rejected transfers that repeat a write with another `created_at` or message.
     repeat_count: u64,
     /// ISO 20022 payments that were not sent, and whose ids remain unused.
     refused_count: u64,
@@ -103,7 +103,7 @@ impl fmt::Display for Summary {
         if self.repeat_count > 0 {
             writeln!(
                 formatter,
-                "{} repeat earlier transfers under another date, and were not executed again",
+                "{} repeat earlier transfers under another date or message, and were not executed again",
                 self.repeat_count
             )?;
         }

@@ -12,6 +12,7 @@ mod directory;
 mod document;
 mod envelope;
 mod fields;
+mod fingerprints;
 mod party;
 mod payment;
 mod processing;

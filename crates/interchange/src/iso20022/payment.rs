@@ -10,6 +10,7 @@ use super::conditions::{Condition, read_message_conditions, read_payment_conditi
 use super::document::{MessageIdentity, References};
 use super::envelope::MessageReader;
 use super::fields::Fields;
+use super::fingerprints::hash_payment;
 use super::party::{PAYEE_ELEMENTS, PAYER_ELEMENTS, find_foreign_member_id};
 use super::schema::PAYMENT_MESSAGE;
 use super::terms::{build_reference, compute_terms_digest};
@@ -30,7 +31,8 @@ pub struct Payment {
     pub currency: Currency,
     /// `EndToEndId` and the unstructured remittance information, shortened to fit.
     pub reference: Reference<'static>,
-    /// The digest of the end-to-end id, the parties, their accounts and the remittance information.
+    /// The digest of the end-to-end id, the parties, their accounts and the remittance information,
+    /// with the fingerprint of each element that a pacs.028 can state.
     pub terms_digest: TermsDigest,
     pub(super) conditions: Box<[Condition]>,
     /// The debited side.
@@ -132,7 +134,8 @@ fn parse_payment(
         amount,
         currency,
         reference: build_reference(fields.block, end_to_end_id, "RmtInf"),
-        terms_digest: compute_terms_digest(fields.block, end_to_end_id),
+        terms_digest: compute_terms_digest(fields.block, end_to_end_id)
+            .with_fingerprints(hash_payment(fields.block, header.block, &references)),
         payer,
         payee,
         conditions: conditions.as_slice().into(),

@@ -28,7 +28,7 @@ pub struct TransactionStatus {
     pub sequence: Option<u64>,
     /// Whether the payment is known not to be settled, and was refused without using its id.
     pub is_refused: bool,
-    /// The `CreDtTm` of the first message with this payment, if that is another.
+    /// The `CreDtTm` of the first message with this payment, if that is another message.
     pub repeat_of: Option<Timestamp>,
 }
 
@@ -182,9 +182,8 @@ fn get_candidate_transfer<'a>(
     write: &'a StoredWrite,
     payment: &Payment,
 ) -> Option<&'a Transfer<'a>> {
-    let has_same_digest = write
-        .terms_digest
-        .is_none_or(|digest| digest == payment.terms_digest);
+    let has_same_digest = (write.terms_digest.as_ref())
+        .is_none_or(|digest| digest.has_same_terms(&payment.terms_digest));
     write.transfer.as_ref().filter(|_| has_same_digest)
 }
 
@@ -199,10 +198,13 @@ fn build_denied_status(
     let write = get_stored_write(&answer);
     let stored_transfer = write.and_then(|write| get_candidate_transfer(write, payment));
     if stored_transfer.is_some() && stored_transfer == denial.transfer.as_ref() {
+        let is_other_message = |write: &&StoredWrite| {
+            write.created_at != created_at
+                || (write.terms_digest.as_ref())
+                    .is_some_and(|digest| *digest != payment.terms_digest)
+        };
         return TransactionStatus {
-            repeat_of: write
-                .map(|write| write.created_at)
-                .filter(|&first| first != created_at),
+            repeat_of: write.filter(is_other_message).map(|write| write.created_at),
             ..TransactionStatus::from_answer(&answer)
         };
     }
@@ -300,5 +302,5 @@ pub(super) fn build_operation<'a>(
         created_at,
         Command::Transfer(decide_payment(payment, directory, now)?),
     )
-    .with_terms_digest(Some(payment.terms_digest)))
+    .with_terms_digest(Some(payment.terms_digest.clone())))
 }

@@ -1,7 +1,7 @@
 //! Decides whether the stored write with an id is the payment that a pacs.028 names.
 //!
-//! A request may name no more than an id and a message, and the ledger stores no message id. So a
-//! message that reuses or repeats an id leaves markers, whose ids a request can derive.
+//! The write has the fingerprints of its own message. A later message that reuses or repeats the id
+//! leaves markers, whose ids a request can derive.
 
 use std::collections::BTreeSet;
 
@@ -11,7 +11,7 @@ use heronfield_protocol::{
 };
 
 use super::processing::get_stored_write;
-use super::{Instruction, Transaction, TransactionStatus};
+use super::{Instruction, OriginalTerms, Transaction, TransactionStatus};
 use crate::execution::{WriteStatus, execute_in_order, get_result_code};
 use crate::id_index::IndexedClient;
 use crate::identity::convert_to_id;
@@ -48,6 +48,15 @@ fn derive_repeat_id(transaction: &Transaction) -> OperationId {
     convert_to_id(Digest::compute_encoded("heronfield/repeat-id", &fields))
 }
 
+/// Returns the id of the marker that has the fingerprints of a payment in a message that repeats it.
+fn derive_fingerprints_id(transaction: &Transaction) -> OperationId {
+    let fields = (transaction.id.0, get_message_id(transaction));
+    convert_to_id(Digest::compute_encoded(
+        "heronfield/fingerprints-id",
+        &fields,
+    ))
+}
+
 /// Writes the markers of the payments among `transactions`. A conflict whose marker may be missing
 /// becomes unknown, so that the bank sends it again. `answers` has the look-up of each refused payment.
 pub(super) async fn record_reused_ids(
@@ -60,34 +69,34 @@ pub(super) async fn record_reused_ids(
         (status.status, status.reason_code) == (WriteStatus::Rejected, Some("AM05"))
             || (status.is_refused && get_stored_write(answer).is_some())
     };
-    let (mut marker_ids, mut repeat_ids) = (Vec::new(), BTreeSet::new());
+    let now = Timestamp::read_clock();
+    let build_marker = |id| Operation::build_write(id, now, Command::Marker);
+    let (mut markers, mut repeat_ids) = (Vec::new(), BTreeSet::new());
     for ((transaction, answer), status) in transactions.iter().zip(answers).zip(&*statuses) {
-        if let Some(payment) = transaction.get_payment()
-            && is_conflict(answer, status)
-        {
+        let Some(payment) = transaction.get_payment() else {
+            continue;
+        };
+        if is_conflict(answer, status) {
             let end_to_end_ids = [None, transaction.references.end_to_end_id.as_deref()];
-            marker_ids.extend(end_to_end_ids.map(|id| derive_conflict_id(transaction, id)));
+            markers
+                .extend(end_to_end_ids.map(|id| build_marker(derive_conflict_id(transaction, id))));
             // A refused announcement shares the UETR of its cover, and is not another payment.
             if !status.is_refused || transaction.references.uetr.is_none() {
                 for amount in [None, Some(payment.amount)] {
-                    marker_ids.extend(
-                        end_to_end_ids.map(|id| derive_ambiguity_id(transaction.id, id, amount)),
-                    );
+                    let ids =
+                        end_to_end_ids.map(|id| derive_ambiguity_id(transaction.id, id, amount));
+                    markers.extend(ids.map(build_marker));
                 }
             }
         } else if status.repeat_of.is_some() {
+            let marker = build_marker(derive_fingerprints_id(transaction));
+            markers.push(marker.with_terms_digest(Some(payment.terms_digest.clone())));
             repeat_ids.insert(derive_repeat_id(transaction));
         }
     }
     if (statuses.iter()).all(|status| status.status != WriteStatus::Unknown) {
-        marker_ids.extend(repeat_ids);
+        markers.extend(repeat_ids.into_iter().map(build_marker));
     }
-    let now = Timestamp::read_clock();
-    let markers = Vec::from_iter(
-        marker_ids
-            .into_iter()
-            .map(|id| Operation::build_write(id, now, Command::Marker)),
-    );
     let marker_answers = execute_in_order(client.get_client(), &markers, |_| {}).await;
     if let Some(failure) = marker_answers.iter().find(|answer| answer.is_err()) {
         for ((transaction, answer), status) in transactions.iter().zip(answers).zip(statuses) {
@@ -127,24 +136,28 @@ pub(super) async fn verify_status_requests(
                         None => derive_ambiguity_id(transaction.id, end_to_end_id, amount),
                     },
                     derive_repeat_id(transaction),
+                    derive_fingerprints_id(transaction),
                 ];
                 let created_at = Timestamp(u64::MAX);
                 lookups.extend(ids.map(|id| Operation::GetTransfer { id, created_at }));
-                requests.push((transaction, write, status));
+                requests.push((transaction, terms, write, status));
             }
         }
     }
     let markers = client.execute_in_order(&lookups, |_| {}).await;
-    for ((transaction, write, status), markers) in requests.into_iter().zip(markers.as_chunks().0) {
-        verify_settlement(transaction, write, markers, status);
+    for ((transaction, terms, write, status), markers) in
+        requests.into_iter().zip(markers.as_chunks().0)
+    {
+        verify_settlement(transaction, terms, write, markers, status);
     }
 }
 
-/// `write` is a settled transfer that has every term that `request` states.
+/// `write` is a settled transfer with the amount and the reference that `request` states.
 fn verify_settlement(
     request: &Transaction,
+    terms: &OriginalTerms,
     write: &StoredWrite,
-    [conflict_marker, repeat_marker]: &[CallResult; 2],
+    [conflict_marker, repeat_marker, fingerprints_marker]: &[CallResult; 3],
     status: &mut TransactionStatus,
 ) {
     // A request may drop the fraction of a second.
@@ -152,17 +165,33 @@ fn verify_settlement(
     let has_other_date = ![0, write.created_at.0, truncated_time].contains(&request.created_at.0);
     // Unlike a `TxId`, a UETR names one payment in any message.
     let is_repeat = request.references.uetr.is_some() || get_stored_write(repeat_marker).is_some();
-    if conflict_marker.is_err() {
-        *status = TransactionStatus::from_answer(conflict_marker);
-    } else if get_result_code(conflict_marker) != Some(ResultCode::NotFound)
-        || (has_other_date && !is_repeat)
-    {
-        *status = TransactionStatus {
-            status: WriteStatus::Unknown,
-            description: "this id is settled, but possibly for another payment; send the original again for its outcome".into(),
-            ..TransactionStatus::from_conflict(write.sequence)
-        };
-    } else {
-        status.repeat_of = has_other_date.then_some(write.created_at);
-    }
+    let find_element = |source| terms.find_unconfirmed_element(&request.references, write, source);
+    let other_element = find_element(write);
+    let element = match get_stored_write(fingerprints_marker) {
+        Some(marker) if other_element.is_some() => find_element(marker),
+        _ => other_element,
+    };
+    let reason = match element.or((has_other_date && !is_repeat).then_some("OrgnlCreDtTm")) {
+        _ if conflict_marker.is_err() => {
+            *status = TransactionStatus::from_answer(conflict_marker);
+            return;
+        }
+        Some(name) => format!("with another {name:.20}"),
+        None if get_result_code(conflict_marker) != Some(ResultCode::NotFound) => {
+            "for another payment".into()
+        }
+        None => {
+            status.repeat_of =
+                (has_other_date || other_element.is_some()).then_some(write.created_at);
+            return;
+        }
+    };
+    let description = format!(
+        "this id is settled, but possibly {reason}; send the original again for its outcome"
+    );
+    *status = TransactionStatus {
+        status: WriteStatus::Unknown,
+        description: description.into(),
+        ..TransactionStatus::from_conflict(write.sequence)
+    };
 }

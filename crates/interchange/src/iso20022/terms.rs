@@ -3,12 +3,14 @@
 //! The ledger stores the reference and the digest, so both are part of the format: after a change
 //! to either, a resent payment would conflict with itself.
 
-use heronfield_protocol::operation::MAX_REFERENCE_BYTES;
-use heronfield_protocol::{Amount, Currency, Reference, TermsDigest, Transfer};
+use heronfield_protocol::operation::{Fingerprint, MAX_REFERENCE_BYTES};
+use heronfield_protocol::{Amount, Currency, Reference, StoredWrite, TermsDigest, Transfer};
 
 use super::IsoError;
 use super::block::Block;
+use super::document::References;
 use super::fields::Fields;
+use super::fingerprints::{hash_references, hash_settlement, hash_status_request};
 
 /// The children of `CdtTrfTxInf` that the digest covers, besides `EndToEndId`.
 const DIGEST_ELEMENTS: [&str; 14] = [
@@ -27,8 +29,11 @@ const DIGEST_ELEMENTS: [&str; 14] = [
     "UndrlygCstmrCdtTrf",
     "UndrlygFICdtTrf",
 ];
-/// A sender's master data can change these between two renderings of one payment.
-const EXCLUDED_ELEMENTS: [&str; 3] = ["PstlAdr", "CtctDtls", "CtryOfRes"];
+
+/// A sender's master data can change between two renderings of one payment.
+pub(super) fn is_master_data(path: &str) -> bool {
+    (path.split('/')).any(|name| matches!(name, "PstlAdr" | "CtctDtls" | "CtryOfRes"))
+}
 
 /// Hashes the end-to-end id, the parties, their accounts and the remittance information.
 pub(super) fn compute_terms_digest(block: &Block, end_to_end_id: Option<&str>) -> TermsDigest {
@@ -36,11 +41,10 @@ pub(super) fn compute_terms_digest(block: &Block, end_to_end_id: Option<&str>) -
         block
             .list_leaves()
             .filter(|(path, _)| {
-                let mut names = path.split('/');
-                names
+                path.split('/')
                     .next()
                     .is_some_and(|name| DIGEST_ELEMENTS.contains(&name))
-                    && !names.any(|name| EXCLUDED_ELEMENTS.contains(&name))
+                    && !is_master_data(path)
             })
             .map(normalize_leaf),
     );
@@ -78,12 +82,14 @@ pub(super) fn build_reference(
     Reference::new(text).expect("the text was shortened to the limit")
 }
 
-/// What a pacs.028 states about the payment, as far as the ledger stores it.
+/// What a pacs.028 states about the payment.
 #[derive(Debug)]
 pub struct OriginalTerms {
     pub(super) amount: Option<(Amount, Currency)>,
     /// The start of the payment's reference. A request may omit the remittance information.
     reference_prefix: Option<Reference<'static>>,
+    /// The name and fingerprint of each other element, except for the identifiers.
+    elements: Vec<(Box<str>, Fingerprint)>,
 }
 
 impl OriginalTerms {
@@ -92,10 +98,13 @@ impl OriginalTerms {
         Ok(Self {
             amount: fields.find_amount("OrgnlTxRef/IntrBkSttlmAmt")?,
             reference_prefix: fields.find_text("OrgnlEndToEndId")?.map(build_prefix),
+            elements: hash_status_request(fields.block)
+                .map(|(name, fingerprint)| (name.into(), fingerprint))
+                .collect(),
         })
     }
 
-    /// Returns whether `transfer` has every term that the request states.
+    /// Returns whether `transfer` has the amount and the reference that the request states.
     pub fn matches_transfer(&self, transfer: &Transfer<'_>) -> bool {
         let has_amount = |(amount, currency)| {
             amount == transfer.amount && transfer.currency.is_none_or(|other| other == currency)
@@ -105,6 +114,30 @@ impl OriginalTerms {
                 .is_some_and(|suffix| suffix.is_empty() || suffix.starts_with(' '))
         };
         self.amount.is_none_or(has_amount) && self.reference_prefix.as_ref().is_none_or(has_prefix)
+    }
+
+    /// Returns the name of a stated element that the settled `write` is not known to have.
+    /// `message_write` is `write`, or the marker of its repetition in the message that is named.
+    pub(super) fn find_unconfirmed_element(
+        &self,
+        references: &References,
+        write: &StoredWrite,
+        message_write: &StoredWrite,
+    ) -> Option<&str> {
+        let digest = message_write.terms_digest.as_ref();
+        let stored = digest.map_or(&[][..], TermsDigest::get_fingerprints);
+        // Without fingerprints, as from release 0.1, an identifier that the ledger stores must do.
+        let is_identified = stored.is_empty()
+            && (references.uetr.is_some()
+                || references.end_to_end_id.is_some()
+                || (references.message.as_ref())
+                    .is_none_or(|message| message.created_at.is_some()));
+        let known = Vec::from_iter(hash_settlement(write).chain(stored.iter().copied()));
+        let is_unknown = |fingerprint| !known.contains(&fingerprint);
+        let identifier =
+            hash_references(references).find(|element| !is_identified && is_unknown(element.1));
+        let element = self.elements.iter().find(|element| is_unknown(element.1));
+        (identifier.map(|(name, _)| name)).or(element.map(|(name, _)| &**name))
     }
 }
 

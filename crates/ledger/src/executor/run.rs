@@ -110,8 +110,8 @@ impl Runner<'_, '_> {
         Ok(())
     }
 
-    /// Records nearly every transfer that has an unused id and succeeds, and returns its sequence
-    /// number. For any other operation it changes nothing.
+    /// Records nearly every transfer that has an unused id and no digest and succeeds, and returns
+    /// its sequence number. For any other operation it changes nothing.
     ///
     /// It applies the same rules as [`Self::run_write`], but no value has to leave the registers.
     #[inline(always)]
@@ -126,7 +126,7 @@ impl Runner<'_, '_> {
         ) else {
             return Ok(None);
         };
-        let Command::Transfer(transfer) = &write.command else {
+        let (Command::Transfer(transfer), None) = (&write.command, &write.terms_digest) else {
             return Ok(None);
         };
         let (Some(slot), false) = (
@@ -154,7 +154,7 @@ impl Runner<'_, '_> {
             age_us: WriteEvent::compute_age(write.created_at, self.recorder.timestamp),
             result: ResultCode::Ok,
             counterparty_id: Some(counterparty_id),
-            terms_digest: write.terms_digest,
+            terms_digest: None,
             command: Command::Transfer(ManuallyDrop::into_inner(transfer)),
         };
         let record_index = self.recorder.record_transfer(event, hints)?;

@@ -276,18 +276,18 @@ fn compare_digests_only_if_both_writes_have_one() {
     let [digest, other_digest] =
         [["ab", ""], ["a", "b"]].map(|fields| Some(TermsDigest::hash_fields(&fields)));
     let cases = [
-        (digest, digest, Ok),
-        (digest, other_digest, IdConflict),
-        (None, digest, Ok),
-        (digest, None, Ok),
+        (&digest, &digest, Ok),
+        (&digest, &other_digest, IdConflict),
+        (&None, &digest, Ok),
+        (&digest, &None, Ok),
     ];
     for (first_digest, second_digest, expected_result) in cases {
         let mut ledger = TestLedger::default();
         let mut write = ledger.build_write(build_transfer_command(1, 2, 5));
-        write.terms_digest = first_digest;
+        write.terms_digest = first_digest.clone();
         ledger.submit_write(1, &write);
         ledger.restart_executor(1);
-        write.terms_digest = second_digest;
+        write.terms_digest = second_digest.clone();
         assert_eq!(
             ledger.submit_write(1, &write),
             Outcome::new(expected_result, 1)
@@ -297,9 +297,30 @@ fn compare_digests_only_if_both_writes_have_one() {
             .remove(0)
             .detail;
         assert!(
-            matches!(detail, Detail::StoredWrite(stored) if stored.terms_digest == first_digest)
+            matches!(detail, Detail::StoredWrite(stored) if stored.terms_digest == *first_digest)
         );
         assert_eq!(ledger.get_balance(1), OPENING_BALANCE - 5);
+    }
+}
+
+#[test]
+fn answer_other_fingerprints_as_a_repeat() {
+    let mut ledger = TestLedger::default();
+    let mut write = ledger.build_write(build_transfer_command(1, 2, 5));
+    let first_created_at = write.created_at;
+    for (fingerprint, expected_detail) in [
+        ([1; 4], Detail::None),
+        ([2; 4], Detail::Repeat { first_created_at }),
+        ([1; 4], Detail::None),
+    ] {
+        let fingerprints = vec![fingerprint].try_into().unwrap();
+        write.terms_digest = Some(TermsDigest::hash_fields(&[]).with_fingerprints(fingerprints));
+        let outcome = ledger.submit_write(1, &write);
+        assert_eq!(
+            (outcome.result, outcome.sequence, outcome.detail),
+            (Ok, 1, expected_detail)
+        );
+        ledger.restart_executor(1);
     }
 }
 

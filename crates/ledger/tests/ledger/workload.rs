@@ -106,7 +106,13 @@ impl Workload {
 
     fn choose_digest(&mut self) -> Option<TermsDigest> {
         let field = ["a", "b"].get(self.random.random_range(0..20))?;
-        Some(TermsDigest::hash_fields(&[field]))
+        let digest = TermsDigest::hash_fields(&[field]);
+        Some(
+            match vec![[1; 4]; self.random.random_range(0..3)].try_into() {
+                Ok(fingerprints) => digest.with_fingerprints(fingerprints),
+                Err(_) => digest,
+            },
+        )
     }
 
     fn generate_command(&mut self, bank_id: u32, id: OperationId) -> Command<'static> {

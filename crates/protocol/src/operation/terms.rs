@@ -1,32 +1,67 @@
 //! The terms of a write: what a second write with its id must repeat to get the first outcome.
 
 use std::fmt;
-use std::num::NonZeroU64;
 
 use super::{Command, Reference, Transfer};
 use crate::Digest;
-use crate::compact::{Compact, FormatError, Output};
+use crate::compact::{BoundedList, Compact, FormatError, Output};
 
-/// Precedes a [`TermsDigest`] in front of a command. No command has this tag.
-const PREFIX_TAG: u8 = 128;
+/// Precedes a [`TermsDigest`] without fingerprints. No command has this tag or the next.
+const DIGEST_TAG: u8 = 128;
+const FINGERPRINTS_TAG: u8 = 129;
+/// The largest number of fingerprints in a [`TermsDigest`].
+pub const MAX_FINGERPRINTS: usize = 24;
+
+/// A 32-bit hash of one attribute of a payment, such as its message id or its creditor.
+pub type Fingerprint = [u8; 4];
 
 /// A 64-bit digest of the terms of a payment that the ledger does not carry, such as its parties.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct TermsDigest(NonZeroU64);
+///
+/// It may have fingerprints, against which the bank can later check single attributes. Those are
+/// not terms: a write that differs only in them is a repeat.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct TermsDigest(Box<DigestContent>);
+
+/// Boxed, so that a write without a digest stays small.
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct DigestContent {
+    value: [u8; 8],
+    fingerprints: Option<BoundedList<Fingerprint, MAX_FINGERPRINTS>>,
+}
 
 impl TermsDigest {
     /// Hashes `fields`, each with its length. Pass an empty string for an absent field.
     pub fn hash_fields(fields: &[&str]) -> Self {
         let digest = Digest::compute_encoded("heronfield/terms", &fields);
-        let value = u64::from_le_bytes(digest.0.as_chunks().0[0]);
-        Self(NonZeroU64::new(value).unwrap_or(NonZeroU64::MIN))
+        Self(Box::new(DigestContent {
+            value: digest.0.as_chunks().0[0],
+            fingerprints: None,
+        }))
+    }
+
+    /// Replaces the fingerprints.
+    pub fn with_fingerprints(
+        mut self,
+        fingerprints: BoundedList<Fingerprint, MAX_FINGERPRINTS>,
+    ) -> Self {
+        self.0.fingerprints = Some(fingerprints);
+        self
+    }
+
+    /// Returns the fingerprints, if any.
+    pub fn get_fingerprints(&self) -> &[Fingerprint] {
+        self.0.fingerprints.as_deref().unwrap_or_default()
+    }
+
+    /// Compares the digests, but not their fingerprints.
+    pub fn has_same_terms(&self, other: &Self) -> bool {
+        self.0.value == other.0.value
     }
 
     /// Encodes the optional prefix of a command. An absent digest takes no bytes.
     #[inline(always)]
-    pub(crate) fn encode_prefix(digest: Option<Self>, output: &mut impl Output) {
+    pub(crate) fn encode_prefix(digest: Option<&Self>, output: &mut impl Output) {
         if let Some(digest) = digest {
-            PREFIX_TAG.encode_into(output);
             digest.encode_into(output);
         }
     }
@@ -34,32 +69,41 @@ impl TermsDigest {
     /// Decodes the output of [`Self::encode_prefix`].
     #[inline(always)]
     pub(crate) fn decode_prefix(input: &mut &[u8]) -> Result<Option<Self>, FormatError> {
-        let [PREFIX_TAG, rest @ ..] = *input else {
-            return Ok(None);
-        };
-        *input = rest;
-        Self::decode_from(input).map(Some)
+        match input {
+            [DIGEST_TAG | FINGERPRINTS_TAG, ..] => Self::decode_from(input).map(Some),
+            _ => Ok(None),
+        }
     }
 }
 
 impl Compact<'_> for TermsDigest {
     #[inline(always)]
     fn encode_into(&self, output: &mut impl Output) {
-        self.0.get().to_le_bytes().encode_into(output);
+        match &self.0.fingerprints {
+            None => DIGEST_TAG.encode_into(output),
+            Some(fingerprints) => {
+                FINGERPRINTS_TAG.encode_into(output);
+                fingerprints.encode_into(output);
+            }
+        }
+        self.0.value.encode_into(output);
     }
 
-    #[inline(always)]
     fn decode_from(input: &mut &[u8]) -> Result<Self, FormatError> {
-        match NonZeroU64::new(u64::from_le_bytes(Compact::decode_from(input)?)) {
-            Some(value) => Ok(Self(value)),
-            None => FormatError::reject_value("terms_digest", 0),
-        }
+        Ok(Self(Box::new(DigestContent {
+            fingerprints: match u8::decode_from(input)? {
+                DIGEST_TAG => None,
+                FINGERPRINTS_TAG => Some(Compact::decode_from(input)?),
+                tag => return FormatError::reject_value("tag of terms_digest", tag.into()),
+            },
+            value: Compact::decode_from(input)?,
+        })))
     }
 }
 
 impl fmt::Display for TermsDigest {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.pad(&hex::encode(self.0.get().to_le_bytes()))
+        formatter.pad(&hex::encode(self.0.value))
     }
 }
 
@@ -122,10 +166,5 @@ impl Command<'_> {
 fn is_same_movement(first: &Transfer<'_>, second: &Transfer<'_>) -> bool {
     (first.debit_account, first.credit_account, first.amount)
         == (second.debit_account, second.credit_account, second.amount)
-        && is_equal_or_absent(first.currency, second.currency)
-}
-
-/// Compares an optional term, which conflicts only if both writes state it.
-pub(crate) fn is_equal_or_absent<T: PartialEq>(first: Option<T>, second: Option<T>) -> bool {
-    (first.zip(second)).is_none_or(|(first, second)| first == second)
+        && (first.currency.zip(second.currency)).is_none_or(|(first, second)| first == second)
 }

@@ -4,7 +4,6 @@
 
 use super::{Event, Record, WriteEvent};
 use crate::compact::implement_compact_struct;
-use crate::operation::is_equal_or_absent;
 use crate::{
     Command, Detail, GovernanceAction, Outcome, ResultCode, StoredWrite, Timestamp, Write,
 };
@@ -66,14 +65,17 @@ impl RecordedWrite<'_> {
     ///
     /// The outcome depends only on the two writes, so every retry of `repeat` gets the same one.
     pub fn answer_repeat(&self, repeat: &Write<'_>) -> Outcome {
+        let digests = (self.write.terms_digest.as_ref()).zip(repeat.terms_digest.as_ref());
         if !self.write.command.has_same_terms(&repeat.command)
-            || !is_equal_or_absent(self.write.terms_digest, repeat.terms_digest)
+            || digests.is_some_and(|(first, second)| !first.has_same_terms(second))
         {
             return Outcome::new(ResultCode::IdConflict, self.sequence);
         }
         let mut outcome = Outcome::new(self.write.result, self.sequence);
         let first_created_at = self.get_created_at();
-        if repeat.created_at != first_created_at {
+        if repeat.created_at != first_created_at
+            || digests.is_some_and(|(first, second)| first != second)
+        {
             outcome.detail = Detail::Repeat { first_created_at };
         }
         outcome
@@ -92,7 +94,7 @@ impl RecordedWrite<'_> {
             timestamp: self.timestamp,
             created_at: self.get_created_at(),
             kind: self.write.command.get_kind(),
-            terms_digest: self.write.terms_digest,
+            terms_digest: self.write.terms_digest.clone(),
             has_moved_money: self.has_moved_money(),
             transfer,
             held_transfer,

@@ -146,6 +146,39 @@ fn confirm_no_status_request_that_also_matches_an_unpaid_payment() {
 }
 
 #[test]
+fn confirm_no_status_request_for_another_message_or_party() {
+    let cluster = TestCluster::start_cluster("");
+    for identifier in [("TxId", "TILL01"), ("UETR", ID)] {
+        let [first, second] = ["M-1", "M-2"].map(|message_id| IsoPayment {
+            identifier,
+            message_id,
+            ..IsoPayment::FIRST
+        });
+        let expect_only_creditor = |payment: IsoPayment| {
+            let [same, other] = [payment.creditor, "Shop Three"].map(|name| {
+                let party = format!(
+                    "<OrgnlTxRef><Cdtr><Pty><Nm>{name}</Nm></Pty></Cdtr></OrgnlTxRef></TxInf>"
+                );
+                payment
+                    .format_status_request(true)
+                    .replace("</TxInf>", &party)
+            });
+            cluster.expect_status_report(&same, 0, &["ACSC"]);
+            cluster.expect_status_report(&other, 3, &["PDNG", "another Cdtr"]);
+        };
+        cluster.expect_status_report(&first.format_payment(), 0, &["ACSC"]);
+        for has_date in [false, true] {
+            let request = second.format_status_request(has_date);
+            cluster.expect_status_report(&request, 3, &["PDNG", "another OrgnlGrpInf"]);
+        }
+        cluster.expect_status_report(&second.format_payment(), 0, &["ACSC", "repeat"]);
+        expect_only_creditor(first);
+        expect_only_creditor(second);
+    }
+    assert_eq!(cluster.read_balance(2), "1000000017.00");
+}
+
+#[test]
 fn keep_known_results_without_quorum() {
     let mut cluster = TestCluster::start_cluster("");
     let files = [

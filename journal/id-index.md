@@ -53,3 +53,22 @@ and a random page write per insert. That bank probably needs an LSM tree.
 - The first version compared the index with the history only when it had to catch up. After a network was restarted
   from its genesis file, it reported an outcome from the old history. Each process now compares before first use.
 - A running replica serves discarded segments from its cache, so the test of that case restarts the replicas.
+
+## The SDK without the index
+
+`Client` paid an expired id again under a later date. The guide says to keep the date, but `WriteId::from_parts(id, Some(now))` is an easy
+mistake. It even paid a write that a gateway had just called a duplicate: the gateway left one marker with a fresh id, which raises the horizon
+only a retention later. Now it leaves a tombstone under each such id, and withholds the answer until that is saved. That is one short record per
+re-dated id, like the `Repeat` record of a retained one.
+
+For a UUIDv7 the id itself bounds its first use. Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| The ledger refuses an id whose own time is below the horizon | Refuses ids that were generated ahead of use. Even limited to seven days it refuses one in 30 million random 128-bit ids, one every seven minutes at 70,000/s |
+| `from_parts` replaces the date with the id's | The same refusals, and the caller's own date stays above the horizon, so an unchanged resend by another path could be paid |
+| The index inside `Client` | Gives every program a directory, SQLite, Tokio and a rebuild at its first start |
+| **`execute_batch` asks whether the id's time is below the horizon, and then searches the archive from that time** | Chosen. It refuses a new id only if the search fails. An ordinary call pays one clock read and a comparison per write |
+
+The probe holds the write behind a `RequireWrite` of its own id. With a separate look-up, the record could expire before the write arrives.
+`submit_operations` promises one request in order, so it cannot wait for a search. An id without a time needs the index.

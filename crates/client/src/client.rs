@@ -15,7 +15,7 @@ use crate::query::QueryCommand;
 use crate::{BankConfig, CallResult, ClientError, ClientPool, ConfigError, Limits, OutcomeUnknown};
 
 /// [`Client::execute_batch`] submits this many operations at a time, which always fit in a request.
-const CHUNK_OPERATION_COUNT: usize = 32;
+pub(crate) const CHUNK_OPERATION_COUNT: usize = 32;
 /// The time until an operation that was answered `throttled` is sent again.
 pub(crate) const THROTTLE_DELAY: Duration = Duration::from_millis(50);
 
@@ -82,6 +82,9 @@ impl Client {
     ///
     /// Operations that exceed the bank's budget of history reads are sent again until the timeout.
     /// Operations beyond [`Limits::max_queued_bytes`] are not sent.
+    ///
+    /// A UUIDv7 that has left the ledger's state is `too_old`, even under a `created_at` up to seven
+    /// days after its own time. Any other id is then a new write under a later `created_at`.
     pub async fn execute_batch(&self, operations: &[Operation<'_>]) -> Vec<CallResult> {
         let started_at = Instant::now();
         let mut results = self.execute_once(operations).await;
@@ -102,9 +105,14 @@ impl Client {
         }
     }
 
-    async fn execute_once(&self, operations: &[Operation<'_>]) -> Vec<CallResult> {
+    /// Submits each `chunk_length` of `operations` together.
+    pub(crate) async fn execute_chunks(
+        &self,
+        operations: &[Operation<'_>],
+        chunk_length: usize,
+    ) -> Vec<CallResult> {
         let mut receivers = Vec::new();
-        for chunk in operations.chunks(CHUNK_OPERATION_COUNT) {
+        for chunk in operations.chunks(chunk_length) {
             let (sender, receiver) = oneshot::channel();
             self.submit_operations(chunk, move |results| drop(sender.send(results.to_vec())));
             receivers.push((receiver, chunk.len()));
@@ -118,7 +126,8 @@ impl Client {
     }
 
     /// Queues `operations`, which execute consecutively and in order within one request, and
-    /// returns without blocking. This is the cheapest call: one allocation per submission.
+    /// returns without blocking. This is the cheapest call: one allocation per submission. Unlike
+    /// [`Self::execute_batch`], it does not check a UUIDv7 that has a later `created_at`.
     ///
     /// `callback` runs exactly once, with one result per operation: on the network thread, where it
     /// must not block, or before this returns if the submission is refused.

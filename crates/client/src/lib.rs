@@ -35,6 +35,7 @@ mod error;
 mod network_thread;
 mod pool;
 mod query;
+mod redated_ids;
 pub mod session;
 mod write_id;
 

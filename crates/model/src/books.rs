@@ -116,7 +116,7 @@ impl Books {
             } => self.post_hold(bank_id, hold_id, amount),
             Command::VoidHold(hold_id) => self.release_hold(bank_id, hold_id).map(drop),
             Command::TransferGroup(ref group) => self.execute_group(bank_id, group),
-            Command::Marker => Ok(()),
+            Command::Marker | Command::Tombstone => Ok(()),
             Command::CancelId => Err(ResultCode::Cancelled),
             Command::AddKey(ref new_key) => {
                 require_condition(

@@ -79,7 +79,7 @@ impl Model {
     ) -> Result<(), String> {
         let write = match self
             .find_write(bank_id, id, (created_at.0 > 0).then_some(created_at))
-            .and_then(|write| write.ok_or(ResultCode::NotFound))
+            .and_then(|write| self.require_outcome(write.ok_or(ResultCode::NotFound)?))
         {
             Ok(write) => write,
             Err(result) => return require_equal(actual, &Outcome::new(result, self.sequence)),

@@ -74,6 +74,15 @@ impl Model {
         require_condition(write.is_some() || is_new, ResultCode::TooOld).map(|()| write)
     }
 
+    /// Fails for a tombstone, whose id has a forgotten outcome.
+    pub(crate) fn require_outcome<'a>(&self, write: &'a FirstWrite) -> Verdict<&'a FirstWrite> {
+        let result = match self.is_unindexed {
+            true => ResultCode::IndexBehind,
+            false => ResultCode::TooOld,
+        };
+        require_condition(write.kind != WriteKind::Tombstone, result).map(|()| write)
+    }
+
     pub(crate) fn execute_write(&mut self, header: &RequestHeader, write: &Write<'_>) -> Outcome {
         let verdict = match self.find_write(header.bank_id, write.id, Some(write.created_at)) {
             Ok(Some(_)) => self.answer_repeat(header, write),
@@ -93,7 +102,7 @@ impl Model {
             }
             (self.writes.entry(key)).and_modify(|first| first.max_created_at = write.created_at);
         }
-        let first = &self.writes[&key];
+        let first = self.require_outcome(&self.writes[&key])?;
         let mut outcome = Outcome::new(first.result, first.sequence);
         if !first.terms.is_repeated_by(&Terms::new(write), self.rules) {
             outcome.result = ResultCode::IdConflict;

@@ -105,10 +105,16 @@ impl<'a> Operation<'a> {
     /// Returns the first rules that have this operation. Under earlier ones its request is malformed.
     pub fn get_min_rules(&self) -> RulesVersion {
         match self {
-            Self::Write(Write {
-                terms_digest: Some(_),
-                ..
-            })
+            Self::Write(
+                Write {
+                    terms_digest: Some(_),
+                    ..
+                }
+                | Write {
+                    command: Command::Tombstone,
+                    ..
+                },
+            )
             | Self::RequireIndex { .. }
             | Self::Query(ActivityQuery::ReadWrites { .. }) => RulesVersion::V2,
             _ => RulesVersion::V1,

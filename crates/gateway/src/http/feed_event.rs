@@ -169,6 +169,7 @@ fn describe_write(write: &WriteEvent, timestamp: Timestamp) -> Option<(FeedEvent
         | Command::PostHold { .. }
         | Command::Marker
         | Command::CancelId
+        | Command::Tombstone
         | Command::VoidHold(_) => (FeedEventType::WriteApplied, Subject::None),
     })
 }

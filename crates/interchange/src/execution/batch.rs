@@ -176,7 +176,7 @@ async fn answer_expired_ids(
     entries: &[Option<IndexEntry>],
     answers: &mut [CallResult],
 ) {
-    let mut latest_created_at = None;
+    let (mut tombstones, mut redated_answers) = (Vec::new(), Vec::new());
     for ((operation, entry), answer) in operations.iter().zip(entries).zip(answers) {
         let (Some(entry), Some(ResultCode::IndexBehind | ResultCode::TooOld)) =
             (entry, get_result_code(answer))
@@ -184,23 +184,26 @@ async fn answer_expired_ids(
             continue;
         };
         let first = entry.decode_write();
-        *answer = Ok(match operation {
-            Operation::Write(write) => {
-                if write.created_at > first.write.get_created_at(first.timestamp) {
-                    latest_created_at = latest_created_at.max(Some(write.created_at));
-                }
-                first.answer_repeat(write)
-            }
-            _ => first.answer_lookup(first.sequence),
-        });
+        let Operation::Write(write) = operation else {
+            *answer = Ok(first.answer_lookup(first.sequence));
+            continue;
+        };
+        *answer = Ok(first.answer_repeat(write));
+        if write.created_at > first.get_created_at() {
+            tombstones.push(Operation::build_write(
+                write.id,
+                write.created_at,
+                Command::Tombstone,
+            ));
+            redated_answers.push(answer);
+        }
     }
-    // The ledger has no record of these repetitions. When this marker expires, the bank's horizon rises
-    // to their date, so they stay `too_old` after the index has pruned their ids.
-    if let Some(created_at) = latest_created_at {
-        let marker =
-            Operation::build_write(WriteId::generate_unique().id, created_at, Command::Marker);
-        if let Err(error) = client.execute_operation(marker).await {
-            tracing::warn!(%error, "cannot record the created_at of a repeated id");
+    // To the ledger these writes are new. Their answers are final only once it refuses them too, for
+    // a client without the index and after the index has pruned their ids.
+    let results = client.execute_batch(&tombstones).await;
+    for (answer, result) in redated_answers.into_iter().zip(results) {
+        if result.is_err() && get_result_code(&result) != Some(ResultCode::TooOld) {
+            *answer = result;
         }
     }
 }

@@ -76,6 +76,19 @@ pub(crate) struct IndexSearch {
 
 /// A client whose writes and look-ups also find the ids that have left the ledger's state. Its calls
 /// need a Tokio runtime, and answer `index_behind` for a new id while the index cannot be updated.
+///
+/// ```no_run
+/// use std::sync::Arc;
+///
+/// use heronfield_interchange::id_index::IndexedClient;
+///
+/// # async fn run_example(client: heronfield_client::Client, write: heronfield_protocol::Operation<'_>) {
+/// let client = Arc::new(IndexedClient::new(client, vec!["id-index".into()], || false));
+/// let follower = client.clone();
+/// tokio::spawn(async move { follower.follow_history().await });
+/// println!("{:?}", client.execute_operation(write).await);
+/// # }
+/// ```
 pub struct IndexedClient {
     client: Client,
     store: Arc<Store>,

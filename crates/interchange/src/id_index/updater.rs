@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use heronfield_client::{Client, PageReader, QueryError};
-use heronfield_protocol::{HistoryRange, Page, ResultCode, Timestamp};
+use heronfield_protocol::{Command, HistoryRange, Page, ResultCode, Timestamp};
 
 use super::IndexError;
 use super::store::Store;
@@ -193,9 +193,7 @@ async fn read_entries(reader: &mut PageReader) -> (Vec<IndexEntry>, Result<bool,
 
 fn list_entries(page: &Page) -> impl Iterator<Item = IndexEntry> {
     (page.entries.iterate_records()).filter_map(|(record_index, record)| {
-        Some(IndexEntry::new(
-            record_index,
-            &record.into_recorded_write(record_index)?,
-        ))
+        let first = record.into_recorded_write(record_index)?;
+        (first.write.command != Command::Tombstone).then(|| IndexEntry::new(record_index, &first))
     })
 }

@@ -124,7 +124,7 @@ impl<'a> Decider<'a> {
                 .into(),
             Command::VoidHold(hold_id) => self.decide_voiding(*hold_id)?.into(),
             Command::TransferGroup(group) => self.decide_group(id, group)?.into(),
-            Command::Marker => ().into(),
+            Command::Marker | Command::Tombstone => ().into(),
             Command::CancelId => return Err(ResultCode::Cancelled),
             Command::AddKey(new_key) => self.decide_new_key(new_key)?.into(),
             Command::RetireKey { public_key, .. } => self.decide_retirement(*public_key)?.into(),

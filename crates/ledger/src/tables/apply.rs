@@ -210,7 +210,7 @@ impl Tables {
             Command::CreateHold(ref hold) => self.insert_hold(write.bank_id, write.id, hold),
             // The records that follow hold the effects.
             Command::PostHold { .. } | Command::VoidHold(_) | Command::TransferGroup(_) => Ok(()),
-            Command::Marker | Command::CancelId => Ok(()),
+            Command::Marker | Command::CancelId | Command::Tombstone => Ok(()),
             Command::AddKey(ref new_key) => {
                 self.insert_key(self.locate_bank(write.bank_id)?, new_key.public_key)
             }

@@ -396,6 +396,7 @@ fn answer_malformed_to_newer_operations_under_rules_version_1() {
             },
         ],
         vec![Operation::Query(query)],
+        vec![Operation::Write(ledger.build_write(Command::Tombstone))],
     ] {
         let expected = vec![Outcome::new(Malformed, 0); operations.len()];
         assert_eq!(ledger.submit_operations(1, &operations), expected);

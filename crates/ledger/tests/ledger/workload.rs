@@ -156,6 +156,7 @@ impl Workload {
                     reference: Reference::default(),
                 })
             }
+            42..45 => Command::Tombstone,
             _ => Command::Transfer(self.generate_transfer(bank_id)),
         }
     }

@@ -66,6 +66,9 @@ pub enum Command<'a> {
     /// Records its id with the result `cancelled`, so that no other write with that id takes effect.
     /// If one was executed first, the result is `id_conflict`.
     CancelId,
+    /// Records that its id belongs to a write that has left the state. Every later write or look-up
+    /// with that id is `too_old`, and on expiry the horizon rises to this write's `created_at`.
+    Tombstone,
 }
 
 implement_compact_enum!(<'a> Command<'a> {
@@ -82,6 +85,7 @@ implement_compact_enum!(<'a> Command<'a> {
     10 => Govern(governance),
     11 => Marker,
     12 => CancelId,
+    13 => Tombstone,
 });
 
 /// A movement of money between two accounts of one currency.

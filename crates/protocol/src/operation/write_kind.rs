@@ -47,4 +47,5 @@ define_write_kinds! {
     Govern = 10 "govern",
     Marker = 11 "marker",
     CancelId = 12 "cancel_id",
+    Tombstone = 13 "tombstone",
 }

@@ -100,13 +100,14 @@ impl Record<'_> {
         })
     }
 
-    /// Returns the banks whose feeds hold this record, each once. A rejection, a marker or a repeat
-    /// is in none.
+    /// Returns the banks whose feeds hold this record, each once. A rejection, a marker, a
+    /// tombstone or a repeat is in none.
     #[inline]
     pub fn list_parties(&self) -> impl Iterator<Item = BankId> + use<> {
         let (first, second) = match &self.event {
             Event::Write(write)
-                if write.result == ResultCode::Ok && !matches!(write.command, Command::Marker) =>
+                if write.result == ResultCode::Ok
+                    && !matches!(write.command, Command::Marker | Command::Tombstone) =>
             {
                 (Some(write.bank_id), write.counterparty_id)
             }

@@ -1,7 +1,7 @@
 //! The operations that name an id: writes and look-ups.
 
 use heronfield_protocol::{
-    Compact, Event, OperationId, Outcome, Record, ResultCode, Timestamp, Write, WriteEvent,
+    Command, Compact, Event, OperationId, Outcome, Record, ResultCode, Timestamp, Write, WriteEvent,
 };
 
 use super::Runner;
@@ -20,15 +20,15 @@ impl Runner<'_, '_> {
     ) -> Result<Outcome, ApplyError> {
         let (step, rules) = (self.steps[operation_index], self.context.rules);
         let verdict = match find_record(self.recorder, self.found_records, sender, write.id, step) {
-            Ok(Some(record))
-                if needs_record(rules, &write, self.repeats.get_max_created_at(&record)) =>
-            {
-                self.build_decider(sender).check_repeat(&write).map(|()| {
-                    self.repeats.add_repeat(&record, write.created_at);
-                    record.answer_repeat(rules, &write)
-                })
+            Ok(Some(record)) => {
+                let mut verdict = self.check_not_expired(&record, operation_index);
+                if needs_record(rules, &write, self.repeats.get_max_created_at(&record)) {
+                    verdict = (self.build_decider(sender).check_repeat(&write))
+                        .map(|()| self.repeats.add_repeat(&record, write.created_at))
+                        .and(verdict);
+                }
+                verdict.map(|()| record.answer_repeat(rules, &write))
             }
-            Ok(Some(record)) => Ok(record.answer_repeat(rules, &write)),
             Ok(None) => match self.check_unused(sender, Some(write.created_at), operation_index) {
                 Ok(()) => return self.run_new_write(sender, write),
                 Err(result) => Err(result),
@@ -76,9 +76,10 @@ impl Runner<'_, '_> {
     ) -> Outcome {
         let step = self.steps[operation_index];
         match find_record(self.recorder, self.found_records, sender, id, step) {
-            Ok(Some(record)) => record
-                .first
-                .answer_lookup(self.recorder.get_tables().get_sequence()),
+            Ok(Some(record)) => match self.check_not_expired(&record, operation_index) {
+                Ok(()) => (record.first).answer_lookup(self.recorder.get_tables().get_sequence()),
+                Err(result) => self.build_outcome(result),
+            },
             Ok(None) => {
                 let created_at = Some(created_at).filter(|time| time.0 != 0);
                 let verdict = self.check_unused(sender, created_at, operation_index);
@@ -99,6 +100,21 @@ impl Runner<'_, '_> {
             Ok(Some(_)) => ResultCode::Ok,
             Ok(None) => ResultCode::NotFound,
             Err(result) => result,
+        }
+    }
+
+    /// Fails for a tombstone, because only the bank's id index has the outcome of its id.
+    fn check_not_expired(
+        &self,
+        record: &IdRecord<'_>,
+        operation_index: usize,
+    ) -> Result<(), ResultCode> {
+        match record.first.write.command {
+            Command::Tombstone if operation_index < self.unindexed_end => {
+                Err(ResultCode::IndexBehind)
+            }
+            Command::Tombstone => Err(ResultCode::TooOld),
+            _ => Ok(()),
         }
     }
 

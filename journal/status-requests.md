@@ -20,7 +20,8 @@ Only the last was built.
 | **A 32-bit fingerprint per element, in the write** | Chosen. A request is confirmed if its fingerprints are a subset. With 12 stored, a wrong element passes with a probability of 3 in a billion |
 
 A payment with 12 such elements takes 49 more bytes in the history and in the id index. Other writes are unchanged: the digest is
-boxed, so an operation keeps its size, and only a write with a digest leaves the executor's fast path.
+boxed, so an operation keeps its size, and only a write with a digest leaves the executor's fast path. Under callgrind, the ledger's benchmark with 409,600
+plain transfers took 3,377 million instructions before and 3,379 million after. The executor's cost per ISO 20022 payment was not measured.
 
 A mismatch is `PDNG`, not `RJCT`. A request may copy only part of a party, and a clerk who reads `RJCT` pays again.
 

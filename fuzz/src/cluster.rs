@@ -7,12 +7,12 @@ use std::time::Duration;
 use arbitrary::Arbitrary;
 use heronfield_ordering::OrderingInput;
 use heronfield_protocol::{
-    BankId, Block, Digest, Genesis, GenesisReplica, Height, Now, Parameters, PeerMessage,
-    ReplicaIndex, Request, RequestHeader, Route, SessionId, SignedStatement, SigningKey, Timestamp,
-    VerifiedRequest,
+    Block, Digest, Genesis, GenesisReplica, Height, Now, Parameters, PeerMessage, ReplicaIndex,
+    SignedStatement, SigningKey, Timestamp,
 };
 
 use crate::TICK;
+use crate::banks::{Banks, RequestOptions};
 use crate::faulty_message::{FaultyMessage, FaultySender};
 use crate::replica::{ClusterKeys, Replica, RoundOutput};
 use crate::state_model::CHECKPOINT_BLOCK_COUNT;
@@ -36,16 +36,6 @@ impl ReplicaMask {
     }
 }
 
-#[derive(Arbitrary, Clone, Copy, Debug, Default)]
-pub struct RequestOptions {
-    bank_selector: u8,
-    is_direct: bool,
-    /// In units of 128 bytes and of one operation.
-    size: u8,
-    /// In ticks. `None` outlasts the scenario.
-    lifetime: Option<u8>,
-}
-
 /// A signer, and the kind and position of a statement.
 type StatementKey = (ReplicaIndex, (&'static str, (u64, u64)));
 
@@ -55,7 +45,7 @@ pub struct Cluster {
     /// The senders and the receivers between which messages wait.
     pub delayed_links: (ReplicaMask, ReplicaMask),
     keys: ClusterKeys,
-    bank_key: SigningKey,
+    banks: Banks,
     replicas: Vec<Replica>,
     faulty_indexes: Range<usize>,
     /// The messages in flight, by sender and receiver.
@@ -81,7 +71,7 @@ impl Cluster {
                 .map(|index| Replica::new(&keys, index, now))
                 .collect(),
             keys,
-            bank_key: SigningKey::from_seed([u8::MAX; 32]),
+            banks: Banks::new(),
             faulty_indexes: first_faulty_index..first_faulty_index + fault_limit,
             links: BTreeMap::new(),
             log: TrafficLog::default(),
@@ -131,41 +121,25 @@ impl Cluster {
                 let bits = receiver.map_or(u8::MAX, |receiver| 1 << receiver.0);
                 self.send_message(index, ReplicaMask(receivers.0 & bits), &message);
             }
+            if output.has_exited {
+                self.restart_replica(index.0 as u8);
+            }
         }
     }
 
     /// Signs a request, gives it to `receivers` and returns its digest.
     pub fn submit_request(&mut self, options: RequestOptions, receivers: ReplicaMask) -> Digest {
-        let committee = self.keys.committee.clone();
-        let lifetime =
-            (options.lifetime).map_or(2 * LIVENESS_TIMEOUT, |tick_count| TICK * tick_count.into());
-        let header = RequestHeader {
-            bank_id: BankId(u32::from(options.bank_selector % 4) + 1),
-            public_key: self.bank_key.get_public_key(),
-            session_id: SessionId(0),
-            route: match options.is_direct {
-                true => Route::build_direct(committee.list_replicas(), 0),
-                false => Route::BROADCAST,
-            },
-            nonce: self.log.requests.len() as _,
-            expires_at: self.now.wall.saturating_add(lifetime),
-            operation_count: u16::from(options.size) + 1,
-        };
-        let (payload, cluster_id) = (
-            vec![0; 128 * usize::from(header.operation_count)],
-            committee.get_cluster_id(),
-        );
-        let request = Request::build_signed(header, &payload, cluster_id, &self.bank_key)
-            .expect("the request is within the limits");
-        let verified = VerifiedRequest::verify_batch(vec![request.clone()], cluster_id).0;
-        for index in committee
-            .list_replicas()
-            .filter(|&index| receivers.contains_replica(index))
-        {
-            self.queue_input(index, OrderingInput::Requests(verified.clone()));
+        let (request, credentials) =
+            self.banks
+                .sign_request(options, &self.keys.committee, self.now.wall);
+        for (index, credential) in self.keys.committee.list_replicas().zip(credentials) {
+            self.queue_input(index, OrderingInput::BankSession(credential));
+            if receivers.contains_replica(index) {
+                self.queue_input(index, OrderingInput::Requests(vec![request.clone()]));
+            }
         }
-        self.log.requests.push(request);
-        verified[0].get_digest()
+        self.log.requests.push(request.clone().into_request());
+        request.get_digest()
     }
 
     /// Returns the kind of `message` if it could be built.
@@ -186,6 +160,11 @@ impl Cluster {
         };
         let message = sender.build_message(message)?;
         Some(self.send_message(sender.index, receivers, &message))
+    }
+
+    /// Asks a replica to stop. It starts again once it has exited.
+    pub fn stop_replica(&mut self, selector: u8) {
+        self.queue_input(self.select_replica(selector), OrderingInput::Shutdown);
     }
 
     pub fn restart_replica(&mut self, selector: u8) {

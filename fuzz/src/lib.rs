@@ -3,6 +3,7 @@
 //! The f faulty replicas run the honest code too, which supplies valid proofs. The scenario withholds
 //! their messages and sends others in their name, with their keys.
 
+mod banks;
 mod cluster;
 mod faulty_message;
 mod replica;
@@ -13,7 +14,8 @@ use std::time::Duration;
 
 use arbitrary::{Arbitrary, Unstructured};
 
-use crate::cluster::{Cluster, ReplicaMask, RequestOptions};
+use crate::banks::RequestOptions;
+use crate::cluster::{Cluster, ReplicaMask};
 use crate::faulty_message::FaultyMessage;
 
 const MAX_STEP_COUNT: usize = 128;
@@ -22,7 +24,7 @@ const TICK: Duration = Duration::from_millis(20);
 
 #[derive(Arbitrary, Debug)]
 struct Setup {
-    /// One value in four selects seven replicas instead of four, which are three times slower.
+    /// One value in four selects seven replicas instead of four.
     size_selector: u8,
     first_faulty_selector: u8,
     /// Whether the steps begin during the start-up handshake.
@@ -59,6 +61,7 @@ enum EnvironmentEvent {
     RunTicks(u8),
     /// Pauses all replicas for this many ticks.
     Pause(u8),
+    Stop(u8),
 }
 
 /// Runs the scenario that `input` encodes, and returns the kinds of message that it sent in the
@@ -111,6 +114,7 @@ fn apply_event(cluster: &mut Cluster, event: EnvironmentEvent) {
         }
         EnvironmentEvent::Reconnect(selector) => cluster.reconnect_replica(selector),
         EnvironmentEvent::LosePower(selector) => cluster.restart_replica(selector),
+        EnvironmentEvent::Stop(selector) => cluster.stop_replica(selector),
         EnvironmentEvent::RunTicks(tick_count) => cluster.run_ticks(tick_count % 16),
         EnvironmentEvent::Pause(tick_count) => cluster.run_round(TICK * tick_count.into()),
     }

@@ -32,6 +32,7 @@ pub struct RoundOutput {
     /// Each for one peer, or for all of them.
     pub messages: Vec<(Option<ReplicaIndex>, PeerMessage)>,
     pub executed_blocks: Vec<Block>,
+    pub has_exited: bool,
 }
 
 pub struct Replica {
@@ -125,6 +126,8 @@ impl Replica {
         let mut actions = Vec::new();
         self.stage.flush_actions(now, &mut actions);
         self.stage.check_invariants();
+        // Peers' reports enter the arithmetic of the deadline.
+        std::hint::black_box(self.stage.get_deadline());
         for action in actions {
             self.perform_action(action, &mut output);
         }
@@ -148,7 +151,7 @@ impl Replica {
                     .extend(events.into_iter().map(OrderingInput::State));
             }
             OrderingAction::Refuse(_) => {}
-            OrderingAction::Exit => panic!("replica {} exits without a shutdown", self.index),
+            OrderingAction::Exit => output.has_exited = true,
         }
     }
 }

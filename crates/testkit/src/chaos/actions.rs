@@ -86,6 +86,12 @@ impl ChaosCluster {
             (Action::SetIsolated(is_isolated), _) => {
                 self.change_settings(index, |settings| settings.is_isolated = *is_isolated)?;
             }
+            (Action::SetSendDelay(delay), _) => {
+                self.change_settings(index, |settings| settings.send_delay = *delay)?;
+            }
+            (Action::SetCpuLimit(count), _) => {
+                self.change_settings(index, |settings| settings.busy_thread_count = *count)?;
+            }
             (Action::SetLie(lie), _) => {
                 if lie.is_some_and(is_signed_lie) && self.liars.insert(index as u16) {
                     self.get_message_log().write_liars(&self.liars)?;

@@ -63,6 +63,10 @@ pub enum Action {
     Resume,
     /// Silently blocks all traffic (`true`), or restores it.
     SetIsolated(bool),
+    /// Delays every frame that the replica sends.
+    SetSendDelay(Duration),
+    /// Confines the process to one core beside this many busy threads, or ends that.
+    SetCpuLimit(Option<u8>),
     /// Empties the data directory of a replica that is down.
     WipeDisk,
     /// Copies the data directory of a replica that is down.
@@ -88,6 +92,10 @@ impl Action {
     pub fn parse_columns(name: &str, argument: &str) -> Result<Self> {
         let pattern = argument.to_owned();
         let set_disk_fault = |fault| Self::SetDiskFault(Some(fault));
+        let parse_delay = || {
+            let delay = argument.parse().map(Duration::from_millis);
+            delay.with_context(|| format!("{name} needs a delay in milliseconds"))
+        };
         Ok(match (name, argument) {
             ("kill", "") => Self::Kill,
             ("stop", "") => Self::Stop,
@@ -99,6 +107,13 @@ impl Action {
             ("resume", "") => Self::Resume,
             ("isolate", "") => Self::SetIsolated(true),
             ("heal", "") => Self::SetIsolated(false),
+            ("delay_sends", _) => Self::SetSendDelay(parse_delay()?),
+            ("limit_cpu", "") => Self::SetCpuLimit(None),
+            ("limit_cpu", _) => Self::SetCpuLimit(Some(
+                argument
+                    .parse()
+                    .context("limit_cpu needs a count of busy threads up to 255")?,
+            )),
             ("wipe_disk", "") => Self::WipeDisk,
             ("save_disk", "") => Self::SaveDisk,
             ("restore_disk", "") => Self::RestoreDisk,
@@ -109,12 +124,7 @@ impl Action {
             ("power_loss_at", _) => set_disk_fault(DiskFault::Crash(pattern)),
             ("fail_sync", _) => set_disk_fault(DiskFault::FailSync(pattern)),
             ("hold_sync", _) => set_disk_fault(DiskFault::HoldSync(pattern)),
-            ("slow_sync", _) => {
-                let delay_ms = argument
-                    .parse()
-                    .context("slow_sync needs a delay in milliseconds")?;
-                set_disk_fault(DiskFault::SlowSync(Duration::from_millis(delay_ms)))
-            }
+            ("slow_sync", _) => set_disk_fault(DiskFault::SlowSync(parse_delay()?)),
             ("fill_disk", "") => set_disk_fault(DiskFault::Full),
             ("repair_disk", "") => Self::SetDiskFault(None),
             ("lie", "") => Self::SetLie(None),
@@ -138,6 +148,8 @@ impl Action {
             self,
             Self::Resume
                 | Self::SetIsolated(false)
+                | Self::SetSendDelay(Duration::ZERO)
+                | Self::SetCpuLimit(None)
                 | Self::SetDiskFault(None)
                 | Self::SetLie(None)
                 | Self::SetClockOffset(0)
@@ -152,6 +164,8 @@ impl Action {
                 | Self::Diverge
                 | Self::SetClockOffset(_)
                 | Self::SetIsolated(true)
+                | Self::SetSendDelay(_)
+                | Self::SetCpuLimit(Some(_))
                 | Self::SetDiskFault(Some(_))
                 | Self::SetLie(Some(_))
         )

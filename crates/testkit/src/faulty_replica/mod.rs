@@ -1,5 +1,7 @@
 //! `heronfield-testkit replica run`: the product's replica with its disk and traffic wrapped.
 
+#[cfg(target_os = "linux")]
+mod cpu_limit;
 mod disk;
 mod divergence;
 mod settings;
@@ -78,6 +80,8 @@ fn watch_settings(path: PathBuf) -> Result<Arc<SharedSettings>> {
     )?));
     let current = shared.clone();
     thread::spawn(move || {
+        #[cfg(target_os = "linux")]
+        let mut cpu_limit = None;
         loop {
             thread::sleep(POLL_INTERVAL);
             let settings =
@@ -88,6 +92,14 @@ fn watch_settings(path: PathBuf) -> Result<Arc<SharedSettings>> {
                     let row_count =
                         divergence::corrupt_balances().expect("diverge needs /proc/self/mem");
                     tracing::warn!("corrupted {row_count} account rows in memory");
+                }
+                #[cfg(target_os = "linux")]
+                if settings.busy_thread_count != current.load().busy_thread_count {
+                    drop(cpu_limit.take());
+                    cpu_limit = settings.busy_thread_count.map(|count| {
+                        cpu_limit::CpuLimit::apply_limit(count)
+                            .expect("limit_cpu needs /proc/self/task")
+                    });
                 }
                 current.store(Arc::new(settings));
             }

@@ -21,6 +21,7 @@ pub(super) type SharedSettings = ArcSwap<FaultSettings>;
 
 /// The faults of one replica. The default is none.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct FaultSettings {
     /// Whether all traffic except status queries is blocked.
     pub is_isolated: bool,
@@ -32,6 +33,10 @@ pub struct FaultSettings {
     pub is_diverged: bool,
     /// The replica's wall clock minus the machine's.
     pub clock_offset_s: i32,
+    /// The delay of every frame that it sends, except to status queries.
+    pub send_delay: Duration,
+    /// If set, the process runs on one core, beside this many busy threads.
+    pub busy_thread_count: Option<u8>,
 }
 
 impl FaultSettings {

@@ -71,6 +71,7 @@ impl TrafficFilter for FaultyTraffic {
         frame: Bytes,
         output: &mut Vec<(Duration, Bytes)>,
     ) {
+        let first_index = output.len();
         let rewritten = self.use_liar(|liar| match receiver {
             Endpoint::Consensus(peer) => {
                 let messages =
@@ -95,6 +96,12 @@ impl TrafficFilter for FaultyTraffic {
         });
         if rewritten.is_none() {
             output.push((Duration::ZERO, frame));
+        }
+        if receiver != Endpoint::Status {
+            let send_delay = self.settings.load().send_delay;
+            for (delay, _) in &mut output[first_index..] {
+                *delay += send_delay;
+            }
         }
     }
 

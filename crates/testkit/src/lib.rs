@@ -8,5 +8,6 @@ pub mod faulty_replica;
 pub mod flood;
 pub mod lies;
 pub mod redating;
+pub mod report;
 pub mod settlement;
 pub mod simulation;

@@ -9,6 +9,7 @@ use heronfield_testkit::chaos::{ChaosOptions, run_chaos};
 use heronfield_testkit::check::{CheckOptions, run_check};
 use heronfield_testkit::faulty_replica::run_faulty_replica;
 use heronfield_testkit::flood::{FloodOptions, run_flood};
+use heronfield_testkit::report::{ReportOptions, run_report};
 use heronfield_testkit::simulation::command::SimulateOptions;
 
 #[global_allocator]
@@ -34,6 +35,10 @@ enum Command {
     #[command(after_help = "Example:\n  heronfield-testkit check \
         --accounts-file network/accounts.csv --history history.csv")]
     Check(CheckOptions),
+    /// Measure latency, stalls and each bank's share during periods of a recorded run
+    #[command(after_help = "Example:\n  heronfield-testkit report \
+        --history run/history.csv --period 2-5 --period 7-11")]
+    Report(ReportOptions),
     /// Flood the replicas of a running test network as a bank, a peer or an unauthenticated host
     #[command(
         after_help = "Example:\n  heronfield-testkit flood lookups --cluster network --sources 48,49,50"
@@ -61,6 +66,7 @@ fn main() -> ExitCode {
         Command::Chaos(options) => run_chaos(&options, output),
         Command::Replica(ReplicaCommand::Run { config }) => run_faulty_replica(&config),
         Command::Check(options) => run_check(&options, output),
+        Command::Report(options) => run_report(&options, output),
         Command::Flood(options) => run_flood(&options, output),
         Command::Simulate(options) => options.run_command(output),
     })

@@ -47,6 +47,8 @@ pub(super) struct ReplicaState {
     pub may_lose_record: bool,
     /// When the process started, until it is ready.
     pub started_at: Option<Instant>,
+    /// The count of committed operations in its latest status.
+    pub operation_count: Option<u64>,
 }
 
 /// One restart that ended with the replica ready.
@@ -64,6 +66,8 @@ pub(super) struct Observations {
     pub recoveries: Vec<Recovery>,
     /// The times in which more than f replicas were faulty.
     pub outages: Vec<Range<Instant>>,
+    /// The time, the replica and the value of each new count of committed operations.
+    pub operation_counts: Vec<(Instant, usize, u64)>,
     pub highest_view: u64,
     pub highest_height: u64,
     pub violations: Violations,
@@ -289,6 +293,12 @@ impl ChaosCluster {
         self.observations.highest_view = self.observations.highest_view.max(status.view.0);
         self.observations.highest_height = self.observations.highest_height.max(status.height.0);
         let replica = &mut self.replicas[index];
+        let count = status.committed_operation_count;
+        if replica.operation_count.replace(count) != Some(count) {
+            self.observations
+                .operation_counts
+                .push((Instant::now(), index, count));
+        }
         if status.alarms.contains_key(RECORD_LOST_ALARM)
             && !self.liars.contains(&(index as u16))
             && !std::mem::replace(&mut replica.may_lose_record, true)

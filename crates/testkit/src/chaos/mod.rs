@@ -5,6 +5,7 @@
 //! ```text
 //! faults.csv     the schedule, if it was drawn from the seed
 //! history.csv    every call as its client saw it
+//! commits.csv    each replica's count of committed operations over time
 //! outages.csv    the times in which more than f replicas were faulty
 //! messages/      every signed message as its receivers saw it
 //! ```

@@ -16,6 +16,7 @@ use serde::Serialize;
 
 use super::cluster::{ChaosCluster, Observations, Recovery};
 use crate::check::{CheckOptions, CheckReport, ViolationKind, check_records};
+use crate::report::CommitSample;
 
 /// Everything about a run except its faults.
 #[derive(Clone, Debug)]
@@ -93,12 +94,14 @@ pub fn run_scenario(
     let Observations {
         recoveries,
         outages,
+        operation_counts,
         highest_view,
         mut violations,
         ..
     } = std::mem::take(&mut cluster.observations);
     drop(cluster);
 
+    write_commits(&root.join("commits.csv"), &operation_counts, start)?;
     let outages_path = root.join("outages.csv");
     write_outages(&outages_path, &outages, start)?;
     let mut check = check_records(&CheckOptions {
@@ -183,6 +186,18 @@ fn apply_load(
     cluster.wait_until(Duration::MAX, |_| load.is_finished())?;
     let report = join_load(load.thread.take().expect("the load is joined once"))?;
     Ok((report, load.get_start()))
+}
+
+fn write_commits(path: &Path, counts: &[(Instant, usize, u64)], start: Instant) -> Result<()> {
+    let mut writer = csv::Writer::from_path(path)?;
+    for &(time, replica_index, operation_count) in counts {
+        writer.serialize(CommitSample {
+            time_us: (time - start).as_micros() as u64,
+            replica_index,
+            operation_count,
+        })?;
+    }
+    Ok(writer.flush()?)
 }
 
 fn write_outages(path: &Path, outages: &[Range<Instant>], start: Instant) -> Result<()> {

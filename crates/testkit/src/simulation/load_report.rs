@@ -1,7 +1,7 @@
 //! What the honest banks see during a period of a simulation.
 
 use std::fmt::{self, Display};
-use std::ops::Range;
+use std::ops::{Deref, Range};
 use std::time::Duration;
 
 use heronfield_client::{ClientError, NotSent};
@@ -10,11 +10,7 @@ use serde::Serialize;
 
 use super::Simulation;
 use super::bank::Bank;
-
-/// A backlog has drained once no call takes longer than this.
-const MAX_DRAINED_LATENCY_US: u64 = 500_000;
-/// The share of a bank with fewer calls in the period is mostly noise. Its stalls still count.
-const MIN_SHARE_CALL_COUNT: usize = 200;
+use crate::report::{CallReport, Wait};
 
 /// The counters of a simulation at the start or the end of a period.
 #[derive(Clone, Copy, Debug)]
@@ -28,22 +24,9 @@ pub struct CounterSnapshot {
 /// The measurements of one period. An infinite time is `null` in JSON.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct LoadReport {
-    /// The calls that were submitted, reads included.
-    pub offered_per_s: f64,
-    /// The calls that were answered, whenever they were submitted.
-    pub answered_per_s: f64,
-    /// The median latency of the submitted calls. A call without an answer is infinitely slow.
-    pub p50_ms: f64,
-    /// Their 99th percentile.
-    pub p99_ms: f64,
-    /// The longest time in which calls were waiting and none was answered.
-    pub max_commit_gap_ms: f64,
-    /// The longest such time for one bank.
-    pub max_bank_stall_ms: f64,
-    /// The time until the last call that took over 500 ms ended. Infinite if one outlasts the period.
-    pub drain_ms: f64,
-    /// The calls that were waiting at the start.
-    pub backlog_count: usize,
+    /// What the times of the calls show.
+    #[serde(flatten)]
+    pub calls: CallReport,
     /// The further copies of transfers in blocks, over the transfers that were ordered for the first time.
     pub ordered_twice_ratio: f64,
     /// The calls that the SDK refused, or gave up on before their timeout.
@@ -52,49 +35,28 @@ pub struct LoadReport {
     pub failed_count: usize,
     /// By how much the view has risen.
     pub view_changes: u64,
-    /// The lowest ratio of a bank's answered calls to its submitted ones.
-    pub min_bank_share: f64,
-    /// The lowest ratio of a bank's answered calls to its max-min fair share of all answered calls.
-    pub min_fair_share: f64,
+}
+
+impl Deref for LoadReport {
+    type Target = CallReport;
+
+    fn deref(&self) -> &CallReport {
+        &self.calls
+    }
 }
 
 impl Display for LoadReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(
             formatter,
-            "{:.0} of {:.0} calls/s, p50 {:.0} ms, p99 {:.0} ms, commit gap {:.0} ms, bank stall {:.0} ms, \
-             drain {:.0} ms, {:.1}% ordered twice, {} dropped, {} failed, {} view changes, \
-             bank share {:.2}, fair share {:.2}",
-            self.answered_per_s,
-            self.offered_per_s,
-            self.p50_ms,
-            self.p99_ms,
-            self.max_commit_gap_ms,
-            self.max_bank_stall_ms,
-            self.drain_ms,
+            "{}, {:.1}% ordered twice, {} dropped, {} failed, {} view changes",
+            self.calls,
             100.0 * self.ordered_twice_ratio,
             self.dropped_count,
             self.failed_count,
             self.view_changes,
-            self.min_bank_share,
-            self.min_fair_share,
         )
     }
-}
-
-/// The time for which one call waited. `end_us` is `u64::MAX` while it waits.
-#[derive(Clone, Copy)]
-struct Wait {
-    start_us: u64,
-    end_us: u64,
-    is_answered: bool,
-}
-
-/// One bank's calls within a period.
-#[derive(Clone, Copy)]
-struct CallCounts {
-    offered: usize,
-    answered: usize,
 }
 
 impl Simulation {
@@ -133,60 +95,20 @@ impl Simulation {
     pub fn measure_load(&self, period: &Range<CounterSnapshot>) -> LoadReport {
         let Range { start, end } = period;
         let times_us = start.time_us..end.time_us;
-        let seconds = (end.time_us - start.time_us) as f64 / 1e6;
-        let (mut waits, mut counts, mut max_bank_stall_us) = (Vec::new(), Vec::new(), 0);
-        let mut refused_count = 0;
-        for bank in &self.banks {
-            let first_index = waits.len();
-            waits.extend(
-                list_waits(bank)
-                    .filter(|wait| wait.start_us < end.time_us && wait.end_us >= start.time_us),
-            );
-            let bank_waits = &mut waits[first_index..];
-            max_bank_stall_us = max_bank_stall_us.max(find_longest_stall(bank_waits, &times_us));
-            let refusals = (bank.refusal_times.iter())
-                .filter(|time| times_us.contains(&(time.as_micros() as u64)));
-            let refusal_count = refusals.count();
-            refused_count += refusal_count;
-            let submitted = (bank_waits.iter()).filter(|wait| wait.start_us >= start.time_us);
-            let answered =
-                (bank_waits.iter()).filter(|wait| wait.is_answered && wait.end_us < end.time_us);
-            counts.push(CallCounts {
-                offered: submitted.count() + refusal_count,
-                answered: answered.count(),
-            });
-        }
-        let latencies_us = list_sorted_latencies(&waits, start.time_us, refused_count);
-        let get_percentile = |percent: usize| {
-            convert_to_ms(
-                latencies_us
-                    .get(latencies_us.len() * percent / 100)
-                    .copied()
-                    .unwrap_or(u64::MAX),
-            )
-        };
-        let answered_count: usize = counts.iter().map(|counts| counts.answered).sum();
+        let refusals = self.banks.iter().flat_map(list_refusals);
+        let refused_count = refusals
+            .filter(|refusal| times_us.contains(&refusal.start_us))
+            .count();
+        let banks = (self.banks.iter()).map(|bank| list_waits(bank).chain(list_refusals(bank)));
         let (early_count, failed_count) = self.count_failures(&times_us);
         let distinct_count = end.distinct_transfer_count - start.distinct_transfer_count;
         let copy_count = end.ordered_transfer_count - start.ordered_transfer_count - distinct_count;
         LoadReport {
-            offered_per_s: latencies_us.len() as f64 / seconds,
-            answered_per_s: answered_count as f64 / seconds,
-            p50_ms: get_percentile(50),
-            p99_ms: get_percentile(99),
-            max_commit_gap_ms: convert_to_ms(find_longest_stall(&mut waits, &times_us)),
-            max_bank_stall_ms: convert_to_ms(max_bank_stall_us),
-            drain_ms: convert_to_ms(find_drain_time(&waits, &times_us)),
-            backlog_count: waits
-                .iter()
-                .filter(|wait| wait.start_us < start.time_us)
-                .count(),
+            calls: CallReport::measure_period(banks, &times_us),
             ordered_twice_ratio: copy_count as f64 / distinct_count.max(1) as f64,
             dropped_count: refused_count + early_count,
             failed_count,
             view_changes: end.view.0 - start.view.0,
-            min_bank_share: find_lowest_share(&counts, f64::INFINITY),
-            min_fair_share: find_lowest_share(&counts, compute_fair_limit(&counts, answered_count)),
         }
     }
 
@@ -214,110 +136,10 @@ fn list_waits(bank: &Bank) -> impl DoubleEndedIterator<Item = Wait> {
     })
 }
 
-fn convert_to_ms(time_us: u64) -> f64 {
-    match time_us {
-        u64::MAX => f64::INFINITY,
-        _ => time_us as f64 / 1e3,
-    }
-}
-
-fn list_sorted_latencies(waits: &[Wait], start_us: u64, refused_count: usize) -> Vec<u64> {
-    let submitted = waits.iter().filter(|wait| wait.start_us >= start_us);
-    let mut latencies_us = Vec::from_iter(submitted.map(|wait| match wait.is_answered {
-        true => wait.end_us - wait.start_us,
-        false => u64::MAX,
-    }));
-    latencies_us.resize(latencies_us.len() + refused_count, u64::MAX);
-    latencies_us.sort_unstable();
-    latencies_us
-}
-
-/// Returns the longest part of `times_us` throughout which a call waited and none was answered.
-fn find_longest_stall(waits: &mut [Wait], times_us: &Range<u64>) -> u64 {
-    let answers = waits.iter().filter(|wait| wait.is_answered);
-    let mut answer_times_us = Vec::from_iter(answers.map(|wait| wait.end_us));
-    answer_times_us.sort_unstable();
-    let mut answer_times_us = answer_times_us.into_iter().peekable();
-    waits.sort_unstable_by_key(|wait| wait.start_us);
-    let (mut stall_start_us, mut waiting_until_us, mut longest_us) =
-        (times_us.start, times_us.start, 0);
-    for wait in waits {
-        if wait.start_us > waiting_until_us {
-            stall_start_us = wait.start_us;
-        }
-        waiting_until_us = waiting_until_us.max(wait.end_us.min(times_us.end));
-        while let Some(answer_us) = answer_times_us.next_if(|&time_us| time_us <= waiting_until_us)
-        {
-            longest_us = longest_us.max(answer_us - stall_start_us);
-            stall_start_us = answer_us;
-        }
-        longest_us = longest_us.max(waiting_until_us - stall_start_us);
-    }
-    longest_us
-}
-
-fn find_drain_time(waits: &[Wait], times_us: &Range<u64>) -> u64 {
-    let slow_waits = (waits.iter())
-        .filter(|wait| wait.end_us.min(times_us.end) - wait.start_us > MAX_DRAINED_LATENCY_US);
-    match slow_waits.map(|wait| wait.end_us).max() {
-        Some(end_us) if end_us > times_us.end => u64::MAX,
-        end_us => end_us.map_or(0, |end_us| end_us - times_us.start),
-    }
-}
-
-/// Returns the most calls that any bank gets if `answered_count` are divided by max-min fairness.
-fn compute_fair_limit(counts: &[CallCounts], answered_count: usize) -> f64 {
-    let mut demands = Vec::from_iter(counts.iter().map(|counts| counts.offered));
-    demands.sort_unstable();
-    let mut remaining_count = answered_count;
-    for (index, &demand) in demands.iter().enumerate() {
-        let bank_count = demands.len() - index;
-        if demand * bank_count > remaining_count {
-            return remaining_count as f64 / bank_count as f64;
-        }
-        remaining_count -= demand;
-    }
-    f64::INFINITY
-}
-
-/// Returns the lowest ratio of a bank's answered calls to its offered ones, up to `max_call_count`.
-fn find_lowest_share(counts: &[CallCounts], max_call_count: f64) -> f64 {
-    let busy_banks = (counts.iter()).filter(|counts| counts.offered >= MIN_SHARE_CALL_COUNT);
-    let shares = busy_banks
-        .map(|counts| counts.answered as f64 / max_call_count.clamp(1.0, counts.offered as f64));
-    shares.fold(1.0, f64::min)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn find_stall(calls: &[(u64, u64, bool)], times_us: Range<u64>) -> u64 {
-        let build_wait = |&(start_us, end_us, is_answered)| Wait {
-            start_us,
-            end_us,
-            is_answered,
-        };
-        find_longest_stall(&mut Vec::from_iter(calls.iter().map(build_wait)), &times_us)
-    }
-
-    #[test]
-    fn end_a_stall_at_an_answer_or_an_idle_time_but_not_at_a_failure() {
-        assert_eq!(find_stall(&[(0, 10, true), (500, 520, true)], 0..1000), 20);
-        assert_eq!(find_stall(&[(0, 100, true), (10, 70, true)], 0..1000), 70);
-        assert_eq!(
-            find_stall(&[(0, 100, false), (90, 130, true)], 0..1000),
-            130
-        );
-        assert_eq!(find_stall(&[(0, u64::MAX, false)], 400..1000), 600);
-    }
-
-    #[test]
-    fn owe_small_banks_their_demand_and_large_banks_equal_shares() {
-        let counts = [(200, 200), (5000, 250), (9000, 1750)];
-        let counts = counts.map(|(offered, answered)| CallCounts { offered, answered });
-        assert_eq!(compute_fair_limit(&counts, 2200), 1000.0);
-        assert_eq!(find_lowest_share(&counts, 1000.0), 0.25);
-        assert_eq!(find_lowest_share(&counts, f64::INFINITY), 0.05);
-    }
+fn list_refusals(bank: &Bank) -> impl Iterator<Item = Wait> {
+    bank.refusal_times.iter().map(|time| Wait {
+        start_us: time.as_micros() as u64,
+        end_us: time.as_micros() as u64,
+        is_answered: false,
+    })
 }

@@ -1,4 +1,4 @@
-//! `chaos` and `check` as a user runs them.
+//! `chaos`, `check` and `report` as a user runs them.
 
 use std::fs;
 use std::path::Path;
@@ -59,6 +59,33 @@ fn run_schedule_from_file_and_check_its_records() {
     let (is_success, report) = run_testkit(directory, check);
     assert!(
         !is_success && report["violations"][0]["promise"].is_string(),
+        "{report}"
+    );
+}
+
+#[test]
+fn report_the_latency_of_degraded_replicas() {
+    let slot = TestSlot::acquire_slot();
+    let directory = slot.directory.path();
+    let schedule =
+        "offset_ms,action,target,argument\n0,limit_cpu,follower,1\n0,delay_sends,all,50\n";
+    fs::write(directory.join("faults.csv"), schedule).unwrap();
+    let chaos = format!(
+        "chaos {SMALL_NETWORK} --rate 500 --duration 3 --directory run --faults faults.csv"
+    );
+    let (is_success, report) = run_testkit(directory, &chaos);
+    assert!(is_success, "{report}");
+
+    let arguments =
+        "report --history run/history.csv --commits run/commits.csv --period 1-2.5 --period 0-600";
+    let (is_success, report) = run_testkit(directory, arguments);
+    // A proposal, two rounds of votes and a reply are each delayed.
+    assert!(
+        is_success && report["periods"][0]["p50_ms"].as_f64() >= Some(200.0),
+        "{report}"
+    );
+    assert!(
+        report["periods"][1]["ordered_twice_ratio"].is_number(),
         "{report}"
     );
 }

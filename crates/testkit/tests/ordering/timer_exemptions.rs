@@ -46,7 +46,7 @@ fn stop_checkpoints_until_view_change(cluster: &mut Cluster) {
 }
 
 #[test]
-fn run_forward_timer_while_checkpoints_wait_for_excluded_replicas() {
+fn run_lane_timer_while_checkpoints_wait_for_excluded_replicas() {
     let mut cluster = Cluster::start_replicas();
     stop_checkpoints_until_view_change(&mut cluster);
     assert_max_latency(&cluster.run_load(7 * SECOND, &ALL), 2000);

@@ -103,6 +103,9 @@ pub struct Process {
     pub threads: Vec<ThreadState>,
     /// The most inputs that a step of a state stage or a verifier takes.
     max_input_count: usize,
+    /// The inputs that each state stage still takes before its next timer. As in the runtime, those are
+    /// the inputs that were queued after the last one, so that they share a sync.
+    batch_input_counts: [usize; StageId::ALL.len()],
     /// Ordering checks its invariants at one step in this many.
     check_interval: u64,
     ordering_step_count: u64,
@@ -177,6 +180,7 @@ impl Process {
             ],
             // Where work takes time, the output of one input must not wait for the next.
             max_input_count: machine.hardware.map_or(usize::MAX, |_| 1),
+            batch_input_counts: Default::default(),
             check_interval: if settings.has_exhaustive_checks {
                 1
             } else {
@@ -294,13 +298,20 @@ impl Process {
         let stage = &mut self.state_stages[stage_id as usize];
         let inputs = &mut self.state_inputs[stage_id as usize];
         let mut actions = Vec::new();
-        for (input, _charge) in inputs.drain(..inputs.len().min(self.max_input_count)) {
+        let remaining_count = &mut self.batch_input_counts[stage_id as usize];
+        if *remaining_count == 0 {
+            *remaining_count = inputs.len();
+        }
+        let input_count = self.max_input_count.min(*remaining_count);
+        *remaining_count -= input_count;
+        for (input, _charge) in inputs.drain(..input_count) {
             work.add_state_input(&input);
             stage.handle_input(input, now, &mut actions)?;
         }
-        if stage
-            .get_deadline()
-            .is_some_and(|deadline| deadline <= now.monotonic)
+        if *remaining_count == 0
+            && stage
+                .get_deadline()
+                .is_some_and(|deadline| deadline <= now.monotonic)
         {
             stage.handle_input(StateInput::Timer, now, &mut actions)?;
         }

@@ -47,6 +47,7 @@ enum BuiltMessage {
     Requests(Vec<Age>),
     Announcement(u64, u8, Vec<Age>),
     Acknowledgement(u8, Vec<u8>),
+    Inventory(u8, Vec<Age>),
     GetBlocks(Age, u8),
     Blocks(Age, Vec<Age>),
     GetBodies(Age, Vec<u8>),
@@ -167,6 +168,12 @@ impl FaultySender<'_> {
             BuiltMessage::Acknowledgement(number, indexes) => PeerMessage::Acknowledgement {
                 number: (number % 4).into(),
                 missing_indexes: list_indexes(indexes),
+            },
+            BuiltMessage::Inventory(height, ages) => PeerMessage::Inventory {
+                received_height: Height(height.into()),
+                short_ids: (list_digests(ages).iter())
+                    .map(|digest| u64::from_le_bytes(digest.0.as_chunks().0[0]))
+                    .collect(),
             },
             BuiltMessage::GetBlocks(age, height) => PeerMessage::GetBlocks {
                 digest: get_block(age)?.get_digest(),

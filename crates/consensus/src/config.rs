@@ -32,7 +32,7 @@ pub struct ConsensusConfig {
     /// The memory for unexecuted blocks while this replica is not ready, if that is more. It must
     /// hold the blocks that commit during the last round of a state transfer.
     pub catch_up_bytes: usize,
-    /// The memory for waiting requests, beyond which only banks with few of them are admitted.
+    /// A quarter of the memory for waiting requests. A bank may use a third of what is free.
     pub pool_bytes: usize,
     /// The bytes that may wait for a WAL sync, and those that may wait for execution.
     pub in_flight_bytes: usize,

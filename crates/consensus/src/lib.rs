@@ -5,7 +5,6 @@
 //! of money. Whether a statement may be signed is decided in the `safety` crate alone: a mistake
 //! here can cost progress, but cannot make the replica contradict itself.
 
-mod backlog;
 mod block_clock;
 mod block_tree;
 mod checkpoint_tracker;
@@ -13,11 +12,11 @@ mod committed_tail;
 mod config;
 mod engine;
 mod fetcher;
-mod inline_policy;
+mod flow_control;
+mod inventory;
 mod lag_detector;
 mod lane;
 mod leader_monitor;
-mod link_window;
 mod log_entry;
 mod peers;
 mod recent_requests;

@@ -6,7 +6,7 @@ use heronfield_protocol::peer_message::Complaint;
 use heronfield_protocol::status::PeerStatus;
 use heronfield_protocol::{Committee, Height, ReplicaIndex, TokenBucket, View};
 
-use crate::link_window::LinkWindow;
+use crate::inventory::{Inventories, Inventory};
 
 /// A peer that sends nothing for this long is treated as down.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(600);
@@ -42,7 +42,7 @@ pub(crate) struct Peer {
     lane_budget: TokenBucket,
     /// The memory of its requests whose signatures are being verified.
     pub(crate) unverified_bytes: usize,
-    pub(crate) link_window: LinkWindow,
+    pub(crate) inventory: Inventory,
     is_connected: bool,
     pub(crate) last_heard_at: Duration,
     pub(crate) round_trip: Option<Duration>,
@@ -52,13 +52,13 @@ pub(crate) struct Peer {
 }
 
 impl Peer {
-    fn new(follower_count: usize) -> Self {
+    fn new() -> Self {
         Self {
             report: None,
             view_change_budget: TokenBucket::new(VIEW_CHANGE_COST * 4),
             lane_budget: TokenBucket::new(SILENCE_TIMEOUT),
             unverified_bytes: 0,
-            link_window: LinkWindow::new(follower_count),
+            inventory: Inventory::default(),
             is_connected: false,
             last_heard_at: Duration::ZERO,
             round_trip: None,
@@ -72,7 +72,7 @@ impl Peer {
         self.is_connected = is_connected;
         self.last_heard_at = now;
         self.report = None;
-        self.link_window.reset_connection();
+        self.inventory = Inventory::default();
     }
 
     /// Notes that a message arrived, and returns whether it should be processed.
@@ -134,13 +134,9 @@ pub(crate) struct Peers {
 
 impl Peers {
     pub(crate) fn new(own_index: ReplicaIndex, committee: &Committee) -> Self {
-        let follower_count = 3 * committee.get_fault_limit();
         Self {
             own_index,
-            peers: committee
-                .list_replicas()
-                .map(|_| Peer::new(follower_count))
-                .collect(),
+            peers: committee.list_replicas().map(|_| Peer::new()).collect(),
         }
     }
 
@@ -163,18 +159,19 @@ impl Peers {
         delays.pop().unwrap_or_default().min(MAX_ROUND_TRIP_SAMPLE)
     }
 
-    /// Returns the bytes that fit into the link windows of `rank` live peers. With `rank` = 2f, faulty
-    /// peers cannot lower it.
-    pub(crate) fn compute_available_bytes(&self, rank: usize, now: Duration) -> usize {
-        let windows = self.list_live(now).map(|(_, peer)| &peer.link_window);
-        let mut byte_counts = Vec::from_iter(windows.map(LinkWindow::get_available_bytes));
-        byte_counts.sort_unstable();
-        byte_counts
-            .into_iter()
-            .rev()
-            .take(rank)
-            .min()
-            .unwrap_or(usize::MAX)
+    pub(crate) fn collect_inventories(
+        &self,
+        committee: &Committee,
+        now: Duration,
+    ) -> Inventories<'_> {
+        let followers = (self.list_live(now))
+            .filter(|(_, peer)| peer.report.is_none_or(|report| report.is_ready))
+            .map(|(index, peer)| (index, &peer.inventory));
+        Inventories {
+            followers: followers.collect(),
+            required_count: 2 * committee.get_fault_limit(),
+            now,
+        }
     }
 
     /// Chooses a live peer that may hold the block at `height`. Successive values of `rotation` give

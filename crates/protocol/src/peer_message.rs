@@ -86,6 +86,14 @@ pub enum PeerMessage {
         /// The requests that the sender lacks, in increasing order.
         missing_indexes: Vec<u16>,
     },
+    /// What a follower has received. It goes only to the leader.
+    Inventory {
+        /// The height of the newest proposal.
+        received_height: Height,
+        /// The first 64 bits of the digest of each request that is new since the last report and that no
+        /// proposal has named.
+        short_ids: Vec<u64>,
+    },
 }
 
 /// A block of the sender's view. It carries no new signature, so it leaves before the leader's WAL

@@ -23,6 +23,8 @@ use crate::{
 pub const MAX_REQUEST_OPERATIONS: usize = 4096;
 /// The largest size of one request, header and signature included.
 pub const MAX_REQUEST_BYTES: usize = 512 << 10;
+/// A larger payload should be broadcast, which keeps bulk traffic off the leader's uplink.
+pub const MAX_DIRECT_PAYLOAD_BYTES: usize = 4 << 10;
 /// The size of the header and the signature.
 pub const REQUEST_OVERHEAD_BYTES: usize = HEADER_BYTES + SIGNATURE_BYTES;
 /// The most bytes of unanswered requests that a replica holds for one bank.

@@ -65,12 +65,9 @@ impl Consensus {
     pub fn record_execution(&mut self, height: Height, now: Now) {
         self.execution_lag.record_progress(height);
         self.lane.record_execution(height);
-        for backlog in [
-            &mut self.view.execution_backlog,
-            &mut self.view.lane_backlog,
-        ] {
-            backlog.record_progress(height, self.round_trip, now.monotonic);
-        }
+        self.view
+            .flow_control
+            .record_execution(height, now.monotonic);
     }
 
     /// Continues after `checkpoint`, which is stable, if that is above the tip.
@@ -156,14 +153,14 @@ impl Consensus {
     }
 
     pub(super) fn commit_decided_blocks(&mut self, now: Now) {
-        while self.commit_next_block(now).is_some() {
+        while self.commit_next_block().is_some() {
             self.stalled_since = None;
         }
         self.skip_unavailable_blocks(now);
         self.settle_lane();
     }
 
-    fn commit_next_block(&mut self, now: Now) -> Option<()> {
+    fn commit_next_block(&mut self) -> Option<()> {
         let key = self.tree.list_decided(1).next()?;
         let node = self.tree.get_mut(&key)?;
         if !node.block.is_child_of(&self.tail.get_tip()) {
@@ -180,9 +177,6 @@ impl Consensus {
         let operation_count = full.count_operations();
         self.committed_operation_count += operation_count as u64;
         self.monitor.record_block(operation_count);
-        for backlog in [&mut self.view.commit_backlog, &mut self.view.relay_backlog] {
-            backlog.record_progress(key.0, self.vote_delay, now.monotonic);
-        }
         self.tail.push_block(full, is_logged);
         Some(())
     }

@@ -15,7 +15,7 @@ impl Consensus {
     pub fn handle_connection(&mut self, peer: ReplicaIndex, now: Now) {
         self.peers[peer].set_connected(true, now.monotonic);
         self.send_view_proof(peer);
-        let heartbeat = self.build_heartbeat(self.get_latest_certificates(), now);
+        let heartbeat = self.build_heartbeat(now);
         self.outbox.send_message(peer, heartbeat);
         let announcements = self.lane.repeat_announcements(peer);
         for message in self
@@ -62,9 +62,6 @@ impl Consensus {
             .monotonic
             .saturating_sub(Duration::from_micros(sent_at_us));
         self.peers[sender].record_round_trip(sample);
-        self.peers[sender]
-            .link_window
-            .record_echo(sent_at_us, sample);
         tracing::trace!(%sender, ?sample, "measured a round trip");
     }
 
@@ -109,23 +106,13 @@ impl Consensus {
         }
     }
 
-    /// Sends the extra heartbeats whose echoes reopen the link windows.
-    pub(super) fn send_link_probes(&mut self, now: Now) {
-        for peer in self.committee.list_replicas() {
-            if self.peers[peer].link_window.take_due_probe() {
-                let probe = self.build_heartbeat(LatestCertificates::default(), now);
-                self.outbox.send_message(peer, probe);
-            }
-        }
-    }
-
     pub(super) fn send_periodic_messages(&mut self, now: Now) {
         if now.monotonic < self.next_heartbeat_at {
             return;
         }
         self.next_heartbeat_at = now.monotonic + HEARTBEAT_INTERVAL;
         self.wal_queue.decay_sync_time();
-        let heartbeat = self.build_heartbeat(self.get_latest_certificates(), now);
+        let heartbeat = self.build_heartbeat(now);
         self.outbox.broadcast_message(heartbeat);
         let last_commit_at = self.view.last_commit_at.unwrap_or_default();
         let is_stalled = now.monotonic >= last_commit_at + RESEND_INTERVAL;
@@ -150,7 +137,7 @@ impl Consensus {
         }
     }
 
-    fn build_heartbeat(&self, certificates: LatestCertificates, now: Now) -> PeerMessage {
+    fn build_heartbeat(&self, now: Now) -> PeerMessage {
         PeerMessage::Heartbeat(Box::new(Heartbeat {
             sent_at_us: convert_to_microseconds(now.monotonic),
             view: self.get_view(),
@@ -160,7 +147,7 @@ impl Consensus {
             sync_time_us: convert_to_microseconds(self.get_sync_time(now)),
             clocks: self.clock.build_report(now),
             tail_start: self.tail.get_start_height(),
-            certificates,
+            certificates: self.get_latest_certificates(),
         }))
     }
 

@@ -36,10 +36,7 @@ impl Consensus {
 
     fn check_view_state(&self) {
         let (state, view) = (&self.view, self.get_view());
-        state.commit_backlog.check_invariants();
-        state.lane_backlog.check_invariants();
-        state.relay_backlog.check_invariants();
-        state.execution_backlog.check_invariants();
+        state.flow_control.check_invariants();
         if let Some(prepared) = &state.prepared {
             assert_eq!(
                 prepared.statement.0.view, view,

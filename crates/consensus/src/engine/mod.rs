@@ -32,14 +32,13 @@ use heronfield_protocol::{
 };
 use heronfield_safety::{Signer, Verified, VotingRecord};
 
-use crate::backlog::Backlog;
 use crate::block_clock::BlockClock;
 use crate::block_tree::BlockTree;
 use crate::checkpoint_tracker::CheckpointTracker;
 use crate::committed_tail::CommittedTail;
 use crate::config::WAL_BYTES_PER_BLOCK;
 use crate::fetcher::Fetcher;
-use crate::inline_policy::InlinePolicy;
+use crate::flow_control::FlowControl;
 use crate::lag_detector::LagDetector;
 use crate::lane::Lane;
 use crate::leader_monitor::LeaderMonitor;
@@ -142,18 +141,11 @@ struct ViewState {
     /// The valid timeouts, and the highest certificate that came with them.
     timeouts: BTreeMap<ReplicaIndex, Signed<Timeout>>,
     timeout_high_certificate: Option<Verified<Certificate<Prepare>>>,
-    /// The last proposal of this replica, as leader, and when it was made.
+    /// The last proposal of this replica, as leader.
     last_proposal: Option<PeerMessage>,
-    last_proposal_at: Option<Duration>,
-    commit_backlog: Backlog,
-    /// The broadcast requests of uncommitted blocks that were sent inline, in bytes per follower.
-    relay_backlog: Backlog,
-    /// The unexecuted requests from banks' queues, and those from followers' lanes.
-    execution_backlog: Backlog,
-    lane_backlog: Backlog,
+    flow_control: FlowControl,
     /// The monitor's current complaint, and its reason.
     complaint: Option<(Complaint, &'static str)>,
-    inline_policy: InlinePolicy,
 }
 
 /// One replica's part in ordering.
@@ -393,6 +385,10 @@ impl Consensus {
                 number,
                 missing_indexes,
             } => self.handle_acknowledgement(sender, number, &missing_indexes),
+            PeerMessage::Inventory {
+                received_height,
+                short_ids,
+            } => self.handle_inventory(sender, received_height, &short_ids, now),
             PeerMessage::GetBlocks { digest, min_height } => {
                 self.serve_blocks(sender, digest, min_height, now);
             }
@@ -439,7 +435,6 @@ impl Consensus {
         self.scan_pool(now);
         (self.outbox.refusals).append(&mut self.pool.expiry_refusals);
         self.run_fetches(now);
-        self.send_link_probes(now);
         self.send_periodic_messages(now);
     }
 

@@ -1,8 +1,10 @@
-//! Admits requests to the pool, from banks and from peers.
+//! Admits requests to the pool, from banks and from peers, and reports them to the leader.
 
 use heronfield_protocol::authenticator::SessionCredential;
 use heronfield_protocol::bank_message::AddressedMessage;
-use heronfield_protocol::{Now, RefusalReason, ReplicaIndex, Request, VerifiedRequest};
+use heronfield_protocol::{
+    Now, PeerMessage, RefusalReason, ReplicaIndex, Request, VerifiedRequest,
+};
 
 use super::{Consensus, Participation};
 use crate::config::TICK_INTERVAL;
@@ -130,14 +132,30 @@ impl Consensus {
         }
     }
 
+    fn report_inventory(&mut self) {
+        if self.is_leader() || !self.is_participating() {
+            return self.pool.clear_report();
+        }
+        let newest_proposal = self.view.proposals.keys().next_back();
+        let height = newest_proposal.unwrap_or(&self.view.settled_height);
+        let message = PeerMessage::Inventory {
+            received_height: self.tail.get_tip().height.max(*height),
+            short_ids: self.pool.take_report(self.get_view()),
+        };
+        self.outbox.send_message(self.get_leader(), message);
+    }
+
     pub(super) fn scan_pool(&mut self, now: Now) {
-        if now.monotonic < self.next_pool_scan_at {
+        let is_scan_due = now.monotonic >= self.next_pool_scan_at;
+        if is_scan_due || self.pool.has_urgent_report() {
+            self.report_inventory();
+        }
+        if !is_scan_due {
             return;
         }
         self.next_pool_scan_at = now.monotonic + TICK_INTERVAL;
         self.pool
             .drop_stale(self.tail.get_calendar_time().min(now.wall), now.monotonic);
-        self.view.inline_policy.drop_expired(now.monotonic);
         self.announce_overdue_requests(now);
     }
 }

@@ -5,7 +5,6 @@ use heronfield_protocol::peer_message::{HandshakeResponse, WitnessedVotes};
 use heronfield_protocol::{Block, Digest, Height, Now, PeerMessage, ReplicaIndex, Request};
 
 use super::Consensus;
-use crate::link_window::SendKind;
 
 /// A response stops growing at this size.
 pub(super) const MAX_HEADER_RESPONSE_BYTES: usize = 1 << 20;
@@ -50,10 +49,7 @@ impl Consensus {
         indexes: &[u16],
         now: Now,
     ) {
-        // A fetch that has timed out behind a full link is repeated while its answer is still queued.
-        if !self.peers[peer].can_be_served(now.monotonic)
-            || self.peers[peer].link_window.has_fetched_block(block_digest)
-        {
+        if !self.peers[peer].can_be_served(now.monotonic) {
             return;
         }
         let committed = self.tail.find_block(&block_digest);
@@ -75,20 +71,8 @@ impl Consensus {
             .cloned()
             .collect();
         self.peers[peer].charge_served_bytes(byte_count + indexes.len(), now.monotonic);
-        if self.is_leader()
-            && self.peers[peer]
-                .report
-                .is_some_and(|report| report.is_ready)
-        {
-            let sources = requests.iter().map(|request| self.pool.get_source(request));
-            self.view
-                .inline_policy
-                .record_fetch(peer, sources, now.monotonic);
-            self.peers[peer].link_window.record_send(
-                byte_count,
-                SendKind::FetchedBodies(block_digest),
-                now.monotonic,
-            );
+        if (self.peers[peer].report).is_some_and(|report| report.is_ready) {
+            self.peers[peer].inventory.record_fetch(now.monotonic);
         }
         let response = PeerMessage::Bodies {
             block_digest,

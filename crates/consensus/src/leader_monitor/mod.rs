@@ -25,7 +25,7 @@ const BACK_OFF_FACTOR: u32 = 3;
 /// Each further failed view doubles how long the back-off lasts, this many times at most: to 43 s.
 const MAX_BACK_OFF_DOUBLINGS: usize = 5;
 /// A due announcement is late after this time plus `COMMIT_VOTE_COUNT` vote delays. It covers the queues
-/// of an overloaded leader, which [`crate::backlog`] and [`crate::link_window`] bound.
+/// of an overloaded leader, which [`crate::flow_control`] bounds.
 const LANE_MARGIN: Duration = Duration::from_millis(150);
 /// The limit on the time with a late announcement, less the time without one.
 const MAX_LATENESS: Duration = Duration::from_millis(400);

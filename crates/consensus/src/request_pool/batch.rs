@@ -3,53 +3,85 @@
 use std::time::Duration;
 
 use heronfield_protocol::block::{MAX_BLOCK_BYTES, MAX_BLOCK_OPERATIONS};
-use heronfield_protocol::{Request, View};
+use heronfield_protocol::request::REQUEST_OVERHEAD_BYTES;
+use heronfield_protocol::{ReplicaIndex, ReplicaSet, Request, View};
 
-use super::{Entry, RequestPool, Source, compute_weight, count_inline_bytes};
+use super::{Class, Entry, RequestPool, compute_weight};
+use crate::inventory::Relay;
 use crate::lane::compute_lane_weight;
 
-/// The lanes earn half of each block's bytes, and may save up this much. Honest followers' largest
-/// requests then fit into two blocks, while faulty followers still leave the banks half on average.
-pub(super) const MAX_LANE_CREDIT_BYTES: usize = 2 * MAX_BLOCK_BYTES;
+/// What flow control allows a block to hold. The default allows no request.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Credit {
+    pub(crate) can_serve_lanes: bool,
+    pub(crate) can_serve_banks: bool,
+    /// Once [`Batch::relay_bytes`] reaches this, the block takes only requests that a quorum has.
+    pub(crate) relay_bytes: usize,
+}
+
+impl Credit {
+    pub(super) fn can_serve(self, class: Class) -> bool {
+        match class {
+            Class::Lanes => self.can_serve_lanes,
+            Class::Banks => self.can_serve_banks,
+        }
+    }
+}
 
 /// What a block may hold, apart from the protocol's size limits.
 #[derive(Clone, Copy)]
 pub(crate) struct BatchRules<'a> {
     /// A request that fails this check leaves the pool.
     pub(crate) is_valid: &'a dyn Fn(&Request) -> bool,
-    /// Whether over f followers get a source's requests inline although it should send them itself.
-    pub(crate) is_often_fetched: &'a dyn Fn(Source) -> bool,
-    /// Once its inline bodies reach this size, the block takes only requests that followers have.
-    pub(crate) max_inline_bytes: usize,
-    /// Whether it may take from peers' queues, and from banks' queues.
-    pub(crate) has_credit: [bool; 2],
+    /// Takes a request and its arrival time. The request waits while this returns `None`.
+    pub(crate) plan_relay: &'a dyn Fn(&Request, Duration) -> Option<Relay>,
+    pub(crate) credit: Credit,
 }
 
 /// The requests of a block that is being filled.
 #[derive(Debug, Default)]
 pub(crate) struct Batch {
     pub(crate) requests: Vec<Request>,
+    /// The followers to which each request is sent ahead of the proposal.
+    receivers: Vec<ReplicaSet>,
     operation_count: usize,
     byte_count: usize,
-    /// The queue from which each request was taken.
-    pub(crate) sources: Vec<Source>,
-    inline_bytes: usize,
-    pub(crate) weight: usize,
-    /// The part of `weight` from peers' queues.
+    /// The size of all copies that [`Relay::copy_count`] counts.
+    pub(crate) relay_bytes: usize,
     pub(crate) lane_weight: usize,
+    pub(crate) bank_weight: usize,
+    /// Whether a request was left out only because of the size of the block.
+    pub(crate) is_full: bool,
 }
 
 impl Batch {
-    fn has_room_for(&self, request: &Request, max_operations: usize, max_bytes: usize) -> bool {
-        self.operation_count + request.get_operation_count() <= max_operations
-            && self.byte_count + request.as_bytes().len() <= max_bytes
+    pub(crate) fn list_relayed_requests(&self, receiver: ReplicaIndex) -> Vec<Request> {
+        let relayed = (self.requests.iter().zip(&self.receivers))
+            .filter(|(_, receivers)| receivers.contains_replica(receiver));
+        relayed.map(|(request, _)| request.clone()).collect()
     }
 
-    fn push_request(&mut self, request: Request, source: Source) {
-        self.sources.push(source);
+    /// The lanes may fill half of a block.
+    fn has_room_for(&self, request: &Request, class: Class) -> bool {
+        let divisor = match class {
+            Class::Lanes => 2,
+            Class::Banks => 1,
+        };
+        self.operation_count + request.get_operation_count() <= MAX_BLOCK_OPERATIONS / divisor
+            && self.byte_count + request.as_bytes().len() <= MAX_BLOCK_BYTES / divisor
+    }
+
+    fn push_request(&mut self, request: Request, class: Class, relay: Relay) {
         self.operation_count += request.get_operation_count();
         self.byte_count += request.as_bytes().len();
-        self.weight += compute_weight(&request);
+        // A follower gets only its own MAC.
+        self.relay_bytes +=
+            relay.copy_count * (REQUEST_OVERHEAD_BYTES + request.get_payload().len());
+        match class {
+            Class::Lanes => self.lane_weight += compute_weight(&request),
+            Class::Banks => self.bank_weight += compute_weight(&request),
+        }
+        self.receivers.push(relay.receivers);
         self.requests.push(request);
     }
 }
@@ -68,69 +100,43 @@ impl RequestPool {
     /// Fills a block of `view`: announced requests first, within their share, then banks in turn.
     pub(crate) fn take_batch(&mut self, view: View, rules: BatchRules<'_>) -> Batch {
         let mut batch = Batch::default();
-        self.is_inline_limited = false;
-        self.fill_batch(&mut batch, false, view, rules);
-        batch.lane_weight = batch.weight;
-        self.lane_credit_bytes = MAX_LANE_CREDIT_BYTES
-            .min(self.lane_credit_bytes - batch.byte_count + MAX_BLOCK_BYTES / 2);
-        self.fill_batch(&mut batch, true, view, rules);
-        self.waiting_operation_count = if self.has_waiting_requests([true; 2]) {
-            self.waiting_operation_count
-                .saturating_sub(batch.operation_count)
-        } else {
-            0
-        };
+        let half_relay_bytes = rules.credit.relay_bytes.div_ceil(2);
+        self.fill_batch(&mut batch, Class::Lanes, half_relay_bytes, view, rules);
+        // Banks get their half even if one large announced request has exceeded the whole credit.
+        let max_relay_bytes = (rules.credit.relay_bytes).max(batch.relay_bytes + half_relay_bytes);
+        self.fill_batch(&mut batch, Class::Banks, max_relay_bytes, view, rules);
         batch
     }
 
     fn fill_batch(
         &mut self,
         batch: &mut Batch,
-        is_from_bank: bool,
+        class: Class,
+        max_relay_bytes: usize,
         view: View,
         rules: BatchRules<'_>,
     ) {
-        if !rules.has_credit[usize::from(is_from_bank)] {
+        if !rules.credit.can_serve(class) {
             return;
         }
-        let (max_operations, max_bytes) = match is_from_bank {
-            true => (MAX_BLOCK_OPERATIONS, MAX_BLOCK_BYTES),
-            false => (
-                MAX_BLOCK_OPERATIONS / 2,
-                MAX_BLOCK_BYTES.min(self.lane_credit_bytes),
-            ),
-        };
-        // Banks get their half even if one large announced request has exceeded the whole limit.
-        let half_inline_bytes = rules.max_inline_bytes.div_ceil(2);
-        let max_inline_bytes = match is_from_bank {
-            true => rules
-                .max_inline_bytes
-                .max(batch.inline_bytes + half_inline_bytes),
-            false => half_inline_bytes,
-        };
-        let mut is_inline_limited = false;
-        self.serve_queues(is_from_bank, rules.is_valid, |entry, source, _| {
+        self.serve_queues(class, rules.is_valid, |entry, _| {
             let request = &entry.request;
             if entry.proposed_in == Some(view) || !entry.has_valid_signature {
                 return Selection::Take(0);
             }
-            if !batch.has_room_for(request, max_operations, max_bytes) {
+            let relay = match (rules.plan_relay)(request, entry.inserted_at) {
+                Some(relay) if batch.relay_bytes < max_relay_bytes => relay,
+                Some(relay) if !relay.is_required => Relay::default(),
+                _ => return Selection::Defer,
+            };
+            if !batch.has_room_for(request, class) {
+                batch.is_full = true;
                 return Selection::Stop;
             }
-            if is_from_bank && request.get_header().route.is_direct()
-                || (rules.is_often_fetched)(source)
-            {
-                if batch.inline_bytes >= max_inline_bytes {
-                    is_inline_limited = true;
-                    return Selection::Defer;
-                }
-                batch.inline_bytes += count_inline_bytes(request);
-            }
-            (entry.proposed_in, entry.source) = (Some(view), source);
-            batch.push_request(request.clone(), source);
+            entry.proposed_in = Some(view);
+            batch.push_request(request.clone(), class, relay);
             Selection::Take(compute_weight(request))
         });
-        self.is_inline_limited |= is_inline_limited;
     }
 
     /// Returns banks' requests that arrived before `arrived_before`, until they reach `max_weight`.
@@ -142,7 +148,7 @@ impl RequestPool {
         is_valid: &dyn Fn(&Request) -> bool,
     ) -> Vec<Request> {
         let (mut requests, mut weight) = (Vec::new(), 0);
-        self.serve_queues(true, is_valid, |entry, _, arrived_at| {
+        self.serve_queues(Class::Banks, is_valid, |entry, arrived_at| {
             if weight >= max_weight {
                 Selection::Stop
             } else if arrived_at.max(entry.inserted_at) >= arrived_before {
@@ -157,20 +163,20 @@ impl RequestPool {
             }
         });
         if weight < max_weight {
-            self.schedules[1].end_busy_period();
+            self.schedules[Class::Banks as usize].end_busy_period();
         }
         requests
     }
 
-    /// Offers `select` the unhandled requests with their sources and arrival times, in the order of
+    /// Offers `select` the unhandled requests with their arrival times, in the order of
     /// [`super::schedule`].
     fn serve_queues(
         &mut self,
-        is_from_bank: bool,
+        class: Class,
         is_valid: &dyn Fn(&Request) -> bool,
-        mut select: impl FnMut(&mut Entry, Source, Duration) -> Selection,
+        mut select: impl FnMut(&mut Entry, Duration) -> Selection,
     ) {
-        let schedule = &mut self.schedules[usize::from(is_from_bank)];
+        let schedule = &mut self.schedules[class as usize];
         let mut deferred_queues = Vec::new();
         while let Some((finish_tag, source)) = schedule.pop_queue() {
             let queue = self
@@ -187,7 +193,7 @@ impl RequestPool {
                         self.entries.remove(&item.digest);
                         Selection::Take(0)
                     }
-                    Some(entry) => select(entry, source, item.arrived_at),
+                    Some(entry) => select(entry, item.arrived_at),
                     None => Selection::Take(0),
                 };
                 let Selection::Take(weight) = selection else {

@@ -85,7 +85,7 @@ mod tests {
     #[should_panic(expected = "no turn or several")]
     fn detect_bank_with_two_turns() {
         let mut pool = build_pool();
-        pool.schedules[1].push_queue(0, SOURCE);
+        pool.schedules[SOURCE.get_class() as usize].push_queue(0, SOURCE);
         pool.check_invariants();
     }
 }

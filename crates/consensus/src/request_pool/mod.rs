@@ -15,16 +15,15 @@ use std::time::Duration;
 
 use hashbrown::HashMap;
 use heronfield_protocol::bank_message::AddressedMessage;
-use heronfield_protocol::block::MAX_BLOCK_OPERATIONS;
-use heronfield_protocol::request::{BANK_WINDOW_BYTES, REQUEST_OVERHEAD_BYTES};
+use heronfield_protocol::request::BANK_WINDOW_BYTES;
 use heronfield_protocol::{
     AuthenticatedRequest, BankId, Digest, RefusalReason, ReplicaIndex, Request, Timestamp,
     VerifiedRequest, View,
 };
 
-use self::batch::MAX_LANE_CREDIT_BYTES;
-pub(crate) use self::batch::{Batch, BatchRules};
+pub(crate) use self::batch::{Batch, BatchRules, Credit};
 use self::schedule::Schedule;
+use crate::inventory::{MAX_REPORTED_COUNT, get_short_id, is_large_broadcast};
 
 /// Even in a full pool, each bank may hold one request or this many bytes.
 const GUARANTEED_BANK_BYTES: usize = 16 << 10;
@@ -42,11 +41,6 @@ pub(crate) fn compute_weight(request: &Request) -> usize {
     request.as_bytes().len().max(operation_weight)
 }
 
-/// Returns the approximate size of `request` on the link to one follower, which gets only its own MAC.
-pub(crate) fn count_inline_bytes(request: &Request) -> usize {
-    REQUEST_OVERHEAD_BYTES + request.get_payload().len()
-}
-
 /// Where a request came from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
 pub(crate) enum Source {
@@ -54,13 +48,27 @@ pub(crate) enum Source {
     Bank(BankId),
 }
 
+/// The queues that compete in one [`Schedule`].
+#[derive(Clone, Copy, Debug)]
+enum Class {
+    Lanes,
+    Banks,
+}
+
+impl Source {
+    fn get_class(self) -> Class {
+        match self {
+            Self::Peer(_) => Class::Lanes,
+            Self::Bank(_) => Class::Banks,
+        }
+    }
+}
+
 #[derive(Debug)]
 struct Entry {
     request: Request,
     /// The latest view in which a block named the request.
     proposed_in: Option<View>,
-    /// The queue from which this replica proposed it, or else the first that held it.
-    source: Source,
     /// When it first and last entered a queue.
     inserted_at: Duration,
     enqueued_at: Duration,
@@ -120,16 +128,14 @@ pub(crate) struct RequestPool {
     pub(crate) expiry_refusals: Vec<AddressedMessage>,
     entries: HashMap<Digest, Entry>,
     queues: BTreeMap<Source, Queue>,
-    /// The queues with unhandled items: of peers, then of banks.
+    /// The queues with unhandled items, by [`Class`].
     schedules: [Schedule; 2],
-    /// The bytes that announced requests may take in the next block.
-    lane_credit_bytes: usize,
     memory_bytes: usize,
     capacity_bytes: usize,
-    /// An upper bound on the operations that no block of this view names.
-    waiting_operation_count: usize,
-    /// Whether the last block left out a request because of [`BatchRules::max_inline_bytes`].
-    is_inline_limited: bool,
+    /// The requests that the leader of this view has not been told of.
+    unreported: Vec<Digest>,
+    /// Whether the leader may be waiting for the report of one of them.
+    has_urgent_report: bool,
 }
 
 impl RequestPool {
@@ -139,11 +145,10 @@ impl RequestPool {
             entries: HashMap::new(),
             queues: BTreeMap::new(),
             schedules: Default::default(),
-            lane_credit_bytes: MAX_LANE_CREDIT_BYTES,
             memory_bytes: 0,
             capacity_bytes,
-            waiting_operation_count: 0,
-            is_inline_limited: false,
+            unreported: Vec::new(),
+            has_urgent_report: false,
         }
     }
 
@@ -155,14 +160,31 @@ impl RequestPool {
         self.memory_bytes
     }
 
-    /// See [`BatchRules::has_credit`].
-    pub(crate) fn has_waiting_requests(&self, has_credit: [bool; 2]) -> bool {
-        (self.schedules.iter().zip(has_credit))
-            .any(|(schedule, has_credit)| has_credit && schedule.count_queues() > 0)
+    /// Returns whether a queue that `credit` allows to be served has a request.
+    pub(crate) fn has_waiting_requests(&self, credit: Credit) -> bool {
+        [Class::Lanes, Class::Banks].into_iter().any(|class| {
+            credit.can_serve(class) && self.schedules[class as usize].count_queues() > 0
+        })
     }
 
-    pub(crate) fn can_fill_block(&self) -> bool {
-        self.is_inline_limited || self.waiting_operation_count >= MAX_BLOCK_OPERATIONS
+    pub(crate) fn has_urgent_report(&self) -> bool {
+        self.has_urgent_report
+    }
+
+    /// Returns the new requests that no block of `view` names. Each is returned once per view.
+    pub(crate) fn take_report(&mut self, view: View) -> Vec<u64> {
+        self.has_urgent_report = false;
+        let count = self.unreported.len().min(MAX_REPORTED_COUNT);
+        let is_waiting = |digest: &Digest| {
+            (self.entries.get(digest)).is_some_and(|entry| entry.proposed_in != Some(view))
+        };
+        let digests = self.unreported.drain(..count).filter(is_waiting);
+        digests.map(|digest| get_short_id(&digest)).collect()
+    }
+
+    pub(crate) fn clear_report(&mut self) {
+        self.unreported.clear();
+        self.has_urgent_report = false;
     }
 
     /// Adds `request` to the queue of `source`, or returns it if there is no room.
@@ -223,13 +245,14 @@ impl RequestPool {
             return Ok(());
         }
         let queue = self.queues.entry(source).or_default();
+        let free_bytes = (self.capacity_bytes.saturating_mul(4)).saturating_sub(self.memory_bytes);
         let limit = match source {
             Source::Peer(_) => PEER_QUEUE_BYTES,
-            Source::Bank(_) if self.memory_bytes < self.capacity_bytes => BANK_WINDOW_BYTES,
-            Source::Bank(_) if self.memory_bytes < 4 * self.capacity_bytes => {
-                GUARANTEED_BANK_BYTES.max(byte_count)
+            Source::Bank(_) if free_bytes == 0 => GUARANTEED_BANK_BYTES,
+            // One bank alone stops at `capacity_bytes`, and many reach equal shares of four times that.
+            Source::Bank(_) => {
+                (free_bytes / 3).clamp(GUARANTEED_BANK_BYTES.max(byte_count), BANK_WINDOW_BYTES)
             }
-            Source::Bank(_) => GUARANTEED_BANK_BYTES,
         };
         if queue.byte_count + byte_count > limit {
             return Err(request);
@@ -242,17 +265,20 @@ impl RequestPool {
             arrived_at: now,
         });
         if !std::mem::replace(&mut queue.is_scheduled, true) {
-            let schedule = &mut self.schedules[usize::from(is_from_bank)];
+            let schedule = &mut self.schedules[source.get_class() as usize];
             queue.start_tag = queue.start_tag.max(schedule.get_virtual_time());
             schedule.push_queue(queue.start_tag + compute_weight(&request) as u64, source);
         }
         let entry = entry.or_insert_with(|| {
             self.memory_bytes += request.get_memory_bytes();
-            self.waiting_operation_count += request.get_operation_count();
+            // A request without a verified signature came from the leader.
+            if has_valid_signature {
+                self.unreported.push(digest);
+                self.has_urgent_report |= is_large_broadcast(&request);
+            }
             Entry {
                 request: request.clone(),
                 proposed_in: None,
-                source,
                 inserted_at: now,
                 enqueued_at: now,
                 is_from_bank,
@@ -272,14 +298,6 @@ impl RequestPool {
         let entry = self.entries.get_mut(digest)?;
         entry.proposed_in = entry.proposed_in.max(Some(view));
         Some(entry.request.clone())
-    }
-
-    /// Returns who should have sent `request` to the followers.
-    pub(crate) fn get_source(&self, request: &Request) -> Source {
-        let entry = self.entries.get(&request.get_digest());
-        entry.map_or(Source::Bank(request.get_header().bank_id), |entry| {
-            entry.source
-        })
     }
 
     pub(crate) fn has_request(&self, digest: &Digest) -> bool {
@@ -338,18 +356,17 @@ impl RequestPool {
         }
     }
 
-    /// Makes every request eligible again for proposing and announcing.
+    /// Makes every request eligible again for proposing, announcing and reporting.
     pub(crate) fn reschedule_all(&mut self) {
         self.schedules = Default::default();
         for (source, queue) in &mut self.queues {
             (queue.handled_count, queue.start_tag) = (0, 0);
             queue.is_scheduled = !queue.items.is_empty();
             if let Some(finish_tag) = queue.get_finish_tag() {
-                self.schedules[usize::from(matches!(source, Source::Bank(_)))]
-                    .push_queue(finish_tag, *source);
+                self.schedules[source.get_class() as usize].push_queue(finish_tag, *source);
             }
         }
-        let requests = self.entries.values().map(|entry| &entry.request);
-        self.waiting_operation_count = requests.map(Request::get_operation_count).sum();
+        let items = self.queues.values().flat_map(|queue| &queue.items);
+        self.unreported = items.map(|item| item.digest).collect();
     }
 }

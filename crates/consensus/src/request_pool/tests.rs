@@ -3,14 +3,18 @@ use heronfield_protocol::request::{MAX_REQUEST_BYTES, REQUEST_OVERHEAD_BYTES};
 use heronfield_protocol::{ClusterId, RequestHeader, Route, SessionId, SigningKey};
 
 use super::*;
+use crate::inventory::Relay;
 
 const VIEW: View = View(1);
 const PEER: Source = Source::Peer(ReplicaIndex(2));
 const RULES: BatchRules<'_> = BatchRules {
     is_valid: &|_| true,
-    is_often_fetched: &|_| false,
-    max_inline_bytes: usize::MAX,
-    has_credit: [true; 2],
+    plan_relay: &|_, _| Some(Relay::default()),
+    credit: Credit {
+        can_serve_lanes: true,
+        can_serve_banks: true,
+        relay_bytes: 0,
+    },
 };
 
 pub(crate) fn build_request(bank_id: u32, nonce: u64, operation_count: u16) -> VerifiedRequest {
@@ -69,7 +73,7 @@ fn serve_lanes_first_and_banks_in_turn() {
 }
 
 #[test]
-fn order_six_largest_announced_requests_in_two_blocks_and_leave_banks_half_of_later_ones() {
+fn leave_banks_half_of_every_block() {
     let mut pool = RequestPool::new(64 << 20);
     let payload_bytes = MAX_REQUEST_BYTES - REQUEST_OVERHEAD_BYTES;
     let build_largest = |bank_id, nonce| build_sized_request(bank_id, nonce, 1, payload_bytes);
@@ -80,17 +84,14 @@ fn order_six_largest_announced_requests_in_two_blocks_and_leave_banks_half_of_la
         pool.insert_request(PEER, build_largest(2, nonce), Duration::ZERO)
             .unwrap();
     }
-    assert_eq!(take_bank_ids(&mut pool, VIEW), [3, 2, 2, 2]);
-    for _ in 0..2 {
-        assert_eq!(take_bank_ids(&mut pool, VIEW), [2, 2, 2, 2]);
-    }
+    assert_eq!(take_bank_ids(&mut pool, VIEW), [3, 2, 1, 1]);
     for _ in 0..5 {
         assert_eq!(take_bank_ids(&mut pool, VIEW), [2, 2, 1, 1]);
     }
 }
 
 #[test]
-fn leave_banks_half_of_the_inline_limit_and_exempt_bodies_that_followers_have() {
+fn leave_banks_half_of_the_relay_credit_and_exempt_bodies_that_followers_have() {
     let mut pool = RequestPool::new(1 << 20);
     for nonce in 0..10 {
         insert_from_bank(&mut pool, &build_request(1, nonce, 1));
@@ -99,8 +100,18 @@ fn leave_banks_half_of_the_inline_limit_and_exempt_bodies_that_followers_have() 
     }
     insert_from_bank(&mut pool, &build_request(3, 0, 1));
     let rules = BatchRules {
-        is_often_fetched: &|source| source != Source::Bank(BankId(3)),
-        max_inline_bytes: 4 * count_inline_bytes(&build_request(1, 0, 1)),
+        plan_relay: &|request, _| {
+            let is_required = request.get_header().bank_id != BankId(3);
+            Some(Relay {
+                copy_count: is_required.into(),
+                is_required,
+                ..Relay::default()
+            })
+        },
+        credit: Credit {
+            relay_bytes: 4 * build_request(1, 0, 1).as_bytes().len(),
+            ..RULES.credit
+        },
         ..RULES
     };
     let requests = pool.take_batch(VIEW, rules).requests;
@@ -186,18 +197,32 @@ fn announce_a_small_bank_ahead_of_many_banks_with_large_requests() {
 }
 
 #[test]
-fn order_announced_requests_beyond_the_inline_limit_of_their_bank() {
+fn report_each_waiting_request_once_per_view() {
     let mut pool = RequestPool::new(1 << 20);
-    for nonce in 0..10 {
-        pool.insert_request(PEER, build_request(1, nonce, 100), Duration::ZERO)
-            .unwrap();
+    let [proposed, waiting] = [0, 1].map(|nonce| build_request(1, nonce, 1));
+    insert_from_bank(&mut pool, &proposed);
+    insert_from_bank(&mut pool, &waiting);
+    pool.claim_request(&proposed.get_digest(), VIEW);
+    let short_ids = [proposed, waiting].map(|request| get_short_id(&request.get_digest()));
+    assert_eq!(pool.take_report(VIEW), short_ids[1..]);
+    assert_eq!(pool.take_report(VIEW), [0; 0]);
+    pool.reschedule_all();
+    assert_eq!(pool.take_report(View(2)), short_ids);
+}
+
+#[test]
+fn divide_the_memory_equally_among_flooding_banks() {
+    let mut pool = RequestPool::new(1 << 20);
+    let mut admitted_counts = [0; 13];
+    for nonce in 0..20 {
+        for (bank_id, count) in (0..).zip(&mut admitted_counts) {
+            *count += usize::from(insert_from_bank(
+                &mut pool,
+                &build_request(bank_id, nonce, 500),
+            ));
+        }
     }
-    let rules = BatchRules {
-        is_often_fetched: &|source| source == Source::Bank(BankId(1)),
-        max_inline_bytes: 1,
-        ..RULES
-    };
-    assert_eq!(pool.take_batch(VIEW, rules).requests.len(), 10);
+    assert_eq!(admitted_counts, [8; 13]);
 }
 
 #[test]

@@ -5,11 +5,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use heronfield_ordering::OrderingInput;
-use heronfield_protocol::{PeerMessage, ReplicaIndex};
+use heronfield_protocol::{InlineRequests, PeerMessage, ReplicaIndex, Route};
 use heronfield_testkit::simulation::{Hardware, Settings};
 
 use crate::cluster::{Cluster, build_settings};
-use crate::{ALL, SECOND, assert_max_latency, get_follower, list_all_except};
+use crate::{ALL, SECOND, assert_max_latency, list_all_except};
 
 /// Leaves 150 ms of the 500 ms goal during a flood to processing, which takes no virtual time.
 const MAX_FLOOD_LATENCY_MS: u64 = 350;
@@ -48,7 +48,7 @@ fn keep_the_view_and_serve_other_banks_at_1_gbit_per_second() {
     assert_served_during_saturation(Duration::from_nanos(8));
 }
 
-/// The smallest link windows alone take 100 ms at this rate.
+/// The smallest uplink window alone takes 67 ms at this rate.
 #[test]
 fn keep_the_view_and_serve_other_banks_at_250_mbit_per_second() {
     assert_served_during_saturation(Duration::from_nanos(32));
@@ -107,37 +107,73 @@ fn assert_served_with_slow_syncs(window_block_count: u64, sync_time_ms: u64, max
     );
 }
 
+/// Each answer takes longer than the timeout of a fetch.
 #[test]
-fn answer_a_repeated_fetch_only_after_the_first_answer_has_left() {
+fn serve_other_banks_while_followers_repeat_fetches() {
     let mut cluster = Cluster::start_replicas();
-    let (block_digest, answer_count) = (Rc::new(Cell::new(None)), Rc::new(Cell::new(0)));
-    let (captured_digest, counter) = (block_digest.clone(), answer_count.clone());
+    cluster.restart_with_run_ahead(256 << 20);
+    cluster.uplink_byte_time = Duration::from_nanos(32);
+    cluster.set_link_filter(|_, _, message| {
+        Some(Duration::from_millis(150) * u32::from(matches!(message, PeerMessage::Bodies { .. })))
+    });
+    let view = cluster.get_view();
+    cluster.submit_sized(2, 1, 450 << 10, &[cluster.get_leader()]);
+    assert_max_latency(&cluster.run_load(SECOND, &ALL), MAX_FLOOD_LATENCY_MS);
+    assert_eq!(cluster.get_view(), view);
+}
+
+/// Returns a counter of the bodies that replicas send ahead of proposals or in answer to fetches.
+fn count_relayed_bodies(cluster: &mut Cluster) -> Rc<Cell<usize>> {
+    let body_count = Rc::new(Cell::new(0));
+    let counter = body_count.clone();
     cluster.set_link_filter(move |_, _, message| {
-        match message {
-            PeerMessage::Proposal(proposal) => {
-                captured_digest.set(Some(proposal.block.get_digest()))
-            }
-            PeerMessage::Bodies { .. } => counter.set(counter.get() + 1),
-            _ => {}
+        if let PeerMessage::InlineRequests(InlineRequests { requests, .. })
+        | PeerMessage::Bodies { requests, .. } = message
+        {
+            counter.set(counter.get() + requests.len());
         }
         Some(Duration::ZERO)
     });
-    cluster.submit_request(1, &ALL);
-    cluster.run_for(SECOND / 20);
-    let sender = ReplicaIndex(get_follower(&cluster, 1) as u16);
-    let fetch = PeerMessage::GetBodies {
-        block_digest: block_digest.get().unwrap(),
-        indexes: vec![0],
-    };
-    for delay_ms in [0, 5, 10, 200] {
-        let input = OrderingInput::Peer {
-            sender,
-            message: fetch.clone(),
-        };
-        cluster.schedule_input(Duration::from_millis(delay_ms), cluster.get_leader(), input);
+    body_count
+}
+
+#[test]
+fn wait_for_large_requests_that_reach_the_followers_late() {
+    let mut cluster = Cluster::start_replicas();
+    cluster.restart_with_run_ahead(256 << 20);
+    let (leader, body_count) = (cluster.get_leader(), count_relayed_bodies(&mut cluster));
+    let (mut late_submissions, mut other_submissions) = (Vec::new(), Vec::new());
+    for _ in 0..20 {
+        let request = cluster.build_request(2, 1, 48 << 10, Route::BROADCAST);
+        cluster.send_request(&request, &[leader]);
+        for follower in list_all_except(leader) {
+            let input = OrderingInput::Requests(vec![request.clone()]);
+            cluster.schedule_input(Duration::from_millis(200), follower, input);
+        }
+        late_submissions.push((request.get_digest(), cluster.time));
+        other_submissions.push((cluster.submit_request(1, &ALL), cluster.time));
+        cluster.run_for(Duration::from_millis(80));
     }
     cluster.run_for(SECOND);
-    assert_eq!(answer_count.get(), 2);
+    assert_max_latency(&cluster.list_latencies(&late_submissions), 242);
+    assert_max_latency(&cluster.list_latencies(&other_submissions[1..]), 42);
+    // Each follower fetches the first large request, and then gets the small ones ahead.
+    assert_eq!(body_count.get(), 6 * 20);
+}
+
+#[test]
+fn relay_no_direct_request_that_the_followers_have_reported() {
+    let mut cluster = Cluster::start_replicas();
+    let (leader, body_count) = (cluster.get_leader(), count_relayed_bodies(&mut cluster));
+    let route = Route::build_direct((0..3).map(ReplicaIndex), ALL.len());
+    let request = cluster.build_request(1, 1, 100, route);
+    cluster.send_request(&request, &list_all_except(leader));
+    cluster.run_for(Duration::from_millis(40));
+    cluster.send_request(&request, &[leader]);
+    let submission = (request.get_digest(), cluster.time);
+    cluster.run_for(SECOND);
+    assert_max_latency(&cluster.list_latencies(&[submission]), 42);
+    assert_eq!(body_count.get(), 0);
 }
 
 /// Heartbeats do not show this delay, so the view may change. A request waits for three votes at most.

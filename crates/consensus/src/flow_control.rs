@@ -1,0 +1,178 @@
+//! How much a leader may propose, and when.
+//!
+//! A backlog belongs in the pool, where banks take turns. Every queue after a proposal is first in,
+//! first out, so one flooding bank in it would delay all others. Two [`DeliveryWindow`]s keep those
+//! queues short: one on the leader's uplink, and one on everything up to its own execution.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use heronfield_protocol::block::MAX_BLOCK_BYTES;
+use heronfield_protocol::{Committee, DeliveryWindow, Height};
+
+use crate::ConsensusConfig;
+use crate::config::IDLE_BLOCK_INTERVAL;
+use crate::lane::TOTAL_LANE_WEIGHT;
+use crate::request_pool::{Batch, Credit};
+
+/// Beyond what is in transit, each window queues this much work plus one largest block.
+const MAX_QUEUEING_DELAY: Duration = Duration::from_millis(50);
+/// The most bytes in flight per follower. It bounds the queue when the rate of a fast uplink collapses.
+const MAX_RELAYED_BYTES: usize = 4 << 20;
+
+#[derive(Debug)]
+struct ProposedBlock {
+    height: Height,
+    proposed_at: Duration,
+    bank_weight: usize,
+    lane_weight: usize,
+}
+
+/// The leader's state in one view. It starts with the smallest windows, so a new leader cannot overload
+/// its followers before anything commits.
+#[derive(Debug, Default)]
+pub(crate) struct FlowControl {
+    /// The bytes that were sent to all followers for each block that a quorum has not received.
+    unreceived: VecDeque<(Height, usize)>,
+    uplink_window: DeliveryWindow,
+    unexecuted: VecDeque<ProposedBlock>,
+    /// Counts the weight of the requests from banks' queues.
+    execution_window: DeliveryWindow,
+    /// The weight of those from followers' lanes, which have their own windows.
+    lane_weight: usize,
+    /// A later round trip includes the leader's own queue, and would let the windows grow with it.
+    min_round_trip: Option<Duration>,
+    /// The sync time of the slowest follower that a quorum needs.
+    sync_time: Duration,
+    last_proposal_at: Option<Duration>,
+    /// When a batch was last selected, unless it filled its block.
+    last_partial_batch_at: Option<Duration>,
+}
+
+impl FlowControl {
+    pub(crate) fn record_delays(&mut self, round_trip: Duration, vote_delay: Duration) {
+        let samples = self.min_round_trip.into_iter().chain([round_trip]);
+        self.min_round_trip = samples.filter(|sample| !sample.is_zero()).min();
+        self.sync_time = vote_delay.saturating_sub(round_trip);
+    }
+
+    /// Returns the time from sending to a follower until its report arrives, when the uplink is full.
+    pub(crate) fn get_uplink_delay(&self) -> Duration {
+        MAX_QUEUEING_DELAY + self.min_round_trip.unwrap_or_default()
+    }
+
+    /// Returns what the next block may add to the windows.
+    pub(crate) fn compute_credit(&self, committee: &Committee) -> Credit {
+        // A commit takes two votes, each of which may wait for a sync in progress and then for its own.
+        let execution_delay = 2 * self.get_uplink_delay() + 4 * self.sync_time;
+        let bank_weight =
+            (self.execution_window).count_free_bytes(MAX_BLOCK_BYTES, execution_delay);
+        let uplink = &self.uplink_window;
+        let relay_bytes = uplink.count_free_bytes(MAX_BLOCK_BYTES, self.get_uplink_delay());
+        let max_relay_bytes = (MAX_RELAYED_BYTES * 3 * committee.get_fault_limit())
+            .saturating_sub(uplink.count_in_flight_bytes());
+        Credit {
+            // Honest followers overfill their windows by at most one request each.
+            can_serve_lanes: self.lane_weight < 2 * TOTAL_LANE_WEIGHT,
+            can_serve_banks: bank_weight > 0,
+            // A block is released as a whole, so one that took the whole window would leave the uplink idle.
+            relay_bytes: relay_bytes.min(max_relay_bytes).min(MAX_BLOCK_BYTES / 2),
+        }
+    }
+
+    /// Returns the earliest time at which the next batch may be selected.
+    ///
+    /// The interval is proportional to the time that the uncommitted blocks span, over the free part of
+    /// `window_block_count`. That window then lasts however slow the votes become. It is proportional to
+    /// the quorum too, as is each replica's cost of a block. Seven replicas have 18 of 64 blocks in flight.
+    pub(crate) fn compute_batch_time(
+        &self,
+        committed_height: Height,
+        config: &ConsensusConfig,
+        committee: &Committee,
+    ) -> Duration {
+        let blocks = &self.unexecuted;
+        let index = blocks.partition_point(|block| block.height <= committed_height);
+        let span = (blocks.get(index).zip(blocks.back()))
+            .map_or(Duration::ZERO, |(first, last)| {
+                last.proposed_at - first.proposed_at
+            });
+        let free_count = (config.window_block_count as usize).saturating_sub(blocks.len() - index);
+        let interval = span * committee.get_quorum_size() as u32 / 2 / free_count.max(1) as u32;
+        let min_interval = Duration::from_micros(config.min_block_interval_us);
+        (self.last_partial_batch_at).map_or(Duration::ZERO, |at| at + interval.max(min_interval))
+    }
+
+    /// Returns when a block is due even if it is empty.
+    pub(crate) fn get_idle_block_time(&self) -> Duration {
+        (self.last_proposal_at).map_or(Duration::ZERO, |at| at + IDLE_BLOCK_INTERVAL)
+    }
+
+    pub(crate) fn get_time_since_proposal(&self, now: Duration) -> Duration {
+        now - self.last_proposal_at.unwrap_or(now)
+    }
+
+    /// Records a selection, whether or not a proposal follows.
+    pub(crate) fn record_batch(&mut self, batch: &Batch, now: Duration) {
+        self.last_partial_batch_at = (!batch.is_full).then_some(now);
+    }
+
+    /// Records a block whose headers take `header_bytes` on the links to all followers.
+    pub(crate) fn record_proposal(
+        &mut self,
+        height: Height,
+        batch: &Batch,
+        header_bytes: usize,
+        now: Duration,
+    ) {
+        self.last_proposal_at = Some(now);
+        let byte_count = header_bytes + batch.relay_bytes;
+        self.unreceived.push_back((height, byte_count));
+        self.uplink_window.record_send(byte_count);
+        self.unexecuted.push_back(ProposedBlock {
+            height,
+            proposed_at: now,
+            bank_weight: batch.bank_weight,
+            lane_weight: batch.lane_weight,
+        });
+        self.execution_window.record_send(batch.bank_weight);
+        self.lane_weight += batch.lane_weight;
+    }
+
+    /// Records that a quorum has received the proposals up to `height`.
+    pub(crate) fn record_reception(&mut self, height: Height, now: Duration) {
+        while let Some((_, byte_count)) = self.unreceived.pop_front_if(|block| block.0 <= height) {
+            self.uplink_window.record_delivery(byte_count, now);
+        }
+    }
+
+    /// Records that this replica has executed the blocks up to `height`.
+    pub(crate) fn record_execution(&mut self, height: Height, now: Duration) {
+        self.record_reception(height, now);
+        while let Some(block) = self.unexecuted.pop_front_if(|block| block.height <= height) {
+            self.execution_window
+                .record_delivery(block.bank_weight, now);
+            self.lane_weight -= block.lane_weight;
+        }
+    }
+
+    /// Panics unless the windows hold exactly the blocks in flight.
+    pub(crate) fn check_invariants(&self) {
+        let sum_weights = |get_weight: fn(&ProposedBlock) -> usize| -> usize {
+            self.unexecuted.iter().map(get_weight).sum()
+        };
+        assert_eq!(
+            [
+                self.uplink_window.count_in_flight_bytes(),
+                self.execution_window.count_in_flight_bytes(),
+                self.lane_weight,
+            ],
+            [
+                self.unreceived.iter().map(|block| block.1).sum(),
+                sum_weights(|block| block.bank_weight),
+                sum_weights(|block| block.lane_weight),
+            ],
+            "uplink_window, execution_window or lane_weight differs from the blocks in flight"
+        );
+    }
+}

@@ -1,0 +1,84 @@
+//! Flow control without a clock: the caller passes the time since any fixed origin.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// Older deliveries are forgotten.
+const MAX_TARGET_DELAY: Duration = Duration::from_secs(4);
+
+/// Keeps a first-in, first-out queue short in time, whatever limits its rate.
+///
+/// It admits a minimum plus the bytes that were delivered within the last `target_delay`. At a
+/// bottleneck, Little's law then makes the delay `target_delay` plus the time that the minimum takes.
+/// Without one, each round trip multiplies the window by `target_delay` over that round trip.
+#[derive(Debug, Default)]
+pub struct DeliveryWindow {
+    sent_bytes: u64,
+    delivered_bytes: u64,
+    /// The time of each recent delivery, and `delivered_bytes` before it.
+    deliveries: VecDeque<(Duration, u64)>,
+}
+
+impl DeliveryWindow {
+    /// Records that `byte_count` bytes have entered the queue.
+    pub fn record_send(&mut self, byte_count: usize) {
+        self.sent_bytes += byte_count as u64;
+    }
+
+    /// Records that `byte_count` of the bytes in flight have left the queue.
+    pub fn record_delivery(&mut self, byte_count: usize, now: Duration) {
+        let is_old = |delivery: &mut (Duration, u64)| delivery.0 + MAX_TARGET_DELAY < now;
+        while self.deliveries.pop_front_if(is_old).is_some() {}
+        self.deliveries.push_back((now, self.delivered_bytes));
+        self.delivered_bytes += byte_count as u64;
+    }
+
+    /// Returns the bytes that were sent and not delivered.
+    pub fn count_in_flight_bytes(&self) -> usize {
+        (self.sent_bytes - self.delivered_bytes) as usize
+    }
+
+    /// Returns how many more bytes may be sent. The period ends at the last delivery, so the result
+    /// does not change with time alone.
+    pub fn count_free_bytes(&self, min_bytes: usize, target_delay: Duration) -> usize {
+        let end = self.deliveries.back().map_or(Duration::ZERO, |last| last.0);
+        let index = (self.deliveries).partition_point(|&(time, _)| time + target_delay < end);
+        let recent_bytes = (self.deliveries.get(index))
+            .map_or(0, |(_, earlier_bytes)| self.delivered_bytes - earlier_bytes);
+        (min_bytes + recent_bytes as usize).saturating_sub(self.count_in_flight_bytes())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn hold_the_target_delay_while_the_rate_falls_and_rises() {
+        const ITEM_BYTES: usize = 1_000;
+        let target_delay = Duration::from_millis(100);
+        let (mut window, mut now) = (DeliveryWindow::default(), Duration::ZERO);
+        for item_time in [1, 10, 2].map(Duration::from_millis) {
+            // The items that are already queued take up to ten times as long.
+            let end = now + 12 * target_delay;
+            while now < end {
+                while window.count_free_bytes(ITEM_BYTES, target_delay) > 0 {
+                    window.record_send(ITEM_BYTES);
+                }
+                now += item_time;
+                window.record_delivery(ITEM_BYTES, now);
+            }
+            let delay = item_time * (window.count_in_flight_bytes() / ITEM_BYTES) as u32;
+            assert_eq!(delay, target_delay + item_time);
+        }
+    }
+
+    #[test]
+    fn restart_from_the_minimum_after_a_pause() {
+        let mut window = DeliveryWindow::default();
+        window.record_send(5_001);
+        window.record_delivery(5_000, Duration::ZERO);
+        window.record_delivery(1, 2 * MAX_TARGET_DELAY);
+        assert_eq!(window.count_free_bytes(100, 3 * MAX_TARGET_DELAY), 101);
+    }
+}

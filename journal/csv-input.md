@@ -53,3 +53,12 @@ still supplies symbols, which decide only whether a label is accepted.
 Validating a million rows took 1.37 to 2.00 s of CPU before these checks and 1.57 to 2.31 s with them (medians
 1.78 and 2.06; dev profile, seven alternating runs, load average about 50 on 32 cores). Scanning a record for
 line breaks once, and not each field, made no measurable difference at that noise.
+
+## A second pass
+
+Of about 100 further column names that bear on money, 60 were ignored, 16 of them dates such as `Posting date` or `Zahlungsdatum`. Adding those names
+would refuse ordinary exports, in which such a date is past. So a date is now also recognized by its value, and refused only if it lies in the
+future. Flags and amounts have no such value, and their lists stay incomplete.
+
+Two typed files were misread. `1,250.50` without quotes, in a row that omits its reference, paid 1.00. A row that was disabled with `#` was paid under a new id.
+`12,50` in such a row still pays 12.00, because refusing it would refuse every small whole amount with a two-digit reference.

@@ -10,7 +10,9 @@ use crate::table::{is_digits, is_leading_group};
 use crate::text::is_invisible;
 
 /// What exports write for a missing value or a failed formula.
-const PLACEHOLDERS: [&str; 15] = [
+const PLACEHOLDERS: [&str; 17] = [
+    "na",
+    "\\n",
     "nan",
     "null",
     "none",

@@ -58,6 +58,25 @@ impl<'a> Cell<'a> {
         }
     }
 
+    /// Returns whether this value and `next_field` look like an unquoted `1,250.50` or `12,00`. In a row
+    /// that omits its last field, the field count does not reveal that.
+    pub(super) fn may_continue_in(self, next_field: &[u8]) -> bool {
+        let is_continuation = || match next_field {
+            b"00" | b"000" => true,
+            [first, second, third, b'.', fraction @ ..] => {
+                fraction.len() <= DEFAULT_DECIMAL_PLACES
+                    && [first, second, third]
+                        .into_iter()
+                        .chain(fraction)
+                        .all(u8::is_ascii_digit)
+            }
+            _ => false,
+        };
+        (self.column_name, self.separator) == ("amount", b',')
+            && number::is_leading_group(self.text)
+            && is_continuation()
+    }
+
     /// Returns the text, or an error if the cell is empty.
     pub fn require_text(self) -> Result<&'a str, TableError> {
         match self.text {

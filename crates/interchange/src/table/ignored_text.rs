@@ -3,18 +3,21 @@
 
 use std::collections::BTreeSet;
 use std::io::BufRead;
+use std::time::Duration;
 
-use heronfield_protocol::Currency;
+use heronfield_protocol::{Currency, Timestamp};
 
 use super::header::Header;
 use super::record::RecordReader;
 use super::vocabulary::{Words, is_currency_label};
 use super::{Column, TableError};
 use crate::text::Quoted;
-use crate::time::parse_time;
+use crate::time::{DateOrder, parse_time};
 
 /// A row that moves or holds money has at least this many numbers: an account and an amount.
 const MIN_NUMBER_COUNT: usize = 2;
+/// A local time without an offset is read as UTC, and can then be this far in the future.
+const MAX_UTC_OFFSET: Duration = Duration::from_secs(14 * 3600);
 
 pub(super) struct IgnoredText {
     separator: u8,
@@ -35,6 +38,8 @@ struct IgnoredColumn {
     has_names: bool,
     /// Whether it has no name and follows a requested column, whose value may overflow into it.
     may_hold_overflow: bool,
+    /// A later value may state when to pay, whatever the language of the name is.
+    max_time: Option<Timestamp>,
 }
 
 impl IgnoredText {
@@ -42,6 +47,8 @@ impl IgnoredText {
         let is_requested = |index| header.field_indexes.contains(&Some(index));
         let has_address =
             (header.names.iter()).any(|name| Words::split_text(name).is_address_part());
+        let max_time = (columns.iter().any(|column| column.name == "amount"))
+            .then(|| Timestamp::read_clock().saturating_add(MAX_UTC_OFFSET));
         let ignored_columns = (header.names.iter().enumerate())
             .filter(|&(field_index, _)| !is_requested(field_index))
             .map(|(field_index, name)| IgnoredColumn {
@@ -55,6 +62,7 @@ impl IgnoredText {
                 may_hold_overflow: name.is_empty()
                     && header.separator == b','
                     && field_index.checked_sub(1).is_some_and(is_requested),
+                max_time: max_time.filter(|_| !Words::split_text(name).is_period_column()),
             });
         Self {
             separator: header.separator,
@@ -158,6 +166,12 @@ impl IgnoredText {
                     "the digits after an unquoted comma in the previous column"
                 }
                 _ if !has_currency && !column.has_names && is_currency_label(value) => "a currency",
+                _ if column
+                    .max_time
+                    .is_some_and(|time| is_time_after(value, time)) =>
+                {
+                    "when to pay"
+                }
                 _ => continue,
             };
             return Err(TableError::UnsupportedColumn {
@@ -169,6 +183,19 @@ impl IgnoredText {
         }
         Ok(())
     }
+}
+
+/// Returns whether `value` is a date, and after `time` in every reading. Bare digits are no date here,
+/// since an invoice number can look like one.
+fn is_time_after(value: &[u8], time: Timestamp) -> bool {
+    let mut numbers = value.split(|byte| !byte.is_ascii_digit());
+    if !numbers.any(|number| matches!(number, [b'2', _, _, _])) {
+        return false;
+    }
+    let text = String::from_utf8_lossy(value);
+    let readings =
+        [DateOrder::DayFirst, DateOrder::MonthFirst].map(|order| parse_time(&text, Some(order)));
+    readings.into_iter().flatten().min() > Some(time)
 }
 
 /// Returns whether `value` has only digits, and is not a date such as `20261215`.

@@ -180,6 +180,11 @@ impl<R: Read, const N: usize> TableReader<R, N> {
             if let Some(index) = field_index {
                 cell.set_text(self.records.get_field(index))?;
                 cell.may_be_truncated = field_index == open_field_index;
+                if cell.may_continue_in(self.records.get_field(index + 1)) {
+                    return Err(cell.create_error(
+                        "may continue after the comma; write the amount with a decimal point and no comma",
+                    ));
+                }
             }
         }
         let mut has_currency = false;

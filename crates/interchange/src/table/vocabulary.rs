@@ -11,7 +11,8 @@ const AMOUNT_COLUMNS: [&str; 3] = ["amount", "balance", "credit_limit"];
 /// The names that are read as `currency`. `Valuta` is absent because it is also a value date.
 const CURRENCY_NAMES: &str = "currency currencycode currencyiso isocurrency isocurrencycode ccy \
     ccycode curr cur crncy währung waehrung wahrung devise monnaie moneda divisa moeda waluta";
-const SCALE_TERMS: &str = "cents pence minorunits thousands millions lakhs crores 000s";
+const SCALE_TERMS: &str = "cents pence minorunits thousand thousands million millions lakhs crores 000s \
+    teur keur kusd tsd mio";
 /// Currency codes that are more likely to be a word or a name in free text.
 const HOMOGRAPH_CODES: [&str; 5] = ["ALL", "BOB", "CUP", "SOS", "TOP"];
 /// Further currency codes that are words or names in lower case.
@@ -20,7 +21,7 @@ const CURRENCY_SYMBOLS: [&str; 7] = ["$", "€", "£", "¥", "￥", "₹", "₩"
 /// The ends of column names that are descriptive, whatever terms they contain.
 const DESCRIPTIVE_SUFFIXES: &str = "accountname accountholder accountowner accountmanager approvedby \
     authorizedby authorisedby approvalid approvalnumber approvaldate incharge chargecode signoff \
-    maritalstatus";
+    maritalstatus accountdescription accountlabel";
 /// The last words of columns that name a person or an organization.
 const NAME_SUFFIXES: &str = "name by initials customer client supplier vendor company payee \
     beneficiary department dept team project";
@@ -83,17 +84,18 @@ const TOPICS: [Topic; 9] = [
     Topic {
         description: "whether the row is in effect",
         scope: &["amount", "balance"],
-        names: "state action active inactive enabled disabled valid test hold stop include",
+        names: "state action active inactive enabled disabled valid test hold stop include isactive \
+            istest testmode ishold holdflag pending confirmed released",
         terms: "status approved approval authorized authorised cancel cancelled canceled void voided \
             deleted rejected blocked frozen closed suspended onhold skip ignore exclude excluded \
-            draft dryrun",
+            draft dryrun revoked storno",
         term_pairs: ["payment transfer transaction account", "state"],
     },
     Topic {
         description: "whether to pay",
         scope: &["amount"],
         names: "pay send sent execute executed settled processed type",
-        terms: "paid donotpay duplicate holdid",
+        terms: "paid donotpay donotsend donotprocess duplicate holdid",
         term_pairs: ["payment transfer transaction txn tx entry", "type"],
     },
     Topic {
@@ -214,15 +216,21 @@ impl<'a> Words<'a> {
         self.contains_any(ADDRESS_TERMS)
     }
 
+    /// Returns whether a date under this name describes the period that is paid for.
+    pub(super) fn is_period_column(&self) -> bool {
+        self.contains_any("period month end through")
+    }
+
     pub(super) fn is_name_column(&self) -> bool {
         (NAME_SUFFIXES.split_whitespace()).any(|suffix| self.joined.ends_with(suffix))
     }
 
     /// Describes what this title states for all rows, apart from a currency.
     pub(super) fn find_title_topic(&self, columns: &[Column]) -> Option<&'static str> {
-        const DATE_TERMS: &str = "valuedate executiondate settlementdate paymentdate notbefore";
+        const DATE_TERMS: &str =
+            "valuedate executiondate settlementdate paymentdate notbefore duedate payon donotpay";
         let has_payments = columns.iter().any(|column| column.name == "amount");
-        if has_amounts(columns) && self.contains_any(SCALE_TERMS) {
+        if has_amounts(columns) && (self.contains_any(SCALE_TERMS) || self.text.contains(" '000")) {
             Some("the unit of the amounts")
         } else {
             (has_payments && self.contains_any(DATE_TERMS)).then_some("when to pay")

@@ -13,8 +13,9 @@ pub use amount::{RowAmount, UnresolvedAmount};
 use heronfield_protocol::{AccountId, Currency, OperationId, Reference, Timestamp};
 pub use submission::{SubmitError, prepare_rows, read_results, submit_rows, write_results};
 
-use crate::identity::{check_spreadsheet_id, derive_id};
+use crate::identity::{SpellingError, check_spreadsheet_id, derive_id};
 use crate::table::{Cell, Column, TableError, TableOptions, TableReader};
+use crate::text::Quoted;
 
 /// The largest number of transfers in one file. All of them are held in memory.
 pub const MAX_TRANSFER_COUNT: usize = 10_000_000;
@@ -128,7 +129,24 @@ pub fn read_rows(input: impl Read, options: TableOptions) -> Result<Vec<Transfer
             }
         }
     }
+    if let Some(row) = find_commented_row(&rows) {
+        errors.push_error(TableError::InvalidCell {
+            row_number: row.row_number,
+            column_name: "id",
+            reason: format!(
+                "{} {}",
+                Quoted(&row.source_id),
+                SpellingError::CommentMarker
+            ),
+        });
+    }
     errors.into_result().map(|()| rows)
+}
+
+/// `#17` is an ordinary id among others of that form, and a disabled row among ids such as `18`.
+fn find_commented_row(rows: &[TransferRow]) -> Option<&TransferRow> {
+    let has_marker = |row: &TransferRow| row.source_id.starts_with('#');
+    (rows.iter().find(|row| has_marker(row))).filter(|_| !rows.iter().all(has_marker))
 }
 
 /// `row_numbers` maps the ids seen so far to their rows.

@@ -98,10 +98,13 @@ fn refuse_filled_column_that_may_bear_on_money() {
             "an amount",
         ),
         (
-            "Status|payment_status|Approved?|Cancelled|On hold",
+            "Status|payment_status|Approved?|Cancelled|On hold|is_test|Pending|Storno",
             "whether the row",
         ),
-        ("Paid|Transaction type|hold_id", "whether to pay"),
+        (
+            "Paid|Transaction type|hold_id|Do not send",
+            "whether to pay",
+        ),
         (
             "credit_account.1|to_account|Beneficiary IBAN|CdtrAcct",
             "who pays",
@@ -137,6 +140,9 @@ fn refuse_title_that_changes_rows() {
     let file = build_file("amount", "5");
     for (title, expected) in [
         ("Amounts in thousands", "may state the unit"),
+        ("EUR '000", "may state the unit"),
+        ("in TEUR", "may state the unit"),
+        ("Due date: 2027-02-01", "may state when to pay"),
         ("Value date:,2027-02-01", "may state when to pay"),
         ("EUR and JPY payments", "names both EUR and JPY"),
     ] {
@@ -150,7 +156,8 @@ fn refuse_title_that_changes_rows() {
 
 #[test]
 fn ignore_descriptive_column_that_contains_monetary_term() {
-    let names = "Person in charge|Charge code|Sign-off|Approval ID|Approval date|Marital status";
+    let names = "Person in charge|Charge code|Sign-off|Approval ID|Approval date|Marital status|\
+        Credit account description";
     for name in names.split('|') {
         let text = build_file(&format!("amount,currency,{name}"), "5,EUR,x");
         assert_amount(&text, 500, "EUR");
@@ -187,4 +194,40 @@ fn ignore_word_or_name_that_equals_currency_code() {
         assert_eq!(resolve_first_amount(&text, "EUR"), Ok(Amount(500)));
     }
     assert_refusal(build_file("amount,Note", "5,JPY"), "may state a currency");
+}
+
+#[test]
+fn refuse_future_date_under_any_name() {
+    let build_dated_file =
+        |name, date| build_file(&format!("amount,currency,{name}"), &format!("5,EUR,{date}"));
+    let local_time = jiff::Timestamp::now() + jiff::SignedDuration::from_hours(13);
+    let local_time = local_time.strftime("%F %T").to_string();
+    for name in ["Booking date", "Zahlungsdatum", "支払日"] {
+        for date in [
+            "2999-01-31",
+            "31.01.2999 09:00",
+            "03/04/2999",
+            "Jan 31 2999",
+        ] {
+            assert_refusal(build_dated_file(name, date), "may state when to pay");
+        }
+        for value in ["2026-12-15", &local_time, "29990131", "2999-0131"] {
+            assert_amount(&build_dated_file(name, value), 500, "EUR");
+        }
+    }
+    assert_amount(&build_dated_file("Period end", "2999-01-31"), 500, "EUR");
+}
+
+#[test]
+fn refuse_unquoted_comma_in_amount_of_row_without_last_field() {
+    for values in ["1,250.50", "5,000", "12,00"] {
+        assert_refusal(
+            build_file("amount,reference", values),
+            "may continue after the comma",
+        );
+    }
+    for values in ["12,250", "12,7", "12,250.1001", "12.00,250.50"] {
+        let text = build_file("amount,reference", values);
+        assert_eq!(resolve_first_amount(&text, "EUR"), Ok(Amount(1200)));
+    }
 }

@@ -32,7 +32,7 @@ fn refuse_rewritten_ids() {
         ("cafe\u{301}", "normalization form C"),
         ("caf\u{fffd}|cafÃ©", "invalid in the file's encoding"),
         ("'1001|=\"1001\"|\"a\"", "includes the quote"),
-        ("#N/A|#REF!|nan|NULL|####", "placeholder"),
+        ("#N/A|#REF!|nan|NULL|NA|\\N|####", "placeholder"),
     ] {
         for id in ids.split('|') {
             assert_refusal(build_file(id), expected);
@@ -102,4 +102,10 @@ fn refuse_row_that_is_commented_out() {
     for id in ["# t1", "//t1", "-- t1"] {
         assert_refusal(build_file(id), "comment marker");
     }
+    let text = build_file("#17") + "18,2026-12-15,1,2,5,EUR,\n";
+    assert_refusal(
+        &text,
+        "row 2, column id: \"#17\" starts with a comment marker",
+    );
+    assert_eq!(read_file(text.replace("18", "#18")).unwrap().len(), 2);
 }

@@ -13,7 +13,7 @@ use heronfield_interchange::time::format_time;
 use heronfield_ledger::{HashSeed, Tables};
 use heronfield_protocol::money::format_minor_units;
 use heronfield_protocol::record::decode_records;
-use heronfield_protocol::{Currency, Digest, Event, Genesis, OperationId};
+use heronfield_protocol::{Command, Currency, Digest, Event, Genesis, OperationId};
 use heronfield_setup::accounts_file::read_accounts;
 use heronfield_setup::build_opening_tables;
 use heronfield_state::{OfflineError, StoredState};
@@ -138,7 +138,11 @@ fn audit_state(
             let Some(id) = searched_id else { return };
             for (index, record) in (first_index..).zip(decode_records(bytes).map_while(Result::ok))
             {
-                if matches!(&record.event, Event::Write(write) if write.id == id) {
+                // A tombstone would look like a second execution of the id.
+                if let Event::Write(write) = &record.event
+                    && write.id == id
+                    && write.command != Command::Tombstone
+                {
                     matches.push(describe_record(index, &record));
                 }
             }

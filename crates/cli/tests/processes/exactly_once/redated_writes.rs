@@ -57,7 +57,7 @@ fn pay_no_expired_uuid_v7_under_later_date() {
 
 #[test]
 fn pay_no_write_that_the_index_has_answered() {
-    let cluster = start_cluster("keep");
+    let mut cluster = start_cluster("keep");
     let client = cluster.connect_bank(1);
     let build_writes = |created_at, amounts: [i64; 2]| {
         [0, 1].map(|index| {
@@ -100,4 +100,10 @@ fn pay_no_write_that_the_index_has_answered() {
     let answers = send_with_new_index(&build_writes(future, [1, 2]));
     assert_eq!(list_results(&answers), [ResultCode::TooNew; 2]);
     assert_eq!(cluster.read_balance(2), "1000000000.02");
+
+    cluster.stop_replica(0);
+    let id = OperationId::from_u128(0);
+    let audit = format!("audit --config replica-0/replica.toml --find {id}");
+    let report = cluster.run_command(&audit).expect_success();
+    assert_eq!(report["matches"].as_array().unwrap().len(), 1, "{report}");
 }

@@ -11,12 +11,12 @@ use super::connection::Connection;
 use super::connections::TimerKind;
 use super::handle::{Arrival, Message};
 use super::liveness::{CHECK_INTERVAL, Liveness, Role, Verdict};
-use super::socket::enable_arrival_times;
+use super::socket::{enable_arrival_times, move_to_high_descriptor};
 use super::timer::{Timer, poll_events};
 use super::{ConnectionId, Connections, Handler};
-use crate::CloseReason;
 use crate::handshake::Established;
 use crate::mailbox::Mailbox;
+use crate::{CloseReason, ConnectionKind};
 
 /// The most bytes read from one replica per iteration.
 const READ_BUFFER_SIZE: usize = 128 * 1024;
@@ -188,6 +188,9 @@ impl<H: Handler> Driver<H> {
         mut established: Established,
         is_dialled: bool,
     ) -> Result<(), CloseReason> {
+        if established.link.peer.hello.kind == ConnectionKind::Consensus {
+            move_to_high_descriptor(&mut established.stream);
+        }
         let interest = Interest::READABLE | Interest::WRITABLE;
         self.poll
             .registry()

@@ -1,11 +1,25 @@
 //! The system calls that move a connection's bytes.
 
 use std::io::{self, IoSlice, IoSliceMut, Write};
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsRawFd, RawFd};
 use std::time::{Duration, Instant, SystemTime};
 
 use mio::net::TcpStream;
 use nix::sys::socket::{ControlMessageOwned, MsgFlags, recvmsg, setsockopt, sockopt};
+use rustix::process::{Resource, getrlimit};
+
+/// Above the descriptors of banks' connections, but low enough to keep the descriptor table small.
+const HIGH_DESCRIPTOR: u64 = 1 << 16;
+
+/// Moves `stream` to a high descriptor, if one is free. Linux closes a dead process's descriptors from
+/// the highest down, and 1,800 banks' sockets take 40 ms, so its remote end learns of a crash that much sooner.
+pub(super) fn move_to_high_descriptor(stream: &mut TcpStream) {
+    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let min_descriptor = HIGH_DESCRIPTOR.min(limit - limit / 64) as RawFd;
+    if let Ok(descriptor) = rustix::io::fcntl_dupfd_cloexec(&*stream, min_descriptor) {
+        *stream = descriptor.into();
+    }
+}
 
 /// Makes the kernel record when input arrives, for [`read_with_arrival_time`].
 pub(super) fn enable_arrival_times(stream: &TcpStream) -> io::Result<()> {

@@ -75,7 +75,7 @@ pub enum Participation {
     Following,
     /// It also accepts requests, votes and proposes.
     Voting,
-    /// Like `Voting`, but as leader it lets its blocks commit and then hands over.
+    /// Like `Voting`, but as leader it stops proposing and then hands over.
     Stopping,
 }
 

@@ -47,8 +47,14 @@ impl Consensus {
 
     pub(super) fn find_reason_to_suspect(&self, now: Now) -> Option<&'static str> {
         if self.is_leader() {
-            let is_stopping =
-                self.participation == Participation::Stopping && !self.has_uncommitted_proposal();
+            // Once its last block is prepared, the followers' commit votes precede their timeouts.
+            let prepared = self
+                .view
+                .prepared
+                .as_ref()
+                .map(|prepared| prepared.statement.0);
+            let is_stopping = self.participation == Participation::Stopping
+                && self.get_last_vote_in_view() == prepared;
             return match self.signer.can_propose() {
                 true => is_stopping.then_some("it is stopping"),
                 false => Some("it has restarted in its own view"),

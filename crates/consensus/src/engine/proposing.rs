@@ -26,12 +26,6 @@ impl Consensus {
         {}
     }
 
-    /// Returns whether this replica has a proposal in the current view that is not committed.
-    pub(super) fn has_uncommitted_proposal(&self) -> bool {
-        self.get_last_vote_in_view()
-            .is_some_and(|block| block.height > self.commit_target.height)
-    }
-
     fn propose_block(&mut self, now: Now) -> Option<()> {
         let last_proposal = self.get_last_vote_in_view();
         let parent = match last_proposal {

@@ -69,6 +69,7 @@ impl SlownessDetector {
         };
         let count = std::mem::take(&mut self.operation_count);
         let is_fast = self.slow_times.get(&self.leader) == Some(&Duration::ZERO);
+        self.was_slow_as_follower &= !is_fast;
         self.load = smooth_rate(self.load, count, SLOW_DURATION);
         self.fast_load = smooth_rate(
             self.fast_load,

@@ -150,7 +150,7 @@ impl Replica {
                 self.inputs
                     .extend(events.into_iter().map(OrderingInput::State));
             }
-            OrderingAction::Refuse(_) => {}
+            OrderingAction::Refuse(_) | OrderingAction::NotifyBanks(_) => {}
             OrderingAction::Exit => output.has_exited = true,
         }
     }

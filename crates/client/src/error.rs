@@ -89,7 +89,6 @@ fn describe_refusal(reason: Option<RefusalReason>) -> &'static str {
     match reason {
         None => "",
         Some(RefusalReason::NotReady) => "; the last refusal was not_ready",
-        Some(RefusalReason::NotLeader) => "; the leader changed",
         Some(RefusalReason::Busy) => "; the last refusal was busy",
         Some(RefusalReason::InvalidExpiry) => {
             "; the last refusal was invalid_expiry (check this machine's clock)"

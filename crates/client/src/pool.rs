@@ -41,7 +41,6 @@ pub struct ClientPool(Arc<PoolState>);
 
 struct PoolState {
     genesis: Genesis,
-    committee: Committee,
     cluster: ClusterParameters,
     origin: Instant,
     threads: Vec<(LoopHandle<Command>, ThreadGuard)>,
@@ -66,7 +65,6 @@ impl ClientPool {
             .collect::<Result<_, ConfigError>>()?;
         let cluster = ClusterParameters::from(&genesis);
         Ok(Self(Arc::new(PoolState {
-            committee: genesis.build_committee(),
             genesis,
             cluster,
             origin,
@@ -82,7 +80,7 @@ impl ClientPool {
         let session_id = SessionId(rand::random());
         let replicas = self.build_dial_options(config, &key, session_id)?;
         let session = Box::new(Session::new(
-            self.0.cluster,
+            self.0.cluster.clone(),
             config.bank_id,
             session_id,
             key,
@@ -104,7 +102,7 @@ impl ClientPool {
                 session,
                 shared: shared.clone(),
                 queries: Box::new(QueryTable::new(
-                    self.0.committee.clone(),
+                    self.get_committee().clone(),
                     config.spare_feed_replica_count,
                 )),
                 replicas,
@@ -125,8 +123,10 @@ impl ClientPool {
         key: &SigningKey,
         session_id: SessionId,
     ) -> Result<Vec<DialOptions>, ConfigError> {
-        let (configured_count, expected_count) =
-            (config.replicas.len(), self.0.cluster.replica_count);
+        let (configured_count, expected_count) = (
+            config.replicas.len(),
+            self.get_committee().get_replica_count(),
+        );
         if configured_count != expected_count {
             return Err(ConfigError::ReplicaCount {
                 configured_count,
@@ -138,13 +138,13 @@ impl ClientPool {
             bank_id: config.bank_id.0,
             session_id: session_id.0,
         };
-        let hello = Hello::new(self.0.cluster.cluster_id.0.0, kind);
+        let hello = Hello::new(self.get_committee().get_cluster_id().0.0, kind);
         let replicas = config.replicas.iter().zip(&self.0.genesis.replicas);
         Ok(Vec::from_iter((0..).map(ReplicaIndex).zip(replicas).map(
             |(index, (endpoint, replica))| {
                 let session_key = SessionKey::derive_from_bank_key(
                     key,
-                    self.0.cluster.cluster_id,
+                    self.get_committee().get_cluster_id(),
                     session_id,
                     index,
                 );
@@ -172,7 +172,7 @@ impl ClientPool {
 
     /// Returns the replica set of the cluster.
     pub fn get_committee(&self) -> &Committee {
-        &self.0.committee
+        &self.0.cluster.committee
     }
 
     /// Returns the monotonic time that the sessions use.

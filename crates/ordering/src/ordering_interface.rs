@@ -4,7 +4,7 @@ use heronfield_consensus::{VerificationJob, VerificationResult};
 use heronfield_pipeline::{StateCommand, StateEvent};
 use heronfield_protocol::authenticator::SessionCredential;
 use heronfield_protocol::bank_message::AddressedMessage;
-use heronfield_protocol::{PeerMessage, ReplicaIndex, VerifiedRequest};
+use heronfield_protocol::{BankMessage, PeerMessage, ReplicaIndex, VerifiedRequest};
 
 use crate::{Persisted, WalCommand};
 
@@ -50,6 +50,8 @@ pub enum OrderingAction {
     Broadcast(PeerMessage),
     /// Send refusals to banks.
     Refuse(Vec<AddressedMessage>),
+    /// Send a message to every connected bank.
+    NotifyBanks(BankMessage),
     /// Run a job on another thread, and return its result as [`OrderingInput::Verified`].
     Verify(VerificationJob),
     /// Queue a command for the WAL stage.

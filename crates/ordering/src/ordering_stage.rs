@@ -16,7 +16,7 @@ use heronfield_consensus::{
 };
 use heronfield_pipeline::{StateCommand, StateEvent};
 use heronfield_protocol::status::{Phase, RecoveryProgress};
-use heronfield_protocol::{Height, Now, PeerMessage, ReplicaIndex};
+use heronfield_protocol::{BankMessage, Height, Now, PeerMessage, ReplicaIndex, View};
 
 use crate::execution_feed::ExecutionFeed;
 use crate::handshake::Handshake;
@@ -48,6 +48,8 @@ pub struct OrderingStage {
     alarms: BTreeMap<&'static str, String>,
     next_view_change_request_at: Duration,
     stop_deadline: Option<Duration>,
+    /// The view whose leader proposes next, as of the last flush.
+    proposing_view: View,
 }
 
 impl OrderingStage {
@@ -71,6 +73,7 @@ impl OrderingStage {
             alarms: BTreeMap::new(),
             next_view_change_request_at: Duration::ZERO,
             stop_deadline: None,
+            proposing_view: View::default(),
         }
     }
 
@@ -112,6 +115,7 @@ impl OrderingStage {
         self.consensus.advance_protocol(now);
         self.feed_state(now, actions);
         self.request_view_change(now);
+        self.announce_leader_change(actions);
         self.flush_outbox(actions);
         let truncation_height = self.truncation_height.take();
         if let Some((record, entry, byte_count)) =
@@ -332,6 +336,20 @@ impl OrderingStage {
                 && lag <= self.config.window_block_count
                 && feed.get_next_height() >= self.consensus.get_tail_start_height()
         })
+    }
+
+    /// Tells the banks when this replica starts or stops being the next to propose. That is known a round
+    /// trip before the view changes, so their direct requests arrive in time for the first blocks.
+    fn announce_leader_change(&mut self, actions: &mut Vec<OrderingAction>) {
+        let is_leader = |view| self.consensus.get_committee().get_leader(view) == self.index;
+        let view = match self.consensus.compute_fence() {
+            view if is_leader(view) && self.stop_deadline.is_some() => view.get_next(),
+            view => view,
+        };
+        let previous_view = std::mem::replace(&mut self.proposing_view, view);
+        if view != previous_view && (is_leader(view) || is_leader(previous_view)) {
+            actions.push(OrderingAction::NotifyBanks(BankMessage::LeaderChange(view)));
+        }
     }
 
     /// Asks for the view to end if only the fence keeps this replica from voting.

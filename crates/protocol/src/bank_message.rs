@@ -17,6 +17,9 @@ pub enum BankMessage {
         /// Why it was not accepted.
         reason: RefusalReason,
     },
+    /// The view whose leader proposes next. A replica sends it to all banks when it starts or stops
+    /// being that leader. It is only a hint.
+    LeaderChange(View),
 }
 
 /// The outcomes of a request. Honest replicas send identical bytes for one execution.
@@ -41,8 +44,6 @@ pub enum RefusalReason {
     InvalidExpiry,
     /// The signature is invalid, or the request names another bank than the connection does.
     Unauthorized,
-    /// The request is direct, and this replica is not proposing. It keeps the request all the same.
-    NotLeader,
 }
 
 /// A [`BankMessage`] with its destination.

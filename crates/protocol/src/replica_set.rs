@@ -1,5 +1,7 @@
 //! A set of replicas as a bit mask.
 
+use std::ops::Sub;
+
 use crate::ReplicaIndex;
 use crate::compact::{Compact, FormatError, Output};
 use crate::genesis::MAX_REPLICA_COUNT;
@@ -33,9 +35,23 @@ impl ReplicaSet {
         self.0.count_ones() as usize
     }
 
+    /// Returns the members in index order.
+    pub fn list_replicas(self) -> impl Iterator<Item = ReplicaIndex> {
+        let end_index = (u128::BITS - self.0.leading_zeros()) as u16;
+        ((0..end_index).map(ReplicaIndex)).filter(move |&replica| self.contains_replica(replica))
+    }
+
     /// Returns whether there is no member.
     pub fn is_empty(self) -> bool {
         self.0 == 0
+    }
+}
+
+impl Sub for ReplicaSet {
+    type Output = Self;
+
+    fn sub(self, other: Self) -> Self {
+        Self(self.0 & !other.0)
     }
 }
 

@@ -84,15 +84,17 @@ impl RawClient {
         };
         let targets = list_dial_options(&self.genesis, addresses, tls_key, hello, limits).unwrap();
         let answers = query_each(targets, frame, Duration::from_secs(5)).unwrap();
-        Vec::from_iter(answers.into_iter().map(|answer| {
-            match answer.map(|bytes| decode_value(&bytes).unwrap()) {
+        let answers = answers.into_iter().map(|answer| {
+            Some(match answer.map(|bytes| decode_value(&bytes).unwrap()) {
                 Ok(BankMessage::Reply(reply)) => {
                     Answer::Executed(decode_outcomes(&reply.payload, 1).unwrap()[0].result)
                 }
                 Ok(BankMessage::Refusal { reason, .. }) => Answer::Refused(reason),
+                Ok(BankMessage::LeaderChange(_)) => return None,
                 Err(_) => Answer::Disconnected,
-            }
-        }))
+            })
+        });
+        Option::from_iter(answers).unwrap_or_else(|| self.send_frame(tls_key, kind, frame))
     }
 }
 

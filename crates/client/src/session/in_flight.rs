@@ -3,12 +3,15 @@
 use std::time::Duration;
 
 use heronfield_protocol::request::REQUEST_OVERHEAD_BYTES;
-use heronfield_protocol::{Digest, Now, RefusalReason, ReplicaIndex, Request, Route, Timestamp};
+use heronfield_protocol::{
+    Digest, Now, RefusalReason, ReplicaIndex, ReplicaSet, Request, Route, Timestamp,
+};
 
+use super::Action;
+use super::leaders::LeaderTracker;
 use super::queue::Submissions;
 use super::reply_quorum::ReplyQuorum;
 use super::retry_timer::MAX_RETRY_INTERVAL;
-use super::routing::Router;
 
 /// A request can be lost without evidence. So when nothing is answered for this long beyond the retry
 /// timeout, the oldest batch is signed again, and then whenever its age has doubled.
@@ -17,26 +20,34 @@ pub(super) const PROBE_DELAY: Duration = Duration::from_secs(3);
 /// The newest request of a batch.
 pub(super) struct Attempt {
     pub request: Request,
-    /// The only receiver of the request, until a direct one is overdue.
-    pub leader: Option<ReplicaIndex>,
+    /// Whether the request is direct and was never overdue, so that followers need no copy.
+    pub is_for_leader: bool,
+    /// The replicas to which the request was sent on their current connection.
+    receivers: ReplicaSet,
     pub signed_at: Duration,
+    /// The retry timeout at that time. A broadcast that waited for a view change inflates later ones.
+    timeout: Duration,
     /// When the request was signed, or last sent again to more than f replicas.
     queued_at: Duration,
     /// The replicas that have replied, or that may have executed the request while disconnected. A
     /// replica replies only once.
-    finished_replicas: Vec<ReplicaIndex>,
+    finished_replicas: ReplicaSet,
+    has_reply: bool,
     /// The replicas that have refused the request since it was last sent to them.
     refusals: Vec<(ReplicaIndex, RefusalReason)>,
 }
 
 impl Attempt {
-    pub(super) fn new(request: Request, leader: Option<ReplicaIndex>, now: Duration) -> Self {
+    pub(super) fn new(request: Request, timeout: Duration, now: Duration) -> Self {
         Self {
+            is_for_leader: request.get_header().route.is_direct(),
             request,
-            leader,
+            receivers: ReplicaSet::default(),
             signed_at: now,
+            timeout,
             queued_at: now,
-            finished_replicas: Vec::new(),
+            finished_replicas: ReplicaSet::default(),
+            has_reply: false,
             refusals: Vec::new(),
         }
     }
@@ -61,49 +72,76 @@ impl Attempt {
         matching.count()
     }
 
-    /// Returns the connected replicas that lack the request, which the caller sends to them.
-    pub(super) fn take_receivers(&mut self, router: &Router, now: Duration) -> Vec<ReplicaIndex> {
-        let (leader, refusals) = (self.leader.take(), std::mem::take(&mut self.refusals));
-        let receivers = Vec::from_iter(router.list_connected().filter(|&replica| {
-            leader.is_some_and(|leader| leader != replica)
-                || refusals.iter().any(|refusal| refusal.0 == replica)
-        }));
-        if receivers.len() > router.get_fault_limit() {
+    pub(super) fn record_disconnection(&mut self, replica: ReplicaIndex) {
+        self.receivers.remove_replica(replica);
+        self.refusals.retain(|refusal| refusal.0 != replica);
+    }
+
+    /// Makes the request due at the followers, and again at the replicas that have refused it.
+    pub(super) fn record_retry(&mut self, fault_limit: usize, now: Duration) {
+        if std::mem::take(&mut self.is_for_leader) || self.refusals.len() > fault_limit {
             self.queued_at = now;
         }
-        receivers
+        for (replica, _) in self.refusals.drain(..) {
+            self.receivers.remove_replica(replica);
+        }
+    }
+
+    /// Sends the request to the connected replicas that need it and lack it.
+    pub(super) fn send_copies<Token>(
+        &mut self,
+        leaders: &LeaderTracker,
+        actions: &mut Vec<Action<Token>>,
+    ) {
+        let targets = match self.is_for_leader {
+            true => leaders.find_direct_receivers(),
+            false => leaders.get_connected(),
+        };
+        for replica in (targets - self.receivers).list_replicas() {
+            self.receivers.insert_replica(replica);
+            actions.push(Action::Send(replica, self.request.clone()));
+        }
     }
 
     /// Returns whether the request is direct and at most f of its repliers are connected.
-    pub(super) fn lacks_repliers(&self, router: &Router) -> bool {
-        let route = self.get_route();
-        let repliers = (router.list_connected()).filter(|&replica| route.has_replier(replica));
-        route.is_direct() && repliers.count() <= router.get_fault_limit()
+    pub(super) fn lacks_repliers(&self, leaders: &LeaderTracker) -> bool {
+        let (route, connected) = (self.get_route(), leaders.get_connected().list_replicas());
+        let repliers = connected.filter(|&replica| route.has_replier(replica));
+        route.is_direct() && repliers.count() <= leaders.get_committee().get_fault_limit()
     }
 
     /// Returns whether only the leader has the request, for less than `timeout` and with no sign of failure.
-    pub(super) fn is_on_time(&self, router: &Router, timeout: Duration, now: Duration) -> bool {
-        now < self.signed_at + timeout
+    pub(super) fn is_on_time(&self, leaders: &LeaderTracker, now: Duration) -> bool {
+        self.is_for_leader
+            && now < self.signed_at + self.timeout
             && self.refusals.is_empty()
-            && !self.lacks_repliers(router)
-            && self
-                .leader
-                .is_some_and(|leader| router.is_connected(leader))
+            && !self.lacks_repliers(leaders)
     }
 
     /// Returns whether an overdue request cannot be expected to get its reply quorum. The newest
     /// answered request of the session was signed at `answered_until`.
-    pub(super) fn is_lost(&self, router: &Router, answered_until: Duration, now: Now) -> bool {
+    pub(super) fn is_lost(
+        &self,
+        leaders: &LeaderTracker,
+        answered_until: Duration,
+        now: Now,
+    ) -> bool {
+        let fault_limit = leaders.get_committee().get_fault_limit();
         // Replicas order the requests that they accept from one bank first in, first out.
-        let is_overtaken = self.leader.is_none()
+        let is_overtaken = !self.is_for_leader
             && self.queued_at < answered_until
-            && self.refusals.len() <= router.get_fault_limit();
-        // A direct request has only one spare replier.
-        let has_lost_replier = self.get_route().is_direct() && !self.finished_replicas.is_empty();
+            && self.refusals.len() <= fault_limit;
         is_overtaken
-            || has_lost_replier
-            || self.lacks_repliers(router)
-            || self.is_expired(router.get_fault_limit(), now)
+            || self.get_route().is_direct() && self.may_have_lost_replies(fault_limit)
+            || self.lacks_repliers(leaders)
+            || self.is_expired(fault_limit, now)
+    }
+
+    /// Returns whether the request may have executed although too few replies will arrive. A direct request
+    /// has only one spare replier, so one reply is evidence.
+    fn may_have_lost_replies(&self, fault_limit: usize) -> bool {
+        self.finished_replicas.count_replicas() > fault_limit
+            || self.has_reply && self.get_route().is_direct()
     }
 
     /// Returns whether the bank's clock or an honest replica finds the request's `expires_at` invalid.
@@ -149,20 +187,21 @@ impl<Token> InFlightBatch<Token> {
             .map(|attempt| (attempt.1, attempt.2))
     }
 
-    /// Records that `replica` may not reply to the newest request any more. Once more than f may not,
-    /// the others get one short period of the timer, whatever latency an outage has left behind.
+    /// Records that `replica` may not reply to the newest request any more. Once that suggests that the
+    /// request has executed, the other repliers get half a period of the timer.
     pub(super) fn record_finished_replica(
         &mut self,
         replica: ReplicaIndex,
+        has_replied: bool,
         fault_limit: usize,
         now: Duration,
     ) {
         let attempt = &mut self.attempt;
-        if attempt.get_route().has_replier(replica) && !attempt.finished_replicas.contains(&replica)
-        {
-            attempt.finished_replicas.push(replica);
-            if attempt.leader.is_none() && attempt.finished_replicas.len() == fault_limit + 1 {
-                self.retry_at = now + MAX_RETRY_INTERVAL / 2;
+        if attempt.get_route().has_replier(replica) && !attempt.may_have_lost_replies(fault_limit) {
+            attempt.finished_replicas.insert_replica(replica);
+            attempt.has_reply |= has_replied;
+            if attempt.may_have_lost_replies(fault_limit) && !attempt.is_for_leader {
+                self.retry_at = now + attempt.timeout.min(MAX_RETRY_INTERVAL) / 2;
             }
         }
     }
@@ -178,7 +217,7 @@ impl<Token> InFlightBatch<Token> {
     ) -> bool {
         let signed_at = self.attempt.signed_at;
         let has_age_doubled = now - signed_at >= signed_at - self.get_first_signing_time();
-        self.attempt.finished_replicas.len() > fault_limit
+        self.attempt.may_have_lost_replies(fault_limit)
             || has_age_doubled && silence.min(now - signed_at) >= retry_timeout + PROBE_DELAY
     }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use heronfield_protocol::outcome::decode_outcomes;
-use heronfield_protocol::{BankMessage, ClusterId, Genesis, Outcome, ReplicaIndex, Request};
+use heronfield_protocol::{BankMessage, Committee, Genesis, Outcome, ReplicaIndex, Request};
 
 #[cfg(doc)]
 use super::Session;
@@ -29,12 +29,10 @@ impl Default for Limits {
 }
 
 /// What a session needs to know about the cluster.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct ClusterParameters {
-    /// The digest of the genesis file.
-    pub cluster_id: ClusterId,
-    /// n = 3f+1.
-    pub replica_count: usize,
+    /// The replicas and their quorum sizes.
+    pub committee: Committee,
     /// How far `expires_at` may be ahead of a block.
     pub max_request_lifetime: Duration,
 }
@@ -42,8 +40,7 @@ pub struct ClusterParameters {
 impl From<&Genesis> for ClusterParameters {
     fn from(genesis: &Genesis) -> Self {
         Self {
-            cluster_id: genesis.compute_cluster_id(),
-            replica_count: genesis.replicas.len(),
+            committee: genesis.build_committee(),
             max_request_lifetime: genesis.parameters.get_max_request_lifetime(),
         }
     }
@@ -52,7 +49,7 @@ impl From<&Genesis> for ClusterParameters {
 /// An event for [`Session::handle_input`].
 #[derive(Clone, Debug)]
 pub enum Input {
-    /// The connection to a replica opened. It gets every request that is not for the leader alone.
+    /// The connection to a replica opened.
     Connected(ReplicaIndex),
     /// The connection to a replica closed.
     Disconnected(ReplicaIndex),

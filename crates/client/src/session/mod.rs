@@ -12,6 +12,7 @@
 
 mod in_flight;
 mod interface;
+mod leaders;
 mod pacer;
 mod queue;
 mod reply_quorum;
@@ -28,12 +29,13 @@ use bytes::Bytes;
 use heronfield_protocol::authenticator::{SessionCredential, SessionKey};
 use heronfield_protocol::{
     BankId, BankMessage, Compact, Digest, Now, PublicKey, RefusalReason, ReplicaIndex, Reply,
-    Request, RequestHeader, Route, SessionId, SigningKey, Timestamp,
+    Request, RequestHeader, Route, SessionId, SigningKey, Timestamp, View,
 };
 use parking_lot::Mutex;
 
 use self::in_flight::{Attempt, InFlightBatch, PROBE_DELAY};
 pub use self::interface::{Action, ClusterParameters, Completion, Input, Limits};
+use self::leaders::LeaderTracker;
 use self::pacer::Pacer;
 use self::queue::Batch;
 pub(crate) use self::queue::BatchQueue;
@@ -59,6 +61,7 @@ pub struct Session<Token> {
     timeout: Duration,
     /// The nonce of the next request.
     request_count: u64,
+    leaders: LeaderTracker,
     router: Router,
     /// Shared with callers on other threads. It is never locked while a request is signed.
     queue: Arc<Mutex<BatchQueue<Token>>>,
@@ -84,13 +87,13 @@ impl<Token> Session<Token> {
         key: SigningKey,
         limits: Limits,
     ) -> Self {
-        let replicas = (0..).map(ReplicaIndex).take(cluster.replica_count);
+        let committee = &cluster.committee;
+        let derive_key = |replica| {
+            SessionKey::derive_from_bank_key(&key, committee.get_cluster_id(), session_id, replica)
+        };
         Self {
-            session_keys: replicas
-                .map(|replica| {
-                    SessionKey::derive_from_bank_key(&key, cluster.cluster_id, session_id, replica)
-                })
-                .collect(),
+            session_keys: committee.list_replicas().map(derive_key).collect(),
+            leaders: LeaderTracker::new(committee.clone()),
             cluster,
             bank_id,
             session_id,
@@ -98,7 +101,7 @@ impl<Token> Session<Token> {
             key,
             timeout: limits.timeout,
             request_count: 0,
-            router: Router::new(cluster.replica_count),
+            router: Router::new(session_id.0),
             queue: Arc::new(Mutex::new(BatchQueue::new(limits))),
             pacer: Pacer::default(),
             in_flight: Vec::new(),
@@ -134,8 +137,14 @@ impl<Token> Session<Token> {
         self.last_input_at = now.monotonic;
         match input {
             Input::Connected(replica) => self.record_connection(replica, now.monotonic, actions),
-            Input::Disconnected(replica) => self.record_disconnection(replica, now.monotonic),
+            Input::Disconnected(replica) => {
+                self.record_disconnection(replica, now.monotonic, actions)
+            }
+            Input::Message(replica, BankMessage::LeaderChange(view)) => {
+                self.record_view(replica, view, actions)
+            }
             Input::Message(replica, BankMessage::Reply(reply)) => {
+                self.record_view(replica, reply.view, actions);
                 self.count_reply(replica, reply, now.monotonic, actions)
             }
             Input::Message(
@@ -204,30 +213,54 @@ impl<Token> Session<Token> {
         self.request_count
     }
 
-    /// Sends `replica`, which has just connected, every request that is not for the leader alone.
+    fn get_fault_limit(&self) -> usize {
+        self.cluster.committee.get_fault_limit()
+    }
+
+    fn send_copies(&mut self, actions: &mut Vec<Action<Token>>) {
+        for batch in &mut self.in_flight {
+            batch.attempt.send_copies(&self.leaders, actions);
+        }
+    }
+
     fn record_connection(
         &mut self,
         replica: ReplicaIndex,
         now: Duration,
         actions: &mut Vec<Action<Token>>,
     ) {
-        self.router.set_connected(replica, true);
-        let fault_limit = self.router.get_fault_limit();
+        self.leaders.record_connection(replica);
+        let fault_limit = self.get_fault_limit();
         for batch in &mut self.in_flight {
-            if batch.attempt.leader.is_none() {
-                batch.record_finished_replica(replica, fault_limit, now);
-                actions.push(Action::Send(replica, batch.attempt.request.clone()));
-            }
+            batch.record_finished_replica(replica, false, fault_limit, now);
         }
+        self.send_copies(actions);
     }
 
-    /// Ends the timer of each direct request that has lost its leader or its reply quorum.
-    fn record_disconnection(&mut self, replica: ReplicaIndex, now: Duration) {
-        self.router.set_connected(replica, false);
+    fn record_disconnection(
+        &mut self,
+        replica: ReplicaIndex,
+        now: Duration,
+        actions: &mut Vec<Action<Token>>,
+    ) {
+        self.leaders.record_disconnection(replica);
+        self.router.replace_replier(replica, &self.leaders);
         for batch in &mut self.in_flight {
-            if batch.attempt.leader == Some(replica) || batch.attempt.lacks_repliers(&self.router) {
+            batch.attempt.record_disconnection(replica);
+            if batch.attempt.lacks_repliers(&self.leaders) {
                 batch.retry_at = now;
             }
+        }
+        self.send_copies(actions);
+    }
+
+    fn record_view(&mut self, replica: ReplicaIndex, view: View, actions: &mut Vec<Action<Token>>) {
+        let previous_leader = self.leaders.get_confirmed_leader();
+        if self.leaders.record_view(replica, view) {
+            if self.leaders.get_confirmed_leader() != previous_leader {
+                self.router.replace_replier(previous_leader, &self.leaders);
+            }
+            self.send_copies(actions);
         }
     }
 
@@ -238,16 +271,12 @@ impl<Token> Session<Token> {
         reason: RefusalReason,
         now: Duration,
     ) {
-        let fault_limit = self.router.get_fault_limit();
-        let Some(batch) = self.in_flight.iter_mut().find(|batch| {
-            batch.attempt.request.get_digest() == request_digest
-                && batch
-                    .attempt
-                    .leader
-                    .map_or(reason != RefusalReason::NotLeader, |leader| {
-                        leader == replica
-                    })
-        }) else {
+        let fault_limit = self.get_fault_limit();
+        let Some(batch) = self
+            .in_flight
+            .iter_mut()
+            .find(|batch| batch.attempt.request.get_digest() == request_digest)
+        else {
             return;
         };
         batch.last_refusal = Some(reason);
@@ -256,7 +285,7 @@ impl<Token> Session<Token> {
             if refusal_count > fault_limit {
                 self.window.record_busy_refusal();
             }
-        } else if batch.attempt.leader.is_some() {
+        } else if batch.attempt.is_for_leader && self.leaders.find_leader() == Some(replica) {
             batch.retry_at = now;
         }
     }
@@ -268,7 +297,6 @@ impl<Token> Session<Token> {
         now: Duration,
         actions: &mut Vec<Action<Token>>,
     ) {
-        self.router.record_view(replica, reply.view);
         let find_attempt = |(index, batch): (usize, &InFlightBatch<Token>)| {
             Some((index, batch.find_attempt(reply.request_digest)?))
         };
@@ -277,11 +305,11 @@ impl<Token> Session<Token> {
         else {
             return;
         };
-        let fault_limit = self.router.get_fault_limit();
+        let fault_limit = self.get_fault_limit();
         let batch = &mut self.in_flight[index];
         let is_newest_attempt = reply.request_digest == batch.attempt.request.get_digest();
         if is_newest_attempt {
-            batch.record_finished_replica(replica, fault_limit, now);
+            batch.record_finished_replica(replica, true, fault_limit, now);
         }
         if self.in_flight[index]
             .quorum
@@ -294,11 +322,9 @@ impl<Token> Session<Token> {
         let latency = now - signed_at;
         let is_broadcast = !route.is_direct();
         if is_broadcast {
-            self.router.record_broadcast(
-                batch.quorum.list_senders(&reply.payload),
-                self.session_id.0.wrapping_add(self.request_count),
-                latency,
-            );
+            let repliers = batch.quorum.find_senders(&reply.payload);
+            self.router
+                .record_broadcast(repliers, latency, &self.leaders);
         } else if latency < PROBE_DELAY {
             // A longer latency is that of an outage, which says nothing about the route.
             self.router.record_direct_latency(latency);
@@ -334,7 +360,7 @@ impl<Token> Session<Token> {
             self.window.record_timeout();
             let cause = OutcomeUnknown::Timeout {
                 timeout,
-                connected_count: self.router.list_connected().count(),
+                connected_count: self.leaders.get_connected().count_replicas(),
                 last_refusal: batch.last_refusal,
             };
             push_completion(batch.submissions, Err(cause.into()), actions);
@@ -361,34 +387,40 @@ impl<Token> Session<Token> {
     }
 
     fn retry_batch(&mut self, index: usize, now: Now, actions: &mut Vec<Action<Token>>) {
-        let (fault_limit, silence) = (self.router.get_fault_limit(), self.get_silence());
+        let (fault_limit, silence) = (self.get_fault_limit(), self.get_silence());
         let retry_timeout = self.retry_timer.get_timeout();
         let batch = &mut self.in_flight[index];
         batch.expiry_count = batch.expiry_count.saturating_add(1);
         batch.retry_at = now.monotonic + self.retry_timer.get_interval(batch.expiry_count);
-        if (batch.attempt).is_on_time(&self.router, retry_timeout, now.monotonic) {
+        if (batch.attempt).is_on_time(&self.leaders, now.monotonic) {
             // The latency is high. The oldest request suffices to expose a leader that drops them, and
             // copies of the others would keep a full link of the bank full.
             if index > 0 {
                 return;
             }
-        } else if batch.attempt.leader.is_some() {
+        } else if batch.attempt.is_for_leader {
             self.router.forget_route();
         }
         let needs_new_request = batch
             .attempt
-            .is_lost(&self.router, self.answered_until, now)
+            .is_lost(&self.leaders, self.answered_until, now)
             || index == 0 && batch.needs_probe(fault_limit, silence, retry_timeout, now.monotonic);
         let (request, max_expires_at) = (batch.attempt.request.clone(), batch.max_expires_at);
         if !needs_new_request {
-            for replica in (batch.attempt).take_receivers(&self.router, now.monotonic) {
-                actions.push(Action::Send(replica, request.clone()));
-            }
+            batch.attempt.record_retry(fault_limit, now.monotonic);
+            batch.attempt.send_copies(&self.leaders, actions);
         } else if batch.is_past_max_expiry(fault_limit, now) {
             batch.deadline = now.monotonic;
         } else {
             let (payload, count) = (request.get_payload(), request.get_operation_count());
-            let attempt = self.send_request(payload, count, max_expires_at, None, now, actions);
+            let attempt = self.send_request(
+                payload,
+                count,
+                max_expires_at,
+                Route::BROADCAST,
+                now,
+                actions,
+            );
             self.in_flight[index].replace_attempt(attempt);
         }
     }
@@ -423,15 +455,10 @@ impl<Token> Session<Token> {
     fn send_batches(&mut self, now: Now, actions: &mut Vec<Action<Token>>) {
         while let Some(batch) = self.pop_due_batch(now.monotonic) {
             let (payload, count) = (batch.payload.as_bytes(), batch.operation_count);
-            let direct_route = self.router.choose_direct_route(payload.len());
-            let attempt = self.send_request(
-                payload,
-                count,
-                batch.max_expires_at,
-                direct_route,
-                now,
-                actions,
-            );
+            let replica_count = self.cluster.committee.get_replica_count();
+            let route = self.router.choose_route(payload.len(), replica_count);
+            let attempt =
+                self.send_request(payload, count, batch.max_expires_at, route, now, actions);
             let oldest_age = self.in_flight.first().map_or(Duration::ZERO, |oldest| {
                 now.monotonic - oldest.get_first_signing_time()
             });
@@ -452,25 +479,19 @@ impl<Token> Session<Token> {
         }
     }
 
-    /// Signs a new request and sends it to the leader of `direct_route`, or else to all replicas.
     fn send_request(
         &mut self,
         payload: &[u8],
         operation_count: usize,
         max_expires_at: Option<Timestamp>,
-        direct_route: Option<(ReplicaIndex, Route)>,
+        route: Route,
         now: Now,
         actions: &mut Vec<Action<Token>>,
     ) -> Attempt {
-        let leader = direct_route.map(|(leader, _)| leader);
-        let route = direct_route.map_or(Route::BROADCAST, |(_, route)| route);
         let request = self.sign_request(payload, operation_count, max_expires_at, route, now);
-        let receivers = self
-            .router
-            .list_connected()
-            .filter(|&replica| leader.is_none_or(|leader| replica == leader));
-        actions.extend(receivers.map(|replica| Action::Send(replica, request.clone())));
-        Attempt::new(request, leader, now.monotonic)
+        let mut attempt = Attempt::new(request, self.retry_timer.get_timeout(), now.monotonic);
+        attempt.send_copies(&self.leaders, actions);
+        attempt
     }
 
     /// Signs `payload`, which must fit in a request, under the next nonce.
@@ -497,7 +518,7 @@ impl<Token> Session<Token> {
         Request::sign_and_authenticate(
             header,
             payload,
-            self.cluster.cluster_id,
+            self.cluster.committee.get_cluster_id(),
             &self.key,
             &self.session_keys,
         )

@@ -4,7 +4,7 @@
 //! payload that f+1 distinct replicas have sent comes from an honest one and so from a real execution.
 
 use bytes::Bytes;
-use heronfield_protocol::ReplicaIndex;
+use heronfield_protocol::{ReplicaIndex, ReplicaSet};
 
 /// A replica's oldest payload is forgotten beyond this count, which bounds what a faulty one costs.
 const MAX_PAYLOADS_PER_REPLICA: usize = 3;
@@ -33,9 +33,9 @@ impl ReplyQuorum {
         other_count + 1
     }
 
-    pub(super) fn list_senders(&self, payload: &Bytes) -> impl Iterator<Item = ReplicaIndex> {
+    pub(super) fn find_senders(&self, payload: &Bytes) -> ReplicaSet {
         let matching = self.0.iter().filter(move |(_, known)| known == payload);
-        matching.map(|&(sender, _)| sender)
+        matching.map(|&(sender, _)| sender).collect()
     }
 }
 

@@ -1,4 +1,4 @@
-//! Chooses between a direct request and a broadcast, and knows which replicas are connected.
+//! Chooses between a direct request and a broadcast, and names the repliers of a direct one.
 //!
 //! Messages dominate the cost of a small request, so it goes to the leader alone and names the
 //! replicas that answered the last broadcast first. Broadcasts continue at a low rate: they find the
@@ -7,8 +7,9 @@
 
 use std::time::Duration;
 
-use heronfield_protocol::{ReplicaIndex, Route, View};
+use heronfield_protocol::{ReplicaIndex, ReplicaSet, Route};
 
+use super::leaders::LeaderTracker;
 use super::pacer::SAMPLE_WEIGHT;
 use super::retry_timer::MAX_PAUSE;
 
@@ -17,89 +18,69 @@ const MAX_DIRECT_PAYLOAD_BYTES: usize = 4 << 10;
 /// A broadcast follows this many direct requests.
 const PROBE_REQUEST_COUNT: u32 = 48;
 
-#[derive(Clone, Copy, Debug, Default)]
-struct ReplicaState {
-    is_connected: bool,
-    /// The highest view in its replies.
-    view: View,
-}
-
 #[derive(Debug)]
 pub(super) struct Router {
-    replicas: Vec<ReplicaState>,
-    /// The route that the last broadcast found; `None` after a failure.
-    direct_route: Option<Route>,
+    /// `None` after a failure, until a broadcast is answered.
+    repliers: Option<ReplicaSet>,
+    /// Spreads the spare repliers of all sessions over the replicas.
+    rotation: u64,
     direct_request_count: u32,
     /// That of the last direct request, smoothed with that of each broadcast since.
     direct_latency: Duration,
 }
 
 impl Router {
-    pub(super) fn new(replica_count: usize) -> Self {
+    pub(super) fn new(rotation: u64) -> Self {
         Self {
-            replicas: vec![ReplicaState::default(); replica_count],
-            direct_route: None,
+            repliers: None,
+            rotation,
             direct_request_count: 0,
             direct_latency: Duration::ZERO,
         }
     }
 
-    pub(super) fn get_fault_limit(&self) -> usize {
-        self.replicas.len() / 3
-    }
-
-    pub(super) fn set_connected(&mut self, replica: ReplicaIndex, is_connected: bool) {
-        self.replicas[usize::from(replica)].is_connected = is_connected;
-        if self
-            .direct_route
-            .is_some_and(|route| route.has_replier(replica))
-        {
-            self.direct_route = None;
-        }
-    }
-
-    pub(super) fn is_connected(&self, replica: ReplicaIndex) -> bool {
-        self.replicas[usize::from(replica)].is_connected
-    }
-
-    pub(super) fn list_connected(&self) -> impl Iterator<Item = ReplicaIndex> {
-        let replicas = (0..).map(ReplicaIndex).take(self.replicas.len());
-        replicas.filter(|&replica| self.is_connected(replica))
-    }
-
-    pub(super) fn record_view(&mut self, replica: ReplicaIndex, view: View) {
-        let known_view = &mut self.replicas[usize::from(replica)].view;
-        *known_view = view.max(*known_view);
-    }
-
-    /// Records that `repliers` were the first f+1 to answer a broadcast. One more replica joins them,
-    /// chosen by `rotation`, so that a pause of any one does not delay the bank.
+    /// Records that `repliers` were the first f+1 to answer a broadcast.
     ///
     /// Broadcasts continue while direct requests were slower: the leader's uplink may be full. If both are
     /// slow, the cause may be the bank's own link, which direct requests relieve.
     pub(super) fn record_broadcast(
         &mut self,
-        repliers: impl Iterator<Item = ReplicaIndex>,
-        rotation: u64,
+        repliers: ReplicaSet,
         latency: Duration,
+        leaders: &LeaderTracker,
     ) {
         self.direct_latency =
             self.direct_latency.mul_f64(1.0 - SAMPLE_WEIGHT) + latency.mul_f64(SAMPLE_WEIGHT);
         if self.direct_latency > latency + MAX_PAUSE {
-            return self.forget_route();
+            self.forget_route();
+        } else if leaders.find_leader() == Some(leaders.get_confirmed_leader()) {
+            self.repliers = Some(self.add_spare_replier(repliers, leaders));
         }
-        let mut repliers = Vec::from_iter(repliers);
-        let leader = self.find_leader();
-        let others = self
-            .list_connected()
-            .filter(|replica| *replica != leader && !repliers.contains(replica));
-        let others = Vec::from_iter(others);
-        repliers.extend(
-            rotation
-                .checked_rem(others.len() as u64)
-                .map(|index| others[index as usize]),
-        );
-        self.direct_route = Some(Route::build_direct(repliers, self.replicas.len()));
+    }
+
+    /// Names another replier instead of `replica`. Returning to broadcasts would triple the messages of
+    /// all banks at the moment of a failure.
+    pub(super) fn replace_replier(&mut self, replica: ReplicaIndex, leaders: &LeaderTracker) {
+        if leaders.get_connected().count_replicas() < leaders.get_committee().get_quorum_size() {
+            self.forget_route();
+        } else if let Some(repliers) = self.repliers.filter(|set| set.contains_replica(replica)) {
+            let mut repliers = self.add_spare_replier(repliers, leaders);
+            repliers.remove_replica(replica);
+            let has_quorum = repliers.count_replicas() > leaders.get_committee().get_fault_limit();
+            self.repliers = has_quorum.then_some(repliers);
+        }
+    }
+
+    /// Adds a connected follower to `repliers`, so that a pause of any one does not delay the bank.
+    fn add_spare_replier(&self, mut repliers: ReplicaSet, leaders: &LeaderTracker) -> ReplicaSet {
+        let others =
+            leaders.get_connected() - repliers - leaders.find_leader().into_iter().collect();
+        if let Some(index) = self.rotation.checked_rem(others.count_replicas() as u64)
+            && let Some(spare) = others.list_replicas().nth(index as usize)
+        {
+            repliers.insert_replica(spare);
+        }
+        repliers
     }
 
     pub(super) fn record_direct_latency(&mut self, latency: Duration) {
@@ -108,34 +89,17 @@ impl Router {
 
     /// Returns to broadcasts until one is answered.
     pub(super) fn forget_route(&mut self) {
-        self.direct_route = None;
+        self.repliers = None;
     }
 
-    /// Returns the leader and the route for a direct request, or `None` for a broadcast.
-    pub(super) fn choose_direct_route(
-        &mut self,
-        payload_bytes: usize,
-    ) -> Option<(ReplicaIndex, Route)> {
+    pub(super) fn choose_route(&mut self, payload_bytes: usize, replica_count: usize) -> Route {
+        self.rotation = self.rotation.wrapping_add(1);
         let is_allowed = payload_bytes <= MAX_DIRECT_PAYLOAD_BYTES
             && self.direct_request_count < PROBE_REQUEST_COUNT;
-        let leader = self.find_leader();
-        let route = self
-            .direct_route
-            .filter(|route| is_allowed && route.is_direct() && self.is_connected(leader));
+        let route = (self.repliers.filter(|_| is_allowed))
+            .map(|repliers| Route::build_direct(repliers.list_replicas(), replica_count))
+            .filter(|route| route.is_direct());
         self.direct_request_count = route.map_or(0, |_| self.direct_request_count + 1);
-        Some((leader, route?))
-    }
-
-    /// Returns the leader of the highest view that f+1 replicas have reached.
-    fn find_leader(&self) -> ReplicaIndex {
-        let replica_count = self.replicas.len();
-        let views = || self.replicas.iter().map(|replica| replica.view);
-        let is_confirmed =
-            |view: &View| views().filter(|other| other >= view).count() > self.get_fault_limit();
-        views()
-            .filter(is_confirmed)
-            .max()
-            .unwrap_or_default()
-            .get_leader(replica_count)
+        route.unwrap_or(Route::BROADCAST)
     }
 }

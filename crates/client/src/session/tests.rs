@@ -2,9 +2,7 @@ mod flow_control;
 mod routing;
 
 use heronfield_protocol::request::{MAX_REQUEST_BYTES, MAX_REQUEST_OPERATIONS};
-use heronfield_protocol::{
-    ClusterId, Outcome, RefusalReason, ResultCode, Timestamp, VerifiedRequest, View,
-};
+use heronfield_protocol::{ClusterId, Committee, Outcome, ResultCode, VerifiedRequest};
 
 use super::*;
 
@@ -24,8 +22,7 @@ struct Harness {
 impl Harness {
     fn connect_session(limits: Limits) -> Self {
         let cluster = ClusterParameters {
-            cluster_id: ClusterId::default(),
-            replica_count: 7,
+            committee: Committee::new(ClusterId::default(), vec![PublicKey([0; 32]); 7]),
             max_request_lifetime: Duration::from_secs(300),
         };
         let session = Session::new(

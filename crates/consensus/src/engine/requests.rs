@@ -6,7 +6,7 @@ use heronfield_protocol::{
     Now, PeerMessage, RefusalReason, ReplicaIndex, Request, VerifiedRequest,
 };
 
-use super::{Consensus, Participation};
+use super::Consensus;
 use crate::config::TICK_INTERVAL;
 use crate::request_pool::Source;
 use crate::validation::is_valid_at;
@@ -48,14 +48,10 @@ impl Consensus {
             return Ok(());
         }
         let source = Source::Bank(request.get_header().bank_id);
-        // A follower keeps a direct request too, so that its bank need not sign a second copy.
-        let is_proposing = self.is_leader() && self.participation == Participation::Voting;
-        let misdirected = (request.get_header().route.is_direct() && !is_proposing)
-            .then(|| Request::clone(&request));
+        // A follower keeps a direct request too: it may lead the next view, or must announce it.
         self.pool
             .insert_request(source, request, now.monotonic)
-            .map_err(|request| (request, RefusalReason::Busy))?;
-        misdirected.map_or(Ok(()), |request| Err((request, RefusalReason::NotLeader)))
+            .map_err(|request| (request, RefusalReason::Busy))
     }
 
     /// Admits the requests that a follower has announced, or that the leader sends ahead of a proposal.

@@ -97,7 +97,7 @@ impl LatencySampler {
             } => {
                 self.take_sample(request_digest);
             }
-            BankMessage::Refusal { .. } => {}
+            BankMessage::Refusal { .. } | BankMessage::LeaderChange(_) => {}
         }
     }
 

@@ -52,7 +52,6 @@ impl Metrics {
     pub fn count_refusal(&self, reason: RefusalReason) {
         let reason_name = match reason {
             RefusalReason::NotReady => "not_ready",
-            RefusalReason::NotLeader => "not_leader",
             RefusalReason::Busy => "busy",
             RefusalReason::InvalidExpiry => "invalid_expiry",
             RefusalReason::Unauthorized => "unauthorized",

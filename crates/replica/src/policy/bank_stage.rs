@@ -176,6 +176,18 @@ impl<Id: Copy + Ord> BankStage<Id> {
         self.reply_backlog.record_send(connections, id);
     }
 
+    /// Returns a copy of `message` for every connected session, in order of bank id.
+    pub fn address_all_sessions(&self, message: &BankMessage) -> Vec<AddressedMessage> {
+        let sessions = self.banks.values().flat_map(|bank| &bank.sessions);
+        let mut messages = Vec::from_iter(sessions.map(|(session, _)| AddressedMessage {
+            bank_id: session.bank_id,
+            session_id: session.session_id,
+            message: message.clone(),
+        }));
+        messages.sort_by_key(|addressed| addressed.bank_id);
+        messages
+    }
+
     /// Resumes the connections whose pause has ended. Returns when it must be called next.
     pub fn resume_connections(
         &mut self,
@@ -193,6 +205,6 @@ fn get_refusal_pause(reason: RefusalReason) -> Option<Duration> {
     match reason {
         RefusalReason::Busy | RefusalReason::InvalidExpiry => Some(BUSY_PAUSE),
         RefusalReason::Unauthorized => Some(UNAUTHORIZED_PAUSE),
-        RefusalReason::NotReady | RefusalReason::NotLeader => None,
+        RefusalReason::NotReady => None,
     }
 }

@@ -20,6 +20,7 @@ use crate::{Endpoint, ReplicaConfig};
 
 pub(super) enum BankCommand {
     Send(Vec<AddressedMessage>),
+    Broadcast(BankMessage),
     /// Closes the bank's connections whose key is no longer in the directory.
     CheckKeys(BankId),
 }
@@ -97,6 +98,9 @@ impl Handler for BankLoop {
     fn handle_command(&mut self, connections: &mut Connections, command: BankCommand) {
         match command {
             BankCommand::Send(messages) => self.send_messages(connections, messages),
+            BankCommand::Broadcast(message) => {
+                self.send_messages(connections, self.stage.address_all_sessions(&message))
+            }
             BankCommand::CheckKeys(bank_id) => {
                 let directory = self.router.bank_keys.read();
                 self.stage

@@ -106,6 +106,7 @@ impl OrderingLoop {
             }
             OrderingAction::Broadcast(message) => self.broadcast_message(connections, &message),
             OrderingAction::Refuse(refusals) => self.router.send_to_banks(refusals),
+            OrderingAction::NotifyBanks(message) => self.router.broadcast_to_banks(&message),
             OrderingAction::Verify(job) => submit_job(&self.router.verifier_queues, job),
             OrderingAction::Wal(command) => self.router.send_to_wal(*command),
             OrderingAction::State(command) => {

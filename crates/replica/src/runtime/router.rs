@@ -6,7 +6,7 @@ use std::time::Instant;
 use crossbeam_channel::Sender;
 use heronfield_ordering::WalCommand;
 use heronfield_protocol::bank_message::AddressedMessage;
-use heronfield_protocol::{BankId, Committee, Now, PublicKey, ReplicaIndex};
+use heronfield_protocol::{BankId, BankMessage, Committee, Now, PublicKey, ReplicaIndex};
 use heronfield_state::{BankKeys, FeedInput, StageId, StateInput};
 use heronfield_transport::LoopHandle;
 use parking_lot::RwLock;
@@ -85,6 +85,12 @@ impl Router {
             if !batch.is_empty() {
                 bank_loop.send_command(BankCommand::Send(batch));
             }
+        }
+    }
+
+    pub fn broadcast_to_banks(&self, message: &BankMessage) {
+        for bank_loop in &self.bank_loops {
+            bank_loop.send_command(BankCommand::Broadcast(message.clone()));
         }
     }
 

@@ -36,6 +36,8 @@ pub struct CallReport {
     pub p50_ms: f64,
     /// Their 99th percentile.
     pub p99_ms: f64,
+    /// Their maximum.
+    pub max_ms: f64,
     /// The longest time in which calls were waiting and none was answered.
     pub max_commit_gap_ms: f64,
     /// The longest such time for one bank.
@@ -87,6 +89,7 @@ impl CallReport {
             answered_per_s: answered_count as f64 / seconds,
             p50_ms,
             p99_ms,
+            max_ms: convert_to_ms(latencies_us.last().copied().unwrap_or(u64::MAX)),
             max_commit_gap_ms: convert_to_ms(find_longest_stall(&mut waits, times_us)),
             max_bank_stall_ms: convert_to_ms(max_bank_stall_us),
             first_answer_ms: first_answer_us.map_or(f64::INFINITY, convert_to_ms),
@@ -102,12 +105,13 @@ impl Display for CallReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(
             formatter,
-            "{:.0} of {:.0} calls/s, p50 {:.0} ms, p99 {:.0} ms, commit gap {:.0} ms, bank stall {:.0} ms, \
-             drain {:.0} ms, bank share {:.2}, fair share {:.2}",
+            "{:.0} of {:.0} calls/s, p50 {:.0} ms, p99 {:.0} ms, max {:.0} ms, commit gap {:.0} ms, \
+             bank stall {:.0} ms, drain {:.0} ms, bank share {:.2}, fair share {:.2}",
             self.answered_per_s,
             self.offered_per_s,
             self.p50_ms,
             self.p99_ms,
+            self.max_ms,
             self.max_commit_gap_ms,
             self.max_bank_stall_ms,
             self.drain_ms,

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use heronfield_protocol::authenticator::SessionCredential;
 use heronfield_protocol::bank_message::AddressedMessage;
-use heronfield_protocol::{BankId, ClusterId};
+use heronfield_protocol::{BankId, BankMessage, ClusterId};
 use heronfield_replica::policy::{
     BankSession, BankStage, ConnectionTable, InputInterval, KeyDirectory,
 };
@@ -20,6 +20,7 @@ pub enum BankLoopInput {
     Readable(NodeId),
     Closed(NodeId),
     Send(AddressedMessage),
+    Broadcast(BankMessage),
     CheckKeys(BankId),
 }
 
@@ -82,6 +83,11 @@ impl BankLoop {
                 BankLoopInput::Closed(node) => self.close_session(node),
                 BankLoopInput::Send(message) => {
                     outputs.extend(self.send_message(connections, message))
+                }
+                BankLoopInput::Broadcast(message) => {
+                    for addressed in self.stage.address_all_sessions(&message) {
+                        outputs.extend(self.send_message(connections, addressed));
+                    }
                 }
                 BankLoopInput::CheckKeys(bank_id) => {
                     self.stage

@@ -88,6 +88,15 @@ impl Simulation {
         }
     }
 
+    fn broadcast_to_banks(&mut self, machine: NodeId, message: &BankMessage) {
+        let process = self.machines[machine].process.as_ref();
+        for index in 0..process.map_or(0, |process| process.bank_loops.len()) {
+            self.queue_input(machine, Stage::BankLoop(index), |process| {
+                process.bank_loops[index].push_input(BankLoopInput::Broadcast(message.clone()));
+            });
+        }
+    }
+
     pub(super) fn update_bank_keys(&mut self, machine: NodeId, updates: Vec<BankKeys>) {
         for update in updates {
             let (bank_id, process) = (update.bank_id, self.machines[machine].process.as_mut());
@@ -111,6 +120,7 @@ impl Simulation {
                 self.broadcast_message(machine, &message);
             }
             OrderingAction::Refuse(refusals) => self.send_to_banks(machine, refusals),
+            OrderingAction::NotifyBanks(message) => self.broadcast_to_banks(machine, &message),
             OrderingAction::Verify(job) => {
                 let process = self.machines[machine].process.as_ref();
                 let index = process.map_or(0, Process::choose_verifier);

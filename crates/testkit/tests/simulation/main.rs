@@ -4,6 +4,7 @@
 
 mod byzantine;
 mod clocks;
+mod failover;
 mod liveness;
 mod load;
 mod power_loss;

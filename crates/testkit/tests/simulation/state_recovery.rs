@@ -138,7 +138,11 @@ fn answer_no_queued_query_after_divergence() {
 #[test]
 fn certify_and_prune_nothing_when_three_replicas_diverge() {
     let mut cluster = start_cluster(1);
+    // All three must alter the same block. A checkpoint between two would repair the first replicas.
+    cluster.set_load_enabled(false);
+    cluster.run_for(SECOND);
     (0..3).for_each(|machine| cluster.diverge_state(machine));
+    cluster.set_load_enabled(true);
     cluster.run_for(2 * SECOND);
     let before = (
         get_checkpoint_number(&cluster, 6),

@@ -18,25 +18,99 @@ fn send_small_request_to_leader_and_name_fastest_repliers() {
 }
 
 #[test]
-fn broadcast_at_once_when_direct_route_fails() {
-    let build_inputs = |request: &Request| {
+fn broadcast_at_once_only_when_the_leader_refuses() {
+    for (index, expected_count) in [(1, 7), (6, 0)] {
+        let (mut harness, request) = start_direct_request();
         let refusal = BankMessage::Refusal {
             request_digest: request.get_digest(),
-            reason: RefusalReason::NotLeader,
+            reason: RefusalReason::NotReady,
         };
-        [
-            (Input::Disconnected(ReplicaIndex(1)), true),
-            (Input::Disconnected(ReplicaIndex(4)), false),
-            (Input::Message(ReplicaIndex(1), refusal.clone()), true),
-            (Input::Disconnected(ReplicaIndex(6)), false),
-            (Input::Message(ReplicaIndex(6), refusal), false),
-        ]
-    };
-    for (input, is_failure) in build_inputs(&start_direct_request().1) {
-        let (mut harness, request) = start_direct_request();
-        harness.apply_input(input.clone());
-        let expected = Vec::from_iter(is_failure.then_some(request));
-        assert_eq!(harness.take_requests(), expected, "{input:?}");
+        harness.apply_input(Input::Message(ReplicaIndex(index), refusal));
+        assert_eq!(harness.sent.len(), expected_count, "index={index}");
+    }
+}
+
+fn build_leader_change(index: u16, view: u64) -> Input {
+    Input::Message(ReplicaIndex(index), BankMessage::LeaderChange(View(view)))
+}
+
+fn take_receivers(harness: &mut Harness) -> Vec<u16> {
+    Vec::from_iter(harness.sent.drain(..).map(|(replica, _)| replica.0))
+}
+
+/// Replica 1 leads view 8.
+#[test]
+fn follow_a_leader_change_at_once_without_a_broadcast() {
+    let disconnect = |index| Input::Disconnected(ReplicaIndex(index));
+    for (inputs, expected_copies, expected_receivers) in [
+        (vec![disconnect(1)], vec![2], vec![2]),
+        (vec![disconnect(2), disconnect(1)], vec![3], vec![3]),
+        (vec![build_leader_change(1, 9)], vec![2], vec![2]),
+        (vec![build_leader_change(2, 9)], vec![2], vec![1, 2]),
+        (vec![build_leader_change(3, 10)], vec![3], vec![1, 3]),
+        (vec![disconnect(4)], vec![], vec![1]),
+        (vec![disconnect(6)], vec![], vec![1]),
+    ] {
+        let (mut harness, broadcast) = start_one_request();
+        harness.view = View(8);
+        harness.send_replies(&[1, 4, 5], &broadcast, b"ok");
+        harness.submit_operation(8);
+        assert_eq!(take_receivers(&mut harness), [1]);
+        inputs
+            .iter()
+            .for_each(|input| harness.apply_input(input.clone()));
+        assert_eq!(take_receivers(&mut harness), expected_copies, "{inputs:?}");
+        harness.submit_operation(9);
+        assert_eq!(
+            take_receivers(&mut harness),
+            expected_receivers,
+            "{inputs:?}"
+        );
+        assert_eq!(harness.session.get_request_count(), 3, "{inputs:?}");
+    }
+}
+
+#[test]
+fn keep_sending_to_the_leader_whatever_views_two_followers_report() {
+    for view in (101..108).chain([u64::MAX]) {
+        let (mut harness, _) = start_direct_request();
+        harness.apply_input(build_leader_change(3, view));
+        harness.apply_input(build_leader_change(6, view));
+        harness.sent.clear();
+        harness.submit_operation(9);
+        let mut receivers = take_receivers(&mut harness);
+        receivers.retain(|index| ![3, 6].contains(index));
+        assert_eq!(receivers, [1], "view={view}");
+    }
+}
+
+#[test]
+fn name_another_replier_after_one_disconnects() {
+    let (mut harness, _) = start_direct_request();
+    harness.apply_input(Input::Disconnected(ReplicaIndex(4)));
+    harness.submit_operation(9);
+    let route = harness.sent[0].1.get_header().route;
+    let repliers = Vec::from_iter((0..7).filter(|&index| route.has_replier(ReplicaIndex(index))));
+    assert!(
+        repliers.len() == 4 && !repliers.contains(&4),
+        "repliers={repliers:?}"
+    );
+}
+
+#[test]
+fn keep_broadcasting_while_an_unreachable_leader_keeps_its_view() {
+    let (mut harness, request) = start_direct_request();
+    harness.apply_input(Input::Disconnected(ReplicaIndex(1)));
+    harness.advance_time(150 * MILLISECOND);
+    assert_eq!(harness.take_requests(), std::slice::from_ref(&request));
+    harness.send_replies(&[2, 4, 5], &request, b"ok");
+    for operation in 0..5 {
+        harness.advance_time(SECOND);
+        harness.submit_operation(operation);
+        assert_eq!(harness.sent.len(), 6);
+        let request = harness.take_requests().remove(0);
+        harness.advance_time(150 * MILLISECOND);
+        harness.send_replies(&[2, 4, 5], &request, b"ok");
     }
 }
 
@@ -72,13 +146,6 @@ fn show_the_same_bytes_to_followers_although_leader_has_slowed_direct_requests()
     let followers = [0, 2, 3, 4, 5, 6].map(ReplicaIndex);
     let expected = followers.map(|replica| (replica, request.clone()));
     assert_eq!(harness.sent, expected);
-    let refusal = BankMessage::Refusal {
-        request_digest: request.get_digest(),
-        reason: RefusalReason::NotLeader,
-    };
-    for replica in followers {
-        harness.apply_input(Input::Message(replica, refusal.clone()));
-    }
     harness.advance_time(2 * SECOND);
     assert_eq!(harness.sent, expected);
 }
@@ -137,7 +204,7 @@ fn broadcast_whole_queue_although_leader_answers_earlier_requests_one_by_one() {
 #[test]
 fn release_whole_window_after_direct_request_falls_back() {
     let (mut harness, _) = start_direct_request();
-    harness.apply_input(Input::Disconnected(ReplicaIndex(1)));
+    harness.advance_time(150 * MILLISECOND);
     let fallback = harness.take_requests().remove(0);
     harness.send_replies(&[2, 4, 5], &fallback, b"ok");
     assert!(

@@ -15,16 +15,15 @@ use super::retry_timer::MAX_PAUSE;
 
 /// Larger requests are broadcast, which keeps bulk traffic off the leader's uplink.
 const MAX_DIRECT_PAYLOAD_BYTES: usize = 4 << 10;
-/// A broadcast follows this many direct requests.
-const PROBE_REQUEST_COUNT: u32 = 48;
+/// One in this many requests is broadcast although the direct route works.
+const PROBE_REQUEST_COUNT: u64 = 256;
 
 #[derive(Debug)]
 pub(super) struct Router {
     /// `None` after a failure, until a broadcast is answered.
     repliers: Option<ReplicaSet>,
-    /// Spreads the spare repliers of all sessions over the replicas.
+    /// Counts requests from a random start, which spreads all sessions' broadcasts and spare repliers.
     rotation: u64,
-    direct_request_count: u32,
     /// That of the last direct request, smoothed with that of each broadcast since.
     direct_latency: Duration,
 }
@@ -34,7 +33,6 @@ impl Router {
         Self {
             repliers: None,
             rotation,
-            direct_request_count: 0,
             direct_latency: Duration::ZERO,
         }
     }
@@ -95,11 +93,10 @@ impl Router {
     pub(super) fn choose_route(&mut self, payload_bytes: usize, replica_count: usize) -> Route {
         self.rotation = self.rotation.wrapping_add(1);
         let is_allowed = payload_bytes <= MAX_DIRECT_PAYLOAD_BYTES
-            && self.direct_request_count < PROBE_REQUEST_COUNT;
-        let route = (self.repliers.filter(|_| is_allowed))
+            && !self.rotation.is_multiple_of(PROBE_REQUEST_COUNT);
+        (self.repliers.filter(|_| is_allowed))
             .map(|repliers| Route::build_direct(repliers.list_replicas(), replica_count))
-            .filter(|route| route.is_direct());
-        self.direct_request_count = route.map_or(0, |_| self.direct_request_count + 1);
-        route.unwrap_or(Route::BROADCAST)
+            .filter(|route| route.is_direct())
+            .unwrap_or(Route::BROADCAST)
     }
 }

@@ -229,14 +229,14 @@ fn broadcast_when_second_replier_disconnects() {
 }
 
 #[test]
-fn broadcast_every_49th_request() {
+fn broadcast_every_256th_request() {
     let mut harness = Harness::connect_session(Limits::default());
-    let broadcast_indexes = (0..100).filter(|&operation| {
+    let broadcast_indexes = (0..600).filter(|&operation| {
         harness.submit_operation(operation);
         let request = harness.take_requests().remove(0);
         harness.advance_time(50 * MILLISECOND);
         harness.send_replies(&[0, 1, 2], &request, b"ok");
         !request.get_header().route.is_direct()
     });
-    assert_eq!(Vec::from_iter(broadcast_indexes), [0, 49, 98]);
+    assert_eq!(Vec::from_iter(broadcast_indexes), [0, 254, 510]);
 }

@@ -3,6 +3,8 @@
 //! A view counts once f+1 replicas have reported it. A single replica's word moves direct requests only
 //! away from itself, or adds a copy for itself, so a faulty follower cannot delay them.
 
+use std::time::Duration;
+
 use heronfield_protocol::{Committee, ReplicaIndex, ReplicaSet, View};
 
 #[derive(Debug)]
@@ -13,6 +15,9 @@ pub(super) struct LeaderTracker {
     views: Vec<View>,
     /// The highest view that f+1 replicas have reported.
     confirmed_view: View,
+    /// The first leader, from that view on, that is connected and has not left its view.
+    leader: Option<ReplicaIndex>,
+    leader_changed_at: Duration,
 }
 
 impl LeaderTracker {
@@ -21,6 +26,8 @@ impl LeaderTracker {
             connected: ReplicaSet::default(),
             views: vec![View::default(); committee.get_replica_count()],
             confirmed_view: View::default(),
+            leader: None,
+            leader_changed_at: Duration::ZERO,
             committee,
         }
     }
@@ -33,22 +40,25 @@ impl LeaderTracker {
         self.connected
     }
 
-    pub(super) fn record_connection(&mut self, replica: ReplicaIndex) {
+    pub(super) fn record_connection(&mut self, replica: ReplicaIndex, now: Duration) {
         self.connected.insert_replica(replica);
+        self.update_leader(now);
     }
 
-    pub(super) fn record_disconnection(&mut self, replica: ReplicaIndex) {
+    pub(super) fn record_disconnection(&mut self, replica: ReplicaIndex, now: Duration) {
         self.connected.remove_replica(replica);
+        self.update_leader(now);
     }
 
     /// Returns whether `view` is higher than any that `replica` has reported before.
-    pub(super) fn record_view(&mut self, replica: ReplicaIndex, view: View) -> bool {
+    pub(super) fn record_view(&mut self, replica: ReplicaIndex, view: View, now: Duration) -> bool {
         let is_new = view > self.views[usize::from(replica)];
         if is_new {
             self.views[usize::from(replica)] = view;
             let mut views = self.views.clone();
             views.sort_unstable_by(|first, second| second.cmp(first));
             self.confirmed_view = views[self.committee.get_fault_limit()];
+            self.update_leader(now);
         }
         is_new
     }
@@ -57,15 +67,25 @@ impl LeaderTracker {
         self.committee.get_leader(self.confirmed_view)
     }
 
-    /// Returns the first leader, from the confirmed view on, that is connected and has not left its view.
-    pub(super) fn find_leader(&self) -> Option<ReplicaIndex> {
-        std::iter::successors(Some(self.confirmed_view), |view| Some(view.get_next()))
+    pub(super) fn get_leader(&self) -> Option<ReplicaIndex> {
+        self.leader
+    }
+
+    pub(super) fn has_changed_since(&self, time: Duration) -> bool {
+        self.leader_changed_at > time
+    }
+
+    fn update_leader(&mut self, now: Duration) {
+        let leader = std::iter::successors(Some(self.confirmed_view), |view| Some(view.get_next()))
             .take(self.views.len())
             .map(|view| (view, self.committee.get_leader(view)))
             .find(|&(view, leader)| {
                 self.connected.contains_replica(leader) && self.views[usize::from(leader)] <= view
             })
-            .map(|(_, leader)| leader)
+            .map(|(_, leader)| leader);
+        if leader != self.leader {
+            (self.leader, self.leader_changed_at) = (leader, now);
+        }
     }
 
     /// Returns the receivers of a direct request: that leader, and any that claims a later view.
@@ -74,6 +94,6 @@ impl LeaderTracker {
             let view = self.views[usize::from(replica)];
             view > self.confirmed_view && self.committee.get_leader(view) == replica
         });
-        claimants.chain(self.find_leader()).collect()
+        claimants.chain(self.leader).collect()
     }
 }

@@ -141,10 +141,10 @@ impl<Token> Session<Token> {
                 self.record_disconnection(replica, now.monotonic, actions)
             }
             Input::Message(replica, BankMessage::LeaderChange(view)) => {
-                self.record_view(replica, view, actions)
+                self.record_view(replica, view, now.monotonic, actions)
             }
             Input::Message(replica, BankMessage::Reply(reply)) => {
-                self.record_view(replica, reply.view, actions);
+                self.record_view(replica, reply.view, now.monotonic, actions);
                 self.count_reply(replica, reply, now.monotonic, actions)
             }
             Input::Message(
@@ -229,7 +229,7 @@ impl<Token> Session<Token> {
         now: Duration,
         actions: &mut Vec<Action<Token>>,
     ) {
-        self.leaders.record_connection(replica);
+        self.leaders.record_connection(replica, now);
         let fault_limit = self.get_fault_limit();
         for batch in &mut self.in_flight {
             batch.record_finished_replica(replica, false, fault_limit, now);
@@ -243,7 +243,7 @@ impl<Token> Session<Token> {
         now: Duration,
         actions: &mut Vec<Action<Token>>,
     ) {
-        self.leaders.record_disconnection(replica);
+        self.leaders.record_disconnection(replica, now);
         self.router.replace_replier(replica, &self.leaders);
         for batch in &mut self.in_flight {
             batch.attempt.record_disconnection(replica);
@@ -254,9 +254,15 @@ impl<Token> Session<Token> {
         self.send_copies(actions);
     }
 
-    fn record_view(&mut self, replica: ReplicaIndex, view: View, actions: &mut Vec<Action<Token>>) {
+    fn record_view(
+        &mut self,
+        replica: ReplicaIndex,
+        view: View,
+        now: Duration,
+        actions: &mut Vec<Action<Token>>,
+    ) {
         let previous_leader = self.leaders.get_confirmed_leader();
-        if self.leaders.record_view(replica, view) {
+        if self.leaders.record_view(replica, view, now) {
             if self.leaders.get_confirmed_leader() != previous_leader {
                 self.router.replace_replier(previous_leader, &self.leaders);
             }
@@ -285,7 +291,7 @@ impl<Token> Session<Token> {
             if refusal_count > fault_limit {
                 self.window.record_busy_refusal();
             }
-        } else if batch.attempt.is_for_leader && self.leaders.find_leader() == Some(replica) {
+        } else if batch.attempt.is_for_leader && self.leaders.get_leader() == Some(replica) {
             batch.retry_at = now;
         }
     }
@@ -321,17 +327,21 @@ impl<Token> Session<Token> {
         let batch = self.in_flight.remove(index);
         let latency = now - signed_at;
         let is_broadcast = !route.is_direct();
+        // The wait for a new leader is no queue, and neither batches nor broadcasts would shorten it.
+        let has_same_leader = !self.leaders.has_changed_since(signed_at);
         if is_broadcast {
             let repliers = batch.quorum.find_senders(&reply.payload);
             self.router
                 .record_broadcast(repliers, latency, &self.leaders);
-        } else if latency < PROBE_DELAY {
+        } else if has_same_leader && latency < PROBE_DELAY {
             // A longer latency is that of an outage, which says nothing about the route.
             self.router.record_direct_latency(latency);
         }
         self.answered_until = self.answered_until.max(signed_at);
         self.unanswered_since = (!self.in_flight.is_empty()).then_some(now);
-        self.pacer.record_latency(latency, now);
+        if has_same_leader {
+            self.pacer.record_latency(latency, now);
+        }
         self.release_batch(&batch, latency, is_broadcast);
         push_completion(batch.submissions, Ok(reply.payload), actions);
     }

@@ -7,14 +7,13 @@
 
 use std::time::Duration;
 
+use heronfield_protocol::request::MAX_DIRECT_PAYLOAD_BYTES;
 use heronfield_protocol::{ReplicaIndex, ReplicaSet, Route};
 
 use super::leaders::LeaderTracker;
 use super::pacer::SAMPLE_WEIGHT;
 use super::retry_timer::MAX_PAUSE;
 
-/// Larger requests are broadcast, which keeps bulk traffic off the leader's uplink.
-const MAX_DIRECT_PAYLOAD_BYTES: usize = 4 << 10;
 /// One in this many requests is broadcast although the direct route works.
 const PROBE_REQUEST_COUNT: u64 = 256;
 
@@ -51,7 +50,7 @@ impl Router {
             self.direct_latency.mul_f64(1.0 - SAMPLE_WEIGHT) + latency.mul_f64(SAMPLE_WEIGHT);
         if self.direct_latency > latency + MAX_PAUSE {
             self.forget_route();
-        } else if leaders.find_leader() == Some(leaders.get_confirmed_leader()) {
+        } else if leaders.get_leader() == Some(leaders.get_confirmed_leader()) {
             self.repliers = Some(self.add_spare_replier(repliers, leaders));
         }
     }
@@ -72,7 +71,7 @@ impl Router {
     /// Adds a connected follower to `repliers`, so that a pause of any one does not delay the bank.
     fn add_spare_replier(&self, mut repliers: ReplicaSet, leaders: &LeaderTracker) -> ReplicaSet {
         let others =
-            leaders.get_connected() - repliers - leaders.find_leader().into_iter().collect();
+            leaders.get_connected() - repliers - leaders.get_leader().into_iter().collect();
         if let Some(index) = self.rotation.checked_rem(others.count_replicas() as u64)
             && let Some(spare) = others.list_replicas().nth(index as usize)
         {

@@ -71,6 +71,18 @@ fn follow_a_leader_change_at_once_without_a_broadcast() {
 }
 
 #[test]
+fn send_at_once_after_a_request_has_waited_for_a_new_leader() {
+    let (mut harness, request) = start_direct_request();
+    harness.advance_time(10 * MILLISECOND);
+    harness.apply_input(Input::Disconnected(ReplicaIndex(1)));
+    harness.advance_time(130 * MILLISECOND);
+    harness.send_replies(&[2, 4, 5], &request, b"ok");
+    harness.sent.clear();
+    (9..12).for_each(|operation| harness.submit_operation(operation));
+    assert_eq!(take_receivers(&mut harness), [2, 2, 2]);
+}
+
+#[test]
 fn keep_sending_to_the_leader_whatever_views_two_followers_report() {
     for view in (101..108).chain([u64::MAX]) {
         let (mut harness, _) = start_direct_request();

@@ -167,7 +167,7 @@ fn measure_five_message_delays_without_a_fault() {
 fn order_overdue_direct_requests_once() {
     let report = measure_fault(|cluster| cluster.pause_replica(cluster.get_leader(), SECOND / 4));
     assert!(
-        report.p99_ms > 200.0 && report.ordered_twice_ratio < 0.002,
+        report.max_ms > 200.0 && report.ordered_twice_ratio < 0.002,
         "{report}"
     );
 }

@@ -1,6 +1,5 @@
 //! The checkpoints between their execution and their stable certificate.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use heronfield_protocol::{Checkpoint, Committee, StableCertificate, Statement};
@@ -18,8 +17,6 @@ const STALL_ALARM_BLOCK_COUNT: u64 = 16;
 #[derive(Debug)]
 pub(crate) struct CheckpointTracker {
     pub(crate) votes: VoteLog<Checkpoint>,
-    /// By number, the checkpoints with q votes whose signatures are not yet verified.
-    quorums: BTreeMap<u64, Checkpoint>,
     stable_certificate: Option<Verified<StableCertificate>>,
     /// A local checkpoint that the signer has not accepted yet.
     unsigned_checkpoint: Option<Checkpoint>,
@@ -31,7 +28,6 @@ impl CheckpointTracker {
     pub(crate) fn new(committee: &Committee, interval: Duration) -> Self {
         Self {
             votes: VoteLog::new(committee, CHECKPOINT_VOTE_CAPACITY),
-            quorums: BTreeMap::new(),
             stable_certificate: None,
             unsigned_checkpoint: None,
             interval,
@@ -67,14 +63,10 @@ impl CheckpointTracker {
         }
     }
 
-    pub(crate) fn record_quorum(&mut self, checkpoint: Checkpoint) {
-        self.quorums.insert(checkpoint.number, checkpoint);
-    }
-
     /// Removes and returns the highest new checkpoint with q votes.
     pub(crate) fn pop_quorum(&mut self) -> Option<Checkpoint> {
         loop {
-            let (_, checkpoint) = self.quorums.pop_last()?;
+            let checkpoint = self.votes.pop_highest_quorum()?;
             if self.is_new(&checkpoint) {
                 return Some(checkpoint);
             }

@@ -1,25 +1,38 @@
-//! The recent votes of one kind, in bounded memory per replica.
+//! The recent votes of one kind and their quorums, in bounded memory per replica.
 //!
-//! The connection authenticates each vote's sender, so signatures are verified only when enough
-//! votes match, as one batch, or when two votes conflict.
+//! The connection authenticates each vote's sender, so only the signatures that a proof needs are
+//! verified. For a statement that this replica has signed, that starts before the quorum is complete,
+//! and the certificate then waits only for the verification of its last votes. No peer can cause that
+//! work for any other statement.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
-use heronfield_protocol::{Committee, ReplicaIndex, Signature, Signed, Statement};
-use heronfield_safety::{Proof, Verified};
+use heronfield_protocol::{Certificate, Committee, ReplicaIndex, Signed, Statement};
+use heronfield_safety::{Verified, Vote};
+
+/// See [`Statement::get_position`].
+type Position = (u64, u64);
 
 /// For each replica, the votes at its `capacity` highest positions.
 #[derive(Debug)]
 pub(crate) struct VoteLog<S> {
-    votes_by_signer: Vec<VecDeque<Signed<S>>>,
+    committee: Committee,
+    votes_by_signer: Vec<VecDeque<Vote<S>>>,
     capacity: usize,
+    /// The statements with q votes and no certificate yet.
+    quorums: BTreeMap<Position, S>,
+    /// This replica's statements with new votes, but fewer than q.
+    partial_quorums: BTreeMap<Position, S>,
 }
 
 impl<S: Statement> VoteLog<S> {
     pub(crate) fn new(committee: &Committee, capacity: usize) -> Self {
         Self {
+            committee: committee.clone(),
             votes_by_signer: vec![VecDeque::new(); committee.get_replica_count()],
             capacity,
+            quorums: BTreeMap::new(),
+            partial_quorums: BTreeMap::new(),
         }
     }
 
@@ -29,9 +42,9 @@ impl<S: Statement> VoteLog<S> {
         let votes = &mut self.votes_by_signer[usize::from(vote.signer)];
         match find_position(votes, &vote.statement) {
             Ok(index) if votes[index].statement == vote.statement => None,
-            Ok(index) => Some(votes[index]),
+            Ok(index) => Some(*votes[index]),
             Err(index) => {
-                votes.insert(index, vote);
+                votes.insert(index, Vote::new(vote));
                 if votes.len() > self.capacity {
                     votes.pop_front();
                 }
@@ -40,46 +53,96 @@ impl<S: Statement> VoteLog<S> {
         }
     }
 
+    pub(crate) fn remove_vote(&mut self, vote: &Signed<S>) {
+        self.votes_by_signer[usize::from(vote.signer)].retain(|other| **other != *vote);
+    }
+
     pub(crate) fn get_latest(&self, signer: ReplicaIndex) -> Option<Signed<S>> {
-        self.votes_by_signer[usize::from(signer)].back().copied()
+        Some(**self.votes_by_signer[usize::from(signer)].back()?)
     }
 
     /// Returns the votes for `statement`, in order of signer.
     pub(crate) fn list_matching(&self, statement: S) -> impl Iterator<Item = Signed<S>> {
-        self.votes_by_signer.iter().filter_map(move |votes| {
-            let vote = votes[find_position(votes, &statement).ok()?];
-            (vote.statement == statement).then_some(vote)
-        })
+        self.list_votes(statement).map(|vote| **vote)
     }
 
-    /// Passes `signature_count` signatures on `statement` to `assemble` and verifies the result.
-    /// Removes the votes that turn out to be invalid and adds their signers to `offenders`.
-    pub(crate) fn build_proof<T: Proof>(
+    /// Returns those of [`Self::list_matching`] whose signatures are verified.
+    pub(crate) fn list_verified(&self, statement: S) -> impl Iterator<Item = &Vote<S>> {
+        self.list_votes(statement).filter(|vote| vote.is_verified())
+    }
+
+    fn list_votes(&self, statement: S) -> impl Iterator<Item = &Vote<S>> {
+        (self.votes_by_signer.iter())
+            .filter_map(move |votes| votes.get(find_statement(votes, &statement)?))
+    }
+
+    /// Notes that `statement`, whose certificate the replica `own_index` needs, has a new vote.
+    pub(crate) fn update_quorums(&mut self, statement: S, own_index: ReplicaIndex) {
+        let own_votes = &self.votes_by_signer[usize::from(own_index)];
+        if self.list_votes(statement).count() >= self.committee.get_quorum_size() {
+            self.partial_quorums.remove(&statement.get_position());
+            self.quorums.insert(statement.get_position(), statement);
+        } else if find_statement(own_votes, &statement).is_some() {
+            (self.partial_quorums).insert(statement.get_position(), statement);
+        }
+    }
+
+    pub(crate) fn pop_highest_quorum(&mut self) -> Option<S> {
+        Some(self.quorums.pop_last()?.1)
+    }
+
+    pub(crate) fn pop_lowest_quorum_if(&mut self, predicate: impl Fn(&S) -> bool) -> Option<S> {
+        let entry = self.quorums.first_entry()?;
+        predicate(entry.get()).then(|| entry.remove())
+    }
+
+    pub(crate) fn retain_highest_quorum(&mut self) {
+        while self.quorums.len() > 1 {
+            self.quorums.pop_first();
+        }
+    }
+
+    /// Verifies the new votes of the partial quorums. Returns the signers of the invalid ones.
+    pub(crate) fn verify_partial_quorums(&mut self) -> Vec<ReplicaIndex> {
+        let mut offenders = Vec::new();
+        while let Some((_, statement)) = self.partial_quorums.pop_first() {
+            offenders.extend(self.verify_votes(statement, self.committee.get_quorum_size()));
+        }
+        offenders
+    }
+
+    /// Verifies votes for `statement` until `signature_count` are valid or none is left. Removes the
+    /// invalid ones and returns their signers.
+    pub(crate) fn verify_votes(
         &mut self,
         statement: S,
         signature_count: usize,
-        committee: &Committee,
-        offenders: &mut Vec<ReplicaIndex>,
-        assemble: impl Fn(Vec<(ReplicaIndex, Signature)>) -> T,
-    ) -> Option<Verified<T>> {
+    ) -> Vec<ReplicaIndex> {
+        let mut offenders = Vec::new();
         loop {
-            let votes: Vec<_> = self
-                .list_matching(statement)
-                .take(signature_count)
+            let verified_count = self.list_verified(statement).count();
+            let mut batch: Vec<_> = (self.votes_by_signer.iter_mut())
+                .filter_map(|votes| votes.get_mut(find_statement(votes, &statement)?))
+                .filter(|vote| !vote.is_verified())
+                .take(signature_count.saturating_sub(verified_count))
                 .collect();
-            if votes.len() < signature_count {
-                return None;
+            Vote::verify_batch(&mut batch, &self.committee);
+            let invalid_votes: Vec<Signed<S>> = (batch.into_iter())
+                .filter_map(|vote| (!vote.is_verified()).then_some(**vote))
+                .collect();
+            if invalid_votes.is_empty() {
+                return offenders;
             }
-            let signatures = votes.iter().map(|vote| (vote.signer, vote.signature));
-            if let Ok(proof) = Verified::new(assemble(signatures.collect()), committee) {
-                return Some(proof);
+            for vote in invalid_votes {
+                self.remove_vote(&vote);
+                offenders.push(vote.signer);
             }
-            let invalid = votes
-                .into_iter()
-                .find(|vote| !vote.verify_signature(committee))?;
-            self.remove_vote(&invalid);
-            offenders.push(invalid.signer);
         }
+    }
+
+    /// Returns the certificate of `statement`, if q votes for it are verified.
+    pub(crate) fn build_certificate(&self, statement: S) -> Option<Verified<Certificate<S>>> {
+        Verified::from_votes(statement, self.list_votes(statement), &self.committee)
     }
 
     /// Panics if a signer has more than `capacity` votes.
@@ -90,14 +153,16 @@ impl<S: Statement> VoteLog<S> {
             "vote_count={vote_count:?} exceeds capacity"
         );
     }
+}
 
-    pub(crate) fn remove_vote(&mut self, vote: &Signed<S>) {
-        self.votes_by_signer[usize::from(vote.signer)].retain(|other| other != vote);
-    }
+/// Returns the index of the vote for `statement`.
+fn find_statement<S: Statement>(votes: &VecDeque<Vote<S>>, statement: &S) -> Option<usize> {
+    let index = find_position(votes, statement).ok()?;
+    (votes[index].statement == *statement).then_some(index)
 }
 
 /// Returns the index of the vote at the position of `statement`, or else the index at which to insert it.
-fn find_position<S: Statement>(votes: &VecDeque<Signed<S>>, statement: &S) -> Result<usize, usize> {
+fn find_position<S: Statement>(votes: &VecDeque<Vote<S>>, statement: &S) -> Result<usize, usize> {
     let position = statement.get_position();
     // Most statements are the newest or nearly, and a search would miss the cache at every step.
     match votes.back().map(|vote| vote.statement.get_position()) {
@@ -106,5 +171,67 @@ fn find_position<S: Statement>(votes: &VecDeque<Signed<S>>, statement: &S) -> Re
             votes.binary_search_by_key(&position, |vote| vote.statement.get_position())
         }
         _ => Err(votes.len()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use heronfield_protocol::{ClusterId, SigningKey, Suspect, View};
+
+    use super::*;
+
+    const OWN_INDEX: u16 = 6;
+    const STATEMENT: Suspect = Suspect(View(1));
+
+    fn build_key(index: u16) -> SigningKey {
+        SigningKey::from_seed([index as u8; 32])
+    }
+
+    fn build_log() -> VoteLog<Suspect> {
+        let keys = (0..7).map(|index| build_key(index).get_public_key());
+        VoteLog::new(&Committee::new(ClusterId::default(), keys.collect()), 4)
+    }
+
+    fn add_vote(log: &mut VoteLog<Suspect>, signer: u16, key_index: u16) {
+        let (signer, key) = (ReplicaIndex(signer), build_key(key_index));
+        log.insert_vote(Signed::sign_statement(
+            STATEMENT,
+            signer,
+            &key,
+            &log.committee,
+        ));
+        log.update_quorums(STATEMENT, ReplicaIndex(OWN_INDEX));
+    }
+
+    #[test]
+    fn verify_partial_quorum_only_with_own_vote() {
+        let mut log = build_log();
+        for (signer, expected_count) in [(3, 0), (4, 0), (OWN_INDEX, 3), (5, 4)] {
+            add_vote(&mut log, signer, signer);
+            assert_eq!(log.verify_partial_quorums(), []);
+            assert_eq!(log.list_verified(STATEMENT).count(), expected_count);
+        }
+        assert_eq!(log.pop_highest_quorum(), None);
+        (0..3).for_each(|signer| add_vote(&mut log, signer, signer));
+        assert_eq!(log.pop_highest_quorum(), Some(STATEMENT));
+        assert!(log.build_certificate(STATEMENT).is_none());
+        assert_eq!(log.verify_votes(STATEMENT, 5), []);
+        let signers = log.list_verified(STATEMENT).map(|vote| vote.signer.0);
+        assert_eq!(Vec::from_iter(signers), [0, 3, 4, 5, 6]);
+        let certificate = log.build_certificate(STATEMENT).unwrap();
+        assert_eq!(certificate.verify_signatures(&log.committee), Ok(()));
+    }
+
+    #[test]
+    fn replace_invalid_votes_and_report_their_signers() {
+        let mut log = build_log();
+        add_vote(&mut log, OWN_INDEX, OWN_INDEX);
+        add_vote(&mut log, 0, 9);
+        assert_eq!(log.verify_partial_quorums(), [ReplicaIndex(0)]);
+        add_vote(&mut log, 1, 9);
+        (2..6).for_each(|signer| add_vote(&mut log, signer, signer));
+        assert_eq!(log.verify_votes(STATEMENT, 5), [ReplicaIndex(1)]);
+        let certificate = log.build_certificate(STATEMENT).unwrap();
+        assert_eq!(certificate.verify_signatures(&log.committee), Ok(()));
     }
 }

@@ -16,6 +16,7 @@ mod record;
 mod signer;
 mod verified;
 mod view_reset;
+mod vote;
 
 #[cfg(test)]
 mod tests;
@@ -25,3 +26,4 @@ pub use record::VotingRecord;
 pub use signer::{Anchor, RuleViolation, Signer};
 pub use verified::{Proof, Verified};
 pub use view_reset::{ResetApproval, ResetRefusal, ResetSigner};
+pub use vote::Vote;

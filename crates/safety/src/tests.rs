@@ -1,6 +1,6 @@
 use heronfield_protocol::*;
 
-use crate::{Anchor, DurableLog, RuleViolation, Signer, Verified, VotingRecord};
+use crate::{Anchor, DurableLog, RuleViolation, Signer, Verified, Vote, VotingRecord};
 
 const OWN_INDEX: ReplicaIndex = ReplicaIndex(1);
 
@@ -418,4 +418,28 @@ fn vote_to_commit_only_ancestors_in_the_view_of_the_certificate() {
     let result =
         signer.vote_commit_with_ancestors(&certify_block(&child), &[chain[2].clone(), child]);
     assert_eq!(result, Err(RuleViolation::Unanchored));
+}
+
+#[test]
+fn certify_only_verified_votes_of_distinct_members_for_one_statement() {
+    let (committee, statement) = (build_committee(), Suspect(View(0)));
+    let certify_with = |last_vote, verified_count| {
+        let [first, second] = [2, 0].map(|index| sign_statement(statement, index));
+        let mut votes = [first, second, last_vote].map(Vote::new);
+        Vote::verify_batch(&mut votes.each_mut()[..verified_count], &committee);
+        Verified::from_votes(statement, &votes, &committee)
+    };
+    let valid = sign_statement(statement, 1);
+    let certificate = certify_with(valid, 3).unwrap();
+    assert_eq!(certificate.verify_signatures(&committee), Ok(()));
+    assert!(certify_with(valid, 2).is_none());
+    let [repeated, non_member] = [2, 4].map(|index| sign_statement(statement, index));
+    let forged = Signed {
+        signer: ReplicaIndex(3),
+        ..valid
+    };
+    let other_statement = sign_statement(Suspect(View(1)), 1);
+    for vote in [repeated, non_member, forged, other_statement] {
+        assert!(certify_with(vote, 3).is_none(), "{vote:?}");
+    }
 }

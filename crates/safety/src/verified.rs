@@ -1,9 +1,13 @@
 //! Proofs whose signatures have been verified.
 
+use std::collections::BTreeMap;
+
 use heronfield_protocol::{
-    Certificate, CertificateError, Checkpoint, Commit, Committee, Evidence, Prepare,
+    Certificate, CertificateError, Checkpoint, Commit, Committee, Evidence, Prepare, Statement,
     TimeoutCertificate,
 };
+
+use crate::Vote;
 
 /// A collection of signatures that can be checked against the committee.
 pub trait Proof {
@@ -38,6 +42,29 @@ impl<T: Proof> Verified<T> {
     pub fn new(proof: T, committee: &Committee) -> Result<Self, CertificateError> {
         proof.verify_proof(committee)?;
         Ok(Self(proof))
+    }
+}
+
+impl<S: Statement> Verified<Certificate<S>> {
+    /// Builds the certificate of `statement` from the verified votes for it among `votes`. Returns
+    /// `None` if those have fewer than q distinct signers.
+    pub fn from_votes<'a>(
+        statement: S,
+        votes: impl IntoIterator<Item = &'a Vote<S>>,
+        committee: &Committee,
+    ) -> Option<Self>
+    where
+        S: 'a,
+    {
+        let signatures: BTreeMap<_, _> = (votes.into_iter())
+            .filter(|vote| vote.is_verified() && vote.statement == statement)
+            .map(|vote| (vote.signer, vote.signature))
+            .collect();
+        let signatures = Vec::from_iter(signatures.into_iter().take(committee.get_quorum_size()));
+        (signatures.len() == committee.get_quorum_size()).then_some(Self(Certificate {
+            statement,
+            signatures,
+        }))
     }
 }
 

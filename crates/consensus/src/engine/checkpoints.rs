@@ -31,9 +31,8 @@ impl Consensus {
             .record_vote(|consensus| &mut consensus.checkpoints.votes, vote, now)
             .is_ok()
             && self.checkpoints.is_new(&vote.statement)
-            && self.has_quorum(&self.checkpoints.votes, vote.statement)
         {
-            self.checkpoints.record_quorum(vote.statement);
+            (self.checkpoints.votes).update_quorums(vote.statement, self.index);
         }
     }
 

@@ -97,9 +97,8 @@ impl Consensus {
             .is_ok()
             && self.is_new_commit(&vote.statement)
             && !self.precedes_reset(&block)
-            && self.has_quorum(&self.commits, vote.statement)
         {
-            self.commit_quorums.insert(block.height, vote.statement);
+            self.commits.update_quorums(vote.statement, self.index);
         }
     }
 
@@ -107,7 +106,7 @@ impl Consensus {
     /// blocks too. Unverified votes would be safe to commit on, but would convince no peer that the
     /// faulty voters have left out.
     pub(super) fn certify_commit(&mut self, now: Now) {
-        while let Some((_, commit)) = self.commit_quorums.pop_last() {
+        while let Some(commit) = self.commits.pop_highest_quorum() {
             if self.is_new_commit(&commit)
                 && let Some(certificate) =
                     self.build_certificate(|consensus| &mut consensus.commits, commit, now)

@@ -27,8 +27,8 @@ use heronfield_protocol::statement::Equivocation;
 use heronfield_protocol::status::Phase;
 use heronfield_protocol::{
     BlockRef, Certificate, Commit, Committee, Digest, Evidence, Genesis, Height, InlineRequests,
-    Now, PeerMessage, Prepare, ReplicaIndex, ReplicaStatus, Signed, SigningKey, Slot, Suspect,
-    Timeout, TimeoutCertificate, View,
+    Now, PeerMessage, Prepare, ReplicaIndex, ReplicaStatus, Signed, SigningKey, Suspect, Timeout,
+    TimeoutCertificate, View,
 };
 use heronfield_safety::{Signer, Verified, VotingRecord};
 
@@ -182,9 +182,6 @@ pub struct Consensus {
     commits: VoteLog<Commit>,
     suspects: VoteLog<Suspect>,
     timeouts: VoteLog<Timeout>,
-    /// Statements with q votes whose signatures are not yet verified.
-    prepare_quorums: BTreeMap<Slot, Prepare>,
-    commit_quorums: BTreeMap<Height, Commit>,
     equivocations: BTreeMap<ReplicaIndex, Equivocation>,
     /// The last signed message of each kind, by signature domain.
     last_sent: BTreeMap<&'static str, PeerMessage>,
@@ -252,8 +249,6 @@ impl Consensus {
             commits: VoteLog::new(&committee, block_vote_capacity),
             suspects: VoteLog::new(&committee, VIEW_VOTE_CAPACITY),
             timeouts: VoteLog::new(&committee, VIEW_VOTE_CAPACITY),
-            prepare_quorums: BTreeMap::new(),
-            commit_quorums: BTreeMap::new(),
             equivocations: BTreeMap::new(),
             last_sent: BTreeMap::new(),
             commit_certificate: None,
@@ -436,6 +431,7 @@ impl Consensus {
         (self.outbox.refusals).append(&mut self.pool.expiry_refusals);
         self.run_fetches(now);
         self.send_periodic_messages(now);
+        self.verify_partial_quorums(now);
     }
 
     /// Returns the time at which [`Self::advance_protocol`] must run even without an input.

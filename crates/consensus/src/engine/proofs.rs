@@ -53,29 +53,26 @@ impl Consensus {
         Err(earlier)
     }
 
-    pub(super) fn has_quorum<S: Statement>(&self, log: &VoteLog<S>, statement: S) -> bool {
-        log.list_matching(statement).count() >= self.committee.get_quorum_size()
+    /// Verifies the votes that the next certificates will need, while the rest are in transit.
+    pub(super) fn verify_partial_quorums(&mut self, now: Now) {
+        let prepare_offenders = self.prepares.verify_partial_quorums().into_iter();
+        for offender in prepare_offenders.chain(self.commits.verify_partial_quorums()) {
+            self.mute_peer(offender, now);
+        }
     }
 
-    /// Builds and verifies the certificate for `statement` from the log that `select_log` returns.
+    /// Builds the certificate for `statement` from the log that `select_log` returns.
     pub(super) fn build_certificate<S: Statement>(
         &mut self,
         select_log: fn(&mut Self) -> &mut VoteLog<S>,
         statement: S,
         now: Now,
-    ) -> Option<Verified<Certificate<S>>>
-    where
-        Certificate<S>: Proof,
-    {
-        let signature_count = self.committee.get_quorum_size();
-        self.build_proof(select_log, statement, signature_count, now, |signatures| {
-            Certificate {
-                statement,
-                signatures,
-            }
-        })
+    ) -> Option<Verified<Certificate<S>>> {
+        self.verify_votes(select_log, statement, self.committee.get_quorum_size(), now);
+        select_log(self).build_certificate(statement)
     }
 
+    /// Passes `signature_count` valid signatures on `statement` to `assemble`, and verifies the result.
     pub(super) fn build_proof<S: Statement, T: Proof>(
         &mut self,
         select_log: fn(&mut Self) -> &mut VoteLog<S>,
@@ -84,18 +81,22 @@ impl Consensus {
         now: Now,
         assemble: impl Fn(Vec<(ReplicaIndex, Signature)>) -> T,
     ) -> Option<Verified<T>> {
-        let committee = self.committee.clone();
-        let mut offenders = Vec::new();
-        let proof = select_log(self).build_proof(
-            statement,
-            signature_count,
-            &committee,
-            &mut offenders,
-            assemble,
-        );
-        for offender in offenders {
+        self.verify_votes(select_log, statement, signature_count, now);
+        let votes = select_log(self).list_verified(statement);
+        let signatures = Vec::from_iter(votes.map(|vote| (vote.signer, vote.signature)));
+        let proof = (signatures.len() == signature_count).then(|| assemble(signatures))?;
+        Verified::new(proof, &self.committee).ok()
+    }
+
+    fn verify_votes<S: Statement>(
+        &mut self,
+        select_log: fn(&mut Self) -> &mut VoteLog<S>,
+        statement: S,
+        signature_count: usize,
+        now: Now,
+    ) {
+        for offender in select_log(self).verify_votes(statement, signature_count) {
             self.mute_peer(offender, now);
         }
-        proof
     }
 }

@@ -78,9 +78,8 @@ impl Consensus {
                 let evidence = Evidence::Equivocation(Box::new([earlier, vote]));
                 self.view.evidence = Verified::new(evidence, &self.committee).ok();
             }
-        } else if self.has_quorum(&self.prepares, vote.statement) {
-            self.prepare_quorums
-                .insert(block.get_slot(), vote.statement);
+        } else {
+            self.prepares.update_quorums(vote.statement, self.index);
         }
     }
 
@@ -88,17 +87,12 @@ impl Consensus {
         let view = self.get_view();
         let can_vote = self.is_participating() && !self.is_log_congested();
         if !can_vote {
-            while self.prepare_quorums.len() > 1 {
-                self.prepare_quorums.pop_first();
-            }
-            return;
+            return self.prepares.retain_highest_quorum();
         }
-        while let Some(quorum) = self
-            .prepare_quorums
-            .first_entry()
-            .filter(|entry| entry.key().view <= view)
+        while let Some(prepare) =
+            (self.prepares).pop_lowest_quorum_if(|prepare| prepare.0.view <= view)
         {
-            let (slot, prepare) = quorum.remove_entry();
+            let slot = prepare.0.get_slot();
             let prepared = self.view.prepared.as_ref();
             if slot.view < view || prepared.is_some_and(|prepared| prepared.get_slot() >= slot) {
                 continue;

@@ -1,0 +1,44 @@
+//! Votes that remember their verification, so that a certificate needs no second one.
+
+use heronfield_protocol::keys::verify_each;
+use heronfield_protocol::{Committee, Signed, Statement};
+
+/// A signed statement, and whether its signature is known to be valid.
+#[derive(Clone, Copy, Debug)]
+pub struct Vote<S> {
+    signed: Signed<S>,
+    is_verified: bool,
+}
+
+impl<S: Statement> Vote<S> {
+    /// Wraps `signed` without verifying it.
+    pub fn new(signed: Signed<S>) -> Self {
+        Self {
+            signed,
+            is_verified: false,
+        }
+    }
+
+    /// Returns whether [`Self::verify_batch`] has found the signature valid.
+    pub fn is_verified(&self) -> bool {
+        self.is_verified
+    }
+
+    /// Verifies `votes` as one batch, and marks the valid ones.
+    pub fn verify_batch(votes: &mut [&mut Self], committee: &Committee) {
+        let (claims, votes): (Vec<_>, Vec<_>) = (votes.iter_mut())
+            .filter_map(|vote| Some((vote.get_claim(committee)?, vote)))
+            .unzip();
+        for (vote, is_valid) in votes.into_iter().zip(verify_each(&claims)) {
+            vote.is_verified = is_valid;
+        }
+    }
+}
+
+impl<S> std::ops::Deref for Vote<S> {
+    type Target = Signed<S>;
+
+    fn deref(&self) -> &Signed<S> {
+        &self.signed
+    }
+}

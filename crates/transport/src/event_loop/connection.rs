@@ -7,6 +7,7 @@ use std::time::Instant;
 use bytes::{Buf, BytesMut};
 use mio::net::TcpStream;
 
+use super::delayed_ack::DelayedAck;
 use super::liveness::Liveness;
 use super::socket::{SocketWriter, read_with_arrival_time};
 use crate::CloseReason;
@@ -29,6 +30,7 @@ pub(super) struct Connection {
     session: rustls::Connection,
     pub link: Link,
     pub liveness: Liveness,
+    delayed_ack: DelayedAck,
     /// Taken out while its frames are delivered, so that the handler can borrow the connection.
     pub decoder: Option<FrameDecoder>,
     /// Frames that are not encrypted yet.
@@ -62,6 +64,7 @@ impl Connection {
             session,
             link,
             liveness,
+            delayed_ack: DelayedAck::default(),
             send_queue: BytesMut::new(),
             delayed_input: VecDeque::new(),
             delayed_size: 0,
@@ -144,7 +147,11 @@ impl Connection {
         let hello = &self.link.peer.hello;
         let buffer = match hello.kind.is_between_replicas() {
             true => buffer,
-            false => &mut buffer[..MAX_CLIENT_READ_SIZE],
+            false => {
+                self.delayed_ack
+                    .prepare_read(&self.stream, Instant::now())?;
+                &mut buffer[..MAX_CLIENT_READ_SIZE]
+            }
         };
         let delay = Some(hello.get_injected_delay()).filter(|delay| !delay.is_zero());
         let result = match delay {

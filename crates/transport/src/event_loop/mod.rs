@@ -6,6 +6,7 @@
 
 mod connection;
 mod connections;
+mod delayed_ack;
 mod driver;
 mod handle;
 mod liveness;

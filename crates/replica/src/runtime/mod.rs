@@ -10,6 +10,7 @@ mod peer_links;
 mod router;
 mod startup;
 mod status_loop;
+mod time_slice;
 mod transfer_loop;
 mod verifier;
 mod worker;

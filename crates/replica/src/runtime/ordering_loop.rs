@@ -19,6 +19,7 @@ use super::busy_polling::BusyPolling;
 use super::filtered_io::FilteredIo;
 use super::peer_links::{PeerLinks, get_peer_index};
 use super::router::Router;
+use super::time_slice::shorten_time_slice;
 use super::verifier::submit_job;
 use crate::Endpoint;
 use crate::monitoring::Histogram;
@@ -133,6 +134,10 @@ impl OrderingLoop {
 
 impl Handler for OrderingLoop {
     type Command = OrderingCommand;
+
+    fn handle_start(&mut self) {
+        shorten_time_slice();
+    }
 
     fn handle_command(&mut self, connections: &mut Connections, command: OrderingCommand) {
         match command {

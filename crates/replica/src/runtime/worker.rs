@@ -12,6 +12,7 @@ use heronfield_state::{FeedInput, FeedStage, StageId, StateAction, StateInput, S
 
 use super::ordering_loop::OrderingCommand;
 use super::router::{ChargedStateInput, Router};
+use super::time_slice::shorten_time_slice;
 use super::transfer_loop::TransferCommand;
 use crate::ReplicaError;
 
@@ -85,6 +86,7 @@ pub(super) fn run_wal_stage(
     queue: &Receiver<WorkerMessage<WalCommand>>,
     router: &Router,
 ) -> Result<(), ReplicaError> {
+    shorten_time_slice();
     let sync_seconds = router.metrics.get_stage_histogram("wal");
     while let Ok(first_message) = queue.recv() {
         let messages = std::iter::once(first_message).chain(queue.try_iter());
@@ -112,6 +114,9 @@ pub(super) fn run_state_stage(
     queue: &Receiver<WorkerMessage<ChargedStateInput>>,
     router: &Router,
 ) -> Result<(), ReplicaError> {
+    if stage_id == StageId::Execution {
+        shorten_time_slice();
+    }
     let stage_name = stage_id.get_name();
     let step_seconds = router.metrics.get_stage_histogram(stage_name);
     let mut actions = Vec::new();

@@ -64,6 +64,7 @@ impl<H: Handler> Driver<H> {
     pub fn run_loop(mut self) -> io::Result<()> {
         let (mut events, mut messages) = (Events::with_capacity(1024), Vec::new());
         let (mut handler_deadline, mut is_running) = (None, true);
+        self.handler.handle_start();
         while is_running {
             let is_input_due = self.wait_for_input_interval();
             if is_input_due {

@@ -28,6 +28,9 @@ pub trait Handler: Send + 'static {
     /// What other threads send through a [`LoopHandle`].
     type Command: Send + 'static;
 
+    /// Runs once on the loop's thread, before any other method.
+    fn handle_start(&mut self) {}
+
     /// Handles a command from another thread.
     fn handle_command(&mut self, connections: &mut Connections, command: Self::Command);
 

@@ -154,7 +154,6 @@ impl BankLoop {
         if self.readable_nodes.is_empty() || now < self.next_read_time {
             return;
         }
-        self.next_read_time = now + self.input_interval.duration;
         self.readable_nodes.retain(|&node| {
             work.add_system_call();
             let mut read_bytes = 0;
@@ -172,6 +171,9 @@ impl BankLoop {
             }
             true
         });
+        if self.readable_nodes.is_empty() {
+            self.next_read_time = now + self.input_interval.duration;
+        }
     }
 }
 

@@ -97,7 +97,8 @@ impl<H: Handler> Driver<H> {
     fn wait_for_input_interval(&mut self) -> bool {
         let input_interval = self.handler.get_input_interval();
         let input_due_at = self.last_input_at + input_interval;
-        if input_interval.is_zero() || Instant::now() >= input_due_at {
+        let has_unread_input = !self.connections.read_queue.is_empty();
+        if input_interval.is_zero() || has_unread_input || Instant::now() >= input_due_at {
             return true;
         }
         let has_work =

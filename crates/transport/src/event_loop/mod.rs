@@ -67,7 +67,8 @@ pub trait Handler: Send + 'static {
     ///
     /// Like a network card's interrupt moderation, it trades up to that much latency under load for
     /// fewer wake-ups and larger batches. Commands are handled at once, and so is input after a
-    /// quiet period. The deadline of `finish_iteration` may be late by the same interval.
+    /// quiet period or beyond the size of one read.
+    /// The deadline of `finish_iteration` may be late by the same interval.
     fn get_input_interval(&self) -> Duration {
         Duration::ZERO
     }

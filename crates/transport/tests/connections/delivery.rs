@@ -195,3 +195,24 @@ fn space_reads_by_input_interval_without_loss() {
     }
     assert!(started_at.elapsed() >= input_interval * u32::from(frame_count - 1));
 }
+
+#[test]
+fn read_a_backlog_without_waiting_for_the_input_interval() {
+    let (server, input_interval) = (Server::start_listener(), Duration::from_secs(2));
+    let client = Node::start_with_input_interval(input_interval);
+    client.dial_destination(server.build_dial_options(BANK));
+    client.wait_for_connection();
+    let server_id = server.node.wait_for_connection().0;
+    server.node.send_frame(server_id, b"starts an interval");
+    client.wait_for_frame();
+    // The first read ends inside the second frame.
+    let frame = vec![7; heronfield_transport::MAX_CLIENT_READ_SIZE / 2];
+    for _ in 0..2 {
+        server.node.send_frame(server_id, &frame);
+    }
+    let [first_read_at, second_read_at] = [(); 2].map(|()| {
+        assert_eq!(client.wait_for_frame(), frame);
+        Instant::now()
+    });
+    assert!(second_read_at - first_read_at < input_interval * 3 / 4);
+}

@@ -33,6 +33,12 @@ impl DeliveryWindow {
         self.delivered_bytes += byte_count as u64;
     }
 
+    /// Stops counting `byte_count` of the bytes in flight, and restarts from the minimum.
+    pub fn record_loss(&mut self, byte_count: usize) {
+        self.sent_bytes -= byte_count as u64;
+        self.deliveries.clear();
+    }
+
     /// Returns the bytes that were sent and not delivered.
     pub fn count_in_flight_bytes(&self) -> usize {
         (self.sent_bytes - self.delivered_bytes) as usize

@@ -40,10 +40,10 @@ use self::pacer::Pacer;
 use self::queue::Batch;
 pub(crate) use self::queue::BatchQueue;
 use self::reply_quorum::ReplyQuorum;
-use self::retry_timer::RetryTimer;
+use self::retry_timer::{MAX_RETRY_INTERVAL, RetryTimer};
 use self::routing::Router;
-use self::window::Window;
 pub use self::window::can_queue_request;
+use self::window::{TARGET_LATENCY, Window};
 use crate::{ClientError, NotSent, OutcomeUnknown};
 
 /// The time from signing a request to its `expires_at`, unless the genesis file allows less.
@@ -342,32 +342,20 @@ impl<Token> Session<Token> {
         if has_same_leader {
             self.pacer.record_latency(latency, now);
         }
-        self.release_batch(&batch, latency, is_broadcast);
-        push_completion(batch.submissions, Ok(reply.payload), actions);
-    }
-
-    /// Frees the room of `batch` in the window, and takes its `latency` as a sample.
-    fn release_batch(
-        &mut self,
-        batch: &InFlightBatch<Token>,
-        latency: Duration,
-        is_broadcast: bool,
-    ) {
         self.retry_timer.record_latency(latency, is_broadcast);
-        self.window
-            .record_completion(batch.get_request_bytes(), latency);
+        self.window.record_answer(batch.get_request_bytes(), now);
+        push_completion(batch.submissions, Ok(reply.payload), actions);
     }
 
     fn expire_batches(&mut self, now: Duration, actions: &mut Vec<Action<Token>>) {
         let timeout = self.timeout;
         let expired = self.in_flight.extract_if(.., |batch| batch.deadline <= now);
         for batch in Vec::from_iter(expired) {
-            self.release_batch(
-                &batch,
+            self.retry_timer.record_latency(
                 now - batch.get_first_signing_time(),
                 !batch.attempt.get_route().is_direct(),
             );
-            self.window.record_timeout();
+            self.window.record_timeout(batch.get_request_bytes());
             let cause = OutcomeUnknown::Timeout {
                 timeout,
                 connected_count: self.leaders.get_connected().count_replicas(),
@@ -446,9 +434,13 @@ impl<Token> Session<Token> {
         let retry_timeout = self.retry_timer.get_timeout();
         // Under a lasting backlog the oldest batch is always about to expire. If it went first, every
         // batch would expire in flight.
-        let min_opened_at = (self.last_input_at + retry_timeout).saturating_sub(self.timeout);
+        let max_latency = (retry_timeout + TARGET_LATENCY)
+            .min(self.timeout / 2)
+            .max(self.get_silence());
+        let min_opened_at = (self.last_input_at + max_latency).saturating_sub(self.timeout);
         let (index, batch) = queue.find_batch(min_opened_at)?;
-        let is_stalled = !self.in_flight.is_empty() && self.get_silence() >= retry_timeout;
+        let is_stalled = !self.in_flight.is_empty()
+            && self.get_silence() >= retry_timeout.max(MAX_RETRY_INTERVAL);
         let has_room = !is_stalled && self.window.has_room_for(batch.get_request_bytes());
         has_room.then(|| match queue.is_sealed(index) {
             true => (index, batch.opened_at),

@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use super::retry_timer::{MAX_PAUSE, MAX_RETRY_INTERVAL};
+use super::retry_timer::MAX_PAUSE;
 
 /// The base latency is the lowest sample of the current and the previous window.
 const BASE_WINDOW: Duration = Duration::from_secs(60);
@@ -20,6 +20,8 @@ const STANDING_QUEUE_GAIN: u32 = 3;
 /// batches cannot remove, such as a busy disk or a missing replica.
 const MIN_JITTER: Duration = Duration::from_millis(1);
 const JITTER_DIVISOR: u32 = 8;
+/// At this interval, requests cost too little to be the cause of a delay.
+const MAX_INTERVAL: Duration = Duration::from_millis(150);
 
 /// The lowest sample of the current and the previous window that has one.
 #[derive(Debug, Default)]
@@ -97,7 +99,7 @@ impl Pacer {
         // Without a queue the cluster has capacity to spare, and waiting would only add latency.
         let base_interval = base_interval.min(self.congestion_interval * STANDING_QUEUE_GAIN);
         let congestion_interval = self.congestion_interval.saturating_sub(MIN_JITTER);
-        self.last_sent_at + (base_interval + congestion_interval).min(MAX_RETRY_INTERVAL)
+        self.last_sent_at + (base_interval + congestion_interval).min(MAX_INTERVAL)
     }
 
     pub(super) fn get_base_latency(&self) -> Duration {

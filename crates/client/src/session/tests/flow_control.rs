@@ -106,6 +106,19 @@ fn keep_the_rate_when_a_leader_delays_every_request_by_half_a_second() {
 }
 
 #[test]
+fn queue_no_calls_after_the_latency_has_risen_to_a_second() {
+    let mut cluster = Cluster::new(10 * SECOND);
+    let mut answered_count = cluster.run_load(3 * SECOND, 200);
+    cluster.latency = SECOND;
+    answered_count += cluster.run_load(2_200 * MILLISECOND, 200);
+    let waiting_time = STEP * (cluster.submission_count as u32 - answered_count as u32);
+    assert!(
+        waiting_time < 1_100 * MILLISECOND,
+        "waiting_time={waiting_time:?}"
+    );
+}
+
+#[test]
 fn use_the_capacity_while_the_backlog_outlasts_the_timeout() {
     for service_time_ms in [40, 400, 2_000] {
         let mut cluster = Cluster::new(10 * SECOND);

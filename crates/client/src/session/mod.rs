@@ -332,7 +332,7 @@ impl<Token> Session<Token> {
         if is_broadcast {
             let repliers = batch.quorum.find_senders(&reply.payload);
             self.router
-                .record_broadcast(repliers, latency, &self.leaders);
+                .record_broadcast(repliers, latency, &self.leaders, now);
         } else if has_same_leader && latency < PROBE_DELAY {
             // A longer latency is that of an outage, which says nothing about the route.
             self.router.record_direct_latency(latency);
@@ -410,6 +410,9 @@ impl<Token> Session<Token> {
         } else if batch.is_past_max_expiry(fault_limit, now) {
             batch.deadline = now.monotonic;
         } else {
+            if batch.attempt.get_route().is_direct() && !batch.quorum.is_empty() {
+                self.router.record_withheld_replies(now.monotonic);
+            }
             let (payload, count) = (request.get_payload(), request.get_operation_count());
             let attempt = self.send_request(
                 payload,

@@ -33,6 +33,10 @@ impl ReplyQuorum {
         other_count + 1
     }
 
+    pub(super) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub(super) fn find_senders(&self, payload: &Bytes) -> ReplicaSet {
         let matching = self.0.iter().filter(move |(_, known)| known == payload);
         matching.map(|&(sender, _)| sender).collect()

@@ -16,11 +16,14 @@ use super::retry_timer::MAX_PAUSE;
 
 /// One in this many requests is broadcast although the direct route works.
 const PROBE_REQUEST_COUNT: u64 = 256;
+/// How long direct requests name 2f+1 repliers after some have withheld their replies.
+const FULL_QUORUM_DURATION: Duration = Duration::from_secs(600);
 
 #[derive(Debug)]
 pub(super) struct Router {
     /// `None` after a failure, until a broadcast is answered.
     repliers: Option<ReplicaSet>,
+    full_quorum_until: Duration,
     /// Counts requests from a random start, which spreads all sessions' broadcasts and spare repliers.
     rotation: u64,
     /// That of the last direct request, smoothed with that of each broadcast since.
@@ -31,12 +34,14 @@ impl Router {
     pub(super) fn new(rotation: u64) -> Self {
         Self {
             repliers: None,
+            full_quorum_until: Duration::ZERO,
             rotation,
             direct_latency: Duration::ZERO,
         }
     }
 
-    /// Records that `repliers` were the first f+1 to answer a broadcast.
+    /// Records that `repliers` were the first f+1 to answer a broadcast. One more joins them, so that a pause
+    /// of any one does not delay the bank.
     ///
     /// Broadcasts continue while direct requests were slower: the leader's uplink may be full. If both are
     /// slow, the cause may be the bank's own link, which direct requests relieve.
@@ -45,14 +50,27 @@ impl Router {
         repliers: ReplicaSet,
         latency: Duration,
         leaders: &LeaderTracker,
+        now: Duration,
     ) {
         self.direct_latency =
             self.direct_latency.mul_f64(1.0 - SAMPLE_WEIGHT) + latency.mul_f64(SAMPLE_WEIGHT);
         if self.direct_latency > latency + MAX_PAUSE {
             self.forget_route();
         } else if leaders.get_leader() == Some(leaders.get_confirmed_leader()) {
-            self.repliers = Some(self.add_spare_replier(repliers, leaders));
+            let spare_count = match now < self.full_quorum_until {
+                true => leaders.get_committee().get_fault_limit(),
+                false => 1,
+            };
+            let add_spare = |repliers, _| self.add_spare_replier(repliers, leaders);
+            self.repliers = Some((0..spare_count).fold(repliers, add_spare));
         }
+    }
+
+    /// Records that a direct request got some replies, but no quorum. Faulty replicas can be the first to
+    /// answer every broadcast, so only 2f+1 repliers are certain to include f+1 honest ones.
+    pub(super) fn record_withheld_replies(&mut self, now: Duration) {
+        self.full_quorum_until = now + FULL_QUORUM_DURATION;
+        self.forget_route();
     }
 
     /// Names another replier instead of `replica`. Returning to broadcasts would triple the messages of
@@ -68,7 +86,7 @@ impl Router {
         }
     }
 
-    /// Adds a connected follower to `repliers`, so that a pause of any one does not delay the bank.
+    /// Adds a connected follower to `repliers`, if there is another.
     fn add_spare_replier(&self, mut repliers: ReplicaSet, leaders: &LeaderTracker) -> ReplicaSet {
         let others =
             leaders.get_connected() - repliers - leaders.get_leader().into_iter().collect();

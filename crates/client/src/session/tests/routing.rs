@@ -174,6 +174,26 @@ fn sign_a_broadcast_when_two_repliers_of_a_direct_request_are_silent() {
 }
 
 #[test]
+fn delay_one_call_when_the_two_fastest_replicas_answer_only_broadcasts() {
+    let mut harness = Harness::connect_session(Limits::default());
+    for operation in 0..1_000 {
+        harness.submit_operation(operation);
+        while harness.completions.len() as u64 <= operation {
+            harness.advance_time(50 * MILLISECOND);
+            for request in harness.take_requests() {
+                let route = request.get_header().route;
+                let mut repliers = vec![5, 6, 0, 1, 2, 3, 4];
+                repliers.retain(|&index| {
+                    !route.is_direct() || index < 5 && route.has_replier(ReplicaIndex(index))
+                });
+                harness.send_replies(&repliers, &request, b"ok");
+            }
+        }
+    }
+    assert_eq!(harness.session.get_request_count(), 1_000 + 1);
+}
+
+#[test]
 fn broadcast_within_half_a_second_although_leader_has_stretched_the_latency() {
     let mut harness = Harness::connect_session(Limits::default());
     harness.complete_round_trip(900 * MILLISECOND);

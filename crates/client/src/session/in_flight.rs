@@ -32,7 +32,8 @@ pub(super) struct Attempt {
     /// The replicas that have replied, or that may have executed the request while disconnected. A
     /// replica replies only once.
     finished_replicas: ReplicaSet,
-    has_reply: bool,
+    /// Whether the request may execute, or have executed, without a reply quorum.
+    may_lack_replies: bool,
     /// The replicas that have refused the request since it was last sent to them.
     refusals: Vec<(ReplicaIndex, RefusalReason)>,
 }
@@ -47,7 +48,7 @@ impl Attempt {
             timeout,
             queued_at: now,
             finished_replicas: ReplicaSet::default(),
-            has_reply: false,
+            may_lack_replies: false,
             refusals: Vec::new(),
         }
     }
@@ -72,9 +73,9 @@ impl Attempt {
         matching.count()
     }
 
-    pub(super) fn record_disconnection(&mut self, replica: ReplicaIndex) {
-        self.receivers.remove_replica(replica);
-        self.refusals.retain(|refusal| refusal.0 != replica);
+    /// Returns the time from signing until the timer first expires.
+    pub(super) fn get_first_interval(&self) -> Duration {
+        self.timeout.min(MAX_RETRY_INTERVAL)
     }
 
     /// Makes the request due at the followers, and again at the replicas that have refused it.
@@ -103,45 +104,9 @@ impl Attempt {
         }
     }
 
-    /// Returns whether the request is direct and at most f of its repliers are connected.
-    pub(super) fn lacks_repliers(&self, leaders: &LeaderTracker) -> bool {
-        let (route, connected) = (self.get_route(), leaders.get_connected().list_replicas());
-        let repliers = connected.filter(|&replica| route.has_replier(replica));
-        route.is_direct() && repliers.count() <= leaders.get_committee().get_fault_limit()
-    }
-
-    /// Returns whether only the leader has the request, for less than `timeout` and with no sign of failure.
-    pub(super) fn is_on_time(&self, leaders: &LeaderTracker, now: Duration) -> bool {
-        self.is_for_leader
-            && now < self.signed_at + self.timeout
-            && self.refusals.is_empty()
-            && !self.lacks_repliers(leaders)
-    }
-
-    /// Returns whether an overdue request cannot be expected to get its reply quorum. The newest
-    /// answered request of the session was signed at `answered_until`.
-    pub(super) fn is_lost(
-        &self,
-        leaders: &LeaderTracker,
-        answered_until: Duration,
-        now: Now,
-    ) -> bool {
-        let fault_limit = leaders.get_committee().get_fault_limit();
-        // Replicas order the requests that they accept from one bank first in, first out.
-        let is_overtaken = !self.is_for_leader
-            && self.queued_at < answered_until
-            && self.refusals.len() <= fault_limit;
-        is_overtaken
-            || self.get_route().is_direct() && self.may_have_lost_replies(fault_limit)
-            || self.lacks_repliers(leaders)
-            || self.is_expired(fault_limit, now)
-    }
-
-    /// Returns whether the request may have executed although too few replies will arrive. A direct request
-    /// has only one spare replier, so one reply is evidence.
-    fn may_have_lost_replies(&self, fault_limit: usize) -> bool {
-        self.finished_replicas.count_replicas() > fault_limit
-            || self.has_reply && self.get_route().is_direct()
+    /// Returns whether only the leader has the request, for less than its timeout and with no refusal.
+    pub(super) fn is_on_time(&self, now: Duration) -> bool {
+        self.is_for_leader && now < self.signed_at + self.timeout && self.refusals.is_empty()
     }
 
     /// Returns whether the bank's clock or an honest replica finds the request's `expires_at` invalid.
@@ -157,8 +122,6 @@ pub(super) struct InFlightBatch<Token> {
     /// The digests of earlier requests with the same operations, with signing times and routes. Oldest first.
     pub earlier_attempts: Vec<(Digest, Duration, Route)>,
     pub retry_at: Duration,
-    /// How often `retry_at` has passed.
-    pub expiry_count: u32,
     pub deadline: Duration,
     /// The latest `expires_at` that its requests may have.
     pub max_expires_at: Option<Timestamp>,
@@ -196,28 +159,61 @@ impl<Token> InFlightBatch<Token> {
         fault_limit: usize,
         now: Duration,
     ) {
-        let attempt = &mut self.attempt;
-        if attempt.get_route().has_replier(replica) && !attempt.may_have_lost_replies(fault_limit) {
+        let (route, attempt) = (self.attempt.get_route(), &mut self.attempt);
+        if route.has_replier(replica) && !attempt.may_lack_replies {
             attempt.finished_replicas.insert_replica(replica);
-            attempt.has_reply |= has_replied;
-            if attempt.may_have_lost_replies(fault_limit) && !attempt.is_for_leader {
-                self.retry_at = now + attempt.timeout.min(MAX_RETRY_INTERVAL) / 2;
+            // A direct request may have only one spare replier, so one reply is evidence.
+            attempt.may_lack_replies = attempt.finished_replicas.count_replicas() > fault_limit
+                || has_replied && route.is_direct();
+            if attempt.may_lack_replies && !attempt.is_for_leader {
+                self.retry_at = now + attempt.get_first_interval() / 2;
             }
         }
+    }
+
+    /// Makes a direct request overdue if at most f of its repliers remain connected.
+    pub(super) fn record_disconnection(
+        &mut self,
+        replica: ReplicaIndex,
+        leaders: &LeaderTracker,
+        now: Duration,
+    ) {
+        let (route, attempt) = (self.attempt.get_route(), &mut self.attempt);
+        attempt.receivers.remove_replica(replica);
+        attempt.refusals.retain(|refusal| refusal.0 != replica);
+        let connected = leaders.get_connected().list_replicas();
+        let repliers = connected.filter(|&replica| route.has_replier(replica));
+        if route.is_direct() && repliers.count() <= leaders.get_committee().get_fault_limit() {
+            attempt.may_lack_replies = true;
+            attempt.timeout = Duration::ZERO;
+            self.retry_at = now;
+        }
+    }
+
+    /// Returns whether the newest request cannot be expected to get its reply quorum. The newest
+    /// answered request of the session was signed at `answered_until`.
+    pub(super) fn is_lost(&self, fault_limit: usize, answered_until: Duration, now: Now) -> bool {
+        let attempt = &self.attempt;
+        // Replicas order the requests that they accept from one bank first in, first out.
+        let is_overtaken = !attempt.is_for_leader
+            && attempt.queued_at < answered_until
+            && attempt.refusals.len() <= fault_limit;
+        is_overtaken
+            || attempt.may_lack_replies && attempt.get_route().is_direct()
+            || attempt.is_expired(fault_limit, now)
     }
 
     /// Returns whether to sign the oldest batch again although it may be queued, when nothing has been
     /// answered for `silence`. If the new request is answered first, it has overtaken the later batches.
     pub(super) fn needs_probe(
         &self,
-        fault_limit: usize,
         silence: Duration,
         retry_timeout: Duration,
         now: Duration,
     ) -> bool {
         let signed_at = self.attempt.signed_at;
         let has_age_doubled = now - signed_at >= signed_at - self.get_first_signing_time();
-        self.attempt.may_have_lost_replies(fault_limit)
+        self.attempt.may_lack_replies
             || has_age_doubled && silence.min(now - signed_at) >= retry_timeout + PROBE_DELAY
     }
 

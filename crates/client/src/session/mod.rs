@@ -246,10 +246,7 @@ impl<Token> Session<Token> {
         self.leaders.record_disconnection(replica, now);
         self.router.replace_replier(replica, &self.leaders);
         for batch in &mut self.in_flight {
-            batch.attempt.record_disconnection(replica);
-            if batch.attempt.lacks_repliers(&self.leaders) {
-                batch.retry_at = now;
-            }
+            batch.record_disconnection(replica, &self.leaders, now);
         }
         self.send_copies(actions);
     }
@@ -388,9 +385,8 @@ impl<Token> Session<Token> {
         let (fault_limit, silence) = (self.get_fault_limit(), self.get_silence());
         let retry_timeout = self.retry_timer.get_timeout();
         let batch = &mut self.in_flight[index];
-        batch.expiry_count = batch.expiry_count.saturating_add(1);
-        batch.retry_at = now.monotonic + self.retry_timer.get_interval(batch.expiry_count);
-        if (batch.attempt).is_on_time(&self.leaders, now.monotonic) {
+        batch.retry_at = now.monotonic + MAX_RETRY_INTERVAL;
+        if batch.attempt.is_on_time(now.monotonic) {
             // The latency is high. The oldest request suffices to expose a leader that drops them, and
             // copies of the others would keep a full link of the bank full.
             if index > 0 {
@@ -399,10 +395,8 @@ impl<Token> Session<Token> {
         } else if batch.attempt.is_for_leader {
             self.router.forget_route();
         }
-        let needs_new_request = batch
-            .attempt
-            .is_lost(&self.leaders, self.answered_until, now)
-            || index == 0 && batch.needs_probe(fault_limit, silence, retry_timeout, now.monotonic);
+        let needs_new_request = batch.is_lost(fault_limit, self.answered_until, now)
+            || index == 0 && batch.needs_probe(silence, retry_timeout, now.monotonic);
         let (request, max_expires_at) = (batch.attempt.request.clone(), batch.max_expires_at);
         if !needs_new_request {
             batch.attempt.record_retry(fault_limit, now.monotonic);
@@ -471,10 +465,9 @@ impl<Token> Session<Token> {
             self.window.record_send(batch.get_request_bytes());
             self.unanswered_since.get_or_insert(now.monotonic);
             self.in_flight.push(InFlightBatch {
+                retry_at: now.monotonic + attempt.get_first_interval(),
                 attempt,
                 earlier_attempts: Vec::new(),
-                retry_at: now.monotonic + self.retry_timer.get_interval(0),
-                expiry_count: 0,
                 deadline: batch.opened_at + self.timeout,
                 max_expires_at: batch.max_expires_at,
                 submissions: batch.submissions,

@@ -7,8 +7,8 @@ use super::REQUEST_LIFETIME;
 /// A healthy cluster's latency rises by up to this much, and for this long, during a pause of a
 /// thread or a slow sync.
 pub(super) const MAX_PAUSE: Duration = Duration::from_millis(50);
-/// The longest period of a request's timer. It bounds how long a leader can drop a direct request
-/// unnoticed, and how late a bank learns that a replica accepts requests again.
+/// The period of a request's timer; only the first can be shorter. It bounds how long a leader can drop a
+/// direct request unnoticed, and how late a bank learns that a replica accepts requests again.
 pub(super) const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Estimates the latency of a request.
@@ -31,12 +31,6 @@ impl RetryTimer {
     /// Returns twice the latency plus [`MAX_PAUSE`].
     pub(super) fn get_timeout(&self) -> Duration {
         self.timeout
-    }
-
-    /// Returns the next period of a timer that has expired `expiry_count` times.
-    pub(super) fn get_interval(&self, expiry_count: u32) -> Duration {
-        let factor = 2_u32.saturating_pow(expiry_count);
-        self.timeout.saturating_mul(factor).min(MAX_RETRY_INTERVAL)
     }
 
     /// Followers cannot see that a leader delays a direct request, so its `latency` never raises the

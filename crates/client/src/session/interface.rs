@@ -23,7 +23,7 @@ impl Default for Limits {
     fn default() -> Self {
         Self {
             timeout: Duration::from_secs(10),
-            max_queued_bytes: 32 << 20,
+            max_queued_bytes: 128 << 20,
         }
     }
 }

@@ -89,7 +89,7 @@ impl Bank {
     pub fn new(index: usize, settings: &Settings, keys: &ClusterKeys) -> Self {
         let limits = Limits {
             timeout: settings.call_timeout,
-            ..Limits::default()
+            max_queued_bytes: settings.max_queued_bytes,
         };
         let (cluster, key) = ((&keys.genesis).into(), keys.bank_keys[index].clone());
         Self {

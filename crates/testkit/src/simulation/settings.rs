@@ -38,6 +38,8 @@ pub struct Settings {
     pub max_calls_per_submission: u64,
     /// The time after which the SDK reports an unknown outcome.
     pub call_timeout: Duration,
+    /// See [`Limits::max_queued_bytes`].
+    pub max_queued_bytes: usize,
     /// How far the genesis file's timestamp is ahead of the true time.
     pub genesis_time_lead: Duration,
     /// The genesis parameters.
@@ -91,6 +93,7 @@ impl Settings {
             call_interval: Duration::from_millis(60),
             max_calls_per_submission: 12,
             call_timeout: Duration::from_secs(600),
+            max_queued_bytes: Limits::default().max_queued_bytes,
             genesis_time_lead: Duration::ZERO,
             parameters: Parameters {
                 checkpoint_operation_count: 32,

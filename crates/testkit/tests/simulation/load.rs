@@ -112,6 +112,7 @@ fn start_load(call_timeout: Duration) -> Simulation {
         replica_count: 4,
         wal: Settings::new(4).wal,
         call_timeout,
+        max_queued_bytes: 32 << 20,
         ..Settings::new_for_load(20, Hardware::default())
     };
     let mut cluster = Simulation::start_cluster(settings, 1);

@@ -455,7 +455,8 @@ impl<Token> Session<Token> {
         while let Some(batch) = self.pop_due_batch(now.monotonic) {
             let (payload, count) = (batch.payload.as_bytes(), batch.operation_count);
             let replica_count = self.cluster.committee.get_replica_count();
-            let route = self.router.choose_route(payload.len(), replica_count);
+            let backlog_bytes = payload.len() + self.queue.lock().get_queued_bytes();
+            let route = self.router.choose_route(backlog_bytes, replica_count);
             let attempt =
                 self.send_request(payload, count, batch.max_expires_at, route, now, actions);
             let oldest_age = self.in_flight.first().map_or(Duration::ZERO, |oldest| {

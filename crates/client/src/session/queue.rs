@@ -118,6 +118,10 @@ impl<Token> BatchQueue<Token> {
         Ok(true)
     }
 
+    pub(super) fn get_queued_bytes(&self) -> usize {
+        self.queued_bytes
+    }
+
     pub(super) fn get_oldest(&self) -> Option<&Batch<Token>> {
         self.batches.front()
     }

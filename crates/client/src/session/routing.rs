@@ -107,9 +107,11 @@ impl Router {
         self.repliers = None;
     }
 
-    pub(super) fn choose_route(&mut self, payload_bytes: usize, replica_count: usize) -> Route {
+    /// Returns the route of the next request of a session that has `backlog_bytes` to send. A backlog in many
+    /// small requests would fill the leader's uplink just as one large request would.
+    pub(super) fn choose_route(&mut self, backlog_bytes: usize, replica_count: usize) -> Route {
         self.rotation = self.rotation.wrapping_add(1);
-        let is_allowed = payload_bytes <= MAX_DIRECT_PAYLOAD_BYTES
+        let is_allowed = backlog_bytes <= MAX_DIRECT_PAYLOAD_BYTES
             && !self.rotation.is_multiple_of(PROBE_REQUEST_COUNT);
         (self.repliers.filter(|_| is_allowed))
             .map(|repliers| Route::build_direct(repliers.list_replicas(), replica_count))

@@ -147,3 +147,25 @@ fn recover_every_request_when_the_pool_is_lost_without_evidence() {
         "answered_count={answered_count}"
     );
 }
+
+/// Returns a session that has just got its first answer in 180 s, with nine batches of 3 kB queued.
+fn end_long_outage() -> Harness {
+    let mut bank = Cluster::new(300 * SECOND).bank;
+    bank.submit_operation(0);
+    bank.advance_time(SECOND);
+    for token in 0..9 {
+        (bank.session)
+            .submit_operations(&[[0_u8; 100]; 30], token, bank.time)
+            .unwrap();
+        bank.advance_time(20 * SECOND);
+    }
+    let request = bank.take_requests().pop().unwrap();
+    bank.send_replies(&[0, 1, 2], &request, b"ok");
+    bank
+}
+
+#[test]
+fn broadcast_a_backlog_of_small_batches() {
+    let requests = end_long_outage().take_requests();
+    assert_eq!(requests[0].get_header().route, Route::BROADCAST);
+}

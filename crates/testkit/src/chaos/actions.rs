@@ -254,7 +254,7 @@ fn is_signed_lie(lie: Lie) -> bool {
     use Lie::*;
     match lie {
         Equivocate | AlternateChains | WrongCheckpoint | Flood | RevertChain | InvalidProposal
-        | EvictCommitVotes | AccuseLeader => true,
+        | EvictCommitVotes | AccuseLeader | ProvokeSuspects => true,
         WrongReply
         | BadState
         | Censor
@@ -273,6 +273,16 @@ fn is_signed_lie(lie: Lie) -> bool {
         | OverstateDelays
         | SkewRoundTrips
         | FloodLanes
-        | ThrottleLanes => false,
+        | ThrottleLanes
+        | BurstLanes
+        | ThrottleLargeBanks
+        | PadLoad
+        | FloodFiller
+        | ReplayRequests
+        | WithholdDirectReplies
+        | DenyLeadership
+        | ClaimLeadership
+        | RepeatFetches
+        | WithholdProposals => false,
     }
 }

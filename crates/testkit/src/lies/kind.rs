@@ -68,6 +68,30 @@ pub enum Lie {
     FloodLanes,
     /// Ignores all banks, and orders announced requests shortly before their deadline.
     ThrottleLanes,
+    /// Ignores all banks, orders announced requests every 400 ms, and complains about no leader.
+    BurstLanes,
+    /// Ignores the 100 largest banks, orders announced requests every 50 ms, and complains about no leader.
+    ThrottleLargeBanks,
+    /// Sends the leader forged requests that declare 164,000 operations per second and contain none.
+    PadLoad,
+    /// Sends the leader more such requests than it can order.
+    FloodFiller,
+    /// Announces committed requests to the leader, and claims to have skipped their blocks.
+    ReplayRequests,
+    /// Forges echoes until an honest follower suspects the leader for slowness, and adds its own suspect
+    /// after that follower's complaint has ended.
+    ProvokeSuspects,
+    /// Replies to broadcasts, so that banks name it as a replier, but not to direct requests.
+    WithholdDirectReplies,
+    /// Reports the next view to banks, so that they send direct requests to a follower while it leads.
+    DenyLeadership,
+    /// Reports to banks a later view that it would lead.
+    ClaimLeadership,
+    /// Reports no proposal and no request to the leader, and with each vote fetches one body from it
+    /// 1,024 times.
+    RepeatFetches,
+    /// Sends only heartbeats and echoes, and reports a sync time of 400 ms.
+    WithholdProposals,
 }
 
 impl std::str::FromStr for Lie {

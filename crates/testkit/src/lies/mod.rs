@@ -5,11 +5,14 @@
 
 mod ancestors;
 mod corruption;
+mod filler;
 mod flood;
 mod forks;
 mod history;
 mod kind;
+mod lane_bursts;
 mod monitoring;
+mod provocation;
 #[cfg(test)]
 mod tests;
 mod votes;
@@ -26,13 +29,18 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
 use self::ancestors::FutureAncestors;
+use self::filler::RelayedRequests;
 use self::forks::{ForkKind, Forks};
 use self::history::RecentItems;
 pub use self::kind::Lie;
+use self::lane_bursts::LaneBursts;
+use self::provocation::Provocation;
 use self::votes::VoteEviction;
 
 /// How long [`Lie::SlowLeader`] delays a proposal: just below the default view timeout.
 const PROPOSAL_DELAY: Duration = Duration::from_millis(400);
+/// The banks that [`Lie::ThrottleLargeBanks`] ignores. In `month-end`, a lower id has a higher rate.
+const LARGE_BANK_COUNT: u32 = 100;
 
 /// Returns whether [`Lie::Censor`] ignores the requests of `bank_id`.
 pub fn is_censored(bank_id: BankId) -> bool {
@@ -95,6 +103,9 @@ pub struct Liar {
     forks: Forks,
     vote_eviction: VoteEviction,
     future_ancestors: FutureAncestors,
+    lane_bursts: LaneBursts,
+    provocation: Provocation,
+    relayed_requests: RelayedRequests,
     /// For each peer, the votes to send with the next message.
     echoed_votes: Vec<Vec<PeerMessage>>,
     old_messages: RecentItems<PeerMessage>,
@@ -122,6 +133,9 @@ impl Liar {
             forks: Forks::default(),
             vote_eviction: VoteEviction::new(committee.get_replica_count()),
             future_ancestors: FutureAncestors::default(),
+            lane_bursts: LaneBursts::default(),
+            provocation: Provocation::default(),
+            relayed_requests: RelayedRequests::default(),
             echoed_votes: vec![Vec::new(); committee.get_replica_count()],
             old_messages: RecentItems::default(),
             old_responses: RecentItems::default(),
@@ -147,7 +161,8 @@ impl Liar {
     pub fn accepts_bank(&self, bank_id: BankId) -> bool {
         match self.lie {
             Lie::Censor => !is_censored(bank_id),
-            Lie::IgnoreBanks | Lie::OverstateDelays | Lie::ThrottleLanes => false,
+            Lie::IgnoreBanks | Lie::OverstateDelays | Lie::ThrottleLanes | Lie::BurstLanes => false,
+            Lie::ThrottleLargeBanks => bank_id.0 > LARGE_BANK_COUNT,
             _ => true,
         }
     }
@@ -177,7 +192,17 @@ impl Liar {
                 self.vote_eviction
                     .observe_message(sender, message, &self.signer);
             }
-            (Lie::FloodLanes, PeerMessage::Proposal(proposal)) => {
+            (Lie::ProvokeSuspects, PeerMessage::Suspect(suspect)) => {
+                self.provocation.record_suspect(suspect.statement)
+            }
+            (
+                Lie::ReplayRequests | Lie::WithholdDirectReplies,
+                PeerMessage::InlineRequests(inline),
+            ) => self.relayed_requests.record_requests(&inline.requests),
+            (
+                Lie::FloodLanes | Lie::PadLoad | Lie::FloodFiller,
+                PeerMessage::Proposal(proposal),
+            ) => {
                 self.calendar_time = proposal.block.calendar_time;
             }
             (Lie::Replay, _) => self
@@ -206,6 +231,25 @@ impl Liar {
             }
             (Lie::ThrottleLanes, message) => {
                 return vec![monitoring::delay_within_deadline(message)];
+            }
+            (Lie::BurstLanes, message) => {
+                self.lane_bursts
+                    .rewrite_message(receiver, message, lane_bursts::LONG_PERIOD)
+            }
+            (Lie::ThrottleLargeBanks, message) => {
+                self.lane_bursts
+                    .rewrite_message(receiver, message, lane_bursts::SHORT_PERIOD)
+            }
+            (Lie::PadLoad, message) => self.add_filler(receiver, message, filler::PADDING_COUNT),
+            (Lie::FloodFiller, message) => self.add_filler(receiver, message, filler::FLOOD_COUNT),
+            (Lie::ReplayRequests, message) => self.replay_requests(receiver, message),
+            (Lie::ProvokeSuspects, message) => {
+                self.provocation.rewrite_message(message, &self.signer)
+            }
+
+            (Lie::RepeatFetches, message) => self.repeat_fetches(receiver, message),
+            (Lie::WithholdProposals, message) => {
+                Vec::from_iter(monitoring::withhold_proposals(message))
             }
             (Lie::AccuseLeader, message) => self.accuse_leader(message),
             (Lie::OverstateDelays, message) => {
@@ -288,6 +332,23 @@ impl Liar {
     pub fn rewrite_bank_message(&mut self, message: BankMessage) -> Option<BankMessage> {
         match (self.lie, message) {
             (Lie::Silent | Lie::HideProposals, _) => None,
+            (Lie::WithholdDirectReplies, BankMessage::Reply(reply))
+                if self.relayed_requests.has_request(reply.request_digest) =>
+            {
+                None
+            }
+            (Lie::DenyLeadership, BankMessage::Reply(mut reply)) => {
+                reply.view = reply.view.get_next();
+                Some(BankMessage::Reply(reply))
+            }
+            (Lie::ClaimLeadership, BankMessage::Reply(mut reply)) => {
+                let replica_count = self.signer.committee.get_replica_count() as u64;
+                reply.view = View(
+                    (reply.view.0 + 1).next_multiple_of(replica_count)
+                        + u64::from(self.signer.index.0),
+                );
+                Some(BankMessage::Reply(reply))
+            }
             (Lie::WrongReply, BankMessage::Reply(reply)) => {
                 Some(BankMessage::Reply(corruption::falsify_reply(reply)))
             }

@@ -16,6 +16,8 @@ use super::{Delayed, Liar};
 const LANE_DELAY: Duration = Duration::from_millis(90);
 /// What [`super::Lie::SkewRoundTrips`] adds to a round trip.
 const EXTRA_ROUND_TRIP_US: u64 = 500_000;
+/// What [`super::Lie::WithholdProposals`] reports. It lets the slowest honest peer set the vote delay.
+const OVERSTATED_SYNC_TIME_US: u64 = 400_000;
 /// The unknown digests in one announcement. The lane window of 31 replicas allows this many.
 const FLOOD_DIGEST_COUNT: usize = 256;
 const FLOOD_REQUEST_LIFETIME: Duration = Duration::from_secs(10);
@@ -71,7 +73,7 @@ impl Liar {
                     number: self.random.random(),
                     digests: vec![Digest(self.random.random()); FLOOD_DIGEST_COUNT],
                 };
-                let requests = PeerMessage::Requests(vec![self.forge_request()]);
+                let requests = PeerMessage::Requests(vec![self.forge_request(1)]);
                 return vec![message, announcement, requests];
             }
             _ => {}
@@ -80,7 +82,7 @@ impl Liar {
     }
 
     /// Ordering accepts any key for a `bank_id`. Only execution checks that it is the bank's.
-    fn forge_request(&mut self) -> Request {
+    pub(super) fn forge_request(&mut self, operation_count: u16) -> Request {
         let header = RequestHeader {
             bank_id: BankId(1),
             public_key: self.signer.key.get_public_key(),
@@ -88,7 +90,7 @@ impl Liar {
             route: Route::BROADCAST,
             nonce: self.random.random(),
             expires_at: self.calendar_time.saturating_add(FLOOD_REQUEST_LIFETIME),
-            operation_count: 1,
+            operation_count,
         };
         let cluster_id = self.signer.committee.get_cluster_id();
         Request::build_signed(header, &[], cluster_id, &self.signer.key)
@@ -114,4 +116,15 @@ pub(super) fn delay_within_deadline(mut message: PeerMessage) -> Delayed<PeerMes
         heartbeat.sent_at_us += convert_to_microseconds(LANE_DELAY);
     }
     (LANE_DELAY, message)
+}
+
+pub(super) fn withhold_proposals(mut message: PeerMessage) -> Option<PeerMessage> {
+    match &mut message {
+        PeerMessage::Heartbeat(heartbeat) => {
+            (heartbeat.complaint, heartbeat.sync_time_us) = (None, OVERSTATED_SYNC_TIME_US);
+        }
+        PeerMessage::HeartbeatEcho(_) => {}
+        _ => return None,
+    }
+    Some(message)
 }

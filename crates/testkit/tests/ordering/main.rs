@@ -3,6 +3,7 @@
 mod catch_up;
 mod censorship;
 mod cluster;
+mod disruptive_followers;
 mod false_ancestors;
 mod header_fetch;
 mod invalid_signatures;
@@ -12,6 +13,7 @@ mod monitor_lies;
 mod rival_proposals;
 mod saturated_uplink;
 mod selective_votes;
+mod throttling_leaders;
 mod timer_exemptions;
 mod uncertified_commits;
 mod view_reset;

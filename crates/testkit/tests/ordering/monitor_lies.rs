@@ -10,7 +10,7 @@ use heronfield_testkit::simulation::{
 use crate::SECOND;
 use crate::cluster::build_settings;
 
-fn build_load_settings(replica_count: usize) -> Settings {
+pub fn build_load_settings(replica_count: usize) -> Settings {
     Settings {
         replica_count,
         wal: build_settings(64).wal,
@@ -18,7 +18,21 @@ fn build_load_settings(replica_count: usize) -> Settings {
     }
 }
 
-fn start_load(settings: Settings, transfers_per_second: f64) -> Simulation {
+/// Seven sites on a ring, with round trips of 11 to 31 ms.
+pub fn build_ring_settings() -> Settings {
+    let compute_row = |first: u64| {
+        Vec::from_iter((0..7).map(|second| {
+            let distance = first.abs_diff(second);
+            Duration::from_millis(1 + 10 * distance.min(7 - distance))
+        }))
+    };
+    Settings {
+        site_round_trips: (0..7).map(compute_row).collect(),
+        ..build_load_settings(7)
+    }
+}
+
+pub fn start_load(settings: Settings, transfers_per_second: f64) -> Simulation {
     let mut simulation = Simulation::start_cluster(settings, 1);
     simulation.run_for(3 * SECOND);
     simulation.set_total_rate(transfers_per_second, MONTH_END_EXPONENT);
@@ -27,7 +41,7 @@ fn start_load(settings: Settings, transfers_per_second: f64) -> Simulation {
 }
 
 /// Sets `lie` on f consecutive replicas, the first at `distance` from the leader, and measures `duration`.
-fn measure_lie(
+pub fn measure_lie(
     simulation: &mut Simulation,
     lie: Lie,
     distance: usize,
@@ -144,18 +158,8 @@ fn keep_the_leader_while_no_quorum_runs() {
 
 #[test]
 fn keep_the_latency_while_followers_skew_round_trips_between_unequal_sites() {
-    let compute_row = |first: u64| {
-        Vec::from_iter((0..7).map(|second| {
-            let distance = first.abs_diff(second);
-            Duration::from_millis(1 + 10 * distance.min(7 - distance))
-        }))
-    };
-    let settings = Settings {
-        site_round_trips: (0..7).map(compute_row).collect(),
-        ..build_load_settings(7)
-    };
     let report = measure_lie(
-        &mut start_load(settings, 100.0),
+        &mut start_load(build_ring_settings(), 100.0),
         Lie::SkewRoundTrips,
         5,
         12 * SECOND,

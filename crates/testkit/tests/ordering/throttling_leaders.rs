@@ -1,0 +1,67 @@
+//! What banks see while a faulty leader withholds service and keeps its heartbeats on time.
+
+use std::time::Duration;
+
+use heronfield_testkit::lies::Lie;
+use heronfield_testkit::simulation::{LoadReport, Settings};
+
+use crate::SECOND;
+use crate::monitor_lies::{build_load_settings, measure_lie, start_load};
+
+/// A faulty leader may lower a bank's rate for this long.
+const ALLOWED_DURATION: Duration = Duration::from_secs(2);
+
+/// Sets each lie at its distance from the leader, and measures one second after `delay`.
+fn measure_after_lies(bank_count: usize, lies: &[(usize, Lie)], delay: Duration) -> LoadReport {
+    let settings = Settings {
+        bank_count,
+        ..build_load_settings(7)
+    };
+    let mut simulation = start_load(settings, 1_000.0);
+    simulation.run_for(2 * SECOND);
+    for &(distance, lie) in lies {
+        simulation.set_lie(simulation.get_follower(distance), Some(lie));
+    }
+    simulation.run_for(delay);
+    let period = simulation.run_period(SECOND);
+    simulation.run_for(SECOND);
+    let violations = simulation.get_violations();
+    assert!(violations.is_empty(), "{violations}");
+    simulation.measure_load(&period)
+}
+
+#[track_caller]
+fn assert_recovered(report: &LoadReport) {
+    assert!(
+        report.min_bank_share >= 0.9 && report.p99_ms < 70.0,
+        "{report}"
+    );
+}
+
+#[test]
+fn replace_a_leader_that_orders_announced_requests_in_bursts() {
+    assert_recovered(&measure_after_lies(
+        4,
+        &[(0, Lie::BurstLanes)],
+        ALLOWED_DURATION,
+    ));
+}
+
+#[test]
+fn recover_when_the_leader_directs_banks_to_a_follower() {
+    assert_recovered(&measure_after_lies(
+        4,
+        &[(0, Lie::DenyLeadership)],
+        ALLOWED_DURATION,
+    ));
+}
+
+#[test]
+fn replace_two_leaders_that_send_only_heartbeats() {
+    let mut simulation = start_load(build_load_settings(7), 200.0);
+    let report = measure_lie(&mut simulation, Lie::WithholdProposals, 0, 2 * SECOND);
+    assert!(
+        report.view_changes == 2 && report.max_commit_gap_ms < 1_300.0,
+        "{report}"
+    );
+}

@@ -64,7 +64,8 @@ impl FlowControl {
     /// Returns what the next block may add to the windows.
     pub(crate) fn compute_credit(&self, committee: &Committee) -> Credit {
         // A commit takes two votes, each of which may wait for a sync in progress and then for its own.
-        let execution_delay = 2 * self.get_uplink_delay() + 4 * self.sync_time;
+        // The factor of two lets the window double in each round.
+        let execution_delay = 2 * (self.get_uplink_delay() + 4 * self.sync_time);
         let bank_weight =
             (self.execution_window).count_free_bytes(MAX_BLOCK_BYTES, execution_delay);
         let uplink = &self.uplink_window;

@@ -9,16 +9,10 @@ use std::time::Duration;
 
 use heronfield_protocol::{Height, PeerMessage, ReplicaIndex, ReplicaSet, Request, Timestamp};
 
-use crate::request_pool::compute_weight;
+use crate::lane_window::{LaneWindow, compute_lane_weight};
 
-/// The sum of all followers' windows. With seven replicas, each holds the peak load for 200 ms.
+/// The sum of all followers' windows. It also bounds one lane, and the steady load of one second.
 pub(crate) const TOTAL_LANE_WEIGHT: usize = 8 << 20;
-/// Bounds the signatures in a window.
-pub(crate) const MIN_REQUEST_WEIGHT: usize = 1 << 10;
-
-pub(crate) fn compute_lane_weight(request: &Request) -> usize {
-    compute_weight(request).max(MIN_REQUEST_WEIGHT)
-}
 
 #[derive(Debug)]
 struct Announcement {
@@ -48,28 +42,32 @@ impl Announcement {
 }
 
 /// See the module documentation.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(crate) struct Lane {
+    pub(crate) window: LaneWindow,
     unsettled: VecDeque<Announcement>,
     /// The height and weight of each settled announcement that awaits execution.
     unexecuted: VecDeque<(Height, usize)>,
-    weight: usize,
     next_number: u64,
 }
 
 impl Lane {
+    pub(crate) fn new(window: LaneWindow) -> Self {
+        Self {
+            window,
+            unsettled: VecDeque::new(),
+            unexecuted: VecDeque::new(),
+            next_number: 0,
+        }
+    }
+
     /// Forgets all announcements. Numbers continue, so a late acknowledgement matches nothing.
     pub(crate) fn clear_announcements(&mut self) {
-        *self = Self {
-            next_number: self.next_number,
-            ..Self::default()
-        };
+        self.settle_requests(|_, _| true, Height(0));
+        self.record_execution(Height(u64::MAX));
     }
 
-    pub(crate) fn get_weight(&self) -> usize {
-        self.weight
-    }
-
+    /// `requests` must have been added to the window.
     pub(crate) fn announce_requests(
         &mut self,
         requests: Vec<Request>,
@@ -90,7 +88,6 @@ impl Lane {
             due_since: None,
         };
         self.next_number += 1;
-        self.weight += announcement.weight;
         let message = announcement.build_message();
         self.unsettled.push_back(announcement);
         message
@@ -149,7 +146,7 @@ impl Lane {
 
     pub(crate) fn record_execution(&mut self, height: Height) {
         while let Some((_, weight)) = self.unexecuted.pop_front_if(|entry| entry.0 <= height) {
-            self.weight -= weight;
+            self.window.release_weight(weight);
         }
     }
 

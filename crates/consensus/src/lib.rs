@@ -16,6 +16,7 @@ mod flow_control;
 mod inventory;
 mod lag_detector;
 mod lane;
+mod lane_window;
 mod leader_monitor;
 mod log_entry;
 mod peers;

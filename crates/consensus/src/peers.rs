@@ -46,6 +46,7 @@ pub(crate) struct Peer {
     is_connected: bool,
     pub(crate) last_heard_at: Duration,
     pub(crate) round_trip: Option<Duration>,
+    pub(crate) last_round_trip: Duration,
     muted_until: Duration,
     avoided_until: Duration,
     serving_budget: TokenBucket,
@@ -62,6 +63,7 @@ impl Peer {
             is_connected: false,
             last_heard_at: Duration::ZERO,
             round_trip: None,
+            last_round_trip: Duration::ZERO,
             muted_until: Duration::ZERO,
             avoided_until: Duration::ZERO,
             serving_budget: TokenBucket::new(SERVING_BURST),
@@ -107,11 +109,11 @@ impl Peer {
         self.avoided_until = now + AVOID_DURATION;
     }
 
-    /// Keeps a mean, which shows packet loss. One short sample removes most of the effect of a stall.
+    /// Keeps a mean. One short sample removes most of the effect of a stall.
     pub(crate) fn record_round_trip(&mut self, sample: Duration) {
         let sample = sample.min(MAX_ROUND_TRIP_SAMPLE);
         let mean = (self.round_trip.unwrap_or(sample) * 7 + sample) / 8;
-        self.round_trip = Some(mean.min(2 * sample));
+        (self.round_trip, self.last_round_trip) = (Some(mean.min(2 * sample)), sample);
     }
 
     pub(crate) fn can_be_served(&self, now: Duration) -> bool {

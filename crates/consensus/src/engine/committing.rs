@@ -175,7 +175,7 @@ impl Consensus {
         self.recent_requests.insert_block(&full);
         let operation_count = full.count_operations();
         self.committed_operation_count += operation_count as u64;
-        self.monitor.record_block(operation_count);
+        self.monitor.record_block(&full);
         self.tail.push_block(full, is_logged);
         Some(())
     }

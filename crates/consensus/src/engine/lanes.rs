@@ -6,17 +6,12 @@ use heronfield_protocol::{Digest, Height, Now, PeerMessage, ReplicaIndex, Reques
 
 use super::Consensus;
 use crate::config::TICK_INTERVAL;
-use crate::lane::{MIN_REQUEST_WEIGHT, TOTAL_LANE_WEIGHT};
 use crate::validation::is_valid_at;
 
 /// A request this close to its expiry may be dropped by an honest leader.
 const EXPIRY_MARGIN: Duration = Duration::from_secs(1);
 
 impl Consensus {
-    pub(super) fn get_lane_window(&self) -> usize {
-        TOTAL_LANE_WEIGHT / (3 * self.committee.get_fault_limit())
-    }
-
     pub(super) fn announce_overdue_requests(&mut self, now: Now) {
         // Until the view commits, its leader may not have entered it. A replica that lags cannot tell
         // which requests have committed.
@@ -32,13 +27,14 @@ impl Consensus {
             return;
         }
         let (calendar_time, lifetime) = (self.tail.get_calendar_time(), self.max_request_lifetime);
-        let requests = self.pool.take_overdue(
-            arrived_before,
-            self.get_lane_window()
-                .saturating_sub(self.lane.get_weight()),
-            &|request| is_valid_at(request, calendar_time, lifetime),
-        );
-        for request in &requests {
+        self.lane.window.add_credit(self.monitor.get_steady_load());
+        let requests = self
+            .pool
+            .take_overdue(arrived_before, &mut self.lane.window, &|request| {
+                is_valid_at(request, calendar_time, lifetime)
+            });
+        let can_leader_order = !self.is_awaiting_checkpoints(now);
+        for request in requests.iter().filter(|_| can_leader_order) {
             let bank_id = request.get_header().bank_id;
             if self.session_keys.has_bank(bank_id)
                 && !self
@@ -73,12 +69,16 @@ impl Consensus {
             .settle_requests(is_settled, self.tail.get_tip().height);
     }
 
+    fn is_awaiting_checkpoints(&self, now: Now) -> bool {
+        self.compute_run_ahead(&self.get_tip_position()) > self.config.run_ahead_bytes / 2
+            && self.is_honest_checkpoint_late(now)
+    }
+
     /// Returns since when the leader must order an announcement. The blocks before it must be within half
     /// of the run-ahead bound, which stable checkpoints bring about whatever the leader orders later.
     pub(super) fn find_lane_due_time(&mut self, now: Now) -> Option<Duration> {
         let max_bytes = self.config.run_ahead_bytes / 2;
-        let is_throttled = self.compute_run_ahead(&self.get_tip_position()) > max_bytes
-            && self.is_honest_checkpoint_late(now);
+        let is_throttled = self.is_awaiting_checkpoints(now);
         let stable_height = self.get_stable_height();
         let has_room_after = |height: Height| {
             let offset = self.tail.get_offset_after(height);
@@ -98,7 +98,7 @@ impl Consensus {
         digests: &[Digest],
         now: Now,
     ) {
-        if digests.len() > self.get_lane_window().div_ceil(MIN_REQUEST_WEIGHT)
+        if digests.len() > self.lane.window.get_max_request_count()
             || !self.peers[sender].charge_lane_items(digests.len(), now.monotonic)
         {
             return;

@@ -40,7 +40,8 @@ use crate::config::WAL_BYTES_PER_BLOCK;
 use crate::fetcher::Fetcher;
 use crate::flow_control::FlowControl;
 use crate::lag_detector::LagDetector;
-use crate::lane::Lane;
+use crate::lane::{Lane, TOTAL_LANE_WEIGHT};
+use crate::lane_window::LaneWindow;
 use crate::leader_monitor::LeaderMonitor;
 use crate::peers::Peers;
 use crate::recent_requests::RecentRequests;
@@ -243,7 +244,9 @@ impl Consensus {
             fetcher: Fetcher::default(),
             view: ViewState::default(),
             monitor: LeaderMonitor::new(leader),
-            lane: Lane::default(),
+            lane: Lane::new(LaneWindow::with_size(
+                TOTAL_LANE_WEIGHT / (3 * committee.get_fault_limit()),
+            )),
             vote_delay: Duration::ZERO,
             prepares: VoteLog::new(&committee, block_vote_capacity),
             commits: VoteLog::new(&committee, block_vote_capacity),

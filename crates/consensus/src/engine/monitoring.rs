@@ -10,8 +10,9 @@ use crate::config::{TICK_INTERVAL, WAL_BYTES_PER_BLOCK};
 use crate::leader_monitor::{Observation, compute_silence_timeout};
 use crate::peers::{Peer, VIEW_CHANGE_COST};
 
-/// A round trip is slow if it exceeds the (f+1)-th shortest by a quarter, and by this.
-const SLOW_MARGIN: Duration = Duration::from_millis(5);
+/// A round trip is slow if it exceeds the (f+1)-th shortest mean by a quarter, and by this. Leading alone
+/// adds this much to a quarter of the samples on a busy host.
+const SLOW_MARGIN: Duration = Duration::from_millis(10);
 
 impl Consensus {
     pub(super) fn observe_leader(&mut self, now: Now) {
@@ -113,15 +114,18 @@ impl Consensus {
         });
         let reference = (self.peers).select_delay(fault_limit + 1, now, |peer| peer.round_trip);
         let max_round_trip = reference + SLOW_MARGIN.max(reference / 4);
-        // A proposal waits for no sync, but very long ones fill the leader's queues.
+        // A proposal waits for no sync, but long ones fill the leader's queues.
         let is_slow = |peer: &Peer| {
-            peer.round_trip > Some(max_round_trip)
-                || peer.report.is_some_and(|report| report.sync_time > timeout)
+            peer.last_round_trip > max_round_trip
+                || peer
+                    .report
+                    .is_some_and(|report| report.sync_time > vote_delay + SLOW_MARGIN)
         };
         Observation {
             is_leader_silent: !self.is_leader() && now >= silent_at,
             has_quorum: voters.count() >= 2 * fault_limit,
             due_since,
+            is_lane_full: self.lane.window.is_full(),
             vote_delay,
             slow_round_trips: (self.peers.list_live(now))
                 .map(|(index, peer)| (index, is_slow(peer)))

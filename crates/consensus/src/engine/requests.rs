@@ -71,7 +71,8 @@ impl Consensus {
         }
         requests.retain(|request| {
             let digest = request.get_digest();
-            if self.recent_requests.has_request(&digest)
+            // A leader orders a request again for a follower that has skipped its commit.
+            if !is_from_leader && self.recent_requests.has_request(&digest)
                 || self.pool.promote_request(sender, &digest, now.monotonic)
             {
                 return false;
@@ -119,7 +120,10 @@ impl Consensus {
             self.mute_peer(sender, now);
         }
         for request in valid {
-            if self.is_participating() && !self.recent_requests.has_request(&request.get_digest()) {
+            if self.is_participating()
+                && (sender == self.get_leader()
+                    || !self.recent_requests.has_request(&request.get_digest()))
+            {
                 // A full queue drops the request, like a full verification backlog.
                 let _ = self
                     .pool

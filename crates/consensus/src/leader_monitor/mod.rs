@@ -12,7 +12,9 @@ use heronfield_protocol::peer_message::Complaint;
 use heronfield_protocol::{BankId, ReplicaIndex};
 
 use self::slowness::SlownessDetector;
+use crate::FullBlock;
 use crate::config::TICK_INTERVAL;
+use crate::request_pool::compute_payload_weight;
 
 /// The leader must send a message within this time plus one vote delay: over two heartbeat intervals.
 const SILENCE_MARGIN: Duration = Duration::from_millis(125);
@@ -43,6 +45,7 @@ pub(crate) struct Observation {
     pub(crate) has_quorum: bool,
     /// Since when the first announcement is due, on [`LeaderMonitor::get_time`].
     pub(crate) due_since: Option<Duration>,
+    pub(crate) is_lane_full: bool,
     pub(crate) vote_delay: Duration,
     /// Each peer, and whether the round trip to it is much longer than to most.
     pub(crate) slow_round_trips: Vec<(ReplicaIndex, bool)>,
@@ -100,8 +103,14 @@ impl LeaderMonitor {
         self.progress_at = self.time;
     }
 
-    pub(crate) fn record_block(&mut self, operation_count: usize) {
-        self.slowness.record_block(operation_count);
+    pub(crate) fn record_block(&mut self, full: &FullBlock) {
+        self.slowness
+            .record_block(full.requests.iter().map(compute_payload_weight).sum());
+    }
+
+    /// Returns the payload weight per second that last committed without a backlog.
+    pub(crate) fn get_steady_load(&self) -> f64 {
+        self.slowness.steady_load
     }
 
     /// Records that no block names an overdue request of `bank_id`, which has connected.
@@ -150,7 +159,8 @@ impl LeaderMonitor {
             let is_slow = is_slow || peer == self.slowness.leader && delays_banks;
             self.slowness.record_sample(peer, is_slow, elapsed);
         }
-        self.slowness.update_loads(elapsed);
+        self.slowness
+            .update_loads(observation.is_lane_full, elapsed);
 
         if observation.is_leader_silent
             || commit_excess > PROGRESS_MARGIN
@@ -170,7 +180,11 @@ impl LeaderMonitor {
             Some((Complaint::Faulty, "nothing commits"))
         } else if self.lateness >= MAX_LATENESS {
             Some((Complaint::Faulty, "announced requests commit late"))
-        } else if observation.is_leader_silent && self.is_settled() && !is_backed_off {
+        } else if observation.is_leader_silent
+            && self.is_settled()
+            && !is_backed_off
+            && !self.slowness.may_be_overloaded()
+        {
             Some((Complaint::Faulty, "it is silent"))
         } else {
             (self.slowness.is_leader_slow()).then_some((Complaint::Slow, "it is slow"))

@@ -1,46 +1,48 @@
 //! Decides whether a leader that meets its deadlines is slower than another would be.
 //!
 //! Under overload, leading itself slows a replica down, and its successor would do no better. So slowness
-//! counts only if the leader was slow as a follower too, or some leader has been fast at this load.
+//! counts only if the leader was slow as a follower too, or if it began without a rise of the load.
 
 use std::time::Duration;
 
 use hashbrown::HashMap;
+use heronfield_protocol::request::MAX_REQUEST_BYTES;
 use heronfield_protocol::{BankId, ReplicaIndex};
 
-/// A replica is slow once it has looked slow for this much longer than it has looked fast.
-const SLOW_DURATION: Duration = Duration::from_millis(800);
+use crate::lane::TOTAL_LANE_WEIGHT;
 
-/// See the module documentation. Loads are in operations per second.
+/// A replica is slow once its time as slow exceeds half of its time as fast by this much.
+const SLOW_DURATION: Duration = Duration::from_millis(700);
+
+/// See the module documentation. Loads are in payload weight per second.
 #[derive(Debug, Default)]
 pub(super) struct SlownessDetector {
     pub(super) leader: ReplicaIndex,
-    /// Each peer's time as slow less its time as fast, from zero to twice `SLOW_DURATION`.
+    /// See [`SLOW_DURATION`]. From zero to twice that.
     slow_times: HashMap<ReplicaIndex, Duration>,
     was_slow_as_follower: bool,
+    /// For how long a slow leader's successors must still be fast, to show that it was the cause.
+    trial_time: Duration,
     /// When each bank last had an overdue request that no block named.
     delayed_banks: HashMap<BankId, Duration>,
-    operation_count: usize,
+    committed_weight: usize,
     load: f64,
-    /// The part of the load that commits under a fast leader, smoothed for longer than a queue takes to fill.
-    fast_load: f64,
-    max_fast_load: f64,
+    /// The load while the leader was last fast and the lane not full, up to what the lanes may demand.
+    pub(super) steady_load: f64,
 }
 
 impl SlownessDetector {
     pub(super) fn enter_view(&mut self, leader: ReplicaIndex) {
-        // If the successor of a slow leader is slow too, the cause is not the leader.
         if self.is_slow_for(SLOW_DURATION / 2) {
-            (self.fast_load, self.max_fast_load) = (0.0, 0.0);
+            self.trial_time = 4 * SLOW_DURATION;
         }
         self.leader = leader;
         self.was_slow_as_follower = self.is_slow_for(SLOW_DURATION / 2);
         self.delayed_banks.clear();
     }
 
-    /// An empty block counts as one operation, so that an idle cluster has a load too.
-    pub(super) fn record_block(&mut self, operation_count: usize) {
-        self.operation_count += operation_count.max(1);
+    pub(super) fn record_block(&mut self, payload_weight: usize) {
+        self.committed_weight += payload_weight;
     }
 
     pub(super) fn record_delayed_bank(&mut self, bank_id: BankId, time: Duration) {
@@ -58,31 +60,33 @@ impl SlownessDetector {
         let slow_time = self.slow_times.entry(peer).or_default();
         *slow_time = match is_slow {
             true => (*slow_time + elapsed).min(2 * SLOW_DURATION),
-            false => slow_time.saturating_sub(elapsed),
+            false => slow_time.saturating_sub(elapsed / 2),
         };
     }
 
-    /// Averages the operations of the last `elapsed` into the loads.
-    pub(super) fn update_loads(&mut self, elapsed: Duration) {
-        let smooth_rate = |rate: f64, count: usize, period: Duration| {
-            (rate * period.as_secs_f64() + count as f64) / (period + elapsed).as_secs_f64()
+    /// Averages the blocks of the last `elapsed` into the loads.
+    pub(super) fn update_loads(&mut self, is_lane_full: bool, elapsed: Duration) {
+        let weight = std::mem::take(&mut self.committed_weight) as f64;
+        let smooth_load = |load: f64, period: Duration| {
+            (load * period.as_secs_f64() + weight) / (period + elapsed).as_secs_f64()
         };
-        let count = std::mem::take(&mut self.operation_count);
-        let is_fast = self.slow_times.get(&self.leader) == Some(&Duration::ZERO);
-        self.was_slow_as_follower &= !is_fast;
-        self.load = smooth_rate(self.load, count, SLOW_DURATION);
-        self.fast_load = smooth_rate(
-            self.fast_load,
-            count * usize::from(is_fast),
-            2 * SLOW_DURATION,
-        );
-        self.max_fast_load = self.max_fast_load.max(self.fast_load);
+        self.load = smooth_load(self.load, SLOW_DURATION);
+        if !self.is_slow_for(SLOW_DURATION / 4) && !is_lane_full {
+            self.was_slow_as_follower = false;
+            self.trial_time = self.trial_time.saturating_sub(elapsed);
+            self.steady_load =
+                smooth_load(self.steady_load, 2 * SLOW_DURATION).min(TOTAL_LANE_WEIGHT as f64);
+        }
+    }
+
+    /// The margin covers the variation of a steady load, however low.
+    pub(super) fn may_be_overloaded(&self) -> bool {
+        self.load > 1.5 * self.steady_load + MAX_REQUEST_BYTES as f64
     }
 
     pub(super) fn is_leader_slow(&self) -> bool {
-        // The factor covers the variation of a steady load.
         self.is_slow_for(SLOW_DURATION)
-            && (self.was_slow_as_follower || self.load < 1.5 * self.max_fast_load)
+            && (self.was_slow_as_follower || self.trial_time.is_zero() && !self.may_be_overloaded())
     }
 
     fn is_slow_for(&self, duration: Duration) -> bool {
@@ -97,7 +101,7 @@ mod tests {
     const FAST: bool = false;
     const SLOW: bool = true;
 
-    /// Each view lists (is_slow, operations per second, tenths of a second) for its leader. Replica 0
+    /// Each view lists (is_slow, load, tenths of a second) for its leader. Replica 0
     /// leads first, and replica 2 is always slow.
     fn is_last_leader_slow(views: &[&[(bool, usize, u32)]]) -> bool {
         let (mut detector, step) = (SlownessDetector::default(), Duration::from_millis(100));
@@ -110,7 +114,7 @@ mod tests {
                         let is_slow = peer.0 == 2 || peer == leader && is_slow;
                         detector.record_sample(peer, is_slow, step);
                     }
-                    detector.update_loads(step);
+                    detector.update_loads(false, step);
                 }
             }
         }
@@ -119,7 +123,7 @@ mod tests {
 
     #[test]
     fn detect_lasting_and_intermittent_slowness_but_not_one_stall() {
-        for load in [0, 70_000] {
+        for load in [0, 5_000_000] {
             let (fast, stall) = ((FAST, load, 30), (SLOW, load, 6));
             assert!(is_last_leader_slow(&[&[fast, (SLOW, load, 10)]]));
             assert!(is_last_leader_slow(&[&[
@@ -134,8 +138,9 @@ mod tests {
 
     #[test]
     fn blame_the_leader_only_if_another_would_be_fast() {
-        let (fast, slow) = ((FAST, 70_000, 30), (SLOW, 70_000, 100));
-        assert!(!is_last_leader_slow(&[&[fast, (SLOW, 600_000, 100)]]));
+        let (fast, slow) = ((FAST, 5_000_000, 30), (SLOW, 5_000_000, 100));
+        assert!(!is_last_leader_slow(&[&[fast, (SLOW, 40_000_000, 100)]]));
+        assert!(is_last_leader_slow(&[&[(SLOW, 0, 10)]]));
         assert!(is_last_leader_slow(&[&[fast], &[slow]]));
         assert!(!is_last_leader_slow(&[&[fast, slow], &[slow]]));
         assert!(is_last_leader_slow(&[&[fast, slow], &[slow], &[]]));

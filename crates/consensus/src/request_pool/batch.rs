@@ -8,7 +8,7 @@ use heronfield_protocol::{ReplicaIndex, ReplicaSet, Request, View};
 
 use super::{Class, Entry, RequestPool, compute_weight};
 use crate::inventory::Relay;
-use crate::lane::compute_lane_weight;
+use crate::lane_window::{LaneWindow, compute_lane_weight};
 
 /// What flow control allows a block to hold. The default allows no request.
 #[derive(Clone, Copy, Debug, Default)]
@@ -139,22 +139,22 @@ impl RequestPool {
         });
     }
 
-    /// Returns banks' requests that arrived before `arrived_before`, until they reach `max_weight`.
+    /// Returns banks' requests that arrived before `arrived_before`, while `window` has room.
     /// Each is returned once per view.
     pub(crate) fn take_overdue(
         &mut self,
         arrived_before: Duration,
-        max_weight: usize,
+        window: &mut LaneWindow,
         is_valid: &dyn Fn(&Request) -> bool,
     ) -> Vec<Request> {
-        let (mut requests, mut weight) = (Vec::new(), 0);
+        let mut requests = Vec::new();
         self.serve_queues(Class::Banks, is_valid, |entry, arrived_at| {
-            if weight >= max_weight {
+            if !window.has_room(requests.len()) {
                 Selection::Stop
             } else if arrived_at.max(entry.inserted_at) >= arrived_before {
                 Selection::Defer
             } else if entry.is_from_bank {
-                weight += compute_lane_weight(&entry.request);
+                window.add_request(&entry.request);
                 requests.push(entry.request.clone());
                 Selection::Take(compute_lane_weight(&entry.request))
             } else {
@@ -162,7 +162,7 @@ impl RequestPool {
                 Selection::Take(0)
             }
         });
-        if weight < max_weight {
+        if window.has_room(requests.len()) {
             self.schedules[Class::Banks as usize].end_busy_period();
         }
         requests

@@ -37,8 +37,13 @@ const OPERATION_WEIGHT: usize = 64;
 /// Returns the share of a block that `request` takes, in bytes. Blocks are limited in operations too,
 /// and a request of a few bytes can declare thousands of them.
 pub(crate) fn compute_weight(request: &Request) -> usize {
+    compute_payload_weight(request).max(request.as_bytes().len())
+}
+
+/// Returns the part of the weight that does not depend on how a bank batches its operations.
+pub(crate) fn compute_payload_weight(request: &Request) -> usize {
     let operation_weight = request.get_operation_count() * OPERATION_WEIGHT;
-    request.as_bytes().len().max(operation_weight)
+    request.get_payload().len().max(operation_weight)
 }
 
 /// Where a request came from.

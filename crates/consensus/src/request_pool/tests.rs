@@ -4,6 +4,7 @@ use heronfield_protocol::{ClusterId, RequestHeader, Route, SessionId, SigningKey
 
 use super::*;
 use crate::inventory::Relay;
+use crate::lane_window::LaneWindow;
 
 const VIEW: View = View(1);
 const PEER: Source = Source::Peer(ReplicaIndex(2));
@@ -175,7 +176,13 @@ fn announce_banks_in_turn_however_little_of_the_window_is_free() {
     for (nonce, bank_id) in (0..).zip([1; 40].into_iter().chain([2, 3])) {
         insert_from_bank(&mut pool, &build_request(bank_id, nonce, 1));
     }
-    let requests = (0..19).flat_map(|_| pool.take_overdue(Duration::from_secs(1), 1, &|_| true));
+    let requests = (0..19).flat_map(|_| {
+        pool.take_overdue(
+            Duration::from_secs(1),
+            &mut LaneWindow::with_size(1),
+            &|_| true,
+        )
+    });
     let bank_ids = requests.map(|request| request.get_header().bank_id.0);
     assert!(bank_ids.eq([1, 2, 3].into_iter().chain([1; 16])));
 }
@@ -188,7 +195,11 @@ fn announce_a_small_bank_ahead_of_many_banks_with_large_requests() {
     }
     for nonce in 0..100 {
         insert_from_bank(&mut pool, &build_request(1, nonce, 1));
-        let requests = pool.take_overdue(Duration::from_secs(1), 2 << 10, &|_| true);
+        let requests = pool.take_overdue(
+            Duration::from_secs(1),
+            &mut LaneWindow::with_size(2 << 10),
+            &|_| true,
+        );
         let bank_ids = requests
             .iter()
             .map(|request| request.get_header().bank_id.0);
@@ -250,10 +261,13 @@ fn announce_bank_request_that_leader_sent_first() {
     pool.drop_stale(Timestamp(0), later);
     assert_eq!(pool.get_memory_bytes(), request.get_memory_bytes());
     assert_eq!(
-        pool.take_overdue(later, usize::MAX, &|_| true),
+        pool.take_overdue(later, &mut LaneWindow::with_size(usize::MAX), &|_| true),
         [request.into_request()]
     );
-    assert_eq!(pool.take_overdue(later, usize::MAX, &|_| true), []);
+    assert_eq!(
+        pool.take_overdue(later, &mut LaneWindow::with_size(usize::MAX), &|_| true),
+        []
+    );
     pool.drop_stale(Timestamp(100), later);
     assert_eq!(pool.get_memory_bytes(), 0);
 }

@@ -61,7 +61,7 @@ impl Simulation {
     }
 
     /// Returns whether the round trip to `leader` exceeds the (f+1)-th shortest one for 2f followers, and
-    /// by a quarter once the measurement error is added. Byzantine replicas count as against the leader.
+    /// by a quarter and 10 ms once the measurement error is added. Byzantine replicas count as against the leader.
     fn has_slow_links(&self, leader: NodeId) -> bool {
         let fault_limit = self.settings.get_fault_limit();
         let max_error = self.settings.jitter + 2 * self.settings.max_stage_latency;
@@ -76,7 +76,9 @@ impl Simulation {
             round_trips.sort_unstable();
             let (round_trip, reference) = (get_round_trip(leader), round_trips[fault_limit]);
             self.machines[follower].is_byzantine
-                || round_trip > reference && round_trip + max_error > reference * 5 / 4
+                || round_trip > reference
+                    && round_trip + max_error
+                        > reference + (reference / 4).max(Duration::from_millis(10))
         };
         list_peers(leader).filter(can_complain).count() >= 2 * fault_limit
     }

@@ -176,7 +176,11 @@ impl LeaderMonitor {
             true => self.lateness + elapsed,
             false => self.lateness.saturating_sub(elapsed),
         };
-        if commit_excess >= factor * PROGRESS_MARGIN {
+        // Faulty replicas can select the slowest honest vote delay. Their views must still end in time.
+        let is_stalled = commit_excess >= factor * PROGRESS_MARGIN
+            || !is_backed_off
+                && self.time >= self.progress_at + (1 + BACK_OFF_FACTOR) * PROGRESS_MARGIN;
+        if is_stalled {
             Some((Complaint::Faulty, "nothing commits"))
         } else if self.lateness >= MAX_LATENESS {
             Some((Complaint::Faulty, "announced requests commit late"))

@@ -59,3 +59,25 @@ fn stop_changing_views_while_followers_provoke_suspects_between_unequal_sites() 
         "{first}\n{second}"
     );
 }
+
+#[test]
+fn keep_the_latency_while_followers_replay_requests() {
+    let report = measure_followers(Lie::ReplayRequests, 2 * SECOND);
+    assert!(report.p99_ms < 70.0, "{report}");
+}
+
+#[test]
+fn stop_relying_on_repliers_that_are_late_or_silent() {
+    for lie in [Lie::WithholdDirectReplies, Lie::RepeatFetches] {
+        let settings = Settings {
+            bank_count: 20,
+            ..build_load_settings(7)
+        };
+        let mut simulation = start_load(settings, 1_000.0);
+        measure_lie(&mut simulation, lie, 2, 2 * SECOND);
+        let period = simulation.run_period(2 * SECOND);
+        simulation.run_for(SECOND);
+        let report = simulation.measure_load(&period);
+        assert!(report.p99_ms < 100.0, "{lie:?}: {report}");
+    }
+}

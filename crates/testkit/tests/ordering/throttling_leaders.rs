@@ -65,3 +65,24 @@ fn replace_two_leaders_that_send_only_heartbeats() {
         "{report}"
     );
 }
+
+#[test]
+fn resume_commits_after_two_faulty_leaders_while_an_honest_follower_is_distant() {
+    let compute_row = |first| {
+        Vec::from_iter((0..7).map(|second| {
+            Duration::from_millis(if (first == 6) == (second == 6) {
+                20
+            } else {
+                400
+            })
+        }))
+    };
+    let settings = Settings {
+        site_round_trips: (0..7).map(compute_row).collect(),
+        ..build_load_settings(7)
+    };
+    let mut simulation = start_load(settings, 100.0);
+    simulation.run_for(4 * SECOND);
+    let report = measure_lie(&mut simulation, Lie::WithholdProposals, 0, 8 * SECOND);
+    assert!(report.max_commit_gap_ms < 5_000.0, "{report}");
+}

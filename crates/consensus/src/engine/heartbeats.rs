@@ -38,6 +38,15 @@ impl Consensus {
         heartbeat: Heartbeat,
         now: Now,
     ) {
+        let was_unready = self.peers[sender]
+            .report
+            .is_some_and(|report| !report.is_ready);
+        if was_unready && heartbeat.is_ready && sender == self.get_leader() {
+            // It has emptied its pool meanwhile.
+            for message in self.lane.repeat_announcements(sender) {
+                self.outbox.send_message(sender, message);
+            }
+        }
         self.peers[sender].report = Some(PeerReport {
             is_ready: heartbeat.is_ready,
             is_impaired: heartbeat.is_impaired,

@@ -340,7 +340,8 @@ impl<Token> Session<Token> {
             self.pacer.record_latency(latency, now);
         }
         self.retry_timer.record_latency(latency, is_broadcast);
-        self.window.record_answer(batch.get_request_bytes(), now);
+        self.window
+            .record_answer(batch.get_request_bytes(), latency, now);
         push_completion(batch.submissions, Ok(reply.payload), actions);
     }
 

@@ -433,11 +433,7 @@ fn shrink_window_when_replicas_are_busy() {
                 .unwrap();
         }
         harness.advance_time(Duration::ZERO);
-        let mut requests = harness.take_requests();
-        while requests.len() < 5 {
-            harness.send_replies(&[0, 1, 2], &requests.remove(0), b"ok");
-            requests.extend(harness.take_requests());
-        }
+        let requests = harness.take_requests();
         let request_digest = requests[4].get_digest();
         for index in 0..refusal_count {
             harness.apply_input(Input::Message(

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use heronfield_protocol::DeliveryWindow;
-use heronfield_protocol::request::BANK_WINDOW_BYTES;
+use heronfield_protocol::request::{BANK_WINDOW_BYTES, MAX_REQUEST_BYTES};
 
 use super::queue::MAX_OPEN_BYTES;
 
@@ -27,6 +27,8 @@ pub fn can_queue_request(queued_size: usize) -> bool {
 #[derive(Debug)]
 pub(super) struct Window {
     deliveries: DeliveryWindow,
+    /// What a session may send beyond its recent rate.
+    burst_bytes: usize,
     /// What the replicas are believed to hold for this session.
     limit_bytes: usize,
     in_flight_count: usize,
@@ -36,6 +38,7 @@ impl Default for Window {
     fn default() -> Self {
         Self {
             deliveries: DeliveryWindow::default(),
+            burst_bytes: MAX_REQUEST_BYTES,
             limit_bytes: MAX_WINDOW_BYTES,
             in_flight_count: 0,
         }
@@ -50,7 +53,7 @@ impl Window {
                 && self.deliveries.count_in_flight_bytes() + byte_count <= self.limit_bytes
                 && self
                     .deliveries
-                    .count_free_bytes(MAX_OPEN_BYTES, TARGET_LATENCY)
+                    .count_free_bytes(self.burst_bytes, TARGET_LATENCY)
                     >= byte_count
     }
 
@@ -59,7 +62,11 @@ impl Window {
         self.in_flight_count += 1;
     }
 
-    pub(super) fn record_answer(&mut self, byte_count: usize, now: Duration) {
+    pub(super) fn record_answer(&mut self, byte_count: usize, latency: Duration, now: Duration) {
+        // Even if each batch takes the whole `latency`, a burst takes a quarter of the target.
+        // After an outage, when all banks resume at once, it is less than one request.
+        let batch_count = (TARGET_LATENCY / 4).div_duration_f64(latency);
+        self.burst_bytes = MAX_REQUEST_BYTES.min((batch_count * MAX_OPEN_BYTES as f64) as usize);
         self.deliveries.record_delivery(byte_count, now);
         self.in_flight_count -= 1;
         self.limit_bytes = MAX_WINDOW_BYTES.min(self.limit_bytes + byte_count / RECOVERY_DIVISOR);
@@ -68,6 +75,7 @@ impl Window {
     /// Records that a batch has reached its deadline. Its request may still be queued, uncounted.
     pub(super) fn record_timeout(&mut self, byte_count: usize) {
         self.deliveries.record_loss(byte_count);
+        self.burst_bytes = 0;
         self.in_flight_count -= 1;
     }
 

@@ -340,8 +340,10 @@ impl<Token> Session<Token> {
             self.pacer.record_latency(latency, now);
         }
         self.retry_timer.record_latency(latency, is_broadcast);
+        // Only the age of a batch shows an outage: its last request may have been signed afterwards.
+        let age = now - batch.get_first_signing_time();
         self.window
-            .record_answer(batch.get_request_bytes(), latency, now);
+            .record_answer(batch.get_request_bytes(), age, now);
         push_completion(batch.submissions, Ok(reply.payload), actions);
     }
 

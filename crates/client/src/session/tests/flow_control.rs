@@ -169,3 +169,15 @@ fn broadcast_a_backlog_of_small_batches() {
     let requests = end_long_outage().take_requests();
     assert_eq!(requests[0].get_header().route, Route::BROADCAST);
 }
+
+#[test]
+fn restart_from_one_request_after_an_outage() {
+    let mut bank = end_long_outage();
+    let request_counts = [(); 2].map(|()| {
+        bank.advance_time(50 * MILLISECOND);
+        let requests = bank.take_requests();
+        (requests.iter()).for_each(|request| bank.send_replies(&[0, 1, 2], request, b"ok"));
+        requests.len()
+    });
+    assert_eq!(request_counts, [1, 8]);
+}

@@ -104,9 +104,13 @@ impl Attempt {
         }
     }
 
-    /// Returns whether only the leader has the request, for less than its timeout and with no refusal.
-    pub(super) fn is_on_time(&self, now: Duration) -> bool {
-        self.is_for_leader && now < self.signed_at + self.timeout && self.refusals.is_empty()
+    /// Returns whether only the leader has the request, for less than its timeout, and has neither refused
+    /// it nor ordered a later one. The newest answered request was signed at `answered_until`.
+    pub(super) fn is_on_time(&self, answered_until: Duration, now: Duration) -> bool {
+        self.is_for_leader
+            && now < self.signed_at + self.timeout
+            && self.refusals.is_empty()
+            && answered_until <= self.signed_at
     }
 
     /// Returns whether the bank's clock or an honest replica finds the request's `expires_at` invalid.

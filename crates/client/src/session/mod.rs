@@ -389,7 +389,7 @@ impl<Token> Session<Token> {
         let retry_timeout = self.retry_timer.get_timeout();
         let batch = &mut self.in_flight[index];
         batch.retry_at = now.monotonic + MAX_RETRY_INTERVAL;
-        if batch.attempt.is_on_time(now.monotonic) {
+        if batch.attempt.is_on_time(self.answered_until, now.monotonic) {
             // The latency is high. The oldest request suffices to expose a leader that drops them, and
             // copies of the others would keep a full link of the bank full.
             if index > 0 {

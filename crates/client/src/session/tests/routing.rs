@@ -215,6 +215,20 @@ fn keep_one_fallback_in_flight_while_broadcasts_are_slow() {
 }
 
 #[test]
+fn broadcast_every_overtaken_request_although_the_retry_timeout_is_long() {
+    let mut harness = Harness::connect_session(Limits::default());
+    harness.complete_round_trip(1500 * MILLISECOND);
+    for operation in 0..3 {
+        harness.submit_operation(operation);
+        harness.advance_time(160 * MILLISECOND);
+    }
+    let requests = harness.take_requests();
+    harness.send_replies(&[0, 1, 2], &requests[2], b"ok");
+    harness.advance_time(200 * MILLISECOND);
+    assert_eq!(harness.sent.len(), 2 * 6);
+}
+
+#[test]
 fn broadcast_whole_queue_although_leader_answers_earlier_requests_one_by_one() {
     let mut harness = Harness::connect_session(Limits::default());
     harness.complete_round_trip(50 * MILLISECOND);

@@ -36,7 +36,25 @@ The later rows exceed it, so it has risen too.
 | No input interval while input is unread; the SDK's window; pacing up to 150 ms | | 2,064,000 | 1.27 / 1.94 |
 
 `full-links` went from 379,000 to 441,000 calls/s. On real processes, `benchmarks/degrade follower-syncs-300-ms` had a p99 of 8.3 s before, and 2.03 and 2.05 s after the last row.
-All slow calls were in the first three seconds. Eight syncs instead of four in the leader's target, together with a session that keeps sending for 500 ms of silence, gave 1.41 s.
+All slow calls were in the first three seconds. Eight syncs instead of four in the leader's target, together with a session that keeps sending for 500 ms of silence, gave 1.41 s, and 1.78 s beside builds.
+
+## On separate machines
+
+Seven 8-core replicas, 1 Gbit/s, 20 ms round trips, `month-end` from idle for 12 s, with up to 1.7 cores of steal per replica. The first four runs alternated.
+Every run of this version changed the view once, after about a second, which the p99 includes.
+
+| Offered | Version | Saved/s | p50 / p99, ms |
+|---|---|---|---|
+| 600,000/s | 0.1 | 594,000; 593,000 | 144 / 562; 142 / 841 |
+| | This | 593,000; 595,000 | 123 / 1,027; 125 / 1,007 |
+| 800,000/s | This | 776,000 | 449 / 2,150 |
+| 2,400,000/s | Before | 545,000 | |
+| | This, for 20 s; an earlier step | 612,000; 653,000 | |
+
+In an earlier sitting, 0.1 had 116 / 532 ms and two earlier steps 110 / 833 and 127 / 852.
+
+At 2,400,000/s the limit is execution. Fair queuing moves the load from the eight largest banks, which got 12,000/s each, to the 1,550 smallest, which got 96% of their rate
+in small requests. I think that this mix costs execution more per transfer, but did not profile it.
 
 ## Tried and dropped
 
@@ -58,4 +76,5 @@ All slow calls were in the first three seconds. Eight syncs instead of four in t
 - A bank whose own link suddenly falls far below its rate stalls for 10.5 s in `full-bank-links`, as before: requests that have timed out stay in its sockets. From latency alone,
   the first second of that looks like slow disks, where the bank must keep sending. The cure needs the sockets' queue as a signal.
 - The window follows the leader's own execution. When three followers execute more slowly, the run-ahead bound throttles instead, and they reply half a second late.
+  When the leader is the slowest, it holds the others back. Reports could carry the executed height instead.
 - A bank or follower that withholds a body still causes one fetch, about 35 ms, every 2 s.

@@ -4,11 +4,11 @@
 //! first out, so one flooding bank in it would delay all others. Two [`DeliveryWindow`]s keep those
 //! queues short: one on the leader's uplink, and one on everything up to its own execution.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use heronfield_protocol::block::MAX_BLOCK_BYTES;
-use heronfield_protocol::{Committee, DeliveryWindow, Height};
+use heronfield_protocol::{Committee, DeliveryWindow, Height, ReplicaIndex};
 
 use crate::ConsensusConfig;
 use crate::config::IDLE_BLOCK_INTERVAL;
@@ -25,7 +25,7 @@ struct ProposedBlock {
     height: Height,
     proposed_at: Duration,
     bank_weight: usize,
-    lane_weight: usize,
+    lane_weights: BTreeMap<ReplicaIndex, usize>,
 }
 
 /// The leader's state in one view. It starts with the smallest windows, so a new leader cannot overload
@@ -38,8 +38,8 @@ pub(crate) struct FlowControl {
     unexecuted: VecDeque<ProposedBlock>,
     /// Counts the weight of the requests from banks' queues.
     execution_window: DeliveryWindow,
-    /// The weight of those from followers' lanes, which have their own windows.
-    lane_weight: usize,
+    /// The weight of those from each follower's lane, which an honest follower bounds by itself.
+    lane_weights: BTreeMap<ReplicaIndex, usize>,
     /// A later round trip includes the leader's own queue, and would let the windows grow with it.
     min_round_trip: Option<Duration>,
     /// The sync time of the slowest follower that a quorum needs.
@@ -68,13 +68,19 @@ impl FlowControl {
         let execution_delay = 2 * (self.get_uplink_delay() + 4 * self.sync_time);
         let bank_weight =
             (self.execution_window).count_free_bytes(MAX_BLOCK_BYTES, execution_delay);
+        let follower_count = 3 * committee.get_fault_limit();
         let uplink = &self.uplink_window;
         let relay_bytes = uplink.count_free_bytes(MAX_BLOCK_BYTES, self.get_uplink_delay());
-        let max_relay_bytes = (MAX_RELAYED_BYTES * 3 * committee.get_fault_limit())
-            .saturating_sub(uplink.count_in_flight_bytes());
+        let max_relay_bytes =
+            (MAX_RELAYED_BYTES * follower_count).saturating_sub(uplink.count_in_flight_bytes());
+        // An honest follower announces its window, and beyond it about the sum of all windows per second.
+        let lane_fraction = (1.0 / follower_count as f64 + execution_delay.as_secs_f64()).min(1.0);
+        let max_lane_weight = (lane_fraction * TOTAL_LANE_WEIGHT as f64) as usize;
+        let full_lanes =
+            (self.lane_weights.iter()).filter(|&(_, &weight)| weight > max_lane_weight);
         Credit {
-            // Honest followers overfill their windows by at most one request each.
-            can_serve_lanes: self.lane_weight < 2 * TOTAL_LANE_WEIGHT,
+            can_serve_lanes: true,
+            full_lanes: full_lanes.map(|(&follower, _)| follower).collect(),
             can_serve_banks: bank_weight > 0,
             // A block is released as a whole, so one that took the whole window would leave the uplink idle.
             relay_bytes: relay_bytes.min(max_relay_bytes).min(MAX_BLOCK_BYTES / 2),
@@ -134,10 +140,12 @@ impl FlowControl {
             height,
             proposed_at: now,
             bank_weight: batch.bank_weight,
-            lane_weight: batch.lane_weight,
+            lane_weights: batch.lane_weights.clone(),
         });
         self.execution_window.record_send(batch.bank_weight);
-        self.lane_weight += batch.lane_weight;
+        for (&follower, weight) in &batch.lane_weights {
+            *self.lane_weights.entry(follower).or_default() += weight;
+        }
     }
 
     /// Records that a quorum has received the proposals up to `height`.
@@ -153,7 +161,9 @@ impl FlowControl {
         while let Some(block) = self.unexecuted.pop_front_if(|block| block.height <= height) {
             self.execution_window
                 .record_delivery(block.bank_weight, now);
-            self.lane_weight -= block.lane_weight;
+            for (follower, weight) in block.lane_weights {
+                *self.lane_weights.entry(follower).or_default() -= weight;
+            }
         }
     }
 
@@ -166,14 +176,14 @@ impl FlowControl {
             [
                 self.uplink_window.count_in_flight_bytes(),
                 self.execution_window.count_in_flight_bytes(),
-                self.lane_weight,
+                self.lane_weights.values().sum(),
             ],
             [
                 self.unreceived.iter().map(|block| block.1).sum(),
                 sum_weights(|block| block.bank_weight),
-                sum_weights(|block| block.lane_weight),
+                sum_weights(|block| block.lane_weights.values().sum()),
             ],
-            "uplink_window, execution_window or lane_weight differs from the blocks in flight"
+            "uplink_window, execution_window or lane_weights differs from the blocks in flight"
         );
     }
 }

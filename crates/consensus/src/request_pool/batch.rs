@@ -1,12 +1,13 @@
 //! Selects the requests of a leader's next block, or of a follower's next announcement.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use heronfield_protocol::block::{MAX_BLOCK_BYTES, MAX_BLOCK_OPERATIONS};
 use heronfield_protocol::request::REQUEST_OVERHEAD_BYTES;
 use heronfield_protocol::{ReplicaIndex, ReplicaSet, Request, View};
 
-use super::{Class, Entry, RequestPool, compute_weight};
+use super::{Class, Entry, RequestPool, Source, compute_weight};
 use crate::inventory::Relay;
 use crate::lane_window::{LaneWindow, compute_lane_weight};
 
@@ -14,6 +15,8 @@ use crate::lane_window::{LaneWindow, compute_lane_weight};
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Credit {
     pub(crate) can_serve_lanes: bool,
+    /// The followers whose lanes wait nevertheless.
+    pub(crate) full_lanes: ReplicaSet,
     pub(crate) can_serve_banks: bool,
     /// Once [`Batch::relay_bytes`] reaches this, the block takes only requests that a quorum has.
     pub(crate) relay_bytes: usize,
@@ -48,7 +51,7 @@ pub(crate) struct Batch {
     byte_count: usize,
     /// The size of all copies that [`Relay::copy_count`] counts.
     pub(crate) relay_bytes: usize,
-    pub(crate) lane_weight: usize,
+    pub(crate) lane_weights: BTreeMap<ReplicaIndex, usize>,
     pub(crate) bank_weight: usize,
     /// Whether a request was left out only because of the size of the block.
     pub(crate) is_full: bool,
@@ -71,15 +74,16 @@ impl Batch {
             && self.byte_count + request.as_bytes().len() <= MAX_BLOCK_BYTES / divisor
     }
 
-    fn push_request(&mut self, request: Request, class: Class, relay: Relay) {
+    fn push_request(&mut self, request: Request, source: Source, relay: Relay) {
         self.operation_count += request.get_operation_count();
         self.byte_count += request.as_bytes().len();
         // A follower gets only its own MAC.
         self.relay_bytes +=
             relay.copy_count * (REQUEST_OVERHEAD_BYTES + request.get_payload().len());
-        match class {
-            Class::Lanes => self.lane_weight += compute_weight(&request),
-            Class::Banks => self.bank_weight += compute_weight(&request),
+        let weight = compute_weight(&request);
+        match source {
+            Source::Peer(peer) => *self.lane_weights.entry(peer).or_default() += weight,
+            Source::Bank(_) => self.bank_weight += weight,
         }
         self.receivers.push(relay.receivers);
         self.requests.push(request);
@@ -119,10 +123,13 @@ impl RequestPool {
         if !rules.credit.can_serve(class) {
             return;
         }
-        self.serve_queues(class, rules.is_valid, |entry, _| {
+        self.serve_queues(class, rules.is_valid, |entry, source, _| {
             let request = &entry.request;
             if entry.proposed_in == Some(view) || !entry.has_valid_signature {
                 return Selection::Take(0);
+            }
+            if matches!(source, Source::Peer(peer) if rules.credit.full_lanes.contains_replica(peer)) {
+                return Selection::Defer;
             }
             let relay = match (rules.plan_relay)(request, entry.inserted_at) {
                 Some(relay) if batch.relay_bytes < max_relay_bytes => relay,
@@ -134,7 +141,7 @@ impl RequestPool {
                 return Selection::Stop;
             }
             entry.proposed_in = Some(view);
-            batch.push_request(request.clone(), class, relay);
+            batch.push_request(request.clone(), source, relay);
             Selection::Take(compute_weight(request))
         });
     }
@@ -148,7 +155,7 @@ impl RequestPool {
         is_valid: &dyn Fn(&Request) -> bool,
     ) -> Vec<Request> {
         let mut requests = Vec::new();
-        self.serve_queues(Class::Banks, is_valid, |entry, arrived_at| {
+        self.serve_queues(Class::Banks, is_valid, |entry, _, arrived_at| {
             if !window.has_room(requests.len()) {
                 Selection::Stop
             } else if arrived_at.max(entry.inserted_at) >= arrived_before {
@@ -168,13 +175,13 @@ impl RequestPool {
         requests
     }
 
-    /// Offers `select` the unhandled requests with their arrival times, in the order of
+    /// Offers `select` the unhandled requests with their sources and arrival times, in the order of
     /// [`super::schedule`].
     fn serve_queues(
         &mut self,
         class: Class,
         is_valid: &dyn Fn(&Request) -> bool,
-        mut select: impl FnMut(&mut Entry, Duration) -> Selection,
+        mut select: impl FnMut(&mut Entry, Source, Duration) -> Selection,
     ) {
         let schedule = &mut self.schedules[class as usize];
         let mut deferred_queues = Vec::new();
@@ -193,7 +200,7 @@ impl RequestPool {
                         self.entries.remove(&item.digest);
                         Selection::Take(0)
                     }
-                    Some(entry) => select(entry, item.arrived_at),
+                    Some(entry) => select(entry, source, item.arrived_at),
                     None => Selection::Take(0),
                 };
                 let Selection::Take(weight) = selection else {

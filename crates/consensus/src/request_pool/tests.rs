@@ -8,15 +8,18 @@ use crate::lane_window::LaneWindow;
 
 const VIEW: View = View(1);
 const PEER: Source = Source::Peer(ReplicaIndex(2));
-const RULES: BatchRules<'_> = BatchRules {
-    is_valid: &|_| true,
-    plan_relay: &|_, _| Some(Relay::default()),
-    credit: Credit {
-        can_serve_lanes: true,
-        can_serve_banks: true,
-        relay_bytes: 0,
-    },
-};
+
+fn build_rules() -> BatchRules<'static> {
+    BatchRules {
+        is_valid: &|_| true,
+        plan_relay: &|_, _| Some(Relay::default()),
+        credit: Credit {
+            can_serve_lanes: true,
+            can_serve_banks: true,
+            ..Credit::default()
+        },
+    }
+}
 
 pub(crate) fn build_request(bank_id: u32, nonce: u64, operation_count: u16) -> VerifiedRequest {
     let payload_bytes = 64 * usize::from(operation_count);
@@ -53,7 +56,7 @@ fn insert_from_bank(pool: &mut RequestPool, request: &VerifiedRequest) -> bool {
 }
 
 fn take_bank_ids(pool: &mut RequestPool, view: View) -> Vec<u32> {
-    let batch = pool.take_batch(view, RULES);
+    let batch = pool.take_batch(view, build_rules());
     batch
         .requests
         .iter()
@@ -111,9 +114,9 @@ fn leave_banks_half_of_the_relay_credit_and_exempt_bodies_that_followers_have() 
         },
         credit: Credit {
             relay_bytes: 4 * build_request(1, 0, 1).as_bytes().len(),
-            ..RULES.credit
+            ..build_rules().credit
         },
-        ..RULES
+        ..build_rules()
     };
     let requests = pool.take_batch(VIEW, rules).requests;
     let bank_ids = requests
@@ -301,12 +304,12 @@ fn propose_authenticated_request_only_after_signature_is_verified() {
         Some(badly_signed)
     );
     assert!(!pool.promote_request(ReplicaIndex(3), &valid.get_digest(), Duration::ZERO));
-    assert_eq!(pool.take_batch(VIEW, RULES).requests, []);
+    assert_eq!(pool.take_batch(VIEW, build_rules()).requests, []);
     insert_from_bank(
         &mut pool,
         &VerifiedRequest::verify_batch(vec![valid.clone()], ClusterId::default()).0[0],
     );
-    assert_eq!(pool.take_batch(VIEW, RULES).requests, [valid]);
+    assert_eq!(pool.take_batch(VIEW, build_rules()).requests, [valid]);
 }
 
 #[test]

@@ -200,6 +200,29 @@ fn keep_the_leader_when_followers_flood_its_execution_backlog() {
 }
 
 #[test]
+fn keep_the_latency_when_followers_pad_blocks_with_declared_operations() {
+    let mut cluster = Cluster::start_with_settings(build_default_limit_settings());
+    let (accusers, mut submissions) = (start_accusers(&mut cluster), Vec::new());
+    for _ in 0..100 {
+        for sender in accusers {
+            let requests = (0..8).map(|_| {
+                cluster
+                    .build_request(3, 4096, 0, Route::BROADCAST)
+                    .into_request()
+            });
+            let message = PeerMessage::Requests(requests.collect());
+            let input = OrderingInput::Peer { sender, message };
+            cluster.schedule_input(STEP, cluster.get_leader(), input);
+        }
+        submissions.push((cluster.submit_request(1, &ALL), cluster.time));
+        cluster.run_for(STEP);
+    }
+    cluster.run_for(SECOND / 5);
+    // The other followers fetch the first padding.
+    assert_max_latency(&cluster.list_latencies(&submissions[30..]), 45);
+}
+
+#[test]
 fn keep_the_leader_when_announced_requests_are_about_to_expire() {
     let mut cluster = Cluster::start_with_settings(build_default_limit_settings());
     start_accusers(&mut cluster);

@@ -122,7 +122,15 @@ pub fn run_bench(
     let clock = RunClock::start_now();
     let control = RunControl::new(clock);
     on_start(control.clone());
-    load::run_load(&workload, &banks, clock, end_us, &control, &mut recorder)?;
+    load::run_load(
+        &workload,
+        &banks,
+        clock,
+        end_us,
+        options.get_max_held_count(),
+        &control,
+        &mut recorder,
+    )?;
     let request_count = banks.count_requests() - opening_request_count;
     let cpu_time = read_cpu_time() - opening_cpu_time;
 

@@ -21,9 +21,6 @@ use super::recorder::Recorder;
 use super::resender::Resender;
 use super::trace::{TraceReader, TraceStreams};
 
-/// Arrivals are refused while this many calls are in flight or unresolved, which bounds memory
-/// under overload.
-const MAX_HELD_CALLS: usize = 3_000_000;
 /// The recorder polls at this interval, so that a completion never has to wake it.
 const RECORDER_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
@@ -105,6 +102,8 @@ struct Generator<'a> {
     clock: RunClock,
     end_us: u64,
     held_count: AtomicUsize,
+    /// Arrivals are refused while this many calls are in flight or unresolved.
+    max_held_count: usize,
     control: &'a RunControl,
 }
 
@@ -134,7 +133,7 @@ impl Generator<'_> {
             thread::sleep(Duration::from_micros(arrival.scheduled_us - now_us));
         }
         let held_count = self.held_count.fetch_add(arrival.calls.len(), Relaxed);
-        if held_count < MAX_HELD_CALLS {
+        if held_count < self.max_held_count {
             return self.banks.submit_arrival(arrival, self.clock, sender);
         }
         let (now_us, answers) = (
@@ -148,7 +147,7 @@ impl Generator<'_> {
             answers,
         });
         // Refusals wait for the recorder too. This delay shows as generator lag.
-        if held_count > MAX_HELD_CALLS + MAX_HELD_CALLS / 4 {
+        if held_count > self.max_held_count + self.max_held_count / 4 {
             thread::sleep(RECORDER_POLL_INTERVAL);
         }
     }
@@ -191,6 +190,7 @@ pub(super) fn run_load(
     banks: &Banks,
     clock: RunClock,
     end_us: u64,
+    max_held_count: usize,
     control: &RunControl,
     recorder: &mut Recorder,
 ) -> Result<()> {
@@ -199,6 +199,7 @@ pub(super) fn run_load(
         clock,
         end_us,
         held_count: AtomicUsize::new(0),
+        max_held_count,
         control,
     };
     let (sender, receiver) = crossbeam_channel::unbounded();

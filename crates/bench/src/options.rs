@@ -13,6 +13,8 @@ use super::Profile;
 
 const DEFAULT_RATE: NonZeroU64 = NonZeroU64::new(25_000).unwrap();
 const DEFAULT_PROFILE_DURATION: Duration = Duration::from_secs(10);
+/// The limit on outstanding calls, which bounds memory under overload.
+const HELD_CALLS_PER_TIMEOUT_MINUTE: f64 = 3e6;
 
 /// The load of a run. `LoadOptions::default()` equals an empty command line.
 #[derive(Clone, Debug, Args)]
@@ -84,6 +86,13 @@ impl LoadOptions {
         self.duration
             .or(self.trace.is_none().then_some(DEFAULT_PROFILE_DURATION))
     }
+
+    /// Returns how many calls may be outstanding. It grows with a `call_timeout` above a minute, so
+    /// that the backlog of a long outage fits.
+    pub(super) fn get_max_held_count(&self) -> usize {
+        let timeout_minutes = self.call_timeout.as_secs_f64() / 60.0;
+        (HELD_CALLS_PER_TIMEOUT_MINUTE * timeout_minutes.max(1.0)) as usize
+    }
 }
 
 /// An inclusive range of bank ids.
@@ -104,5 +113,18 @@ impl FromStr for BankRange {
             (Ok(first), Ok(last)) if (1..=last).contains(&first) => Ok(Self { first, last }),
             _ => Err("expected bank ids as FIRST-LAST with 1 <= FIRST <= LAST, such as 1-450"),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn hold_more_calls_under_a_long_timeout() {
+        let mut options = LoadOptions::default();
+        assert_eq!(options.get_max_held_count(), 3_000_000);
+        options.call_timeout = Duration::from_secs(300);
+        assert_eq!(options.get_max_held_count(), 15_000_000);
     }
 }

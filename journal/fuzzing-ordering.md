@@ -42,4 +42,5 @@ because it would put a way to accept any signature into the product's source.
 
 ## Result
 
-No panic and no violation in 68,000 scenarios.
+No panic and no violation in 116,000 scenarios. They ran on several commits while the leader monitor, flow control and vote verification were
+rewritten, and each run began by replaying the corpus of about 3,000 inputs.

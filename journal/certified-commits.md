@@ -16,7 +16,7 @@ The earlier [review](protocol-review.md) had checked that commits on unverified 
 |---|---|
 | Raise the commit target on f+1 checkpoint votes | Not built: it leaves both causes |
 | Copy the q votes at the quorum, and verify them later | Not built: a signature may still be invalid |
-| Verify each vote on arrival, and never the replica's own | Not built: it could save 0.1 ms, but gives up batches. [Partly adopted later](steady-state-cost.md) |
+| Verify each vote on arrival, and never the replica's own | Not built: it could save 0.1 ms, but gives up batches. [Later built and removed](steady-state-cost.md) |
 | **Verify the highest quorum once per batch of inputs, then commit** | Kept |
 
 A certificate takes 51, 87, 164 and 223 µs with 4, 7, 13 and 31 replicas (medians, AVX-512 IFMA). With seven that is

@@ -1,9 +1,7 @@
 //! The recent votes of one kind and their quorums, in bounded memory per replica.
 //!
-//! The connection authenticates each vote's sender, so only the signatures that a proof needs are
-//! verified. For a statement that this replica has signed, that starts before the quorum is complete,
-//! and the certificate then waits only for the verification of its last votes. No peer can cause that
-//! work for any other statement.
+//! The connection authenticates each vote's sender, so signatures are verified only when a proof
+//! needs them, as one batch, or when two votes conflict. A replica does not verify its own.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -21,8 +19,6 @@ pub(crate) struct VoteLog<S> {
     capacity: usize,
     /// The statements with q votes and no certificate yet.
     quorums: BTreeMap<Position, S>,
-    /// This replica's statements with new votes, but fewer than q.
-    partial_quorums: BTreeMap<Position, S>,
 }
 
 impl<S: Statement> VoteLog<S> {
@@ -32,19 +28,19 @@ impl<S: Statement> VoteLog<S> {
             votes_by_signer: vec![VecDeque::new(); committee.get_replica_count()],
             capacity,
             quorums: BTreeMap::new(),
-            partial_quorums: BTreeMap::new(),
         }
     }
 
     /// Adds `vote`, whose signer must be a member. If the signer has already sent another vote for
     /// that position, keeps and returns that one instead.
-    pub(crate) fn insert_vote(&mut self, vote: Signed<S>) -> Option<Signed<S>> {
+    pub(crate) fn insert_vote(&mut self, vote: impl Into<Vote<S>>) -> Option<Signed<S>> {
+        let vote = vote.into();
         let votes = &mut self.votes_by_signer[usize::from(vote.signer)];
         match find_position(votes, &vote.statement) {
             Ok(index) if votes[index].statement == vote.statement => None,
             Ok(index) => Some(*votes[index]),
             Err(index) => {
-                votes.insert(index, Vote::new(vote));
+                votes.insert(index, vote);
                 if votes.len() > self.capacity {
                     votes.pop_front();
                 }
@@ -76,14 +72,10 @@ impl<S: Statement> VoteLog<S> {
             .filter_map(move |votes| votes.get(find_statement(votes, &statement)?))
     }
 
-    /// Notes that `statement`, whose certificate the replica `own_index` needs, has a new vote.
-    pub(crate) fn update_quorums(&mut self, statement: S, own_index: ReplicaIndex) {
-        let own_votes = &self.votes_by_signer[usize::from(own_index)];
+    /// Adds `statement` to the quorums if it has q votes.
+    pub(crate) fn update_quorums(&mut self, statement: S) {
         if self.list_votes(statement).count() >= self.committee.get_quorum_size() {
-            self.partial_quorums.remove(&statement.get_position());
             self.quorums.insert(statement.get_position(), statement);
-        } else if find_statement(own_votes, &statement).is_some() {
-            (self.partial_quorums).insert(statement.get_position(), statement);
         }
     }
 
@@ -100,15 +92,6 @@ impl<S: Statement> VoteLog<S> {
         while self.quorums.len() > 1 {
             self.quorums.pop_first();
         }
-    }
-
-    /// Verifies the new votes of the partial quorums. Returns the signers of the invalid ones.
-    pub(crate) fn verify_partial_quorums(&mut self) -> Vec<ReplicaIndex> {
-        let mut offenders = Vec::new();
-        while let Some((_, statement)) = self.partial_quorums.pop_first() {
-            offenders.extend(self.verify_votes(statement, self.committee.get_quorum_size()));
-        }
-        offenders
     }
 
     /// Verifies votes for `statement` until `signature_count` are valid or none is left. Removes the
@@ -180,7 +163,6 @@ mod tests {
 
     use super::*;
 
-    const OWN_INDEX: u16 = 6;
     const STATEMENT: Suspect = Suspect(View(1));
 
     fn build_key(index: u16) -> SigningKey {
@@ -200,24 +182,22 @@ mod tests {
             &key,
             &log.committee,
         ));
-        log.update_quorums(STATEMENT, ReplicaIndex(OWN_INDEX));
+        log.update_quorums(STATEMENT);
     }
 
     #[test]
-    fn verify_partial_quorum_only_with_own_vote() {
+    fn verify_only_votes_that_complete_quorum_with_own_vote() {
         let mut log = build_log();
-        for (signer, expected_count) in [(3, 0), (4, 0), (OWN_INDEX, 3), (5, 4)] {
-            add_vote(&mut log, signer, signer);
-            assert_eq!(log.verify_partial_quorums(), []);
-            assert_eq!(log.list_verified(STATEMENT).count(), expected_count);
-        }
-        assert_eq!(log.pop_highest_quorum(), None);
+        let own = Signed::sign_statement(STATEMENT, ReplicaIndex(6), &build_key(6), &log.committee);
+        log.insert_vote(Vote::from_own_signature(own));
         (0..3).for_each(|signer| add_vote(&mut log, signer, signer));
+        assert_eq!(log.pop_highest_quorum(), None);
+        (3..6).for_each(|signer| add_vote(&mut log, signer, signer));
         assert_eq!(log.pop_highest_quorum(), Some(STATEMENT));
         assert!(log.build_certificate(STATEMENT).is_none());
         assert_eq!(log.verify_votes(STATEMENT, 5), []);
         let signers = log.list_verified(STATEMENT).map(|vote| vote.signer.0);
-        assert_eq!(Vec::from_iter(signers), [0, 3, 4, 5, 6]);
+        assert_eq!(Vec::from_iter(signers), [0, 1, 2, 3, 6]);
         let certificate = log.build_certificate(STATEMENT).unwrap();
         assert_eq!(certificate.verify_signatures(&log.committee), Ok(()));
     }
@@ -225,12 +205,10 @@ mod tests {
     #[test]
     fn replace_invalid_votes_and_report_their_signers() {
         let mut log = build_log();
-        add_vote(&mut log, OWN_INDEX, OWN_INDEX);
-        add_vote(&mut log, 0, 9);
-        assert_eq!(log.verify_partial_quorums(), [ReplicaIndex(0)]);
-        add_vote(&mut log, 1, 9);
-        (2..6).for_each(|signer| add_vote(&mut log, signer, signer));
-        assert_eq!(log.verify_votes(STATEMENT, 5), [ReplicaIndex(1)]);
+        for (signer, key_index) in (0..).zip([9, 1, 2, 3, 4, 9, 6]) {
+            add_vote(&mut log, signer, key_index);
+        }
+        assert_eq!(log.verify_votes(STATEMENT, 5), [0, 5].map(ReplicaIndex));
         let certificate = log.build_certificate(STATEMENT).unwrap();
         assert_eq!(certificate.verify_signatures(&log.committee), Ok(()));
     }

@@ -425,7 +425,7 @@ fn certify_only_verified_votes_of_distinct_members_for_one_statement() {
     let (committee, statement) = (build_committee(), Suspect(View(0)));
     let certify_with = |last_vote, verified_count| {
         let [first, second] = [2, 0].map(|index| sign_statement(statement, index));
-        let mut votes = [first, second, last_vote].map(Vote::new);
+        let mut votes = [first, second, last_vote].map(Vote::from);
         Vote::verify_batch(&mut votes.each_mut()[..verified_count], &committee);
         Verified::from_votes(statement, &votes, &committee)
     };

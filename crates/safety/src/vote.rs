@@ -1,4 +1,4 @@
-//! Votes that remember their verification, so that a certificate needs no second one.
+//! Votes that remember whether their signature is valid, so that a certificate verifies only the rest.
 
 use heronfield_protocol::keys::verify_each;
 use heronfield_protocol::{Committee, Signed, Statement};
@@ -11,15 +11,16 @@ pub struct Vote<S> {
 }
 
 impl<S: Statement> Vote<S> {
-    /// Wraps `signed` without verifying it.
-    pub fn new(signed: Signed<S>) -> Self {
+    /// Wraps a statement that [`crate::PendingRecord::persist_and_sign`] has returned in this process,
+    /// and which is therefore valid. `signed` must not come from a peer or a file.
+    pub fn from_own_signature(signed: Signed<S>) -> Self {
         Self {
             signed,
-            is_verified: false,
+            is_verified: true,
         }
     }
 
-    /// Returns whether [`Self::verify_batch`] has found the signature valid.
+    /// Returns whether the signature is known to be valid.
     pub fn is_verified(&self) -> bool {
         self.is_verified
     }
@@ -31,6 +32,15 @@ impl<S: Statement> Vote<S> {
             .unzip();
         for (vote, is_valid) in votes.into_iter().zip(verify_each(&claims)) {
             vote.is_verified = is_valid;
+        }
+    }
+}
+
+impl<S> From<Signed<S>> for Vote<S> {
+    fn from(signed: Signed<S>) -> Self {
+        Self {
+            signed,
+            is_verified: false,
         }
     }
 }

@@ -32,7 +32,7 @@ impl Consensus {
             .is_ok()
             && self.checkpoints.is_new(&vote.statement)
         {
-            (self.checkpoints.votes).update_quorums(vote.statement, self.index);
+            (self.checkpoints.votes).update_quorums(vote.statement);
         }
     }
 

@@ -98,7 +98,7 @@ impl Consensus {
             && self.is_new_commit(&vote.statement)
             && !self.precedes_reset(&block)
         {
-            self.commits.update_quorums(vote.statement, self.index);
+            self.commits.update_quorums(vote.statement);
         }
     }
 

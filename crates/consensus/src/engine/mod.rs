@@ -434,7 +434,6 @@ impl Consensus {
         (self.outbox.refusals).append(&mut self.pool.expiry_refusals);
         self.run_fetches(now);
         self.send_periodic_messages(now);
-        self.verify_partial_quorums(now);
     }
 
     /// Returns the time at which [`Self::advance_protocol`] must run even without an input.

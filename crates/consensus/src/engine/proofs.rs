@@ -4,7 +4,7 @@ use heronfield_protocol::statement::Equivocation;
 use heronfield_protocol::{
     Certificate, Now, ReplicaIndex, Signature, Signed, SignedStatement, Statement,
 };
-use heronfield_safety::{Proof, Verified};
+use heronfield_safety::{Proof, Verified, Vote};
 
 use super::Consensus;
 use crate::vote_log::VoteLog;
@@ -40,7 +40,12 @@ impl Consensus {
     where
         Signed<S>: Into<SignedStatement>,
     {
-        let Some(earlier) = select_log(self).insert_vote(vote) else {
+        // A vote's signer is its sender, and only the WAL delivers messages from this replica.
+        let entry = match vote.signer == self.index {
+            true => Vote::from_own_signature(vote),
+            false => Vote::from(vote),
+        };
+        let Some(earlier) = select_log(self).insert_vote(entry) else {
             return Ok(());
         };
         self.mute_peer(vote.signer, now);
@@ -51,14 +56,6 @@ impl Consensus {
             self.equivocations.entry(signer).or_insert(equivocation);
         }
         Err(earlier)
-    }
-
-    /// Verifies the votes that the next certificates will need, while the rest are in transit.
-    pub(super) fn verify_partial_quorums(&mut self, now: Now) {
-        let prepare_offenders = self.prepares.verify_partial_quorums().into_iter();
-        for offender in prepare_offenders.chain(self.commits.verify_partial_quorums()) {
-            self.mute_peer(offender, now);
-        }
     }
 
     /// Builds the certificate for `statement` from the log that `select_log` returns.

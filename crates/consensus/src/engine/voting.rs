@@ -79,7 +79,7 @@ impl Consensus {
                 self.view.evidence = Verified::new(evidence, &self.committee).ok();
             }
         } else {
-            self.prepares.update_quorums(vote.statement, self.index);
+            self.prepares.update_quorums(vote.statement);
         }
     }
 

@@ -8,7 +8,7 @@ against release 0.1's 56.3 to 56.6. `uniform` was 2 ms slower. The floor is 50 m
 ## Method
 
 The p50 of one build ranged from 55 to 104 ms with the other load on the host, so separate runs could not rank changes of 0.2 ms.
-A scratch build switched every candidate on or off independently and at random each 400 ms, in all processes at once. A regression over 80 to 130 such
+A scratch build switched every candidate on or off independently and at random each 400 ms, in all processes at once. A regression over 30 to 130 such
 slots gives each change's own effect and its standard error (SE). Effects that take longer than a slot to settle are underestimated.
 
 The same build stamped one request in 32 and its block at 20 points. A step of the quorum is taken at the replica that completes it.
@@ -47,7 +47,7 @@ Effects on `month-end`, as p50 ms / p99 ms / cores.
 
 | Change | Quiet (SE 0.04 / 0.2 / 0.06) | Busy cores (0.6 / 1.7 / 0.1) | Separate (0.2 / 2.4) | Kept |
 |---|---|---|---|---|
-| Verify votes before their quorum is complete |  | 0.0 / +1.0 / 0 | -0.3 / -1.4 | Yes |
+| Verify votes before their quorum is complete |  | 0.0 / +1.0 / 0 | -0.3 / -1.4 | No: see below |
 | A time slice of 0.3 ms for ordering, the WAL and execution | 0 / 0 / +0.1 | -2.5 / -2.5 / +0.3 | -0.5 / -2.2 | Yes |
 | Delayed acknowledgements on busy bank connections |  | -0.7 / -2.9 / -0.1 | -0.2 / -0.5 | Yes |
 | Blocks 0.6 ms further apart | +0.27 / +0.3 / -0.9 | | | No |
@@ -57,11 +57,42 @@ Effects on `month-end`, as p50 ms / p99 ms / cores.
 | Workers sleep without first yielding the core | -0.05 / +0.1 / -0.1 | +0.3 / -0.5 / -0.2 | | No |
 | No sync of the history, as a bound on staggering it | -0.02 / -0.1 / 0 | | | Not built |
 
-**Votes.** Only statements that the replica has signed itself are verified early, and at most q valid votes of each, so a peer cannot add work.
-The replica's own vote is verified too: across a wide-area network it arrives long before the others.
+The same method on a quiet Zen 3 guest, which has no AVX-512:
+
+| Change | `month-end` (SE 0.06 / 0.2 / 0.04) | `uniform` (0.16 / 0.7 / 0.06) | Kept |
+|---|---|---|---|
+| Verify votes before their quorum is complete | +0.08 / +0.2 / +0.6 | +1.06 / +2.0 / +0.4 | No |
+| Do not verify the replica's own vote | -0.27 / -0.4 / -0.1 | -0.44 / -0.2 / 0 | Yes |
+| Delayed acknowledgements | +0.06 / 0 / 0 | -0.47 / -2.1 / -0.2 | Yes |
+| `ed25519-zebra` for single signatures too | +0.02 / 0 / 0 | +0.25 / +2.3 / +0.1 | No |
+| Blocks 30% closer | +0.14 / 0 / +0.6 | +0.76 / +1.6 / +0.2 | No |
+| Half the SDK's interval between requests | -0.04 / -0.6 / +0.7 | -0.54 / -2.5 / 0 | No: more packets, and untested under overload |
+| The leader's bank threads read every 0.2 ms | +0.05 / +0.2 / -0.2 | -0.45 / -0.9 / -0.3 | No: untested without network delay |
+
+**Votes.** The commit "Verify votes while their quorum is incomplete" verified on arrival the votes for statements that the replica had signed, and a later
+commit removes that. It shortened each certificate's step by 0.06 to 0.2 ms, but the WAL's waits grew by about as much, and without AVX-512 single signatures cost more than a batch.
+An own vote comes only from the WAL thread, so omitting its verification trusts no peer. It was measured with early verification on in half of the slots.
+
+**Time slice.** Its gain is in a contended machine: beside builds and without network delay, the p50 fell by 4.9 of 18.6 ms (SE 0.8). With the whole network on 8 cores at 20,000/s
+it changed by 0.0 ms (SE 0.5), and on 2 cores at 2,000/s by -1.4 (SE 1.4).
 
 **Acknowledgements.** On a loopback connection with Poisson arrivals of 10, 39 and 100 messages/s, acknowledgements per message fell from 1 to 0.90, 0.65 and 0.51.
-Clearing `TCP_QUICKACK` before every read gave 0.84, 0.58 and 0.50, for a system call per message. The gain in latency is within the error of the measurement.
+Clearing `TCP_QUICKACK` before every read gave 0.84, 0.58 and 0.50, for a system call per message. Only `uniform` gains beyond the error of the measurement.
+
+## Result
+
+Release 0.1 and this build alternated on a Zen 3 guest: `benchmarks/measure month-end:70000:15 uniform:70000:8 -- --rtt-ms 20`. Each cell is
+p50 / p99 in ms, with the steal time in cores.
+
+| | First | Second | Third | Cores |
+|---|---|---|---|---|
+| `month-end`, release | 64.4 / 96.8 (3.7) | 58.4 / 73.7 (0.5) | 56.5 / 66.6 (0.3) | 18.3 to 19.0 |
+| `month-end`, now | 58.1 / 83.3 (1.3) | 56.5 / 66.0 (0) | 56.7 / 68.6 (0.1) | 18.2 to 19.0 |
+| `uniform`, release | 72.5 / 134 (2.0) | 73.9 / 136 (0.5) | 72.2 / 121 (0.6) | 21.0 to 23.7 |
+| `uniform`, now | 73.8 / 139 (0.5) | 63.1 / 109 (0.1) | 65.1 / 105 (0.1) | 22.4 to 23.3 |
+
+The release's runs had more steal time, so these show no regression but no gain either. The aim of being clearly faster with less CPU time is missed.
+On separate machines, single runs of an earlier build had 64 / 86 ms against the release's 64 / 88, and for `uniform` 79 / 227 against 82 / 312.
 
 ## Wrong guesses
 

@@ -123,6 +123,8 @@ pub struct Simulation {
     last_signer: NodeId,
     /// The views that a replica has asked its peers to end, because of a real or feigned lost record.
     requested_view_ends: BTreeSet<View>,
+    /// The views in which an honest follower has complained that the leader is slow.
+    slow_leader_views: BTreeSet<View>,
     invariants: Invariants,
     coverage: Coverage,
     trace: DefaultHasher,
@@ -160,6 +162,7 @@ impl Simulation {
             message_filter: None,
             last_signer: 0,
             requested_view_ends: BTreeSet::new(),
+            slow_leader_views: BTreeSet::new(),
             invariants: Invariants::new(&keys, &settings, &machines),
             coverage: Coverage::default(),
             trace: DefaultHasher::new(),

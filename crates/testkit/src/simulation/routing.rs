@@ -6,6 +6,7 @@ use std::time::Duration;
 use heronfield_ordering::{OrderingAction, OrderingInput, Persisted};
 use heronfield_pipeline::{StateCommand, StateEvent};
 use heronfield_protocol::bank_message::AddressedMessage;
+use heronfield_protocol::peer_message::Complaint;
 use heronfield_protocol::{
     BankId, BankMessage, PeerMessage, RefusalReason, ReplicaIndex, decode_value, encode_value,
 };
@@ -253,6 +254,12 @@ impl Simulation {
             self.observe_block(&message);
             if let PeerMessage::ViewChangeRequest(view) = message {
                 self.requested_view_ends.insert(view);
+            }
+            if let PeerMessage::Heartbeat(heartbeat) = &message
+                && heartbeat.complaint == Some(Complaint::Slow)
+                && !self.machines[machine].is_byzantine
+            {
+                self.slow_leader_views.insert(heartbeat.view);
             }
             let filter = self.message_filter.as_mut();
             if filter.is_none_or(|filter| filter(machine, receiver, &message)) {

@@ -15,8 +15,8 @@ impl Simulation {
     /// is waiting now. The faults must have ended, and the replicas recovered.
     ///
     /// A leader may lose its view if its ordering thread stalls, or if its links are slower
-    /// than other replicas'. The check then applies to the next leader, at most 2f times. Calls get no
-    /// more time for that.
+    /// than other replicas' and an honest follower complains of that. The check then applies to the next
+    /// leader, at most 2f times. Calls get no more time for that.
     pub fn check_leader_keeps_view(&mut self) {
         let mut remaining_change_count = 2 * self.settings.get_fault_limit();
         let answer_deadline = self.now + STEADY_PERIOD;
@@ -49,8 +49,8 @@ impl Simulation {
                     problem,
                 );
             }
-            let is_justified =
-                self.machines[leader].stalled_until > start_time || self.has_slow_links(leader);
+            let is_justified = self.machines[leader].stalled_until > start_time
+                || self.slow_leader_views.contains(&view) && self.has_slow_links(leader);
             if !is_justified || remaining_change_count == 0 {
                 let problem = format!("the honest leader lost view {view}");
                 return self.require_progress(false, ViolationKind::LeaderReplaced, &problem);

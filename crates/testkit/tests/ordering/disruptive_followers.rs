@@ -81,3 +81,9 @@ fn stop_relying_on_repliers_that_are_late_or_silent() {
         assert!(report.p99_ms < 100.0, "{lie:?}: {report}");
     }
 }
+
+#[test]
+fn limit_the_latency_while_followers_flood_the_leader_with_forged_requests() {
+    let report = measure_followers(Lie::FloodFiller, 2 * SECOND);
+    assert!(report.p50_ms < 80.0, "{report}");
+}

@@ -115,7 +115,7 @@ impl OrderingStage {
         self.consensus.advance_protocol(now);
         self.feed_state(now, actions);
         self.request_view_change(now);
-        self.announce_leader_change(actions);
+        self.announce_leader_change(now, actions);
         self.flush_outbox(actions);
         let truncation_height = self.truncation_height.take();
         if let Some((record, entry, byte_count)) =
@@ -338,16 +338,17 @@ impl OrderingStage {
         })
     }
 
-    /// Tells the banks when this replica starts or stops being the next to propose. That is known a round
-    /// trip before the view changes, so their direct requests arrive in time for the first blocks.
-    fn announce_leader_change(&mut self, actions: &mut Vec<OrderingAction>) {
+    /// Tells the banks when this replica stops being the next to propose, or succeeds a leader whose failure
+    /// they cannot see. A message per bank delays the first proposal, so it sends none otherwise.
+    fn announce_leader_change(&mut self, now: Now, actions: &mut Vec<OrderingAction>) {
         let is_leader = |view| self.consensus.get_committee().get_leader(view) == self.index;
         let view = match self.consensus.compute_fence() {
             view if is_leader(view) && self.stop_deadline.is_some() => view.get_next(),
             view => view,
         };
         let previous_view = std::mem::replace(&mut self.proposing_view, view);
-        if view != previous_view && (is_leader(view) || is_leader(previous_view)) {
+        let must_claim = || is_leader(view) && !self.consensus.has_leader_left(previous_view, now);
+        if view != previous_view && (is_leader(previous_view) || must_claim()) {
             actions.push(OrderingAction::NotifyBanks(BankMessage::LeaderChange(view)));
         }
     }

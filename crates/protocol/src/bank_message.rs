@@ -17,8 +17,8 @@ pub enum BankMessage {
         /// Why it was not accepted.
         reason: RefusalReason,
     },
-    /// The view whose leader proposes next. A replica sends it to all banks when it starts or stops
-    /// being that leader. It is only a hint.
+    /// The view whose leader proposes next. A replica sends it to all banks when it stops leading, or
+    /// succeeds a leader that has neither disconnected nor handed over. It is only a hint.
     LeaderChange(View),
 }
 

@@ -230,6 +230,10 @@ impl<Token> Session<Token> {
         actions: &mut Vec<Action<Token>>,
     ) {
         self.leaders.record_connection(replica, now);
+        if replica == self.leaders.get_confirmed_leader() {
+            // It may have lost its view while this session was idle.
+            self.router.forget_route();
+        }
         let fault_limit = self.get_fault_limit();
         for batch in &mut self.in_flight {
             batch.record_finished_replica(replica, false, fault_limit, now);

@@ -23,6 +23,12 @@ impl Consensus {
         }
     }
 
+    /// Returns whether the leader of `view` has disconnected or handed over, which its banks see too.
+    pub fn has_leader_left(&self, view: View, now: Now) -> bool {
+        matches!(self.view.evidence.as_deref(), Some(Evidence::Handover(_)))
+            || !self.peers[self.committee.get_leader(view)].is_live(now.monotonic)
+    }
+
     pub(super) fn handle_view_proof(
         &mut self,
         sender: ReplicaIndex,

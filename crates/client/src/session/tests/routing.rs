@@ -83,6 +83,16 @@ fn send_at_once_after_a_request_has_waited_for_a_new_leader() {
 }
 
 #[test]
+fn broadcast_after_the_last_known_leader_reconnects() {
+    let mut harness = Harness::connect_session(Limits::default());
+    harness.complete_round_trip(50 * MILLISECOND);
+    harness.apply_input(Input::Disconnected(ReplicaIndex(0)));
+    harness.apply_input(Input::Connected(ReplicaIndex(0)));
+    harness.submit_operation(8);
+    assert_eq!(harness.sent.len(), 7);
+}
+
+#[test]
 fn keep_sending_to_the_leader_whatever_views_two_followers_report() {
     for view in (101..108).chain([u64::MAX]) {
         let (mut harness, _) = start_direct_request();

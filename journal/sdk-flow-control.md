@@ -73,6 +73,8 @@ Without a fault, at 20,000/s, in alternating runs:
 
 ## Left open
 
+[Later work](sdk-failover.md) addressed the first two.
+
 - Draining takes 2.3 to 2.5 s against a limit of 2.1 s.
 - In 180 s the largest bank exceeds `max_queued_bytes`, and the session refuses its further calls. Afterwards the small banks'
   backlog, 11,000 direct requests, queues at the leader. An initial window of 128 KiB gave a stall of 1.8 s instead of 2.4.

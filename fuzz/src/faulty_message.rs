@@ -138,7 +138,11 @@ impl FaultySender<'_> {
                 });
                 let view_proof =
                     view_proof.and_then(|age| age.select_item(&self.log.view_proofs).cloned());
-                PeerMessage::Proposal(Box::new(Proposal { block, view_proof }))
+                PeerMessage::Proposal(Box::new(Proposal {
+                    block,
+                    view_proof,
+                    view_start: None,
+                }))
             }
             BuiltMessage::Prepare(age) => {
                 PeerMessage::Prepare(self.sign_statement(Prepare(get_block(age)?.get_ref())))

@@ -27,7 +27,7 @@ enum Bodies {
 pub(crate) struct Node {
     pub(crate) block: Block,
     bodies: Bodies,
-    /// A quorum has voted for the block or a descendant, so honest replicas have authenticated its
+    /// Over f replicas have signed the block or a descendant, so an honest one has authenticated its
     /// requests, though perhaps by MACs that mean nothing here.
     pub(crate) is_certified: bool,
     /// The block is in the WAL or on its way there.
@@ -182,6 +182,14 @@ impl BlockTree {
 
     pub(crate) fn insert_full_block(&mut self, full: FullBlock, is_logged: bool) {
         self.insert_node(full.block.clone(), Bodies::Complete(full), is_logged);
+    }
+
+    /// Inserts `full`, or else gives its node these requests, which are authentic.
+    pub(crate) fn replace_requests(&mut self, full: FullBlock) {
+        match self.nodes.get_mut(&get_key(&full.block.get_ref())) {
+            Some(node) => node.bodies = Bodies::Complete(full),
+            None => self.insert_full_block(full, false),
+        }
     }
 
     fn insert_node(&mut self, block: Block, bodies: Bodies, is_logged: bool) {

@@ -23,6 +23,7 @@ mod peers;
 mod recent_requests;
 mod request_pool;
 mod session_keys;
+mod start_builder;
 pub mod validation;
 mod verification;
 mod vote_log;

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use heronfield_protocol::block::{MAX_BLOCK_BYTES, MAX_BLOCK_OPERATIONS};
 use heronfield_protocol::committee::EPOCH;
-use heronfield_protocol::{BlockRef, Request, RulesVersion, Timestamp};
+use heronfield_protocol::view_start::MAX_FAST_CHAIN_LENGTH;
+use heronfield_protocol::{Block, BlockRef, Request, RulesVersion, Timestamp};
 
 use crate::{FullBlock, MAX_CLOCK_SKEW};
 
@@ -56,6 +57,15 @@ pub fn validate_block(
         Some(request) => Err(InvalidBlock::Expiry(request.get_header().expires_at)),
         None => Ok(()),
     }
+}
+
+/// Returns whether `block` may have fast votes. A later view may have to keep such a block whatever the
+/// clocks show then, so a whole chain of them must stay within the clock skew of its certified ancestor.
+pub(crate) fn has_steady_times(block: &Block, parent_timestamp: Timestamp) -> bool {
+    let offset = Duration::from_micros(block.calendar_time.0.abs_diff(block.timestamp.0));
+    offset <= MAX_CLOCK_SKEW
+        && block.timestamp.duration_since(parent_timestamp)
+            <= MAX_CLOCK_SKEW / MAX_FAST_CHAIN_LENGTH as u32
 }
 
 /// Returns the lowest timestamp of a block whose parent has `parent_timestamp`.

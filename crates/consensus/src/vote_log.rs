@@ -72,9 +72,9 @@ impl<S: Statement> VoteLog<S> {
             .filter_map(move |votes| votes.get(find_statement(votes, &statement)?))
     }
 
-    /// Adds `statement` to the quorums if it has q votes.
+    /// Adds `statement` to the quorums if it has enough votes.
     pub(crate) fn update_quorums(&mut self, statement: S) {
-        if self.list_votes(statement).count() >= self.committee.get_quorum_size() {
+        if self.list_votes(statement).count() >= S::get_quorum_size(&self.committee) {
             self.quorums.insert(statement.get_position(), statement);
         }
     }

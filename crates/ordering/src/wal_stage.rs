@@ -1,6 +1,6 @@
 //! Group commit of the voting record and its blocks.
 //!
-//! An append is the encoding of `(VotingRecord, LogEntry)`. Each holds the whole record, so the
+//! An append is the encoding of `(APPEND_TAG, VotingRecord, LogEntry)`. Each holds the whole record, so the
 //! newest append alone restores it and truncation can never drop it.
 
 use std::path::Path;
@@ -14,6 +14,9 @@ use heronfield_protocol::{
 use heronfield_safety::{DurableLog, PendingRecord, VotingRecord};
 use heronfield_storage::{FileSystem, Wal, WalConfig, WalError, WalRecovery};
 
+/// Starts an append of format version 2. One of version 1 starts with its record, and so with 0, 1 or 2.
+const APPEND_TAG: u8 = 0x82;
+
 /// Why the WAL stage must stop the replica.
 #[derive(Debug, thiserror::Error)]
 pub enum WalStageError {
@@ -23,6 +26,9 @@ pub enum WalStageError {
     /// An append has a valid checksum but was not written by this version.
     #[error("cannot decode a WAL append: {0}")]
     Decode(#[from] DecodeError),
+    /// The same for an append of format version 1.
+    #[error("cannot decode a WAL append of format version 1: {0}")]
+    DecodeVersion1(#[from] std::io::Error),
 }
 
 /// One append from the ordering stage.
@@ -89,8 +95,22 @@ pub fn create_voting_record(
     config: WalConfig,
     committee: &Committee,
 ) -> Result<(), WalError> {
-    let first_append = encode_value(&(VotingRecord::new_unused(committee), LogEntry::default()));
+    let first_append = encode_value(&(
+        APPEND_TAG,
+        VotingRecord::new_unused(committee),
+        LogEntry::default(),
+    ));
     Wal::create_log(file_system, directory, config, &first_append).map(drop)
+}
+
+fn decode_append(mut bytes: &[u8]) -> Result<(VotingRecord, LogEntry), WalStageError> {
+    match bytes {
+        [APPEND_TAG, content @ ..] => Ok(decode_value(content)?),
+        _ => Ok((
+            VotingRecord::decode_version_1(&mut bytes)?,
+            LogEntry::decode_version_1(bytes)?,
+        )),
+    }
 }
 
 /// The owner of the WAL.
@@ -120,7 +140,7 @@ impl WalStage {
                 had_torn_tail,
             } => {
                 for append in appends {
-                    let (record, entry) = decode_value(&append.bytes)?;
+                    let (record, entry) = decode_append(&append.bytes)?;
                     log.record = record;
                     log.entry.merge_entry(entry);
                 }
@@ -129,7 +149,7 @@ impl WalStage {
             }
             WalRecovery::Lost(loss) => {
                 tracing::warn!(%loss, "the voting record is lost");
-                let first_append = encode_value(&(&log.record, &log.entry));
+                let first_append = encode_value(&(APPEND_TAG, &log.record, &log.entry));
                 Wal::create_log(file_system, directory, config, &first_append)?
             }
         };
@@ -187,7 +207,7 @@ impl DurableLog for Append<'_> {
     fn append_and_sync(self, record: &VotingRecord) -> Result<(), WalError> {
         let WalStage { wal, buffer } = self.stage;
         buffer.clear();
-        encode_into(&(record, self.entry), buffer);
+        encode_into(&(APPEND_TAG, record, self.entry), buffer);
         wal.append_parts(&[buffer], self.entry.get_max_height().0)
     }
 }

@@ -56,6 +56,17 @@ pub struct BlockRef {
 }
 
 impl BlockRef {
+    /// Returns the child in the same view that has `contents_digest`.
+    pub fn derive_child(self, contents_digest: Digest) -> Self {
+        let (view, height) = (self.view, self.height.get_next());
+        let digest = compute_link_digest(Slot { view, height }, self.digest, contents_digest);
+        Self {
+            view,
+            height,
+            digest,
+        }
+    }
+
     /// Returns the slot of the block.
     pub fn get_slot(&self) -> Slot {
         Slot {
@@ -63,6 +74,14 @@ impl BlockRef {
             height: self.height,
         }
     }
+}
+
+/// Returns the digest of a block. Its form lets 32 bytes per block prove a descent.
+fn compute_link_digest(slot: Slot, parent_digest: Digest, contents_digest: Digest) -> Digest {
+    Digest::compute_encoded(
+        "heronfield/block-link",
+        &(slot, parent_digest, contents_digest),
+    )
 }
 
 /// The content of a block.
@@ -162,19 +181,36 @@ impl From<Timestamp> for BlockContext {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Block {
     header: Arc<BlockHeader>,
+    contents_digest: Digest,
     digest: Digest,
 }
 
 impl Block {
     /// Computes the digest of `header`.
     pub fn new(header: BlockHeader) -> Self {
+        let contents_digest = Digest::compute_encoded("heronfield/block", &header);
+        let slot = Slot {
+            view: header.view,
+            height: header.height,
+        };
         Self {
-            digest: Digest::compute_encoded("heronfield/block", &header),
+            contents_digest,
+            digest: match header.rules {
+                RulesVersion::V1 => contents_digest,
+                RulesVersion::V2 => {
+                    compute_link_digest(slot, header.parent_digest, contents_digest)
+                }
+            },
             header: Arc::new(header),
         }
     }
 
-    /// Returns the digest of the header.
+    /// Returns the hash of the encoded header.
+    pub fn get_contents_digest(&self) -> Digest {
+        self.contents_digest
+    }
+
+    /// Returns the digest that identifies the block.
     pub fn get_digest(&self) -> Digest {
         self.digest
     }

@@ -36,9 +36,18 @@ pub enum CertificateError {
     /// The statements are not evidence against the view.
     #[error("the statements are not evidence against view {0}")]
     Evidence(View),
+    /// A chain of fast votes does not match its report, is too long, or lacks the leader's signature.
+    #[error("the fast votes that replica {0} reports are invalid")]
+    FastChain(ReplicaIndex),
+    /// A report is not of the view before the one that starts.
+    #[error("the report of replica {0} is of another view")]
+    ReportView(ReplicaIndex),
+    /// The reports include that of a leader that they prove faulty.
+    #[error("the reports include replica {0}, which has signed two branches")]
+    Equivocator(ReplicaIndex),
 }
 
-/// Exactly q signatures on `statement`, in increasing order of signer.
+/// Exactly [`Statement::get_quorum_size`] signatures on `statement`, in increasing order of signer.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Certificate<S> {
     /// What the quorum signed.
@@ -57,7 +66,7 @@ impl<S: Statement> Certificate<S> {
         let signatures = self.signatures.iter();
         verify_signatures(
             committee,
-            committee.get_quorum_size(),
+            S::get_quorum_size(committee),
             signatures.map(|&(signer, signature)| (signer, message, signature)),
         )
     }

@@ -37,6 +37,7 @@ pub mod status;
 pub mod time;
 pub mod token_bucket;
 pub mod view_change;
+pub mod view_start;
 
 pub use activity::{ActivityQuery, HistoryRange, Page};
 pub use bank_message::{BankMessage, RefusalReason, Reply};
@@ -70,7 +71,8 @@ pub use request::{AuthenticatedRequest, InlineRequests, Request, RequestHeader, 
 pub use route::Route;
 pub use state_summary::{ImageRef, StateSummary};
 pub use statement::{
-    Checkpoint, Commit, Prepare, Signed, SignedStatement, Statement, Suspect, Timeout,
+    Checkpoint, Commit, FastVote, Prepare, Signed, SignedStatement, Statement, Suspect, Timeout,
+    ViewReport,
 };
 pub use status::ReplicaStatus;
 pub use time::{Now, Timestamp};

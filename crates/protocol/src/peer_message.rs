@@ -2,9 +2,10 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::view_start::{ReportMessage, ViewStart};
 use crate::{
-    Block, BlockRef, Certificate, Checkpoint, Commit, Digest, Evidence, Height, InlineRequests,
-    Prepare, Request, Signed, SignedStatement, StableCertificate, Suspect, Timeout,
+    Block, BlockRef, Certificate, Checkpoint, Commit, Digest, Evidence, FastVote, Height,
+    InlineRequests, Prepare, Request, Signed, SignedStatement, StableCertificate, Suspect, Timeout,
     TimeoutCertificate, TimeoutMessage, Timestamp, View,
 };
 
@@ -20,6 +21,19 @@ pub enum PeerMessage {
     Prepare(Signed<Prepare>),
     /// A commit vote.
     Commit(Signed<Commit>),
+    /// A fast vote.
+    FastVote(Signed<FastVote>),
+    /// What the leader of the next view must know of the sender's votes.
+    Report(Box<ReportMessage>),
+    /// Asks for a block of the receiver's [`Self::Report`], by its digest.
+    GetReportedBlock(Digest),
+    /// Answers [`Self::GetReportedBlock`].
+    ReportedBlock {
+        /// The block.
+        block: Block,
+        /// All of its requests.
+        requests: Vec<Request>,
+    },
     /// A vote to end a view.
     Suspect(Signed<Suspect>),
     /// The sender has stopped voting in a view.
@@ -104,6 +118,8 @@ pub struct Proposal {
     pub block: Block,
     /// The certificate that opened the view, attached until a block of the view is certified.
     pub view_proof: Option<TimeoutCertificate>,
+    /// The proof of the first block's parent, attached for as long.
+    pub view_start: Option<ViewStart>,
 }
 
 /// What a follower finds wrong with its leader, by increasing severity.
@@ -150,8 +166,10 @@ pub struct ClockReport {
 /// The newest certificates that a replica holds.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct LatestCertificates {
-    /// The commit certificate of the highest block.
+    /// The certificate of the highest committed block, if it consists of commit votes.
     pub commit: Option<Certificate<Commit>>,
+    /// The same if it consists of fast votes.
+    pub fast: Option<Certificate<FastVote>>,
     /// The stable certificate with the highest number.
     pub stable: Option<StableCertificate>,
 }
@@ -160,13 +178,17 @@ impl LatestCertificates {
     /// Drops each certificate whose block does not satisfy `should_keep`.
     pub fn retain_blocks(&mut self, should_keep: impl Fn(&BlockRef) -> bool) {
         (self.commit).take_if(|commit| !should_keep(&commit.statement.0));
+        (self.fast).take_if(|fast| !should_keep(&fast.statement.0));
         (self.stable).take_if(|stable| !should_keep(&stable.statement.block));
     }
 
     fn list_votes(&self) -> impl Iterator<Item = SignedStatement> {
         let commits = self.commit.iter().flat_map(Certificate::list_votes);
         let checkpoints = self.stable.iter().flat_map(Certificate::list_votes);
-        commits.map(Into::into).chain(checkpoints.map(Into::into))
+        let fast_votes = self.fast.iter().flat_map(Certificate::list_votes);
+        (commits.map(Into::into))
+            .chain(fast_votes.map(Into::into))
+            .chain(checkpoints.map(Into::into))
     }
 }
 
@@ -177,6 +199,8 @@ pub struct WitnessedVotes {
     pub prepare: Option<Signed<Prepare>>,
     /// The latest commit vote.
     pub commit: Option<Signed<Commit>>,
+    /// The latest fast vote.
+    pub fast_vote: Option<Signed<FastVote>>,
     /// The latest timeout.
     pub timeout: Option<Signed<Timeout>>,
 }
@@ -186,9 +210,14 @@ impl WitnessedVotes {
     pub fn list_votes(&self) -> impl Iterator<Item = SignedStatement> + use<> {
         let prepare = self.prepare.map(Into::into);
         let commit = self.commit.map(Into::into);
-        [prepare, commit, self.timeout.map(Into::into)]
-            .into_iter()
-            .flatten()
+        [
+            prepare,
+            commit,
+            self.fast_vote.map(Into::into),
+            self.timeout.map(Into::into),
+        ]
+        .into_iter()
+        .flatten()
     }
 }
 
@@ -215,6 +244,8 @@ impl PeerMessage {
         match self {
             Self::Prepare(vote) => Some((*vote).into()),
             Self::Commit(vote) => Some((*vote).into()),
+            Self::FastVote(vote) => Some((*vote).into()),
+            Self::Report(message) => Some(message.chain_report.report.into()),
             Self::Suspect(suspect) => Some((*suspect).into()),
             Self::Timeout(message) => Some(message.timeout.into()),
             Self::Checkpoint(vote) => Some((*vote).into()),
@@ -226,7 +257,11 @@ impl PeerMessage {
     pub fn list_statements(&self) -> Vec<SignedStatement> {
         let mut statements = Vec::from_iter(self.get_statement());
         let (view_proof, evidence) = match self {
-            Self::Proposal(proposal) => (proposal.view_proof.as_ref(), None),
+            Self::Proposal(proposal) => {
+                let reports = proposal.view_start.iter().flat_map(|start| &start.reports);
+                statements.extend(reports.map(|report| SignedStatement::from(report.report)));
+                (proposal.view_proof.as_ref(), None)
+            }
             Self::NewView(view_proof) => (Some(&**view_proof), None),
             Self::Timeout(message) => {
                 statements.extend(

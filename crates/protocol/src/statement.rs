@@ -1,4 +1,4 @@
-//! The five kinds of statement that a consensus key signs.
+//! The kinds of statement that a consensus key signs.
 
 use std::fmt::Debug;
 
@@ -18,15 +18,35 @@ pub trait Statement: BorshSerialize + Copy + Eq + Debug {
     /// Returns the slot, view or checkpoint number, for which a replica signs at most one statement
     /// of this kind. Positions compare in signing order.
     fn get_position(&self) -> (u64, u64);
+
+    /// Returns the number of signatures in a certificate of this kind.
+    fn get_quorum_size(committee: &Committee) -> usize {
+        committee.get_quorum_size()
+    }
 }
 
-/// The signer has stored and validated the block. The leader's is its proposal.
+/// The signer has stored and validated the block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Prepare(pub BlockRef);
 
 /// The signer holds a prepare certificate for the block, or for a descendant in the same view.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Commit(pub BlockRef);
+
+/// The signer has prepared the block or a descendant, and reports it until it holds a higher certificate.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FastVote(pub BlockRef);
+
+/// What the signer may have helped to commit up to `view`, in which it has stopped voting.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ViewReport {
+    /// The view that the signer has left.
+    pub view: View,
+    /// The block of its highest prepare certificate.
+    pub high_block: BlockRef,
+    /// The digest of its last fast vote above that block, or else of that block.
+    pub last_digest: Digest,
+}
 
 /// The signer would like the view to end. This binds it to nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -69,6 +89,26 @@ impl Statement for Commit {
 
     fn get_position(&self) -> (u64, u64) {
         (self.0.view.0, self.0.height.0)
+    }
+}
+
+impl Statement for FastVote {
+    const DOMAIN: &'static str = "heronfield/fast-vote";
+
+    fn get_position(&self) -> (u64, u64) {
+        (self.0.view.0, self.0.height.0)
+    }
+
+    fn get_quorum_size(committee: &Committee) -> usize {
+        3 * committee.get_fault_limit()
+    }
+}
+
+impl Statement for ViewReport {
+    const DOMAIN: &'static str = "heronfield/view-report";
+
+    fn get_position(&self) -> (u64, u64) {
+        (self.view.0, 0)
     }
 }
 
@@ -157,6 +197,10 @@ pub enum SignedStatement {
     Timeout(Signed<Timeout>),
     /// A checkpoint vote.
     Checkpoint(Signed<Checkpoint>),
+    /// A fast vote.
+    FastVote(Signed<FastVote>),
+    /// A report for the next leader.
+    ViewReport(Signed<ViewReport>),
 }
 
 macro_rules! implement_statement_kinds {
@@ -192,7 +236,9 @@ macro_rules! implement_statement_kinds {
     };
 }
 
-implement_statement_kinds!(Prepare, Commit, Suspect, Timeout, Checkpoint);
+implement_statement_kinds!(
+    Prepare, Commit, Suspect, Timeout, Checkpoint, FastVote, ViewReport
+);
 
 /// Two different statements that one replica signed for one position: proof that it is faulty.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

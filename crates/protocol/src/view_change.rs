@@ -87,7 +87,7 @@ pub struct TimeoutCertificate {
     pub view: View,
     /// Each signer, in increasing order, with the slot of its highest prepare certificate.
     pub timeouts: Vec<(ReplicaIndex, Slot, Signature)>,
-    /// The prepare certificate for the highest of those slots. The next view extends its block.
+    /// The prepare certificate for the highest of those slots.
     pub high_certificate: Certificate<Prepare>,
 }
 

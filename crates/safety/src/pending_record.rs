@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 
+use heronfield_protocol::view_start::{ChainReport, FastChain, ReportMessage};
 use heronfield_protocol::{
-    Certificate, Checkpoint, Commit, Committee, Evidence, PeerMessage, Prepare, ReplicaIndex,
-    Signed, SigningKey, Statement, Suspect, Timeout, TimeoutCertificate, TimeoutMessage,
+    Certificate, Checkpoint, Commit, Committee, Evidence, FastVote, PeerMessage, Prepare,
+    ReplicaIndex, Signed, SigningKey, Statement, Suspect, Timeout, TimeoutCertificate,
+    TimeoutMessage, ViewReport,
 };
 
 use crate::VotingRecord;
@@ -31,6 +33,12 @@ pub(crate) struct Identity {
 pub(crate) enum Withheld {
     Prepare(Prepare),
     Commit(Commit),
+    FastVote(FastVote),
+    Report {
+        report: ViewReport,
+        chain: FastChain,
+        high_certificate: Certificate<Prepare>,
+    },
     Suspect(Suspect),
     Timeout {
         timeout: Timeout,
@@ -90,6 +98,18 @@ impl Identity {
         match withheld {
             Withheld::Prepare(prepare) => PeerMessage::Prepare(self.sign_statement(prepare)),
             Withheld::Commit(commit) => PeerMessage::Commit(self.sign_statement(commit)),
+            Withheld::FastVote(vote) => PeerMessage::FastVote(self.sign_statement(vote)),
+            Withheld::Report {
+                report,
+                chain,
+                high_certificate,
+            } => PeerMessage::Report(Box::new(ReportMessage {
+                chain_report: ChainReport {
+                    report: self.sign_statement(report),
+                    chain,
+                },
+                high_certificate,
+            })),
             Withheld::Suspect(suspect) => PeerMessage::Suspect(self.sign_statement(suspect)),
             Withheld::Timeout {
                 timeout,

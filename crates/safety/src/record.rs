@@ -1,9 +1,12 @@
 //! Everything that a replica must remember in order never to contradict itself.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
+use heronfield_protocol::view_start::FastChain;
 use heronfield_protocol::{
-    Certificate, Checkpoint, Commit, Committee, Evidence, Prepare, SignedStatement, Statement,
-    Suspect, Timeout, TimeoutCertificate, View,
+    Certificate, Checkpoint, Commit, Committee, Evidence, FastVote, Prepare, SignedStatement,
+    Statement, Suspect, Timeout, TimeoutCertificate, View,
 };
 
 /// Whether the record covers every signature that the key has made.
@@ -23,7 +26,7 @@ pub struct VotingRecord {
     pub(crate) coverage: Coverage,
     /// Opens the current view; `None` in view 0.
     pub(crate) view_proof: Option<TimeoutCertificate>,
-    /// Never decreases, and does not change between a timeout and the next view.
+    /// Never decreases, and changes only to a certificate of the current view, before its timeout.
     pub(crate) high_certificate: Certificate<Prepare>,
     pub(crate) last_prepare: Option<Prepare>,
     pub(crate) last_commit: Option<Commit>,
@@ -34,6 +37,8 @@ pub struct VotingRecord {
     pub(crate) last_checkpoint: Option<Checkpoint>,
     /// Identifies the report for a view reset that was made since the replica last ran.
     pub(crate) report_nonce: Option<u64>,
+    pub(crate) last_fast_vote: Option<FastVote>,
+    pub(crate) fast_chain: FastChain,
 }
 
 impl VotingRecord {
@@ -50,6 +55,8 @@ impl VotingRecord {
             timeout_evidence: None,
             last_checkpoint: None,
             report_nonce: None,
+            last_fast_vote: None,
+            fast_chain: FastChain::default(),
         }
     }
 
@@ -59,6 +66,24 @@ impl VotingRecord {
             coverage: Coverage::Lost,
             ..Self::new_unused(committee)
         }
+    }
+
+    /// Decodes a record of format version 1, which ends before `last_fast_vote`.
+    pub fn decode_version_1(bytes: &mut &[u8]) -> io::Result<Self> {
+        Ok(Self {
+            coverage: BorshDeserialize::deserialize(bytes)?,
+            view_proof: BorshDeserialize::deserialize(bytes)?,
+            high_certificate: BorshDeserialize::deserialize(bytes)?,
+            last_prepare: BorshDeserialize::deserialize(bytes)?,
+            last_commit: BorshDeserialize::deserialize(bytes)?,
+            last_suspect: BorshDeserialize::deserialize(bytes)?,
+            last_timeout: BorshDeserialize::deserialize(bytes)?,
+            timeout_evidence: BorshDeserialize::deserialize(bytes)?,
+            last_checkpoint: BorshDeserialize::deserialize(bytes)?,
+            report_nonce: BorshDeserialize::deserialize(bytes)?,
+            last_fast_vote: None,
+            fast_chain: FastChain::default(),
+        })
     }
 
     /// Returns the current view.
@@ -75,6 +100,11 @@ impl VotingRecord {
     /// Returns the highest prepare certificate that the replica has recorded.
     pub fn get_high_certificate(&self) -> &Certificate<Prepare> {
         &self.high_certificate
+    }
+
+    /// Returns the fast votes above the high certificate.
+    pub fn get_fast_chain(&self) -> &FastChain {
+        &self.fast_chain
     }
 
     /// Returns the latest proposal or prepare vote.
@@ -97,9 +127,15 @@ impl VotingRecord {
         self.coverage == Coverage::Lost
     }
 
-    /// Returns whether the key may have made forgotten signatures in the current view.
+    /// Returns whether the key may have made forgotten signatures in the view of the high certificate or
+    /// later. Only a certificate from a later view is sure to cover the forgotten fast votes.
     pub fn is_fenced(&self) -> bool {
-        !self.covers_view(self.get_view())
+        !self.covers_view(self.high_certificate.get_slot().view)
+    }
+
+    /// Returns whether the record is fenced only until it has a prepare certificate of the current view.
+    pub fn is_awaiting_certificate(&self) -> bool {
+        self.is_fenced() && self.covers_view(self.get_view()) && self.timeout_evidence.is_none()
     }
 
     /// Returns whether the record covers every signature made in `view`.
@@ -117,7 +153,12 @@ impl VotingRecord {
             SignedStatement::Prepare(vote) => self.is_unrecorded(vote.statement, self.last_prepare),
             SignedStatement::Commit(vote) => self.is_unrecorded(vote.statement, self.last_commit),
             SignedStatement::Timeout(vote) => self.is_unrecorded(vote.statement, self.last_timeout),
-            SignedStatement::Suspect(_) | SignedStatement::Checkpoint(_) => false,
+            SignedStatement::FastVote(vote) => {
+                self.is_unrecorded(vote.statement, self.last_fast_vote)
+            }
+            SignedStatement::Suspect(_)
+            | SignedStatement::ViewReport(_)
+            | SignedStatement::Checkpoint(_) => false,
         }
     }
 

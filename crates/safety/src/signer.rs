@@ -2,11 +2,14 @@
 //!
 //! Within a view a replica changes branch only to a certificate at least as high as its last vote,
 //! so the certificates of a view form one chain. A commit leaves f+1 honest replicas with a high
-//! certificate of its view for it or a descendant, every later timeout certificate includes one of
-//! them, and so every later view extends the commit.
+//! certificate of its view for it or a descendant, every later view starts from a report of one of
+//! them, and so it extends the commit.
+
+mod fast_votes;
 
 use std::sync::Arc;
 
+use heronfield_protocol::view_start::ViewStart;
 use heronfield_protocol::{
     Block, BlockRef, Certificate, Checkpoint, Commit, Committee, Evidence, Prepare, ReplicaIndex,
     SignedStatement, SigningKey, Statement, Suspect, Timeout, TimeoutCertificate, View,
@@ -21,8 +24,8 @@ use crate::{PendingRecord, Verified, VotingRecord};
 pub enum Anchor<'a> {
     /// The replica's last vote in this view.
     LastVote,
-    /// The high certificate of a timeout certificate that opens this view; genesis in view 0.
-    ViewStart(Option<&'a Verified<TimeoutCertificate>>),
+    /// The block that follows from q reports of the previous view; genesis in view 0.
+    ViewStart(Option<&'a Verified<ViewStart>>),
     /// A block with a prepare certificate from this view.
     Prepared(&'a Verified<Certificate<Prepare>>),
     /// A block with a commit certificate from this view.
@@ -124,7 +127,9 @@ impl Signer {
             let statements = [
                 record.last_prepare.map(Withheld::Prepare),
                 record.last_commit.map(Withheld::Commit),
+                record.last_fast_vote.map(Withheld::FastVote),
                 record.last_suspect.map(Withheld::Suspect),
+                self.build_report(),
                 self.build_timeout(),
                 record.last_checkpoint.map(Withheld::Checkpoint),
             ];
@@ -155,12 +160,25 @@ impl Signer {
         is_loss
     }
 
-    /// Enters the view that `proof` opens, if that is a later one, and adopts its high certificate.
+    /// Enters the view that `proof` opens, if that is a later one.
     pub fn enter_view(&mut self, proof: &Verified<TimeoutCertificate>) {
         if proof.get_opened_view() > self.record.get_view() {
-            self.raise_high_certificate(&proof.high_certificate);
+            let has_reported =
+                self.record.timeout_evidence.is_some() && proof.view == self.record.get_view();
             self.record.view_proof = Some((**proof).clone());
             self.record.timeout_evidence = None;
+            // The leader may need the report of every honest replica, also of one that has not timed out.
+            self.withheld
+                .extend(self.build_report().filter(|_| !has_reported));
+            self.has_unsaved_changes = true;
+        }
+    }
+
+    /// Ends the fence of a lost record if `certificate` is from the current view, and that is above it.
+    pub fn pass_fence(&mut self, certificate: &Verified<Certificate<Prepare>>) {
+        let (record, view) = (&self.record, certificate.get_slot().view);
+        if record.is_awaiting_certificate() && view == record.get_view() {
+            self.raise_high_certificate(certificate);
             self.has_unsaved_changes = true;
         }
     }
@@ -248,7 +266,11 @@ impl Signer {
         let high_slot = self.record.high_certificate.get_slot();
         self.record.last_timeout = Some(Timeout { view, high_slot });
         self.record.timeout_evidence = Some((**evidence).clone());
-        self.withheld.extend(self.build_timeout());
+        self.withheld.extend(
+            [self.build_report(), self.build_timeout()]
+                .into_iter()
+                .flatten(),
+        );
         self.has_unsaved_changes = true;
         Ok(())
     }
@@ -300,8 +322,8 @@ impl Signer {
                 view == View(0) && first.is_child_of(&self.identity.committee.get_genesis_block())
             }
             Anchor::ViewStart(Some(proof)) => {
-                proof.get_opened_view() == view
-                    && first.is_child_of(&proof.high_certificate.statement.0)
+                let blocks = proof.derive_blocks(&self.identity.committee);
+                proof.view == view && blocks.is_ok_and(|blocks| first.is_child_of(&blocks.parent))
             }
             Anchor::Prepared(certificate) => follows_certified(&certificate.statement.0),
             Anchor::Committed(certificate) => follows_certified(&certificate.statement.0),
@@ -320,6 +342,9 @@ impl Signer {
 
     fn check_voting(&self, view: View) -> Result<(), RuleViolation> {
         self.check_coverage(view)?;
+        if self.record.is_fenced() {
+            return Err(RuleViolation::Fenced(view));
+        }
         if view != self.record.get_view() {
             return Err(RuleViolation::WrongView(view));
         }
@@ -343,12 +368,6 @@ impl Signer {
             return Err(RuleViolation::Fenced(view));
         }
         Ok(())
-    }
-
-    fn raise_high_certificate(&mut self, certificate: &Certificate<Prepare>) {
-        if certificate.get_slot() > self.record.high_certificate.get_slot() {
-            self.record.high_certificate = certificate.clone();
-        }
     }
 
     /// Returns the timeout of the current view, if the replica has timed out in it.

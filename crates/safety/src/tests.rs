@@ -1,3 +1,6 @@
+mod fast_votes;
+
+use heronfield_protocol::view_start::*;
 use heronfield_protocol::*;
 
 use crate::{Anchor, DurableLog, RuleViolation, Signer, Verified, Vote, VotingRecord};
@@ -78,6 +81,26 @@ fn build_view_proof(view: u64, high_block: Option<&Block>) -> Verified<TimeoutCe
         high_certificate,
     };
     Verified::new(proof, &build_committee()).unwrap()
+}
+
+/// Returns the start of the view that `proof` opens, from reports without fast votes.
+fn build_view_start(proof: &TimeoutCertificate) -> Verified<ViewStart> {
+    let high_block = proof.high_certificate.statement.0;
+    let statement = ViewReport {
+        view: proof.view,
+        high_block,
+        last_digest: high_block.digest,
+    };
+    let reports = [0, 2, 3].map(|index| ChainReport {
+        report: sign_statement(statement, index),
+        chain: FastChain::default(),
+    });
+    let start = ViewStart {
+        view: proof.get_opened_view(),
+        reports: reports.into(),
+        high_certificate: proof.high_certificate.clone(),
+    };
+    Verified::new(start, &build_committee()).unwrap()
 }
 
 fn build_handover(view: u64) -> Verified<Evidence> {
@@ -239,8 +262,9 @@ fn extend_only_high_certificate_of_view_proof() {
     let chain = build_chain(2, 0);
     let proof = build_view_proof(2, Some(&chain[1]));
     signer.enter_view(&proof);
+    let proof = build_view_start(&proof);
     let on_lower_block = [build_child(&chain[0].get_ref(), 2, 0)];
-    let older_proof = build_view_proof(1, Some(&chain[0]));
+    let older_proof = build_view_start(&build_view_proof(1, Some(&chain[0])));
     let older_certificate = certify_block(&chain[0]);
     for anchor in [
         Anchor::ViewStart(Some(&proof)),
@@ -313,12 +337,20 @@ fn sign_only_above_fence_after_loss() {
         signer.sign_checkpoint(build_checkpoint(1, old_block, 0)),
         Err(RuleViolation::Fenced(View(0)))
     );
+    signer.pass_fence(&certify_block(old_block));
+    assert_eq!(
+        signer.time_out(&build_handover(3)),
+        Err(RuleViolation::Fenced(View(3)))
+    );
+    let new_block = build_child(&old_block.get_ref(), 3, 0);
+    signer.pass_fence(&certify_block(&new_block));
     signer.time_out(&build_handover(3)).unwrap();
     let messages = persist_record(&mut signer).0;
-    let [PeerMessage::Timeout(message)] = &messages[..] else {
-        panic!("expected one timeout: {messages:?}")
+    let [PeerMessage::Report(report), PeerMessage::Timeout(timeout)] = &messages[..] else {
+        panic!("expected one report and one timeout: {messages:?}")
     };
-    assert_eq!(message.high_certificate.statement.0, old_block.get_ref());
+    assert_eq!(report.high_certificate.statement.0, new_block.get_ref());
+    assert_eq!(timeout.high_certificate, report.high_certificate);
 }
 
 #[test]

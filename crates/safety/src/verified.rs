@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 
+use heronfield_protocol::view_start::ViewStart;
 use heronfield_protocol::{
-    Certificate, CertificateError, Checkpoint, Commit, Committee, Evidence, Prepare, Statement,
-    TimeoutCertificate,
+    Certificate, CertificateError, Checkpoint, Commit, Committee, Evidence, FastVote, Prepare,
+    Signed, Statement, TimeoutCertificate,
 };
 
 use crate::Vote;
@@ -29,9 +30,17 @@ implement_proof!(
     Certificate<Prepare> => verify_or_genesis,
     Certificate<Commit> => verify_signatures,
     Certificate<Checkpoint> => verify_signatures,
+    Certificate<FastVote> => verify_signatures,
     TimeoutCertificate => verify_signatures,
+    ViewStart => verify_signatures,
     Evidence => verify_signatures,
 );
+
+impl<S: Statement> Proof for Signed<S> {
+    fn verify_proof(&self, committee: &Committee) -> Result<(), CertificateError> {
+        (self.verify_signature(committee).then_some(())).ok_or(CertificateError::Signature)
+    }
+}
 
 /// A valid proof. The voting rules accept no other kind.
 #[derive(Clone, Debug)]
@@ -60,8 +69,8 @@ impl<S: Statement> Verified<Certificate<S>> {
             .filter(|vote| vote.is_verified() && vote.statement == statement)
             .map(|vote| (vote.signer, vote.signature))
             .collect();
-        let signatures = Vec::from_iter(signatures.into_iter().take(committee.get_quorum_size()));
-        (signatures.len() == committee.get_quorum_size()).then_some(Self(Certificate {
+        let signatures = Vec::from_iter(signatures.into_iter().take(S::get_quorum_size(committee)));
+        (signatures.len() == S::get_quorum_size(committee)).then_some(Self(Certificate {
             statement,
             signatures,
         }))

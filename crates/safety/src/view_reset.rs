@@ -5,6 +5,7 @@
 //! slot. q such approvals form an ordinary timeout certificate, so the next view extends that block.
 
 use heronfield_protocol::keys::{Message, SignatureClaim};
+use heronfield_protocol::view_start::FastChain;
 use heronfield_protocol::{
     BlockRef, Certificate, Committee, Prepare, ReplicaIndex, Signature, SigningKey, Timeout,
     TimeoutCertificate, View,
@@ -185,6 +186,7 @@ impl ResetSigner {
             record.coverage = Coverage::AboveFence(View(block.view.0 - 1));
             record.view_proof = Some((**proof).clone());
             record.high_certificate = proof.high_certificate.clone();
+            record.fast_chain = FastChain::default();
             record.timeout_evidence = None;
             record.report_nonce = None;
         } else if record.get_view() <= proof.view {

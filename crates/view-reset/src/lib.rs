@@ -6,6 +6,7 @@
 //!
 //! `journal/view-reset.md` has the safety argument.
 
+mod fast_votes;
 mod plan;
 mod report;
 mod reported_tree;
@@ -104,6 +105,7 @@ impl StoppedReplica {
             is_record_intact: !record.is_fenced(),
             view_proof: record.get_view_proof().cloned(),
             high_certificate: record.get_high_certificate().clone(),
+            fast_chain: record.get_fast_chain().clone(),
             certificates: self.entry.certificates,
             stored,
             blocks,

@@ -1,8 +1,8 @@
 //! Chooses the chain that a view reset keeps. Every replica derives it from the same reports.
 //!
 //! The chain starts at the newest stored state. It passes through the highest certified block that
-//! the reported blocks reach, as a view change would, and then follows the highest valid blocks
-//! beyond it: their certificates may be among the lost ones, so they may have committed.
+//! the reported blocks reach, and the fast votes above it, as a view change would. It then follows the
+//! highest valid blocks: their certificates may be among the lost ones, so they may have committed.
 
 use std::collections::BTreeMap;
 
@@ -12,10 +12,11 @@ use heronfield_protocol::committee::EPOCH;
 use heronfield_protocol::peer_message::LatestCertificates;
 use heronfield_protocol::{
     Block, BlockHeader, BlockRef, Checkpoint, Committee, Genesis, Height, ReplicaIndex,
-    RulesVersion, Slot, Statement, Timestamp, View,
+    RulesVersion, Statement, Timestamp, View,
 };
 
 use crate::Report;
+use crate::fast_votes::FastVotes;
 use crate::reported_tree::ReportedTree;
 
 /// Why the reports give no plan.
@@ -74,9 +75,9 @@ impl Plan {
             .max_by_key(Statement::get_position)
             .ok_or(PlanError::NoState)?;
         let locks = Vec::from_iter(reports.iter().flat_map(list_locks));
-        let last_view = locks
-            .iter()
-            .map(|(rank, _)| rank.view)
+        let view_proofs = reports.iter().flat_map(|report| &report.view_proof);
+        let last_view = (locks.iter().map(|block| block.view))
+            .chain(view_proofs.map(|proof| proof.get_opened_view()))
             .fold(View(0), View::max);
         let reset_view = choose_reset_view(last_view, reset_number)?;
 
@@ -84,7 +85,18 @@ impl Plan {
             ReportedTree::build_tree(genesis, committee.get_cluster_id(), checkpoint, reports);
         let (locked, is_highest_lock) = choose_locked_block(locks, checkpoint.block, &tree);
         check_report_times(reports, tree.get_calendar_time(&locked), clock)?;
-        let last_block = tree.find_highest_valid_descendant(locked, last_view, clock);
+        let fast_votes = FastVotes::collect_chains(committee, reports, locked);
+        let attested = fast_votes.follow_branch(locked, |block, support_count| {
+            // The leader's signature adds one.
+            tree.has_block(block) && support_count >= committee.get_fault_limit()
+        });
+        let valid_blocks = tree.list_valid_descendants(attested, last_view, clock);
+        let voted = fast_votes.follow_branch(attested, |block, _| valid_blocks.contains(block));
+        let last_block = (tree
+            .list_valid_descendants(voted, last_view, clock)
+            .into_iter())
+        .max_by_key(|block| (block.get_slot(), block.digest))
+        .unwrap_or(voted);
 
         let last_timestamp = tree.get_timestamp(&last_block);
         let reset = build_reset_block(reset_view, last_block, last_timestamp);
@@ -101,6 +113,9 @@ impl Plan {
             .iter()
             .filter(|report| report.is_record_intact)
             .count();
+        let may_drop_fast_commit = fast_votes
+            .list_possible_commits()
+            .any(|block| !is_kept(block));
         let reset_block = reset.block.get_ref();
         blocks.push(reset);
         Ok(Self {
@@ -113,7 +128,8 @@ impl Plan {
             // Any f+1 replicas include one of the q that voted for a committed block.
             is_lossless: intact_record_count > committee.get_fault_limit()
                 && is_highest_lock
-                && dropped_height.is_none(),
+                && dropped_height.is_none()
+                && !may_drop_fast_commit,
             report_nonces,
             entry: LogEntry {
                 blocks,
@@ -167,38 +183,33 @@ fn choose_reset_view(last_view: View, reset_number: Option<u32>) -> Result<View,
 }
 
 fn list_committed_blocks(report: &Report) -> impl Iterator<Item = BlockRef> {
-    let commits = report.certificates.commit.iter();
-    let stable = report.list_stable_certificates();
-    (commits.map(|commit| commit.statement.0)).chain(stable.map(|stable| stable.statement.block))
+    let commit = report
+        .certificates
+        .commit
+        .iter()
+        .map(|commit| commit.statement.0);
+    let fast = report.certificates.fast.iter().map(|fast| fast.statement.0);
+    let stable = report
+        .list_stable_certificates()
+        .map(|stable| stable.statement.block);
+    commit.chain(fast).chain(stable)
 }
 
-/// Returns the certified blocks with their ranks. A block extends all that committed at lower ranks.
-fn list_locks(report: &Report) -> impl Iterator<Item = (Slot, BlockRef)> {
-    let view_start = report.view_proof.iter().map(|proof| {
-        let rank = Slot {
-            view: proof.get_opened_view(),
-            height: Height(0),
-        };
-        (rank, proof.high_certificate.statement.0)
-    });
-    let certified = list_committed_blocks(report).chain([report.high_certificate.statement.0]);
-    (certified.map(|block| (block.get_slot(), block))).chain(view_start)
+/// Returns the certified blocks. Each extends all that committed in lower slots.
+fn list_locks(report: &Report) -> impl Iterator<Item = BlockRef> {
+    list_committed_blocks(report).chain([report.high_certificate.statement.0])
 }
 
-/// Returns the block of the highest lock that `tree` reaches, and whether no lock is higher.
+/// Returns the highest lock that `tree` reaches, and whether no lock is higher.
 fn choose_locked_block(
-    mut locks: Vec<(Slot, BlockRef)>,
+    mut locks: Vec<BlockRef>,
     root: BlockRef,
     tree: &ReportedTree<'_>,
 ) -> (BlockRef, bool) {
-    locks.retain(|(rank, _)| *rank > root.get_slot());
-    locks.sort_by_key(|(rank, block)| (*rank, block.digest));
-    let mut blocks = locks.into_iter().rev().map(|(_, block)| block);
-    let highest = blocks.clone().next().unwrap_or(root);
-    let locked = blocks
-        .find(|block| *block == root || tree.has_block(block))
-        .unwrap_or(root);
-    (locked, locked == highest)
+    locks.retain(|block| block.get_slot() > root.get_slot());
+    locks.sort_by_key(|block| (block.get_slot(), block.digest));
+    let locked = locks.iter().rfind(|block| tree.has_block(block));
+    (*locked.unwrap_or(&root), locked == locks.last())
 }
 
 /// Returns the newest certificates among those for blocks that satisfy `is_kept`.
@@ -213,6 +224,10 @@ fn select_certificates(
     LatestCertificates {
         commit: (commits.filter(|commit| is_kept(&commit.statement.0)))
             .max_by_key(|commit| commit.statement.0.height)
+            .cloned(),
+        fast: (reports.iter().flat_map(|report| &report.certificates.fast))
+            .filter(|fast| is_kept(&fast.statement.0))
+            .max_by_key(|fast| fast.statement.0.height)
             .cloned(),
         stable: (stable.filter(|stable| is_kept(&stable.statement.block)))
             .max_by_key(|stable| stable.statement.number)

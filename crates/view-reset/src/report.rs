@@ -4,6 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use heronfield_consensus::FullBlock;
 use heronfield_protocol::keys::{Message, SignatureClaim};
 use heronfield_protocol::peer_message::LatestCertificates;
+use heronfield_protocol::view_start::FastChain;
 use heronfield_protocol::{
     Certificate, CertificateError, Committee, Digest, Genesis, Prepare, ReplicaIndex, Signature,
     SigningKey, StableCertificate, TimeoutCertificate, Timestamp, decode_value, encode_value,
@@ -26,6 +27,7 @@ pub struct Report {
     pub is_record_intact: bool,
     pub(crate) view_proof: Option<TimeoutCertificate>,
     pub(crate) high_certificate: Certificate<Prepare>,
+    pub(crate) fast_chain: FastChain,
     pub(crate) certificates: LatestCertificates,
     /// The certificate of the state on the replica's disk.
     pub stored: Option<StableCertificate>,
@@ -96,6 +98,12 @@ impl Report {
         (self.view_proof.iter()).try_for_each(|proof| proof.verify_signatures(committee))?;
         (self.certificates.commit.iter())
             .try_for_each(|commit| commit.verify_signatures(committee))?;
+        (self.certificates.fast.iter()).try_for_each(|fast| fast.verify_signatures(committee))?;
+        (self.fast_chain).verify_signature(
+            self.high_certificate.statement.0,
+            self.index,
+            committee,
+        )?;
         (self.list_stable_certificates()).try_for_each(|stable| stable.verify_signatures(committee))
     }
 

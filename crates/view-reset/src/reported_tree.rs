@@ -65,14 +65,14 @@ impl<'a> ReportedTree<'a> {
         full.map_or(self.checkpoint.timestamp, |full| full.block.calendar_time)
     }
 
-    /// Returns the block with the highest slot that descends from `root` through blocks that a
+    /// Returns `root` and its descendants through blocks that a
     /// replica in `last_view` could have voted for. No certificate covers them.
-    pub fn find_highest_valid_descendant(
+    pub fn list_valid_descendants(
         &self,
         root: BlockRef,
         last_view: View,
         clock: Timestamp,
-    ) -> BlockRef {
+    ) -> Vec<BlockRef> {
         // Block time that was ahead at `root` has since advanced no faster than the clock.
         let elapsed = clock.duration_since(self.get_calendar_time(&root));
         let max_timestamp = clock.max(self.get_timestamp(&root).saturating_add(elapsed));
@@ -88,8 +88,7 @@ impl<'a> ReportedTree<'a> {
                 descendants.insert(full.block.get_digest(), full.block.get_ref());
             }
         }
-        let descendants = descendants.into_values();
-        (descendants.max_by_key(|block| (block.get_slot(), block.digest))).unwrap_or(root)
+        descendants.into_values().collect()
     }
 
     /// Returns the blocks after the checkpoint up to `last_block`.

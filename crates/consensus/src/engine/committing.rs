@@ -95,7 +95,7 @@ impl Consensus {
         if self
             .record_vote(|consensus| &mut consensus.commits, vote, now)
             .is_ok()
-            && self.is_new_commit(&vote.statement)
+            && self.is_new_commit(&block)
             && !self.precedes_reset(&block)
         {
             self.commits.update_quorums(vote.statement);
@@ -107,7 +107,7 @@ impl Consensus {
     /// faulty voters have left out.
     pub(super) fn certify_commit(&mut self, now: Now) {
         while let Some(commit) = self.commits.pop_highest_quorum() {
-            if self.is_new_commit(&commit)
+            if self.is_new_commit(&commit.0)
                 && let Some(certificate) =
                     self.build_certificate(|consensus| &mut consensus.commits, commit, now)
             {
@@ -121,9 +121,16 @@ impl Consensus {
         block.view.get_reset_number() < self.get_view().get_reset_number()
     }
 
-    pub(super) fn is_new_commit(&self, commit: &Commit) -> bool {
-        let current = self.commit_certificate.as_ref();
-        current.is_none_or(|current| commit.0.height > current.statement.0.height)
+    pub(super) fn is_new_commit(&self, block: &BlockRef) -> bool {
+        Some(block.height) > self.get_certified_commit_height()
+    }
+
+    pub(super) fn get_certified_commit_height(&self) -> Option<Height> {
+        let fast = self
+            .fast_certificate
+            .as_ref()
+            .map(|fast| fast.statement.0.height);
+        fast.or_else(|| Some(self.commit_certificate.as_ref()?.statement.0.height))
     }
 
     pub(super) fn adopt_commit_certificate(
@@ -132,7 +139,7 @@ impl Consensus {
         now: Now,
     ) {
         self.raise_commit_target(certificate.statement.0, now);
-        self.commit_certificate = Some(certificate);
+        (self.commit_certificate, self.fast_certificate) = (Some(certificate), None);
     }
 
     pub(super) fn raise_commit_target(&mut self, block: BlockRef, now: Now) {

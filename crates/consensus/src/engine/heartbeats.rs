@@ -101,10 +101,15 @@ impl Consensus {
         }
         if let Some(commit) = certificates
             .commit
-            .filter(|commit| self.is_new_commit(&commit.statement))
+            .filter(|commit| self.is_new_commit(&commit.statement.0))
             && let Some(commit) = self.verify_from(sender, commit, now)
         {
             self.adopt_commit_certificate(commit, now);
+        }
+        if let Some(fast) = (certificates.fast).filter(|fast| self.is_new_commit(&fast.statement.0))
+            && let Some(fast) = self.verify_from(sender, fast, now)
+        {
+            self.adopt_fast_certificate(fast, now);
         }
         if let Some(stable) = certificates
             .stable
@@ -142,6 +147,7 @@ impl Consensus {
     pub(super) fn get_latest_certificates(&self) -> LatestCertificates {
         LatestCertificates {
             commit: self.commit_certificate.as_deref().cloned(),
+            fast: self.fast_certificate.as_deref().cloned(),
             stable: self.get_stable_certificate().cloned(),
         }
     }

@@ -25,8 +25,7 @@ impl Consensus {
             tip.height <= target.height,
             "{tip:?} is above commit_target {target:?}"
         );
-        let certified_height = (self.commit_certificate.iter())
-            .map(|certificate| certificate.statement.0.height)
+        let certified_height = (self.get_certified_commit_height().into_iter())
             .fold(self.get_stable_height(), Ord::max);
         assert_eq!(
             target.height, certified_height,

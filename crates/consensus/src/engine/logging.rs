@@ -95,6 +95,9 @@ impl Consensus {
             witnessed
                 .prepare
                 .map(|vote| self.prepares.insert_vote(vote));
+            witnessed
+                .fast_vote
+                .map(|vote| self.fast_votes.insert_vote(vote));
             witnessed.commit.map(|vote| self.commits.insert_vote(vote));
             witnessed
                 .timeout

@@ -5,6 +5,7 @@
 
 mod checkpoints;
 mod committing;
+mod fast_votes;
 mod fetching;
 mod heartbeats;
 mod invariants;
@@ -16,6 +17,7 @@ mod proposing;
 mod requests;
 mod serving;
 mod view_change;
+mod view_start;
 mod voting;
 
 use std::collections::BTreeMap;
@@ -25,10 +27,11 @@ use heronfield_protocol::bank_message::AddressedMessage;
 use heronfield_protocol::peer_message::Complaint;
 use heronfield_protocol::statement::Equivocation;
 use heronfield_protocol::status::Phase;
+use heronfield_protocol::view_start::{ReportMessage, StartBlocks, ViewStart};
 use heronfield_protocol::{
-    BlockRef, Certificate, Commit, Committee, Digest, Evidence, Genesis, Height, InlineRequests,
-    Now, PeerMessage, Prepare, ReplicaIndex, ReplicaStatus, Signed, SigningKey, Suspect, Timeout,
-    TimeoutCertificate, View,
+    BlockRef, Certificate, Commit, Committee, Digest, Evidence, FastVote, Genesis, Height,
+    InlineRequests, Now, PeerMessage, Prepare, ReplicaIndex, ReplicaStatus, Signed, SigningKey,
+    Suspect, Timeout, View,
 };
 use heronfield_safety::{Signer, Verified, VotingRecord};
 
@@ -47,6 +50,7 @@ use crate::peers::Peers;
 use crate::recent_requests::RecentRequests;
 use crate::request_pool::RequestPool;
 use crate::session_keys::SessionKeys;
+use crate::start_builder::StartBuilder;
 use crate::vote_log::VoteLog;
 use crate::wal_queue::WalQueue;
 use crate::{ConsensusConfig, LogEntry, VerificationJob};
@@ -126,8 +130,9 @@ struct ViewState {
     /// When a block of this view was first and last proven committed.
     first_commit_at: Option<Duration>,
     last_commit_at: Option<Duration>,
-    /// The timeout certificate on which the leader built the first block.
-    leader_proof: Option<Verified<TimeoutCertificate>>,
+    /// The reports on which the leader builds the first block, and what follows from them.
+    start: Option<(Verified<ViewStart>, StartBlocks)>,
+    start_builder: StartBuilder,
     /// The proposals that await this replica's vote.
     proposals: BTreeMap<Height, Digest>,
     /// The highest proposal that has left `proposals`. Nothing signed stops a leader from sending
@@ -167,6 +172,8 @@ pub struct Consensus {
     round_trip: Duration,
     /// The same for the round trip plus the sync time of the ready peers.
     vote_delay: Duration,
+    /// Whether fast votes can gain anything.
+    can_commit_fast: bool,
     pool: RequestPool,
     lane: Lane,
     recent_requests: RecentRequests,
@@ -181,13 +188,18 @@ pub struct Consensus {
 
     prepares: VoteLog<Prepare>,
     commits: VoteLog<Commit>,
+    fast_votes: VoteLog<FastVote>,
+    /// Each replica's latest report for a view that this one leads.
+    unverified_reports: BTreeMap<ReplicaIndex, Box<ReportMessage>>,
     suspects: VoteLog<Suspect>,
     timeouts: VoteLog<Timeout>,
     equivocations: BTreeMap<ReplicaIndex, Equivocation>,
     /// The last signed message of each kind, by signature domain.
     last_sent: BTreeMap<&'static str, PeerMessage>,
 
+    /// The newest certificate of a commit is in one of these two.
     commit_certificate: Option<Verified<Certificate<Commit>>>,
+    fast_certificate: Option<Verified<Certificate<FastVote>>>,
     /// The higher of the blocks of this and the stable certificate, which every heartbeat carries.
     commit_target: BlockRef,
     /// Since when the tip has stood still below the stable checkpoint.
@@ -248,13 +260,17 @@ impl Consensus {
                 TOTAL_LANE_WEIGHT / (3 * committee.get_fault_limit()),
             )),
             vote_delay: Duration::ZERO,
+            can_commit_fast: false,
             prepares: VoteLog::new(&committee, block_vote_capacity),
             commits: VoteLog::new(&committee, block_vote_capacity),
+            fast_votes: VoteLog::new(&committee, block_vote_capacity),
+            unverified_reports: BTreeMap::new(),
             suspects: VoteLog::new(&committee, VIEW_VOTE_CAPACITY),
             timeouts: VoteLog::new(&committee, VIEW_VOTE_CAPACITY),
             equivocations: BTreeMap::new(),
             last_sent: BTreeMap::new(),
             commit_certificate: None,
+            fast_certificate: None,
             commit_target: committee.get_genesis_block(),
             stalled_since: None,
             fork_height: None,
@@ -364,6 +380,12 @@ impl Consensus {
             PeerMessage::Proposal(proposal) => self.handle_proposal(sender, *proposal, now),
             PeerMessage::Prepare(vote) => self.handle_prepare(vote, now),
             PeerMessage::Commit(vote) => self.handle_commit(vote, now),
+            PeerMessage::FastVote(vote) => self.handle_fast_vote(vote, now),
+            PeerMessage::Report(message) => self.handle_report(sender, message),
+            PeerMessage::GetReportedBlock(digest) => self.serve_reported_block(sender, digest, now),
+            PeerMessage::ReportedBlock { block, requests } => {
+                self.handle_reported_block(sender, block, requests, now)
+            }
             PeerMessage::Suspect(suspect) => drop(self.suspects.insert_vote(suspect)),
             PeerMessage::Timeout(timeout) => self.handle_timeout(*timeout, now),
             PeerMessage::Checkpoint(vote) => self.handle_checkpoint_vote(vote, now),
@@ -421,6 +443,7 @@ impl Consensus {
         self.clock
             .observe_clocks(self.tail.get_tip_timestamp(), now);
         self.monitor.advance_clock(now.monotonic);
+        self.certify_fast_votes(now);
         self.certify_commit(now);
         self.certify_checkpoints(now);
         self.commit_decided_blocks(now);
@@ -428,7 +451,9 @@ impl Consensus {
         self.run_view_change(now);
         self.vote_on_proposals(now);
         self.certify_prepares(now);
+        self.build_view_start(now);
         self.propose_blocks(now);
+        self.cast_fast_votes(now);
         self.checkpoints.sign_checkpoint(&mut self.signer);
         self.scan_pool(now);
         (self.outbox.refusals).append(&mut self.pool.expiry_refusals);

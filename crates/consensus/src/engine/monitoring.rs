@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use heronfield_protocol::Now;
 use heronfield_protocol::peer_message::Complaint;
+use heronfield_protocol::{FastVote, Now, Statement};
 
 use super::{Consensus, Participation};
 use crate::config::{TICK_INTERVAL, WAL_BYTES_PER_BLOCK};
@@ -112,6 +112,10 @@ impl Consensus {
         let voters = self.peers.list_live(now).filter(|(_, peer)| {
             now < peer.last_heard_at + timeout && peer.report.is_some_and(|report| report.is_ready)
         });
+        let voter_count = voters.count();
+        // They save half a round trip, and may wait for one more sync.
+        self.can_commit_fast = voter_count + 1 >= FastVote::get_quorum_size(&self.committee)
+            && self.round_trip / 2 >= self.vote_delay.saturating_sub(self.round_trip);
         let reference = (self.peers).select_delay(fault_limit + 1, now, |peer| peer.round_trip);
         let max_round_trip = reference + SLOW_MARGIN.max(reference / 4);
         // A proposal waits for no sync, but long ones fill the leader's queues.
@@ -123,7 +127,7 @@ impl Consensus {
         };
         Observation {
             is_leader_silent: !self.is_leader() && now >= silent_at,
-            has_quorum: voters.count() >= 2 * fault_limit,
+            has_quorum: voter_count >= 2 * fault_limit,
             due_since,
             is_lane_full: self.lane.window.is_full(),
             vote_delay,

@@ -55,7 +55,7 @@ impl Consensus {
         });
         let anchor = match last_proposal {
             Some(_) => Anchor::LastVote,
-            None => Anchor::ViewStart(self.view.leader_proof.as_ref()),
+            None => Anchor::ViewStart(self.view.start.as_ref().map(|(start, _)| start)),
         };
         if let Err(violation) = self.signer.propose_block(&block, anchor) {
             tracing::error!(%view, %violation, "the signer refused this leader's own proposal");
@@ -139,16 +139,20 @@ impl Consensus {
     /// proposed. Returns `None` while some of it is being fetched.
     fn prepare_first_parent(&mut self, now: Now) -> Option<ChainPosition> {
         let view = self.get_view();
-        let parent = self
-            .view
-            .leader_proof
-            .as_ref()?
-            .high_certificate
-            .statement
-            .0;
-        let Acceptance::Accepted(position) = self.accept_chain(get_key(&parent), now) else {
-            return None;
+        let parent = self.view.start.as_ref()?.1.parent;
+        let position = match self.accept_chain(get_key(&parent), now) {
+            Acceptance::Accepted(position) => position,
+            Acceptance::Pending => return None,
+            Acceptance::Invalid(error) => {
+                tracing::warn!(%view, %error, "the previous leader has reported an invalid block");
+                (
+                    self.view.start,
+                    self.view.start_builder.is_previous_leader_faulty,
+                ) = (None, true);
+                return None;
+            }
         };
+        self.view.start_builder = Default::default();
         let mut key = get_key(&parent);
         while let Some(node) = self.tree.get_node(&key) {
             for digest in &node.block.request_digests {
@@ -161,9 +165,16 @@ impl Consensus {
 
     /// Broadcasts `block` at once, so that the followers' syncs overlap the leader's own.
     fn send_proposal(&mut self, block: Block) {
-        let view_proof = self.get_record().get_view_proof();
-        let view_proof = view_proof.filter(|_| self.view.prepared.is_none()).cloned();
-        let proposal = PeerMessage::Proposal(Box::new(Proposal { block, view_proof }));
+        let start = self
+            .view
+            .start
+            .as_ref()
+            .filter(|_| self.view.prepared.is_none());
+        let proposal = PeerMessage::Proposal(Box::new(Proposal {
+            block,
+            view_proof: start.and(self.get_record().get_view_proof()).cloned(),
+            view_start: start.map(|(start, _)| (**start).clone()),
+        }));
         self.outbox.broadcast_message(proposal.clone());
         self.view.last_proposal = Some(proposal);
     }

@@ -109,11 +109,12 @@ impl Consensus {
         WitnessedVotes {
             prepare: self.prepares.get_latest(signer),
             commit: self.commits.get_latest(signer),
+            fast_vote: self.fast_votes.get_latest(signer),
             timeout: self.timeouts.get_latest(signer),
         }
     }
 
-    fn find_header(&self, digest: Digest) -> Option<&Block> {
+    pub(super) fn find_header(&self, digest: Digest) -> Option<&Block> {
         match self.tree.find_key(digest) {
             Some(key) => Some(&self.tree.get_node(&key)?.block),
             None => Some(&self.tail.find_block(&digest)?.block),

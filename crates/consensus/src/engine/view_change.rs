@@ -121,7 +121,6 @@ impl Consensus {
         tracing::info!(%view, leader = %self.get_leader(), "entered a view");
         self.view = ViewState {
             wal_offset: self.wal_queue.get_end_offset(),
-            leader_proof: self.is_leader().then(|| proof.clone()),
             ..ViewState::default()
         };
         self.pool.reschedule_all();

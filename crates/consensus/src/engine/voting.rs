@@ -11,7 +11,7 @@ use super::Consensus;
 use crate::block_tree::{BlockKey, get_key, get_parent_key};
 use crate::config::WAL_BYTES_PER_BLOCK;
 use crate::fetcher::HeaderPurpose;
-use crate::validation::{InvalidBlock, validate_block};
+use crate::validation::{InvalidBlock, has_steady_times, validate_block};
 
 /// The committed tip, or a block whose whole uncommitted chain is validated and logged.
 #[derive(Clone, Copy, Debug)]
@@ -33,27 +33,34 @@ pub(super) enum Acceptance {
 
 impl Consensus {
     pub(super) fn handle_proposal(&mut self, sender: ReplicaIndex, proposal: Proposal, now: Now) {
-        let Proposal { block, view_proof } = proposal;
+        let Proposal {
+            block,
+            view_proof,
+            view_start,
+        } = proposal;
         if sender != self.committee.get_leader(block.view) {
             return self.mute_peer(sender, now);
         }
-        let needs_proof = block.view > self.get_view()
-            || (block.view == self.get_view() && self.view.leader_proof.is_none());
-        if let Some(proof) =
-            view_proof.filter(|proof| needs_proof && proof.get_opened_view() == block.view)
-        {
-            let Some(proof) = self.verify_from(sender, proof, now) else {
-                return;
-            };
-            self.enter_view(&proof, now);
-            self.view.leader_proof = Some(proof);
+        if let Some(proof) = view_proof.filter(|proof| proof.get_opened_view() == block.view) {
+            self.handle_view_proof(sender, proof, now);
         }
         if block.view != self.get_view() {
             return;
         }
-        let start_height = (self.view.leader_proof.as_deref())
-            .or(self.get_record().get_view_proof())
-            .map_or(Height(0), |proof| proof.high_certificate.statement.0.height);
+        if let Some(start) =
+            view_start.filter(|start| start.view == block.view && self.view.start.is_none())
+        {
+            let Some(start) = self.verify_from(sender, start, now) else {
+                return;
+            };
+            self.adopt_view_start(start);
+        }
+        let start_height = match (&self.view.start, self.get_record().get_view_proof()) {
+            (Some((_, blocks)), _) => blocks.parent.height,
+            (None, proof) => {
+                proof.map_or(Height(0), |proof| proof.high_certificate.statement.0.height)
+            }
+        };
         let max_height =
             self.commit_target.height.max(start_height).0 + 2 * self.config.window_block_count + 1;
         let last_vote = self.get_last_vote_in_view().unwrap_or(self.tail.get_tip());
@@ -86,7 +93,7 @@ impl Consensus {
     pub(super) fn certify_prepares(&mut self, now: Now) {
         let view = self.get_view();
         let can_vote = self.is_participating() && !self.is_log_congested();
-        if !can_vote {
+        if !can_vote && !self.get_record().is_awaiting_certificate() {
             return self.prepares.retain_highest_quorum();
         }
         while let Some(prepare) =
@@ -103,6 +110,7 @@ impl Consensus {
                 let chain = self.list_skipped_chain(&prepare.0);
                 // The signer refuses after a timeout, and repeats no vote from before a restart.
                 let _ = self.signer.vote_commit_with_ancestors(&certificate, &chain);
+                self.signer.pass_fence(&certificate);
                 self.view.prepared = Some(certificate);
             }
         }
@@ -163,7 +171,7 @@ impl Consensus {
             self.view.prepared.as_ref(),
             self.commit_certificate.as_ref(),
         );
-        let view_start = Anchor::ViewStart(self.view.leader_proof.as_ref());
+        let view_start = Anchor::ViewStart(self.view.start.as_ref().map(|(start, _)| start));
         let anchors = [
             last_vote.map(|block| (block.digest, Anchor::LastVote)),
             prepared.map(|proof| (proof.statement.0.digest, Anchor::Prepared(proof))),
@@ -201,7 +209,7 @@ impl Consensus {
         let tip_height = self.tail.get_tip().height;
         let view = self.get_view();
         let mut path = Vec::new();
-        let mut is_certified = false;
+        let (mut is_certified, mut is_reported) = (false, false);
         let mut position = loop {
             if let Some(position) = self.find_accepted_position(&key) {
                 break position;
@@ -210,6 +218,8 @@ impl Consensus {
                 return Acceptance::Invalid(InvalidBlock::Parent);
             }
             is_certified |= self.is_certified(&key);
+            is_reported |=
+                (self.view.start.iter()).any(|(_, blocks)| get_key(&blocks.parent) == key);
             let Some(node) = self.tree.get_mut(&key) else {
                 self.fetcher
                     .request_headers(HeaderPurpose::Voting, key, tip_height.get_next());
@@ -220,14 +230,14 @@ impl Consensus {
                 return Acceptance::Invalid(InvalidBlock::Parent);
             }
             node.is_certified |= is_certified;
-            path.push((key, is_certified));
+            path.push((key, is_certified, is_reported));
             key = get_parent_key(&node.block);
         };
-        for &(key, _) in path.iter().rev() {
+        for &(key, ..) in path.iter().rev() {
             self.request_bodies(key, now);
         }
-        for (key, is_certified) in path.into_iter().rev() {
-            match self.accept_block(&key, &position, is_certified, now) {
+        for (key, is_certified, is_reported) in path.into_iter().rev() {
+            match self.accept_block(&key, &position, is_certified, is_reported, now) {
                 Ok(Some(next_position)) => position = next_position,
                 Ok(None) => return Acceptance::Pending,
                 Err(error) => return Acceptance::Invalid(error),
@@ -241,6 +251,7 @@ impl Consensus {
         key: &BlockKey,
         parent: &ChainPosition,
         is_certified: bool,
+        is_reported: bool,
         now: Now,
     ) -> Result<Option<ChainPosition>, InvalidBlock> {
         let run_ahead = self.compute_run_ahead(parent);
@@ -257,7 +268,11 @@ impl Consensus {
             parent.timestamp,
             self.max_request_lifetime,
         )?;
-        if !is_certified {
+        if is_reported && !is_certified {
+            if !has_steady_times(&full.block, parent.timestamp) {
+                return Err(InvalidBlock::ClockSkew(full.block.timestamp));
+            }
+        } else if !is_certified {
             let is_logged = self.tree.get_node(key).is_some_and(|node| node.is_logged);
             let is_rival = !is_logged && key.0 <= self.view.uncertified_logged_height;
             if full.block.rules != RulesVersion::CURRENT {
@@ -339,18 +354,17 @@ impl Consensus {
         (last_vote.view == self.get_view()).then_some(last_vote)
     }
 
-    /// Returns the blocks that this replica knows a quorum has validated.
+    /// Returns the blocks that this replica knows an honest one has validated.
     fn list_certified_blocks(&self) -> impl Iterator<Item = BlockRef> {
-        let prepared = self.view.prepared.as_deref();
-        let view_start = self
+        let prepared = self
             .view
-            .leader_proof
+            .prepared
             .as_ref()
-            .map(|proof| &proof.high_certificate);
-        let certificates = prepared.into_iter().chain(view_start);
-        certificates
-            .map(|certificate| certificate.statement.0)
-            .chain([self.commit_target])
+            .map(|prepared| prepared.statement.0);
+        let attested = self.view.start.as_ref().map(|(_, blocks)| blocks.attested);
+        [prepared, attested, Some(self.commit_target)]
+            .into_iter()
+            .flatten()
     }
 
     fn is_certified(&self, key: &BlockKey) -> bool {

@@ -69,5 +69,7 @@ pub(crate) fn encode_content(statement: &SignedStatement) -> Vec<u8> {
         SignedStatement::Suspect(signed) => encode_value(&signed.statement),
         SignedStatement::Timeout(signed) => encode_value(&signed.statement),
         SignedStatement::Checkpoint(signed) => encode_value(&signed.statement),
+        SignedStatement::FastVote(signed) => encode_value(&signed.statement),
+        SignedStatement::ViewReport(signed) => encode_value(&signed.statement),
     }
 }

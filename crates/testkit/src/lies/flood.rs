@@ -57,6 +57,7 @@ impl Liar {
             1 => PeerMessage::Commit(signer.sign_statement(Commit(block_ref))),
             2 => PeerMessage::Suspect(signer.sign_statement(Suspect(view))),
             3 => PeerMessage::Proposal(Box::new(Proposal {
+                view_start: None,
                 block,
                 view_proof: None,
             })),

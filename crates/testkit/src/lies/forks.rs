@@ -4,7 +4,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use heronfield_protocol::{
-    Block, BlockHeader, BlockRef, Commit, Digest, PeerMessage, Prepare, RulesVersion, Timestamp,
+    Block, BlockHeader, BlockRef, Commit, Digest, FastVote, PeerMessage, Prepare, RulesVersion,
+    Timestamp,
 };
 use rand::{Rng, RngExt};
 
@@ -63,6 +64,11 @@ impl Forks {
             PeerMessage::Commit(vote) => {
                 if let Some(block) = self.find_replacement(vote.statement.0.digest) {
                     *vote = signer.sign_statement(Commit(block.get_ref()));
+                }
+            }
+            PeerMessage::FastVote(vote) => {
+                if let Some(block) = self.find_replacement(vote.statement.0.digest) {
+                    *vote = signer.sign_statement(FastVote(block.get_ref()));
                 }
             }
             _ => {}

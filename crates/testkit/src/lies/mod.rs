@@ -21,8 +21,8 @@ use std::time::Duration;
 
 use heronfield_protocol::peer_message::{LatestCertificates, WitnessedVotes};
 use heronfield_protocol::{
-    BankId, BankMessage, Certificate, Commit, Committee, Digest, Height, PeerMessage, Prepare,
-    ReplicaIndex, Signed, SigningKey, Statement, Timeout, Timestamp, View,
+    BankId, BankMessage, Certificate, Commit, Committee, Digest, FastVote, Height, PeerMessage,
+    Prepare, ReplicaIndex, Signed, SigningKey, Statement, Timeout, Timestamp, View,
 };
 use heronfield_state::TransferMessage;
 use rand::rngs::Xoshiro256PlusPlus;
@@ -366,6 +366,9 @@ impl Liar {
             votes.push(PeerMessage::Prepare(self.signer.sign_statement(prepare)));
             let commit = self.signer.sign_statement(Commit(prepare.0));
             votes.push(PeerMessage::Commit(commit));
+            votes.push(PeerMessage::FastVote(
+                self.signer.sign_statement(FastVote(prepare.0)),
+            ));
         }
     }
 

@@ -27,6 +27,7 @@ fn propose_child(liar: &mut Liar, parent: BlockRef, receiver: u16) -> (BlockRef,
     });
     let block_ref = block.get_ref();
     let message = PeerMessage::Proposal(Box::new(Proposal {
+        view_start: None,
         block,
         view_proof: None,
     }));

@@ -20,6 +20,7 @@ const REQUIRED_PATHS: &[&str] = &[
     "consented_group",
     "crash_at_disk_operation",
     "exit_on_disk_error",
+    "fast_vote",
     "graceful_exit",
     "hold_expired",
     "hold_posted",
@@ -31,6 +32,7 @@ const REQUIRED_PATHS: &[&str] = &[
     "quota_exceeded",
     "record_recovered",
     "repeat_recorded",
+    "reported_block_fetch",
     "lane_requests",
     "inline_requests",
     "state_synchronization",
@@ -42,6 +44,7 @@ const REQUIRED_PATHS: &[&str] = &[
     "unknown_currency",
     "view_change_request",
     "view_proof_resend",
+    "view_start_with_fast_votes",
     "vote_repeated_after_restart",
     "wal_torn_tail",
     "wal_truncation",
@@ -106,6 +109,19 @@ impl Coverage {
     /// Counts the path that an honest replica takes when it sends `message`.
     pub(super) fn count_message(&mut self, message: &PeerMessage) {
         self.count_path(match message {
+            PeerMessage::Proposal(proposal)
+                if (proposal.view_start.iter()).any(|start| {
+                    let highest = start.high_certificate.statement.0;
+                    start
+                        .reports
+                        .iter()
+                        .any(|report| !report.list_supported(highest).is_empty())
+                }) =>
+            {
+                "view_start_with_fast_votes"
+            }
+            PeerMessage::FastVote(_) => "fast_vote",
+            PeerMessage::ReportedBlock { .. } => "reported_block_fetch",
             PeerMessage::Proposal(_) => "unsigned_proposal",
             PeerMessage::Prepare(_) => "prepare_vote",
             PeerMessage::Commit(_) => "commit_vote",

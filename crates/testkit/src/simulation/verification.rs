@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use heronfield_client::session::Input;
 use heronfield_ordering::WalStage;
-use heronfield_protocol::{PeerMessage, encode_value};
+use heronfield_protocol::{PeerMessage, SignedStatement, ViewReport, encode_value};
+use heronfield_safety::VotingRecord;
 
 use super::cluster_keys::list_opening_accounts;
 use super::machine::WAL_PATH;
@@ -21,6 +22,15 @@ const ALL_BANKS_TIMEOUT: Duration = Duration::from_secs(10);
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(40);
 /// The share of WAL appends after which the synced voting record is read back.
 const PROBE_PROBABILITY: f64 = 0.01;
+
+/// Returns whether `record` has left the view of `report`, and can lead to no other report of it.
+fn implies_report(record: &VotingRecord, report: ViewReport) -> bool {
+    let high_block = record.get_high_certificate().statement.0;
+    let last_digest = record.get_fast_chain().get_last_block(high_block).digest;
+    (record.get_view(), record.get_timeout_evidence().is_some()) > (report.view, false)
+        && (high_block.view > report.view
+            || (high_block, last_digest) == (report.high_block, report.last_digest))
+}
 
 impl Simulation {
     /// Ends every fault except the lies, and starts every replica. First waits for the pauses and the
@@ -157,9 +167,13 @@ impl Simulation {
         let mut checked_kinds = BTreeSet::new();
         for statement in messages.iter().rev().filter_map(PeerMessage::get_statement) {
             let bytes = encode_content(&statement);
-            if checked_kinds.insert(statement.get_kind_and_position().0)
-                && !record.windows(bytes.len()).any(|window| window == bytes)
-            {
+            let is_recorded = match statement {
+                SignedStatement::ViewReport(report) => {
+                    implies_report(log.get_record(), report.statement)
+                }
+                _ => record.windows(bytes.len()).any(|window| window == bytes),
+            };
+            if checked_kinds.insert(statement.get_kind_and_position().0) && !is_recorded {
                 let message = format!("released {statement:?}, which the synced record lacks");
                 let kind = ViolationKind::SignatureBeforeSync;
                 self.invariants.add_violation(kind, machine, message);

@@ -73,6 +73,7 @@ fn send_spurious_proposal(cluster: &mut Cluster, leader: usize, digest: Digest, 
     let message = PeerMessage::Proposal(Box::new(Proposal {
         block,
         view_proof: None,
+        view_start: None,
     }));
     for follower in list_all_except(leader) {
         let message = message.clone();

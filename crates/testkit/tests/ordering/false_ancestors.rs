@@ -48,6 +48,7 @@ fn build_proposal(header: BlockHeader) -> PeerMessage {
     PeerMessage::Proposal(Box::new(Proposal {
         block: Block::new(header),
         view_proof: None,
+        view_start: None,
     }))
 }
 

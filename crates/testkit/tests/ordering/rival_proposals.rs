@@ -34,7 +34,11 @@ fn count_logged_rivals(chain_lengths: impl IntoIterator<Item = u64>) -> u64 {
     while first_proposal.borrow().is_none() {
         cluster.run_for(Duration::from_millis(1));
     }
-    let Proposal { block, view_proof } = *first_proposal.take().unwrap();
+    let Proposal {
+        block,
+        view_proof,
+        view_start,
+    } = *first_proposal.take().unwrap();
     let (sender, follower) = (
         ReplicaIndex(cluster.get_leader() as u16),
         get_follower(&cluster, 1),
@@ -60,7 +64,11 @@ fn count_logged_rivals(chain_lengths: impl IntoIterator<Item = u64>) -> u64 {
             digest: block.parent_digest,
             blocks: chain,
         };
-        let message = PeerMessage::Proposal(Box::new(Proposal { block, view_proof }));
+        let message = PeerMessage::Proposal(Box::new(Proposal {
+            block,
+            view_proof,
+            view_start: view_start.clone(),
+        }));
         cluster.schedule_input(
             Duration::ZERO,
             follower,

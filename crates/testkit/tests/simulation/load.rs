@@ -141,10 +141,10 @@ fn change_all_hardware(cluster: &mut Simulation, change: fn(&mut Hardware)) {
 }
 
 #[test]
-fn measure_five_message_delays_without_a_fault() {
+fn measure_four_message_delays_without_a_fault() {
     let report = measure_fault(|_| {});
     assert!(
-        (50.0..58.0).contains(&report.p50_ms) && report.p99_ms < 65.0,
+        (40.0..48.0).contains(&report.p50_ms) && report.p99_ms < 55.0,
         "{report}"
     );
     assert!((520.0..630.0).contains(&report.answered_per_s), "{report}");

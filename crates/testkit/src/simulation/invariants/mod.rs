@@ -15,8 +15,8 @@ use bytes::Bytes;
 use hashbrown::HashMap;
 use heronfield_pipeline::CommittedBlock;
 use heronfield_protocol::{
-    Block, BlockRef, Checkpoint, Committee, Digest, Height, ReplicaIndex, SignedStatement, Slot,
-    Statement, Suspect, View,
+    Block, BlockRef, Checkpoint, Digest, Height, ReplicaIndex, SignedStatement, Slot, Statement,
+    Suspect, View,
 };
 use heronfield_safety::VotingRecord;
 
@@ -68,7 +68,9 @@ struct ProcessFacts {
 struct LastVotes {
     prepare: Option<BlockRef>,
     commit_slot: Option<Slot>,
+    fast_vote: Option<BlockRef>,
     timeout_view: Option<View>,
+    report_view: Option<View>,
 }
 
 /// What one machine has signed, across restarts.
@@ -107,9 +109,9 @@ struct VoteCounts {
 }
 
 impl VoteCounts {
-    fn new(committee: &Committee) -> Self {
+    fn new(quorum_size: usize) -> Self {
         Self {
-            quorum_size: committee.get_quorum_size(),
+            quorum_size,
             voters: BTreeMap::new(),
         }
     }
@@ -135,10 +137,11 @@ pub struct Invariants {
     /// Byzantine replicas are taken to vote for every block.
     prepare_votes: VoteCounts,
     commit_votes: VoteCounts,
+    fast_votes: VoteCounts,
     checkpoint_votes: VoteCounts,
     /// The highest block of each view that has q prepare votes.
     certified_blocks: BTreeMap<View, BlockRef>,
-    /// The highest block of each view that has q commit votes.
+    /// The highest block of each view that has q commit votes or 3f fast votes.
     committed_blocks: BTreeMap<View, BlockRef>,
     executed_blocks: BTreeMap<Height, Digest>,
     /// The executed blocks, if a view reset may have to replay them.
@@ -173,9 +176,10 @@ impl Invariants {
             highest_view: View(0),
             genesis_block: committee.get_genesis_block(),
             proposed_blocks: BTreeMap::new(),
-            prepare_votes: VoteCounts::new(committee),
-            commit_votes: VoteCounts::new(committee),
-            checkpoint_votes: VoteCounts::new(committee),
+            prepare_votes: VoteCounts::new(committee.get_quorum_size()),
+            commit_votes: VoteCounts::new(committee.get_quorum_size()),
+            checkpoint_votes: VoteCounts::new(committee.get_quorum_size()),
+            fast_votes: VoteCounts::new(committee.get_replica_count() - 1),
             certified_blocks: BTreeMap::new(),
             committed_blocks: BTreeMap::new(),
             executed_blocks: BTreeMap::new(),
@@ -197,7 +201,7 @@ impl Invariants {
         self.highest_view
     }
 
-    /// Returns the height of the highest block that has q commit votes.
+    /// Returns the height of the highest block that has q commit votes or 3f fast votes.
     pub fn get_committed_height(&self) -> Height {
         let heights = self.committed_blocks.values().map(|block| block.height);
         heights.max().unwrap_or(self.genesis_block.height)
@@ -306,7 +310,15 @@ impl Invariants {
                         .insert(checkpoint.number, checkpoint);
                 }
             }
-            SignedStatement::Suspect(_) | SignedStatement::Timeout(_) => {}
+            SignedStatement::FastVote(vote) => {
+                let block = vote.statement.0;
+                if self.fast_votes.add_votes(block.digest, block_voters) {
+                    raise_highest_block(&mut self.committed_blocks, block);
+                }
+            }
+            SignedStatement::Suspect(_)
+            | SignedStatement::Timeout(_)
+            | SignedStatement::ViewReport(_) => {}
         }
     }
 }

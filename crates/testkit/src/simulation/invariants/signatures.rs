@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use heronfield_protocol::peer_message::WitnessedVotes;
-use heronfield_protocol::{BlockRef, Commit, SignedStatement, Slot, Statement, Timeout, View};
+use heronfield_protocol::{
+    BlockRef, Commit, FastVote, SignedStatement, Slot, Statement, Timeout, View, ViewReport,
+};
 use heronfield_safety::VotingRecord;
 
 use super::{Invariants, MachineFacts, NodeId, ProcessFacts, Release};
@@ -133,13 +135,17 @@ impl Invariants {
         if facts.get_fence() >= Some(View(view)) {
             return Some("in a view in which it knows that it may have forgotten signatures");
         }
-        if facts.last_votes.timeout_view >= Some(View(view)) {
-            return Some("after its timeout in that view");
-        }
+        let has_timed_out = facts.last_votes.timeout_view >= Some(View(view));
         match statement {
+            SignedStatement::ViewReport(report) => self.check_report(facts, report.statement),
+            _ if has_timed_out => Some("after its timeout in that view"),
+            SignedStatement::Timeout(vote) => self.check_timeout(facts, vote.statement),
+            _ if facts.last_votes.report_view >= Some(View(view)) => {
+                Some("after its report of that view")
+            }
+            SignedStatement::FastVote(vote) => self.check_fast_vote(facts, vote.statement.0),
             SignedStatement::Prepare(vote) => self.check_prepare(facts, vote.statement.0),
             SignedStatement::Commit(vote) => self.check_commit(vote.statement.0),
-            SignedStatement::Timeout(vote) => self.check_timeout(facts, vote.statement),
             _ => None,
         }
     }
@@ -173,6 +179,54 @@ impl Invariants {
             || (self.certified_blocks.get(&block.view))
                 .is_some_and(|&certified| self.is_descendant(certified, &block));
         (!is_certified).then_some("although neither it nor a descendant in its view has q prepares")
+    }
+
+    fn check_fast_vote(&self, facts: &MachineFacts, block: BlockRef) -> Option<&'static str> {
+        self.proposed_blocks.get(&block.digest)?;
+        if (facts.last_votes.prepare)
+            .is_some_and(|last| last.view == block.view && !self.is_descendant(last, &block))
+        {
+            return Some("which its last prepare vote does not extend");
+        }
+        let mut ancestors = self
+            .list_ancestors(block)
+            .skip(1)
+            .take_while(|ancestor| ancestor.view == block.view);
+        (!ancestors.any(|ancestor| self.prepare_votes.has_quorum(ancestor.digest)))
+            .then_some("which extends no certificate of its view")
+    }
+
+    /// A report must cover all that a timeout must, and the last fast vote. After a known loss of the
+    /// record, it must still cover every fast vote that has committed its block.
+    fn check_report(&self, facts: &MachineFacts, report: ViewReport) -> Option<&'static str> {
+        let (view, high_slot) = (report.view, report.high_block.get_slot());
+        let range = (FastVote::DOMAIN, (high_slot.view.0, high_slot.height.0 + 1))
+            ..=(FastVote::DOMAIN, (u64::MAX, u64::MAX));
+        let mut required_blocks =
+            facts
+                .statements
+                .range(range)
+                .filter_map(|(_, statement)| match statement {
+                    SignedStatement::FastVote(vote) => Some(vote.statement.0).filter(|block| {
+                        facts.last_votes.fast_vote == Some(*block)
+                            || self.fast_votes.has_quorum(block.digest)
+                                && !facts.is_unaware_of_erasure()
+                    }),
+                    _ => None,
+                });
+        let last_block = self
+            .proposed_blocks
+            .get(&report.last_digest)
+            .map(|block| block.get_ref());
+        let is_omitted = |block: BlockRef| {
+            let is_excluded =
+                block.view == high_slot.view && !self.is_descendant(block, &report.high_block);
+            !is_excluded && last_block.is_some_and(|last| !self.is_descendant(last, &block))
+        };
+        match required_blocks.any(is_omitted) {
+            true => Some("which omits a fast vote"),
+            false => self.check_timeout(facts, Timeout { view, high_slot }),
+        }
     }
 
     /// A timeout must name the replica's last commit vote. After a known loss of the record, it must
@@ -216,6 +270,11 @@ impl Invariants {
                 {
                     release = Release::AboveErased;
                 }
+            }
+            SignedStatement::FastVote(vote) => facts.last_votes.fast_vote = Some(vote.statement.0),
+            SignedStatement::ViewReport(_) => {
+                facts.last_votes.report_view = Some(view);
+                position = (view.0, u64::MAX);
             }
             _ => {
                 facts.last_votes.timeout_view = Some(view);

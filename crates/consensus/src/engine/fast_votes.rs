@@ -1,0 +1,88 @@
+//! Fast votes. 3f of them commit a block one message delay before its commit votes would.
+
+use heronfield_protocol::{Block, Certificate, FastVote, Now, Prepare, Signed};
+use heronfield_safety::Verified;
+
+use super::Consensus;
+use crate::validation::has_steady_times;
+
+impl Consensus {
+    /// Casts a fast vote for each prepared block that the leader has signed.
+    pub(super) fn cast_fast_votes(&mut self, now: Now) -> Option<()> {
+        if !self.can_commit_fast || !self.is_participating() {
+            return None;
+        }
+        let (parent, max_height) = self.signer.find_fast_vote_range()?;
+        let (prepared, leader) = (self.get_last_vote_in_view()?, self.get_leader());
+        let signed_height = match self.is_leader() {
+            true => prepared.height,
+            false => self.prepares.get_latest(leader)?.statement.0.height,
+        };
+        let block_count = signed_height
+            .min(prepared.height)
+            .count_since(parent.height) as usize;
+        if block_count == 0 || prepared.height > max_height {
+            return None;
+        }
+        let ancestors = std::iter::successors(self.find_header(prepared.digest), |block| {
+            self.find_header(block.parent_digest)
+        });
+        let mut chain: Vec<Block> = ancestors
+            .take_while(|block| block.height > parent.height)
+            .cloned()
+            .collect();
+        chain.reverse();
+        chain.first().filter(|first| first.is_child_of(&parent))?;
+        let parent_timestamp = self.find_header(parent.digest)?.timestamp;
+        (chain.iter().take(block_count)).try_fold(parent_timestamp, |timestamp, block| {
+            has_steady_times(block, timestamp).then_some(block.timestamp)
+        })?;
+        let mut leader_vote = None;
+        if !self.is_leader() {
+            let statement = Prepare(chain.get(block_count - 1)?.get_ref());
+            let vote = self
+                .prepares
+                .list_matching(statement)
+                .find(|vote| vote.signer == leader)?;
+            leader_vote = self.verify_from(leader, vote, now);
+            if leader_vote.is_none() {
+                self.prepares.remove_vote(&vote);
+            }
+        }
+        self.signer
+            .vote_fast(&chain, block_count, leader_vote.as_ref())
+            .ok()
+    }
+
+    pub(super) fn handle_fast_vote(&mut self, vote: Signed<FastVote>, now: Now) {
+        let block = vote.statement.0;
+        if self
+            .record_vote(|consensus| &mut consensus.fast_votes, vote, now)
+            .is_ok()
+            && self.is_new_commit(&block)
+            && !self.precedes_reset(&block)
+        {
+            self.fast_votes.update_quorums(vote.statement);
+        }
+    }
+
+    pub(super) fn certify_fast_votes(&mut self, now: Now) {
+        while let Some(vote) = self.fast_votes.pop_highest_quorum() {
+            if self.is_new_commit(&vote.0)
+                && let Some(certificate) =
+                    self.build_certificate(|consensus| &mut consensus.fast_votes, vote, now)
+            {
+                self.adopt_fast_certificate(certificate, now);
+            }
+        }
+    }
+
+    pub(super) fn adopt_fast_certificate(
+        &mut self,
+        certificate: Verified<Certificate<FastVote>>,
+        now: Now,
+    ) {
+        self.raise_commit_target(certificate.statement.0, now);
+        (self.commit_certificate, self.fast_certificate) = (None, Some(certificate));
+    }
+}

@@ -1,0 +1,136 @@
+//! A new leader collects the reports of the previous view. See [`crate::start_builder`].
+
+use heronfield_protocol::view_start::{ReportMessage, ViewStart};
+use heronfield_protocol::{Block, Digest, Now, PeerMessage, ReplicaIndex, Request};
+use heronfield_safety::Verified;
+
+use super::Consensus;
+use crate::FullBlock;
+use crate::config::RESEND_INTERVAL;
+use crate::start_builder::FetchedBlock;
+use crate::verification::verify_until_invalid;
+
+impl Consensus {
+    /// Keeps the report until this replica has entered the next view, if it leads that.
+    pub(super) fn handle_report(&mut self, sender: ReplicaIndex, message: Box<ReportMessage>) {
+        let view = message.chain_report.report.statement.view.get_next();
+        if view >= self.get_view() && self.committee.get_leader(view) == self.index {
+            self.unverified_reports.insert(sender, message);
+        }
+    }
+
+    pub(super) fn build_view_start(&mut self, now: Now) {
+        if self.view.start.is_some() || !self.signer.can_propose() {
+            return;
+        }
+        let (view, tip_height) = (self.get_view(), self.tail.get_tip().height);
+        let reports = (self.unverified_reports).extract_if(.., |_, message| {
+            message.chain_report.report.statement.view.get_next() == view
+        });
+        for (sender, message) in Vec::from_iter(reports) {
+            self.verify_report(sender, *message, now);
+        }
+        let builder = &mut self.view.start_builder;
+        match builder.build_start(view, &self.committee, &mut self.tree, tip_height) {
+            Ok(start) => match Verified::new(start, &self.committee) {
+                Ok(start) => self.adopt_view_start(start),
+                Err(error) => {
+                    tracing::error!(%view, %error, "this leader's own view start is invalid")
+                }
+            },
+            Err(missing) => {
+                (builder.request_times)
+                    .retain(|_, sent_at| now.monotonic < *sent_at + RESEND_INTERVAL);
+                for (peer, digest) in missing {
+                    if builder
+                        .request_times
+                        .try_insert((peer, digest), now.monotonic)
+                        .is_ok()
+                    {
+                        self.outbox
+                            .send_message(peer, PeerMessage::GetReportedBlock(digest));
+                    }
+                }
+            }
+        }
+    }
+
+    fn verify_report(&mut self, sender: ReplicaIndex, message: ReportMessage, now: Now) {
+        if self.view.start_builder.reports.contains_key(&sender) {
+            return;
+        }
+        if message.verify_report(&self.committee).is_err() {
+            return self.mute_peer(sender, now);
+        }
+        let highest = self.view.start_builder.high_certificate.as_ref();
+        if highest.is_none_or(|highest| message.high_certificate.get_slot() > highest.get_slot()) {
+            let Some(certificate) = self.verify_from(sender, message.high_certificate, now) else {
+                return;
+            };
+            self.view.start_builder.high_certificate = Some(certificate);
+            self.view.start_builder.is_previous_leader_faulty = false;
+        }
+        self.view
+            .start_builder
+            .reports
+            .insert(sender, message.chain_report);
+    }
+
+    pub(super) fn adopt_view_start(&mut self, start: Verified<ViewStart>) {
+        self.view.start = start
+            .derive_blocks(&self.committee)
+            .ok()
+            .map(|blocks| (start, blocks));
+    }
+
+    pub(super) fn serve_reported_block(&mut self, peer: ReplicaIndex, digest: Digest, now: Now) {
+        let pending = || {
+            self.tree
+                .get_node(&self.tree.find_key(digest)?)?
+                .get_full_block()
+        };
+        if self.peers[peer].can_be_served(now.monotonic)
+            && let Some(full) = self.tail.find_block(&digest).or_else(pending)
+        {
+            self.peers[peer].charge_served_bytes(full.get_memory_bytes(), now.monotonic);
+            let (block, requests) = (full.block.clone(), full.requests.to_vec());
+            self.outbox
+                .send_message(peer, PeerMessage::ReportedBlock { block, requests });
+        }
+    }
+
+    pub(super) fn handle_reported_block(
+        &mut self,
+        sender: ReplicaIndex,
+        block: Block,
+        requests: Vec<Request>,
+        now: Now,
+    ) {
+        let (builder, digest) = (&mut self.view.start_builder, block.get_digest());
+        if builder.request_times.remove(&(sender, digest)).is_none() {
+            return;
+        }
+        let full = FullBlock {
+            block,
+            requests: requests.into(),
+        };
+        // Only a block's proposer has verified every signature. Its other voters may have checked MACs.
+        let has_valid_signatures = sender == self.committee.get_leader(full.block.view);
+        let cluster_id = self.committee.get_cluster_id();
+        if !full.has_matching_requests()
+            || has_valid_signatures
+                && verify_until_invalid(&full.requests, cluster_id).len() < full.requests.len()
+        {
+            return self.mute_peer(sender, now);
+        }
+        if has_valid_signatures || !builder.fetched_blocks.contains_key(&digest) {
+            builder.fetched_blocks.insert(
+                digest,
+                FetchedBlock {
+                    full,
+                    has_valid_signatures,
+                },
+            );
+        }
+    }
+}

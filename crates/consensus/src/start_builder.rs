@@ -92,6 +92,7 @@ impl StartBuilder {
         kept.retain(|block| block.height <= parent.height);
         let unproven = Vec::from_iter(kept.iter().filter(|block| {
             block.height > attested.height
+                && previous_leader != committee.get_leader(view)
                 && !(self.fetched_blocks.get(&block.digest))
                     .is_some_and(|block| block.has_valid_signatures)
         }));

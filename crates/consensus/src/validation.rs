@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use heronfield_protocol::block::{MAX_BLOCK_BYTES, MAX_BLOCK_OPERATIONS};
 use heronfield_protocol::committee::EPOCH;
-use heronfield_protocol::view_start::MAX_FAST_CHAIN_LENGTH;
 use heronfield_protocol::{Block, BlockRef, Request, RulesVersion, Timestamp};
 
+use crate::config::{IDLE_BLOCK_INTERVAL, TICK_INTERVAL};
 use crate::{FullBlock, MAX_CLOCK_SKEW};
 
 /// Why a block gets no vote.
@@ -60,12 +60,11 @@ pub fn validate_block(
 }
 
 /// Returns whether `block` may have fast votes. A later view may have to keep such a block whatever the
-/// clocks show then, so a whole chain of them must stay within the clock skew of its certified ancestor.
+/// clocks show then, so a whole chain of them must stay within seconds of its certified ancestor.
 pub(crate) fn has_steady_times(block: &Block, parent_timestamp: Timestamp) -> bool {
     let offset = Duration::from_micros(block.calendar_time.0.abs_diff(block.timestamp.0));
     offset <= MAX_CLOCK_SKEW
-        && block.timestamp.duration_since(parent_timestamp)
-            <= MAX_CLOCK_SKEW / MAX_FAST_CHAIN_LENGTH as u32
+        && block.timestamp.duration_since(parent_timestamp) <= IDLE_BLOCK_INTERVAL + TICK_INTERVAL
 }
 
 /// Returns the lowest timestamp of a block whose parent has `parent_timestamp`.

@@ -11,8 +11,9 @@ use std::sync::Arc;
 
 use heronfield_protocol::view_start::ViewStart;
 use heronfield_protocol::{
-    Block, BlockRef, Certificate, Checkpoint, Commit, Committee, Evidence, Prepare, ReplicaIndex,
-    SignedStatement, SigningKey, Statement, Suspect, Timeout, TimeoutCertificate, View,
+    Block, BlockRef, Certificate, Checkpoint, Commit, Committee, Evidence, FastVote, Prepare,
+    ReplicaIndex, SignedStatement, SigningKey, Statement, Suspect, Timeout, TimeoutCertificate,
+    View,
 };
 
 use crate::pending_record::{Identity, Withheld};
@@ -30,6 +31,8 @@ pub enum Anchor<'a> {
     Prepared(&'a Verified<Certificate<Prepare>>),
     /// A block with a commit certificate from this view.
     Committed(&'a Verified<Certificate<Commit>>),
+    /// A block with 3f fast votes from this view.
+    FastCommitted(&'a Verified<Certificate<FastVote>>),
 }
 
 /// Why the signer refuses a statement.
@@ -326,6 +329,7 @@ impl Signer {
                 proof.view == view && blocks.is_ok_and(|blocks| first.is_child_of(&blocks.parent))
             }
             Anchor::Prepared(certificate) => follows_certified(&certificate.statement.0),
+            Anchor::FastCommitted(certificate) => follows_certified(&certificate.statement.0),
             Anchor::Committed(certificate) => follows_certified(&certificate.statement.0),
         }
     }

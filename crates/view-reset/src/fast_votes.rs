@@ -51,10 +51,15 @@ impl FastVotes {
         }
     }
 
-    /// Returns the blocks with a fast vote, except those that f+1 intact records have none for.
+    /// Returns the blocks with a fast vote, except those that too many followers deny. Faulty ones and one
+    /// honest one may deny a committed block. After a fork, the leader is one of the f faulty replicas.
     pub fn list_possible_commits(&self) -> impl Iterator<Item = &BlockRef> {
-        (self.list_chains().flatten()).filter(|block| {
-            self.follower_chains.len() - self.count_supporters(block) <= self.fault_limit
+        let longest = self.list_chains().max_by_key(|chain| chain.len());
+        let is_forked = longest
+            .is_some_and(|longest| self.list_chains().any(|chain| !longest.starts_with(chain)));
+        let max_denial_count = self.fault_limit + usize::from(!is_forked);
+        (self.list_chains().flatten()).filter(move |block| {
+            self.follower_chains.len() - self.count_supporters(block) <= max_denial_count
         })
     }
 

@@ -197,7 +197,13 @@ fn list_committed_blocks(report: &Report) -> impl Iterator<Item = BlockRef> {
 
 /// Returns the certified blocks. Each extends all that committed in lower slots.
 fn list_locks(report: &Report) -> impl Iterator<Item = BlockRef> {
-    list_committed_blocks(report).chain([report.high_certificate.statement.0])
+    let certificates = report
+        .view_proof
+        .iter()
+        .map(|proof| &proof.high_certificate);
+    (certificates.chain([&report.high_certificate]))
+        .map(|certificate| certificate.statement.0)
+        .chain(list_committed_blocks(report))
 }
 
 /// Returns the highest lock that `tree` reaches, and whether no lock is higher.

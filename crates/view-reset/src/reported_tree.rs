@@ -1,6 +1,6 @@
 //! The union of the blocks in all reports.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use heronfield_consensus::validation::validate_block;
 use heronfield_consensus::{FullBlock, MAX_CLOCK_SKEW};
@@ -30,12 +30,19 @@ impl<'a> ReportedTree<'a> {
             blocks: HashMap::new(),
         };
         let lifetime = genesis.parameters.get_max_request_lifetime();
+        // No digest covers a signature, so a faulty replica's copy must not replace a valid one.
+        let mut signed_digests = HashSet::new();
         for full in sort_by_height(reports.iter().flat_map(|report| &report.blocks)) {
             if let Some((parent, timestamp)) = tree.get_parent(&full.block)
+                && !signed_digests.contains(&full.block.get_digest())
                 && full.has_matching_requests()
                 && validate_block(full, &parent, timestamp, lifetime).is_ok()
             {
                 tree.blocks.insert(full.block.get_digest(), full);
+                signed_digests.extend(
+                    tree.has_valid_signatures(full)
+                        .then(|| full.block.get_digest()),
+                );
             }
         }
         tree
@@ -43,6 +50,11 @@ impl<'a> ReportedTree<'a> {
 
     pub fn has_block(&self, block: &BlockRef) -> bool {
         self.blocks.contains_key(&block.digest)
+    }
+
+    fn has_valid_signatures(&self, full: &FullBlock) -> bool {
+        let (_, invalid) = VerifiedRequest::verify_batch(full.requests.to_vec(), self.cluster_id);
+        invalid.is_empty()
     }
 
     fn get_parent(&self, block: &Block) -> Option<(BlockRef, Timestamp)> {
@@ -76,11 +88,10 @@ impl<'a> ReportedTree<'a> {
         // Block time that was ahead at `root` has since advanced no faster than the clock.
         let elapsed = clock.duration_since(self.get_calendar_time(&root));
         let max_timestamp = clock.max(self.get_timestamp(&root).saturating_add(elapsed));
-        let is_valid = |FullBlock { block, requests }: &FullBlock| {
-            let (_, invalid) = VerifiedRequest::verify_batch(requests.to_vec(), self.cluster_id);
+        let is_valid = |full @ FullBlock { block, .. }: &FullBlock| {
             block.view <= last_view
                 && block.timestamp.duration_since(max_timestamp) <= MAX_CLOCK_SKEW
-                && invalid.is_empty()
+                && self.has_valid_signatures(full)
         };
         let mut descendants = HashMap::from([(root.digest, root)]);
         for full in sort_by_height(self.blocks.values().copied()) {

@@ -65,7 +65,12 @@ impl Consensus {
         statement: S,
         now: Now,
     ) -> Option<Verified<Certificate<S>>> {
-        self.verify_votes(select_log, statement, self.committee.get_quorum_size(), now);
+        self.verify_votes(
+            select_log,
+            statement,
+            S::get_quorum_size(&self.committee),
+            now,
+        );
         select_log(self).build_certificate(statement)
     }
 

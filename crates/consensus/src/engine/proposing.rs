@@ -139,8 +139,8 @@ impl Consensus {
     /// proposed. Returns `None` while some of it is being fetched.
     fn prepare_first_parent(&mut self, now: Now) -> Option<ChainPosition> {
         let view = self.get_view();
-        let parent = self.view.start.as_ref()?.1.parent;
-        let position = match self.accept_chain(get_key(&parent), now) {
+        let blocks = self.view.start.as_ref()?.1;
+        let position = match self.accept_start_chain(blocks, now) {
             Acceptance::Accepted(position) => position,
             Acceptance::Pending => return None,
             Acceptance::Invalid(error) => {
@@ -153,7 +153,7 @@ impl Consensus {
             }
         };
         self.view.start_builder = Default::default();
-        let mut key = get_key(&parent);
+        let mut key = get_key(&blocks.parent);
         while let Some(node) = self.tree.get_node(&key) {
             for digest in &node.block.request_digests {
                 self.pool.claim_request(digest, view);

@@ -1,13 +1,17 @@
 //! A new leader collects the reports of the previous view. See [`crate::start_builder`].
 
-use heronfield_protocol::view_start::{ReportMessage, ViewStart};
+use heronfield_protocol::block::MAX_BLOCK_BYTES;
+use heronfield_protocol::view_start::{ReportMessage, StartBlocks, ViewStart};
 use heronfield_protocol::{Block, Digest, Now, PeerMessage, ReplicaIndex, Request};
 use heronfield_safety::Verified;
 
 use super::Consensus;
+use super::voting::Acceptance;
 use crate::FullBlock;
+use crate::block_tree::{get_key, get_parent_key};
 use crate::config::RESEND_INTERVAL;
 use crate::start_builder::FetchedBlock;
+use crate::validation::{InvalidBlock, has_steady_times};
 use crate::verification::verify_until_invalid;
 
 impl Consensus {
@@ -83,6 +87,25 @@ impl Consensus {
             .map(|blocks| (start, blocks));
     }
 
+    /// Accepts the chain that the view extends only if every honest follower will. This replica may have
+    /// accepted some of its blocks before, by its clock.
+    pub(super) fn accept_start_chain(&mut self, blocks: StartBlocks, now: Now) -> Acceptance {
+        let mut key = get_key(&blocks.parent);
+        let acceptance = self.accept_chain(key, now);
+        while let Some(node) = self
+            .tree
+            .get_node(&key)
+            .filter(|_| key.0 > blocks.attested.height)
+        {
+            key = get_parent_key(&node.block);
+            let parent = self.find_accepted_position(&key);
+            if parent.is_some_and(|parent| !has_steady_times(&node.block, parent.timestamp)) {
+                return Acceptance::Invalid(InvalidBlock::ClockSkew(node.block.timestamp));
+            }
+        }
+        acceptance
+    }
+
     pub(super) fn serve_reported_block(&mut self, peer: ReplicaIndex, digest: Digest, now: Now) {
         let pending = || {
             self.tree
@@ -118,6 +141,7 @@ impl Consensus {
         let has_valid_signatures = sender == self.committee.get_leader(full.block.view);
         let cluster_id = self.committee.get_cluster_id();
         if !full.has_matching_requests()
+            || full.count_request_bytes() > MAX_BLOCK_BYTES
             || has_valid_signatures
                 && verify_until_invalid(&full.requests, cluster_id).len() < full.requests.len()
         {

@@ -176,6 +176,8 @@ impl Consensus {
             last_vote.map(|block| (block.digest, Anchor::LastVote)),
             prepared.map(|proof| (proof.statement.0.digest, Anchor::Prepared(proof))),
             committed.map(|proof| (proof.statement.0.digest, Anchor::Committed(proof))),
+            (self.fast_certificate.as_ref())
+                .map(|proof| (proof.statement.0.digest, Anchor::FastCommitted(proof))),
         ];
         let view = self.get_view();
         let mut chain: Vec<Block> = Vec::new();

@@ -4,10 +4,11 @@
 use arbitrary::Arbitrary;
 use borsh::BorshDeserialize;
 use heronfield_protocol::peer_message::Proposal;
+use heronfield_protocol::view_start::{ChainReport, FastChain, ReportMessage, ViewStart};
 use heronfield_protocol::{
-    Block, BlockHeader, Certificate, Commit, Evidence, Height, PeerMessage, Prepare, ReplicaIndex,
-    Request, RulesVersion, Signed, Statement, Suspect, Timeout, TimeoutMessage, Timestamp, View,
-    encode_value,
+    Block, BlockHeader, Certificate, Commit, Evidence, FastVote, Height, PeerMessage, Prepare,
+    ReplicaIndex, Request, RulesVersion, Signed, Statement, Suspect, Timeout, TimeoutMessage,
+    Timestamp, View, ViewReport, encode_value,
 };
 
 use crate::replica::ClusterKeys;
@@ -38,9 +39,15 @@ enum BuiltMessage {
         parent: Age,
         requests: Vec<Age>,
         view_proof: Option<Age>,
+        view_start: Option<StartTemplate>,
     },
     Prepare(Age),
     Commit(Age),
+    FastVote(Age),
+    /// With the certificate of a recorded report or else of genesis, and a chain of these blocks.
+    Report(Option<Age>, Vec<Age>),
+    GetReportedBlock(Age),
+    ReportedBlock(Age, Vec<Age>),
     Suspect,
     /// With the sender's own suspect as evidence, and a hidden high certificate.
     Timeout,
@@ -54,6 +61,13 @@ enum BuiltMessage {
     Bodies(Age, Vec<Age>),
     ViewChangeRequest,
     Encoded([u8; 32]),
+}
+
+#[derive(Arbitrary, Debug)]
+enum StartTemplate {
+    Recorded(Age),
+    /// These recorded reports, with the highest of their certificates.
+    Reports(Vec<Age>),
 }
 
 #[derive(Arbitrary, Debug)]
@@ -123,6 +137,7 @@ impl FaultySender<'_> {
                 parent,
                 requests,
                 view_proof,
+                view_start,
             } => {
                 let parent = get_block(parent)
                     .map_or(self.keys.committee.get_genesis_block(), Block::get_ref);
@@ -141,7 +156,7 @@ impl FaultySender<'_> {
                 PeerMessage::Proposal(Box::new(Proposal {
                     block,
                     view_proof,
-                    view_start: None,
+                    view_start: view_start.and_then(|template| self.build_view_start(template)),
                 }))
             }
             BuiltMessage::Prepare(age) => {
@@ -150,6 +165,40 @@ impl FaultySender<'_> {
             BuiltMessage::Commit(age) => {
                 PeerMessage::Commit(self.sign_statement(Commit(get_block(age)?.get_ref())))
             }
+            BuiltMessage::FastVote(age) => {
+                PeerMessage::FastVote(self.sign_statement(FastVote(get_block(age)?.get_ref())))
+            }
+            BuiltMessage::Report(report, ages) => {
+                let report = report.and_then(|age| age.select_item(&self.log.reports));
+                let high_certificate = report.map_or_else(
+                    || Certificate::for_genesis(&self.keys.committee),
+                    |report| report.high_certificate.clone(),
+                );
+                let chain = FastChain {
+                    contents_digests: (ages.into_iter().filter_map(get_block))
+                        .map(Block::get_contents_digest)
+                        .collect(),
+                    leader_signature: report
+                        .and_then(|report| report.chain_report.chain.leader_signature),
+                };
+                let high_block = high_certificate.statement.0;
+                let report = self.sign_statement(ViewReport {
+                    view: self.view,
+                    high_block,
+                    last_digest: chain.get_last_block(high_block).digest,
+                });
+                PeerMessage::Report(Box::new(ReportMessage {
+                    chain_report: ChainReport { report, chain },
+                    high_certificate,
+                }))
+            }
+            BuiltMessage::GetReportedBlock(age) => {
+                PeerMessage::GetReportedBlock(get_block(age)?.get_digest())
+            }
+            BuiltMessage::ReportedBlock(age, ages) => PeerMessage::ReportedBlock {
+                block: get_block(age)?.clone(),
+                requests: list_requests(ages),
+            },
             BuiltMessage::Suspect => PeerMessage::Suspect(self.sign_statement(Suspect(self.view))),
             BuiltMessage::Timeout => {
                 let high_certificate = Certificate::for_genesis(&self.keys.committee);
@@ -205,6 +254,26 @@ impl FaultySender<'_> {
         })
     }
 
+    fn build_view_start(&self, template: StartTemplate) -> Option<ViewStart> {
+        let ages = match template {
+            StartTemplate::Recorded(age) => return age.select_item(&self.log.view_starts).cloned(),
+            StartTemplate::Reports(ages) => ages,
+        };
+        let mut messages = Vec::from_iter(
+            ages.iter()
+                .filter_map(|age| age.select_item(&self.log.reports)),
+        );
+        messages.sort_by_key(|message| message.chain_report.report.signer);
+        let certificates = messages.iter().map(|message| &message.high_certificate);
+        Some(ViewStart {
+            view: self.view,
+            high_certificate: certificates
+                .max_by_key(|certificate| certificate.get_slot())?
+                .clone(),
+            reports: Vec::from_iter(messages.iter().map(|message| message.chain_report.clone())),
+        })
+    }
+
     fn build_replacement(&self, change: Change, old_byte: u8) -> Option<Vec<u8>> {
         Some(match change {
             Change::AddToByte(addend) => vec![old_byte.wrapping_add_signed(addend)],
@@ -227,6 +296,11 @@ impl FaultySender<'_> {
         match message {
             PeerMessage::Prepare(vote) => *vote = self.sign_statement(vote.statement),
             PeerMessage::Commit(vote) => *vote = self.sign_statement(vote.statement),
+            PeerMessage::FastVote(vote) => *vote = self.sign_statement(vote.statement),
+            PeerMessage::Report(message) => {
+                let report = &mut message.chain_report.report;
+                *report = self.sign_statement(report.statement)
+            }
             PeerMessage::Suspect(vote) => *vote = self.sign_statement(vote.statement),
             PeerMessage::Checkpoint(vote) => *vote = self.sign_statement(vote.statement),
             PeerMessage::Timeout(message) => {

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use arbitrary::Arbitrary;
+use heronfield_protocol::view_start::{ReportMessage, ViewStart};
 use heronfield_protocol::{Block, PeerMessage, Request, TimeoutCertificate, encode_value};
 
 /// Counts back from the newest item of a list. Half of the values select one of the newest two.
@@ -25,6 +26,8 @@ pub struct TrafficLog {
     pub blocks: Vec<Block>,
     pub requests: Vec<Request>,
     pub view_proofs: Vec<TimeoutCertificate>,
+    pub view_starts: Vec<ViewStart>,
+    pub reports: Vec<ReportMessage>,
 }
 
 impl TrafficLog {
@@ -32,10 +35,14 @@ impl TrafficLog {
     pub fn record_message(&mut self, message: &PeerMessage) -> u8 {
         match message {
             PeerMessage::Proposal(proposal) if !self.blocks.contains(&proposal.block) => {
-                self.blocks.push(proposal.block.clone())
+                self.blocks.push(proposal.block.clone());
+                self.view_starts.extend(proposal.view_start.clone());
             }
             PeerMessage::NewView(proof) if !self.view_proofs.contains(proof) => {
                 self.view_proofs.push((**proof).clone())
+            }
+            PeerMessage::Report(report) if !self.reports.contains(report) => {
+                self.reports.push((**report).clone())
             }
             _ => {}
         }

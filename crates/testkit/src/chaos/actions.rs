@@ -254,7 +254,8 @@ fn is_signed_lie(lie: Lie) -> bool {
     use Lie::*;
     match lie {
         Equivocate | AlternateChains | WrongCheckpoint | Flood | RevertChain | InvalidProposal
-        | EvictCommitVotes | AccuseLeader | ProvokeSuspects => true,
+        | EvictCommitVotes | AccuseLeader | ProvokeSuspects | UnderstateReports | ForkReports
+        | ReportUnservedBlocks | SelectReports => true,
         WrongReply
         | BadState
         | Censor

@@ -85,7 +85,7 @@ pub(super) fn invalidate_signature(
 }
 
 impl Liar {
-    /// Breaks the signature of a commit or checkpoint vote, or withholds the vote from `receiver`.
+    /// Breaks the signature of a commit, fast or checkpoint vote, or withholds the vote from `receiver`.
     pub(super) fn invalidate_vote(
         &self,
         receiver: ReplicaIndex,
@@ -93,6 +93,7 @@ impl Liar {
     ) -> Option<PeerMessage> {
         let signature = match &mut message {
             PeerMessage::Commit(vote) => &mut vote.signature,
+            PeerMessage::FastVote(vote) => &mut vote.signature,
             PeerMessage::Checkpoint(vote) => &mut vote.signature,
             _ => return Some(message),
         };
@@ -106,6 +107,7 @@ impl Liar {
         match &mut message {
             PeerMessage::Bodies { requests, .. }
             | PeerMessage::Requests(requests)
+            | PeerMessage::ReportedBlock { requests, .. }
             | PeerMessage::InlineRequests(InlineRequests { requests, .. })
                 if self.random.random() =>
             {
@@ -113,7 +115,9 @@ impl Liar {
                     *request = invalidate_signature(request, 0.3, &mut self.random);
                 }
             }
-            PeerMessage::Blocks { .. } | PeerMessage::Bodies { .. } => {
+            PeerMessage::Blocks { .. }
+            | PeerMessage::Bodies { .. }
+            | PeerMessage::ReportedBlock { .. } => {
                 let corrupted = corrupt_encoding(&message, &mut self.random);
                 return corrupted.filter(|_| self.random.random());
             }
@@ -140,6 +144,9 @@ impl Liar {
         }
         if let Some(commit) = &mut certificates.commit {
             commit.statement.0.height.0 += 1 << 40;
+        }
+        if let Some(fast) = &mut certificates.fast {
+            fast.statement.0.height.0 += 1 << 40;
         }
         if let Some(stable) = &mut certificates.stable {
             stable.statement.number += 1 << 40;

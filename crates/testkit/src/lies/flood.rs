@@ -2,8 +2,8 @@
 
 use heronfield_protocol::peer_message::Proposal;
 use heronfield_protocol::{
-    Block, BlockHeader, Certificate, Checkpoint, Commit, Digest, Evidence, Height, PeerMessage,
-    Prepare, RulesVersion, Suspect, Timeout, TimeoutMessage, Timestamp, View,
+    Block, BlockHeader, Certificate, Checkpoint, Commit, Digest, Evidence, FastVote, Height,
+    PeerMessage, Prepare, RulesVersion, Suspect, Timeout, TimeoutMessage, Timestamp, View,
 };
 use rand::RngExt;
 
@@ -52,7 +52,7 @@ impl Liar {
             request_digests: vec![Digest(self.random.random()); 8],
         });
         let block_ref = block.get_ref();
-        match self.random.random_range(0..8) {
+        match self.random.random_range(0..12) {
             0 => PeerMessage::Prepare(signer.sign_statement(Prepare(block_ref))),
             1 => PeerMessage::Commit(signer.sign_statement(Commit(block_ref))),
             2 => PeerMessage::Suspect(signer.sign_statement(Suspect(view))),
@@ -80,6 +80,16 @@ impl Liar {
             6 => PeerMessage::GetBlocks {
                 digest: block_ref.digest,
                 min_height: Height(0),
+            },
+            7 => PeerMessage::FastVote(signer.sign_statement(FastVote(block_ref))),
+            8 => {
+                let certificate = Certificate::for_genesis(&signer.committee);
+                PeerMessage::Report(Box::new(signer.sign_empty_report(view, certificate)))
+            }
+            9 => PeerMessage::GetReportedBlock(block_ref.digest),
+            10 => PeerMessage::ReportedBlock {
+                block,
+                requests: Vec::new(),
             },
             _ => PeerMessage::HandshakeRequest(self.random.random()),
         }

@@ -19,6 +19,8 @@ pub enum ForkKind {
     Sibling,
     /// It extends an older block.
     Reverted,
+    /// It extends this block.
+    ChildOf(BlockRef),
     /// It has the same parent and content that no honest leader proposes.
     Invalid,
 }
@@ -44,7 +46,7 @@ impl Forks {
         push_bounded(&mut self.honest_blocks, block.clone());
     }
 
-    /// Makes a proposal or a vote refer to the fork. Other messages are unchanged.
+    /// Makes a proposal, a vote or a report refer to the fork. Other messages are unchanged.
     pub(super) fn rewrite_message(
         &mut self,
         kind: ForkKind,
@@ -71,12 +73,23 @@ impl Forks {
                     *vote = signer.sign_statement(FastVote(block.get_ref()));
                 }
             }
+            PeerMessage::Report(message) => {
+                let report = &mut message.chain_report;
+                let blocks =
+                    Vec::from_iter(report.chain.list_blocks(report.report.statement.high_block));
+                for (digest, block) in report.chain.contents_digests.iter_mut().zip(&blocks[1..]) {
+                    if let Some(replacement) = self.find_replacement(block.digest) {
+                        *digest = replacement.get_contents_digest();
+                    }
+                }
+                signer.sign_chain(report);
+            }
             _ => {}
         }
         message
     }
 
-    fn find_replacement(&self, honest_digest: Digest) -> Option<&Block> {
+    pub(super) fn find_replacement(&self, honest_digest: Digest) -> Option<&Block> {
         let mut replacements = self.replacements.iter().rev();
         let replacement = replacements.find(|(digest, _)| *digest == honest_digest);
         replacement.map(|(_, block)| block)
@@ -102,6 +115,7 @@ impl Forks {
                     set_parent(&mut header, ancestor.get_ref());
                 }
             }
+            (None, ForkKind::ChildOf(parent)) => set_parent(&mut header, parent),
             (None, ForkKind::Invalid) => self.invalidate_header(&mut header, random),
         }
         let replacement = Block::new(header);

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 #[serde(rename_all = "snake_case")]
 pub enum Lie {
     /// Proposes different chains to different peers, echoes every peer's vote as its own, and
-    /// names the genesis certificate in its timeouts.
+    /// names the genesis certificate in its timeouts and reports.
     Equivocate,
     /// Proposes a few blocks of another chain to f peers, returns to the real one, and repeats.
     AlternateChains,
@@ -42,22 +42,22 @@ pub enum Lie {
     InvalidProposal,
     /// Sends old messages again, its own and its peers'.
     Replay,
-    /// Sends its commit and checkpoint votes with invalid signatures, and to only some peers.
+    /// Sends its commit, fast and checkpoint votes with invalid signatures, and to only some peers.
     InvalidSignatures,
     /// Invalidates the signature of each direct request that it relays, and keeps the MACs.
     InvalidRequestSignatures,
     /// Changes random bytes of its messages.
     Corrupt,
-    /// Sends nothing to f peers and no checkpoint votes or certificates to the others, and evicts each
-    /// commit vote from their vote logs as soon as it has completed a quorum.
+    /// Sends nothing to f peers and no fast votes, checkpoint votes or certificates to the others, and
+    /// evicts each commit vote from their vote logs as soon as it has completed a quorum.
     EvictCommitVotes,
     /// Sends half of its peers the prepare votes of even heights, the others those of odd heights, and
-    /// no commit votes.
+    /// no commit or fast votes.
     AlternatePrepares,
     /// Proposes a block whose parent names waiting requests in a view that the receiver will lead.
     FutureAncestors,
     /// Complains about and suspects every leader, acknowledges requests that it lacks, reports a sync
-    /// time of zero, and sends no prepare or commit votes.
+    /// time of zero, and sends no prepare, commit or fast votes.
     AccuseLeader,
     /// Ignores all banks, reports the highest delays, and sends no acknowledgement, complaint or suspect.
     OverstateDelays,
@@ -92,6 +92,15 @@ pub enum Lie {
     RepeatFetches,
     /// Sends only heartbeats and echoes, and reports a sync time of 400 ms.
     WithholdProposals,
+    /// Reports no fast votes to the next leader, and in every second view only the genesis certificate.
+    UnderstateReports,
+    /// Proposes two branches above a certificate of its view, and reports to each peer the one that it got.
+    ForkReports,
+    /// Serves no block that it reports, and after leading a view also reports blocks that do not exist.
+    ReportUnservedBlocks,
+    /// Understates its reports, and starts its views from the lowest reports, or from repeated, truncated
+    /// or reordered ones.
+    SelectReports,
 }
 
 impl std::str::FromStr for Lie {

@@ -13,6 +13,7 @@ mod kind;
 mod lane_bursts;
 mod monitoring;
 mod provocation;
+mod reports;
 #[cfg(test)]
 mod tests;
 mod votes;
@@ -35,6 +36,7 @@ use self::history::RecentItems;
 pub use self::kind::Lie;
 use self::lane_bursts::LaneBursts;
 use self::provocation::Provocation;
+use self::reports::ReportSelection;
 use self::votes::VoteEviction;
 
 /// How long [`Lie::SlowLeader`] delays a proposal: just below the default view timeout.
@@ -60,13 +62,15 @@ pub fn hide_own_signatures(message: &mut PeerMessage, index: ReplicaIndex) {
     };
     let commit = &mut certificates.commit;
     commit.take_if(|commit| commit.list_votes().any(|vote| vote.signer == index));
+    (certificates.fast).take_if(|fast| fast.list_votes().any(|vote| vote.signer == index));
 }
 
-/// Returns the height of the block that `message` proposes or prepares.
+/// Returns the height of the block that `message` proposes, prepares or casts a fast vote for.
 fn find_proposed_height(message: &PeerMessage) -> Option<Height> {
     match message {
         PeerMessage::Proposal(proposal) => Some(proposal.block.height),
         PeerMessage::Prepare(vote) => Some(vote.statement.0.height),
+        PeerMessage::FastVote(vote) => Some(vote.statement.0.height),
         _ => None,
     }
 }
@@ -105,6 +109,7 @@ pub struct Liar {
     future_ancestors: FutureAncestors,
     lane_bursts: LaneBursts,
     provocation: Provocation,
+    report_selection: ReportSelection,
     relayed_requests: RelayedRequests,
     /// For each peer, the votes to send with the next message.
     echoed_votes: Vec<Vec<PeerMessage>>,
@@ -135,6 +140,7 @@ impl Liar {
             future_ancestors: FutureAncestors::default(),
             lane_bursts: LaneBursts::default(),
             provocation: Provocation::default(),
+            report_selection: ReportSelection::default(),
             relayed_requests: RelayedRequests::default(),
             echoed_votes: vec![Vec::new(); committee.get_replica_count()],
             old_messages: RecentItems::default(),
@@ -205,6 +211,12 @@ impl Liar {
             ) => {
                 self.calendar_time = proposal.block.calendar_time;
             }
+            (Lie::ReportUnservedBlocks | Lie::HideProposals, PeerMessage::GetReportedBlock(_)) => {
+                return None;
+            }
+            (Lie::SelectReports, PeerMessage::Report(report)) => {
+                self.report_selection.record_report(sender, report)
+            }
             (Lie::Replay, _) => self
                 .old_messages
                 .add_item(message.clone(), &mut self.random),
@@ -264,7 +276,7 @@ impl Liar {
                         .rewrite_message(receiver, message, committee),
                 )
             }
-            (Lie::AlternatePrepares, PeerMessage::Commit(_)) => vec![],
+            (Lie::AlternatePrepares, PeerMessage::Commit(_) | PeerMessage::FastVote(_)) => vec![],
             (Lie::AlternatePrepares, PeerMessage::Prepare(vote))
                 if vote.statement.0.height.0 % 2 != u64::from(receiver.0 % 2) =>
             {
@@ -303,6 +315,14 @@ impl Liar {
                 }
                 vec![PeerMessage::InlineRequests(inline)]
             }
+            (Lie::UnderstateReports, PeerMessage::Report(report)) => {
+                vec![self.signer.understate_report(*report)]
+            }
+            (Lie::ReportUnservedBlocks, PeerMessage::Report(report)) => {
+                vec![self.signer.overstate_report(report)]
+            }
+            (Lie::ForkReports, message) => vec![self.fork_certified_chain(receiver, message)],
+            (Lie::SelectReports, message) => vec![self.replace_view_start(message)],
             (Lie::Flood, message) => self.add_flood_messages(message),
             (Lie::Replay, message) => self.add_old_message(message),
             (Lie::Corrupt, message) if self.random.random_bool(0.3) => {
@@ -385,6 +405,8 @@ impl Liar {
                 view: timeout.timeout.statement.view,
                 high_slot: timeout.high_certificate.get_slot(),
             });
+        } else if let PeerMessage::Report(report) = message {
+            message = self.signer.understate_report(*report);
         } else if self.signer.is_among_next_peers(receiver, half_peer_count) {
             // Now and then a peer gets both versions, which proves the equivocation.
             if self.random.random_bool(0.03) {

@@ -33,7 +33,9 @@ impl Liar {
             PeerMessage::Acknowledgement {
                 missing_indexes, ..
             } => missing_indexes.clear(),
-            PeerMessage::Prepare(_) | PeerMessage::Commit(_) => return vec![],
+            PeerMessage::Prepare(_) | PeerMessage::Commit(_) | PeerMessage::FastVote(_) => {
+                return vec![];
+            }
             _ => {}
         }
         vec![message]

@@ -99,7 +99,11 @@ impl VoteEviction {
         // Of several liars only one evicts its votes, or they would never be in a log together.
         let should_evict = signer.index != leader || fault_limit == 1;
         let mut messages = match message {
-            PeerMessage::Checkpoint(_) | PeerMessage::Suspect(_) | PeerMessage::Timeout(_) => {
+            PeerMessage::Checkpoint(_)
+            | PeerMessage::Suspect(_)
+            | PeerMessage::Timeout(_)
+            | PeerMessage::Report(_)
+            | PeerMessage::FastVote(_) => {
                 vec![]
             }
             PeerMessage::Commit(_) if should_evict => vec![],

@@ -110,7 +110,7 @@ fn refuse_a_new_leader_that_drops_a_block_which_one_replica_has_committed() {
         cluster.set_lie(liar, Some(Lie::RevertChain));
         cluster.run_for(SECOND / 2);
         cluster.drop_messages(move |sender, receiver, message| match message {
-            PeerMessage::Commit(_) => receiver != witness,
+            PeerMessage::Commit(_) | PeerMessage::FastVote(_) => receiver != witness,
             _ => sender == witness,
         });
         cluster.wait_until(|cluster| cluster.get_leader() == liar);

@@ -73,7 +73,9 @@ fn sign_no_vote_for_a_certificate_that_arrives_after_the_timeout() {
 #[test]
 fn repeat_recorded_votes_after_three_replicas_crash_between_voting_and_committing() {
     let mut cluster = start_cluster(1);
-    cluster.drop_messages(|_, _, message| matches!(message, PeerMessage::Commit(_)));
+    cluster.drop_messages(|_, _, message| {
+        matches!(message, PeerMessage::Commit(_) | PeerMessage::FastVote(_))
+    });
     cluster.wait_for_path("commit_vote", 7);
     cluster.restart_replicas(
         [3, 4, 5].map(|distance| cluster.get_follower(distance)),
@@ -96,6 +98,8 @@ fn verify_replica_is_fenced(cluster: &mut Simulation, machine: NodeId) {
         let signed_view = match message {
             PeerMessage::Prepare(vote) => vote.statement.0.view,
             PeerMessage::Commit(vote) => vote.statement.0.view,
+            PeerMessage::FastVote(vote) => vote.statement.0.view,
+            PeerMessage::Report(message) => message.chain_report.report.statement.view,
             PeerMessage::Timeout(message) => message.timeout.statement.view,
             _ => continue,
         };

@@ -136,16 +136,31 @@ impl FaultSchedule {
     /// Drops one kind of message, or a share of all, on the way to some machines.
     fn drop_messages(&mut self, simulation: &mut Simulation) {
         let receivers = self.draw_machines(simulation, &[0.4, 0.7, 1.0]);
-        let kind = self.random.draw_index(7);
+        let kind = self.random.draw_index(11);
+        let replica_count = simulation.get_settings().replica_count;
         let mut random = Random::new(self.random.draw_seed());
         simulation.set_message_filter(Some(Box::new(move |_, receiver, message| {
             let is_dropped = match (kind, message) {
                 (0, PeerMessage::Proposal(_))
                 | (1, PeerMessage::Prepare(_))
-                | (2, PeerMessage::Commit(_) | PeerMessage::Heartbeat(_))
+                | (
+                    2,
+                    PeerMessage::Commit(_) | PeerMessage::FastVote(_) | PeerMessage::Heartbeat(_),
+                )
                 | (3, PeerMessage::Timeout(_) | PeerMessage::NewView(_))
                 | (4, PeerMessage::Checkpoint(_))
-                | (5, PeerMessage::Blocks { .. } | PeerMessage::Bodies { .. }) => true,
+                | (
+                    5,
+                    PeerMessage::Blocks { .. }
+                    | PeerMessage::Bodies { .. }
+                    | PeerMessage::ReportedBlock { .. },
+                )
+                | (7, PeerMessage::FastVote(_))
+                | (8, PeerMessage::Report(_)) => true,
+                // Fast votes need only the leader's prepare vote, so blocks commit without a certificate.
+                (9 | 10, PeerMessage::Prepare(vote)) => {
+                    vote.signer != vote.statement.0.view.get_leader(replica_count)
+                }
                 _ => kind == 6 && random.draw_bool(0.3),
             };
             !is_dropped || !receivers.contains(&receiver)

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use heronfield_ordering::{ConsensusConfig, OrderingAction, OrderingInput};
 use heronfield_pipeline::StateEvent;
-use heronfield_protocol::{Genesis, PeerMessage, Signed, SignedStatement, Statement, Timestamp};
+use heronfield_protocol::{
+    Block, Genesis, PeerMessage, Signed, SignedStatement, Statement, Timestamp,
+};
 
 use super::{NodeId, Simulation};
 
@@ -64,6 +66,11 @@ impl Simulation {
         let signed = Signed::sign_statement(statement, index, key, &self.keys.committee);
         self.invariants.count_vote(&signed.into());
         signed
+    }
+
+    /// Tells the checks about a block that the scenario has built, so that they can follow its ancestry.
+    pub fn record_block(&mut self, block: &Block) {
+        self.invariants.record_block(block);
     }
 
     /// Gives `input` to the ordering stage on `machine` after `delay`, bypassing the network and the

@@ -13,14 +13,19 @@ use crate::{SECOND, assert_max_latency, get_follower, list_all_except};
 
 const STEP: Duration = Duration::from_millis(1);
 
-fn deliver_message(cluster: &mut Cluster, sender: usize, receiver: usize, message: PeerMessage) {
+pub fn deliver_message(
+    cluster: &mut Cluster,
+    sender: usize,
+    receiver: usize,
+    message: PeerMessage,
+) {
     let sender = ReplicaIndex(sender as u16);
     let input = OrderingInput::Peer { sender, message };
     cluster.schedule_input(Duration::ZERO, receiver, input);
 }
 
 /// Runs until the leader's next block has committed, and returns it.
-fn wait_for_block(cluster: &mut Cluster) -> Block {
+pub fn wait_for_block(cluster: &mut Cluster) -> Block {
     let block = Rc::new(RefCell::new(None));
     let captured = Rc::clone(&block);
     cluster.set_link_filter(move |_, _, message| {
@@ -36,7 +41,7 @@ fn wait_for_block(cluster: &mut Cluster) -> Block {
     block.take().unwrap()
 }
 
-fn build_child_header(parent: &Block) -> BlockHeader {
+pub fn build_child_header(parent: &Block) -> BlockHeader {
     let mut header = BlockHeader::clone(parent);
     header.height = parent.height.get_next();
     header.parent_digest = parent.get_digest();
@@ -44,7 +49,7 @@ fn build_child_header(parent: &Block) -> BlockHeader {
     header
 }
 
-fn build_proposal(header: BlockHeader) -> PeerMessage {
+pub fn build_proposal(header: BlockHeader) -> PeerMessage {
     PeerMessage::Proposal(Box::new(Proposal {
         block: Block::new(header),
         view_proof: None,

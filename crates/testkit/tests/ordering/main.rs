@@ -5,6 +5,8 @@ mod censorship;
 mod cluster;
 mod disruptive_followers;
 mod false_ancestors;
+mod false_reports;
+mod fast_commit;
 mod header_fetch;
 mod invalid_signatures;
 mod lane_abuse;

@@ -38,7 +38,7 @@ fn approve_plan(cluster: &Cluster, plan: &Plan, indexes: &[usize]) -> Vec<ResetA
 
 /// Completes the reset on `indexes`, starts them, and asserts that they commit.
 #[track_caller]
-fn complete_reset(cluster: &mut Cluster, plan: &Plan, indexes: &[usize]) {
+pub fn complete_reset(cluster: &mut Cluster, plan: &Plan, indexes: &[usize]) {
     let approvals = approve_plan(cluster, plan, indexes);
     apply_reset(cluster, plan, &approvals, indexes);
 }

@@ -14,6 +14,7 @@ use crate::{ALL, SECOND, assert_max_latency, get_follower};
 
 /// Two honest reports arrive this late, so the first five include both faulty ones.
 const REPORT_DELAY: Duration = Duration::from_millis(150);
+const MAX_TIMESTAMP_STEP: Duration = Duration::from_millis(125);
 const DAY: Duration = Duration::from_secs(86_400);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -24,13 +25,15 @@ enum ReportedChain {
     ForgedRequest,
     WrongEpoch,
     RepeatedTimestamp,
+    ExcessiveTimestampStep,
     FutureTimestamp,
     PastCalendarTime,
     MissingBodies,
     Unserved,
 }
 
-const INVALID_HEADERS: [ReportedChain; 4] = [
+const INVALID_HEADERS: [ReportedChain; 5] = [
+    ReportedChain::ExcessiveTimestampStep,
     ReportedChain::WrongEpoch,
     ReportedChain::RepeatedTimestamp,
     ReportedChain::FutureTimestamp,
@@ -83,6 +86,9 @@ fn build_chain(
     match kind {
         ReportedChain::WrongEpoch => header.epoch += 1,
         ReportedChain::RepeatedTimestamp => header.timestamp = parent.timestamp,
+        ReportedChain::ExcessiveTimestampStep => {
+            header.timestamp = header.timestamp.saturating_add(MAX_TIMESTAMP_STEP)
+        }
         ReportedChain::FutureTimestamp => {
             header.timestamp = parent.timestamp.saturating_add(DAY);
             header.calendar_time = header.timestamp;
@@ -105,9 +111,8 @@ fn build_chain(
     let mut chain = vec![Block::new(header)];
     while kind == ReportedChain::MaxTimestampSteps && chain.len() < MAX_FAST_CHAIN_LENGTH {
         let parent = chain.last().unwrap();
-        let step = heronfield_consensus::MAX_CLOCK_SKEW / MAX_FAST_CHAIN_LENGTH as u32;
         chain.push(Block::new(BlockHeader {
-            timestamp: parent.timestamp.saturating_add(step),
+            timestamp: parent.timestamp.saturating_add(MAX_TIMESTAMP_STEP),
             request_digests: Vec::new(),
             ..build_child_header(parent)
         }));

@@ -154,14 +154,20 @@ fn run_lossy_reset(
     cluster.cut_power(6);
     cluster.run_load(3 * SECOND, &ALL);
     let certificates = Rc::new(RefCell::new(LatestCertificates::default()));
-    let captured = certificates.clone();
-    cluster.set_link_filter(move |_, _, message| {
-        if let PeerMessage::Heartbeat(heartbeat) = message {
-            captured.replace(heartbeat.certificates.clone());
-        }
-        Some(Duration::ZERO)
-    });
-    cluster.run_for(SECOND / 5);
+    // A heartbeat carries either a fast certificate or a commit certificate.
+    for has_fast_votes in [true, false] {
+        let captured = certificates.clone();
+        cluster.set_link_filter(move |_, _, message| {
+            if let PeerMessage::Heartbeat(heartbeat) = message {
+                let mut latest = heartbeat.certificates.clone();
+                latest.fast = latest.fast.or(captured.take().fast);
+                captured.replace(latest);
+            }
+            (has_fast_votes || !matches!(message, PeerMessage::FastVote(_)))
+                .then_some(Duration::ZERO)
+        });
+        cluster.run_for(SECOND / 5);
+    }
     let reports = lose_disks(&mut cluster, 6);
     let plan = cluster.derive_plan(&reports, None).unwrap();
     let certificates = certificates.take();
@@ -213,6 +219,18 @@ fn ignore_commit_votes_for_dropped_blocks() {
         for vote in certificates.commit.as_ref().unwrap().list_votes() {
             for receiver in ALL {
                 let (sender, message) = (vote.signer, PeerMessage::Commit(vote));
+                cluster.schedule_input(SECOND, receiver, OrderingInput::Peer { sender, message });
+            }
+        }
+    });
+}
+
+#[test]
+fn ignore_fast_votes_for_dropped_blocks() {
+    run_lossy_reset(|cluster, certificates| {
+        for vote in certificates.fast.as_ref().unwrap().list_votes() {
+            for receiver in ALL {
+                let (sender, message) = (vote.signer, PeerMessage::FastVote(vote));
                 cluster.schedule_input(SECOND, receiver, OrderingInput::Peer { sender, message });
             }
         }

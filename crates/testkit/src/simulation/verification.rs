@@ -171,6 +171,11 @@ impl Simulation {
                 SignedStatement::ViewReport(report) => {
                     implies_report(log.get_record(), report.statement)
                 }
+                // A search would also match the prepare vote for the same block.
+                SignedStatement::FastVote(vote) => {
+                    let chain = log.get_record().get_fast_chain();
+                    record.ends_with(&encode_value(&(Some(vote.statement), chain)))
+                }
                 _ => record.windows(bytes.len()).any(|window| window == bytes),
             };
             if checked_kinds.insert(statement.get_kind_and_position().0) && !is_recorded {

@@ -217,7 +217,8 @@ impl Invariants {
         let last_block = self
             .proposed_blocks
             .get(&report.last_digest)
-            .map(|block| block.get_ref());
+            .map(|block| block.get_ref())
+            .or(Some(report.high_block).filter(|block| block.digest == report.last_digest));
         let is_omitted = |block: BlockRef| {
             let is_excluded =
                 block.view == high_slot.view && !self.is_descendant(block, &report.high_block);

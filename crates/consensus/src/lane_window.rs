@@ -21,7 +21,7 @@ pub(crate) fn compute_lane_weight(request: &Request) -> usize {
 /// See the module documentation.
 #[derive(Debug)]
 pub(crate) struct LaneWindow {
-    size: usize,
+    pub(crate) size: usize,
     /// The lane weight that is announced and not executed.
     weight: usize,
     /// The payload weight that a full window still admits.
@@ -52,9 +52,9 @@ impl LaneWindow {
             && (!self.is_full() || self.credit > 0.0 && self.weight < TOTAL_LANE_WEIGHT)
     }
 
-    /// Adds one tick of `steady_load`, which is a payload weight per second, and a quarter to drain a backlog.
-    pub(crate) fn add_credit(&mut self, steady_load: f64) {
-        let credit = 1.25 * steady_load * TICK_INTERVAL.as_secs_f64();
+    /// Adds one tick of `rate`, which is a payload weight per second, and a quarter to drain a backlog.
+    pub(crate) fn add_credit(&mut self, rate: f64) {
+        let credit = 1.25 * rate * TICK_INTERVAL.as_secs_f64();
         self.credit = self.credit.min(0.0) + credit;
     }
 

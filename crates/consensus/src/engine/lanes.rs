@@ -27,7 +27,10 @@ impl Consensus {
             return;
         }
         let (calendar_time, lifetime) = (self.tail.get_calendar_time(), self.max_request_lifetime);
-        self.lane.window.add_credit(self.monitor.get_steady_load());
+        let rate = self
+            .monitor
+            .compute_lane_rate(self.lane.window.size, self.vote_delay);
+        self.lane.window.add_credit(rate);
         let requests = self
             .pool
             .take_overdue(arrived_before, &mut self.lane.window, &|request| {

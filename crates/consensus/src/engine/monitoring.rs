@@ -40,7 +40,16 @@ impl Consensus {
 
     /// Limits how often faulty peers or banks can move the leadership by making it look slow.
     pub(super) fn charge_complaint(&mut self, now: Now) {
-        if let Some((Complaint::Slow, _)) = self.view.complaint {
+        // Every replica pays, or different followers could take turns.
+        let reports = self
+            .peers
+            .list_live(now.monotonic)
+            .filter_map(|(_, peer)| peer.report?.complaint);
+        let own = self.view.complaint.map(|(complaint, _)| complaint);
+        if reports
+            .chain(own)
+            .any(|complaint| complaint == Complaint::Slow)
+        {
             (self.peers[self.index].view_change_budget)
                 .charge_cost(VIEW_CHANGE_COST, now.monotonic);
         }

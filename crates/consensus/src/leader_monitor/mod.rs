@@ -108,9 +108,11 @@ impl LeaderMonitor {
             .record_block(full.requests.iter().map(compute_payload_weight).sum());
     }
 
-    /// Returns the payload weight per second that last committed without a backlog.
-    pub(crate) fn get_steady_load(&self) -> f64 {
-        self.slowness.steady_load
+    /// Returns the payload weight per second that a leader owes a full lane: what last committed without
+    /// a backlog, and at least `window_size` per deadline.
+    pub(crate) fn compute_lane_rate(&self, window_size: usize, vote_delay: Duration) -> f64 {
+        let deadline = LANE_MARGIN + COMMIT_VOTE_COUNT * vote_delay;
+        (self.slowness.steady_load).max(window_size as f64 / deadline.as_secs_f64())
     }
 
     /// Records that no block names an overdue request of `bank_id`, which has connected.

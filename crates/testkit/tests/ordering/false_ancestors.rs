@@ -175,3 +175,91 @@ fn ignore_proposal_over_two_windows_above_the_last_commit() {
     });
     assert_eq!(header_counts, [1, 0]);
 }
+
+fn count_view_changes(timestamp_step_us: u64) -> u64 {
+    use heronfield_protocol::view_start::*;
+    let mut cluster = Cluster::start_replicas();
+    let (leader, tip) = (cluster.get_leader(), wait_for_block(&mut cluster));
+    let [next_leader, faulty, first_late, second_late] =
+        [1, 4, 5, 6].map(|distance| get_follower(&cluster, distance));
+    cluster.set_link_filter(move |sender, _, message| match message {
+        PeerMessage::Proposal(_) | PeerMessage::Prepare(_) if sender == leader => None,
+        PeerMessage::Report(_) if sender == leader || sender == faulty => None,
+        PeerMessage::Report(_) if sender == first_late || sender == second_late => Some(30 * STEP),
+        _ => Some(Duration::ZERO),
+    });
+    let header = BlockHeader {
+        timestamp: Timestamp(tip.timestamp.0 + timestamp_step_us),
+        ..build_child_header(&tip)
+    };
+    let block = Block::new(header.clone());
+    deliver_message(&mut cluster, leader, next_leader, build_proposal(header));
+    let statement = Prepare(tip.get_ref());
+    let signatures = Vec::from_iter((0..5).map(|signer| {
+        (
+            ReplicaIndex(signer as u16),
+            cluster
+                .simulation
+                .sign_statement(signer, statement)
+                .signature,
+        )
+    }));
+    let chain = FastChain {
+        contents_digests: vec![block.get_contents_digest()],
+        leader_signature: Some(
+            cluster
+                .simulation
+                .sign_statement(leader, Prepare(block.get_ref()))
+                .signature,
+        ),
+    };
+    for signer in [leader, faulty] {
+        let report = cluster.simulation.sign_statement(
+            signer,
+            ViewReport {
+                view: tip.view,
+                high_block: tip.get_ref(),
+                last_digest: block.get_digest(),
+            },
+        );
+        let message = ReportMessage {
+            chain_report: ChainReport {
+                report,
+                chain: chain.clone(),
+            },
+            high_certificate: Certificate {
+                statement,
+                signatures: signatures.clone(),
+            },
+        };
+        deliver_message(
+            &mut cluster,
+            signer,
+            next_leader,
+            PeerMessage::Report(Box::new(message)),
+        );
+    }
+    for _ in 0..6000 {
+        deliver_message(
+            &mut cluster,
+            leader,
+            next_leader,
+            PeerMessage::ReportedBlock {
+                block: block.clone(),
+                requests: vec![],
+            },
+        );
+        cluster.run_for(STEP);
+    }
+    cluster.get_view().0 - tip.view.0
+}
+
+#[test]
+fn start_view_after_report_with_small_timestamp_step() {
+    assert_eq!(count_view_changes(100_000), 1);
+}
+
+#[test]
+fn start_view_after_report_with_large_timestamp_step() {
+    assert_eq!(count_view_changes(400_000), 1);
+}

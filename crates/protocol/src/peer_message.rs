@@ -125,7 +125,7 @@ pub struct Proposal {
 /// What a follower finds wrong with its leader, by increasing severity.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum Complaint {
-    /// Another replica would be faster. 2f simultaneous complaints end the view.
+    /// Another replica would be faster. 2f+1 simultaneous complaints end the view, or 2f if few followers are live.
     Slow,
     /// The leader has missed a deadline. f+1 simultaneous complaints end the view.
     Faulty,

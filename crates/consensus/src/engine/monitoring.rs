@@ -89,8 +89,15 @@ impl Consensus {
                 .count()
         };
         let fault_limit = self.committee.get_fault_limit();
+        // All live followers but one, so f+1 honest ones unless some are down.
+        let other_count = self
+            .peers
+            .list_live(now.monotonic)
+            .count()
+            .saturating_sub(1);
+        let slow_count = other_count.clamp(2 * fault_limit, 2 * fault_limit + 1);
         (count_complaints(Complaint::Faulty) > fault_limit
-            || count_complaints(Complaint::Slow) >= 2 * fault_limit)
+            || count_complaints(Complaint::Slow) >= slow_count)
             .then_some(reason)
     }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use heronfield_testkit::lies::Lie;
-use heronfield_testkit::simulation::{LoadReport, Settings};
+use heronfield_testkit::simulation::{LinkConditions, LoadReport, Settings};
 
 use crate::SECOND;
 use crate::monitor_lies::{build_load_settings, build_ring_settings, measure_lie, start_load};
@@ -74,6 +74,16 @@ fn stop_relying_on_repliers_that_are_late_or_silent() {
             ..build_load_settings(7)
         };
         let mut simulation = start_load(settings, 1_000.0);
+        // The liars answer first, so that every bank soon names both as repliers.
+        let liars = [2, 3].map(|distance| simulation.get_follower(distance));
+        let first_bank = simulation.get_bank_node(0);
+        simulation.set_link_conditions(
+            |sender, receiver| receiver >= first_bank && !liars.contains(&sender),
+            LinkConditions {
+                extra_delay: Duration::from_millis(2),
+                ..LinkConditions::default()
+            },
+        );
         measure_lie(&mut simulation, lie, 2, 2 * SECOND);
         let period = simulation.run_period(2 * SECOND);
         simulation.run_for(SECOND);

@@ -36,6 +36,8 @@ pub(crate) struct FlowControl {
     unreceived: VecDeque<(Height, usize)>,
     uplink_window: DeliveryWindow,
     unexecuted: VecDeque<ProposedBlock>,
+    /// The executed blocks that still count in `lane_weights`.
+    executed: VecDeque<ProposedBlock>,
     /// Counts the weight of the requests from banks' queues.
     execution_window: DeliveryWindow,
     /// The weight of those from each follower's lane, which an honest follower bounds by itself.
@@ -161,6 +163,18 @@ impl FlowControl {
         while let Some(block) = self.unexecuted.pop_front_if(|block| block.height <= height) {
             self.execution_window
                 .record_delivery(block.bank_weight, now);
+            self.executed.push_back(block);
+        }
+    }
+
+    /// Releases executed blocks from the lanes, but no sooner than an honest follower can refill its own.
+    /// Faulty followers could otherwise use all of execution.
+    pub(crate) fn release_lanes(&mut self, now: Duration) {
+        let min_age = self.get_uplink_delay();
+        while let Some(block) = self
+            .executed
+            .pop_front_if(|block| block.proposed_at + min_age <= now)
+        {
             for (follower, weight) in block.lane_weights {
                 *self.lane_weights.entry(follower).or_default() -= weight;
             }
@@ -169,9 +183,6 @@ impl FlowControl {
 
     /// Panics unless the windows hold exactly the blocks in flight.
     pub(crate) fn check_invariants(&self) {
-        let sum_weights = |get_weight: fn(&ProposedBlock) -> usize| -> usize {
-            self.unexecuted.iter().map(get_weight).sum()
-        };
         assert_eq!(
             [
                 self.uplink_window.count_in_flight_bytes(),
@@ -180,8 +191,13 @@ impl FlowControl {
             ],
             [
                 self.unreceived.iter().map(|block| block.1).sum(),
-                sum_weights(|block| block.bank_weight),
-                sum_weights(|block| block.lane_weights.values().sum()),
+                self.unexecuted
+                    .iter()
+                    .map(|block| block.bank_weight)
+                    .sum::<usize>(),
+                (self.unexecuted.iter().chain(&self.executed))
+                    .flat_map(|block| block.lane_weights.values())
+                    .sum(),
             ],
             "uplink_window, execution_window or lane_weights differs from the blocks in flight"
         );

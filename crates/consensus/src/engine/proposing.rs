@@ -89,6 +89,7 @@ impl Consensus {
             && uncommitted_bytes <= self.config.in_flight_bytes / 2;
         let (flow_control, committee) = (&mut self.view.flow_control, &self.committee);
         flow_control.record_delays(self.round_trip, self.vote_delay);
+        flow_control.release_lanes(now.monotonic);
         let credit = match can_propose && has_wal_space {
             true => flow_control.compute_credit(committee),
             false => Credit::default(),

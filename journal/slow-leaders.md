@@ -1,0 +1,42 @@
+# Followers judge a slow leader, and lanes carry the steady load
+
+## Problem
+
+Under [the first monitor](lanes-and-leader-monitor.md) a slow leader handed over by its own decision. A faulty one therefore stayed, and an honest one
+with 5% packet loss stayed in two of three runs, because one fast sample restarted its rule. An outage of 25 s cost one to three view changes.
+
+## What each change gains
+
+| Change | Case | Before | After |
+|---|---|---|---|
+| Followers complain, with a leaky sum in place of an unbroken second | Separate machines: a delayed, a lossy, a CPU-starved leader | Replaced in 2 of 3 and 1 of 3 runs; not run | Replaced within 1 s in 1 of 1, 2 of 2 and 1 of 1 |
+| The monitor's clock stops without a quorum | Simulated: three replicas pause for 25 s | 1 to 3 view changes on separate machines | None |
+| A leader proposes once its view is durable, so only that view is fenced | Simulated start of all replicas | One or two view changes | One |
+| The silence timer is exact, not a tick of 25 ms | Separate machines: commit gap of a paused leader | 266 to 286 ms | 230 ms, one run |
+| Peers' sockets get high descriptors | One machine: commit gap of a killed leader | 106 ms | 53 and 59 ms |
+| A view without commits ends within 1.8 s | Simulated: two leaders that propose nothing, one honest follower 400 ms away | Gap 6.2 s | Under 5 s |
+
+A profile of the killed process explained its gap. Linux freed its memory for 14 ms, closed 1,800 banks' sockets for 41 ms, and only then closed those of its peers.
+
+## Wrong guesses
+
+- **A margin of 5 ms on the mean round trip.** It replaced healthy leaders in three of three runs on separate machines. Leading alone adds 2 to 8 ms to the mean
+  there, in spikes: in a typical second under a quarter of the samples are 10 ms late, against two thirds under simulated loss. The rule now counts samples.
+- **The highest load at which a leader was ever fast** as the limit between a slow leader and overload. Every step from idle to 400,000/s then changed the view, probably because the load
+  generator's first reads had raised the limit. The recent steady load replaced it.
+- **Proposing in any view above the record's, without waiting for the sync.** Proposals are unsigned, so I thought it harmless. Five of 1,000 seeds had an honest leader propose twice for a slot.
+- **That the rule for slow leaders would also bound faulty ones.** An independent reviewer's liars kept the lead in three ways: as the second slow leader in a row, by
+  padding the load, and by delaying only the largest banks. Two in a row left 17,600 of 81,000 calls/s on real processes, and the largest bank waited 7.9 s.
+  All followers announce the same requests, so the lanes guaranteed one window per 600 ms, not six.
+
+## Options against a throttling leader
+
+| Option | Why not, or why |
+|---|---|
+| Try f+1 leaders before blaming the load | Three view changes in every overload that the load rule misses |
+| Count only the load of connected banks, capped per bank | A few colluding banks defeat it, and an honest flood by one bank then looks like a slow leader |
+| A window five times as large | An overloaded honest leader gets it at once, and misses the deadline |
+| A full lane admits a fixed rate | Hardware below that rate changes its leader for ever |
+| A full lane admits the steady load (kept) | The cluster has just carried that load, and it is the rate that banks must keep |
+
+Only the last was built. Such a liar can still stay, and raise the latency to several hundred milliseconds.

@@ -192,7 +192,7 @@ fn repeat_identical_messages_after_restart() {
         .sign_checkpoint(build_checkpoint(1, &chain[0], 0))
         .unwrap();
     let (expected, record) = persist_record(&mut signer);
-    assert_eq!(expected.len(), 5);
+    assert_eq!(expected.len(), 6);
     assert_eq!(
         encode_value(&persist_record(&mut start_signer(record, 0)).0),
         encode_value(&expected)

@@ -74,3 +74,38 @@ impl FastVotes {
             .count()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use heronfield_protocol::{Digest, Height, View};
+
+    use super::*;
+
+    #[test]
+    fn exclude_a_block_only_if_more_followers_deny_it_than_could_after_its_commit() {
+        let certified = BlockRef {
+            view: View(1),
+            height: Height(1),
+            digest: Digest::default(),
+        };
+        let [block, rival] = [1, 2].map(|byte| certified.derive_child(Digest([byte; 32])));
+        for (denying_chain, denial_count, is_possible) in [
+            (vec![], 3, true),
+            (vec![], 4, false),
+            (vec![rival], 2, true),
+            (vec![rival], 3, false),
+        ] {
+            let votes = FastVotes {
+                certified,
+                fault_limit: 2,
+                follower_chains: [vec![vec![block]], vec![denying_chain; denial_count]].concat(),
+                leader_chain: vec![block],
+            };
+            assert_eq!(
+                votes.list_possible_commits().any(|other| *other == block),
+                is_possible,
+                "denial_count={denial_count}"
+            );
+        }
+    }
+}

@@ -39,4 +39,13 @@ A profile of the killed process explained its gap. Linux freed its memory for 14
 | A full lane admits a fixed rate | Hardware below that rate changes its leader for ever |
 | A full lane admits the steady load (kept) | The cluster has just carried that load, and it is the rate that banks must keep |
 
-Only the last was built. Such a liar can still stay, and raise the latency to several hundred milliseconds.
+Only the last was built. On real processes, two leaders that order in bursts of 400 ms then left every bank its rate. Simulated with bursts of 250 ms, the second
+stayed: 95% of the total rate, 81% for the worst bank, and a p50 of 440 ms. With a load that rose from 10,000 to 70,000/s under it, only 16% was served, so a full
+lane now also admits a window per deadline. That last change was not measured under such a liar.
+
+## Left open
+
+- Silence does not count while the leader may be overloaded, which removed view changes on full links by reasoning only. Followers that pad the load can use that: the gap after a power loss was then 565 ms instead of 191.
+- Two leaders that send only heartbeats cost 835 ms.
+- Three of 3,000 seeds (2799, 3183, 3552) replace an honest leader as slow within a second after the faults end. All three have a window of two blocks.
+- With 2f complaints, liars removed seven honest leaders in 10 s on a ring of sites. With 2f+1 that test passes, but two lying followers can keep a slow honest leader.

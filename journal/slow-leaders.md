@@ -41,7 +41,8 @@ A profile of the killed process explained its gap. Linux freed its memory for 14
 
 Only the last was built. On real processes, two leaders that order in bursts of 400 ms then left every bank its rate. Simulated with bursts of 250 ms, the second
 stayed: 95% of the total rate, 81% for the worst bank, and a p50 of 440 ms. With a load that rose from 10,000 to 70,000/s under it, only 16% was served, so a full
-lane now also admits a window per deadline. That last change was not measured under such a liar.
+lane now also admits a window per deadline. With bursts of 300 ms the whole rate is then served, also after that rise, at a p50 of 0.4 s and a p99 of 1.5 s. No bank stalls for a second,
+but the worst one gets only 62 to 70% of its rate in a period of 3 s. Of 230,000 calls/s, 128,000 are served.
 
 ## Left open
 

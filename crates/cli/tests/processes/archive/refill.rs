@@ -103,12 +103,15 @@ fn report_a_gap_until_a_store_or_a_peer_fills_it() {
     cluster.wait_for_status("the alarm is raised", |report| {
         report.replicas[0].alarms.contains_key("archive_incomplete")
     });
-    let status = cluster.run_command(&format!("archive status {CONFIG}"));
-    let missing_count = &status.expect_failure("incomplete").parse_json()["missing_count"];
-    let metrics = cluster.fetch_monitoring_path(0, "/metrics");
-    assert!(metrics.contains(&format!(
-        "heronfield_archive_missing_segments {missing_count}"
-    )));
+    // The count can still grow between the two reads.
+    wait_until("the metric equals missing_count", || {
+        let status = cluster.run_command(&format!("archive status {CONFIG}"));
+        let missing_count = &status.expect_failure("incomplete").parse_json()["missing_count"];
+        let metrics = cluster.fetch_monitoring_path(0, "/metrics");
+        metrics.contains(&format!(
+            "heronfield_archive_missing_segments {missing_count}"
+        ))
+    });
     assert_eq!(
         run_on_replica(&cluster, 1, "replica can-stop")["incomplete_archives"],
         json!([0])

@@ -50,3 +50,6 @@ but the worst one gets only 62 to 70% of its rate in a period of 3 s. Of 230,000
 - Two leaders that send only heartbeats cost 835 ms.
 - Three of 3,000 seeds (2799, 3183, 3552) replace an honest leader as slow within a second after the faults end. All three have a window of two blocks.
 - With 2f complaints, liars removed seven honest leaders in 10 s on a ring of sites. With 2f+1 that test passes, but two lying followers can keep a slow honest leader.
+- A leader that loses 5% of its packets is replaced after 3.2 and 3.9 s on separate machines. An earlier build of the monitor took about 1 s. The change that caused this is not isolated;
+  2f+1 complaints and fast commit are the candidates.
+- After an outage on separate machines, the slowest bank waits 1.0 to 1.5 s beyond the first commit.

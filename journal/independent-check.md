@@ -203,6 +203,6 @@ signed messages, with fast votes in every run. No answer was wrong, no honest re
 
 **Three runs failed the limit of 5 s on a bank's wait** (seeds 9101, 9102, 9105), with ten waits of 5.0 to 5.5 s. Each followed a power loss of all seven replicas, at load averages
 up to 186. Run alone, the first two seeds had 2.6 and 2.2 s. The SDK's 3 s probe was my first suspect. But in a traced run, 102 of the 103 banks that reached it still had at most two
-connections: they were waiting for TLS handshakes, 12,600 of them on one saturated machine. Under such load, two alternating pairs of runs had longest waits of 9.0 and 4.9 s on release 0.1, and 4.1 and 5.2 s on this commit.
+connections: they were waiting for TLS handshakes, 12,600 of them on one saturated machine. Under such load, two alternating pairs of runs had longest waits of 9.0 and 4.9 s on 5d0bfcc, before fast commit and the present flow control, and 4.1 and 5.2 s on this commit.
 
 Not covered: P4, P6, holds, groups, governance, backups, view reset, floods, separate machines, 70,000/s and 60 GB.

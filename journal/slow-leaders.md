@@ -46,10 +46,12 @@ but the worst one gets only 62 to 70% of its rate in a period of 3 s. Of 230,000
 
 ## Left open
 
-- Silence does not count while the leader may be overloaded, which removed view changes on full links by reasoning only. Followers that pad the load can use that: the gap after a power loss was then 565 ms instead of 191.
+- Silence does not count while the leader may be overloaded. Followers that pad the load can use that: the gap after a power loss was then 565 ms instead of 191.
 - Two leaders that send only heartbeats cost 835 ms.
 - Three of 3,000 seeds (2799, 3183, 3552) replace an honest leader as slow within a second after the faults end. All three have a window of two blocks.
 - With 2f complaints, liars removed seven honest leaders in 10 s on a ring of sites. With 2f+1 that test passes, but two lying followers can keep a slow honest leader.
-- A leader that loses 5% of its packets is replaced after 3.2 and 3.9 s on separate machines. An earlier build of the monitor took about 1 s. The change that caused this is not isolated;
+- A leader that loses 5% of its packets is replaced after 3.2 to 4.4 s on separate machines. An earlier build of the monitor took about 1 s. The change that caused this is not isolated;
   2f+1 complaints and fast commit are the candidates.
-- After an outage on separate machines, the slowest bank waits 1.0 to 1.5 s beyond the first commit.
+- After an outage on separate machines, the slowest bank waits 0.8 to 1.5 s beyond the first commit.
+- On separate machines the commit gap after a leader's power loss or isolation is 309 to 343 ms. The 184 and 226 ms published before were probably too low: the script merged timestamps of six machines whose clocks differ by up to 180 ms.
+- Full links still change the view three or four times; on separate machines mostly because announced requests commit late.

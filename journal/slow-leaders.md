@@ -9,10 +9,10 @@ with 5% packet loss stayed in two of three runs, because one fast sample restart
 
 | Change | Case | Before | After |
 |---|---|---|---|
-| Followers complain, with a leaky sum in place of an unbroken second | Separate machines: a delayed, a lossy, a CPU-starved leader | Replaced in 2 of 3 and 1 of 3 runs; not run | Replaced within 1 s in 1 of 1, 2 of 2 and 1 of 1 |
+| Followers complain, with a leaky sum in place of an unbroken second | Separate machines: a delayed, a lossy, a CPU-starved leader | Replaced in 2 of 3 and 1 of 3 runs; not run | Replaced within 1 s in 1 of 1, 2 of 2 and 1 of 1. The lossy one now takes longer; see below |
 | The monitor's clock stops without a quorum | Simulated: three replicas pause for 25 s | 1 to 3 view changes on separate machines | None |
 | A leader proposes once its view is durable, so only that view is fenced | Simulated start of all replicas | One or two view changes | One |
-| The silence timer is exact, not a tick of 25 ms | Separate machines: commit gap of a paused leader | 266 to 286 ms | 230 ms, one run |
+| The silence timer is exact, not a tick of 25 ms | Separate machines: commit gap of a paused leader | 266 to 286 ms | No gain shown: the one run of 230 ms probably had the clock error below |
 | Peers' sockets get high descriptors | One machine: commit gap of a killed leader | 106 ms | 53 and 59 ms |
 | A view without commits ends within 1.8 s | Simulated: two leaders that propose nothing, one honest follower 400 ms away | Gap 6.2 s | Under 5 s |
 

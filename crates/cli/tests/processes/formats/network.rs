@@ -1,4 +1,4 @@
-//! A network that version 0.1.0 ran until SIGKILL starts again and keeps every answer that it gave.
+//! A network that a release ran until SIGKILL starts again and keeps every answer that it gave.
 
 use std::fs;
 
@@ -15,9 +15,9 @@ const AUDIT_OPTIONS: &str = "--genesis genesis.json --accounts-file accounts.csv
 const CHECKPOINT_OPERATION_COUNT: usize = 400;
 
 /// Copies the network to reserved ports, and returns it with the recorded answers.
-pub fn copy_network() -> (TestCluster, Value) {
+pub fn copy_network(fixture_name: &str) -> (TestCluster, Value) {
     let cluster = TestCluster::build_cluster(|directory, base_port| {
-        copy_path(&get_fixture_path("format-1-network"), directory.get_root());
+        copy_path(&get_fixture_path(fixture_name), directory.get_root());
         let config_paths = (list_entries(directory.get_root()).into_iter())
             .filter(|path| path.is_dir())
             .flat_map(|path| list_entries(&path))
@@ -116,15 +116,13 @@ fn extend_history(cluster: &TestCluster) {
     cluster.run_command(submit).expect_success();
 }
 
-#[test]
-fn verify_data_directories_backup_and_receipt() {
-    let (cluster, expected) = copy_network();
+fn verify_data_directories_backup_and_receipt(fixture_name: &str) {
+    let (cluster, expected) = copy_network(fixture_name);
     repeat_commands(&cluster, get_list(&expected, "offline"));
 }
 
-#[test]
-fn keep_answers_from_blocks_beyond_stored_checkpoint() {
-    let (mut cluster, expected) = copy_network();
+fn keep_answers_from_blocks_beyond_stored_checkpoint(fixture_name: &str) {
+    let (mut cluster, expected) = copy_network(fixture_name);
     // The second start replays a log with blocks of both versions.
     for _ in 0..2 {
         cluster.restart_replicas(0..4);
@@ -148,9 +146,8 @@ fn keep_answers_from_blocks_beyond_stored_checkpoint() {
     }
 }
 
-#[test]
-fn expire_hold_and_key_from_blocks_beyond_stored_checkpoint() {
-    let (mut cluster, expected) = copy_network();
+fn expire_hold_and_key_from_blocks_beyond_stored_checkpoint(fixture_name: &str) {
+    let (mut cluster, expected) = copy_network(fixture_name);
     cluster.restart_replicas(0..4);
     let hold_id = expected["open_hold_id"].as_str().unwrap();
     wait_until("the hold is released", || {
@@ -166,9 +163,8 @@ fn expire_hold_and_key_from_blocks_beyond_stored_checkpoint() {
     assert_balances(&cluster, &expected);
 }
 
-#[test]
-fn pay_nothing_for_files_that_were_paid() {
-    let (mut cluster, expected) = copy_network();
+fn pay_nothing_for_files_that_were_paid(fixture_name: &str) {
+    let (mut cluster, expected) = copy_network(fixture_name);
     cluster.restart_replicas(0..4);
     let submit_files = |retained_names: &[&str]| {
         for name in ["expired", "retained", "logged"] {
@@ -192,10 +188,9 @@ fn pay_nothing_for_files_that_were_paid() {
     submit_files(&[]);
 }
 
-#[test]
-fn rejoin_from_backup_and_exported_archive() {
+fn rejoin_from_backup_and_exported_archive(fixture_name: &str) {
     const CONFIG: &str = "--config replica-3/replica.toml";
-    let (mut cluster, expected) = copy_network();
+    let (mut cluster, expected) = copy_network(fixture_name);
     fs::remove_dir_all(cluster.directory.get_data_directory(3)).unwrap();
     for command in ["backup restore backup", "archive fetch exported-archive"] {
         let result = cluster.run_command(&format!("{command} {CONFIG}"));
@@ -216,3 +211,28 @@ fn rejoin_from_backup_and_exported_archive() {
         result.expect_success();
     }
 }
+
+/// Defines a module per function, with one test for the network of each release.
+macro_rules! test_each_release {
+    ($($function:ident),*) => {$(
+        mod $function {
+            #[test]
+            fn open_format_1() {
+                super::$function("format-1-network");
+            }
+
+            #[test]
+            fn open_format_2() {
+                super::$function("format-2-network");
+            }
+        }
+    )*};
+}
+
+test_each_release!(
+    verify_data_directories_backup_and_receipt,
+    keep_answers_from_blocks_beyond_stored_checkpoint,
+    expire_hold_and_key_from_blocks_beyond_stored_checkpoint,
+    pay_nothing_for_files_that_were_paid,
+    rejoin_from_backup_and_exported_archive
+);

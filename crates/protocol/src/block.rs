@@ -135,6 +135,7 @@ impl BorshDeserialize for BlockHeader {
         let (rules, epoch) = match u32::deserialize_reader(reader)? {
             0 => (RulesVersion::V1, 0),
             2 => (RulesVersion::V2, u32::deserialize_reader(reader)?),
+            3 => (RulesVersion::V3, u32::deserialize_reader(reader)?),
             other => return Err(io::Error::other(format!("unknown rules version {other}"))),
         };
         let (view, height, parent_digest, timestamp) =
@@ -148,7 +149,7 @@ impl BorshDeserialize for BlockHeader {
             timestamp,
             calendar_time: match rules {
                 RulesVersion::V1 => timestamp,
-                RulesVersion::V2 => Timestamp::deserialize_reader(reader)?,
+                _ => Timestamp::deserialize_reader(reader)?,
             },
             request_digests: Vec::deserialize_reader(reader)?,
         })
@@ -197,9 +198,7 @@ impl Block {
             contents_digest,
             digest: match header.rules {
                 RulesVersion::V1 => contents_digest,
-                RulesVersion::V2 => {
-                    compute_link_digest(slot, header.parent_digest, contents_digest)
-                }
+                _ => compute_link_digest(slot, header.parent_digest, contents_digest),
             },
             header: Arc::new(header),
         }

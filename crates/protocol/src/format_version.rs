@@ -11,14 +11,16 @@ use serde::{Deserialize, Serialize};
 pub enum RulesVersion {
     /// The rules of release 0.1. No new block uses them.
     V1 = 1,
-    /// The rules in `docs/ledger.md`, which also lists the differences from version 1.
-    #[default]
+    /// The rules of the second release. No new block uses them.
     V2 = 2,
+    /// The rules in `docs/ledger.md`, which also lists the differences from the earlier versions.
+    #[default]
+    V3 = 3,
 }
 
 impl RulesVersion {
     /// The rules of the blocks that this program proposes and votes for.
-    pub const CURRENT: Self = Self::V2;
+    pub const CURRENT: Self = Self::V3;
 }
 
 /// The version of receipts, proposals and member descriptors that this program reads and writes.

@@ -19,9 +19,9 @@ use crate::{
     read_checksummed_file, replace_checksummed_file, wal,
 };
 
-/// Version 2 has the layout of version 1, and may hold blocks and records of rules version 2. Opening a
-/// directory raises its version, so that an older program refuses it before reading those.
-const FORMAT_VERSION: u32 = 2;
+/// Every version has the layout of version 1, and may hold blocks and records of the rules up to the same
+/// version. Opening a directory raises its version, so that an older program refuses it before reading those.
+const FORMAT_VERSION: u32 = 3;
 const LOCK_NAME: &str = "lock";
 const IDENTITY_NAME: &str = "identity";
 const WAL_NAME: &str = "wal";

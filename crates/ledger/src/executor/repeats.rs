@@ -56,7 +56,7 @@ impl<'a> IdRecord<'a> {
                 Outcome::new(write.result, *sequence)
             }
             RulesVersion::V1 => Outcome::new(ResultCode::IdConflict, *sequence),
-            RulesVersion::V2 => self.first.answer_repeat(repeat),
+            _ => self.first.answer_repeat(repeat),
         }
     }
 }

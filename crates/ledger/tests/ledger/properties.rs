@@ -37,12 +37,11 @@ fn agree_with_the_model_through_expiry_and_restarts() {
         );
         for block_index in 0..150 {
             let requests = workload.generate_block(&ledger);
-            // A quarter of the ledgers are upgraded after 50 blocks.
-            let is_before_upgrade = seed % 4 == 1 && block_index < 50;
-            ledger.rules = if is_before_upgrade {
-                RulesVersion::V1
-            } else {
-                RulesVersion::V2
+            // A quarter of the ledgers are upgraded after 50 blocks, and again after 100.
+            ledger.rules = match (seed % 4, block_index) {
+                (1, ..50) => RulesVersion::V1,
+                (1, ..100) => RulesVersion::V2,
+                _ => RulesVersion::CURRENT,
             };
             model.start_block(BlockContext {
                 rules: ledger.rules,

@@ -261,7 +261,7 @@ fn measure_rebuild(
 /// Does nothing if the run was too short to seal a segment.
 fn measure_activity_index(first_segment: &[u8], record_count: u64) {
     let start = Instant::now();
-    if let Ok(index) = build_activity_index(0, record_count, first_segment) {
+    if let Ok(index) = build_activity_index(0, record_count, Default::default(), first_segment) {
         let size = index.len() as f64 / record_count as f64;
         println!(
             "activity index: {:.1?} per segment, {size:.1} bytes per record",

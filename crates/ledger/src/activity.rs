@@ -21,8 +21,8 @@ use bytes::Bytes;
 pub use collector::{ActivityCollector, build_activity_index};
 pub use feed_block::FeedBlock;
 pub(crate) use feed_block::{FeedBlockBuilder, FeedPosition};
-use heronfield_protocol::{AccountId, Amount, BankId, FormatError, Receipt, Record};
-pub use index::Activity;
+use heronfield_protocol::{AccountId, Amount, BankId, Digest, FormatError, Receipt, Record};
+pub use index::{Activity, has_activity_index};
 pub use job::PageJob;
 pub(crate) use job::ReadPosition;
 pub use merge::merge_activity_indexes;
@@ -35,6 +35,17 @@ pub trait IndexSource {
     /// Returns the part of `byte_range` that the index of `span` has, unverified, or `None` if there
     /// is no such index. A job then gives the same page more slowly.
     fn read_activity_index(&self, span: Span, byte_range: Range<usize>) -> Option<Bytes>;
+
+    /// Returns the Merkle root of the records of `span`, or `None` unless all its segments are
+    /// sealed. No index is used without it.
+    fn get_span_root(&self, _span: Span) -> Option<Digest> {
+        None
+    }
+
+    /// Returns whether the page hashes in the index file of a segment have the segment's root.
+    fn has_matching_page_table(&self, _segment_number: u64) -> bool {
+        false
+    }
 
     /// Reports that the index of `span` is damaged or outdated, and should be rebuilt.
     fn discard_activity_index(&self, span: Span);

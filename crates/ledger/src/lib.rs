@@ -14,7 +14,7 @@ mod tag_table;
 
 pub use activity::{
     Activity, ActivityCollector, FeedBlock, IndexSource, PageError, PageJob, PageSource, Span,
-    Subject, Subscriptions, build_activity_index, merge_activity_indexes,
+    Subject, Subscriptions, build_activity_index, has_activity_index, merge_activity_indexes,
 };
 pub use executor::{BlockOutput, ExecutionError, Executor, HistoryReader, RequestContent};
 pub use hash_seed::HashSeed;

@@ -68,16 +68,22 @@ impl Context {
         let archive_path = config.archive_directory.as_ref();
         let archive =
             archive_path.map(|path| Directory::new(file_system, path).with_io_size(IoSize::Small));
+        let history = Arc::new(HistoryStore::new(geometry, directory.clone()));
         Self {
             parameters: genesis.parameters,
             geometry,
             committee: committee.clone(),
             opening: genesis.build_checkpoint(committee),
-            index_files: IndexFiles::new(geometry, directory.clone(), archive.clone()),
+            index_files: IndexFiles::new(
+                geometry,
+                Arc::clone(&history),
+                directory.clone(),
+                archive.clone(),
+            ),
             activity_collector: RwLock::default(),
             archive,
             archive_status: RwLock::default(),
-            history: Arc::new(HistoryStore::new(geometry, directory.clone())),
+            history,
             directory,
             images: RwLock::default(),
             spare_images: SpareFiles::new(1),

@@ -115,7 +115,11 @@ impl OpeningWriter {
         let (mut blocks, mut records) = (Vec::new(), Vec::new());
         let (mut generated_count, mut executed_count, mut executed_bytes) = (0, 0, 0);
         let mut timestamp = Timestamp(0);
-        let mut indexer = OpeningIndexer::new(self.geometry, self.directory.clone());
+        let mut indexer = OpeningIndexer::new(
+            self.geometry,
+            Arc::clone(&self.history),
+            self.directory.clone(),
+        );
         // Each pass generates one batch, executes the previous one and writes the one before that.
         loop {
             let record_size =
@@ -124,7 +128,7 @@ impl OpeningWriter {
             let remaining_count = total_count.saturating_sub(generated_count);
             let batch_count = remaining_count.min(BATCH_TRANSFER_COUNT);
             if batch_count == 0 && blocks.is_empty() && records.is_empty() {
-                return Ok(indexer.finish_indexes(&self.history)?);
+                return Ok(indexer.finish_indexes()?);
             }
             let offsets = (0..batch_count).step_by(MAX_BLOCK_OPERATIONS);
             let generate_block = |offset: u64| {
@@ -142,7 +146,7 @@ impl OpeningWriter {
                         || {
                             let (write_result, index_result) = rayon::join(
                                 || write_records(&mut self.writer, &self.history, &records),
-                                || indexer.index_records(&self.history, &records),
+                                || indexer.index_records(&records),
                             );
                             write_result.and(index_result)
                         },

@@ -1,6 +1,6 @@
 //! Builds the activity index of a segment as its records arrive, and answers look-ups meanwhile.
 
-use heronfield_protocol::{BankId, Compact, FormatError, Record};
+use heronfield_protocol::{BankId, Compact, Digest, FormatError, Record};
 
 use super::index::{Activity, IndexWriter, Key, RUN_RECORD_COUNT};
 use super::{Span, Subject};
@@ -102,13 +102,13 @@ impl ActivityCollector {
         activity
     }
 
-    /// Encodes the index of the complete segment.
-    pub fn encode_index(&self) -> Vec<u8> {
+    /// Encodes the index of the complete segment, whose Merkle root is `root`.
+    pub fn encode_index(&self, root: Digest) -> Vec<u8> {
         let (mut accounts, mut banks) = (self.accounts.clone(), self.banks.clone());
         // A stable sort keeps the run numbers ascending.
         accounts.sort_by_key(|mention| mention.id);
         banks.sort_unstable();
-        let mut writer = IndexWriter::new(Span::from_segment(0, self.segment_number));
+        let mut writer = IndexWriter::new(Span::from_segment(0, self.segment_number), root);
         write_entries(&mut writer, false, accounts.into_iter());
         write_entries(&mut writer, true, unpack_banks(&banks));
         writer.finish_index(true)
@@ -134,10 +134,11 @@ fn write_entries(writer: &mut IndexWriter, is_bank: bool, sorted: impl Iterator<
     }
 }
 
-/// Builds the activity index from all the verified records of a sealed segment.
+/// Builds the activity index from all the verified records of a sealed segment with `root`.
 pub fn build_activity_index(
     segment_number: u64,
     segment_record_count: u64,
+    root: Digest,
     mut records: &[u8],
 ) -> Result<Vec<u8>, FormatError> {
     let mut collector = ActivityCollector::new(segment_number, segment_record_count);
@@ -148,5 +149,5 @@ pub fn build_activity_index(
             value: collector.record_count,
         });
     }
-    Ok(collector.encode_index())
+    Ok(collector.encode_index(root))
 }

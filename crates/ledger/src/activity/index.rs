@@ -12,6 +12,10 @@
 //! A look-up reads the fences and one block. The index is derived and replica-local: if it is wrong
 //! despite its checksums, so is only this replica's page.
 //!
+//! Every checksum covers the Merkle root of the span's records, so the index of another history
+//! fails them. Those of format versions 1 and 2 cover no root. Such an index of a segment is used only
+//! if [its file has that root](IndexSource::has_matching_page_table), and one of a larger span never.
+//!
 //! In an index without the *lists senders* bit, which format version 1 lacks, the entry of a bank
 //! omits its rejections and markers. Such an index serves only accounts.
 
@@ -19,7 +23,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use crc_fast::CrcAlgorithm;
-use heronfield_protocol::{AccountId, BankId, Compact, FormatError};
+use heronfield_protocol::{AccountId, BankId, Compact, Digest, FormatError};
 
 use super::{IndexSource, Span, Subject};
 
@@ -129,23 +133,41 @@ impl From<Subject> for Key {
     }
 }
 
-/// `offset` is that of `bytes` among the blocks, or `usize::MAX` for the fences.
-fn compute_checksum(span: Span, offset: usize, bytes: &[u8]) -> [u8; WORD_BYTES] {
-    let mut digest = crc_fast::Digest::new(CrcAlgorithm::Crc32Iscsi);
-    let salt = [span.level.into(), span.number, offset as u64];
-    digest.update(salt.map(u64::to_le_bytes).as_flattened());
-    digest.update(bytes);
-    (digest.finalize() as u32).to_le_bytes()
+/// What the checksums of an index cover besides its bytes.
+#[derive(Clone, Copy)]
+struct Salt {
+    span: Span,
+    /// `None` in format versions 1 and 2.
+    root: Option<Digest>,
 }
 
-fn remove_checksum(span: Span, offset: usize, mut bytes: Bytes) -> Option<Bytes> {
-    let checksum = bytes.split_off(bytes.len().checked_sub(WORD_BYTES)?);
-    (*checksum == compute_checksum(span, offset, &bytes)).then_some(bytes)
+impl Salt {
+    /// `offset` is that of `bytes` among the blocks, or `usize::MAX` for the fences.
+    fn compute_checksum(self, offset: usize, bytes: &[u8]) -> [u8; WORD_BYTES] {
+        let mut digest = crc_fast::Digest::new(CrcAlgorithm::Crc32Iscsi);
+        let position = [self.span.level.into(), self.span.number, offset as u64];
+        digest.update(position.map(u64::to_le_bytes).as_flattened());
+        if let Some(root) = self.root {
+            digest.update(&root.0);
+        }
+        digest.update(bytes);
+        (digest.finalize() as u32).to_le_bytes()
+    }
+
+    fn remove_checksum(self, offset: usize, mut bytes: Bytes) -> Option<Bytes> {
+        let checksum = bytes.split_off(bytes.len().checked_sub(WORD_BYTES)?);
+        (*checksum == self.compute_checksum(offset, &bytes)).then_some(bytes)
+    }
+}
+
+/// Returns whether `span` has an index of this history, judging by its fences.
+pub fn has_activity_index(source: &impl IndexSource, span: Span) -> bool {
+    IndexCursor::open_span(source, span).is_some()
 }
 
 /// Encodes the index of a span from entries in ascending order.
 pub(super) struct IndexWriter {
-    span: Span,
+    salt: Salt,
     fences: Vec<u8>,
     blocks: Vec<u8>,
     block_start: usize,
@@ -153,9 +175,13 @@ pub(super) struct IndexWriter {
 }
 
 impl IndexWriter {
-    pub fn new(span: Span) -> Self {
+    /// `root` is the Merkle root of the records of `span`.
+    pub fn new(span: Span, root: Digest) -> Self {
         Self {
-            span,
+            salt: Salt {
+                span,
+                root: Some(root),
+            },
             fences: Vec::new(),
             blocks: Vec::new(),
             block_start: 0,
@@ -176,14 +202,14 @@ impl IndexWriter {
             self.previous_key = key;
         }
         (key.id - self.previous_key.id).encode_into(&mut self.blocks);
-        activity.encode_entry(self.span.level, key.is_bank, &mut self.blocks);
+        activity.encode_entry(self.salt.span.level, key.is_bank, &mut self.blocks);
         self.previous_key = key;
     }
 
     fn finish_block(&mut self) {
         let entries = &self.blocks[self.block_start..];
         if !entries.is_empty() {
-            let checksum = compute_checksum(self.span, self.block_start, entries);
+            let checksum = self.salt.compute_checksum(self.block_start, entries);
             self.blocks.extend(checksum);
             self.block_start = self.blocks.len();
             self.fences.extend((self.block_start as u32).to_le_bytes());
@@ -196,16 +222,16 @@ impl IndexWriter {
         let block_count = (self.fences.len() / FENCE_BYTES) as u32;
         let first_word = block_count | if has_senders { SENDERS_BIT } else { 0 };
         let header = [&first_word.to_le_bytes(), &self.fences[..]].concat();
-        let checksum = compute_checksum(self.span, usize::MAX, &header);
+        let checksum = self.salt.compute_checksum(usize::MAX, &header);
         [&header[..], &checksum, &self.blocks].concat()
     }
 }
 
-/// A position in the index of a span. Its methods return `None` if the index is absent or damaged,
-/// and report damage to the source.
+/// A position in the index of a span. Its methods return `None` if the index is absent, damaged or
+/// of another history, and report damage to the source.
 pub(super) struct IndexCursor<'a, S> {
     source: &'a S,
-    span: Span,
+    salt: Salt,
     fences: Bytes,
     next_block_index: usize,
     block: Bytes,
@@ -221,6 +247,7 @@ pub(super) struct IndexCursor<'a, S> {
 impl<'a, S: IndexSource> IndexCursor<'a, S> {
     /// Reads the fences. The cursor is before the first entry.
     pub fn open_span(source: &'a S, span: Span) -> Option<Self> {
+        let root = source.get_span_root(span)?;
         let prefix = source.read_activity_index(span, 0..FIRST_READ_BYTES)?;
         let first_word = u32::from_le_bytes(*report_damage(source, span, prefix.first_chunk())?);
         let read_fences = || {
@@ -230,12 +257,21 @@ impl<'a, S: IndexSource> IndexCursor<'a, S> {
                 true => prefix.slice(..length),
                 false => source.read_activity_index(span, 0..length)?,
             };
-            Some(remove_checksum(span, usize::MAX, header)?.slice(WORD_BYTES..))
+            [Some(root), None].into_iter().find_map(|root| {
+                let salt = Salt { span, root };
+                Some((salt, salt.remove_checksum(usize::MAX, header.clone())?))
+            })
         };
+        let (salt, header) = report_damage(source, span, read_fences())?;
+        // The file of a larger span stays until it is replaced, because in format version 1 it is
+        // the only evidence of pruned segments.
+        if salt.root.is_none() && (span.level > 0 || !source.has_matching_page_table(span.number)) {
+            return None;
+        }
         Some(Self {
             source,
-            span,
-            fences: report_damage(source, span, read_fences())?,
+            salt,
+            fences: header.slice(WORD_BYTES..),
             next_block_index: 0,
             block: Bytes::new(),
             offset_in_block: 0,
@@ -264,7 +300,7 @@ impl<'a, S: IndexSource> IndexCursor<'a, S> {
     #[inline]
     pub fn read_entry(&mut self) -> Option<bool> {
         let result = self.decode_next_entry();
-        report_damage(self.source, self.span, result)
+        report_damage(self.source, self.salt.span, result)
     }
 
     #[inline]
@@ -278,7 +314,7 @@ impl<'a, S: IndexSource> IndexCursor<'a, S> {
         let input = &mut &self.block[self.offset_in_block..];
         self.key.id = self.key.id.wrapping_add(u64::decode_from(input).ok()?);
         (self.activity)
-            .decode_entry(self.span.level, self.key.is_bank, input)
+            .decode_entry(self.salt.span.level, self.key.is_bank, input)
             .ok()?;
         self.offset_in_block = self.block.len() - input.len();
         Some(true)
@@ -291,8 +327,10 @@ impl<'a, S: IndexSource> IndexCursor<'a, S> {
         let (key, end) = decode_fence(&fences[self.next_block_index]);
         let header_length = self.fences.len() + 2 * WORD_BYTES;
         let byte_range: Range<usize> = header_length + start..header_length + end;
-        let bytes = self.source.read_activity_index(self.span, byte_range)?;
-        self.block = remove_checksum(self.span, start, bytes)?;
+        let bytes = self
+            .source
+            .read_activity_index(self.salt.span, byte_range)?;
+        self.block = self.salt.remove_checksum(start, bytes)?;
         (self.key, self.offset_in_block) = (key, 0);
         self.next_block_index += 1;
         Some(())

@@ -15,7 +15,8 @@ pub fn merge_activity_indexes(source: &impl IndexSource, span: Span) -> Option<V
             cursors.push((1_u16 << child_index, cursor));
         }
     }
-    let (mut writer, mut activity) = (IndexWriter::new(span), Activity::default());
+    let mut writer = IndexWriter::new(span, source.get_span_root(span)?);
+    let mut activity = Activity::default();
     while let Some(key) = cursors.iter().map(|(_, cursor)| cursor.key).min() {
         activity.clear_entries();
         for index in (0..cursors.len()).rev() {

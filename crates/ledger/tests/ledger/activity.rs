@@ -40,7 +40,8 @@ impl TestSource {
         let collected = open_records[..open_records.len() / 2].concat();
         collector.append_records(&mut &collected[..]).unwrap();
         let indexes = (0..).zip(segments).map(|(number, segment)| {
-            let index = build_activity_index(number, segment_record_count, &segment.concat());
+            let root = Digest::compute_encoded("test/span", &segment);
+            let index = build_activity_index(number, segment_record_count, root, &segment.concat());
             (Span { level: 0, number }, index.unwrap())
         });
         let mut source = Self {
@@ -77,6 +78,19 @@ impl IndexSource for TestSource {
         Some(Bytes::copy_from_slice(
             &index[start.min(index.len())..end.min(index.len())],
         ))
+    }
+
+    fn get_span_root(&self, span: Span) -> Option<Digest> {
+        let Range { start, end } = span.get_segment_numbers();
+        let [start, end] = [start, end].map(|number| (number * self.segment_record_count) as usize);
+        Some(Digest::compute_encoded(
+            "test/span",
+            &self.records.get(start..end)?,
+        ))
+    }
+
+    fn has_matching_page_table(&self, _segment_number: u64) -> bool {
+        true
     }
 
     fn discard_activity_index(&self, _span: Span) {

@@ -2,26 +2,33 @@
 //! and that of a larger span is only an activity index.
 //!
 //! The page table spares a full scan before a verified read of an archived segment. It is checked
-//! against the segment's root, and an activity index has its own checksums. A missing or damaged
-//! file is rebuilt. An index lies in the directory of its last segment.
+//! against the segment's root, and the checksums of an activity index cover the root of its span. A
+//! missing, damaged or foreign file is rebuilt.
+//!
+//! An index lies in the directory of its last segment.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
-use heronfield_ledger::{IndexSource, Span, build_activity_index, merge_activity_indexes};
-use heronfield_protocol::Digest;
+use heronfield_ledger::{
+    IndexSource, Span, build_activity_index, has_activity_index, merge_activity_indexes,
+};
+use heronfield_protocol::{Digest, merkle};
 use heronfield_storage::IoError;
 use parking_lot::Mutex;
 
 use crate::directory::{Directory, StateFile};
-use crate::history::{Geometry, Segment, SegmentIndex, SegmentTarget};
+use crate::history::{Geometry, HistoryStore, Segment, SegmentIndex, SegmentTarget};
 
 /// The index files in a state directory and its archive, shared by the index and query stages.
 #[derive(Debug)]
 pub struct IndexFiles {
     geometry: Geometry,
+    /// Has the roots to which the indexes are bound.
+    history: Arc<HistoryStore>,
     /// The state directory, then any archive. Files move only in that direction, so a search in
     /// this order misses none.
     directories: Vec<Directory>,
@@ -36,9 +43,15 @@ pub struct IndexFiles {
 
 impl IndexFiles {
     /// Performs no I/O.
-    pub fn new(geometry: Geometry, directory: Directory, archive: Option<Directory>) -> Self {
+    pub fn new(
+        geometry: Geometry,
+        history: Arc<HistoryStore>,
+        directory: Directory,
+        archive: Option<Directory>,
+    ) -> Self {
         Self {
             geometry,
+            history,
             directories: [directory].into_iter().chain(archive).collect(),
             write_lock: Mutex::default(),
             has_missing_index: AtomicBool::default(),
@@ -82,9 +95,9 @@ impl IndexFiles {
         self.directories.iter().filter(has_file).find_map(read)
     }
 
-    /// Returns whether `span` has an index file.
+    /// Returns whether `span` has an index file of this history.
     pub fn has_index(&self, span: Span) -> bool {
-        (self.read_existing(StateFile::Index(span), |_| Some(()))).is_some()
+        has_activity_index(self, span)
     }
 
     /// Stores the `activity` index of segment `number` with the page table of `pages`.
@@ -111,7 +124,8 @@ impl IndexFiles {
     /// Indexes a sealed segment from its file. Returns `None` if no directory holds it intact.
     pub fn build_segment_index(&self, target: SegmentTarget) -> Option<SegmentIndex> {
         let Segment { bytes, index } = self.read_intact_segment(target)?;
-        let activity = build_activity_index(target.number, target.record_count, &bytes).ok()?;
+        let activity =
+            build_activity_index(target.number, target.record_count, target.root, &bytes).ok()?;
         self.write_segment_index(target.number, &index, &activity);
         Some(index)
     }
@@ -127,6 +141,7 @@ impl IndexFiles {
     fn write_index(&self, span: Span, contents: &[u8]) {
         let _guard = self.write_lock.lock();
         if !self.has_index(span) {
+            self.remove_index(span);
             let last_segment = StateFile::Segment(span.get_segment_numbers().end - 1);
             self.read_existing(last_segment, |directory| {
                 self.store_error(
@@ -143,9 +158,16 @@ impl IndexFiles {
         (self.directories.get(1)).is_some_and(|archive| archive.is_removal(error))
     }
 
+    fn remove_index(&self, span: Span) {
+        for directory in &self.directories {
+            self.store_error(directory.remove_file(StateFile::Index(span)));
+        }
+    }
+
+    /// An operator may remove an index or its temporary file at any time.
     fn store_error(&self, result: Result<(), IoError>) {
         if let Err(error) = result
-            && !self.is_archive_removal(&error)
+            && !error.is_not_found()
         {
             *self.fatal_error.lock() = Some(error);
         }
@@ -186,10 +208,19 @@ impl IndexSource for IndexFiles {
         self.read_bytes(span, range)
     }
 
+    fn get_span_root(&self, span: Span) -> Option<Digest> {
+        let Range { start, end } = span.get_segment_numbers();
+        let roots = (self.history).get_sealed_roots(start as usize..end as usize)?;
+        Some(merkle::compute_root(&roots))
+    }
+
+    fn has_matching_page_table(&self, number: u64) -> bool {
+        let root = self.get_span_root(Span::from_segment(0, number));
+        root.is_some_and(|root| self.read_page_table(number, root).is_some())
+    }
+
     fn discard_activity_index(&self, span: Span) {
-        for directory in &self.directories {
-            self.store_error(directory.remove_file(StateFile::Index(span)));
-        }
+        self.remove_index(span);
         self.report_missing_index();
     }
 }

@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use heronfield_ledger::{Activity, IndexSource, PageSource, Span, Subject};
-use heronfield_protocol::Receipt;
+use heronfield_protocol::{Digest, Receipt};
 use rayon::iter::{IntoParallelRefIterator, ParallelIterator};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
@@ -55,6 +55,14 @@ impl HistorySource {
 impl IndexSource for HistorySource {
     fn read_activity_index(&self, span: Span, byte_range: Range<usize>) -> Option<Bytes> {
         (self.context.index_files).read_activity_index(span, byte_range)
+    }
+
+    fn get_span_root(&self, span: Span) -> Option<Digest> {
+        self.context.index_files.get_span_root(span)
+    }
+
+    fn has_matching_page_table(&self, number: u64) -> bool {
+        self.context.index_files.has_matching_page_table(number)
     }
 
     fn discard_activity_index(&self, span: Span) {

@@ -2,7 +2,8 @@
 //!
 //! A collector follows the newest records from memory, so a query scans only the last few, and a
 //! segment is indexed without being read again. Whatever it missed, and the larger spans, form a
-//! backlog that is worked off at a limited rate.
+//! backlog that is worked off at a limited rate. So does every file that has not been checked since the
+//! state was loaded, because it may describe another history.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -30,6 +31,10 @@ const MAX_SERVING_SLOWDOWN: usize = 8;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The growth of the history is measured over this time.
 const GROWTH_INTERVAL: Duration = Duration::from_secs(1);
+/// The files are listed this often, to find deleted indexes.
+const MIN_LISTING_INTERVAL: Duration = Duration::from_secs(5);
+/// A large archive is listed less often.
+const LISTING_INTERVAL_PER_FILE: Duration = Duration::from_millis(1);
 
 /// See the module documentation.
 pub struct IndexStage {
@@ -44,7 +49,9 @@ struct Indexer {
     pacer: Pacer,
     /// The levels and numbers of spans that may lack an index: children first, then the newest.
     backlog: BTreeSet<(u32, Reverse<u64>)>,
-    is_listed: bool,
+    /// The spans whose index has been built or found to be of this history.
+    checked_spans: BTreeSet<Span>,
+    next_listing: Duration,
     /// When the certified `history_bytes` were last sampled, and their value.
     growth_sample: Option<(Duration, u64)>,
     /// Whether the history grows faster than the indexing rate. Execution then needs the machine.
@@ -70,12 +77,12 @@ impl Indexer {
         if self.is_paused {
             // A collector that stays behind would hide the index that a query builds.
             *context.activity_collector.write() = None;
-            self.is_listed = false;
+            self.next_listing = now;
             return Ok(());
         }
         let sealed_count = context.geometry.get_segment_number(summary.record_count);
-        if context.index_files.take_missing_index_flag() || !self.is_listed {
-            self.list_backlog(context, sealed_count)?;
+        if context.index_files.take_missing_index_flag() || now >= self.next_listing {
+            self.list_backlog(context, sealed_count, now)?;
         }
         if self.collect_records(context, summary.record_count)? {
             self.next_poll = now;
@@ -94,18 +101,25 @@ impl Indexer {
         }
     }
 
-    fn list_backlog(&mut self, context: &Context, sealed_count: u64) -> Result<(), StateError> {
+    fn list_backlog(
+        &mut self,
+        context: &Context,
+        sealed_count: u64,
+        now: Duration,
+    ) -> Result<(), StateError> {
         let files = BTreeSet::from_iter(context.index_files.list_files()?);
+        (self.checked_spans).retain(|&span| files.contains(&StateFile::Index(span)));
         for file in &files {
             let span = match *file {
                 StateFile::Segment(number) => Some(Span::from_segment(0, number)),
                 StateFile::Index(span) => span.get_parent(),
                 _ => None,
             };
-            let span = span.filter(|&span| !files.contains(&StateFile::Index(span)));
+            let span = span.filter(|span| !self.checked_spans.contains(span));
             self.add_to_backlog(span, sealed_count);
         }
-        self.is_listed = true;
+        let interval = LISTING_INTERVAL_PER_FILE * files.len() as u32;
+        self.next_listing = now + interval.max(MIN_LISTING_INTERVAL);
         Ok(())
     }
 
@@ -141,7 +155,8 @@ impl Indexer {
         let pages = (context.history).get_covering_segment(number, geometry.get_segment_size());
         if is_collected && let Ok(pages) = pages {
             let collector = context.activity_collector.read();
-            let activity = collector.as_ref().expect("it was set above").encode_index();
+            let collector = collector.as_ref().expect("it was set above");
+            let activity = collector.encode_index(pages.compute_root());
             (context.index_files).write_segment_index(number, &pages, &activity);
         }
         // The backlog passes over a segment that has its index, and goes on to the parent.
@@ -152,7 +167,7 @@ impl Indexer {
         Ok(number < open_number)
     }
 
-    /// A span that cannot be indexed is left until its last missing child is, or a query needs it.
+    /// A span that cannot be indexed is left until its last missing child is, or the next listing.
     fn index_next_span(&mut self, context: &Context, summary: &StateSummary, now: Duration) {
         let Some((level, Reverse(number))) = self.backlog.pop_first() else {
             return;
@@ -167,6 +182,7 @@ impl Indexer {
         } else {
             files.build_span_index(span)
         };
+        self.checked_spans.extend(cost_bytes.map(|_| span));
         let sealed_count = context.geometry.get_segment_number(summary.record_count);
         self.add_to_backlog(cost_bytes.and(span.get_parent()), sealed_count);
         let cost_bytes = MIN_COST_BYTES.max(cost_bytes.unwrap_or(0));

@@ -3,6 +3,7 @@
 mod archive;
 mod cluster;
 mod damage;
+mod indexes;
 mod offline;
 mod power_loss;
 mod query;

@@ -234,7 +234,8 @@ impl Refill {
             .remove_file(StateFile::PartialSegment(number))?;
         files.damaged_segments.lock().remove(&number);
         if self.context.config.index_bytes_per_second > 0
-            && let Ok(activity) = build_activity_index(number, target.record_count, &segment.bytes)
+            && let Ok(activity) =
+                build_activity_index(number, target.record_count, target.root, &segment.bytes)
         {
             files.write_segment_index(number, &segment.index, &activity);
         }

@@ -51,7 +51,7 @@ impl Feeds {
         let (end_index, mut tasks) = (watch::Sender::new(u64::MAX), JoinSet::new());
         runtime.block_on(async {
             let mut openings = JoinSet::from_iter(clients.iter().map(|client| {
-                let (mut feed, bank_id) = (client.open_feed(None), client.get_bank_id());
+                let (mut feed, bank_id) = (client.open_live_feed(None), client.get_bank_id());
                 async move { feed.read_page().await.map(|_| (feed, bank_id)) }
             }));
             while let Some(opening) = openings.join_next().await {

@@ -2,29 +2,27 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures_channel::oneshot;
-use futures_timer::Delay;
-use heronfield_protocol::{
-    BankId, Committee, Genesis, Operation, ReplicaIndex, ResultCode, Timestamp,
-};
+use heronfield_protocol::{BankId, Committee, Genesis, Operation, ReplicaIndex, Timestamp};
+use parking_lot::Mutex;
 
 use crate::network_thread::{Command, SharedSession};
-use crate::query::QueryCommand;
-use crate::{BankConfig, CallResult, ClientError, ClientPool, ConfigError, Limits, OutcomeUnknown};
-
-/// [`Client::execute_batch`] submits this many operations at a time, which always fit in a request.
-pub(crate) const CHUNK_OPERATION_COUNT: usize = 32;
-/// The time until an operation that was answered `throttled` is sent again.
-pub(crate) const THROTTLE_DELAY: Duration = Duration::from_millis(50);
+use crate::query::{QueryCommand, QueryLimiter, RenewalTimer};
+use crate::session::Batchable;
+use crate::{BankConfig, CallResult, ClientPool, ConfigError, Limits, OutcomeUnknown};
 
 /// One bank's connections to every replica. Clones share them, and the last one closes them.
 ///
 /// Concurrent calls are batched into signed requests automatically and are not ordered among
 /// themselves. The futures work on any executor.
 #[derive(Clone)]
-pub struct Client(Arc<ClientState>);
+pub struct Client {
+    state: Arc<ClientState>,
+    /// When the timeout started that all calls of this handle share, by the pool's clock.
+    started_at: Option<Duration>,
+}
 
 struct ClientState {
     pool: ClientPool,
@@ -33,6 +31,8 @@ struct ClientState {
     bank_id: BankId,
     time_zone: Option<String>,
     limits: Limits,
+    subscription_timer: Mutex<RenewalTimer>,
+    query_limiter: QueryLimiter,
 }
 
 impl Drop for ClientState {
@@ -51,14 +51,20 @@ impl Client {
         config: &BankConfig,
         limits: Limits,
     ) -> Self {
-        Self(Arc::new(ClientState {
+        let state = Arc::new(ClientState {
             pool,
             client_index,
             shared,
             bank_id: config.bank_id,
             time_zone: config.time_zone.clone(),
             limits,
-        }))
+            subscription_timer: Mutex::default(),
+            query_limiter: QueryLimiter::default(),
+        });
+        Self {
+            state,
+            started_at: None,
+        }
     }
 
     /// Creates a client with its own network thread and the default [`Limits`]. It dials in the
@@ -73,56 +79,37 @@ impl Client {
             .connect_bank(config, limits)
     }
 
-    /// Executes one operation. Dropping the future does not withdraw it.
-    pub async fn execute_operation(&self, operation: Operation<'_>) -> CallResult {
-        self.execute_batch(&[operation]).await.remove(0)
-    }
-
-    /// Executes any number of independent operations and returns their results in the same order.
-    ///
-    /// Operations that exceed the bank's budget of history reads are sent again until the timeout.
-    /// Operations beyond [`Limits::max_queued_bytes`] are not sent.
-    ///
-    /// A UUIDv7 that has left the ledger's state is `too_old`, even under a `created_at` up to seven
-    /// days after its own time. Any other id is then a new write under a later `created_at`.
-    pub async fn execute_batch(&self, operations: &[Operation<'_>]) -> Vec<CallResult> {
-        let started_at = Instant::now();
-        let mut results = self.execute_once(operations).await;
-        loop {
-            let is_throttled = |&index: &usize| matches!(results[index], Err(error) if error.get_result_code() == Some(ResultCode::Throttled));
-            let indexes = Vec::from_iter((0..results.len()).filter(is_throttled));
-            if indexes.is_empty() || started_at.elapsed() >= self.0.limits.timeout {
-                return results;
-            }
-            Delay::new(THROTTLE_DELAY).await;
-            let throttled = Vec::from_iter(indexes.iter().map(|&index| operations[index].clone()));
-            for (index, result) in indexes.into_iter().zip(self.execute_once(&throttled).await) {
-                // The first attempt was sent, so the call as a whole cannot be "not sent".
-                if !matches!(result, Err(ClientError::NotSent(_))) {
-                    results[index] = result;
-                }
-            }
+    /// Returns a handle whose calls all end within one [`Limits::timeout`] from now, or by the end of
+    /// the timeout that this handle already shares. Use it for the steps of one larger call.
+    pub fn with_shared_timeout(&self) -> Self {
+        Self {
+            started_at: Some(self.get_start_time()),
+            ..self.clone()
         }
     }
 
-    /// Submits each `chunk_length` of `operations` together.
-    pub(crate) async fn execute_chunks(
+    /// Returns the timeout of a call that starts now.
+    pub fn get_remaining_time(&self) -> Duration {
+        let (timeout, now) = (self.state.limits.timeout, self.state.pool.read_clock());
+        (self.started_at.unwrap_or(now) + timeout).saturating_sub(now)
+    }
+
+    fn get_start_time(&self) -> Duration {
+        (self.started_at).unwrap_or_else(|| self.state.pool.read_clock())
+    }
+
+    /// Like [`Self::submit_with_deadline`], with a future instead of a callback.
+    pub fn execute_submission(
         &self,
         operations: &[Operation<'_>],
-        chunk_length: usize,
-    ) -> Vec<CallResult> {
-        let mut receivers = Vec::new();
-        for chunk in operations.chunks(chunk_length) {
-            let (sender, receiver) = oneshot::channel();
-            self.submit_operations(chunk, move |results| drop(sender.send(results.to_vec())));
-            receivers.push((receiver, chunk.len()));
-        }
-        let mut results = Vec::with_capacity(operations.len());
-        for (receiver, operation_count) in receivers {
-            let build_errors = |_| vec![Err(OutcomeUnknown::Closed.into()); operation_count];
-            results.extend(receiver.await.unwrap_or_else(build_errors));
-        }
-        results
+        deadline: Option<Timestamp>,
+    ) -> impl Future<Output = Vec<CallResult>> + Send + use<> {
+        let ((sender, receiver), operation_count) = (oneshot::channel(), operations.len());
+        self.submit_with_deadline(operations, deadline, move |results| {
+            drop(sender.send(results.to_vec()))
+        });
+        let build_errors = move |_| vec![Err(OutcomeUnknown::Closed.into()); operation_count];
+        async move { receiver.await.unwrap_or_else(build_errors) }
     }
 
     /// Queues `operations`, which execute consecutively and in order within one request, and
@@ -160,12 +147,16 @@ impl Client {
             client_index,
             shared,
             ..
-        } = &*self.0;
-        let (callback, now) = (Box::new(callback), pool.read_clock());
-        let result = shared
-            .queue
-            .lock()
-            .push_submission(operations, deadline, callback, now);
+        } = &*self.state;
+        let callback = Box::new(callback);
+        let can_share_request = Operation::can_share_request(operations);
+        let result = shared.queue.lock().push_submission(
+            operations,
+            can_share_request,
+            deadline,
+            callback,
+            self.get_start_time(),
+        );
         match result {
             Ok(false) => {}
             Ok(true) => pool.send_command(
@@ -179,8 +170,8 @@ impl Client {
     }
 
     pub(crate) fn send_query_command(&self, command: QueryCommand) {
-        let client_index = self.0.client_index;
-        self.0.pool.send_command(
+        let client_index = self.state.client_index;
+        self.state.pool.send_command(
             client_index,
             Command::Query {
                 client_index,
@@ -189,40 +180,53 @@ impl Client {
         );
     }
 
+    pub(crate) fn get_subscription_timer(&self) -> &Mutex<RenewalTimer> {
+        &self.state.subscription_timer
+    }
+
+    pub(crate) fn get_query_limiter(&self) -> &QueryLimiter {
+        &self.state.query_limiter
+    }
+
+    /// Returns the highest sequence of any outcome so far.
+    pub(crate) fn get_max_sequence(&self) -> u64 {
+        self.state.shared.max_sequence.load(Ordering::Relaxed)
+    }
+
     /// Returns the timeout and the queue size.
     pub fn get_limits(&self) -> Limits {
-        self.0.limits
+        self.state.limits
     }
 
     /// Returns the bank that this client acts for.
     pub fn get_bank_id(&self) -> BankId {
-        self.0.bank_id
+        self.state.bank_id
     }
 
     /// Returns [`BankConfig::time_zone`].
     pub fn get_configured_time_zone(&self) -> Option<&str> {
-        self.0.time_zone.as_deref()
+        self.state.time_zone.as_deref()
     }
 
     /// Returns the genesis file of the cluster.
     pub fn get_genesis(&self) -> &Genesis {
-        self.0.pool.get_genesis()
+        self.state.pool.get_genesis()
     }
 
     /// Returns the replica set of the cluster, which verifies receipts.
     pub fn get_committee(&self) -> &Committee {
-        self.0.pool.get_committee()
+        self.state.pool.get_committee()
     }
 
     /// Returns how many replicas are connected now.
     pub fn get_connected_count(&self) -> usize {
-        let errors = self.0.shared.connection_errors.lock();
+        let errors = self.state.shared.connection_errors.lock();
         errors.iter().filter(|error| error.is_none()).count()
     }
 
     /// Returns each replica that is not connected now, with the reason.
     pub fn list_connection_errors(&self) -> Vec<(ReplicaIndex, String)> {
-        let errors = self.0.shared.connection_errors.lock();
+        let errors = self.state.shared.connection_errors.lock();
         (0..)
             .zip(errors.iter())
             .filter_map(|(index, error)| Some((ReplicaIndex(index), error.clone()?)))
@@ -231,6 +235,6 @@ impl Client {
 
     /// Returns how many requests this client has signed.
     pub fn get_request_count(&self) -> u64 {
-        self.0.shared.request_count.load(Ordering::Relaxed)
+        self.state.shared.request_count.load(Ordering::Relaxed)
     }
 }

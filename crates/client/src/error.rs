@@ -20,6 +20,14 @@ pub enum ClientError {
 }
 
 impl ClientError {
+    /// Returns this error for an operation that an earlier request of the same call has carried.
+    pub fn mark_as_sent(self) -> Self {
+        match self {
+            Self::NotSent(reason) => OutcomeUnknown::Interrupted(reason).into(),
+            unknown => unknown,
+        }
+    }
+
     /// Returns the ledger's result, if the error is an indeterminate one.
     pub fn get_result_code(self) -> Option<ResultCode> {
         match self {
@@ -52,6 +60,12 @@ pub enum NotSent {
     /// The timeout passed while the call waited for the in-flight window.
     #[error("the in-flight window stayed full for {0:?}")]
     Timeout(Duration),
+    /// The call cannot execute one of its operations as specified, and so sent none.
+    #[error("this call does not accept the operation at index={index}; use submit_operations")]
+    UnsupportedOperation {
+        /// The index of that operation.
+        index: usize,
+    },
     /// The client was shut down.
     #[error("the client is closed")]
     Closed,
@@ -77,6 +91,14 @@ pub enum OutcomeUnknown {
     /// `unauthorized`, which says nothing about another attempt with the same id.
     #[error("the ledger answered {0}, which says nothing about another attempt with this id")]
     Indeterminate(ResultCode),
+    /// An earlier attempt was sent, or the ledger answered it provisionally, and the request that
+    /// would have completed the call was not sent.
+    #[error("a later request of this call was not sent: {0}")]
+    Interrupted(NotSent),
+    /// The operations executed again after a lost reply, so this read did not see the state at its
+    /// position among their writes.
+    #[error("the read executed again after the writes of its submission; send it separately")]
+    ReorderedRead,
     /// The replicas agree on a reply that this version cannot decode.
     #[error("the reply does not match the request; the SDK and the replicas may differ in version")]
     MalformedReply,

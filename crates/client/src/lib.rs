@@ -29,6 +29,7 @@
 //! [`ClientPool`] shares network threads among many banks. [`Session`] is the same logic without
 //! I/O, for simulation or another runtime.
 
+mod batch;
 mod client;
 mod config;
 mod error;
@@ -37,6 +38,7 @@ mod pool;
 mod query;
 mod redated_ids;
 pub mod session;
+mod timeout;
 mod write_id;
 
 pub use client::Client;

@@ -37,6 +37,8 @@ pub(crate) type Callback = Box<dyn FnOnce(&[CallResult]) + Send>;
 pub(crate) struct SharedSession {
     pub queue: Arc<Mutex<BatchQueue<Callback>>>,
     pub request_count: AtomicU64,
+    /// The highest sequence of any outcome that a caller has received.
+    pub max_sequence: AtomicU64,
     /// Why each replica is not connected.
     pub connection_errors: Mutex<Vec<Option<String>>>,
 }
@@ -138,7 +140,12 @@ impl NetworkThread {
                 }
                 Action::Complete(completion) => {
                     self.base_latency = client.session.get_base_latency();
-                    completion.deliver_results(|callback, results| callback(results))
+                    completion.deliver_results(|callback, results| {
+                        let sequences = results.iter().flatten().map(|outcome| outcome.sequence);
+                        (client.shared.max_sequence)
+                            .fetch_max(sequences.max().unwrap_or(0), Ordering::Relaxed);
+                        callback(results)
+                    })
                 }
             }
         }

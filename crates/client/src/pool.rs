@@ -76,7 +76,10 @@ impl ClientPool {
     /// Creates a client and starts to dial every replica. It accepts calls at once.
     /// `config.genesis_file` is not read: the pool's genesis applies.
     pub fn connect_bank(&self, config: &BankConfig, limits: Limits) -> Result<Client, ConfigError> {
-        let key = SigningKey::read_file(&config.key_file)?;
+        let (key, limits) = (
+            SigningKey::read_file(&config.key_file)?,
+            limits.clamp_timeout(),
+        );
         let session_id = SessionId(rand::random());
         let replicas = self.build_dial_options(config, &key, session_id)?;
         let session = Box::new(Session::new(
@@ -89,6 +92,7 @@ impl ClientPool {
         let shared = Arc::new(SharedSession {
             queue: session.share_queue(),
             request_count: 0.into(),
+            max_sequence: 0.into(),
             connection_errors: Mutex::new(vec![
                 Some("not connected yet".to_owned());
                 replicas.len()

@@ -8,7 +8,6 @@ use std::time::{Duration, Instant};
 
 use heronfield_protocol::{Command, Operation, OperationId, ResultCode, Timestamp};
 
-use crate::client::CHUNK_OPERATION_COUNT;
 use crate::{CallResult, Client, ClientError, OutcomeUnknown, WriteId};
 
 /// An id that is older than this at its `created_at` is not checked. One in 64 random 128-bit ids
@@ -47,8 +46,12 @@ impl Client {
         let redated = Vec::from_iter(operations.iter().enumerate().filter_map(
             |(index, operation)| Some((index, find_earlier_identity(operation, max_id_time)?)),
         ));
-        if redated.is_empty() {
-            return self.execute_chunks(operations, CHUNK_OPERATION_COUNT).await;
+        if redated.is_empty()
+            || operations
+                .iter()
+                .any(|operation| crate::session::get_dependent_count(operation) > 0)
+        {
+            return self.execute_submission(operations, None).await;
         }
         let results = self.answer_used_ids(operations, redated).await;
         let unanswered = Vec::from_iter(
@@ -56,10 +59,7 @@ impl Client {
                 .filter(|(_, result)| result.is_none())
                 .map(|(operation, _)| operation.clone()),
         );
-        let mut new_results = self
-            .execute_chunks(&unanswered, CHUNK_OPERATION_COUNT)
-            .await
-            .into_iter();
+        let mut new_results = self.execute_submission(&unanswered, None).await.into_iter();
         Vec::from_iter(
             (results.into_iter()).filter_map(|result| result.or_else(|| new_results.next())),
         )
@@ -74,7 +74,7 @@ impl Client {
         let probes = (redated.iter())
             .flat_map(|&(index, identity)| build_probe(identity, &operations[index]));
         let probes = Vec::from_iter(probes);
-        let answers = self.execute_chunks(&probes, PROBE_LENGTH).await;
+        let answers = self.execute_submission(&probes, None).await;
         let is_absent = |answer: &CallResult| matches!(answer, Ok(outcome) if outcome.result == ResultCode::NotFound);
         let mut results = vec![None; operations.len()];
         for (&(index, _), [requirement, write, lookup]) in redated.iter().zip(answers.as_chunks().0)

@@ -3,7 +3,8 @@
 mod mock_cluster;
 
 use std::sync::mpsc;
-use std::time::Duration;
+use std::task::{Context, Waker};
+use std::time::{Duration, Instant};
 
 use futures_executor::block_on;
 use heronfield_client::{
@@ -226,4 +227,65 @@ fn report_unavailable_history_while_possible_holders_are_down() {
             timeout
         })
     );
+}
+
+fn connect_with_timeout(cluster: &MockCluster, timeout: Duration) -> Client {
+    let limits = Limits {
+        timeout,
+        ..Limits::default()
+    };
+    Client::connect_with_limits(&cluster.config, limits).unwrap()
+}
+
+#[test]
+fn accept_the_maximum_timeout() {
+    let cluster = MockCluster::start_replicas([Honest; 7]);
+    let client = connect_with_timeout(&cluster, Duration::MAX);
+    let page = block_on(client.open_feed(Some(4)).read_page()).unwrap();
+    assert_eq!((page.start_index, page.end_index), (4, 10));
+    assert_reads_succeed(&client, 1);
+}
+
+#[test]
+fn end_the_retries_of_a_call_within_its_timeout() {
+    let (timeout, throttled_duration) = (Duration::from_secs(5), Duration::from_secs(4));
+    let cluster = MockCluster::start_replicas([ThrottlesFor(throttled_duration); 7]);
+    let (client, started_at) = (connect_with_timeout(&cluster, timeout), Instant::now());
+    assert!(block_on(client.execute_operation(READ)).is_err());
+    // A retry with a timeout of its own would end after 9 s.
+    assert!(started_at.elapsed() < Duration::from_millis(8500));
+}
+
+/// Starts 1,000 calls of `start_query`, and returns how many queries the replicas have then received.
+fn count_queries(start_query: impl AsyncFn(&Client)) -> usize {
+    let cluster = MockCluster::start_replicas([IgnoresQueries; 7]);
+    let client = connect_with_timeout(&cluster, Duration::from_secs(600));
+    assert_reads_succeed(&client, 1);
+    let mut calls = Vec::from_iter((0..1000).map(|_| Box::pin(start_query(&client))));
+    for call in &mut calls {
+        let mut context = Context::from_waker(Waker::noop());
+        assert!(call.as_mut().poll(&mut context).is_pending());
+    }
+    // The read follows the queries on each connection.
+    assert_reads_succeed(&client, 1);
+    cluster.ignored_queries.lock().unwrap().len()
+}
+
+#[test]
+fn share_the_renewals_of_a_subscription_among_feeds() {
+    let started_at = Instant::now();
+    let query_count =
+        count_queries(async |client| drop(client.open_feed(Some(4)).read_page().await));
+    let max_count = 1 + started_at.elapsed().as_millis() as usize / 500;
+    assert!(
+        (1..=max_count).contains(&query_count),
+        "query_count={query_count}"
+    );
+}
+
+#[test]
+fn bound_the_queries_in_flight() {
+    let query_count =
+        count_queries(async |client| drop(client.open_statement(AccountId(1), None, None).await));
+    assert_eq!(query_count, 128);
 }

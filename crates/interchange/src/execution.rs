@@ -2,11 +2,12 @@
 
 mod batch;
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::time::{Duration, Instant};
 
-use heronfield_client::{CallResult, Client};
-use heronfield_protocol::{Detail, Operation, ResultCode, Timestamp};
+use heronfield_client::session::discard_reordered_reads;
+use heronfield_client::{CallResult, Client, ClientError, NotSent, OutcomeUnknown};
+use heronfield_protocol::{Detail, Operation, Outcome, ResultCode, Timestamp};
 use serde::Serialize;
 
 use self::batch::PendingBatch;
@@ -82,7 +83,10 @@ pub fn get_first_created_at(answer: &CallResult) -> Option<Timestamp> {
 /// The ledger may reorder concurrent requests, and a transfer may spend what an earlier one
 /// received. So each request requires the marker that ends the one in flight before it, and is sent
 /// again if it overtook that. Nothing is executed after an operation that stays unanswered or throttled;
-/// the remaining operations share its error.
+/// the remaining operations share its error, unless the ledger has answered them.
+///
+/// A `RequireWrite` is repeated like a throttled operation while its write has no outcome. A query or
+/// a `RequireIndex` beside other operations fails the call with `NotSent`.
 pub async fn execute_in_order(
     client: &Client,
     operations: &[Operation<'_>],
@@ -109,17 +113,34 @@ pub(crate) async fn run_operations(
     deadline: Option<Timestamp>,
     report_progress: impl Fn(usize),
 ) -> Vec<CallResult> {
+    let is_unsupported = |operation: &Operation| {
+        matches!(
+            operation,
+            Operation::Query(_) | Operation::RequireIndex { .. }
+        )
+    };
+    if let Some(index) = operations.iter().position(is_unsupported) {
+        return match operations {
+            [_] => client.execute_batch(operations).await,
+            _ => vec![Err(NotSent::UnsupportedOperation { index }.into()); operations.len()],
+        };
+    }
     let mut answers = Vec::with_capacity(operations.len());
     let (mut progressed_at, mut window) = (Instant::now(), MAX_IN_FLIGHT_COUNT);
     let (mut can_use_new_ids, mut update_count) = (true, 0);
     let mut in_flight = VecDeque::<PendingBatch>::new();
+    let mut abandoned = AbandonedRequests::default();
     while answers.len() < operations.len() {
         let mut sent_count = answers.len()
             + in_flight
                 .iter()
                 .map(PendingBatch::get_length)
                 .sum::<usize>();
-        while in_flight.len() < window && sent_count < operations.len() {
+        // No request can be ordered after one without a marker.
+        while in_flight.len() < window
+            && sent_count < operations.len()
+            && (in_flight.back()).is_none_or(|batch| batch.marker_id.is_some())
+        {
             let required_id = in_flight.back().and_then(|batch| batch.marker_id);
             let unsent = &operations[sent_count..];
             let batch = PendingBatch::submit_prefix(
@@ -137,12 +158,16 @@ pub(crate) async fn run_operations(
         let batch = in_flight.pop_front().expect("an operation is unanswered");
         let end_index = batch.get_end_index();
         let (mut batch_answers, has_overtaken) = batch.receive_answers(client).await;
-        let is_interruption = |answer: &CallResult| match get_result_code(answer) {
-            None | Some(ResultCode::Throttled) => true,
+        let is_interruption = |(offset, answer): (usize, &CallResult)| match get_result_code(answer)
+        {
+            None => *answer != Err(OutcomeUnknown::ReorderedRead.into()),
+            Some(ResultCode::Throttled) => true,
+            Some(ResultCode::NotFound) => has_dependents(&operations[answers.len() + offset..]),
             Some(result) => result == ResultCode::IndexBehind && can_use_new_ids,
         };
-        let answered_count =
-            (batch_answers.iter().position(is_interruption)).unwrap_or(batch_answers.len());
+        let answered_count = (batch_answers.iter().enumerate())
+            .position(is_interruption)
+            .unwrap_or(batch_answers.len());
         if answered_count > 0 {
             (progressed_at, update_count) = (Instant::now(), 0);
         }
@@ -153,6 +178,10 @@ pub(crate) async fn run_operations(
             continue;
         };
         // The later requests cannot overtake what is sent again, and repeating them is harmless.
+        abandoned.record_answers(answers.len(), &batch_answers);
+        if !in_flight.is_empty() && !matches!(interruption, Err(ClientError::NotSent(_))) {
+            abandoned.end_index = abandoned.end_index.max(sent_count);
+        }
         in_flight.clear();
         window = 1;
         let result = get_result_code(interruption);
@@ -162,13 +191,74 @@ pub(crate) async fn run_operations(
                 update_count <= MAX_INDEX_UPDATE_COUNT && index.advance_index(end_index).await;
             progressed_at = Instant::now();
         } else if result.is_none() || progressed_at.elapsed() >= throttle_timeout {
-            answers.resize(operations.len(), interruption.clone());
+            abandoned.fill_answers(operations, &mut answers, interruption);
         } else if !has_overtaken {
             // The rows of a file that is submitted again exceed the bank's budget of history reads.
             tokio::time::sleep(THROTTLE_DELAY).await;
         }
     }
+    let resent_count = abandoned.end_index;
+    discard_reordered_reads(
+        &operations[..resent_count],
+        &mut answers[..resent_count],
+        false,
+    );
     answers
+}
+
+/// Returns whether `operations` start with a `RequireWrite` on which one of them depends.
+fn has_dependents(operations: &[Operation<'_>]) -> bool {
+    matches!(
+        operations,
+        [
+            Operation::RequireWrite {
+                dependent_count: 1..,
+                ..
+            },
+            _,
+            ..
+        ]
+    )
+}
+
+/// What is known from the requests that an interruption made incomplete.
+#[derive(Default)]
+struct AbandonedRequests {
+    /// The index after the last operation that one of them may have executed.
+    end_index: usize,
+    /// The definite answers behind an interruption, by the index of their operation.
+    outcomes: HashMap<usize, Outcome>,
+}
+
+impl AbandonedRequests {
+    fn record_answers(&mut self, start_index: usize, answers: &[CallResult]) {
+        for (index, answer) in (start_index..).zip(answers) {
+            if !matches!(answer, Err(ClientError::NotSent(_))) {
+                self.end_index = self.end_index.max(index + 1);
+            }
+            self.outcomes
+                .extend(answer.iter().map(|outcome| (index, outcome.clone())));
+        }
+    }
+
+    /// Answers the remaining `operations` after `interruption` has ended the call.
+    fn fill_answers(
+        &mut self,
+        operations: &[Operation<'_>],
+        answers: &mut Vec<CallResult>,
+        interruption: &CallResult,
+    ) {
+        // A requirement that stays `not_found` throttles its dependents.
+        let throttled = OutcomeUnknown::Indeterminate(ResultCode::Throttled).into();
+        let error = interruption.clone().err().unwrap_or(throttled);
+        let remaining =
+            (answers.len()..operations.len()).map(|index| match self.outcomes.remove(&index) {
+                Some(outcome) => Ok(outcome),
+                None if index < self.end_index => Err(error.mark_as_sent()),
+                None => Err(error),
+            });
+        answers.extend(Vec::from_iter(remaining));
+    }
 }
 
 /// Runs a long computation without delaying the other tasks of a worker thread.

@@ -1,7 +1,7 @@
 //! A resent transfer applies once, and every result reaches the user.
 
-mod expired_ids;
-mod redated_writes;
+pub mod expired_ids;
+pub mod redated_writes;
 mod reused_ids;
 
 use serde_json::json;

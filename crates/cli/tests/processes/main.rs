@@ -19,6 +19,7 @@ mod membership;
 mod permissions;
 mod reachability;
 mod runtime;
+mod sdk_calls;
 mod sdk_queries;
 mod setup;
 mod signals;

@@ -5,26 +5,21 @@
 //! history. Both kinds of page need f+1 matching replies, so f replicas can neither forge nor hide
 //! an entry.
 
-use std::convert::Infallible;
 use std::ops::Range;
 use std::pin::pin;
 use std::time::{Duration, Instant};
 
-use futures_timer::Delay;
 use futures_util::future::{Either, select};
-use heronfield_protocol::activity::{HEARTBEAT_INTERVAL_US, Page};
-use heronfield_protocol::{ActivityQuery, Compact, Detail, ReplicaSet, ResultCode};
+use heronfield_protocol::activity::Page;
+use heronfield_protocol::{
+    ActivityQuery, Compact, Detail, Event, ReleaseReason, ReplicaSet, ResultCode,
+};
 
 use super::channel::{QueryEvent, QueryReceiver};
 use super::page_reader::PageReader;
-use super::{QueryCommand, QueryError, decode_detail};
+use super::renewal::{RENEWAL_INTERVAL, SILENCE_TIMEOUT};
+use super::{QueryError, decode_detail};
 use crate::Client;
-
-/// The subscription is renewed after this time without a page: replicas forget it on a restart.
-const SILENCE_TIMEOUT: Duration = Duration::from_micros(2 * HEARTBEAT_INTERVAL_US);
-/// It is also renewed after half to all of this time, which brings restarted replicas back into it.
-/// The time is random, because after an outage all banks renew at once.
-const RENEWAL_INTERVAL: Duration = Duration::from_secs(30);
 
 pub(super) fn build_subscription(standby_replicas: ReplicaSet) -> ActivityQuery {
     ActivityQuery::Subscribe {
@@ -56,38 +51,10 @@ pub struct Feed {
     is_cursor_checked: bool,
     /// The reader of missed records, and the live page that follows them.
     gap: Option<(PageReader, Page)>,
-    renewal: RenewalTimer,
-}
-
-/// Decides when a feed subscribes again.
-struct RenewalTimer {
-    subscribed_at: Instant,
-    /// The time of the next renewal if live pages keep arriving.
-    due_at: Instant,
-}
-
-impl RenewalTimer {
-    fn get_deadline(&self, receiver: &QueryReceiver) -> Instant {
-        let silent_since = receiver.get_last_event_time().max(self.subscribed_at);
-        self.due_at.min(silent_since + SILENCE_TIMEOUT)
-    }
-
-    fn renew_if_due(&mut self, receiver: &QueryReceiver) {
-        let now = Instant::now();
-        if now >= self.get_deadline(receiver) {
-            (receiver.get_client()).send_query_command(QueryCommand::Subscribe);
-            self.subscribed_at = now;
-            self.due_at = now + RENEWAL_INTERVAL.mul_f64(rand::random_range(0.5..1.0));
-        }
-    }
-
-    async fn run_renewals(&mut self, receiver: &QueryReceiver) -> Infallible {
-        loop {
-            let deadline = self.get_deadline(receiver);
-            Delay::new(deadline.saturating_duration_since(Instant::now())).await;
-            self.renew_if_due(receiver);
-        }
-    }
+    /// When the feed was opened, if it starts then and not at `cursor` or at its first live page.
+    opened_at: Option<Instant>,
+    /// The writes up to this sequence were answered before `opened_at`.
+    known_sequence: u64,
 }
 
 impl Client {
@@ -104,19 +71,41 @@ impl Client {
         Ok(cursor..record_count)
     }
 
-    /// Opens the feed at the record index `cursor`, or without one at the present. The feeds of one
-    /// client share a subscription.
+    /// Opens the feed at the record index `cursor`. The feeds of one client share a subscription.
+    ///
+    /// Without a cursor it has every record from this call on, whenever it is first read. It may
+    /// also have those of the last round trip, except for writes that this client knows to be older.
     pub fn open_feed(&self, cursor: Option<u64>) -> Feed {
+        let mut feed = self.open_live_feed(cursor);
+        if cursor.is_none() {
+            (feed.opened_at, feed.known_sequence) = (Some(Instant::now()), self.get_max_sequence());
+        }
+        feed
+    }
+
+    /// Like [`Self::open_feed`], but without a cursor the feed starts only during the first
+    /// [`Feed::read_page`] that succeeds, which saves two queries.
+    pub fn open_live_feed(&self, cursor: Option<u64>) -> Feed {
+        let receiver = QueryReceiver::register_query(self, true);
+        // A new subscription starts with a page, so the feed need not wait for a heartbeat.
+        receiver.request_renewal(Duration::ZERO);
         Feed {
-            receiver: QueryReceiver::register_query(self, true),
+            receiver,
             cursor,
             is_cursor_checked: false,
             gap: None,
-            renewal: RenewalTimer {
-                subscribed_at: Instant::now(),
-                due_at: Instant::now(),
-            },
+            opened_at: None,
+            known_sequence: 0,
         }
+    }
+
+    /// Returns a record index at or before the end that the history had at `time`. It uses the
+    /// elapsed time, so an offset between the bank's clock and block time does not matter.
+    async fn find_index_at(&self, time: Instant) -> Result<u64, QueryError> {
+        let client = self.with_shared_timeout();
+        let block_time = client.find_range(None, None, None).await?.timestamp;
+        let from = block_time.saturating_sub(time.elapsed());
+        Ok(client.find_range(None, Some(from), None).await?.start_index)
     }
 }
 
@@ -124,10 +113,14 @@ impl Feed {
     /// Returns the page that starts where the previous one ended. On a quiet ledger an empty page
     /// arrives every second. After an error, or if the future is dropped, call it again.
     pub async fn read_page(&mut self) -> Result<Page, QueryError> {
+        if let (None, Some(opened_at)) = (self.cursor, self.opened_at) {
+            self.cursor = Some(self.receiver.get_client().find_index_at(opened_at).await?);
+            self.is_cursor_checked = true;
+        }
         let page = loop {
             if let Some((reader, live_page)) = &mut self.gap {
                 // Whatever commits without a subscription during this read becomes the next gap.
-                let renewals = self.renewal.run_renewals(&self.receiver);
+                let renewals = self.receiver.run_renewals();
                 let Either::Left((result, _)) =
                     select(pin!(reader.read_page()), pin!(renewals)).await;
                 match result? {
@@ -157,8 +150,8 @@ impl Feed {
             self.gap = Some((reader, live_page));
         };
         self.cursor = Some(page.end_index);
-        self.renewal.renew_if_due(&self.receiver);
-        Ok(page)
+        self.receiver.renew_if_due();
+        Ok(skip_known_writes(page, self.known_sequence))
     }
 
     /// Returns the index at which the next page starts, once it is known.
@@ -175,26 +168,43 @@ impl Feed {
             .max(SILENCE_TIMEOUT);
         let deadline = Instant::now() + timeout;
         while Instant::now() < deadline {
-            self.renewal.renew_if_due(&self.receiver);
-            let Some(QueryEvent::Agreed(payload)) = self
-                .receiver
-                .receive_until(deadline.min(Instant::now() + SILENCE_TIMEOUT))
-                .await
+            let renewal_at = self.receiver.renew_if_due();
+            let Some(QueryEvent::Agreed(payload)) =
+                self.receiver.receive_until(deadline.min(renewal_at)).await
             else {
-                self.renewal.due_at = Instant::now();
                 continue;
             };
             match decode_detail(&payload) {
                 Ok(Detail::Page(page)) => return Ok(*page),
                 Ok(_) => return Err(QueryError::MalformedReply),
                 Err(QueryError::Refused(ResultCode::Throttled)) => {
-                    self.renewal.due_at = self.renewal.due_at.min(Instant::now() + SILENCE_TIMEOUT);
+                    self.receiver.request_renewal(SILENCE_TIMEOUT);
                 }
                 Err(error) => return Err(error),
             }
         }
         Err(QueryError::Timeout(timeout))
     }
+}
+
+/// Removes the entries up to the last record of the write with `known_sequence`. An expiry has the
+/// sequence of the write before it, however much later it happens.
+fn skip_known_writes(mut page: Page, known_sequence: u64) -> Page {
+    let known_records = (page.entries.iterate_records()).take_while(|(_, record)| {
+        let is_expiry = matches!(
+            record.event,
+            Event::KeyExpired(_)
+                | Event::HoldReleased {
+                    reason: ReleaseReason::Expired,
+                    ..
+                }
+        );
+        record.sequence + u64::from(is_expiry) <= known_sequence
+    });
+    if let Some((last_index, _)) = known_records.last() {
+        page.entries = skip_records_before(page.clone(), last_index + 1).entries;
+    }
+    page
 }
 
 /// Returns the part of `page` from `cursor`, which is not below its start.

@@ -6,8 +6,10 @@
 
 mod channel;
 mod feed;
+mod limiter;
 mod page_reader;
 mod receipt;
+mod renewal;
 mod sources;
 mod statement;
 mod table;
@@ -22,14 +24,19 @@ use heronfield_protocol::{AccountId, ActivityQuery, Detail, ResultCode, Timestam
 
 use self::channel::{QueryEvent, QueryReceiver};
 pub use self::feed::Feed;
+pub(crate) use self::limiter::QueryLimiter;
 pub use self::page_reader::PageReader;
+pub(crate) use self::renewal::RenewalTimer;
 pub use self::statement::{Statement, StatementEntry};
 pub(crate) use self::table::{QueryCommand, QueryTable};
 use crate::Client;
-use crate::client::THROTTLE_DELAY;
+use crate::batch::THROTTLE_DELAY;
+use crate::timeout::run_with_timeout;
 
 /// The time until an unanswered query is signed again. It doubles with each attempt.
 const INITIAL_RETRY_TIMEOUT: Duration = Duration::from_secs(2);
+/// The time until a `throttled` query is sent again doubles up to this.
+const MAX_THROTTLE_DELAY: Duration = Duration::from_millis(400);
 /// An upper bound on the size of an outcome without a detail.
 const MAX_REFUSAL_BYTES: usize = 32;
 
@@ -144,11 +151,19 @@ impl Client {
         query: ActivityQuery,
         verify: impl Fn(&[u8]) -> Option<Detail>,
     ) -> Result<Detail, QueryError> {
-        let timeout = self.get_limits().timeout;
-        let deadline = Instant::now() + timeout;
+        let (timeout, limiter) = (self.get_limits().timeout, self.get_query_limiter());
+        let (started_at, remaining_time) = (Instant::now(), self.get_remaining_time());
+        let deadline = started_at + remaining_time;
+        let permit = run_with_timeout(remaining_time, limiter.acquire_permit(query)).await;
+        // The queries for which this one has waited tell why.
+        let mut error = match limiter.is_throttled_since(started_at) {
+            true => QueryError::Refused(ResultCode::Throttled),
+            false => QueryError::Timeout(timeout),
+        };
+        let _permit = permit.ok_or(error)?;
         let mut receiver = QueryReceiver::register_query(self, false);
         let (mut send_at, mut retry_timeout) = (Instant::now(), INITIAL_RETRY_TIMEOUT);
-        let mut error = QueryError::Timeout(timeout);
+        let mut throttle_delay = THROTTLE_DELAY;
         let replica_count = self.get_committee().get_replica_count();
         let fault_limit = self.get_committee().get_fault_limit();
         let required_count = match query {
@@ -166,7 +181,9 @@ impl Client {
                     Err(throttled @ QueryError::Refused(ResultCode::Throttled)) => {
                         (error, receiver) = (throttled, QueryReceiver::register_query(self, false));
                         (send_at, retry_timeout) =
-                            (Instant::now() + THROTTLE_DELAY, INITIAL_RETRY_TIMEOUT);
+                            (Instant::now() + throttle_delay, INITIAL_RETRY_TIMEOUT);
+                        throttle_delay = MAX_THROTTLE_DELAY.min(2 * throttle_delay);
+                        limiter.record_throttling();
                     }
                     result => return result,
                 },

@@ -132,12 +132,20 @@ pub(super) struct InFlightBatch<Token> {
     pub submissions: Submissions<Token>,
     pub quorum: ReplyQuorum,
     pub last_refusal: Option<RefusalReason>,
+    /// Whether a connection has closed since the first request was sent.
+    pub has_lost_connection: bool,
 }
 
 impl<Token> InFlightBatch<Token> {
     /// Returns the size that the window counts, which excludes the MACs and so is that of every attempt.
     pub(super) fn get_request_bytes(&self) -> usize {
         REQUEST_OVERHEAD_BYTES + self.attempt.request.get_payload().len()
+    }
+
+    /// Returns whether the reply quorum may be from a later execution than the first. One request can
+    /// execute twice too, but then its first replies have arrived or were lost with a connection.
+    pub(super) fn may_have_repeated(&self) -> bool {
+        !self.earlier_attempts.is_empty() || self.has_lost_connection || !self.quorum.is_unanimous()
     }
 
     pub(super) fn get_first_signing_time(&self) -> Duration {
@@ -183,6 +191,7 @@ impl<Token> InFlightBatch<Token> {
         now: Duration,
     ) {
         let (route, attempt) = (self.attempt.get_route(), &mut self.attempt);
+        self.has_lost_connection = true;
         attempt.receivers.remove_replica(replica);
         attempt.refusals.retain(|refusal| refusal.0 != replica);
         let connected = leaders.get_connected().list_replicas();

@@ -3,20 +3,34 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use heronfield_protocol::operation::decode_operations;
 use heronfield_protocol::outcome::decode_outcomes;
 use heronfield_protocol::{BankMessage, Committee, Genesis, Outcome, ReplicaIndex, Request};
 
 #[cfg(doc)]
 use super::Session;
+use super::discard_reordered_reads;
 use crate::{CallResult, ClientError, OutcomeUnknown};
+
+/// About 32 years, which every clock can add without overflow.
+const MAX_TIMEOUT: Duration = Duration::from_secs(1_000_000_000);
 
 /// The limits that a caller may choose.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
-    /// The time from a submission until it completes with an error.
+    /// The time from a submission until it completes with an error. `Duration::MAX` means no timeout.
     pub timeout: Duration,
     /// Submissions are refused while this many bytes of operations wait to be sent.
     pub max_queued_bytes: usize,
+}
+
+impl Limits {
+    pub(crate) fn clamp_timeout(self) -> Self {
+        Self {
+            timeout: self.timeout.min(MAX_TIMEOUT),
+            ..self
+        }
+    }
 }
 
 impl Default for Limits {
@@ -75,6 +89,8 @@ pub struct Completion<Token> {
     pub submissions: Vec<(Token, usize)>,
     /// The payload that f+1 replicas sent.
     pub result: Result<Bytes, ClientError>,
+    /// The request, if `result` may be from a later execution than the first.
+    pub(super) repeated_request: Option<Request>,
 }
 
 impl<Token> Completion<Token> {
@@ -85,14 +101,27 @@ impl<Token> Completion<Token> {
             decode_outcomes(&payload, operation_count)
                 .or(Err(OutcomeUnknown::MalformedReply.into()))
         });
-        let results: Vec<_> = match outcomes {
+        let mut results: Vec<_> = match outcomes {
             Ok(outcomes) => outcomes.into_iter().map(require_determinate).collect(),
             Err(error) => vec![Err(error); operation_count],
         };
-        let mut remaining = &results[..];
+        let mut repeated_operations = Vec::new();
+        if let Some(request) = &self.repeated_request {
+            // A payload that does not decode has not executed.
+            let _ = decode_operations(
+                request.get_payload(),
+                operation_count,
+                &mut repeated_operations,
+            );
+        }
+        let mut start = 0;
         for (token, count) in self.submissions {
-            deliver(token, &remaining[..count]);
-            remaining = &remaining[count..];
+            let indexes = start..start + count;
+            if let Some(operations) = repeated_operations.get(indexes.clone()) {
+                discard_reordered_reads(operations, &mut results[indexes.clone()], true);
+            }
+            deliver(token, &results[indexes]);
+            start += count;
         }
     }
 }

@@ -8,7 +8,8 @@
 //! ```
 //!
 //! Every accepted submission appears in exactly one [`Completion`]. Signing again is safe because
-//! writes are deduplicated by id and reads have no effect. `docs/protocol.md` states the bounds.
+//! writes are deduplicated by id, and a read that a second execution has reordered is not reported.
+//! `docs/protocol.md` states the bounds.
 
 mod in_flight;
 mod interface;
@@ -18,6 +19,7 @@ mod queue;
 mod reply_quorum;
 mod retry_timer;
 mod routing;
+mod submission;
 #[cfg(test)]
 mod tests;
 mod window;
@@ -25,11 +27,10 @@ mod window;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use heronfield_protocol::authenticator::{SessionCredential, SessionKey};
 use heronfield_protocol::{
-    BankId, BankMessage, Compact, Digest, Now, PublicKey, RefusalReason, ReplicaIndex, Reply,
-    Request, RequestHeader, Route, SessionId, SigningKey, Timestamp, View,
+    BankId, BankMessage, Digest, Now, PublicKey, RefusalReason, ReplicaIndex, Reply, Request,
+    RequestHeader, Route, SessionId, SigningKey, Timestamp, View,
 };
 use parking_lot::Mutex;
 
@@ -42,6 +43,8 @@ pub(crate) use self::queue::BatchQueue;
 use self::reply_quorum::ReplyQuorum;
 use self::retry_timer::{MAX_RETRY_INTERVAL, RetryTimer};
 use self::routing::Router;
+pub(crate) use self::submission::get_dependent_count;
+pub use self::submission::{Batchable, discard_reordered_reads};
 pub use self::window::can_queue_request;
 use self::window::{TARGET_LATENCY, Window};
 use crate::{ClientError, NotSent, OutcomeUnknown};
@@ -87,7 +90,7 @@ impl<Token> Session<Token> {
         key: SigningKey,
         limits: Limits,
     ) -> Self {
-        let committee = &cluster.committee;
+        let (committee, limits) = (&cluster.committee, limits.clamp_timeout());
         let derive_key = |replica| {
             SessionKey::derive_from_bank_key(&key, committee.get_cluster_id(), session_id, replica)
         };
@@ -117,13 +120,14 @@ impl<Token> Session<Token> {
     /// with the reason why not. `now` is monotonic time. A later [`Input::Tick`] sends them.
     pub fn submit_operations<'a>(
         &mut self,
-        operations: &[impl Compact<'a>],
+        operations: &[impl Batchable<'a>],
         token: Token,
         now: Duration,
     ) -> Result<(), (Token, NotSent)> {
+        let can_share_request = Batchable::can_share_request(operations);
         self.queue
             .lock()
-            .push_submission(operations, None, token, now)
+            .push_submission(operations, can_share_request, None, token, now)
             .map(drop)
     }
 
@@ -189,6 +193,7 @@ impl<Token> Session<Token> {
             .map(|(submissions, error)| Completion {
                 submissions,
                 result: Err(error),
+                repeated_request: None,
             })
             .collect()
     }
@@ -348,7 +353,11 @@ impl<Token> Session<Token> {
         let age = now - batch.get_first_signing_time();
         self.window
             .record_answer(batch.get_request_bytes(), age, now);
-        push_completion(batch.submissions, Ok(reply.payload), actions);
+        actions.push(Action::Complete(Completion {
+            repeated_request: (batch.may_have_repeated()).then(|| batch.attempt.request.clone()),
+            submissions: batch.submissions,
+            result: Ok(reply.payload),
+        }));
     }
 
     fn expire_batches(&mut self, now: Duration, actions: &mut Vec<Action<Token>>) {
@@ -365,18 +374,14 @@ impl<Token> Session<Token> {
                 connected_count: self.leaders.get_connected().count_replicas(),
                 last_refusal: batch.last_refusal,
             };
-            push_completion(batch.submissions, Err(cause.into()), actions);
+            push_failure(batch.submissions, cause.into(), actions);
         }
         while let Some(batch) = self
             .queue
             .lock()
             .pop_oldest_if(|batch| batch.opened_at + timeout <= now)
         {
-            push_completion(
-                batch.submissions,
-                Err(NotSent::Timeout(timeout).into()),
-                actions,
-            );
+            push_failure(batch.submissions, NotSent::Timeout(timeout).into(), actions);
         }
     }
 
@@ -481,6 +486,7 @@ impl<Token> Session<Token> {
                 submissions: batch.submissions,
                 quorum: ReplyQuorum::default(),
                 last_refusal: None,
+                has_lost_connection: false,
             });
         }
     }
@@ -532,13 +538,14 @@ impl<Token> Session<Token> {
     }
 }
 
-fn push_completion<Token>(
+fn push_failure<Token>(
     submissions: Vec<(Token, usize)>,
-    result: Result<Bytes, ClientError>,
+    error: ClientError,
     actions: &mut Vec<Action<Token>>,
 ) {
     actions.push(Action::Complete(Completion {
         submissions,
-        result,
+        result: Err(error),
+        repeated_request: None,
     }));
 }

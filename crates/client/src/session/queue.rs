@@ -24,6 +24,8 @@ pub(super) struct Batch<Token> {
     pub opened_at: Duration,
     /// The latest `expires_at` that its requests may have. All submissions of a batch share it.
     pub max_expires_at: Option<Timestamp>,
+    /// Whether other submissions may join it.
+    is_shared: bool,
 }
 
 impl<Token> Batch<Token> {
@@ -40,7 +42,7 @@ pub(super) const MAX_OPEN_BYTES: usize = 48 << 10;
 
 const MAX_PAYLOAD_BYTES: usize = MAX_REQUEST_BYTES - REQUEST_OVERHEAD_BYTES;
 
-/// Batches in order of submission. Only the last one still grows.
+/// Batches in order of `opened_at`.
 pub(crate) struct BatchQueue<Token> {
     batches: VecDeque<Batch<Token>>,
     queued_bytes: usize,
@@ -59,13 +61,14 @@ impl<Token> BatchQueue<Token> {
     }
 
     /// Appends `operations` to one batch and returns whether that batch is new, or returns `token`
-    /// with the reason why not.
+    /// with the reason why not. Their timeout starts at `started_at`, which is in the past for a retry.
     pub(crate) fn push_submission<'a>(
         &mut self,
         operations: &[impl Compact<'a>],
+        can_share_request: bool,
         max_expires_at: Option<Timestamp>,
         token: Token,
-        now: Duration,
+        started_at: Duration,
     ) -> Result<bool, (Token, NotSent)> {
         if self.queued_bytes >= self.max_queued_bytes {
             return Err((
@@ -76,9 +79,12 @@ impl<Token> BatchQueue<Token> {
             ));
         }
         let operation_count = operations.len();
-        if let Some(batch) = self.batches.back_mut() {
+        let index = (self.batches).partition_point(|batch| batch.opened_at <= started_at);
+        if let Some(batch) = self.batches.range_mut(..index).next_back() {
             let start = batch.payload.as_bytes().len();
-            if now < batch.opened_at + self.max_open_time
+            if can_share_request
+                && batch.is_shared
+                && started_at < batch.opened_at + self.max_open_time
                 && batch.max_expires_at == max_expires_at
                 && start < MAX_OPEN_BYTES
                 && (1..=MAX_REQUEST_OPERATIONS - batch.operation_count).contains(&operation_count)
@@ -108,13 +114,17 @@ impl<Token> BatchQueue<Token> {
             ));
         }
         self.queued_bytes += payload.as_bytes().len();
-        self.batches.push_back(Batch {
-            payload,
-            operation_count,
-            submissions: vec![(token, operation_count)],
-            opened_at: now,
-            max_expires_at,
-        });
+        self.batches.insert(
+            index,
+            Batch {
+                payload,
+                operation_count,
+                submissions: vec![(token, operation_count)],
+                opened_at: started_at,
+                max_expires_at,
+                is_shared: can_share_request,
+            },
+        );
         Ok(true)
     }
 
@@ -134,7 +144,7 @@ impl<Token> BatchQueue<Token> {
         Some((index, &self.batches[index]))
     }
 
-    /// Returns whether the batch at `index` can no longer grow.
+    /// Returns whether no new call can join the batch at `index`.
     pub(super) fn is_sealed(&self, index: usize) -> bool {
         index + 1 < self.batches.len()
     }

@@ -37,6 +37,10 @@ impl ReplyQuorum {
         self.0.is_empty()
     }
 
+    pub(super) fn is_unanimous(&self) -> bool {
+        self.0.iter().all(|(_, payload)| *payload == self.0[0].1)
+    }
+
     pub(super) fn find_senders(&self, payload: &Bytes) -> ReplicaSet {
         let matching = self.0.iter().filter(move |(_, known)| known == payload);
         matching.map(|&(sender, _)| sender).collect()

@@ -1,13 +1,19 @@
 mod flow_control;
+mod repeated_reads;
 mod routing;
 
+use bytes::Bytes;
 use heronfield_protocol::request::{MAX_REQUEST_BYTES, MAX_REQUEST_OPERATIONS};
-use heronfield_protocol::{ClusterId, Committee, Outcome, ResultCode, VerifiedRequest};
+use heronfield_protocol::{ClusterId, Committee, Compact, Outcome, ResultCode, VerifiedRequest};
 
 use super::*;
 
 const MILLISECOND: Duration = Duration::from_millis(1);
 const SECOND: Duration = Duration::from_secs(1);
+
+impl Batchable<'_> for u8 {}
+impl Batchable<'_> for u64 {}
+impl<const LENGTH: usize> Batchable<'_> for [u8; LENGTH] {}
 
 /// A session of a seven-replica cluster on a virtual clock. Operations are `u64`s.
 struct Harness {
@@ -384,6 +390,7 @@ fn deliver_rejections_as_outcomes_and_indeterminate_results_as_unknown() {
     let deliver = |submissions| {
         let mut delivered = Vec::new();
         let completion = Completion {
+            repeated_request: None,
             submissions,
             result: Ok(payload.clone().into()),
         };
@@ -533,7 +540,7 @@ fn send_other_calls_after_the_replicas_refuse_a_call_past_its_deadline() {
     let mut harness = Harness::connect_session(Limits::default());
     let max_expires_at = Some(Timestamp(0).saturating_add(8 * SECOND));
     (harness.session.share_queue().lock())
-        .push_submission(&[7_u64], max_expires_at, 7, harness.time)
+        .push_submission(&[7_u64], true, max_expires_at, 7, harness.time)
         .unwrap();
     harness.advance_time(Duration::ZERO);
     let request = harness.take_requests().remove(0);

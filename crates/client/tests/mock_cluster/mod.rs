@@ -1,7 +1,7 @@
 //! Replicas that speak the real transport but order nothing.
 
 use std::collections::HashSet;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use heronfield_client::{BankConfig, ReplicaEndpoint};
@@ -44,13 +44,21 @@ pub enum Behavior {
     RequiresRenewal,
     /// Answers `too_old` to everything but a subscription, which needs no history.
     LacksHistory,
+    /// Counts queries and answers none.
+    IgnoresQueries,
+    /// Answers `throttled` for this long after its first request, and then nothing.
+    ThrottlesFor(Duration),
 }
+
+type DigestSet = Arc<Mutex<HashSet<Digest>>>;
 
 struct MockReplica {
     behavior: Behavior,
     seen_accounts: HashSet<AccountId>,
     refused_digests: HashSet<Digest>,
     first_subscription_at: Option<Instant>,
+    first_request_at: Option<Instant>,
+    ignored_queries: DigestSet,
 }
 
 impl MockReplica {
@@ -70,6 +78,7 @@ impl MockReplica {
         };
         match self.behavior {
             Behavior::Lies => Outcome::new(ResultCode::InsufficientFunds, 0),
+            Behavior::ThrottlesFor(_) => Outcome::new(ResultCode::Throttled, 0),
             Behavior::ThrottlesOnce if account.0 % 2 == 1 && self.seen_accounts.insert(account) => {
                 Outcome::new(ResultCode::Throttled, 0)
             }
@@ -135,7 +144,12 @@ impl Handler for MockReplica {
             payload: encode_outcomes(&outcomes).into(),
         };
         let reply = encode_value(&BankMessage::Reply(reply));
+        let first_request_at = *self.first_request_at.get_or_insert_with(Instant::now);
         match self.behavior {
+            Behavior::ThrottlesFor(duration) if first_request_at.elapsed() > duration => {}
+            Behavior::IgnoresQueries if matches!(operations[0], Operation::Query(_)) => {
+                (self.ignored_queries.lock().unwrap()).insert(request.get_digest());
+            }
             Behavior::SendsGarbage => _ = connections.send_frame(id, &[0xff; 9]),
             Behavior::Lies => (0..3).for_each(|_| _ = connections.send_frame(id, &reply)),
             Behavior::RefusesFirstCopy if self.refused_digests.insert(request.get_digest()) => {
@@ -183,6 +197,8 @@ impl Authorizer for MockAuthorizer {
 /// Mock replicas on free loopback ports, and the configuration of one bank.
 pub struct MockCluster {
     pub config: BankConfig,
+    /// The requests that any replica with [`Behavior::IgnoresQueries`] has ignored.
+    pub ignored_queries: DigestSet,
     _replicas: Vec<(Listener, ThreadGuard)>,
     _directory: TempDir,
 }
@@ -202,12 +218,10 @@ impl MockCluster {
             tls_keys.iter().map(describe_replica).collect(),
             Vec::new(),
         );
-        let replicas = Vec::from_iter(
-            behaviors
-                .iter()
-                .zip(&tls_keys)
-                .map(|(&behavior, key)| start_replica(&genesis, behavior, key)),
-        );
+        let ignored_queries = DigestSet::default();
+        let replicas = Vec::from_iter(behaviors.iter().zip(&tls_keys).map(|(&behavior, key)| {
+            start_replica(&genesis, behavior, key, ignored_queries.clone())
+        }));
         let describe_endpoint = |(listener, _): &(Listener, _)| ReplicaEndpoint {
             address: listener.get_local_address().to_string(),
             delay_us: 0,
@@ -226,6 +240,7 @@ impl MockCluster {
         genesis.write_file(&config.genesis_file).unwrap();
         Self {
             config,
+            ignored_queries,
             _replicas: replicas,
             _directory: directory,
         }
@@ -236,6 +251,7 @@ fn start_replica(
     genesis: &Genesis,
     behavior: Behavior,
     tls_key: &SigningKey,
+    ignored_queries: DigestSet,
 ) -> (Listener, ThreadGuard) {
     let event_loop = EventLoop::new(&Dialer::start_threads(1).unwrap()).unwrap();
     let authorizer = Arc::new(MockAuthorizer(
@@ -256,6 +272,8 @@ fn start_replica(
         seen_accounts: HashSet::new(),
         refused_digests: HashSet::new(),
         first_subscription_at: None,
+        first_request_at: None,
+        ignored_queries,
     };
     (
         Listener::bind_address(options, authorizer).unwrap(),

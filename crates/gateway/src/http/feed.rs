@@ -41,7 +41,7 @@ pub(super) async fn follow_feed(
     let permit = gateway.acquire_stream_permit()?;
     let mut feed = gateway
         .client
-        .open_feed(parse_last_event_id(&headers)?.or(query.cursor));
+        .open_live_feed(parse_last_event_id(&headers)?.or(query.cursor));
     // The first page is read before the response starts, so that a refusal has its own status.
     let first_events = list_events(&feed.read_page().await?);
     let later_events = stream::unfold(Some((feed, permit)), |state| async {

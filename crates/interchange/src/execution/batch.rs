@@ -1,13 +1,14 @@
 //! One request: a prefix of the operations, with the requirements that keep it in order and that
 //! keep an expired id from being executed again.
 
-use heronfield_client::{CallResult, Client, ClientError, OutcomeUnknown, WriteId};
+use std::pin::Pin;
+
+use heronfield_client::{CallResult, Client, ClientError, WriteId};
 use heronfield_protocol::operation::PayloadEncoder;
 use heronfield_protocol::request::{
     MAX_REQUEST_BYTES, MAX_REQUEST_OPERATIONS, REQUEST_OVERHEAD_BYTES,
 };
 use heronfield_protocol::{Command, Compact, Operation, OperationId, ResultCode, Timestamp};
-use tokio::sync::oneshot;
 
 use super::get_result_code;
 use crate::id_index::{IndexEntry, IndexSearch, IndexedClient};
@@ -56,11 +57,14 @@ pub(super) struct PendingBatch<'a> {
     has_required_write: bool,
     /// A row cannot serve as the marker, because an earlier submission may have recorded it.
     pub marker_id: Option<OperationId>,
-    receiver: oneshot::Receiver<Vec<CallResult>>,
+    answers: Pin<Box<dyn Future<Output = Vec<CallResult>> + Send>>,
 }
 
 impl<'a> PendingBatch<'a> {
     /// Submits as many of `unsent` as fit, to be executed after the write `required_id`.
+    ///
+    /// A `RequireWrite` of the caller ends the request, and is sent without dependents: those are
+    /// sent only after its answer.
     pub async fn submit_prefix(
         client: &Client,
         index: Option<&IndexedClient>,
@@ -70,6 +74,9 @@ impl<'a> PendingBatch<'a> {
         deadline: Option<Timestamp>,
     ) -> Self {
         let mut operations = &unsent[..measure_prefix(unsent, |index| index == 0)];
+        if let Some(position) = operations.iter().position(is_write_requirement) {
+            operations = &operations[..=position];
+        }
         let mut search = None;
         if let Some(index) = index {
             let entries = &mut search.insert(index.search_index(operations).await).entries;
@@ -80,7 +87,9 @@ impl<'a> PendingBatch<'a> {
             }
             operations = &operations[..entries.len()];
         }
-        let marker = (operations.len() < unsent.len()).then(WriteId::generate_unique);
+        let is_followed =
+            operations.len() < unsent.len() && !operations.last().is_some_and(is_write_requirement);
+        let marker = is_followed.then(WriteId::generate_unique);
         let marker_write = marker.map(|marker| marker.build_write(Command::Marker));
         let mut request = Vec::with_capacity(operations.len() + 1 + ORDERING_OPERATION_COUNT);
         match &search {
@@ -102,7 +111,18 @@ impl<'a> PendingBatch<'a> {
                 push_run(&mut request, new_id_index, marker_write.as_slice());
             }
         }
+        if let Some(Operation::RequireWrite {
+            dependent_count, ..
+        }) = request.last_mut()
+        {
+            *dependent_count = 0;
+        }
+        // The caller's operations include no `RequireIndex`.
+        let mut is_reported = Vec::from_iter(
+            (request.iter()).map(|operation| !matches!(operation, Operation::RequireIndex { .. })),
+        );
         if let Some(id) = required_id {
+            is_reported.insert(0, false);
             let dependent_count = request.len() as u32;
             request.insert(
                 0,
@@ -112,23 +132,13 @@ impl<'a> PendingBatch<'a> {
                 },
             );
         }
-        let is_reported = request.iter().map(|operation| {
-            !matches!(
-                operation,
-                Operation::RequireWrite { .. } | Operation::RequireIndex { .. }
-            )
-        });
-        let (sender, receiver) = oneshot::channel();
-        client.submit_with_deadline(&request, deadline, move |answers| {
-            drop(sender.send(answers.to_vec()))
-        });
         Self {
             operations,
             search,
-            is_reported: is_reported.collect(),
+            is_reported,
             has_required_write: required_id.is_some(),
             marker_id: marker.map(|marker| marker.id),
-            receiver,
+            answers: Box::pin(client.execute_submission(&request, deadline)),
         }
     }
 
@@ -143,9 +153,7 @@ impl<'a> PendingBatch<'a> {
 
     /// Also returns whether the required marker had no outcome.
     pub async fn receive_answers(self, client: &Client) -> (Vec<CallResult>, bool) {
-        let closed =
-            |_| vec![Err(ClientError::from(OutcomeUnknown::Closed)); self.is_reported.len()];
-        let mut answers = self.receiver.await.unwrap_or_else(closed);
+        let mut answers = self.answers.await;
         let has_overtaken =
             self.has_required_write && get_result_code(&answers[0]) == Some(ResultCode::NotFound);
         let mut is_reported = self.is_reported.iter();
@@ -156,6 +164,10 @@ impl<'a> PendingBatch<'a> {
         }
         (answers, has_overtaken)
     }
+}
+
+fn is_write_requirement(operation: &Operation<'_>) -> bool {
+    matches!(operation, Operation::RequireWrite { .. })
 }
 
 fn push_run<'a>(request: &mut Vec<Operation<'a>>, end_index: u64, run: &[Operation<'a>]) {
@@ -203,7 +215,7 @@ async fn answer_expired_ids(
     let results = client.execute_batch(&tombstones).await;
     for (answer, result) in redated_answers.into_iter().zip(results) {
         if result.is_err() && get_result_code(&result) != Some(ResultCode::TooOld) {
-            *answer = result;
+            *answer = result.map_err(ClientError::mark_as_sent);
         }
     }
 }

@@ -20,14 +20,14 @@ const OTHER_ID: &str = "0d6f2b7e-5c1a-4e0b-9a43-7be1c2d94f55";
 const FIRST_DATE: &str = IsoPayment::FIRST.created_at;
 const LATER_DATE: &str = IsoPayment::REGENERATED.created_at;
 
-pub(super) fn start_cluster(archive_policy: &str) -> TestCluster {
+pub fn start_cluster(archive_policy: &str) -> TestCluster {
     TestCluster::start_cluster(&format!(
         "--retention 50KB --replica-setting archive=\"{archive_policy}\""
     ))
 }
 
 /// Writes as bank 3 until every present record has left the state.
-pub(super) fn expire_records(cluster: &TestCluster) {
+pub fn expire_records(cluster: &TestCluster) {
     let client = cluster.connect_bank(3);
     let read_range = || block_on(client.find_range(None, None, None)).unwrap();
     let record_count = read_range().record_count;

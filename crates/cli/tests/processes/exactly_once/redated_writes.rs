@@ -13,7 +13,7 @@ use pollster::block_on;
 
 use super::expired_ids::{expire_records, start_cluster};
 
-fn build_transfer(id: OperationId, created_at: Timestamp, amount: i64) -> Operation<'static> {
+pub fn build_transfer(id: OperationId, created_at: Timestamp, amount: i64) -> Operation<'static> {
     WriteId { id, created_at }.build_write(Command::Transfer(Transfer {
         debit_account: AccountId(1),
         credit_account: AccountId(2),
@@ -23,7 +23,7 @@ fn build_transfer(id: OperationId, created_at: Timestamp, amount: i64) -> Operat
     }))
 }
 
-fn list_results(answers: &[CallResult]) -> Vec<ResultCode> {
+pub fn list_results(answers: &[CallResult]) -> Vec<ResultCode> {
     Vec::from_iter(
         answers
             .iter()

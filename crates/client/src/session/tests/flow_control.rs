@@ -64,6 +64,7 @@ impl Cluster {
             for Completion {
                 submissions,
                 result,
+                ..
             } in bank.completions.drain(..)
             {
                 let age = bank.time - STEP * submissions[0].0 as u32;

@@ -1,0 +1,242 @@
+//! Each answer of an SDK call belongs to its operation, whatever else shares its request.
+
+use std::pin::pin;
+use std::sync::mpsc;
+use std::task::{Context, Waker};
+use std::time::Duration;
+
+use heronfield_client::{BankConfig, CallResult, Client, ClientError, Limits, WriteId};
+use heronfield_console::system::run_async;
+use heronfield_interchange::execution::execute_in_order;
+use heronfield_interchange::id_index::IndexedClient;
+use heronfield_protocol::{
+    AccountId, ActivityQuery, Operation, OperationId, ResultCode, Timestamp,
+};
+use pollster::block_on;
+
+use crate::exactly_once::expired_ids::{expire_records, start_cluster};
+use crate::exactly_once::redated_writes::{build_transfer, list_results};
+use crate::support::{TIMEOUT, TestCluster, wait_until};
+
+const READ: Operation<'static> = Operation::GetAccount(AccountId(1));
+const QUERY: Operation<'static> = Operation::Query(ActivityQuery::FindRange {
+    account_id: None,
+    from: None,
+    to: None,
+});
+
+fn build_payment(number: u128, amount: i64) -> Operation<'static> {
+    build_transfer(
+        OperationId::from_u128(number),
+        Timestamp::read_clock(),
+        amount,
+    )
+}
+
+fn build_requirement(number: u128, dependent_count: u32) -> Operation<'static> {
+    Operation::RequireWrite {
+        id: OperationId::from_u128(number),
+        dependent_count,
+    }
+}
+
+fn connect_with_limits(cluster: &TestCluster, limits: Limits) -> Client {
+    let config = BankConfig::load_file(cluster.directory.get_bank_config_path(1)).unwrap();
+    Client::connect_with_limits(&config, limits).unwrap()
+}
+
+fn add_index(cluster: &TestCluster, client: Client) -> IndexedClient {
+    let directory = (cluster.directory.get_bank_config_path(1)).with_file_name("sdk-index");
+    IndexedClient::new(client, vec![directory], || false)
+}
+
+pub fn submit_operations(
+    client: &Client,
+    operations: &[Operation],
+) -> mpsc::Receiver<Vec<CallResult>> {
+    let (sender, receiver) = mpsc::channel();
+    client.submit_operations(operations, move |results| {
+        drop(sender.send(results.to_vec()))
+    });
+    receiver
+}
+
+/// Keeps all submissions of `client` in its queue until the returned sender is dropped.
+fn block_network_thread(client: &Client) -> mpsc::Sender<()> {
+    let (blocked_sender, blocked_receiver) = mpsc::channel();
+    let (release_sender, release_receiver) = mpsc::channel();
+    client.submit_operations(&[READ], move |results| {
+        assert!(results[0].is_ok(), "results={results:?}");
+        blocked_sender.send(()).unwrap();
+        let _ = release_receiver.recv();
+    });
+    blocked_receiver.recv().unwrap();
+    release_sender
+}
+
+#[test]
+fn answer_each_operation_after_a_requirement_in_order() {
+    let cluster = TestCluster::start_cluster("");
+    let client = add_index(&cluster, cluster.connect_bank(1));
+    let build_operations = |number| {
+        [
+            build_payment(number, 1),
+            build_requirement(number, u32::MAX),
+            build_payment(number + 1, 100),
+            build_payment(number + 2, 1 << 60),
+            build_payment(number + 3, 300),
+        ]
+    };
+    let mut expected = [ResultCode::Ok; 5];
+    expected[3] = ResultCode::InsufficientFunds;
+    run_async(async {
+        let answers = client.execute_in_order(&build_operations(10), |_| {}).await;
+        assert_eq!(list_results(&answers), expected);
+        let answers = execute_in_order(client.get_client(), &build_operations(20), |_| {}).await;
+        assert_eq!(list_results(&answers), expected);
+        let answers = [
+            client.execute_operation(build_requirement(10, 3)).await,
+            client.execute_operation(build_requirement(9, 3)).await,
+            client.execute_operation(QUERY).await,
+        ];
+        assert_eq!(
+            list_results(&answers),
+            [ResultCode::Ok, ResultCode::NotFound, ResultCode::Ok]
+        );
+        let index_requirement = Operation::RequireIndex {
+            end_index: 0,
+            dependent_count: 1,
+        };
+        for unsupported in [index_requirement, QUERY] {
+            let operations = [unsupported, build_payment(30, 1)];
+            for answer in client.execute_in_order(&operations, |_| {}).await {
+                assert!(matches!(answer, Err(ClientError::NotSent(_))), "{answer:?}");
+            }
+        }
+        Ok(())
+    })
+    .unwrap();
+    assert_eq!(cluster.read_balance(2), "1000000008.02");
+}
+
+#[test]
+fn execute_nothing_in_order_before_the_required_write() {
+    let cluster = TestCluster::start_cluster("");
+    let client = cluster.connect_bank(1);
+    let operations = [build_requirement(1, 1), build_payment(2, 1)];
+    let (required_write, required_sequence) = (build_payment(1, 1), std::cell::OnceCell::new());
+    // Progress is first reported after the requirement has failed.
+    let execute_required_write = |_| {
+        let execute_write = || block_on(client.execute_operation(required_write.clone()));
+        required_sequence.get_or_init(|| execute_write().unwrap().sequence);
+    };
+    let call = execute_in_order(&client, &operations, execute_required_write);
+    let answers = run_async(async { Ok(call.await) }).unwrap();
+    assert_eq!(list_results(&answers), [ResultCode::Ok; 2]);
+    assert_eq!(required_sequence.get(), Some(&1));
+    assert_eq!(answers[1].as_ref().unwrap().sequence, 2);
+}
+
+#[test]
+fn keep_the_answer_of_an_applied_write_if_a_tombstone_is_not_sent() {
+    let cluster = start_cluster("keep");
+    let limits = Limits {
+        max_queued_bytes: 1,
+        ..Limits::default()
+    };
+    let indexed_client = add_index(&cluster, connect_with_limits(&cluster, limits));
+    let client = indexed_client.get_client();
+    run_async(async {
+        (indexed_client.execute_operation(build_payment(1, 1)).await).unwrap();
+        expire_records(&cluster);
+        (indexed_client.execute_operation(build_payment(2, 1)).await).unwrap();
+        let operations = [build_payment(1, 1), build_payment(3, 1)];
+        let mut call = pin!(indexed_client.execute_in_order(&operations, |_| {}));
+        let mut context = Context::from_waker(Waker::noop());
+        assert!(call.as_mut().poll(&mut context).is_pending());
+        wait_until("the new transfer is applied", || {
+            cluster.read_balance(2) == "1000000000.03"
+        });
+        let release_sender = block_network_thread(client);
+        submit_operations(client, &[READ]);
+        let first_poll = call.as_mut().poll(&mut context);
+        drop(release_sender);
+        let answers = match first_poll {
+            std::task::Poll::Ready(answers) => answers,
+            std::task::Poll::Pending => call.await,
+        };
+        assert!(
+            !matches!(answers[0], Err(ClientError::NotSent(_))),
+            "{answers:?}"
+        );
+        assert_eq!(list_results(&answers[1..]), [ResultCode::Ok]);
+        Ok(())
+    })
+    .unwrap();
+}
+
+#[test]
+fn execute_no_dependent_of_a_failed_requirement_in_a_batch() {
+    let cluster = TestCluster::start_cluster("");
+    block_on(cluster.connect_bank(1).execute_operation(READ)).unwrap();
+    let limits = Limits {
+        timeout: Duration::from_secs(3),
+        ..Limits::default()
+    };
+    let client = connect_with_limits(&cluster, limits);
+    // The dependents cross the boundary of a submission, and a nested requirement succeeds.
+    let mut operations = vec![READ; 29];
+    operations.extend([build_requirement(1, 40), build_requirement(2, 0)]);
+    operations.extend((10..49).map(|number| build_payment(number, 100)));
+    operations.push(build_payment(2, 1));
+    let results = block_on(client.execute_batch(&operations));
+    assert!(results[30..70].iter().all(Result::is_err), "{results:?}");
+    wait_until("only the independent transfer is applied", || {
+        cluster.read_balance(2) == "1000000000.01"
+    });
+}
+
+#[test]
+fn isolate_submissions_from_the_operations_of_other_callers() {
+    let cluster = TestCluster::start_cluster("");
+    let client = cluster.connect_bank(1);
+    let cases = [
+        (vec![QUERY], vec![ResultCode::Ok]),
+        (vec![QUERY, READ], vec![ResultCode::Malformed; 2]),
+        (vec![build_requirement(1, 9)], vec![ResultCode::NotFound]),
+    ];
+    for (operations, expected) in cases {
+        let release_sender = block_network_thread(&client);
+        let receivers = [&[READ], &operations[..], &[READ]]
+            .map(|operations| submit_operations(&client, operations));
+        drop(release_sender);
+        assert_eq!(
+            receivers.map(|receiver| list_results(&receiver.recv().unwrap())),
+            [vec![ResultCode::Ok], expected, vec![ResultCode::Ok]]
+        );
+    }
+    let results = block_on(client.execute_batch(&[READ, QUERY, READ]));
+    assert_eq!(list_results(&results), [ResultCode::Ok; 3]);
+}
+
+#[test]
+fn start_a_feed_without_cursor_when_it_is_opened() {
+    let cluster = TestCluster::start_cluster("");
+    let client = cluster.connect_bank(1);
+    let execute_transfer = || {
+        let WriteId { id, created_at } = WriteId::generate_unique();
+        block_on(client.execute_operation(build_transfer(id, created_at, 1))).unwrap();
+        id
+    };
+    execute_transfer();
+    let mut feed = client.open_feed(None);
+    let expected_ids = [execute_transfer(), execute_transfer()];
+    let end_index = block_on(client.find_feed_range(None)).unwrap().end;
+    let (mut ids, started_at) = (Vec::new(), std::time::Instant::now());
+    while feed.get_cursor() < Some(end_index) && started_at.elapsed() < TIMEOUT {
+        let page = block_on(feed.read_page()).unwrap();
+        let records = page.entries.iterate_records();
+        ids.extend(records.filter_map(|(_, record)| Some(record.get_movement()?.id)));
+    }
+    assert_eq!(ids, expected_ids);
+}

@@ -1,0 +1,101 @@
+//! Calls with any number of operations: how they are cut into submissions, and sent again.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use futures_timer::Delay;
+use futures_util::future::join_all;
+use heronfield_protocol::{Operation, ResultCode};
+
+use crate::session::get_dependent_count;
+use crate::{CallResult, Client, ClientError, OutcomeUnknown};
+
+/// This many operations always fit in a request.
+pub(crate) const CHUNK_OPERATION_COUNT: usize = 32;
+/// The time until an operation that was answered `throttled` is sent again.
+pub(crate) const THROTTLE_DELAY: Duration = Duration::from_millis(50);
+
+/// Cuts `operations` into the ranges that cannot be separated: a requirement with all of its direct
+/// and indirect dependents, or any other single operation.
+fn list_units(operations: &[Operation<'_>]) -> Vec<Range<usize>> {
+    let mut units = Vec::<Range<usize>>::with_capacity(operations.len());
+    for (index, operation) in operations.iter().enumerate() {
+        let end = (index + 1).saturating_add(get_dependent_count(operation));
+        match units.last_mut() {
+            Some(unit) if index < unit.end => unit.end = unit.end.max(end.min(operations.len())),
+            _ => units.push(index..end.min(operations.len())),
+        }
+    }
+    units
+}
+
+/// Returns the indexes of the operations of each submission. A unit with dependents, or a query, is
+/// a submission of its own.
+fn list_submissions(operations: &[Operation<'_>], units: &[Range<usize>]) -> Vec<Vec<usize>> {
+    let is_single = |unit: &Range<usize>| {
+        unit.len() == 1 && !matches!(operations[unit.start], Operation::Query(_))
+    };
+    (units.chunk_by(|first, second| is_single(first) && is_single(second)))
+        .flat_map(|run| run.chunks(CHUNK_OPERATION_COUNT))
+        .map(|chunk| Vec::from_iter(chunk.iter().cloned().flatten()))
+        .collect()
+}
+
+fn needs_retry(result: &CallResult) -> bool {
+    use OutcomeUnknown::{Indeterminate, ReorderedRead};
+    matches!(
+        result,
+        Err(ClientError::OutcomeUnknown(
+            Indeterminate(ResultCode::Throttled) | ReorderedRead
+        ))
+    )
+}
+
+impl Client {
+    /// Executes one operation. Dropping the future does not withdraw it.
+    pub async fn execute_operation(&self, operation: Operation<'_>) -> CallResult {
+        self.execute_batch(&[operation]).await.remove(0)
+    }
+
+    /// Executes any number of operations and returns their results in the same order. They are not
+    /// ordered among themselves, except that a requirement and its dependents share a request.
+    ///
+    /// Operations that are `throttled` are sent again until the timeout.
+    /// Operations beyond [`Limits::max_queued_bytes`](crate::Limits::max_queued_bytes) are not sent.
+    pub async fn execute_batch(&self, operations: &[Operation<'_>]) -> Vec<CallResult> {
+        let client = self.with_shared_timeout();
+        let mut units = list_units(operations);
+        let mut results = client.execute_units(operations, &units).await;
+        loop {
+            units.retain(|unit| results[unit.clone()].iter().any(needs_retry));
+            if units.is_empty() || client.get_remaining_time() <= THROTTLE_DELAY {
+                return results;
+            }
+            Delay::new(THROTTLE_DELAY).await;
+            let new_results = client.execute_units(operations, &units).await;
+            for (index, result) in units.iter().cloned().flatten().zip(new_results) {
+                // A retry without a reply adds nothing to the ledger's last answer.
+                let has_reply =
+                    (result.as_ref()).is_err_and(|error| error.get_result_code().is_some());
+                if result.is_ok() || has_reply && results[index].is_err() {
+                    results[index] = result;
+                }
+            }
+        }
+    }
+
+    /// Executes `units` once, and returns the results of their operations.
+    async fn execute_units(
+        &self,
+        operations: &[Operation<'_>],
+        units: &[Range<usize>],
+    ) -> Vec<CallResult> {
+        let execute_submission = |indexes: Vec<usize>| {
+            let submission = Vec::from_iter(indexes.iter().map(|&index| operations[index].clone()));
+            async move { self.execute_once(&submission).await }
+        };
+        let submissions = list_submissions(operations, units).into_iter();
+        let results = join_all(submissions.map(execute_submission)).await;
+        results.into_iter().flatten().collect()
+    }
+}

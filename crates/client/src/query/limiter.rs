@@ -1,0 +1,40 @@
+//! Bounds the queries that one client has in flight. The thread that signs them and counts their
+//! replies also signs the bank's payments.
+
+use std::collections::HashMap;
+use std::mem::{Discriminant, discriminant};
+use std::sync::Arc;
+use std::time::Instant;
+
+use heronfield_protocol::ActivityQuery;
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+/// Enough for the default read budget of 200 queries a second at a latency of 0.6 s.
+const MAX_QUERIES_PER_KIND: usize = 128;
+
+/// Each kind of query has its own limit, so that statements delay neither a receipt nor the id index.
+#[derive(Default)]
+pub(crate) struct QueryLimiter {
+    semaphores: Mutex<HashMap<Discriminant<ActivityQuery>, Arc<Semaphore>>>,
+    throttled_at: Mutex<Option<Instant>>,
+}
+
+impl QueryLimiter {
+    /// Waits, in order of arrival, until `query` may be sent.
+    pub(super) async fn acquire_permit(&self, query: ActivityQuery) -> OwnedSemaphorePermit {
+        let semaphore = (self.semaphores.lock().entry(discriminant(&query)))
+            .or_insert_with(|| Arc::new(Semaphore::new(MAX_QUERIES_PER_KIND)))
+            .clone();
+        (semaphore.acquire_owned().await).expect("the semaphore is never closed")
+    }
+
+    pub(super) fn record_throttling(&self) {
+        *self.throttled_at.lock() = Some(Instant::now());
+    }
+
+    /// Returns whether the ledger has answered `throttled` to any query since `time`.
+    pub(super) fn is_throttled_since(&self, time: Instant) -> bool {
+        *self.throttled_at.lock() >= Some(time)
+    }
+}

@@ -10,6 +10,7 @@ mod command_line;
 mod crashes;
 mod demo;
 mod exactly_once;
+mod file_limit;
 mod formats;
 mod gateway;
 mod gateway_bodies;

@@ -264,6 +264,7 @@ fn start_replica(
         cluster_id: genesis.compute_cluster_id().0.0,
         thread_count: 1,
         max_handshake_count: 64,
+        descriptor_limit: u64::MAX,
         is_injected_delay_allowed: true,
         gate: None,
     };

@@ -33,6 +33,8 @@ use crate::{ArchivePolicy, ReplicaConfig, ReplicaError, open_data_directory};
 
 /// File descriptors for everything but banks: files, pollers, peers and status queries.
 const RESERVED_FILE_COUNT: u64 = 512;
+/// The part of those that no accepted socket may have.
+const EXCLUSIVE_FILE_COUNT: u64 = 256;
 /// The most unauthenticated connections. Reconnecting banks beyond it back off and retry.
 const MAX_HANDSHAKE_COUNT: usize = 2048;
 
@@ -209,7 +211,8 @@ fn start_listener(
         identity: identity.clone(),
         cluster_id: router.committee.get_cluster_id().0.0,
         thread_count: (get_core_count() / 8).clamp(1, 2),
-        max_handshake_count: MAX_HANDSHAKE_COUNT.min(file_limit as usize / 8),
+        max_handshake_count: MAX_HANDSHAKE_COUNT,
+        descriptor_limit: file_limit - EXCLUSIVE_FILE_COUNT,
         is_injected_delay_allowed: config.has_injected_delay(),
         gate: router.get_link_gate(),
     };

@@ -34,6 +34,7 @@ fn refuse_replica_and_client_of_wire_version_1() {
         cluster_id: CLUSTER_ID,
         thread_count: 1,
         max_handshake_count: 4,
+        descriptor_limit: u64::MAX,
         is_injected_delay_allowed: false,
         gate: None,
     };

@@ -207,6 +207,7 @@ impl Server {
             cluster_id: CLUSTER_ID,
             thread_count: 1,
             max_handshake_count: MAX_HANDSHAKE_COUNT,
+            descriptor_limit: u64::MAX,
             is_injected_delay_allowed: true,
             gate: Some(gate.clone()),
         };

@@ -17,6 +17,7 @@ pub(super) struct Policy {
     pub(super) tls_config: Arc<ServerConfig>,
     pub(super) cluster_id: [u8; 32],
     pub(super) max_handshake_count: usize,
+    pub(super) descriptor_limit: u64,
     pub(super) is_injected_delay_allowed: bool,
     pub(super) gate: Option<Arc<dyn LinkGate>>,
     pub(super) authorizer: Arc<dyn Authorizer>,

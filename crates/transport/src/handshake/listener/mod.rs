@@ -1,5 +1,6 @@
 //! The listening socket, and the interface through which the application admits dialers.
 
+mod descriptors;
 mod handshake;
 mod worker;
 
@@ -50,6 +51,9 @@ pub struct ListenerOptions {
     pub thread_count: usize,
     /// The most unauthenticated connections over all threads, for clients and again for replicas.
     pub max_handshake_count: usize,
+    /// Accepted sockets keep only file descriptors below this number. Beyond it, the oldest handshakes
+    /// are closed, and then new connections: those of banks first, those of replicas last.
+    pub descriptor_limit: u64,
     /// Whether to apply [`crate::Hello::injected_delay_us`]. If false, it is read as zero.
     pub is_injected_delay_allowed: bool,
     /// `None` lets all traffic through.
@@ -76,6 +80,7 @@ impl Listener {
         let policy = Arc::new(Policy {
             tls_config: Arc::new(options.identity.build_server_config()?),
             max_handshake_count: options.max_handshake_count.div_ceil(thread_count),
+            descriptor_limit: options.descriptor_limit,
             cluster_id: options.cluster_id,
             is_injected_delay_allowed: options.is_injected_delay_allowed,
             gate: options.gate,

@@ -16,6 +16,7 @@ use std::time::Duration;
 use mio::net::{TcpListener, TcpStream};
 use mio::{Events, Interest, Poll, Token};
 
+use super::descriptors::{get_descriptor_limit, is_below_limit, move_below_limit};
 use super::handshake::{Handshake, Policy};
 use crate::handshake::{EXPIRY_INTERVAL, Established, HANDSHAKE_TIMEOUT};
 use crate::mailbox::Mailbox;
@@ -104,7 +105,27 @@ impl AcceptWorker {
         true
     }
 
-    fn add_handshake(&mut self, mut stream: TcpStream) -> io::Result<()> {
+    /// Returns `stream` under a descriptor below `limit`, for which it may close handshakes of the larger class.
+    fn allocate_descriptor(&mut self, stream: TcpStream, limit: u64) -> Option<TcpStream> {
+        move_below_limit(stream, limit, || {
+            let mut classes = [&mut self.replica_handshakes, &mut self.client_handshakes];
+            classes.sort_by_key(|handshakes| handshakes.len());
+            let oldest = classes.into_iter().rev().find_map(|handshakes| {
+                (handshakes.extract_if(.., |_, handshake| is_below_limit(&handshake.stream, limit)))
+                    .next()
+            });
+            let reason = CloseReason::HandshakeAborted("too many open files");
+            oldest
+                .inspect(|(_, handshake)| report_failure(handshake, &reason))
+                .is_some()
+        })
+    }
+
+    fn add_handshake(&mut self, stream: TcpStream) -> io::Result<()> {
+        let Some(mut stream) = self.allocate_descriptor(stream, self.policy.descriptor_limit)
+        else {
+            return Ok(());
+        };
         let token = self.next_token;
         self.next_token += 1;
         stream.set_nodelay(true)?;
@@ -152,16 +173,27 @@ impl AcceptWorker {
             Ok(None) => drop(handshakes.insert(token, handshake)),
             Ok(Some((session, link, admission))) => {
                 let mut stream = handshake.stream;
-                if self.poll.registry().deregister(&mut stream).is_ok() {
-                    let established = Box::new(Established {
-                        stream,
-                        session,
-                        link,
-                    });
-                    admission
-                        .event_loop
-                        .send_accepted(admission.tag, established);
+                if self.poll.registry().deregister(&mut stream).is_err() {
+                    return;
                 }
+                let limit =
+                    get_descriptor_limit(link.peer.hello.kind, self.policy.descriptor_limit);
+                let Some(stream) = self.allocate_descriptor(stream, limit) else {
+                    static WARNING: std::sync::Once = std::sync::Once::new();
+                    return WARNING.call_once(|| {
+                        tracing::warn!(
+                            "closing new clients' connections; raise the limit on open files"
+                        )
+                    });
+                };
+                let established = Box::new(Established {
+                    stream,
+                    session,
+                    link,
+                });
+                admission
+                    .event_loop
+                    .send_accepted(admission.tag, established);
             }
             Err(reason) => report_failure(&handshake, &reason),
         }

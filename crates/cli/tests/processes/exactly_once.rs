@@ -1,6 +1,7 @@
 //! A resent transfer applies once, and every result reaches the user.
 
 pub mod expired_ids;
+mod index_history;
 pub mod redated_writes;
 mod reused_ids;
 

@@ -51,6 +51,7 @@ fn is_same_run(first: &Option<IndexEntry>, second: &Option<IndexEntry>) -> bool 
 /// One request whose answers have not been read.
 pub(super) struct PendingBatch<'a> {
     operations: &'a [Operation<'a>],
+    index: Option<&'a IndexedClient>,
     search: Option<IndexSearch>,
     /// Whether each operation of the request is one of `operations`.
     is_reported: Vec<bool>,
@@ -67,7 +68,7 @@ impl<'a> PendingBatch<'a> {
     /// sent only after its answer.
     pub async fn submit_prefix(
         client: &Client,
-        index: Option<&IndexedClient>,
+        index: Option<&'a IndexedClient>,
         unsent: &'a [Operation<'a>],
         required_id: Option<OperationId>,
         can_use_new_ids: bool,
@@ -134,6 +135,7 @@ impl<'a> PendingBatch<'a> {
         }
         Self {
             operations,
+            index,
             search,
             is_reported,
             has_required_write: required_id.is_some(),
@@ -159,8 +161,12 @@ impl<'a> PendingBatch<'a> {
         let mut is_reported = self.is_reported.iter();
         answers.retain(|_| is_reported.next() == Some(&true));
         answers.truncate(self.operations.len());
-        if let Some(search) = &self.search {
-            answer_expired_ids(client, self.operations, &search.entries, &mut answers).await;
+        if let Some((index, search)) = self.index.zip(self.search)
+            && (search.entries.iter().zip(&answers))
+                .any(|(entry, answer)| entry.is_some() && is_expired(answer))
+        {
+            let entries = index.find_current_entries(self.operations).await;
+            answer_expired_ids(client, self.operations, &entries, &mut answers).await;
         }
         (answers, has_overtaken)
     }
@@ -181,6 +187,14 @@ fn push_run<'a>(request: &mut Vec<Operation<'a>>, end_index: u64, run: &[Operati
     }
 }
 
+/// Returns whether `answer` is one that the ledger gives to an id that it no longer retains.
+fn is_expired(answer: &CallResult) -> bool {
+    matches!(
+        get_result_code(answer),
+        Some(ResultCode::IndexBehind | ResultCode::TooOld)
+    )
+}
+
 /// Replaces the answers to the ids that only the index knows.
 async fn answer_expired_ids(
     client: &Client,
@@ -190,9 +204,7 @@ async fn answer_expired_ids(
 ) {
     let (mut tombstones, mut redated_answers) = (Vec::new(), Vec::new());
     for ((operation, entry), answer) in operations.iter().zip(entries).zip(answers) {
-        let (Some(entry), Some(ResultCode::IndexBehind | ResultCode::TooOld)) =
-            (entry, get_result_code(answer))
-        else {
+        let Some(entry) = entry.as_ref().filter(|_| is_expired(answer)) else {
             continue;
         };
         let first = entry.decode_write();

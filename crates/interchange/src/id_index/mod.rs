@@ -2,13 +2,18 @@
 //!
 //! The index is derived from the history that f+1 replicas confirm, so it can be deleted at any time.
 //! Each request states how far the index reaches, and the ledger executes a new id only if its own
-//! state covers the rest. An index that is stale, empty or unreadable therefore never pays twice.
+//! state covers the rest. That statement is true because every search is checked against one root
+//! (`hash_tree`), and the root against the ledger's history (`verifier`).
 
+mod hash_tree;
+mod rows;
 mod store;
 mod tables;
 #[cfg(test)]
 mod tests;
 mod updater;
+mod verifier;
+mod version_1;
 
 use std::io;
 use std::path::PathBuf;
@@ -23,6 +28,7 @@ use rusqlite::ErrorCode;
 use self::store::Store;
 pub(crate) use self::tables::IndexEntry;
 use self::updater::Updater;
+use self::verifier::Verifier;
 use crate::execution::{THROTTLE_TIMEOUT, run_blocking, run_operations};
 
 /// More ids than this are looked up outside the async worker threads.
@@ -31,6 +37,11 @@ const MAX_INLINE_ID_COUNT: usize = 16;
 const MIN_UPDATE_INTERVAL: Duration = Duration::from_millis(250);
 /// Background updates per `min_retention_us`: by default, one in 15 s.
 const UPDATES_PER_RETENTION: u32 = 240;
+/// A verification is valid for this fraction of `min_retention_us`. A write after a later reset is
+/// retained for longer, so the ledger itself recognizes it meanwhile.
+const VERIFICATIONS_PER_RETENTION: u32 = 4;
+/// The lower limit of that, for test networks. It is less than a view reset takes.
+const MIN_VERIFICATION_LIFETIME: Duration = Duration::from_secs(2);
 
 /// Why the index cannot be read or updated.
 #[derive(Debug, thiserror::Error)]
@@ -54,13 +65,21 @@ enum IndexError {
 impl IndexError {
     /// Returns whether the cause lies in the files, so that a rebuild removes it.
     fn is_damage(&self) -> bool {
-        use ErrorCode::{CannotOpen, DatabaseBusy, DiskFull, OutOfMemory};
+        use rusqlite::ffi;
         match self {
             Self::Damaged(_) => true,
-            Self::Database(error) => !matches!(
-                error.sqlite_error_code(),
-                Some(CannotOpen | DatabaseBusy | DiskFull | OutOfMemory)
-            ),
+            // Without a code, a column has the wrong type or a row is missing. `Unknown` is a wrong schema.
+            Self::Database(error) => error.sqlite_error().is_none_or(|error| {
+                matches!(
+                    error.code,
+                    ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase | ErrorCode::Unknown
+                ) || matches!(
+                    error.extended_code.get(),
+                    ffi::SQLITE_IOERR_READ
+                        | ffi::SQLITE_IOERR_SHORT_READ
+                        | ffi::SQLITE_IOERR_CORRUPTFS
+                )
+            }),
             _ => false,
         }
     }
@@ -93,8 +112,10 @@ pub struct IndexedClient {
     client: Client,
     store: Arc<Store>,
     updater: tokio::sync::Mutex<UpdateState>,
+    verifier: Arc<Verifier>,
+    verification_lifetime: Duration,
     /// Until this is set, requests state an empty index, which suffices while no record has expired.
-    is_index_in_use: Arc<AtomicBool>,
+    has_expired_records: AtomicBool,
     update_timeout: Duration,
 }
 
@@ -127,15 +148,21 @@ impl IndexedClient {
         is_archive_discarded: impl Fn() -> bool + Send + Sync + 'static,
     ) -> Self {
         let cluster_id = client.get_genesis().compute_cluster_id();
-        let file_name = format!("{cluster_id}-bank-{}.v1.sqlite", client.get_bank_id());
+        let file_name = format!("{cluster_id}-bank-{}.v2.sqlite", client.get_bank_id());
         let store = Arc::new(Store::new(directories, file_name));
+        let verifier = Arc::new(Verifier::new(client.clone(), store.clone()));
+        let retention = Duration::from_micros(client.get_genesis().parameters.min_retention_us);
         let updater = Updater::new(
             client.clone(),
             store.clone(),
+            verifier.clone(),
             Arc::new(is_archive_discarded),
         );
         Self {
-            is_index_in_use: updater.is_index_in_use.clone(),
+            verifier,
+            verification_lifetime: MIN_VERIFICATION_LIFETIME
+                .max(retention / VERIFICATIONS_PER_RETENTION),
+            has_expired_records: AtomicBool::new(false),
             updater: tokio::sync::Mutex::new(UpdateState {
                 updater,
                 failed_at: None,
@@ -211,6 +238,8 @@ impl IndexedClient {
         loop {
             // Records expire by block time, which may be far ahead of the wall clock.
             if let Ok(range) = self.client.find_range(None, None, None).await {
+                self.has_expired_records
+                    .fetch_or(range.start_index > 0, Ordering::Relaxed);
                 let to = range.timestamp.saturating_sub(retention / 2);
                 self.updater.lock().await.update_index(Some(to)).await;
             }
@@ -232,27 +261,61 @@ impl IndexedClient {
 
     /// Handles `index_behind` for a request that stated `end_index`. Returns whether to send it again.
     pub(crate) async fn advance_index(&self, end_index: u64) -> bool {
+        self.has_expired_records.store(true, Ordering::Relaxed);
         let has_advanced = || {
-            self.is_index_in_use.load(Ordering::Acquire)
+            self.is_index_in_use()
                 && (self.store.read_snapshot(|_, coverage| Ok(coverage)))
                     .is_ok_and(|coverage| coverage.end > end_index)
         };
         let update_index = async {
-            let mut state = self.updater.lock().await;
-            // Another process may have updated the index.
-            if !self.is_index_in_use.load(Ordering::Acquire) {
-                let _ = state.updater.verify_index(None).await;
+            // Another process or call may have updated the index.
+            if self.verify_recently().await && has_advanced() {
+                return true;
             }
-            has_advanced() || state.update_index(None).await
+            let mut state = self.updater.lock().await;
+            has_advanced() || state.update_index(None).await || {
+                drop(state);
+                // The failure may have taken long, and the known ids are still to be answered.
+                self.verify_recently().await;
+                false
+            }
         };
         has_advanced()
             || tokio::time::timeout(self.update_timeout, update_index).await == Ok(true)
             || has_advanced()
     }
 
+    fn is_index_in_use(&self) -> bool {
+        self.has_expired_records.load(Ordering::Relaxed)
+            && self.store.is_verified(self.verification_lifetime)
+    }
+
+    /// Returns whether the index was just compared with the history.
+    async fn verify_recently(&self) -> bool {
+        let result = self
+            .verifier
+            .refresh_verification(MIN_UPDATE_INTERVAL)
+            .await;
+        result
+            .inspect_err(|error| tracing::warn!(%error, "cannot verify the id index"))
+            .is_ok()
+    }
+
+    /// Returns the entries that may serve as answers to `operations`. Unlike those of
+    /// [`Self::search_index`], none is of a write that a reset has just dropped.
+    pub(crate) async fn find_current_entries(
+        &self,
+        operations: &[Operation<'_>],
+    ) -> Vec<Option<IndexEntry>> {
+        match self.verify_recently().await {
+            true => self.search_index(operations).await.entries,
+            false => vec![None; operations.len()],
+        }
+    }
+
     /// Looks up the id of each write and look-up among `operations`.
     pub(crate) async fn search_index(&self, operations: &[Operation<'_>]) -> IndexSearch {
-        if self.is_index_in_use.load(Ordering::Acquire) {
+        if self.is_index_in_use() {
             let (store, ids) = (
                 self.store.clone(),
                 Vec::from_iter(operations.iter().map(get_id)),
@@ -262,7 +325,9 @@ impl IndexedClient {
                 _ => run_blocking(move || search_store(&store, &ids)).await,
             };
             match result {
-                Ok(search) => return search,
+                Ok(search) if self.is_index_in_use() => return search,
+                // The search has opened another database.
+                Ok(_) => {}
                 Err(error) => tracing::warn!(%error, "cannot read the id index"),
             }
         }
@@ -290,7 +355,7 @@ fn search_store(store: &Store, ids: &[Option<OperationId>]) -> Result<IndexSearc
         });
     }
     store.read_snapshot(|connection, coverage| {
-        let find_entry = |id| tables::find_entry(connection, id, coverage.start);
+        let find_entry = |id| tables::find_entry(connection, id, coverage);
         let entries = ids.iter().map(|id| id.map_or(Ok(None), find_entry));
         Ok(IndexSearch {
             end_index: coverage.end,

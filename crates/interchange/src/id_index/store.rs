@@ -6,7 +6,7 @@ use std::io;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
 use rusqlite::{Connection, OpenFlags};
@@ -29,7 +29,6 @@ pub(super) struct Store {
     directories: Vec<PathBuf>,
     file_name: String,
     database: Mutex<Option<Arc<Database>>>,
-    last_coverage: Mutex<Coverage>,
 }
 
 impl Store {
@@ -38,13 +37,20 @@ impl Store {
             directories,
             file_name,
             database: Mutex::default(),
-            last_coverage: Mutex::default(),
         }
     }
 
     /// Returns the coverage that the last read saw, without I/O.
     pub fn get_last_coverage(&self) -> Coverage {
-        *self.last_coverage.lock()
+        (self.database.lock().as_ref())
+            .map_or_else(Coverage::default, |database| *database.last_coverage.lock())
+    }
+
+    /// Returns whether the open database was compared with the history within `max_age`, without I/O.
+    pub fn is_verified(&self, max_age: Duration) -> bool {
+        let verified_at =
+            (self.database.lock().as_ref()).and_then(|database| *database.verified_at.lock());
+        verified_at.is_some_and(|time| time.elapsed().is_ok_and(|age| age < max_age))
     }
 
     /// Runs `read` on one snapshot.
@@ -52,19 +58,13 @@ impl Store {
         &self,
         read: impl Fn(&Connection, Coverage) -> Result<T, IndexError>,
     ) -> Result<T, IndexError> {
-        self.access_database(|Database { readers, .. }| {
-            let idle_reader = readers.iter().find_map(Mutex::try_lock);
-            let reader = idle_reader.unwrap_or_else(|| readers[0].lock());
-            // `Connection::transaction` would compile both statements for every request.
-            reader.prepare_cached("BEGIN")?.execute([])?;
-            let result = tables::read_coverage(&reader).and_then(|coverage| {
-                *self.last_coverage.lock() = coverage;
-                read(&reader, coverage)
-            });
-            let ended = reader
-                .prepare_cached("ROLLBACK")
-                .and_then(|mut statement| statement.execute([]));
-            result.and_then(|value| Ok(ended.map(|_| value)?))
+        self.access_database(|database| database.read_snapshot(&read))
+    }
+
+    /// Returns the coverage with the database that has it.
+    pub fn read_coverage(&self) -> Result<(Arc<Database>, Coverage), IndexError> {
+        self.access_database(|database| {
+            database.read_snapshot(|_, coverage| Ok((database.clone(), coverage)))
         })
     }
 
@@ -78,28 +78,24 @@ impl Store {
         self.read_snapshot(|_, coverage| Ok(coverage.end))
     }
 
-    /// Replaces the database with an empty one.
-    pub fn clear_database(&self) -> Result<(), IndexError> {
-        self.discard_database(&self.get_database()?)
-    }
-
     /// Runs `access`, and again on an empty database if it finds damage.
     fn access_database<T>(
         &self,
-        access: impl Fn(&Database) -> Result<T, IndexError>,
+        access: impl Fn(&Arc<Database>) -> Result<T, IndexError>,
     ) -> Result<T, IndexError> {
         let database = self.get_database()?;
         match access(&database) {
             Err(error) if error.is_damage() => {
                 report_damage(&database.path, &error);
                 self.discard_database(&database)?;
-                access(&*self.get_database()?)
+                access(&self.get_database()?)
             }
             result => result,
         }
     }
 
-    fn discard_database(&self, database: &Arc<Database>) -> Result<(), IndexError> {
+    /// Removes `database`, so that the next call opens another.
+    pub fn discard_database(&self, database: &Arc<Database>) -> Result<(), IndexError> {
         let mut current = self.database.lock();
         current.take_if(|current| Arc::ptr_eq(current, database));
         Ok(database.remove_files()?)
@@ -121,19 +117,45 @@ impl Store {
     }
 }
 
-fn report_damage(path: &Path, error: &IndexError) {
+pub(super) fn report_damage(path: &Path, error: &IndexError) {
     tracing::warn!(path = %path.display(), %error, "rebuilding the id index");
 }
 
 /// Connections that were opened together, and so to the same files.
-struct Database {
-    path: PathBuf,
+pub(super) struct Database {
+    pub path: PathBuf,
     inodes: [Option<u64>; 3],
     writer: Mutex<Connection>,
     readers: Vec<Mutex<Connection>>,
+    last_coverage: Mutex<Coverage>,
+    /// By the wall clock, which also runs while the machine is suspended.
+    verified_at: Mutex<Option<SystemTime>>,
 }
 
 impl Database {
+    /// Notes that the database was just compared with the history.
+    pub fn mark_verified(&self) {
+        *self.verified_at.lock() = Some(SystemTime::now());
+    }
+
+    fn read_snapshot<T>(
+        &self,
+        read: impl Fn(&Connection, Coverage) -> Result<T, IndexError>,
+    ) -> Result<T, IndexError> {
+        let idle_reader = self.readers.iter().find_map(Mutex::try_lock);
+        let reader = idle_reader.unwrap_or_else(|| self.readers[0].lock());
+        // `Connection::transaction` would compile both statements for every request.
+        reader.prepare_cached("BEGIN")?.execute([])?;
+        let result = tables::read_coverage(&reader).and_then(|coverage| {
+            *self.last_coverage.lock() = coverage;
+            read(&reader, coverage)
+        });
+        let ended = reader
+            .prepare_cached("ROLLBACK")
+            .and_then(|mut statement| statement.execute([]));
+        result.and_then(|value| Ok(ended.map(|_| value)?))
+    }
+
     fn open_or_create(path: &Path) -> Result<Self, IndexError> {
         let _lock = lock_directory(path)?;
         // The file has mode 600, which SQLite copies. Creating it proves that the directory is writable.
@@ -159,21 +181,19 @@ impl Database {
     }
 
     fn open_connections(path: &Path) -> Result<Self, IndexError> {
-        let open_connection = || {
-            let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
-            let connection = Connection::open_with_flags(path, flags)?;
-            connection.busy_timeout(BUSY_TIMEOUT)?;
-            connection.execute_batch(SETTINGS)?;
-            tables::check_owner(&connection, get_owner(path))?;
+        let open_locked = || {
+            let connection = open_connection(path)?;
             tables::read_coverage(&connection).map(|_| Mutex::new(connection))
         };
         Ok(Self {
-            writer: open_connection()?,
+            writer: open_locked()?,
             readers: (0..READER_COUNT)
-                .map(|_| open_connection())
+                .map(|_| open_locked())
                 .collect::<Result<_, _>>()?,
             inodes: read_inodes(path),
             path: path.to_owned(),
+            last_coverage: Mutex::default(),
+            verified_at: Mutex::default(),
         })
     }
 
@@ -188,6 +208,21 @@ impl Database {
             true => remove_files(&self.path),
             false => Ok(()),
         }
+    }
+}
+
+/// Opens an existing database, and checks that it has its original file name.
+pub(super) fn open_connection(path: &Path) -> Result<Connection, IndexError> {
+    // SQLite would silently open a file that is not writable as read-only.
+    rustix::fs::access(path, rustix::fs::Access::WRITE_OK).map_err(io::Error::from)?;
+    let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
+    let connection = Connection::open_with_flags(path, flags)?;
+    connection.busy_timeout(BUSY_TIMEOUT)?;
+    connection.execute_batch(SETTINGS)?;
+    tables::check_owner(&connection, get_owner(path))?;
+    match connection.is_readonly(rusqlite::MAIN_DB)? {
+        true => Err(IndexError::Damaged("the header has an unknown version")),
+        false => Ok(connection),
     }
 }
 
@@ -220,7 +255,8 @@ fn read_inodes(path: &Path) -> [Option<u64>; 3] {
     list_files(path).map(|path| Some(fs::metadata(path).ok()?.ino()))
 }
 
-fn remove_files(path: &Path) -> io::Result<()> {
+/// Removes the database `path` with its log.
+pub(super) fn remove_files(path: &Path) -> io::Result<()> {
     (list_files(path).iter()).try_for_each(|path| match fs::remove_file(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         result => result,

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use heronfield_protocol::{BankId, Command, RecordedWrite, ResultCode, WriteEvent};
 
-use super::tables::Update;
+use super::tables::{Anchor, Update};
 use super::*;
 
 const FILE_NAME: &str = "index.sqlite";
@@ -39,13 +39,23 @@ fn build_entry(record_index: u64) -> IndexEntry {
     IndexEntry::new(record_index, &write)
 }
 
-fn append_entries(store: &Store, record_indexes: Range<u64>, first_kept_index: u64) -> u64 {
-    let entries = record_indexes.clone().map(build_entry).collect();
-    let update = Update {
+fn build_update(
+    record_indexes: Range<u64>,
+    entries: Vec<IndexEntry>,
+    first_kept_index: u64,
+) -> Update {
+    Update {
         record_indexes,
         entries,
         first_kept_index,
-    };
+        verified_anchor: Anchor::default(),
+        anchor: Anchor::default(),
+    }
+}
+
+fn append_entries(store: &Store, record_indexes: Range<u64>, first_kept_index: u64) -> u64 {
+    let entries = record_indexes.clone().map(build_entry).collect();
+    let update = build_update(record_indexes, entries, first_kept_index);
     store.apply_update(&update).unwrap()
 }
 
@@ -112,7 +122,8 @@ fn hide_no_id_after_damage() {
     append_entries(&open_store(directory.path()), 0..ID_COUNT, 0);
     let intact = fs::read(&path).unwrap();
     // The start of a page holds its header and its cell pointers.
-    let offsets = (0..intact.len()).filter(|offset| offset % 4096 < 14 || offset % 331 == 0);
+    let offsets =
+        (0..intact.len()).filter(|offset| offset % 4096 < 14 || *offset < 24 || offset % 331 == 0);
     let flipped = offsets.map(|offset| {
         let mut content = intact.clone();
         content[offset] ^= 1 << (offset % 3);
@@ -181,4 +192,85 @@ fn discard_renamed_index_of_another_bank() {
     let [other_path, path] = ["other.sqlite", FILE_NAME].map(|name| directory.path().join(name));
     fs::rename(other_path, path).unwrap();
     assert_eq!(verify_entries(&open_store(directory.path()), 0, 100), 0);
+}
+
+/// Each page in turn has its content from before an update, as after a lost write.
+#[test]
+fn hide_no_id_after_lost_page_write() {
+    const PAGE_SIZE: usize = 4096;
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join(FILE_NAME);
+    let [old, new] = [0..1500, 1500..1800].map(|record_indexes| {
+        append_entries(&open_store(directory.path()), record_indexes, 0);
+        fs::read(&path).unwrap()
+    });
+    let mut rebuild_count = 0;
+    for (page_index, old_page) in old.chunks(PAGE_SIZE).enumerate() {
+        let mut content = new.clone();
+        content[page_index * PAGE_SIZE..][..PAGE_SIZE].copy_from_slice(old_page);
+        fs::write(&path, content).unwrap();
+        rebuild_count += u32::from(verify_entries(&open_store(directory.path()), 0, 1800) == 0);
+    }
+    assert!(rebuild_count > 5, "rebuild_count={rebuild_count}");
+}
+
+/// A restored backup, or a copy of a running process's directory, has a database that is older than its log.
+#[test]
+fn hide_no_id_after_replay_of_newer_log() {
+    let [source, copy] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let copy_file = |suffix: &str| {
+        let name = format!("{FILE_NAME}{suffix}");
+        fs::copy(source.path().join(&name), copy.path().join(&name)).unwrap();
+    };
+    append_entries(&open_store(source.path()), 0..10, 0);
+    copy_file("");
+    append_entries(&open_store(source.path()), 10..20, 0);
+    let store = open_store(source.path());
+    let update = build_update(20..30, Vec::new(), 0);
+    assert_eq!(store.apply_update(&update).unwrap(), 30);
+    copy_file("-wal");
+    assert_eq!(verify_entries(&open_store(copy.path()), 0, 20), 0);
+}
+
+#[test]
+fn count_no_failure_of_environment_as_damage() {
+    use rusqlite::ffi;
+    let is_damage = |code| {
+        IndexError::from(rusqlite::Error::SqliteFailure(ffi::Error::new(code), None)).is_damage()
+    };
+    for code in [
+        ffi::SQLITE_FULL,
+        ffi::SQLITE_IOERR_SHMSIZE,
+        ffi::SQLITE_IOERR_WRITE,
+        ffi::SQLITE_IOERR_FSYNC,
+        ffi::SQLITE_IOERR_LOCK,
+        ffi::SQLITE_PROTOCOL,
+        ffi::SQLITE_READONLY,
+    ] {
+        assert!(!is_damage(code), "code={code}");
+    }
+    for code in [
+        ffi::SQLITE_CORRUPT,
+        ffi::SQLITE_NOTADB,
+        ffi::SQLITE_IOERR_READ,
+    ] {
+        assert!(is_damage(code), "code={code}");
+    }
+}
+
+#[test]
+fn append_nothing_to_index_with_unverified_anchor() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = open_store(directory.path());
+    let append_with_anchor = |record_indexes: Range<u64>, timestamp| {
+        let anchor = Anchor {
+            timestamp: Timestamp(timestamp),
+            record_count: 100,
+        };
+        let update = build_update(record_indexes, Vec::new(), 0);
+        store.apply_update(&Update { anchor, ..update }).unwrap()
+    };
+    assert_eq!(append_with_anchor(0..10, 1), 10);
+    assert_eq!(append_with_anchor(10..20, 2), 10);
+    assert_eq!(append_with_anchor(10..20, 1), 20);
 }

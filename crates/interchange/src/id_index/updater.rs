@@ -1,116 +1,159 @@
 //! Reads the bank's writes from the history into the index, and decides which of them it keeps.
 
 use std::ops::Range;
+use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use heronfield_client::{Client, PageReader, QueryError};
-use heronfield_protocol::{Command, HistoryRange, Page, ResultCode, Timestamp};
+use heronfield_protocol::{Command, HistoryRange, Page, Timestamp};
 
 use super::IndexError;
 use super::store::Store;
-use super::tables::{self, IndexEntry, Update};
+use super::tables::{Anchor, IndexEntry, Update};
+use super::verifier::{Verification, Verifier, is_history_lacking};
+use super::version_1::Version1Index;
 use crate::execution::run_blocking;
 
 /// The index holds every write of this much block time, or else answers for no new id.
 const REQUIRED_PERIOD: Duration = Duration::from_secs(7 * 24 * 3600);
 /// It also covers this many of the ledger's expired records, whatever their age, if they are archived.
 const KEPT_RECORD_COUNT: u64 = 100_000_000;
-/// How often the index is pruned and compared with the history.
+/// How often the index is pruned.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(60);
 /// A transaction rewrites each bucket once, so large ones are cheaper per entry.
 const ENTRIES_PER_TRANSACTION: usize = 1 << 17;
-const TOO_OLD: QueryError = QueryError::Refused(ResultCode::TooOld);
 
 pub(super) struct Updater {
     client: Client,
     store: Arc<Store>,
+    verifier: Arc<Verifier>,
     query_archive_policy: Arc<dyn Fn() -> bool + Send + Sync>,
     is_archive_discarded: bool,
     first_kept_index: u64,
     maintained_at: Option<Instant>,
-    /// Set once records have expired and the index is known to be from this history.
-    pub is_index_in_use: Arc<AtomicBool>,
 }
 
 impl Updater {
     pub fn new(
         client: Client,
         store: Arc<Store>,
+        verifier: Arc<Verifier>,
         query_archive_policy: Arc<dyn Fn() -> bool + Send + Sync>,
     ) -> Self {
         Self {
             client,
             store,
+            verifier,
             query_archive_policy,
             is_archive_discarded: false,
             first_kept_index: 0,
             maintained_at: None,
-            is_index_in_use: Arc::default(),
         }
-    }
-
-    /// Returns the end of the index, and the retained records before the block time `to`. When that is
-    /// due, first empties an index of another history and decides what to prune.
-    pub async fn verify_index(
-        &mut self,
-        to: Option<Timestamp>,
-    ) -> Result<(u64, HistoryRange), IndexError> {
-        let store = self.store.clone();
-        let (mut end_index, last_entry) = run_blocking(move || {
-            store.read_snapshot(|connection, coverage| {
-                Ok((coverage.end, tables::read_last_entry(connection)?))
-            })
-        })
-        .await?;
-        let range = self.client.find_range(None, None, to).await?;
-        let is_due = (self.maintained_at).is_none_or(|time| time.elapsed() >= MAINTENANCE_INTERVAL);
-        if end_index > range.record_count || is_due && self.differs_from_history(last_entry).await?
-        {
-            tracing::warn!("rebuilding the id index, which is from another history");
-            let store = self.store.clone();
-            run_blocking(move || store.clear_database()).await?;
-            (end_index, self.first_kept_index) = (0, 0);
-        }
-        if is_due {
-            self.first_kept_index = match range.start_index.saturating_sub(KEPT_RECORD_COUNT) {
-                0 => 0,
-                record_index => record_index.min(self.find_required_index(&range).await?),
-            };
-            (self.is_archive_discarded, self.maintained_at) = (false, Some(Instant::now()));
-        }
-        self.is_index_in_use
-            .fetch_or(range.start_index > 0, Ordering::Release);
-        Ok((end_index, range))
     }
 
     /// Extends the index to the block time `to`, or else to the present. If the future is dropped,
     /// the transactions so far stay.
     pub async fn read_history(&mut self, to: Option<Timestamp>) -> Result<(), IndexError> {
-        let (mut end_index, range) = self.verify_index(to).await?;
+        // This precedes the verification, so a reset at any time invalidates the new anchor or the old one.
+        let range = self.client.find_range(None, None, to).await?;
+        self.select_kept_records(&range).await?;
         let mut first_read_index = self.first_kept_index;
-        while end_index < range.end_index {
-            let record_indexes =
-                end_index.max(first_read_index).min(range.end_index)..range.end_index;
-            let next_index = match self.copy_writes(&mut end_index, record_indexes).await {
-                Ok(()) => continue,
-                Err(IndexError::Query(TOO_OLD)) if self.is_archive_discarded().await => {
-                    let start_index = self.client.find_range(None, None, None).await?.start_index;
-                    tracing::warn!(
-                        "the replicas keep no archive, so the id index omits records {end_index}..{start_index}"
-                    );
-                    start_index
-                }
-                Err(IndexError::Query(TOO_OLD)) => self.find_required_index(&range).await?,
-                Err(error) => return Err(error),
-            };
-            if next_index <= end_index.max(first_read_index) {
-                return Err(IndexError::Gap(end_index.max(first_read_index)));
+        loop {
+            let Verification {
+                coverage,
+                is_anchor_lacking,
+            } = self.verifier.verify_index().await?;
+            if coverage.end >= range.end_index {
+                return self
+                    .access_path(move |path| Version1Index::remove_predecessor(path, coverage.end))
+                    .await;
             }
-            first_read_index = next_index;
+            if is_anchor_lacking && !self.is_archive_discarded().await {
+                if self.find_required_index(&range).await? <= coverage.end {
+                    return Err(IndexError::Gap(coverage.end));
+                }
+                tracing::warn!("rebuilding the id index, which is older than the archives");
+                let store = self.store.clone();
+                run_blocking(move || store.discard_database(&store.read_coverage()?.0)).await?;
+                continue;
+            }
+            let anchor = Anchor {
+                timestamp: range.timestamp,
+                record_count: range.record_count,
+            };
+            let mut cursor = Cursor {
+                store: self.store.clone(),
+                end_index: coverage.end,
+                first_kept_index: self.first_kept_index,
+                verified_anchor: coverage.anchor,
+                anchor: anchor.max(coverage.anchor),
+            };
+            let start_index = coverage.end.max(first_read_index).min(range.end_index);
+            match self
+                .copy_writes(&mut cursor, start_index..range.end_index)
+                .await
+            {
+                Err(IndexError::Query(error)) if is_history_lacking(&error) => {
+                    let lacking_index = cursor.end_index.max(start_index);
+                    first_read_index = self.bridge_gap(&mut cursor, lacking_index, &range).await?;
+                }
+                result => result?,
+            }
+        }
+    }
+
+    /// Decides what to prune, when that is due.
+    async fn select_kept_records(&mut self, range: &HistoryRange) -> Result<(), QueryError> {
+        let max_kept_index = range.start_index.saturating_sub(KEPT_RECORD_COUNT);
+        let is_due = (self.maintained_at).is_none_or(|time| time.elapsed() >= MAINTENANCE_INTERVAL);
+        if is_due || self.first_kept_index > max_kept_index {
+            self.first_kept_index = match max_kept_index {
+                0 => 0,
+                record_index => record_index.min(self.find_required_index(range).await?),
+            };
+            (self.is_archive_discarded, self.maintained_at) = (false, Some(Instant::now()));
         }
         Ok(())
+    }
+
+    /// Handles archives that lack `lacking_index`. Returns the record index from which to read on.
+    async fn bridge_gap(
+        &mut self,
+        cursor: &mut Cursor,
+        lacking_index: u64,
+        range: &HistoryRange,
+    ) -> Result<u64, IndexError> {
+        if let Some(predecessor) = self.access_path(Version1Index::open_predecessor).await?
+            && (lacking_index + 1..=range.record_count).contains(&predecessor.record_indexes.end)
+            && !self
+                .differs_from_history(predecessor.last_entry.as_ref())
+                .await?
+        {
+            cursor.copy_predecessor(Arc::new(predecessor)).await?;
+            return Ok(lacking_index);
+        }
+        let next_index = if self.is_archive_discarded().await {
+            let start_index = self.client.find_range(None, None, None).await?.start_index;
+            tracing::warn!(
+                "the replicas keep no archive, so the id index omits records {lacking_index}..{start_index}"
+            );
+            start_index
+        } else {
+            self.find_required_index(range).await?
+        };
+        (next_index > lacking_index)
+            .then_some(next_index)
+            .ok_or(IndexError::Gap(lacking_index))
+    }
+
+    /// Runs `access`, which may block, on the path of the database.
+    async fn access_path<T: Send + 'static>(
+        &self,
+        access: impl FnOnce(&Path) -> Result<T, IndexError> + Send + 'static,
+    ) -> Result<T, IndexError> {
+        let store = self.store.clone();
+        run_blocking(move || access(&store.read_coverage()?.0.path)).await
     }
 
     /// Remembers a positive answer until the next maintenance, since the query may take seconds.
@@ -125,49 +168,40 @@ impl Updater {
     async fn find_required_index(&self, range: &HistoryRange) -> Result<u64, QueryError> {
         let from = range.timestamp.saturating_sub(REQUIRED_PERIOD);
         match self.client.find_range(None, Some(from), None).await {
-            Err(TOO_OLD) => Ok(0),
+            Err(error) if is_history_lacking(&error) => Ok(0),
             result => Ok(result?.start_index),
         }
     }
 
-    /// Detects a network that was restarted from its genesis file or from an old backup.
-    async fn differs_from_history(&self, entry: Option<IndexEntry>) -> Result<bool, QueryError> {
+    /// Returns whether the history is known to lack `entry`.
+    async fn differs_from_history(&self, entry: Option<&IndexEntry>) -> Result<bool, QueryError> {
         let Some(entry) = entry else { return Ok(false) };
         let record_indexes = entry.record_index..entry.record_index + 1;
         match self.client.read_writes(record_indexes, 1).await {
-            Err(TOO_OLD) => Ok(false),
-            page => Ok(list_entries(&page?).next() != Some(entry)),
+            Err(error) if is_history_lacking(&error) => Ok(false),
+            page => Ok(list_entries(&page?).next().as_ref() != Some(entry)),
         }
     }
 
-    /// Appends the writes in `record_indexes` to the index, which ends at `end_index`, and updates
-    /// that. Stops early if the index was replaced or another process is ahead.
+    /// Appends the writes in `record_indexes`. Stops early if the index was replaced or another process is ahead.
     async fn copy_writes(
         &self,
-        end_index: &mut u64,
+        cursor: &mut Cursor,
         record_indexes: Range<u64>,
     ) -> Result<(), IndexError> {
         let mut reader = self.client.open_write_reader(record_indexes.clone());
         let (mut entries, mut has_more) = read_entries(&mut reader).await;
         loop {
-            let (store, next_index) = (self.store.clone(), reader.get_next_index());
-            let update = Update {
-                record_indexes: *end_index..next_index,
-                entries,
-                first_kept_index: self.first_kept_index,
-            };
+            let next_index = reader.get_next_index();
             let read_ahead = async {
                 match has_more {
                     Ok(true) => read_entries(&mut reader).await,
                     end => (Vec::new(), end),
                 }
             };
-            let (applied, next) = tokio::join!(
-                run_blocking(move || store.apply_update(&update)),
-                read_ahead
-            );
-            *end_index = applied?;
-            if *end_index != next_index || !has_more? {
+            let (is_applied, next) =
+                tokio::join!(cursor.append_entries(entries, next_index), read_ahead);
+            if !is_applied? || !has_more? {
                 return Ok(());
             }
             (entries, has_more) = next;
@@ -176,6 +210,52 @@ impl Updater {
                 record_indexes.end
             );
         }
+    }
+}
+
+/// The end of an index that is being extended.
+struct Cursor {
+    store: Arc<Store>,
+    end_index: u64,
+    first_kept_index: u64,
+    verified_anchor: Anchor,
+    anchor: Anchor,
+}
+
+impl Cursor {
+    /// Appends the `entries` of the records up to `next_index`. Returns whether the index now ends there.
+    async fn append_entries(
+        &mut self,
+        entries: Vec<IndexEntry>,
+        next_index: u64,
+    ) -> Result<bool, IndexError> {
+        let update = Update {
+            record_indexes: self.end_index..next_index,
+            entries,
+            first_kept_index: self.first_kept_index,
+            verified_anchor: self.verified_anchor,
+            anchor: self.anchor,
+        };
+        let store = self.store.clone();
+        self.end_index = run_blocking(move || store.apply_update(&update)).await?;
+        Ok(self.end_index == next_index)
+    }
+
+    /// Appends the rest of `predecessor`. Stops early like [`Updater::copy_writes`].
+    async fn copy_predecessor(
+        &mut self,
+        predecessor: Arc<Version1Index>,
+    ) -> Result<(), IndexError> {
+        while self.end_index < predecessor.record_indexes.end {
+            let (source, start_index) = (predecessor.clone(), self.end_index);
+            let (entries, next_index) =
+                run_blocking(move || source.read_entries(start_index, ENTRIES_PER_TRANSACTION))
+                    .await?;
+            if !self.append_entries(entries, next_index).await? {
+                break;
+            }
+        }
+        Ok(())
     }
 }
 

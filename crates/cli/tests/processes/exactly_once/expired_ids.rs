@@ -14,11 +14,11 @@ use crate::support::{
     BackgroundCommand, CSV_HEADER, IsoPayment, TestCluster, list_entries, wait_until,
 };
 
-const CONFIG: &str = "--config bank-1/bank.toml";
-const ID: &str = "8a562c67-ca16-48ba-b074-65581be6f011";
-const OTHER_ID: &str = "0d6f2b7e-5c1a-4e0b-9a43-7be1c2d94f55";
-const FIRST_DATE: &str = IsoPayment::FIRST.created_at;
-const LATER_DATE: &str = IsoPayment::REGENERATED.created_at;
+pub(super) const CONFIG: &str = "--config bank-1/bank.toml";
+pub(super) const ID: &str = "8a562c67-ca16-48ba-b074-65581be6f011";
+pub(super) const OTHER_ID: &str = "0d6f2b7e-5c1a-4e0b-9a43-7be1c2d94f55";
+pub(super) const FIRST_DATE: &str = IsoPayment::FIRST.created_at;
+pub(super) const LATER_DATE: &str = IsoPayment::REGENERATED.created_at;
 
 pub fn start_cluster(archive_policy: &str) -> TestCluster {
     TestCluster::start_cluster(&format!(
@@ -38,7 +38,7 @@ pub fn expire_records(cluster: &TestCluster) {
     });
 }
 
-fn format_transfer(id: &str, created_at: &str) -> String {
+pub(super) fn format_transfer(id: &str, created_at: &str) -> String {
     format!("transfer --from 1 --to 2 --amount 1 --id {id} --created-at {created_at} {CONFIG}")
 }
 

@@ -188,6 +188,26 @@ fn pay_nothing_for_files_that_were_paid(fixture_name: &str) {
     submit_files(&[]);
 }
 
+/// Only the id index that the release wrote still knows the expired ids.
+#[test]
+fn migrate_id_index_without_archives() {
+    let (mut cluster, expected) = copy_network("format-2-network");
+    for index in 0..4 {
+        let archive = cluster.directory.get_data_directory(index).join("archive");
+        fs::remove_file(archive.join("segment-0000000000.v1")).unwrap();
+    }
+    cluster.restart_replicas(0..4);
+    repeat_commands(&cluster, get_list(&expected, "reads"));
+    // A new id executes only if the index has no gap.
+    let id = uuid::Uuid::now_v7();
+    let transfer =
+        format!("transfer --from 1 --to 2 --amount 1 --id {id} --config bank-1/bank.toml");
+    cluster.run_command(&transfer).expect_success();
+    let paths = list_entries(&cluster.directory.get_root().join("bank-1/id-index"));
+    let is_migrated = |path: &std::path::PathBuf| path.to_str().unwrap().contains(".v2.");
+    assert!(paths.iter().all(is_migrated), "paths={paths:?}");
+}
+
 fn rejoin_from_backup_and_exported_archive(fixture_name: &str) {
     const CONFIG: &str = "--config replica-3/replica.toml";
     let (mut cluster, expected) = copy_network(fixture_name);

@@ -1,0 +1,110 @@
+//! The id index answers only for the history that it was read from, and needs no archive to prove that.
+
+use std::fs;
+use std::path::Path;
+use std::time::Duration;
+
+use heronfield_client::WriteId;
+use heronfield_interchange::id_index::IndexedClient;
+use heronfield_protocol::{Command, OperationId, Timestamp};
+
+use super::expired_ids::{
+    FIRST_DATE, ID, LATER_DATE, OTHER_ID, expire_records, format_transfer, start_cluster,
+};
+use crate::support::{TestCluster, wait_until};
+
+/// Stops all replicas, replaces the directory `to` of each with a copy of `from`, and starts them.
+fn copy_data_directories(cluster: &mut TestCluster, from: &str, to: &str) {
+    cluster.kill_replicas(0..7);
+    for index in 0..7 {
+        let directory = cluster.directory.get_data_directory(index);
+        let [source, destination] = [from, to].map(|name| directory.with_file_name(name));
+        if destination.exists() {
+            fs::remove_dir_all(&destination).unwrap();
+        }
+        let mut copy = std::process::Command::new("cp");
+        let status = copy.arg("-a").args([source, destination]).status();
+        assert!(status.unwrap().success());
+    }
+    cluster.restart_replicas(0..7);
+}
+
+fn open_index(cluster: &TestCluster, name: &str) -> IndexedClient {
+    let directory = cluster.directory.get_root().join(name);
+    IndexedClient::new(cluster.connect_bank(1), vec![directory], || false)
+}
+
+/// The bank's last write precedes the fork, and the second history grows beyond the end of the index.
+#[test]
+fn pay_once_with_index_from_before_dropped_history() {
+    let mut cluster = start_cluster("keep");
+    let pay_id = |cluster: &TestCluster, id: &str, date: &str, index_directory: &str| {
+        let transfer = format!("{} --id-index {index_directory}", format_transfer(id, date));
+        cluster.run_command(&transfer).expect_success()
+    };
+    pay_id(&cluster, OTHER_ID, FIRST_DATE, "old");
+    copy_data_directories(&mut cluster, "data", "saved");
+    expire_records(&cluster);
+    pay_id(&cluster, OTHER_ID, FIRST_DATE, "old");
+    copy_data_directories(&mut cluster, "saved", "data");
+    let first = pay_id(&cluster, ID, FIRST_DATE, "new");
+    (0..3).for_each(|_| expire_records(&cluster));
+    let repeat = pay_id(&cluster, ID, LATER_DATE, "old");
+    assert_eq!(repeat["sequence"], first["sequence"]);
+    assert_eq!(cluster.read_balance(2), "1000000002.00");
+}
+
+#[test]
+fn answer_no_dropped_write_in_running_client() {
+    let mut cluster = start_cluster("keep");
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let client = open_index(&cluster, "index");
+    copy_data_directories(&mut cluster, "data", "saved");
+    expire_records(&cluster);
+    let write = WriteId::from_parts(OperationId([7; 16]), Some(Timestamp::read_clock()));
+    let write = write.unwrap().build_write(Command::Marker);
+    let execute_write = || {
+        let mut answer = None;
+        wait_until("the write is answered", || {
+            answer = runtime
+                .block_on(client.execute_operation(write.clone()))
+                .ok();
+            answer.is_some()
+        });
+        answer.unwrap().sequence
+    };
+    let dropped_sequence = execute_write();
+    expire_records(&cluster);
+    assert_eq!(execute_write(), dropped_sequence);
+    assert_ne!(dropped_sequence, 1);
+    copy_data_directories(&mut cluster, "saved", "data");
+    // No reset is faster than this.
+    std::thread::sleep(Duration::from_millis(250));
+    assert_eq!(execute_write(), 1);
+}
+
+/// Four operators have pruned the segment of the bank's last write, and a fifth is down.
+#[test]
+fn pay_with_complete_index_while_archive_is_unavailable() {
+    const SEGMENT_PATH: &str = "archive/segment-0000000000.v1";
+    let mut cluster = start_cluster("keep");
+    let transfer = format_transfer(ID, FIRST_DATE);
+    cluster.run_command(&transfer).expect_success();
+    expire_records(&cluster);
+    cluster.run_command(&transfer).expect_success();
+    for index in 0..4 {
+        let path = cluster
+            .directory
+            .get_data_directory(index)
+            .join(SEGMENT_PATH);
+        wait_until("the segment is archived", || Path::exists(&path));
+        let export = format!(
+            "archive export store-{index} --prune-above 0 --config replica-{index}/replica.toml"
+        );
+        cluster.run_command(&export).expect_success();
+    }
+    cluster.kill_replicas(0..7);
+    cluster.restart_replicas(0..6);
+    let transfer = format_transfer(OTHER_ID, LATER_DATE);
+    cluster.run_command(&transfer).expect_success();
+}

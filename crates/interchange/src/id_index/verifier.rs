@@ -1,0 +1,104 @@
+//! Decides whether the index was read from the ledger's present history. It was not if the network has
+//! since been reset with a loss, or restarted from its genesis file.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use heronfield_client::{Client, QueryError};
+use heronfield_protocol::{ResultCode, Timestamp};
+
+use super::IndexError;
+use super::store::Store;
+use super::tables::{Anchor, Coverage};
+use crate::execution::run_blocking;
+
+/// Returns whether `error` says that too few replicas have the archived records.
+pub(super) fn is_history_lacking(error: &QueryError) -> bool {
+    matches!(
+        error,
+        QueryError::Refused(ResultCode::TooOld) | QueryError::HistoryUnavailable { .. }
+    )
+}
+
+/// The state of the index after a comparison with the history.
+#[derive(Clone, Copy)]
+pub(super) struct Verification {
+    pub coverage: Coverage,
+    /// The archives lack the position of the anchor. The coverage then ends before the retention, so
+    /// the ledger executes no id because of it, and it must not be extended.
+    pub is_anchor_lacking: bool,
+}
+
+pub(super) struct Verifier {
+    client: Client,
+    store: Arc<Store>,
+    /// Concurrent calls share one comparison.
+    lock: tokio::sync::Mutex<()>,
+}
+
+impl Verifier {
+    pub fn new(client: Client, store: Arc<Store>) -> Self {
+        Self {
+            client,
+            store,
+            lock: tokio::sync::Mutex::default(),
+        }
+    }
+
+    /// Like [`Self::verify_index`], unless that has succeeded within `max_age`.
+    pub async fn refresh_verification(&self, max_age: Duration) -> Result<(), IndexError> {
+        let _guard = self.lock.lock().await;
+        match self.store.is_verified(max_age) {
+            true => Ok(()),
+            false => self.verify_index().await.map(drop),
+        }
+    }
+
+    /// Empties an index of another history.
+    pub async fn verify_index(&self) -> Result<Verification, IndexError> {
+        loop {
+            let store = self.store.clone();
+            let (database, coverage) = run_blocking(move || store.read_coverage()).await?;
+            let has_anchor = match coverage.end {
+                0 => Some(true),
+                _ => self.find_anchor(coverage.anchor).await?,
+            };
+            if has_anchor != Some(false) {
+                database.mark_verified();
+                return Ok(Verification {
+                    coverage,
+                    is_anchor_lacking: has_anchor.is_none(),
+                });
+            }
+            tracing::warn!("rebuilding the id index, which is from another history");
+            let store = self.store.clone();
+            run_blocking(move || store.discard_database(&database)).await?;
+        }
+    }
+
+    /// Returns whether the history has `anchor`, or `None` if the archives lack the records that tell.
+    async fn find_anchor(&self, anchor: Anchor) -> Result<Option<bool>, QueryError> {
+        let Anchor {
+            timestamp,
+            record_count,
+        } = anchor;
+        let find_start = async |time| match self.client.find_range(None, Some(time), None).await {
+            Err(error) if is_history_lacking(&error) => Ok(None),
+            result => result.map(Some),
+        };
+        let (block, next_block) = tokio::try_join!(
+            find_start(timestamp),
+            find_start(Timestamp(timestamp.0 + 1))
+        )?;
+        let Some(next_block) = next_block else {
+            // The records of that block time have expired. If the anchor's have not, they are others.
+            let retained = self.client.find_range(None, None, None).await?;
+            return Ok((record_count > retained.start_index).then_some(false));
+        };
+        let first_index = block.map_or(0, |block| block.start_index);
+        Ok(Some(
+            timestamp <= next_block.timestamp
+                && (first_index..=next_block.start_index).contains(&record_count),
+        ))
+    }
+}

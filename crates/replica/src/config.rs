@@ -60,6 +60,9 @@ pub struct ReplicaConfig {
     /// The rates and sizes of the state stages.
     #[serde(default, skip_serializing_if = "is_default")]
     pub state: StateTuning,
+    /// The file that [`Self::read_file`] has read, in which a running replica follows `replicas`.
+    #[serde(skip)]
+    pub file_path: Option<PathBuf>,
 }
 
 /// How to reach one replica.
@@ -148,6 +151,7 @@ impl ReplicaConfig {
             consensus: ConsensusConfig::default(),
             wal: WalTuning::default(),
             state: StateTuning::default(),
+            file_path: None,
         }
     }
 
@@ -169,6 +173,7 @@ impl ReplicaConfig {
         ] {
             *field = directory.join(&field);
         }
+        config.file_path = Some(path.to_owned());
         Ok(config)
     }
 

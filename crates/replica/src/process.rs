@@ -3,8 +3,9 @@
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use heronfield_files::{Access, defer_syncs, replace_file};
 use heronfield_protocol::ReplicaStatus;
 use sd_notify::NotifyState;
 use signal_hook::consts::{SIGINT, SIGTERM};
@@ -13,6 +14,8 @@ use crate::{Environment, HeapReserve, Replica, ReplicaConfig, ReplicaError};
 
 /// How often the main thread looks at signals and at the replica's phase.
 const SUPERVISION_INTERVAL: Duration = Duration::from_millis(20);
+/// How often the peers' addresses are read from the configuration file.
+const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
 const BACKGROUND_NICENESS: i32 = 5;
 
 /// Runs a replica until SIGTERM or SIGINT, which hand over the leadership first, or until a fatal
@@ -29,8 +32,13 @@ pub fn run_replica(config: &ReplicaConfig, environment: Environment) -> Result<(
     let replica = Replica::start_threads(config, environment)?;
     let _pid_file = PidFile::create_file(&config.pid_file)?;
     let mut reported_phase = None;
+    let mut reloaded_at = Instant::now();
     while !is_stop_requested.load(Ordering::Relaxed) {
         replica.check_for_failure(SUPERVISION_INTERVAL)?;
+        if reloaded_at.elapsed() >= RELOAD_INTERVAL {
+            reload_addresses(config, &replica);
+            reloaded_at = Instant::now();
+        }
         let status = replica.get_status();
         if reported_phase.replace(status.progress.phase) != Some(status.progress.phase) {
             report_phase(&status);
@@ -39,6 +47,16 @@ pub fn run_replica(config: &ReplicaConfig, environment: Environment) -> Result<(
     tracing::info!("stopping on a signal");
     notify_systemd(&[NotifyState::Stopping]);
     replica.hand_over()
+}
+
+/// Ignores a file that is being edited or lists another number of replicas. A wrong address costs
+/// only the connection, because each peer proves its key.
+fn reload_addresses(config: &ReplicaConfig, replica: &Replica) {
+    if let Some(Ok(current)) = config.file_path.as_deref().map(ReplicaConfig::read_file)
+        && current.replicas.len() == config.replicas.len()
+    {
+        replica.set_addresses(current.replicas);
+    }
 }
 
 /// Limits the threads that verify and hash state in parallel to a share of the cores, at a lower
@@ -85,9 +103,8 @@ struct PidFile<'a>(&'a Path);
 
 impl<'a> PidFile<'a> {
     fn create_file(path: &'a Path) -> Result<Self, ReplicaError> {
-        let temporary_path = path.with_added_extension("tmp");
-        std::fs::write(&temporary_path, format!("{}\n", std::process::id()))
-            .and_then(|()| std::fs::rename(&temporary_path, path))
+        // The file has no meaning after a power loss.
+        defer_syncs(|| replace_file(path, Access::Public, format!("{}\n", std::process::id())))
             .map_err(|cause| ReplicaError::PidFile {
                 path: path.to_owned(),
                 cause,

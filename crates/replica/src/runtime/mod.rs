@@ -29,7 +29,7 @@ pub(crate) use startup::get_core_count;
 use worker::Worker;
 
 use crate::monitoring::MonitoringServer;
-use crate::{ReplicaConfig, ReplicaError, TrafficFilter};
+use crate::{ReplicaAddress, ReplicaConfig, ReplicaError, TrafficFilter};
 
 /// The longest wait for a handover. Stopping without one is safe; it costs the peers a view change.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(3);
@@ -95,6 +95,11 @@ impl Replica {
     /// Returns the newest published status.
     pub fn get_status(&self) -> Arc<ReplicaStatus> {
         self.router.status.get_status()
+    }
+
+    /// Sets the addresses at which the peers are dialled after their next failed connection attempt.
+    pub(crate) fn set_addresses(&self, replicas: Vec<ReplicaAddress>) {
+        *self.router.replica_addresses.write() = replicas;
     }
 
     /// Waits up to `timeout` for a fatal error. After one, the replica must be dropped.

@@ -1,5 +1,6 @@
 //! One connection of one kind to each peer. The lower index dials, and the tag is the peer's index.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use heronfield_protocol::ReplicaIndex;
@@ -13,8 +14,11 @@ use crate::policy::get_limits;
 
 pub(super) struct PeerLinks {
     kind: ConnectionKind,
-    /// Emptied by the loop's first iteration.
-    pending_dials: Vec<DialOptions>,
+    router: Arc<Router>,
+    /// How each peer with a higher index is dialled.
+    dial_options: BTreeMap<ReplicaIndex, DialOptions>,
+    /// The peers to dial at the end of the loop's iteration, each with the connection that it replaces.
+    pending_dials: Vec<(ReplicaIndex, Option<ConnectionId>)>,
     links: Vec<Link>,
 }
 
@@ -42,7 +46,7 @@ impl PeerLinks {
             .iter()
             .enumerate()
             .skip(usize::from(config.index) + 1);
-        let pending_dials = higher_replicas.map(|(index, replica)| DialOptions {
+        let dial_options = higher_replicas.map(|(index, replica)| DialOptions {
             address: replica.address.clone(),
             identity: identity.clone(),
             remote_key: router.replica_keys[index].0,
@@ -52,16 +56,24 @@ impl PeerLinks {
             tag: index as u64,
             gate: router.get_link_gate(),
         });
+        let dial_options = BTreeMap::from_iter(
+            dial_options.map(|options| (ReplicaIndex(options.tag as u16), options)),
+        );
         Self {
             kind,
-            pending_dials: pending_dials.collect(),
+            router: Arc::clone(router),
+            pending_dials: dial_options.keys().map(|&peer| (peer, None)).collect(),
+            dial_options,
             links: vec![Link::default(); config.replicas.len()],
         }
     }
 
     pub fn start_dials(&mut self, connections: &mut Connections) {
-        for options in self.pending_dials.drain(..) {
-            connections.dial_destination(options);
+        for (peer, old_id) in self.pending_dials.drain(..) {
+            if let Some(old_id) = old_id {
+                connections.remove_connection(old_id);
+            }
+            connections.dial_destination(self.dial_options[&peer].clone());
         }
     }
 
@@ -92,6 +104,14 @@ impl PeerLinks {
         if link.failure_text != failure_text {
             tracing::info!(%peer, kind = ?self.kind, %reason, "cannot connect to peer");
             link.failure_text = failure_text;
+        }
+        let address = &self.router.replica_addresses.read()[usize::from(peer)].address;
+        if let Some(options) = self.dial_options.get_mut(&peer)
+            && options.address != *address
+        {
+            tracing::info!(%peer, kind = ?self.kind, address, "dialling the new address of a peer");
+            options.address.clone_from(address);
+            self.pending_dials.push((peer, Some(id)));
         }
     }
 }

@@ -18,7 +18,7 @@ use super::verifier::VerifierQueue;
 use super::worker::WorkerMessage;
 use crate::monitoring::{Metrics, SharedStatus};
 use crate::policy::{self, Charge, KeyDirectory};
-use crate::{ReplicaError, TrafficFilter};
+use crate::{ReplicaAddress, ReplicaError, TrafficFilter};
 
 /// The input of a state thread. The charge is released once the input is handled.
 pub(super) type ChargedStateInput = (StateInput, Option<Charge>);
@@ -28,6 +28,8 @@ pub(super) struct Router {
     pub committee: Committee,
     /// The TLS keys of all replicas, in index order.
     pub replica_keys: Vec<PublicKey>,
+    /// The addresses of all replicas, as the configuration file lists them now.
+    pub replica_addresses: RwLock<Vec<ReplicaAddress>>,
     pub bank_keys: RwLock<KeyDirectory>,
     /// Published by the ordering loop.
     pub status: Arc<SharedStatus>,

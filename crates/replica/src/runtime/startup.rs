@@ -172,6 +172,7 @@ fn build_router(
             .iter()
             .map(|replica| replica.tls_key)
             .collect(),
+        replica_addresses: RwLock::new(config.replicas.clone()),
         bank_keys: RwLock::new(KeyDirectory::from_genesis(genesis)),
         status: Arc::new(status),
         metrics: Arc::new(Metrics::default()),

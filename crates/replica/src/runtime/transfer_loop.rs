@@ -77,6 +77,10 @@ impl Handler for TransferLoop {
         self.links.record_disconnect(id, reason);
     }
 
+    fn handle_dial_failed(&mut self, _: &mut Connections, id: ConnectionId, reason: &CloseReason) {
+        self.links.record_dial_failure(id, reason);
+    }
+
     fn finish_iteration(&mut self, connections: &mut Connections) -> Option<Instant> {
         self.links.start_dials(connections);
         let deadline = self.stage.resume_connections(connections);

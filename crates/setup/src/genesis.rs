@@ -117,14 +117,25 @@ fn create_genesis_file(arguments: &CreateArguments) -> Result<Genesis> {
 }
 
 /// Builds a valid genesis, dated now, whose `state_root` is still zero.
-///
-/// A bank that names no settlement account in a currency gets its lowest account in it.
 pub fn assemble_genesis(
     replicas: Vec<GenesisReplica>,
     mut banks: Vec<GenesisBank>,
     parameters: Parameters,
     accounts: &[OpeningAccount],
 ) -> Result<Genesis> {
+    assign_settlement_accounts(&mut banks, accounts)?;
+    let genesis = Genesis::new(Timestamp::read_clock(), parameters, replicas, banks);
+    genesis.validate_fields()?;
+    Ok(genesis)
+}
+
+/// Sorts `banks` by id, and checks that each owns its settlement accounts among `accounts`.
+///
+/// A bank that names no settlement account in a currency gets its lowest account in it.
+pub(super) fn assign_settlement_accounts(
+    banks: &mut [GenesisBank],
+    accounts: &[OpeningAccount],
+) -> Result<()> {
     banks.sort_by_key(|bank| bank.bank_id);
     let declared_accounts = Vec::from_iter(
         banks
@@ -163,9 +174,7 @@ pub fn assemble_genesis(
         );
         bank.settlement_accounts.extend(declared);
     }
-    let genesis = Genesis::new(Timestamp::read_clock(), parameters, replicas, banks);
-    genesis.validate_fields()?;
-    Ok(genesis)
+    Ok(())
 }
 
 pub(super) fn refuse_existing_file(path: &Path) -> Result<()> {

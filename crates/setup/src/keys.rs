@@ -16,8 +16,8 @@ use serde_json::json;
 pub(super) const CONSENSUS_KEY_NAME: &str = "consensus.key";
 pub(super) const OPERATOR_KEY_NAME: &str = "operator.key";
 pub(super) const BANK_KEY_NAME: &str = "bank.key";
-const TLS_KEY_NAME: &str = "tls.key";
-const DESCRIPTOR_NAME: &str = "descriptor.json";
+pub(super) const TLS_KEY_NAME: &str = "tls.key";
+pub(super) const DESCRIPTOR_NAME: &str = "descriptor.json";
 
 /// The subcommands of `keys`.
 #[derive(Debug, Subcommand)]

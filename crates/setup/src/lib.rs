@@ -10,6 +10,7 @@
 pub mod accounts_file;
 pub mod cluster;
 mod genesis;
+mod genesis_entry;
 mod keys;
 mod member;
 mod opening_state;

@@ -8,12 +8,13 @@ use heronfield_client::{BankConfig, ReplicaEndpoint};
 use heronfield_console::Output;
 use heronfield_console::TextFormat;
 use heronfield_console::parsers::parse_bank_id;
-use heronfield_protocol::{BankId, Genesis, ReplicaIndex, SigningKey};
+use heronfield_protocol::{BankId, Genesis, ReplicaIndex};
 use heronfield_replica::{ReplicaAddress, ReplicaConfig, initialize_data_directory};
 use serde_json::json;
 
-use super::genesis::refuse_existing_file;
-use super::keys::{BANK_KEY_NAME, CONSENSUS_KEY_NAME, OPERATOR_KEY_NAME};
+use super::genesis::{assign_settlement_accounts, refuse_existing_file};
+use super::genesis_entry::{verify_bank_entry, verify_replica_entry};
+use super::keys::{BANK_KEY_NAME, OPERATOR_KEY_NAME};
 use super::opening_state::write_opening_state;
 use crate::accounts_file::read_accounts;
 
@@ -104,12 +105,7 @@ pub fn run_replica_init(arguments: &ReplicaInitArguments, output: &Output) -> Re
     refuse_existing_file(&config_path)
         .context("a replica is initialized only once; one that lost its data directory recovers when started")?;
     let genesis = arguments.join.read_genesis()?;
-    let public_key = SigningKey::read_file(&directory.join(CONSENSUS_KEY_NAME))?.get_public_key();
-    let index = (genesis
-        .replicas
-        .iter()
-        .position(|replica| replica.consensus_key == public_key))
-    .with_context(|| format!("the genesis file has no replica with consensus key {public_key}"))?;
+    let index = verify_replica_entry(directory, &genesis)?;
     let replicas = addresses.iter().map(|address| ReplicaAddress {
         address: address.clone(),
         injected_delay_us: 0,
@@ -132,6 +128,8 @@ pub fn run_replica_init(arguments: &ReplicaInitArguments, output: &Output) -> Re
         &arguments.accounts_file,
         arguments.accounts_format.to_table_options(),
     )?;
+    assign_settlement_accounts(&mut genesis.banks.clone(), &accounts)
+        .context("the genesis file was assembled from other accounts, or altered")?;
     let opening_state = write_opening_state(directory, &genesis, accounts, 0)?;
     ensure!(
         opening_state.root == genesis.state_root,
@@ -160,14 +158,7 @@ pub fn run_bank_init(arguments: &BankInitArguments, output: &Output) -> Result<(
     let config_path = directory.join(BANK_CONFIG_NAME);
     refuse_existing_file(&config_path)?;
     let genesis = arguments.join.read_genesis()?;
-    let public_key = SigningKey::read_file(&directory.join(BANK_KEY_NAME))?.get_public_key();
-    let founding_bank = genesis
-        .banks
-        .iter()
-        .find(|bank| bank.public_key == public_key);
-    let bank_id = (arguments.bank_id.or(founding_bank.map(|bank| bank.bank_id))).with_context(|| {
-        format!("the genesis file has no bank with key {public_key}; a bank admitted later needs --bank-id")
-    })?;
+    let bank_id = verify_bank_entry(directory, &genesis, arguments.bank_id)?;
     genesis.write_file(&directory.join(GENESIS_NAME))?;
     write_bank_config(
         directory,

@@ -4,6 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use heronfield_setup::cluster::ClusterDirectory;
+use serde_json::{Value, json};
 
 use crate::support::{TestCluster, list_entries, run_command};
 
@@ -170,4 +171,88 @@ fn refuse_mismatched_inputs_and_allow_another_attempt() {
         run_command(root, &arguments).expect_failure(expected_message);
     }
     assert_eq!(run_command(root, &init).expect_success()["index"], 0);
+}
+
+#[test]
+fn refuse_genesis_file_that_alters_the_entry_of_the_member() {
+    let directory = tempfile::TempDir::new().unwrap();
+    let root = directory.path();
+    let options = assemble_genesis(root, 7400);
+    let read_json = |name: &str| -> Value {
+        serde_json::from_slice(&fs::read(root.join(name)).unwrap()).unwrap()
+    };
+    let mut descriptor = read_json("bank-2/descriptor.json");
+    descriptor["content"]["bank"]["settlement_accounts"] = json!({ "EUR": 2 });
+    fs::write(root.join("bank-2/descriptor.json"), descriptor.to_string()).unwrap();
+    run_command(root, "keys replica assembler").expect_success();
+    let other_key = &read_json("assembler/descriptor.json")["content"]["replica"]["tls_key"];
+    let addresses = options.rsplit(' ').next().unwrap();
+    let build_command = |member: &str, options: &str| match member.starts_with("bank") {
+        true => format!("bank init {member} {options}"),
+        false => format!("replica init {member} {options} --accounts-file public/accounts.csv"),
+    };
+
+    let assert_refused = |member: &str, genesis_name: &str, field: &str| {
+        let summary = run_command(root, &format!("genesis show {genesis_name}")).expect_success();
+        let options = format!(
+            "--genesis {genesis_name} --fingerprint {} --addresses {addresses}",
+            summary["fingerprint"].as_str().unwrap()
+        );
+        let expected_entries = list_entries(&root.join(member));
+        run_command(root, &build_command(member, &options)).expect_failure(field);
+        assert_eq!(list_entries(&root.join(member)), expected_entries);
+    };
+
+    // The state root covers the operator keys, so this file is assembled from an altered descriptor.
+    let mut descriptor = read_json("public/replica-0");
+    descriptor["content"]["replica"]["operator_key"] = other_key.clone();
+    fs::write(root.join("public/replica-0"), descriptor.to_string()).unwrap();
+    let create = format!(
+        "genesis create --accounts-file accounts.csv --output ../swapped.json {}",
+        MEMBERS.join(" ")
+    );
+    run_command(&root.join("public"), &create).expect_success();
+    assert_refused("replica-0", "swapped.json", "operator_key");
+    fs::rename(
+        root.join("replica-0/operator.key"),
+        root.join("offline.key"),
+    )
+    .unwrap();
+    assert_refused("replica-0", "swapped.json", "operator_key");
+
+    let (bic, accounts) = (json!("OTHRDEFFXXX"), json!({ "EUR": 1 }));
+    for (member, entry, field, value) in [
+        ("replica-0", "/replicas/0", "tls_key", other_key),
+        ("replica-0", "/banks/1", "settlement_accounts", &accounts),
+        ("bank-2", "/banks/1", "public_key", other_key),
+        ("bank-2", "/banks/1", "bank_id", &json!(3)),
+        ("bank-2", "/banks/1", "bic", &bic),
+        ("bank-2", "/banks/1", "settlement_accounts", &accounts),
+    ] {
+        let mut genesis = read_json("public/genesis.json");
+        genesis.pointer_mut(entry).unwrap()[field] = value.clone();
+        fs::write(root.join("altered.json"), genesis.to_string()).unwrap();
+        assert_refused(member, "altered.json", field);
+    }
+    run_command(root, &format!("bank init bank-2 --bank-id 1 {options}")).expect_failure("bank_id");
+    for member in ["replica-0", "bank-2"] {
+        run_command(root, &build_command(member, &options)).expect_success();
+    }
+}
+
+#[test]
+fn follow_a_moved_replica_without_restarting_the_others() {
+    let mut cluster = TestCluster::build_cluster(join_members);
+    cluster.restart_replicas(0..4);
+    let [old_port, new_port] = [3, 9].map(|offset| format!(":{}", cluster.base_port + offset));
+    for index in 0..4 {
+        let path = cluster.directory.get_replica_config_path(index);
+        let text = fs::read_to_string(&path).unwrap();
+        fs::write(&path, text.replace(&old_port, &new_port)).unwrap();
+    }
+    cluster.stop_replica(3);
+    cluster.restart_replicas([3]);
+    cluster
+        .run_command("replica can-stop --config replica-0/replica.toml --wait 50")
+        .expect_success();
 }

@@ -131,7 +131,13 @@ impl Directory {
         for name in self.file_system.list_directory(&self.path)? {
             let path = self.path.join(name);
             if path.extension().is_some_and(|e| e == TEMPORARY_EXTENSION) {
-                self.file_system.remove_file(&path)?;
+                match self.file_system.remove_file(&path) {
+                    // An export removes its own files, and a replica creates no subdirectory.
+                    Err(error)
+                        if error.is_not_found()
+                            || error.cause.kind() == ErrorKind::IsADirectory => {}
+                    result => result?,
+                }
             }
         }
         Ok(())

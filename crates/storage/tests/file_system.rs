@@ -194,3 +194,18 @@ fn lose_unsynced_data_and_entries_on_simulated_disk() {
     assert_eq!(disk.list_files(Path::new("/")), [("/a".into(), 0)]);
     unsynced_file.sync_data().unwrap_err();
 }
+
+#[test]
+fn replace_a_lost_wal_on_a_file_system_of_its_own() {
+    let directory = tempfile::tempdir().unwrap();
+    let root = directory.path();
+    std::fs::create_dir(root.join("lost+found")).unwrap();
+    for name in ["README", "segment-000009", "manifest.tmp"] {
+        std::fs::write(root.join(name), "old").unwrap();
+    }
+    Wal::create_log(Arc::new(OsFileSystem), root, WAL_CONFIG, b"first").unwrap();
+    assert_eq!(
+        OsFileSystem.list_directory(root).unwrap(),
+        ["README", "lost+found", "manifest", "segment-000000"]
+    );
+}

@@ -12,6 +12,7 @@ use crate::{
 /// The version of the manifest and sector formats.
 pub const FORMAT_VERSION: u32 = 1;
 const MANIFEST_NAME: &str = "manifest";
+const SEGMENT_PREFIX: &str = "segment-";
 
 /// States which segment files must exist, so that a missing or truncated one is detected.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -51,7 +52,13 @@ impl Manifest {
 
 /// Returns the path of the segment file `file_index`.
 pub fn get_segment_path(directory: &Path, file_index: u32) -> PathBuf {
-    directory.join(format!("segment-{file_index:06}"))
+    directory.join(format!("{SEGMENT_PREFIX}{file_index:06}"))
+}
+
+/// Returns whether a WAL creates files with `name`.
+pub fn is_wal_file(name: &str) -> bool {
+    name.trim_end_matches(".tmp") == MANIFEST_NAME
+        || (name.strip_prefix(SEGMENT_PREFIX)).is_some_and(|digits| digits.parse::<u32>().is_ok())
 }
 
 /// Durably removes the manifest, after which the WAL in `directory` opens as missing.

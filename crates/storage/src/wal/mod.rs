@@ -113,7 +113,10 @@ impl Wal {
         create_directory_durably(&*file_system, directory)?;
         invalidate_wal(&*file_system, directory)?;
         for name in file_system.list_directory(directory)? {
-            file_system.remove_file(&directory.join(name))?;
+            // The directory may be the root of a file system, with `lost+found`.
+            if manifest::is_wal_file(&name) {
+                file_system.remove_file(&directory.join(name))?;
+            }
         }
         let manifest = Manifest {
             sectors_per_segment: config.segment_size.div_ceil(SECTOR_SIZE as u64).max(1),

@@ -2,6 +2,7 @@
 //!
 //! Keys and banks' data have mode 0600 in directories of mode 0700, whatever the umask.
 
+mod descriptor;
 mod output_file;
 mod permissions;
 mod sync;
@@ -11,7 +12,8 @@ use std::path::Path;
 pub use output_file::{Access, OutputFile, create_file, replace_file};
 pub use permissions::{
     build_private_options, create_private_directories, create_private_directory,
-    create_private_file, create_temporary_directory, restrict_directory, transfer_empty_directory,
+    create_private_file, create_temporary_directory, restrict_directory, restrict_files,
+    transfer_empty_directory,
 };
 pub use sync::{defer_syncs, sync_file_system};
 

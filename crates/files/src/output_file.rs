@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 
 use tempfile::{PathPersistError, TempPath};
 
+use crate::descriptor::open_descriptor;
 use crate::get_parent;
 use crate::permissions::{PRIVATE_FILE_MODE, initialize_entry};
 use crate::sync::{sync_file, sync_parent};
@@ -27,16 +28,22 @@ pub enum Access {
 pub struct OutputFile {
     file: File,
     path: PathBuf,
-    /// `None` for a device or a pipe, such as `/dev/stdout`, which is written directly.
+    /// `None` for a device, a pipe or a descriptor such as `/dev/stdout`, which is written directly.
     temporary_path: Option<TempPath>,
 }
 
 impl OutputFile {
     /// Starts a file for `path`, or for the target of the symbolic link `path`.
     pub fn start_file(path: &Path, access: Access) -> io::Result<Self> {
-        if path.metadata().is_ok_and(|metadata| !metadata.is_file()) {
+        let direct_file = match open_descriptor(path)? {
+            None if path.metadata().is_ok_and(|metadata| !metadata.is_file()) => {
+                Some(File::options().write(true).open(path)?)
+            }
+            file => file,
+        };
+        if let Some(file) = direct_file {
             return Ok(Self {
-                file: File::options().write(true).open(path)?,
+                file,
                 path: path.to_owned(),
                 temporary_path: None,
             });
@@ -73,10 +80,12 @@ impl OutputFile {
         self,
         rename_file: fn(TempPath, &Path) -> Result<(), PathPersistError>,
     ) -> io::Result<()> {
+        if self.file.metadata()?.is_file() {
+            sync_file(&self.file)?;
+        }
         let Some(temporary_path) = self.temporary_path else {
             return Ok(());
         };
-        sync_file(&self.file)?;
         rename_file(temporary_path, &self.path)?;
         sync_parent(&self.path)
     }

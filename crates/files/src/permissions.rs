@@ -73,9 +73,22 @@ pub fn restrict_directory(path: &Path) -> io::Result<()> {
         return Ok(());
     }
     fs::set_permissions(path, Permissions::from_mode(PRIVATE_DIRECTORY_MODE))?;
+    set_private_file_modes(path, |_| true)
+}
+
+/// Makes the regular files in the directory `path` whose names satisfy `is_selected` private, unless
+/// the directory is.
+pub fn restrict_files(path: &Path, is_selected: impl Fn(&str) -> bool) -> io::Result<()> {
+    match path.metadata()?.mode() & GROUP_AND_OTHER_BITS {
+        0 => Ok(()),
+        _ => set_private_file_modes(path, is_selected),
+    }
+}
+
+fn set_private_file_modes(path: &Path, is_selected: impl Fn(&str) -> bool) -> io::Result<()> {
     for entry in fs::read_dir(path)? {
         let entry = entry?;
-        if entry.file_type()?.is_file() {
+        if entry.file_type()?.is_file() && is_selected(&entry.file_name().to_string_lossy()) {
             match open_entry(&entry.path()) {
                 Err(error) if error.kind() == ErrorKind::NotFound => {}
                 result => result?.set_permissions(Permissions::from_mode(PRIVATE_FILE_MODE))?,

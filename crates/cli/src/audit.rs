@@ -20,6 +20,8 @@ use heronfield_state::{OfflineError, StoredState};
 use serde::Serialize;
 use serde_json::Value;
 
+use crate::archive::restrict_store;
+use crate::backup::restrict_backup;
 use crate::record_fields::describe_record;
 use crate::replica_files::ReplicaFiles;
 
@@ -89,7 +91,9 @@ pub fn run_audit(arguments: &AuditArguments, output: &Output) -> Result<()> {
             "--archive {} is not a directory",
             path.display()
         );
+        restrict_store(path);
     }
+    restrict_backup(&files);
     let mut opening_tables = (arguments.accounts_file.as_ref())
         .map(|path| {
             build_opening_tables(

@@ -13,6 +13,7 @@ use heronfield_files::restrict_directory;
 use heronfield_interchange::time::format_time;
 use heronfield_protocol::Checkpoint;
 use heronfield_replica::{ReplicaConfig, open_data_directory};
+use heronfield_state::{OfflineError, StoredState};
 use heronfield_storage::{FileSystem, OsFileSystem, create_directory_durably};
 use serde_json::json;
 
@@ -78,20 +79,30 @@ fn create_backup(replica: &ReplicaFiles, backup: &ReplicaFiles) -> Result<Checkp
         directory.display()
     );
     ensure_separate_backup(backup, replica)?;
-    for path in [directory.clone(), backup.get_state_path()] {
-        if path.exists()
-            && let Err(error) = restrict_directory(&path)
-        {
-            tracing::warn!(%error, path = %path.display(), "cannot make the backup private");
-        }
-    }
     let _lock = (OsFileSystem.lock_file(&directory.join(LOCK_NAME))).with_context(|| {
         format!(
             "another process may be writing the backup {}",
             directory.display()
         )
     })?;
-    copy_state(replica, backup)
+    restrict_backup(backup);
+    copy_state(replica, |state, report_progress| {
+        state.write_backup(&backup.get_state_path(), report_progress)
+    })
+}
+
+/// Makes the files of `backup` private, if its directory is one that `backup create` has written.
+pub(crate) fn restrict_backup(backup: &ReplicaFiles) {
+    if !backup.directory.join(LOCK_NAME).exists() {
+        return;
+    }
+    for path in [backup.directory.clone(), backup.get_state_path()] {
+        if path.exists()
+            && let Err(error) = restrict_directory(&path)
+        {
+            tracing::warn!(%error, path = %path.display(), "cannot make the backup private");
+        }
+    }
 }
 
 /// A backup removes the segments that its checkpoint does not need, which may not be archived yet.
@@ -112,24 +123,28 @@ fn restore_backup(
     // Checked first, so that a wrong path leaves the data directory untouched.
     backup.read_state(&[], |_| Ok(()))?;
     ensure_separate_backup(backup, replica)?;
+    restrict_backup(backup);
     let _lock = open_data_directory(
         &OsFileSystem,
         &ReplicaConfig::read_file(config_path)?,
         &replica.committee,
     )?;
-    copy_state(backup, replica)
+    copy_state(backup, |state, report_progress| {
+        state.restore_state(&replica.get_state_path(), report_progress)
+    })
 }
 
-fn copy_state(source: &ReplicaFiles, destination: &ReplicaFiles) -> Result<Checkpoint> {
+/// Passes the state of `source` to `write_copy`, with a function that shows its progress.
+fn copy_state(
+    source: &ReplicaFiles,
+    write_copy: impl Fn(&StoredState, &dyn Fn(u64, u64)) -> Result<(), OfflineError>,
+) -> Result<Checkpoint> {
     let progress = start_item_progress("Copying segments", 0);
     source.read_state(&[], |state| {
-        state.write_backup(
-            &destination.get_state_path(),
-            |copied_count, segment_count| {
-                progress.set_length(segment_count);
-                progress.set_position(copied_count);
-            },
-        )?;
+        write_copy(&state, &|copied_count, segment_count| {
+            progress.set_length(segment_count);
+            progress.set_position(copied_count);
+        })?;
         Ok(state.get_checkpoint())
     })
 }

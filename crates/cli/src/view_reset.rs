@@ -8,12 +8,13 @@ use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use heronfield_console::Output;
 use heronfield_console::json_file::{create_json_file, read_json_file};
+use heronfield_console::progress::start_spinner;
 use heronfield_files::{Access, create_file};
 use heronfield_interchange::time::format_time;
 use heronfield_ordering::WalStage;
-use heronfield_protocol::{Genesis, SigningKey, StableCertificate, Timestamp};
+use heronfield_protocol::{Genesis, ReplicaIndex, SigningKey, Timestamp};
 use heronfield_replica::{ReplicaConfig, open_data_directory};
-use heronfield_state::OfflineError;
+use heronfield_state::{OfflineError, StoredState, withdraw_checkpoint};
 use heronfield_storage::{DataDirectory, OsFileSystem};
 use heronfield_view_reset::{Plan, Report, StoppedReplica};
 use serde_json::{Value, json};
@@ -94,7 +95,7 @@ impl ViewResetCommand {
                 config,
                 report_file,
             } => write_report(&config, &report_file)?,
-            Self::Plan(arguments) => describe_plan(&arguments.derive_plan()?),
+            Self::Plan(arguments) => describe_plan(&arguments.derive_plan()?.0),
             Self::Approve {
                 arguments,
                 accept_loss,
@@ -116,6 +117,7 @@ impl ViewResetCommand {
 
 /// A stopped replica whose data directory stays locked.
 struct LockedReplica {
+    index: ReplicaIndex,
     replica: StoppedReplica,
     tls_key: SigningKey,
     _directory: DataDirectory,
@@ -135,6 +137,7 @@ impl LockedReplica {
             &committee,
         )?;
         Ok(Self {
+            index: config.index,
             replica: StoppedReplica::new(committee, config.index, keys.consensus_key, wal),
             tls_key: keys.tls_key,
             _directory: directory,
@@ -147,7 +150,7 @@ fn write_report(config_path: &Path, report_path: &Path) -> Result<Value> {
     ensure!(!report_path.exists(), "{} exists", report_path.display());
     let files = ReplicaFiles::read_config(config_path)?;
     let locked = LockedReplica::open_replica(config_path)?;
-    let stored = read_stored_certificate(&files)?;
+    let stored = read_loadable_state(&files)?.and_then(|state| state.get_certificate().cloned());
     let report = (locked.replica).create_report(stored, rand::random(), Timestamp::read_clock())?;
     let contents = report.sign_report(&files.committee, &locked.tls_key);
     create_file(report_path, Access::Private, contents)
@@ -160,16 +163,21 @@ fn write_report(config_path: &Path, report_path: &Path) -> Result<Value> {
     }))
 }
 
-/// Returns `None` if the checkpoint file is missing or damaged, or is the opening state's.
-fn read_stored_certificate(files: &ReplicaFiles) -> Result<Option<StableCertificate>> {
-    match files.read_state(&[], |state| Ok(state.get_certificate().cloned())) {
-        Err(error) if matches!(error.downcast_ref(), Some(OfflineError::BadFile(_))) => Ok(None),
-        result => result,
+/// Returns the stored state, or `None` if the replica could not load it without a peer.
+fn read_loadable_state(files: &ReplicaFiles) -> Result<Option<StoredState>> {
+    let _spinner = start_spinner("Verifying the state");
+    match files.read_state(&[], |state| state.verify_loadable().map(|()| state)) {
+        Err(error) if matches!(error.downcast_ref(), Some(OfflineError::BadFile(_))) => {
+            tracing::warn!("the reset cannot start from this replica's {error:#}");
+            Ok(None)
+        }
+        result => result.map(Some),
     }
 }
 
 impl PlanArguments {
-    fn derive_plan(&self) -> Result<Plan> {
+    /// Returns the plan and the reports from which it is derived.
+    fn derive_plan(&self) -> Result<(Plan, Vec<Report>)> {
         let ReplicaFiles {
             genesis, committee, ..
         } = ReplicaFiles::read_config(&self.config)?;
@@ -187,18 +195,13 @@ impl PlanArguments {
             reports.collect::<Result<Vec<_>>>()?,
             Timestamp::read_clock(),
         );
-        Ok(Plan::derive_plan(
-            &genesis,
-            &committee,
-            &reports,
-            self.reset_number,
-            clock,
-        )?)
+        let plan = Plan::derive_plan(&genesis, &committee, &reports, self.reset_number, clock)?;
+        Ok((plan, reports))
     }
 }
 
 fn approve_plan(arguments: &PlanArguments, accepts_loss: bool, path: &Path) -> Result<Value> {
-    let plan = arguments.derive_plan()?;
+    let (plan, reports) = arguments.derive_plan()?;
     ensure!(
         plan.is_lossless || accepts_loss,
         "the plan {} transfers that were saved after {}: {} reports have an intact voting record; \
@@ -212,7 +215,23 @@ fn approve_plan(arguments: &PlanArguments, accepts_loss: bool, path: &Path) -> R
         plan.intact_record_count
     );
     let locked = LockedReplica::open_replica(&arguments.config)?;
-    create_json_file(path, Access::Private, &locked.replica.approve_plan(&plan)?)?;
+    let files = ReplicaFiles::read_config(&arguments.config)?;
+    let state = read_loadable_state(&files)?;
+    if let Some(report) = reports.iter().find(|report| report.index == locked.index) {
+        let certificate = state.as_ref().and_then(StoredState::get_certificate);
+        ensure!(
+            report.stored.as_ref().map(|stored| stored.statement)
+                == certificate.map(|stored| stored.statement),
+            "the state of replica {} has changed since its report; all must use a new report of it",
+            locked.index
+        );
+    }
+    let approval = locked.replica.approve_plan(&plan)?;
+    if state.is_none() {
+        // Its checkpoint may be beyond the plan, and recovering replicas would wait for its files.
+        withdraw_checkpoint(&OsFileSystem, &files.get_state_path())?;
+    }
+    create_json_file(path, Access::Private, &approval)?;
     Ok(describe_plan(&plan))
 }
 

@@ -83,6 +83,22 @@ impl CertifiedState {
     }
 }
 
+/// Reads and verifies the checkpoint file. Returns `None` if it is missing or damaged, and an error
+/// if it is another cluster's.
+pub fn read_certified_state(
+    directory: &Directory,
+    committee: &Committee,
+    opening: &Checkpoint,
+) -> Result<Option<CertifiedState>, StateError> {
+    let verify_claim = |claim: ClaimedState| {
+        (claim.verify_certificate(committee, opening))
+            .ok_or_else(|| StateError::ForeignState(directory.get_path(StateFile::Checkpoint)))
+    };
+    ClaimedState::read_file(directory)?
+        .map(verify_claim)
+        .transpose()
+}
+
 /// Reads the first `count` segment roots, if the file has them and their tree has `sealed_root`.
 pub fn read_segment_roots(
     directory: &Directory,

@@ -47,7 +47,7 @@ pub use internal::InternalMessage;
 pub use message::{MAX_TRANSFER_MESSAGE_BYTES, TransferMessage, TransferRequest};
 pub use offline::{
     AuditReport, OfflineError, PageHasher, StoredState, format_index_name, format_segment_name,
-    parse_segment_name,
+    parse_segment_name, withdraw_checkpoint,
 };
 pub use opening::{
     OpeningState, OpeningWriteError, OpeningWriter, compute_opening_root, share_state_directory,

@@ -1,11 +1,12 @@
 //! Tools that read a state directory from outside its replica: backup and audit.
 //!
-//! They never write to the directory and trust nothing in it but what hashes to its certificate.
+//! They trust nothing in it but what hashes to its certificate.
 //! They may run beside the replica. If it removes a file meanwhile, they fail and can be run again.
 
 mod audit;
 mod backup;
 mod segment_stream;
+mod verification;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -19,7 +20,7 @@ pub use audit::AuditReport;
 pub use segment_stream::PageHasher;
 
 use crate::StateError;
-use crate::certified::{CertifiedState, ClaimedState, read_segment_roots};
+use crate::certified::{CertifiedState, read_certified_state, read_segment_roots};
 use crate::directory::{Directory, StateFile};
 use crate::history::{Geometry, Segment, SegmentIndex, SegmentTarget};
 
@@ -54,6 +55,9 @@ impl From<IoError> for OfflineError {
 /// The certified checkpoint of a state directory, with the root of every segment since genesis.
 #[derive(Debug)]
 pub struct StoredState {
+    committee: Committee,
+    /// Checkpoint 0, from the genesis file.
+    opening: Checkpoint,
     geometry: Geometry,
     directory: Directory,
     archives: Vec<Directory>,
@@ -72,11 +76,9 @@ impl StoredState {
     ) -> Result<Self, OfflineError> {
         let open_directory = |path: &Path| Directory::new(Arc::clone(file_system), path);
         let directory = open_directory(state_path);
-        let path = directory.get_path(StateFile::Checkpoint);
-        let claim =
-            ClaimedState::read_file(&directory)?.ok_or(OfflineError::BadFile(path.clone()))?;
-        let certified = claim.verify_certificate(committee, &genesis.build_checkpoint(committee));
-        let certified = certified.ok_or(StateError::ForeignState(path))?;
+        let opening = genesis.build_checkpoint(committee);
+        let certified = read_certified_state(&directory, committee, &opening)?
+            .ok_or_else(|| OfflineError::BadFile(directory.get_path(StateFile::Checkpoint)))?;
         let geometry = Geometry::new(&genesis.parameters);
         let sealed_count = geometry.get_segment_number(certified.summary.record_count);
         let sealed_roots =
@@ -89,6 +91,8 @@ impl StoredState {
             .iter()
             .try_for_each(Directory::check_format_versions)?;
         Ok(Self {
+            committee: committee.clone(),
+            opening,
             geometry,
             directory,
             archives,
@@ -159,6 +163,16 @@ impl StoredState {
 
     fn report_bad_file(&self, file: StateFile) -> OfflineError {
         OfflineError::BadFile(self.directory.get_path(file))
+    }
+}
+
+/// Renames the checkpoint file in `state_path`, if there is one, so that the replica neither loads
+/// its certificate nor offers it to peers.
+pub fn withdraw_checkpoint(file_system: &dyn FileSystem, state_path: &Path) -> Result<(), IoError> {
+    let path = state_path.join(StateFile::Checkpoint.get_name());
+    match file_system.rename_file(&path, &path.with_added_extension("withdrawn")) {
+        Err(error) if error.is_not_found() => Ok(()),
+        result => result.and_then(|()| file_system.sync_directory(state_path)),
     }
 }
 

@@ -1,10 +1,11 @@
 //! `archive export`: copies the archive to a store, and prunes what the store holds.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 use std::os::unix::fs::{MetadataExt, lchown};
 use std::path::Path;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
@@ -16,8 +17,13 @@ use heronfield_storage::{FileSystem, OsFileSystem};
 
 use super::overlap::ensure_separate_storage;
 use super::store::{DirectoryStore, Store};
+use super::verified_objects::VerifiedObjects;
 use super::{CLUSTER_ID_NAME, ExportArguments, Summary, read_intact_segment, write_segment};
 use crate::replica_files::ReplicaFiles;
+
+/// After this much reading of listed objects an export records its progress. With `--follow` it also
+/// leaves the rest to the next pass, so that a large store delays no upload and no pruning.
+const MAX_VERIFICATION_TIME: Duration = Duration::from_secs(60);
 
 pub fn run_export(arguments: &ExportArguments, output: &Output) -> Result<()> {
     if arguments.follow.is_some() {
@@ -28,7 +34,7 @@ pub fn run_export(arguments: &ExportArguments, output: &Output) -> Result<()> {
     let store = arguments.store.open_for_export(&files.directory)?;
     let source = format!("{} and in the store", files.get_archive_path().display());
     loop {
-        let result = export_segments(&files, policy, &*store, arguments.prune_above)
+        let result = export_segments(&files, policy, &*store, arguments)
             .and_then(|summary| summary.print_summary(&source, output));
         let Some(interval) = arguments.follow else {
             return result;
@@ -44,24 +50,23 @@ fn export_segments(
     files: &ReplicaFiles,
     policy: ArchivePolicy,
     store: &dyn Store,
-    size_limit: Option<ByteSize>,
+    arguments: &ExportArguments,
 ) -> Result<Summary> {
     let archive = DirectoryStore(files.get_archive_path());
-    if size_limit.is_some() {
+    if arguments.prune_above.is_some() {
         ensure_separate_storage(store, &archive)?;
     }
     let state = files.read_state(&[], Ok)?;
-    let mut inventory = ArchiveInventory::read_directories(
+    let expired_count = state.get_first_stored_segment();
+    let inventory = ArchiveInventory::read_directories(
         &(Arc::new(OsFileSystem) as Arc<dyn FileSystem>),
         &files.get_state_path(),
         &archive.0,
-        state.get_first_stored_segment(),
+        expired_count,
     )?;
     claim_store(store, files)?;
-    let stored_numbers = store.list_segments()?;
-    let gaps = inventory.find_gaps();
-    let lost_numbers = (inventory.find_pruned_segments().into_iter().flatten())
-        .filter(|number| !stored_numbers.contains(number));
+    let versions = store.list_versions()?;
+    let (gaps, pruned) = (inventory.find_gaps(), inventory.find_pruned_segments());
     let mut numbers = BTreeSet::from_iter(inventory.list_archived_segments());
     if policy == ArchivePolicy::Keep {
         numbers.extend(gaps.iter().cloned().flatten());
@@ -69,55 +74,131 @@ fn export_segments(
     let summary = state.get_summary();
     let mean_segment_bytes = summary.history_bytes.div_ceil(summary.record_count.max(1))
         * files.genesis.parameters.segment_record_count;
-    let first_kept_number = match size_limit {
+    // A store without any of the pruned segments is not the one that has them, as when it is unmounted.
+    let is_known_store = pruned.is_empty() || versions.keys().any(|number| pruned.contains(number));
+    let first_kept_number = match arguments.prune_above.filter(|_| is_known_store) {
         Some(limit) => find_first_kept_segment(&archive.0, &numbers, mean_segment_bytes, limit)?,
         None => 0,
     };
-    numbers.retain(|number| *number < first_kept_number || !stored_numbers.contains(number));
+    let verified = VerifiedObjects::read_list(&files.get_state_path(), &versions);
+    // The replica would fetch such a gap only for the next export to prune it.
+    let is_exported_gap = |number: &u64| {
+        policy == ArchivePolicy::Keep && gaps.contains(number) && *number < first_kept_number
+    };
+    let is_new_or_due = |number: &u64| {
+        !versions.contains_key(number) || (*number < first_kept_number && !gaps.contains(number))
+    };
+    numbers.retain(is_new_or_due);
+    let listed_numbers = versions
+        .range(..expired_count)
+        .rev()
+        .map(|(&number, _)| number);
+    let unverified_numbers = Vec::from_iter(listed_numbers.filter(|number| {
+        !numbers.contains(number) && (is_exported_gap(number) || !verified.has_segment(*number))
+    }));
+    let lost_numbers =
+        (pruned.into_iter().flatten()).filter(|number| !versions.contains_key(number));
 
-    // The replica would fetch these only for the next export to prune them.
-    let is_exported_gap = |number: &u64| gaps.contains(number) && stored_numbers.contains(number);
-    let exported_gaps = Vec::from_iter(numbers.extract_if(.., is_exported_gap));
-    if !exported_gaps.is_empty() {
-        record_pruned_segments(&mut inventory, files, &exported_gaps)?;
-    }
-
-    let progress = start_item_progress("Exporting segments", numbers.len() as u64);
-    let mut summary = Summary::default();
+    let progress = start_item_progress(
+        "Exporting segments",
+        (numbers.len() + unverified_numbers.len()) as u64,
+    );
+    let mut export = Export {
+        summary: Summary {
+            failed_segments: lost_numbers.collect(),
+            ..Summary::default()
+        },
+        files,
+        state,
+        archive,
+        store,
+        inventory,
+        versions,
+        verified,
+    };
     for number in progress.wrap_iter(numbers.into_iter()) {
-        if gaps.contains(&number) || !copy_segment(&state, &archive, store, number, &mut summary)? {
-            summary.failed_segments.push(number);
-        } else if number < first_kept_number {
-            record_pruned_segments(&mut inventory, files, &[number])?;
-            archive.remove_object(&format_segment_name(number))?;
-            archive.remove_object(&format_index_name(number))?;
-            summary.pruned_count += 1;
+        if export.copy_segment(number)? && number < first_kept_number {
+            export.prune_segment(number)?;
         }
     }
-    summary.failed_segments.extend(lost_numbers);
-    summary.failed_segments.sort_unstable();
-    Ok(summary)
+    let (mut exported_gaps, mut read_time) = (Vec::new(), Duration::ZERO);
+    for number in progress.wrap_iter(unverified_numbers.into_iter()) {
+        let started_at = Instant::now();
+        if export.copy_segment(number)? {
+            exported_gaps.extend(Some(number).filter(is_exported_gap));
+            read_time += started_at.elapsed();
+        }
+        if read_time >= MAX_VERIFICATION_TIME {
+            if arguments.follow.is_some() {
+                break;
+            }
+            export.record_progress(&std::mem::take(&mut exported_gaps))?;
+            read_time = Duration::ZERO;
+        }
+    }
+    export.record_progress(&exported_gaps)?;
+    export.summary.failed_segments.sort_unstable();
+    Ok(export.summary)
 }
 
-/// Gives `store` an intact copy of its own of segment `number`. Returns false if there is no source.
-fn copy_segment(
-    state: &StoredState,
-    archive: &DirectoryStore,
-    store: &dyn Store,
-    number: u64,
-    summary: &mut Summary,
-) -> Result<bool> {
-    let name = format_segment_name(number);
-    let contents = match read_intact_segment(state, store, number)? {
-        Some(_) if !store.is_link(&name, &archive.0.join(&name))? => return Ok(true),
-        None => read_intact_segment(state, archive, number)?,
-        contents => contents,
-    };
-    if let Some(contents) = &contents {
-        write_segment(store, number, contents)?;
-        summary.copied_count += 1;
+/// One pass over the archive and the store.
+struct Export<'a> {
+    files: &'a ReplicaFiles,
+    state: StoredState,
+    archive: DirectoryStore,
+    store: &'a dyn Store,
+    inventory: ArchiveInventory,
+    /// The listing of the store at the start of the pass.
+    versions: BTreeMap<u64, u64>,
+    verified: VerifiedObjects,
+    summary: Summary,
+}
+
+impl Export<'_> {
+    /// Gives the store an intact and durable copy of its own of segment `number`. Returns false, and
+    /// reports the segment, if there is no source.
+    fn copy_segment(&mut self, number: u64) -> Result<bool> {
+        let name = format_segment_name(number);
+        let version = self.versions.get(&number).copied();
+        let stored_contents = match version {
+            Some(_) => read_intact_segment(&self.state, self.store, number)?,
+            None => None,
+        };
+        let contents = match stored_contents {
+            Some(_) if !self.store.is_link(&name, &self.archive.0.join(&name))? => {
+                self.store.sync_object(&name)?;
+                version.inspect(|&version| self.verified.add_segment(number, version));
+                return Ok(true);
+            }
+            None => read_intact_segment(&self.state, &self.archive, number)?,
+            contents => contents,
+        };
+        match &contents {
+            Some(contents) => {
+                write_segment(self.store, number, contents)?;
+                self.summary.copied_count += 1;
+            }
+            None => self.summary.failed_segments.push(number),
+        }
+        Ok(contents.is_some())
     }
-    Ok(contents.is_some())
+
+    fn prune_segment(&mut self, number: u64) -> Result<()> {
+        record_pruned_segments(&mut self.inventory, self.files, &[number])?;
+        self.archive.remove_object(&format_segment_name(number))?;
+        self.archive.remove_object(&format_index_name(number))?;
+        self.summary.pruned_count += 1;
+        Ok(())
+    }
+
+    /// Records the verified objects, and `exported_gaps` as pruned.
+    fn record_progress(&mut self, exported_gaps: &[u64]) -> Result<()> {
+        self.verified.write_list();
+        match exported_gaps {
+            [] => Ok(()),
+            numbers => record_pruned_segments(&mut self.inventory, self.files, numbers),
+        }
+    }
 }
 
 fn record_pruned_segments(

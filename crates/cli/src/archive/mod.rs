@@ -9,6 +9,7 @@ mod peers;
 mod s3;
 mod status;
 mod store;
+mod verified_objects;
 
 use std::ops::Range;
 use std::path::PathBuf;
@@ -29,6 +30,7 @@ use self::export::run_export;
 pub(crate) use self::overlap::ensure_outside;
 use self::peers::PeerSources;
 use self::status::{StatusArguments, run_status};
+pub(crate) use self::store::restrict_store;
 use self::store::{DirectoryStore, Store, StoreOptions, read_prefix};
 use crate::replica_files::ReplicaFiles;
 
@@ -174,7 +176,10 @@ fn fetch_segments(
     for number in progress.wrap_iter(numbers) {
         match read_source(number)? {
             Some(contents) => {
-                write_segment(&archive, number, &contents)?;
+                // The next fetch would skip a file that has failed its read-back.
+                write_segment(&archive, number, &contents).inspect_err(|_| {
+                    _ = archive.remove_object(&format_segment_name(number));
+                })?;
                 summary.copied_count += 1;
             }
             None => summary.failed_segments.push(number),

@@ -2,10 +2,12 @@
 //!
 //! Credentials come only from the environment. Errors never quote a URL, which holds a signature.
 
+use std::collections::BTreeMap;
 use std::io::Read;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use heronfield_state::parse_segment_name;
 use rusty_s3::actions::ListObjectsV2;
 use rusty_s3::{Bucket, Credentials, S3Action, UrlStyle};
 use ureq::http::{Response, StatusCode};
@@ -13,7 +15,7 @@ use ureq::tls::{RootCerts, TlsConfig};
 use ureq::{Agent, Body};
 use url::Url;
 
-use super::store::Store;
+use super::store::{Store, compute_version};
 
 /// The limit on a response that is not an object. A listing has up to 1,000 keys of up to 1 kB.
 const MAX_RESPONSE_BYTES: u64 = 8 << 20;
@@ -72,7 +74,25 @@ impl S3Store {
         })
     }
 
-    fn list_page(&self, continuation_token: Option<&str>) -> Result<(Vec<String>, Option<String>)> {
+    /// Calls `visit_object` with the name and the version of each object.
+    fn list_objects(&self, visit_object: &mut dyn FnMut(&str, u64)) -> Result<()> {
+        let mut continuation_token = None;
+        loop {
+            continuation_token = self
+                .list_page(continuation_token.as_deref(), visit_object)
+                .with_context(|| self.describe_failure("list", ""))?;
+            if continuation_token.is_none() {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Returns the continuation token of the next page.
+    fn list_page(
+        &self,
+        continuation_token: Option<&str>,
+        visit_object: &mut dyn FnMut(&str, u64),
+    ) -> Result<Option<String>> {
         let mut action = self.bucket.list_objects_v2(Some(&self.credentials));
         action.with_prefix(&self.prefix);
         action.with_delimiter("/");
@@ -85,16 +105,27 @@ impl S3Store {
                 .call()?,
         )?;
         let page = ListObjectsV2::parse_response(str::from_utf8(&body)?)?;
-        // The keys may be URL-encoded, which leaves the name of a segment unchanged.
-        let names = page
-            .contents
-            .iter()
-            .filter_map(|object| object.key.rsplit('/').next()?.rsplit("%2F").next());
-        Ok((
-            names.map(str::to_owned).collect(),
-            page.next_continuation_token
-                .filter(|token| !token.is_empty()),
-        ))
+        for object in &page.contents {
+            // The keys may be URL-encoded, which leaves the name of a segment unchanged.
+            if let Some(name) = object
+                .key
+                .rsplit('/')
+                .next()
+                .and_then(|name| name.rsplit("%2F").next())
+            {
+                let fields = (
+                    self.bucket.base_url().as_str(),
+                    &object.key,
+                    object.size,
+                    &object.etag,
+                    &object.last_modified,
+                );
+                visit_object(name, compute_version(&format!("{fields:?}")));
+            }
+        }
+        Ok(page
+            .next_continuation_token
+            .filter(|token| !token.is_empty()))
     }
 
     fn describe_failure(&self, operation: &str, name: &str) -> String {
@@ -108,17 +139,15 @@ impl S3Store {
 
 impl Store for S3Store {
     fn list_names(&self, visit_name: &mut dyn FnMut(&str)) -> Result<()> {
-        let mut continuation_token = None;
-        loop {
-            let (page, next_token) = self
-                .list_page(continuation_token.as_deref())
-                .with_context(|| self.describe_failure("list", ""))?;
-            page.iter().for_each(|name| visit_name(name));
-            if next_token.is_none() {
-                return Ok(());
-            }
-            continuation_token = next_token;
-        }
+        self.list_objects(&mut |name, _| visit_name(name))
+    }
+
+    fn list_versions(&self) -> Result<BTreeMap<u64, u64>> {
+        let mut versions = BTreeMap::new();
+        self.list_objects(&mut |name, version| {
+            versions.extend(parse_segment_name(name).map(|number| (number, version)));
+        })?;
+        Ok(versions)
     }
 
     fn open_object(&self, name: &str) -> Result<Option<Box<dyn Read>>> {

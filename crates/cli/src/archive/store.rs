@@ -1,15 +1,17 @@
 //! Where exported segments are kept.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io::{ErrorKind, Read};
 use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use clap::Args;
-use heronfield_files::restrict_directory;
-use heronfield_state::parse_segment_name;
+use heronfield_files::{restrict_directory, restrict_files};
+use heronfield_protocol::Digest;
+use heronfield_state::{format_segment_name, parse_segment_name};
 use heronfield_storage::{FileSystem, OpenMode, OsFileSystem, create_directory_durably};
 
 use super::overlap::{ensure_outside, get_file_id};
@@ -20,11 +22,19 @@ pub trait Store {
     /// Calls `visit_name` with the name of each object.
     fn list_names(&self, visit_name: &mut dyn FnMut(&str)) -> Result<()>;
 
+    /// Returns the segments with a hash of their metadata, which changes when the object does.
+    fn list_versions(&self) -> Result<BTreeMap<u64, u64>>;
+
     /// Starts reading the object `name`, or returns `None` if there is none.
     fn open_object(&self, name: &str) -> Result<Option<Box<dyn Read>>>;
 
     /// Replaces the object `name`, atomically and durably.
     fn write_object(&self, name: &str, contents: &[u8]) -> Result<()>;
+
+    /// Makes the existing object `name` durable, whoever has written it.
+    fn sync_object(&self, _name: &str) -> Result<()> {
+        Ok(())
+    }
 
     /// Returns whether the object `name` is a symbolic link, or the same file as `local_path`.
     fn is_link(&self, _name: &str, _local_path: &Path) -> Result<bool> {
@@ -55,6 +65,12 @@ pub trait Store {
     }
 }
 
+/// Returns the version of an object that has `metadata`.
+pub fn compute_version(metadata: &str) -> u64 {
+    let digest = Digest::hash_bytes("heronfield/object_version", metadata.as_bytes());
+    u64::from_le_bytes(digest.0.as_chunks().0[0])
+}
+
 /// Returns the next `max_bytes` of the object `name`, or fewer at its end.
 pub fn read_prefix(reader: &mut dyn Read, name: &str, max_bytes: usize) -> Result<Vec<u8>> {
     let mut bytes = Vec::new();
@@ -77,7 +93,10 @@ pub struct StoreOptions {
 impl StoreOptions {
     pub fn open_store(&self) -> Result<Box<dyn Store>> {
         Ok(match self.get_directory() {
-            Some(directory) => Box::new(DirectoryStore(directory.into())),
+            Some(directory) => {
+                restrict_store(directory);
+                Box::new(DirectoryStore(directory.into()))
+            }
             None => Box::new(S3Store::open_url(&self.location, &self.region)?),
         })
     }
@@ -88,7 +107,6 @@ impl StoreOptions {
         if let Some(directory) = self.get_directory() {
             create_directory_durably(&OsFileSystem, directory)?;
             ensure_outside(directory, data_directory)?;
-            restrict_store(directory)?;
         }
         self.open_store()
     }
@@ -98,16 +116,23 @@ impl StoreOptions {
     }
 }
 
-/// Makes an existing store private, unless `directory` also holds something else.
-fn restrict_store(directory: &Path) -> Result<()> {
-    let is_dedicated = OsFileSystem.list_directory(directory)?.iter().all(|name| {
-        let name = name.trim_end_matches(".tmp");
-        [super::CLUSTER_ID_NAME, "lost+found"].contains(&name) || parse_segment_name(name).is_some()
-    });
-    if is_dedicated && let Err(error) = restrict_directory(directory) {
+/// Makes an existing store private. If `directory` also holds something else, only its segments
+/// become private.
+pub(crate) fn restrict_store(directory: &Path) {
+    let is_segment = |name: &str| parse_segment_name(name.trim_end_matches(".tmp")).is_some();
+    let restrict_entries = || {
+        let is_dedicated = OsFileSystem.list_directory(directory)?.iter().all(|name| {
+            [super::CLUSTER_ID_NAME, "lost+found"].contains(&name.trim_end_matches(".tmp"))
+                || is_segment(name)
+        });
+        if is_dedicated {
+            restrict_directory(directory)?;
+        }
+        anyhow::Ok(restrict_files(directory, is_segment)?)
+    };
+    if let Err(error) = restrict_entries() {
         tracing::warn!(%error, path = %directory.display(), "cannot make the store private");
     }
-    Ok(())
 }
 
 /// A directory with one file per object.
@@ -128,6 +153,26 @@ impl Store for DirectoryStore {
         let names = OsFileSystem.list_directory(&self.0)?;
         names.iter().for_each(|name| visit_name(name));
         Ok(())
+    }
+
+    fn list_versions(&self) -> Result<BTreeMap<u64, u64>> {
+        let read_version = |number| {
+            // The read of a file without metadata reports the cause.
+            let metadata = self.0.join(format_segment_name(number)).metadata().ok();
+            let fields =
+                metadata.map(|file| (file.ino(), file.len(), file.ctime(), file.ctime_nsec()));
+            (number, compute_version(&format!("{fields:?}")))
+        };
+        Ok(self
+            .list_segments()?
+            .into_iter()
+            .map(read_version)
+            .collect())
+    }
+
+    fn sync_object(&self, name: &str) -> Result<()> {
+        (OsFileSystem.open_file(&self.0.join(name), OpenMode::Read)?).sync_data()?;
+        Ok(OsFileSystem.sync_directory(&self.0)?)
     }
 
     fn open_object(&self, name: &str) -> Result<Option<Box<dyn Read>>> {
@@ -153,8 +198,10 @@ impl Store for DirectoryStore {
         let path = self.0.join(name);
         let stored =
             (path.symlink_metadata()).with_context(|| format!("cannot read {}", path.display()))?;
-        let local = (local_path.metadata())
-            .with_context(|| format!("cannot read {}", local_path.display()))?;
+        let local = match local_path.metadata() {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(false),
+            result => result.with_context(|| format!("cannot read {}", local_path.display()))?,
+        };
         Ok(stored.is_symlink() || get_file_id(&stored) == get_file_id(&local))
     }
 }

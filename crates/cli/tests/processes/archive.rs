@@ -1,5 +1,6 @@
 //! Export, pruning and fetching of expired history, and the audit that reaches into it.
 
+mod damaged_copies;
 mod only_copy;
 mod refill;
 

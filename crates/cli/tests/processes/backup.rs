@@ -146,3 +146,39 @@ fn stop_after_three_lost_voting_records_until_one_is_recovered() {
     cluster.wait_for_new_checkpoint();
     load.verify_ledger();
 }
+
+#[test]
+fn refuse_to_replace_a_newer_checkpoint_with_the_same_records() {
+    let mut cluster = TestCluster::start_cluster("");
+    for name in ["older", "newer"] {
+        // The second wait lets the checkpoint of the first reach the disk.
+        cluster.wait_for_new_checkpoint();
+        cluster.wait_for_new_checkpoint();
+        cluster
+            .run_command(&format!("backup create {name} {CONFIG}"))
+            .expect_success();
+    }
+    cluster.processes.kill_all_replicas();
+    cluster
+        .run_command(&format!("backup restore older {CONFIG}"))
+        .expect_failure("already holds a newer state");
+    fs::remove_dir_all(cluster.directory.get_data_directory(2)).unwrap();
+    cluster
+        .run_command(&format!("backup restore older {CONFIG}"))
+        .expect_success();
+    cluster
+        .run_command(&format!("backup create newer {CONFIG}"))
+        .expect_failure("already holds a newer state");
+}
+
+#[test]
+fn refuse_to_replace_the_small_backup_of_another_cluster() {
+    let cluster = TestCluster::init_cluster("");
+    cluster.init_other_cluster();
+    cluster
+        .run_command("backup create saved --config other/replica-0/replica.toml")
+        .expect_success();
+    cluster
+        .run_command(&format!("backup create saved {CONFIG}"))
+        .expect_failure("another cluster");
+}

@@ -7,7 +7,7 @@ use std::process::Command;
 
 use serde_json::Value;
 
-use crate::support::{BackgroundCommand, PROGRAM, TestCluster, list_entries};
+use crate::support::{BackgroundCommand, PROGRAM, TestCluster, list_entries, wait_until};
 
 const REPLICA: &str = "--config replica-0/replica.toml";
 const BANK: &str = "--config bank-1/bank.toml";
@@ -193,4 +193,65 @@ fn sync_many_banks_at_once_before_writing_genesis() {
     let (before, after) = trace.split_once("syncfs(").unwrap();
     assert!(before.contains("net/bank-400/bank.key") && !after.contains("net/bank-"));
     assert!(after.contains("net/genesis.json"));
+}
+
+#[test]
+fn make_old_stores_and_backups_private_at_any_use() {
+    let cluster = TestCluster::init_cluster("");
+    let root = cluster.directory.get_root().to_owned();
+    for command in ["backup create backup", "archive export store"] {
+        run_with_umask(&root, "022", "", &format!("{command} {REPLICA}"));
+    }
+    let segment = root.join("store/segment-0000000000.v1");
+    fs::write(&segment, "records").unwrap();
+    for (name, command) in [
+        ("backup", format!("backup restore backup {REPLICA}")),
+        ("backup", "audit backup --genesis genesis.json".into()),
+        ("store", format!("archive fetch store {REPLICA}")),
+        ("store", format!("audit {REPLICA} --archive store")),
+    ] {
+        make_world_readable(&root.join(name));
+        run_with_umask(&root, "022", "", &command);
+        assert_private(&root.join(name));
+    }
+
+    let readme = root.join("store/README");
+    fs::write(&readme, "").unwrap();
+    make_world_readable(&root.join("store"));
+    run_with_umask(&root, "022", "", &format!("archive export store {REPLICA}"));
+    assert_private(&segment);
+    assert_eq!(readme.metadata().unwrap().mode() & 0o777, 0o644);
+
+    let mut command = Command::new("sh");
+    let script = format!("umask 000; exec \"$0\" replica run {REPLICA}");
+    let _replica =
+        BackgroundCommand::start_command(command.current_dir(&root).args(["-c", &script, PROGRAM]));
+    let pid_path = root.join("replica-0/replica.pid");
+    wait_until("the pid file exists", || pid_path.exists());
+    assert_eq!(pid_path.metadata().unwrap().mode() & 0o777, 0o644);
+}
+
+#[test]
+fn append_output_to_a_redirected_descriptor() {
+    let cluster = TestCluster::start_cluster("");
+    let root = cluster.directory.get_root();
+    for (path, redirection) in [
+        ("/dev/stdout", ">>"),
+        ("/dev/stderr", "2>>"),
+        ("/dev/fd/3", "3>>"),
+        ("/proc/self/fd/1", ">>"),
+    ] {
+        fs::write(root.join("all.csv"), "earlier content\n").unwrap();
+        let script =
+            format!("exec \"$0\" statement 1 {BANK} --output {path} {redirection} all.csv");
+        let mut command = Command::new("sh");
+        command.current_dir(root).args(["-c", &script, PROGRAM]);
+        let result = BackgroundCommand::start_command(&mut command).wait_for_exit();
+        assert_eq!(result.exit_code, Some(0), "{result:#?}");
+        let text = cluster.read_file("all.csv");
+        assert!(
+            text.starts_with("earlier content\n") && text.contains(",amount,"),
+            "path={path}: {text}"
+        );
+    }
 }

@@ -194,3 +194,37 @@ fn resume_from_one_backup_after_every_disk_is_lost() {
             .expect_success();
     }
 }
+
+/// Only replica 0 has the newest state, and cannot load it.
+#[test]
+fn resume_without_a_stored_state_that_is_damaged() {
+    let mut cluster = TestCluster::start_cluster("");
+    cluster.wait_for_new_checkpoint();
+    cluster.wait_for_new_checkpoint();
+    (5..7).for_each(|index| cluster.stop_replica(index));
+    let load = Load::start_load(&cluster);
+    load.wait_for_transfers(10_000);
+    drop(load);
+    cluster.processes.kill_all_replicas();
+    remove_data(&cluster, 1..5);
+    let segment = (cluster.directory.get_data_directory(0)).join("state/segment-0000000000.v1");
+
+    let reports = write_reports(&cluster);
+    flip_bit(&segment);
+    let approve = format!("approve {reports} --accept-loss --output approval-0");
+    run_step(&cluster, 0, &approve).expect_failure("has changed since its report");
+    fs::remove_file(cluster.directory.get_root().join("report-0")).unwrap();
+    let report = run_step(&cluster, 0, "report --output report-0").expect_success();
+    assert_eq!(report["checkpoint"], Value::Null);
+
+    for index in 0..7 {
+        approve_reset(&cluster, index, &format!("{reports} --accept-loss"));
+    }
+    let apply = format!("apply {} --accept-loss", list_names("approval-N", 0..7));
+    for index in 0..7 {
+        run_step(&cluster, index, &apply).expect_success();
+    }
+    cluster.restart_replicas(0..7);
+    write_receipt(&cluster, "after.json");
+    cluster.wait_for_new_checkpoint();
+}

@@ -1,5 +1,6 @@
 //! Verifies every stored and archived segment, and recomputes the certified tables.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use heronfield_ledger::{HashSeed, Tables};
@@ -7,8 +8,9 @@ use rayon::iter::{IntoParallelIterator, ParallelIterator};
 
 use super::{OfflineError, StoredState};
 use crate::StateError;
-use crate::directory::StateFile;
-use crate::history::skip_records;
+use crate::certified::read_certified_state;
+use crate::directory::{Directory, StateFile};
+use crate::history::{Segment, skip_records};
 use crate::image::{import_tables, open_image};
 
 /// The segments that are read and verified at once.
@@ -27,7 +29,7 @@ pub struct AuditReport {
 }
 
 impl StoredState {
-    /// Verifies all segments in order, and replays them onto `opening_tables`, which needs a
+    /// Verifies the images and every copy of every segment, and replays the segments onto `opening_tables`, which needs a
     /// complete archive, or else onto the oldest stored image.
     ///
     /// `inspect_records` gets each verified segment with the index of its first record.
@@ -37,6 +39,9 @@ impl StoredState {
         seed: HashSeed,
         mut inspect_records: impl FnMut(u64, &[u8]),
     ) -> Result<AuditReport, OfflineError> {
+        self.verify_images()?;
+        let listings = self.archives.iter().map(list_existing_files);
+        let listings = listings.collect::<Result<Vec<_>, _>>()?;
         let tables = opening_tables.map_or_else(|| self.load_oldest_image(seed), Ok)?;
         let mut report = AuditReport {
             first_replayed_index: tables.get_record_count(),
@@ -47,7 +52,7 @@ impl StoredState {
         let segment_count = self.get_segment_count();
         for start in (0..segment_count).step_by(BATCH_SEGMENT_COUNT as usize) {
             let numbers = start..segment_count.min(start + BATCH_SEGMENT_COUNT);
-            let read_segment = |number| self.read_segment(number);
+            let read_segment = |number| self.verify_copies(number, &listings);
             let segments: Vec<_> = numbers.clone().into_par_iter().map(read_segment).collect();
             for (number, segment) in numbers.zip(segments) {
                 let indexes =
@@ -74,6 +79,47 @@ impl StoredState {
         Ok(report)
     }
 
+    /// Verifies segment `number` in every directory, and returns it if one has it. `listings` has
+    /// the files of each archive at the start of the audit.
+    fn verify_copies(
+        &self,
+        number: u64,
+        listings: &[BTreeSet<StateFile>],
+    ) -> Result<Option<Segment>, OfflineError> {
+        let file = StateFile::Segment(number);
+        let mut segment = self.read_exact_segment(&self.directory, number)?;
+        // An expired file in the state directory may be an earlier checkpoint's open segment.
+        if segment.is_none() && self.is_retained(number)? {
+            return Err(self.report_bad_file(file));
+        }
+        for (archive, listing) in self.archives.iter().zip(listings) {
+            let could_open = archive.open_file(file)?.is_some();
+            match self.read_exact_segment(archive, number)? {
+                Some(copy) => segment = Some(copy),
+                // A file that has left the directory meanwhile was pruned.
+                None if (could_open || listing.contains(&file))
+                    && list_existing_files(archive)?.contains(&file) =>
+                {
+                    return Err(OfflineError::BadFile(archive.get_path(file)));
+                }
+                None => {}
+            }
+        }
+        Ok(segment)
+    }
+
+    /// Returns whether the state directory must hold segment `number`. A running replica may have
+    /// stored a newer checkpoint, and archived the segment.
+    fn is_retained(&self, number: u64) -> Result<bool, OfflineError> {
+        if number < self.get_first_stored_segment() {
+            return Ok(false);
+        }
+        let current = read_certified_state(&self.directory, &self.committee, &self.opening)?;
+        Ok(current.is_none_or(|state| {
+            number >= (self.geometry).get_segment_number(state.summary.get_first_stored_index())
+        }))
+    }
+
     fn load_oldest_image(&self, seed: HashSeed) -> Result<Tables, OfflineError> {
         let images = self.get_summary().images;
         for image in images.into_iter().rev() {
@@ -85,6 +131,14 @@ impl StoredState {
             }
         }
         Err(self.report_bad_file(StateFile::Image(images[0].record_count)))
+    }
+}
+
+/// Returns no file for a missing `directory`: a backup has no archive.
+fn list_existing_files(directory: &Directory) -> Result<BTreeSet<StateFile>, OfflineError> {
+    match directory.list_files() {
+        Err(error) if error.is_not_found() => Ok(BTreeSet::new()),
+        result => Ok(result?.into_iter().collect()),
     }
 }
 

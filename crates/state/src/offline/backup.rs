@@ -3,13 +3,13 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use heronfield_protocol::StateSummary;
+use heronfield_protocol::Statement;
 use heronfield_protocol::merkle::compute_root;
 
 use super::{OfflineError, StoredState};
-use crate::certified::{CheckpointWriter, ClaimedState};
+use crate::certified::{CertifiedState, CheckpointWriter, read_certified_state};
 use crate::directory::{Directory, StateFile};
-use crate::history::Segment;
+use crate::history::{Segment, SegmentTarget};
 use crate::image::{PartialImage, open_image};
 
 impl StoredState {
@@ -21,28 +21,11 @@ impl StoredState {
     pub fn write_backup(
         &self,
         path: &Path,
-        mut report_progress: impl FnMut(u64, u64),
+        report_progress: impl FnMut(u64, u64),
     ) -> Result<(), OfflineError> {
         let destination = Directory::new(Arc::clone(&self.directory.file_system), path);
-        destination.prepare_directory()?;
-        if let Some(earlier) = ClaimedState::read_file(&destination)?
-            && !self.is_extension_of(&earlier.summary)
-        {
-            return Err(OfflineError::UnrelatedBackup(destination.path));
-        }
-        let image_file = self.copy_image(&destination)?;
+        let image_file = self.copy_checkpoint(&destination, report_progress)?;
         let numbers = self.get_first_stored_segment()..self.get_segment_count();
-        for number in numbers.clone() {
-            self.copy_segment(number, &destination)?;
-            report_progress(number + 1 - numbers.start, numbers.end - numbers.start);
-        }
-        destination.sync_entries()?;
-        let get_roots = |start| self.sealed_roots[start..].to_vec();
-        CheckpointWriter::default().write_state(
-            &destination,
-            &self.certified.to_claim(),
-            get_roots,
-        )?;
         for file in destination.list_files()? {
             let is_obsolete = match file {
                 StateFile::Segment(number) => !numbers.contains(&number),
@@ -56,10 +39,68 @@ impl StoredState {
         Ok(destination.sync_entries()?)
     }
 
-    fn is_extension_of(&self, earlier: &StateSummary) -> bool {
-        let sealed_count = self.geometry.get_segment_number(earlier.record_count) as usize;
-        earlier.record_count <= self.get_summary().record_count
-            && compute_root(&self.sealed_roots[..sealed_count]) == earlier.sealed_root
+    /// Like [`Self::write_backup`], into a replica's state directory. It removes no file: the
+    /// replica moves the expired segments to its archive.
+    pub fn restore_state(
+        &self,
+        path: &Path,
+        report_progress: impl FnMut(u64, u64),
+    ) -> Result<(), OfflineError> {
+        let destination = Directory::new(Arc::clone(&self.directory.file_system), path);
+        self.copy_checkpoint(&destination, report_progress)
+            .map(drop)
+    }
+
+    /// Returns the name of the image that it has copied.
+    fn copy_checkpoint(
+        &self,
+        destination: &Directory,
+        mut report_progress: impl FnMut(u64, u64),
+    ) -> Result<StateFile, OfflineError> {
+        destination.prepare_directory()?;
+        if let Some(earlier) = read_certified_state(destination, &self.committee, &self.opening)?
+            && !self.is_extension_of(&earlier)?
+        {
+            return Err(OfflineError::UnrelatedBackup(destination.path.clone()));
+        }
+        let image_file = self.copy_image(destination)?;
+        let numbers = self.get_first_stored_segment()..self.get_segment_count();
+        for number in numbers.clone() {
+            self.copy_segment(number, destination)?;
+            report_progress(number + 1 - numbers.start, numbers.end - numbers.start);
+        }
+        destination.sync_entries()?;
+        let get_roots = |start| self.sealed_roots[start..].to_vec();
+        CheckpointWriter::default().write_state(
+            destination,
+            &self.certified.to_claim(),
+            get_roots,
+        )?;
+        Ok(image_file)
+    }
+
+    /// Empty blocks advance the checkpoint without a record, and a view reset may drop records, so
+    /// both the position and the history are compared.
+    fn is_extension_of(&self, earlier: &CertifiedState) -> Result<bool, OfflineError> {
+        let (summary, geometry) = (&earlier.summary, self.geometry);
+        let number = geometry.get_segment_number(summary.record_count);
+        if earlier.checkpoint.get_position() > self.get_checkpoint().get_position()
+            || summary.record_count > self.get_summary().record_count
+            || compute_root(&self.sealed_roots[..number as usize]) != summary.sealed_root
+        {
+            return Ok(false);
+        }
+        let target = SegmentTarget {
+            number,
+            record_count: geometry.get_record_offset(summary.record_count),
+            root: summary.open_root,
+        };
+        // The copy does not replace an open segment that has expired since.
+        if target.record_count == 0 || number < self.get_first_stored_segment() {
+            return Ok(true);
+        }
+        let bytes = self.read_required_segment(number)?.bytes;
+        Ok(Segment::scan_bytes(geometry, target, bytes).matches_target(target))
     }
 
     /// Copies the newest image that is on disk, and returns its name.
@@ -87,13 +128,21 @@ impl StoredState {
     }
 
     fn copy_segment(&self, number: u64, destination: &Directory) -> Result<(), OfflineError> {
-        let (target, file) = (self.get_segment_target(number), StateFile::Segment(number));
-        if !Segment::read_file(destination, self.geometry, target)?.matches_target(target) {
-            let segment = self
-                .read_segment(number)?
-                .ok_or_else(|| self.report_bad_file(file))?;
-            destination.replace_file(file, &segment.bytes)?;
+        let file = StateFile::Segment(number);
+        match self
+            .read_exact_segment(destination, number)?
+            .and(destination.open_file(file)?)
+        {
+            // A killed replica or another program may have left it unsynced.
+            Some(intact_file) => intact_file.sync_data()?,
+            None => {
+                _ = destination.replace_file(file, &self.read_required_segment(number)?.bytes)?
+            }
         }
         Ok(())
+    }
+
+    fn read_required_segment(&self, number: u64) -> Result<Segment, OfflineError> {
+        (self.read_segment(number)?).ok_or_else(|| self.report_bad_file(StateFile::Segment(number)))
     }
 }

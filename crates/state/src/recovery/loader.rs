@@ -16,9 +16,8 @@ use super::builder::{StateBuilder, Step};
 use super::checkpoint_poll::CheckpointPoll;
 use super::progress::ProgressMeter;
 use super::replay::Replay;
-use crate::certified::{CertifiedState, ClaimedState};
+use crate::certified::{CertifiedState, read_certified_state};
 use crate::context::Context;
-use crate::directory::StateFile;
 use crate::history::HistoryWriter;
 use crate::image::NewImage;
 use crate::internal::{LoadedState, Suspension};
@@ -55,13 +54,12 @@ impl Loader {
         if let Some(archive) = &context.archive {
             archive.prepare_directory()?;
         }
-        let Some(claim) = ClaimedState::read_file(&context.directory)? else {
+        let Some(stored) =
+            read_certified_state(&context.directory, &context.committee, &context.opening)?
+        else {
             tracing::warn!("the state has no intact checkpoint file; asking peers");
             return Ok(Self::default());
         };
-        let path = context.directory.get_path(StateFile::Checkpoint);
-        let stored = claim.verify_certificate(&context.committee, &context.opening);
-        let stored = stored.ok_or(StateError::ForeignState(path))?;
         let record_count = stored.summary.record_count;
         resources.synced_segment_count = context.geometry.get_segment_number(record_count);
         Ok(Self {

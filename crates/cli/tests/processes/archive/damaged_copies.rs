@@ -1,0 +1,185 @@
+//! The audit, the export and the restore on files that are damaged, outdated or not yet archived.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use heronfield_state::{format_segment_name, parse_segment_name};
+use serde_json::json;
+
+use super::{CONFIG, FIRST_SEGMENT_NAME, count_archived_segments, start_expiring_cluster};
+use crate::support::{TestCluster, flip_bit, list_entries, wait_until};
+
+fn list_segment_numbers(directory: &Path) -> Vec<u64> {
+    let paths = list_entries(directory).into_iter();
+    Vec::from_iter(paths.filter_map(|path| parse_segment_name(path.file_name()?.to_str()?)))
+}
+
+fn truncate_file(path: &Path) {
+    fs::write(path, &fs::read(path).unwrap()[..100]).unwrap();
+}
+
+fn remove_file(path: &Path) {
+    fs::remove_file(path).unwrap();
+}
+
+fn append_byte(path: &Path) {
+    fs::write(path, [fs::read(path).unwrap(), vec![0]].concat()).unwrap();
+}
+
+/// Returns a stopped cluster in which `backup` holds an earlier checkpoint of replica 0, whose
+/// segments have all reached `store` since.
+fn build_backup_and_store() -> TestCluster {
+    let (mut cluster, load) = start_expiring_cluster();
+    cluster
+        .run_command(&format!("backup create backup {CONFIG}"))
+        .expect_success();
+    let numbers = list_segment_numbers(&cluster.directory.get_root().join("backup/state"));
+    wait_until("the segments of the backup are archived", || {
+        count_archived_segments(&cluster) as u64 > *numbers.last().unwrap()
+    });
+    drop(load);
+    cluster.processes.kill_all_replicas();
+    cluster
+        .run_command(&format!("archive export store {CONFIG}"))
+        .expect_success();
+    cluster
+}
+
+#[test]
+fn audit_every_copy_and_every_file_that_a_restore_needs() {
+    let cluster = build_backup_and_store();
+    let root = cluster.directory.get_root();
+    let state = root.join("backup/state");
+    let is_image = |path: &PathBuf| {
+        path.file_name()
+            .unwrap()
+            .to_str()
+            .unwrap()
+            .starts_with("image-")
+    };
+    let image = list_entries(&state).into_iter().find(is_image).unwrap();
+    let name = format_segment_name(list_segment_numbers(&state)[0]);
+    let (segment, stored_segment) = (state.join(&name), root.join("store").join(&name));
+    let audit = "audit backup --genesis genesis.json --archive store --accounts-file accounts.csv";
+    for (path, damage_file, expected_message) in [
+        (&image, flip_bit as fn(&Path), "backup/state/image-"),
+        (&image, remove_file, "backup/state/image-"),
+        (&segment, flip_bit, "backup/state/segment-0"),
+        (&segment, remove_file, "backup/state/segment-0"),
+        (&segment, append_byte, "backup/state/segment-0"),
+        (&stored_segment, truncate_file, "store/segment-0"),
+        (&stored_segment, append_byte, "store/segment-0"),
+    ] {
+        let original = fs::read(path).unwrap();
+        damage_file(path);
+        cluster.run_command(audit).expect_failure(expected_message);
+        fs::write(path, original).unwrap();
+    }
+    cluster.run_command(audit).expect_success();
+}
+
+#[test]
+fn audit_backup_that_was_interrupted_before_its_cleanup() {
+    let cluster = build_backup_and_store();
+    let state = cluster.directory.get_root().join("backup/state");
+    let old_segment = state.join(format_segment_name(list_segment_numbers(&state)[0]));
+    let open_records = fs::read(&old_segment).unwrap()[..100].to_vec();
+    cluster
+        .run_command(&format!("backup create backup {CONFIG}"))
+        .expect_success();
+    assert!(!old_segment.exists());
+    fs::write(old_segment, open_records).unwrap();
+    cluster
+        .run_command("audit backup --genesis genesis.json")
+        .expect_success();
+}
+
+#[test]
+fn replace_or_report_a_damaged_object_of_the_store() {
+    let cluster = build_backup_and_store();
+    let (root, data) = (
+        cluster.directory.get_root(),
+        cluster.directory.get_data_directory(0),
+    );
+    let stored_path = root.join("store").join(FIRST_SEGMENT_NAME);
+    let original = fs::read(&stored_path).unwrap();
+    let export = format!("archive export store {CONFIG}");
+    for damage_file in [truncate_file, flip_bit, truncate_file] {
+        damage_file(&stored_path);
+        assert_eq!(
+            cluster.run_command(&export).expect_success()["copied_count"],
+            1
+        );
+        assert_eq!(fs::read(&stored_path).unwrap(), original);
+        assert_eq!(
+            cluster.run_command(&export).expect_success()["copied_count"],
+            0
+        );
+    }
+
+    // As after a disk replacement, the segment is a gap that only the store lists.
+    remove_file(&data.join("archive").join(FIRST_SEGMENT_NAME));
+    truncate_file(&stored_path);
+    let second_path = root.join("store").join(format_segment_name(1));
+    for expected_numbers in [json!([0]), json!([0, 1])] {
+        let result = cluster.run_command(&format!("{export} --prune-above 0"));
+        let summary = result.expect_failure(FIRST_SEGMENT_NAME).parse_json();
+        assert_eq!(summary["failed_segments"], expected_numbers);
+        truncate_file(&second_path);
+    }
+    let mut cluster = cluster;
+    cluster.restart_replicas(0..7);
+    wait_until("the segment is refilled", || {
+        data.join("archive").join(FIRST_SEGMENT_NAME).exists()
+    });
+}
+
+#[test]
+fn prune_nothing_into_an_unmounted_store() {
+    let cluster = build_backup_and_store();
+    let archive = cluster.directory.get_data_directory(0).join("archive");
+    let size = archive.join(FIRST_SEGMENT_NAME).metadata().unwrap().len();
+    cluster
+        .run_command(&format!(
+            "archive export store {CONFIG} --prune-above {}",
+            3 * size
+        ))
+        .expect_success();
+    let expected_numbers = list_segment_numbers(&archive);
+    assert!(!expected_numbers.is_empty());
+    for _ in 0..2 {
+        cluster
+            .run_command(&format!(
+                "archive export mount-point {CONFIG} --prune-above 0"
+            ))
+            .expect_failure(FIRST_SEGMENT_NAME);
+        assert_eq!(list_segment_numbers(&archive), expected_numbers);
+    }
+}
+
+#[test]
+fn keep_unarchived_segments_in_a_restore() {
+    let (mut cluster, load) = start_expiring_cluster();
+    cluster.stop_replica(6);
+    let state = cluster.directory.get_data_directory(6).join("state");
+    let numbers = list_segment_numbers(&state);
+    wait_until("the others have archived those segments", || {
+        count_archived_segments(&cluster) as u64 > *numbers.last().unwrap()
+    });
+    drop(load);
+    for command in [
+        format!("backup create backup {CONFIG}"),
+        "backup restore backup --config replica-6/replica.toml".into(),
+    ] {
+        cluster.run_command(&command).expect_success();
+    }
+    cluster.processes.kill_all_replicas();
+    // No peer runs, so the segments can come only from the replica's own disk. The last two may be
+    // uncertified or open.
+    cluster.start_replicas([6]);
+    let archive = state.with_file_name("archive");
+    wait_until("the replica has archived its segments", || {
+        let archived_numbers = list_segment_numbers(&archive);
+        (numbers[..numbers.len() - 2].iter()).all(|number| archived_numbers.contains(number))
+    });
+}

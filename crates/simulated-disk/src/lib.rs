@@ -19,7 +19,7 @@ mod contents;
 mod mount;
 mod tree;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -66,6 +66,7 @@ struct DiskState {
     fails_next_sync: bool,
     scheduled_removal: Option<ScheduledRemoval>,
     capacity: Option<u64>,
+    reported_free_space: BTreeMap<PathBuf, u64>,
     statistics: DiskStatistics,
 }
 
@@ -90,6 +91,7 @@ impl SimulatedDisk {
             fails_next_sync: false,
             scheduled_removal: None,
             capacity: None,
+            reported_free_space: BTreeMap::new(),
             statistics: DiskStatistics::default(),
         };
         let state = Arc::new(Mutex::new(state));
@@ -172,6 +174,14 @@ impl SimulatedDisk {
     /// Limits the total length of all files. Extending a file beyond the limit fails.
     pub fn set_capacity(&self, capacity: Option<u64>) {
         self.state.lock().capacity = capacity;
+    }
+
+    /// Makes `directory` report `free_bytes`, as the mount point of another volume does.
+    pub fn set_free_space(&self, directory: &Path, free_bytes: u64) {
+        let mut state = self.state.lock();
+        state
+            .reported_free_space
+            .insert(directory.to_owned(), free_bytes);
     }
 
     /// Returns the total length of all files.

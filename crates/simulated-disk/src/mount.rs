@@ -200,7 +200,8 @@ impl FileSystem for Mount {
     fn get_free_space(&self, path: &Path) -> Result<u64, IoError> {
         self.access_disk(IoOperation::GetFreeSpace, path, |state| {
             state.tree.check_exists(path)?;
-            Ok(state.get_free_space())
+            let reported = state.reported_free_space.get(path).copied();
+            Ok(reported.unwrap_or_else(|| state.get_free_space()))
         })
     }
 }

@@ -32,6 +32,7 @@ use heronfield_storage::IoError;
 
 use crate::certified::{CertifiedState, CheckpointWriter};
 use crate::context::Context;
+use crate::directory::StateFile;
 
 /// What the loader and the maintenance pass back and forth.
 pub struct Resources {
@@ -39,6 +40,8 @@ pub struct Resources {
     pub downloads: Downloads,
     /// Separate, so that a gap in the archive never delays a repair of the state.
     pub archive_downloads: Downloads,
+    /// The segments that awaited repair when a load began. It may not read them.
+    pub damaged_segments: Vec<StateFile>,
     checkpoint_writer: CheckpointWriter,
     /// The segments below this number are known to be synced.
     synced_segment_count: u64,
@@ -49,6 +52,7 @@ impl Resources {
         Self {
             downloads: Downloads::new(Arc::clone(&context), 0),
             archive_downloads: Downloads::new(Arc::clone(&context), 1 << 63),
+            damaged_segments: Vec::new(),
             checkpoint_writer: CheckpointWriter::default(),
             synced_segment_count: 0,
             context,

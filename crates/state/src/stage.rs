@@ -108,8 +108,8 @@ pub enum StateAction {
     },
     /// Update connection admission: every bank, after a load and whenever a key changes.
     BankKeys(Vec<BankKeys>),
-    /// Publish this in the replica's status.
-    Archive(ArchiveStatus),
+    /// Publish this in the replica's status. `None` withdraws it.
+    Archive(Option<ArchiveStatus>),
     /// Increment a counter.
     Count(StateCounter),
 }

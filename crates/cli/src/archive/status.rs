@@ -33,8 +33,7 @@ pub fn run_status(arguments: &StatusArguments, output: &Output) -> Result<()> {
     let (progress, mut max_missing_count) = (start_item_progress("Refilling segments", 0), 0);
     let is_complete = |report: &StatusReport| {
         report.replicas[index]
-            .archive
-            .as_ref()
+            .get_current_archive()
             .is_some_and(|status| {
                 max_missing_count = status.missing_count.max(max_missing_count);
                 progress.set_length(max_missing_count);
@@ -44,12 +43,14 @@ pub fn run_status(arguments: &StatusArguments, output: &Output) -> Result<()> {
     };
     let report = ClusterMonitor::open_replica(&config)?.poll_until(arguments.wait, is_complete)?;
     progress.finish_and_clear();
-    let status = report.replicas[index].archive.as_ref().with_context(|| {
-        format!(
-            "replica {index} has not listed its archive: {}",
-            report.summarize_readiness()
-        )
-    })?;
+    let status = report.replicas[index]
+        .get_current_archive()
+        .with_context(|| {
+            format!(
+                "replica {index} is not ready or has not listed its archive: {}",
+                report.summarize_readiness()
+            )
+        })?;
     let text = format!(
         "{} segments are missing, and {} await verification.",
         status.missing_count, status.unverified_count

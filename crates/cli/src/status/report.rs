@@ -165,6 +165,12 @@ impl ReplicaReport {
     pub fn is_ready(&self) -> bool {
         self.state == ReplicaState::Ready
     }
+
+    /// Returns `archive` if the replica is ready. Any other replica may describe a checkpoint that
+    /// its peers' retention has passed.
+    pub fn get_current_archive(&self) -> Option<&ArchiveStatus> {
+        self.archive.as_ref().filter(|_| self.is_ready())
+    }
 }
 
 /// Returns `None` for a false accusation, which a faulty replica may report.

@@ -45,8 +45,8 @@ impl SharedStatus {
     }
 
     /// Sets the `archive` of later publications.
-    pub fn set_archive(&self, archive: ArchiveStatus) {
-        *self.archive.lock() = Some(archive);
+    pub fn set_archive(&self, archive: Option<ArchiveStatus>) {
+        *self.archive.lock() = archive;
     }
 
     /// Returns the last publication, as not ready if it is older than [`READY_LIFETIME`].

@@ -1,5 +1,6 @@
 //! Keeps the archive complete: finds absent and damaged segments, reports them and fetches them.
 
+mod access_check;
 mod refill;
 mod scrubber;
 
@@ -13,6 +14,7 @@ use heronfield_protocol::status::ArchiveStatus;
 use heronfield_storage::IoError;
 use rangemap::RangeSet;
 
+use self::access_check::AccessCheck;
 use self::refill::Refill;
 use self::scrubber::ArchiveScrubber;
 use super::Downloads;
@@ -35,6 +37,9 @@ pub struct ArchiveMaintenance {
     next_listing: Duration,
     /// Whether a segment was fetched since the last listing.
     has_refilled: bool,
+    /// The last status and the text of its alarm, or `None` before the first.
+    published: Option<(ArchiveStatus, Option<String>)>,
+    access_check: AccessCheck,
     scrubber: ArchiveScrubber,
     pub refill: Refill,
 }
@@ -49,6 +54,8 @@ impl ArchiveMaintenance {
             unverified: Vec::new(),
             next_listing: Duration::ZERO,
             has_refilled: false,
+            published: None,
+            access_check: AccessCheck::default(),
             scrubber: ArchiveScrubber::new(context, count_expired_segments(context, summary)),
             refill: Refill::new(Arc::clone(context), archive.clone()),
             archive,
@@ -63,6 +70,7 @@ impl ArchiveMaintenance {
             self.scrubber
                 .get_deadline(&self.context)
                 .filter(|_| has_segments),
+            (self.access_check.is_in_progress()).then_some(Duration::ZERO),
             self.refill.get_deadline(),
             downloads.get_deadline(),
         ];
@@ -94,6 +102,12 @@ impl ArchiveMaintenance {
             Some(inventory) if now < self.next_listing => inventory,
             _ => self.list_segments(summary, now)?,
         };
+        for (number, error) in self
+            .access_check
+            .open_next_files(&self.archive, &inventory.archived)
+        {
+            self.scrubber.record_error(&self.context, number, &error);
+        }
         (self.scrubber).scrub_next(&self.context, &self.archive, &inventory.archived, now);
         downloads.verify_answers(now, actions)?;
         let needed = match has_free_space {
@@ -131,6 +145,7 @@ impl ArchiveMaintenance {
         if !inventory.has_pruned_list {
             inventory.record_pruned_segments(&[])?;
         }
+        self.access_check.start_pass(&inventory.archived);
         let is_archived = |number: &u64| inventory.archived.contains(number);
         for number in inventory.partial.iter().copied().filter(is_archived) {
             archive.remove_file(StateFile::PartialSegment(number))?;
@@ -165,7 +180,16 @@ impl ArchiveMaintenance {
     }
 
     fn build_status(&self, inventory: &ArchiveInventory) -> ArchiveStatus {
-        let missing = self.find_missing_segments(inventory);
+        let mut missing = self.find_missing_segments(inventory);
+        missing.extend(
+            self.access_check
+                .failures
+                .keys()
+                .copied()
+                .map(build_unit_range),
+        );
+        // Until the next listing, these may be dangling links or may have been pruned.
+        let absent_count = self.scrubber.absent_segments.len();
         let mut stored = inventory.archived.clone();
         stored.extend(inventory.expiring.iter().copied().map(build_unit_range));
         stored.insert(inventory.expired_count..u64::MAX);
@@ -174,29 +198,30 @@ impl ArchiveMaintenance {
             stored_segments: list_newest_ranges(&stored),
             missing_segments: list_newest_ranges(&missing),
             missing_count: missing.iter().map(|range| range.end - range.start).sum(),
-            unverified_count: self.unverified.len() as u64,
+            unverified_count: (self.unverified.len() + absent_count) as u64
+                + self.access_check.count_unchecked(&inventory.archived),
         }
     }
 
-    fn publish_status(&self, status: ArchiveStatus, actions: &mut Vec<StateAction>) {
-        let previous = self.context.archive_status.write().replace(status.clone());
-        if previous.as_ref() == Some(&status) {
+    fn publish_status(&mut self, status: ArchiveStatus, actions: &mut Vec<StateAction>) {
+        let text = describe_gaps(&status, self.access_check.failures.values().next());
+        let previous = self.published.replace((status.clone(), text.clone()));
+        if previous == self.published {
             return;
         }
-        let (previous_text, text) = (
-            previous.and_then(|status| describe_gaps(&status)),
-            describe_gaps(&status),
-        );
-        match (&previous_text, &text) {
+        *self.context.archive_status.write() = Some(status.clone());
+        // An alarm from before the last load may still be raised.
+        let previous_text = previous.map(|(_, text)| text);
+        match (previous_text.as_ref().and_then(Option::as_ref), &text) {
             (None, Some(text)) => tracing::warn!("{text}"),
             (Some(_), None) => tracing::info!("the archive has no gap any more"),
             _ => {}
         }
-        if text != previous_text {
+        if previous_text.as_ref() != Some(&text) {
             let kind = "archive_incomplete";
             actions.push(StateAction::Event(StateEvent::Alarm { kind, text }));
         }
-        actions.push(StateAction::Archive(status));
+        actions.push(StateAction::Archive(Some(status)));
     }
 }
 
@@ -211,9 +236,13 @@ fn list_newest_ranges(numbers: &RangeSet<u64>) -> Vec<Range<u64>> {
     numbers.iter().skip(skipped_count).cloned().collect()
 }
 
-fn describe_gaps(status: &ArchiveStatus) -> Option<String> {
+fn describe_gaps(status: &ArchiveStatus, open_error: Option<&IoError>) -> Option<String> {
+    let remedy = match open_error {
+        Some(error) => format!("a file that cannot be opened is not replaced: {error}"),
+        None => "they are fetched if a peer has them and the disk has space".into(),
+    };
     Some(format!(
-        "the archive lacks {} segments between numbers {} and {}; they are fetched if a peer has them and the disk has space",
+        "the archive lacks {} segments between numbers {} and {}; {remedy}",
         status.missing_count,
         status.missing_segments.first()?.start,
         status.missing_segments.last()?.end - 1,

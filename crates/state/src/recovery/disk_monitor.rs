@@ -8,6 +8,7 @@ use heronfield_storage::IoError;
 
 use crate::StateAction;
 use crate::context::Context;
+use crate::directory::Directory;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// The alarm is raised when the history's growth would fill the disk within this time.
@@ -22,6 +23,7 @@ pub struct DiskMonitor {
     start_history_bytes: u64,
     next_check: Duration,
     is_alarm_raised: Option<bool>,
+    has_archive_space: bool,
 }
 
 impl DiskMonitor {
@@ -31,6 +33,7 @@ impl DiskMonitor {
             start_history_bytes: summary.history_bytes,
             next_check: now,
             is_alarm_raised: None,
+            has_archive_space: false,
         }
     }
 
@@ -39,9 +42,9 @@ impl DiskMonitor {
         self.next_check
     }
 
-    /// Returns whether the last check found enough free space.
-    pub fn has_free_space(&self) -> bool {
-        self.is_alarm_raised == Some(false)
+    /// Returns whether the last check found enough free space for the archive.
+    pub fn has_archive_space(&self) -> bool {
+        self.has_archive_space
     }
 
     /// Raises, updates or clears the `disk_space` alarm if a check is due.
@@ -55,20 +58,19 @@ impl DiskMonitor {
         if now < self.next_check {
             return Ok(());
         }
-        let required_bytes =
-            context.config.low_disk_bytes + self.predict_growth(context, summary, now);
-        let mut text = None;
-        for directory in context.archive.iter().chain([&context.directory]) {
-            let free_bytes = directory.file_system.get_free_space(&directory.path)?;
-            if free_bytes < required_bytes {
-                text = Some(format!(
-                    "{} has {free_bytes} bytes free, but the next {} hours need {required_bytes}; \
-                     the replica stops when the disk is full",
-                    directory.path.display(),
-                    WARNING_TIME.as_secs() / 3600,
-                ));
-            }
-        }
+        // The retention bounds the state. The archive may share its file system, so it is charged
+        // the whole growth.
+        let growth = self.predict_growth(summary, now);
+        let max_state_growth =
+            (context.parameters.retention_bytes).saturating_sub(summary.history_bytes);
+        let archive_text = match &context.archive {
+            Some(archive) => describe_shortage(context, archive, growth)?,
+            None => None,
+        };
+        self.has_archive_space = archive_text.is_none();
+        let state_text =
+            describe_shortage(context, &context.directory, growth.min(max_state_growth))?;
+        let text = state_text.or(archive_text);
         self.next_check = now + CHECK_INTERVAL;
         let has_changed = self.is_alarm_raised.replace(text.is_some()) != Some(text.is_some());
         if let Some(text) = text.as_ref().filter(|_| has_changed) {
@@ -81,14 +83,28 @@ impl DiskMonitor {
         Ok(())
     }
 
-    /// Returns the bytes by which the files will grow within [`WARNING_TIME`].
-    fn predict_growth(&self, context: &Context, summary: &StateSummary, now: Duration) -> u64 {
+    /// Returns the bytes by which the history will grow within [`WARNING_TIME`].
+    fn predict_growth(&self, summary: &StateSummary, now: Duration) -> u64 {
         let averaging_time = MIN_AVERAGING_TIME.max(now - self.started_at);
         let past_growth = (summary.history_bytes - self.start_history_bytes) as f64;
-        let growth = (past_growth * WARNING_TIME.div_duration_f64(averaging_time)) as u64;
-        if context.archive.is_some() {
-            return growth;
-        }
-        growth.min((context.parameters.retention_bytes).saturating_sub(summary.history_bytes))
+        (past_growth * WARNING_TIME.div_duration_f64(averaging_time)) as u64
     }
+}
+
+/// Returns the text of the alarm if `directory` has no room for `growth_bytes`.
+fn describe_shortage(
+    context: &Context,
+    directory: &Directory,
+    growth_bytes: u64,
+) -> Result<Option<String>, IoError> {
+    let required_bytes = context.config.low_disk_bytes + growth_bytes;
+    let free_bytes = directory.file_system.get_free_space(&directory.path)?;
+    Ok((free_bytes < required_bytes).then(|| {
+        format!(
+            "{} has {free_bytes} bytes free, but the next {} hours need {required_bytes}; \
+             the replica stops when the disk is full",
+            directory.path.display(),
+            WARNING_TIME.as_secs() / 3600,
+        )
+    }))
 }

@@ -49,6 +49,8 @@ pub struct Downloads {
     paced_until: Option<Duration>,
     /// Whether a download has started or an answer has arrived since requests were last sent.
     has_changed: bool,
+    /// Increases while a download makes progress.
+    pub(super) valid_answer_count: u64,
 }
 
 impl Downloads {
@@ -74,6 +76,7 @@ impl Downloads {
             pacer: Pacer::default(),
             paced_until: None,
             has_changed: false,
+            valid_answer_count: 0,
             context,
         }
     }
@@ -214,6 +217,7 @@ impl Downloads {
             let is_valid = self.add_answer(answer.request, &payload, &hashes)?;
             self.fetcher.report_verdict(answer, is_valid, now);
             self.has_changed = true;
+            self.valid_answer_count += u64::from(is_valid);
             if !is_valid {
                 actions.push(StateAction::Count(StateCounter::InvalidAnswer));
             }

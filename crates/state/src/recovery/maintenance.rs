@@ -40,31 +40,49 @@ pub struct Maintenance {
 }
 
 impl Maintenance {
-    /// Starts on the `stored` state.
+    /// Starts on the `stored` state. `next_image` is one that the load has left to write.
     pub fn new(
-        context: Arc<Context>,
+        resources: &mut Resources,
         stored: Arc<CertifiedState>,
+        next_image: Option<NewImage>,
         now: Duration,
         actions: &mut Vec<StateAction>,
-    ) -> Self {
+    ) -> Result<Self, IoError> {
+        let context = Arc::clone(&resources.context);
         let mut expiry = Expiry::default();
         expiry.schedule_removal(&context, stored.summary, now);
-        let repair = Repair::default();
+        let mut repair = Repair::default();
         actions.push(repair.build_alarm());
-        Self {
+        for file in std::mem::take(&mut resources.damaged_segments) {
+            repair.add_file(&context, file, actions);
+        }
+        let mut scrubber = Scrubber::new(&context, stored.summary, now);
+        let older_image = stored.summary.images[1];
+        if next_image
+            .as_ref()
+            .is_none_or(|next| next.image != older_image)
+        {
+            scrubber.adopt_image(&context, older_image)?;
+        }
+        Ok(Self {
             is_stored: true,
             next_store: now,
             image_writer: None,
-            next_image: None,
+            next_image,
             image_pacer: Pacer::default(),
             expiry,
-            scrubber: Scrubber::new(&context, stored.summary, now),
+            scrubber,
             repair,
             disk_monitor: DiskMonitor::new(&stored.summary, now),
             archive: ArchiveMaintenance::new(&context, &stored.summary),
             matched: stored,
             context,
-        }
+        })
+    }
+
+    /// Returns the segments that await repair.
+    pub fn list_damaged_segments(&self) -> Vec<StateFile> {
+        self.repair.list_segments()
     }
 
     /// Queues `image` for writing.
@@ -140,14 +158,15 @@ impl Maintenance {
             None => {}
         }
         resources.downloads.verify_answers(now, actions)?;
-        self.repair.advance_repair(resources, &summary, actions)?;
+        self.repair
+            .advance_repair(resources, &summary, now, actions)?;
         resources.downloads.send_requests(now, actions);
         let result = (self.disk_monitor).check_space(&self.context, &summary, now, actions);
         self.context.tolerate_archive_removal(result)?;
         if let Some(archive) = &mut self.archive {
             let (downloads, has_free_space) = (
                 &mut resources.archive_downloads,
-                self.disk_monitor.has_free_space(),
+                self.disk_monitor.has_archive_space(),
             );
             let result = archive.advance_jobs(downloads, &summary, has_free_space, now, actions);
             self.context.tolerate_archive_removal(result)?;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use heronfield_pipeline::StateEvent;
 use heronfield_protocol::StateSummary;
@@ -13,12 +14,19 @@ use crate::directory::StateFile;
 use crate::history::Segment;
 use crate::{StateAction, StateCounter};
 
-/// Repairs one file at a time. The open segment waits until it is sealed and certified.
+/// A download gives way to the next file after this many request timeouts without a valid answer.
+const STALL_TIMEOUT_FACTOR: u32 = 8;
+
+/// Repairs one file at a time, in rotation. The open segment waits until it is sealed and certified.
 #[derive(Debug, Default)]
 pub struct Repair {
     damaged: BTreeSet<StateFile>,
     /// The file that is being fetched.
     current: Option<StateFile>,
+    /// The last file whose download has stalled. The files after it come first.
+    stalled: Option<StateFile>,
+    /// The count of valid answers when the download last made progress, and that time.
+    progress: (u64, Duration),
 }
 
 impl Repair {
@@ -40,12 +48,15 @@ impl Repair {
         &mut self,
         resources: &mut Resources,
         summary: &StateSummary,
+        now: Duration,
         actions: &mut Vec<StateAction>,
     ) -> Result<(), IoError> {
         let damaged_count = self.damaged.len();
         let context = Arc::clone(&resources.context);
-        self.damaged
-            .retain(|&file| is_needed(&context, summary, file));
+        for file in (self.damaged).extract_if(.., |&file| !is_needed(&context, summary, file)) {
+            // Expiry archives a segment that has an index without reading it.
+            (context.history).remove_segments(|number| StateFile::Segment(number) == file);
+        }
         if finish_download(resources)? {
             actions.push(StateAction::Count(StateCounter::Repaired));
             self.damaged.retain(|&file| Some(file) != self.current);
@@ -57,7 +68,10 @@ impl Repair {
         {
             resources.downloads.cancel_all();
         }
-        for file in self.damaged.clone() {
+        self.abandon_if_stalled(resources, summary, now)?;
+        let mut files = Vec::from_iter(self.damaged.iter().copied());
+        files.sort_by_key(|&file| Some(file) <= self.stalled);
+        for file in files {
             if self.current.is_none() {
                 self.start_download(resources, summary, file)?;
             }
@@ -65,6 +79,45 @@ impl Repair {
         if self.damaged.len() != damaged_count {
             actions.push(self.build_alarm());
         }
+        Ok(())
+    }
+
+    /// Returns the segments that await repair.
+    pub fn list_segments(&self) -> Vec<StateFile> {
+        let files = self.damaged.iter().copied();
+        files
+            .filter(|file| matches!(file, StateFile::Segment(_)))
+            .collect()
+    }
+
+    fn abandon_if_stalled(
+        &mut self,
+        resources: &mut Resources,
+        summary: &StateSummary,
+        now: Duration,
+    ) -> Result<(), IoError> {
+        let (context, downloads) = (&resources.context, &mut resources.downloads);
+        if self.current.is_none() || self.progress.0 != downloads.valid_answer_count {
+            self.progress = (downloads.valid_answer_count, now);
+        }
+        let deadline = self.progress.1 + context.config.request_timeout * STALL_TIMEOUT_FACTOR;
+        let Some(file) = self.current.filter(|_| now >= deadline) else {
+            return Ok(());
+        };
+        let [newer, older] = summary.images;
+        // A peer that has recovered through a state transfer has only the newer image.
+        if file == StateFile::Image(older.record_count) && context.get_image(newer).is_some() {
+            tracing::warn!(
+                file = file.get_name(),
+                "removing a damaged image that no peer supplies"
+            );
+            context.directory.remove_file(file)?;
+            self.damaged.remove(&file);
+        } else if self.damaged.len() == 1 {
+            return Ok(());
+        }
+        downloads.cancel_all();
+        (self.current, self.stalled, self.progress.1) = (None, Some(file), now);
         Ok(())
     }
 

@@ -4,7 +4,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use heronfield_protocol::StateSummary;
+use heronfield_protocol::{ImageRef, StateSummary};
+use heronfield_storage::IoError;
 
 use crate::certified::read_segment_roots;
 use crate::context::Context;
@@ -29,6 +30,11 @@ enum Cursor {
 pub struct Scrubber {
     cursor: Cursor,
     pacer: Pacer,
+    /// The segments and images after this record count wait for the next cycle, because they may be
+    /// written faster than they are read.
+    max_record_count: u64,
+    /// An image file whose manifest is damaged, until it is reported.
+    unopened_image: Option<StateFile>,
     /// The summary in the checkpoint file.
     pub stored_summary: StateSummary,
 }
@@ -45,8 +51,23 @@ impl Scrubber {
         Self {
             cursor: Cursor::Records { first_index: 0 },
             pacer,
+            max_record_count: stored_summary.record_count,
+            unopened_image: None,
             stored_summary,
         }
+    }
+
+    /// Publishes `image` if it has a file that the load has not read, so that it is scrubbed and
+    /// served. Each read of a chunk verifies it.
+    pub fn adopt_image(&mut self, context: &Context, image: ImageRef) -> Result<(), IoError> {
+        let (directory, file) = (&context.directory, StateFile::Image(image.record_count));
+        if context.get_image(image).is_none() && directory.list_files()?.contains(&file) {
+            match open_image(directory, context.geometry, image)? {
+                Some((layout, _)) => context.publish_image(layout),
+                None => self.unopened_image = Some(file),
+            }
+        }
+        Ok(())
     }
 
     /// Returns when the next step is due.
@@ -57,6 +78,9 @@ impl Scrubber {
     /// Verifies the next piece if that is due. Returns its file if it is damaged.
     pub fn scrub_next(&mut self, context: &Context, now: Duration) -> Option<StateFile> {
         self.get_deadline(context).filter(|&time| time <= now)?;
+        if let Some(file) = self.unopened_image.take() {
+            return Some(file);
+        }
         let result = match self.cursor {
             Cursor::Records { first_index } => self.scrub_records(context, first_index),
             Cursor::Chunk {
@@ -74,7 +98,9 @@ impl Scrubber {
         let number = context
             .history
             .find_segment(geometry.get_segment_number(first_index));
-        let Some(number) = number.filter(|&n| n < context.get_certified_segment_count()) else {
+        let end_number = geometry.get_segment_number(self.max_record_count);
+        let Some(number) = number.filter(|&n| n < end_number) else {
+            self.max_record_count = self.stored_summary.record_count;
             self.cursor = Cursor::Chunk {
                 min_record_count: 0,
                 index: 0,
@@ -107,9 +133,12 @@ impl Scrubber {
         min_record_count: u64,
         index: usize,
     ) -> Result<usize, StateFile> {
-        let is_next = |layout: &&Arc<ImageLayout>| layout.image.record_count >= min_record_count;
+        let record_counts = min_record_count..=self.max_record_count;
+        let is_next =
+            |layout: &&Arc<ImageLayout>| record_counts.contains(&layout.image.record_count);
         let Some(layout) = context.images.read().values().find(is_next).cloned() else {
             self.cursor = Cursor::Records { first_index: 0 };
+            self.max_record_count = self.stored_summary.record_count;
             return self.scrub_roots(context);
         };
         let record_count = layout.image.record_count;

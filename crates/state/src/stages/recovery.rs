@@ -47,11 +47,8 @@ impl RecoveryStage {
                 let result = loader.advance_load(resources, self.next_generation, now, actions)?;
                 if let Some((state, new_image)) = result {
                     resources.downloads.cancel_all();
-                    let (context, stored) = (resources.context.clone(), state.certified.clone());
-                    let mut maintenance = Maintenance::new(context, stored, now, actions);
-                    if let Some(image) = new_image {
-                        maintenance.add_image(image);
-                    }
+                    let stored = state.certified.clone();
+                    let maintenance = Maintenance::new(resources, stored, new_image, now, actions)?;
                     self.mode = Mode::Maintaining(Box::new(maintenance));
                     self.next_generation += 1;
                     actions.push(Message::Resume(state).address_to(StageId::Execution));
@@ -71,6 +68,9 @@ impl RecoveryStage {
             Message::Matched(state) => maintenance.set_matched(state),
             Message::Damaged(file) => maintenance.add_damaged_file(file, actions),
             Message::Suspend(suspension) => {
+                // The load may pass the retention, which leaves gaps that the listing does not have.
+                actions.push(StateAction::Archive(None));
+                self.resources.damaged_segments = maintenance.list_damaged_segments();
                 self.resources.downloads.cancel_all();
                 self.resources.archive_downloads.cancel_all();
                 let loader = Loader::from_suspension(&self.resources.context, suspension, now);

@@ -304,3 +304,80 @@ fn restore_an_archive_that_is_removed_at_each_operation_of_a_refill() {
         }
     }
 }
+
+#[test]
+fn withdraw_the_status_during_a_state_transfer() {
+    let mut cluster = start_archiving_cluster(4);
+    wait_for_missing_count(&mut cluster, 1, 0);
+    (cluster.has_load, cluster.replicas[1].is_connected) = (true, false);
+    cluster.run_blocks(300);
+    cluster.replicas[1].is_connected = true;
+    cluster.run_until(|cluster| cluster.replicas[1].archive.is_none());
+    assert!(cluster.replicas[1].feed.is_none());
+    cluster.wait_until_caught_up(1);
+    cluster.has_load = false;
+    wait_for_missing_count(&mut cluster, 1, 0);
+}
+
+#[test]
+fn report_an_unreadable_segment_without_replacing_it() {
+    let mut cluster = start_archiving_cluster(4);
+    cluster.replicas[1].config.scrub_bytes_per_second = 0;
+    let (disk, path) = (cluster.replicas[1].disk.clone(), get_segment_path(7));
+    for is_restarted in [true, false] {
+        disk.set_read_fault(&path, Some(ReadFault::Permission));
+        if is_restarted {
+            restart_replica(&mut cluster, 1);
+            cluster.run_until(|cluster| cluster.replicas[1].archive.is_some());
+            assert!(!cluster.replicas[1].archive.as_ref().unwrap().is_complete());
+        }
+        wait_for_missing_count(&mut cluster, 1, 1);
+        cluster.run_blocks(300);
+        let replica = &cluster.replicas[1];
+        assert!(!replica.archive.as_ref().unwrap().has_segment(7));
+        assert!(replica.alarms[ALARM_KIND].contains(path.to_str().unwrap()));
+        assert_eq!(replica.get_count(StateCounter::ArchiveRefilled), 0);
+        disk.set_read_fault(&path, None);
+        wait_for_missing_count(&mut cluster, 1, 0);
+    }
+}
+
+#[test]
+fn refill_a_segment_that_expired_before_its_repair() {
+    let mut cluster = start_archiving_cluster(4);
+    (0..4).for_each(|index| cluster.replicas[index].behavior = Behavior::Refusing);
+    let replica = &cluster.replicas[1];
+    let (path, length) = replica.list_files(STATE_PATH, "segment-0").remove(0);
+    damage_file(&replica.disk, &path, length, Damage::FlipMiddleBit);
+    cluster.run_until(|cluster| cluster.replicas[1].alarms.contains_key("state_damaged"));
+    let archived_path = Path::new(ARCHIVE_PATH).join(path.file_name().unwrap());
+    let has_file = |cluster: &Cluster, directory: &str, path: &Path| {
+        let files = cluster.replicas[1].list_files(directory, "segment-");
+        files.iter().any(|(listed_path, _)| listed_path == path)
+    };
+    cluster.has_load = true;
+    cluster.run_until(|cluster| !has_file(cluster, STATE_PATH, &path));
+    assert!(!has_file(&cluster, ARCHIVE_PATH, &archived_path));
+    (0..4).for_each(|index| cluster.replicas[index].behavior = Behavior::Honest);
+    cluster.run_until(|cluster| has_file(cluster, ARCHIVE_PATH, &archived_path));
+}
+
+#[test]
+fn refill_whatever_the_free_space_of_a_separate_state_volume() {
+    for (free_bytes, is_alarm_expected) in [(2000, false), (999, true)] {
+        let mut cluster = start_archiving_cluster(4);
+        cluster.replicas[1].config.low_disk_bytes = 1000;
+        (cluster.replicas[1].disk).set_free_space(Path::new(STATE_PATH), free_bytes);
+        restart_replica(&mut cluster, 1);
+        cluster.has_load = true;
+        // The free space is checked every 500 blocks.
+        cluster.run_blocks(510);
+        remove_segments(&cluster, 1, 3..8);
+        cluster
+            .run_until(|cluster| cluster.replicas[1].get_count(StateCounter::ArchiveRefilled) == 5);
+        assert_eq!(
+            cluster.replicas[1].alarms.contains_key("disk_space"),
+            is_alarm_expected
+        );
+    }
+}

@@ -181,7 +181,7 @@ impl Cluster {
             StateAction::Peer { receiver, message } => self.send_message(index, receiver, message),
             StateAction::Count(counter) => *replica.counters.entry(counter).or_default() += 1,
             StateAction::BankKeys(banks) => assert!(banks.iter().any(|bank| bank.keys.len() == 1)),
-            StateAction::Archive(status) => replica.archive = Some(status),
+            StateAction::Archive(status) => replica.archive = status,
             StateAction::Publish(..) => {}
             StateAction::Replies(_) if replica.may_diverge => {}
             StateAction::Replies(replies) => {

@@ -234,3 +234,80 @@ fn rewrite_damaged_segment_roots_while_running() {
         );
     }
 }
+
+#[test]
+fn repair_the_older_image_from_restarted_peers() {
+    let mut cluster = start_idle_cluster(4);
+    cluster.replicas[1].config.scrub_bytes_per_second = 50_000_000;
+    for index in 0..4 {
+        cluster.replicas[index].kill_process();
+        cluster.start_replica(index);
+        cluster.wait_until_caught_up(index);
+    }
+    let disk = cluster.replicas[1].disk.clone();
+    let (path, length) = cluster.replicas[1]
+        .list_files(STATE_PATH, "image-")
+        .remove(0);
+    let expected_contents = read_synced_file(&disk, &path);
+    damage_file(&disk, &path, length, Damage::FlipMiddleBit);
+    cluster.run_until(|cluster| cluster.replicas[1].get_count(StateCounter::Repaired) == 1);
+    assert!(read_synced_file(&disk, &path) == expected_contents);
+}
+
+#[test]
+fn repair_other_files_while_no_peer_has_one() {
+    let mut cluster = Cluster::start_replicas(4);
+    cluster.replicas[1].kill_process();
+    cluster.replicas[1].config.scrub_bytes_per_second = 50_000_000;
+    cluster.start_replica(1);
+    cluster.run_blocks(200);
+    cluster.has_load = false;
+    cluster.run_blocks(10);
+    let disk = cluster.replicas[1].disk.clone();
+    let images = cluster.replicas[1].list_files(STATE_PATH, "image-");
+    let segments = cluster.replicas[1].list_files(STATE_PATH, "segment-0");
+    for ((path, length), is_obtainable) in [
+        (&images[0], false),
+        (&segments[2], false),
+        (&segments[5], true),
+        (&images[1], true),
+    ] {
+        let expected_contents = read_synced_file(&disk, path);
+        for index in (0..4).filter(|&index| index == 1 || !is_obtainable) {
+            damage_file(&cluster.replicas[index].disk, path, *length, Damage::Remove);
+        }
+        let name = path.file_name().unwrap().to_str().unwrap();
+        let is_reported = |cluster: &Cluster| {
+            (cluster.replicas[1].alarms.get("state_damaged"))
+                .is_some_and(|text| text.contains(name))
+        };
+        cluster.run_until(is_reported);
+        if is_obtainable {
+            cluster.run_until(|cluster| !is_reported(cluster));
+            assert!(read_synced_file(&disk, path) == expected_contents);
+        }
+    }
+}
+
+#[test]
+fn reach_the_end_of_a_scrub_cycle_while_the_history_grows_faster() {
+    let mut cluster = start_idle_cluster(4);
+    cluster.replicas[1].kill_process();
+    // Ten steps per second, of one segment each.
+    cluster.replicas[1].config.scrub_bytes_per_second = 10 * (256 << 10);
+    cluster.has_load = true;
+    cluster.start_replica(1);
+    cluster.wait_until_caught_up(1);
+    cluster.run_blocks(50);
+    let (disk, path) = (
+        cluster.replicas[1].disk.clone(),
+        Path::new(STATE_PATH).join("segment-roots"),
+    );
+    let expected_prefix = read_synced_file(&disk, &path);
+    disk.flip_bit(&path, 0);
+    let is_repaired = (0..30).any(|_| {
+        cluster.run_blocks(50);
+        read_synced_file(&disk, &path).starts_with(&expected_prefix)
+    });
+    assert!(is_repaired);
+}

@@ -73,11 +73,20 @@ impl ArchiveScrubber {
             Ok(None) => return,
             Ok(Some(true)) => _ = damaged_segments.lock().remove(&self.number),
             Ok(Some(false)) => _ = damaged_segments.lock().insert(self.number),
-            Err(error) if error.is_damage() => _ = damaged_segments.lock().insert(self.number),
-            Err(error) if error.is_not_found() => _ = self.absent_segments.insert(self.number),
-            Err(error) => tracing::warn!(%error, "cannot scrub an archived segment"),
+            Err(error) => self.record_error(context, self.number, &error),
         }
         self.skip_segment(self.number);
+    }
+
+    /// Records that segment `number` is damaged or absent, if `error` shows that.
+    pub fn record_error(&mut self, context: &Context, number: u64, error: &IoError) {
+        if error.is_damage() {
+            context.index_files.damaged_segments.lock().insert(number);
+        } else if error.is_not_found() {
+            self.absent_segments.insert(number);
+        } else {
+            tracing::warn!(%error, "cannot scrub an archived segment");
+        }
     }
 
     /// Returns whether the segment is intact, once that is known.

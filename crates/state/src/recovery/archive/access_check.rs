@@ -1,0 +1,87 @@
+//! Opens every archived segment after each listing, because a name does not show that the replica
+//! can read the file. The scrubber reaches a file only after days.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use heronfield_storage::{IoError, OpenMode};
+use rangemap::RangeSet;
+
+use crate::directory::{Directory, StateFile};
+
+/// The files that one step opens, which bounds the delay of the stage's other jobs.
+const BATCH_FILE_COUNT: usize = 64;
+
+/// See the module documentation.
+#[derive(Default)]
+pub struct AccessCheck {
+    /// The segments that the current pass has yet to open.
+    remaining_numbers: Range<u64>,
+    has_completed_pass: bool,
+    /// The segments that could not be opened, with the cause. That may say nothing about their data.
+    pub failures: BTreeMap<u64, IoError>,
+}
+
+impl AccessCheck {
+    /// Starts a pass over a new listing of the `archived` segments, unless one is in progress.
+    pub fn start_pass(&mut self, archived: &RangeSet<u64>) {
+        self.failures.retain(|number, _| archived.contains(number));
+        if !self.is_in_progress() {
+            self.remaining_numbers = 0..archived.last().map_or(0, |range| range.end);
+        }
+    }
+
+    /// Returns whether [`Self::open_next_files`] has work.
+    pub fn is_in_progress(&self) -> bool {
+        !self.remaining_numbers.is_empty()
+    }
+
+    /// Returns the number of `archived` segments that no pass has opened.
+    pub fn count_unchecked(&self, archived: &RangeSet<u64>) -> u64 {
+        match self.has_completed_pass {
+            true => 0,
+            false => self
+                .list_remaining(archived)
+                .map(|range| range.end - range.start)
+                .sum(),
+        }
+    }
+
+    /// Opens the next few of the `archived` segments. Returns those that are absent or damaged.
+    pub fn open_next_files(
+        &mut self,
+        archive: &Directory,
+        archived: &RangeSet<u64>,
+    ) -> Vec<(u64, IoError)> {
+        let numbers = Vec::from_iter(
+            self.list_remaining(archived)
+                .flatten()
+                .take(BATCH_FILE_COUNT),
+        );
+        self.remaining_numbers.start = match numbers.get(BATCH_FILE_COUNT - 1) {
+            Some(number) => number + 1,
+            None => self.remaining_numbers.end,
+        };
+        self.has_completed_pass |= !self.is_in_progress();
+        let mut lost_segments = Vec::new();
+        for number in numbers {
+            self.failures.remove(&number);
+            let path = archive.get_path(StateFile::Segment(number));
+            match archive.file_system.open_file(&path, OpenMode::Read) {
+                Ok(_) => {}
+                Err(error) if error.is_not_found() || error.is_damage() => {
+                    lost_segments.push((number, error))
+                }
+                Err(error) => _ = self.failures.insert(number, error),
+            }
+        }
+        lost_segments
+    }
+
+    fn list_remaining(&self, archived: &RangeSet<u64>) -> impl Iterator<Item = Range<u64>> {
+        let Range { start, end } = self.remaining_numbers;
+        (archived.iter())
+            .map(move |range| range.start.max(start)..range.end.min(end))
+            .filter(|range| !range.is_empty())
+    }
+}

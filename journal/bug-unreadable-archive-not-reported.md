@@ -1,0 +1,13 @@
+# An archive without read permission was reported as complete
+
+Found by an independent model tester of the state and its recovery.
+
+**How it showed.** With all archived segments at mode 000, the replica raised no alarm and `archive status` passed.
+
+**Cause.** The status counted names. The scrubber only logged an error that was neither damage nor absence.
+
+**Fix.** After each listing the replica opens every segment, 64 per step. One that fails counts as missing, with the cause in the alarm, and is not replaced. The archive is not complete before the first such pass has ended.
+
+**Cost.** At most 1,000 opens per second on average.
+
+**Tests.** `report_an_unreadable_segment_without_replacing_it`.

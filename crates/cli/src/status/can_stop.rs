@@ -11,7 +11,7 @@ use heronfield_protocol::Committee;
 use heronfield_replica::ReplicaConfig;
 use serde::Serialize;
 
-use super::{ClusterMonitor, ReplicaReport, StatusReport};
+use super::{ClusterMonitor, ReplicaReport, ReplicaState, StatusReport};
 
 /// The arguments of `replica can-stop`.
 #[derive(Debug, Args)]
@@ -30,7 +30,7 @@ pub struct CanStopArguments {
 #[derive(Debug, PartialEq, Eq, Serialize)]
 struct Verdict {
     can_stop: bool,
-    /// The other replicas that are ready and connected to a quorum without this one.
+    /// The size of the largest quorum of other replicas that are ready and all connected, or 0.
     healthy_count: usize,
     required_count: usize,
     /// The replicas whose archives have a gap.
@@ -67,7 +67,7 @@ pub fn run_can_stop(arguments: &CanStopArguments, output: &Output) -> Result<()>
     let answer = if can_stop { "yes" } else { "no" };
     output.print_result(
         &verdict,
-        format!("{answer}: {healthy_count} other replicas are ready and reach a quorum without this one, {required_count} are required{gap_text}"),
+        format!("{answer}: {healthy_count} other replicas are ready and form a connected quorum, {required_count} are required{gap_text}"),
     )?;
     if let Some(number) = verdict.endangered_segment {
         bail!(
@@ -89,23 +89,9 @@ fn compute_verdict(
     spare_count: usize,
 ) -> Verdict {
     let quorum_size = committee.get_quorum_size();
-    let is_other_ready = |index: usize| {
-        index != own_index
-            && report
-                .replicas
-                .get(index)
-                .is_some_and(|replica| replica.is_ready())
-    };
-    let healthy_count = (report.replicas.iter())
-        .filter(|replica| is_other_ready(replica.index))
-        .filter(|replica| {
-            let peers = replica
-                .peers
-                .iter()
-                .filter(|peer| peer.is_connected && is_other_ready(peer.index.into()));
-            1 + peers.count() >= quorum_size
-        })
-        .count();
+    let others = (report.replicas.iter()).filter(|replica| replica.index != own_index);
+    let ready_replicas = Vec::from_iter(others.filter(|replica| replica.is_ready()));
+    let healthy_count = find_largest_clique(&ready_replicas, quorum_size).unwrap_or(0);
     let required_count = quorum_size + spare_count;
     let endangered_segment = find_endangered_segment(committee, report, own_index, spare_count);
     let has_gap = |replica: &&ReplicaReport| {
@@ -122,20 +108,60 @@ fn compute_verdict(
     }
 }
 
+/// Returns the size of the largest set of `replicas` in which each reports a connection to every
+/// other, unless that is below `min_size`.
+fn find_largest_clique(replicas: &[&ReplicaReport], min_size: usize) -> Option<usize> {
+    let has_link = |from: &ReplicaReport, to: &ReplicaReport| {
+        (from.peers.iter()).any(|peer| peer.is_connected && usize::from(peer.index) == to.index)
+    };
+    let is_connected = |first: &ReplicaReport, second: &ReplicaReport| {
+        first.index == second.index || (has_link(first, second) && has_link(second, first))
+    };
+    let list_neighbors = |replica: &&ReplicaReport| {
+        Vec::from_iter(
+            replicas
+                .iter()
+                .copied()
+                .filter(|other| is_connected(replica, other)),
+        )
+    };
+    if replicas.len() < min_size {
+        return None;
+    }
+    let (index, neighbors) = (replicas.iter().map(list_neighbors).enumerate())
+        .min_by_key(|(_, neighbors)| neighbors.len())?;
+    if neighbors.len() == replicas.len() {
+        return Some(replicas.len());
+    }
+    // The set either lacks the least connected replica, or lies among its neighbors.
+    let rest = [&replicas[..index], &replicas[index + 1..]].concat();
+    let size = find_largest_clique(&rest, min_size);
+    find_largest_clique(&neighbors, size.map_or(min_size, |size| size + 1)).or(size)
+}
+
 /// Statements need f+1 holders. Only a gap counts, because a refill from this replica closes it:
 /// what the others have pruned is in their stores, and waiting would not bring it back.
+///
+/// A running replica without a current listing may hold any segment, and may lack any.
 fn find_endangered_segment(
     committee: &Committee,
     report: &StatusReport,
     own_index: usize,
     spare_count: usize,
 ) -> Option<u64> {
-    let own_archive = report.replicas[own_index].archive.as_ref()?;
+    let is_unlisted = |replica: &ReplicaReport| {
+        replica.state != ReplicaState::Unreachable
+            && !replica.is_archive_discarded
+            && replica.get_current_archive().is_none()
+    };
+    let own_replica = &report.replicas[own_index];
+    let own_archive = own_replica.get_current_archive();
     let others = (report.replicas.iter()).filter(|replica| replica.index != own_index);
-    let archives = Vec::from_iter(others.filter_map(|replica| replica.archive.as_ref()));
+    let has_unlisted_peer = others.clone().any(is_unlisted);
+    let archives = Vec::from_iter(others.filter_map(ReplicaReport::get_current_archive));
     let required_count = committee.get_fault_limit() + 1 + spare_count;
     // The holders change only at the bounds of a range.
-    (archives.iter().chain([&own_archive]))
+    (archives.iter().chain(&own_archive))
         .flat_map(|archive| {
             archive
                 .stored_segments
@@ -147,8 +173,10 @@ fn find_endangered_segment(
             let holders = archives
                 .iter()
                 .filter(|archive| archive.has_segment(number));
-            own_archive.has_segment(number)
-                && archives.iter().any(|archive| archive.is_missing(number))
+            let may_hold = own_archive.is_some_and(|archive| archive.has_segment(number))
+                || (is_unlisted(own_replica) && number < u64::MAX);
+            may_hold
+                && (has_unlisted_peer || archives.iter().any(|archive| archive.is_missing(number)))
                 && holders.count() < required_count
         })
 }
@@ -159,7 +187,6 @@ mod tests {
     use heronfield_protocol::{ClusterId, PublicKey, ReplicaIndex};
 
     use super::*;
-    use crate::status::ReplicaState;
 
     fn compute_verdict(report: &StatusReport, own_index: usize, spare_count: usize) -> Verdict {
         let committee = Committee::new(ClusterId::default(), vec![PublicKey([0; 32]); 7]);
@@ -237,5 +264,55 @@ mod tests {
         let report = build_report(|first, second| (first < 5) == (second < 5));
         assert_eq!(compute_verdict(&report, 0, 0).healthy_count, 0);
         assert!(compute_verdict(&report, 6, 0).can_stop);
+    }
+
+    #[test]
+    fn require_one_set_of_mutually_connected_replicas() {
+        let is_cut = |first, second| [(0, 2), (3, 4), (5, 6)].contains(&(first, second));
+        for report in [
+            build_report(|first, second| !is_cut(first, second) && !is_cut(second, first)),
+            build_report(|first, second| !is_cut(first, second)),
+        ] {
+            assert!(!compute_verdict(&report, 1, 0).can_stop);
+        }
+        let report = build_report(|first, second| (first, second) != (0, 2));
+        assert!(compute_verdict(&report, 1, 0).can_stop);
+        assert!(!compute_verdict(&report, 1, 1).can_stop);
+        assert!(compute_verdict(&report, 0, 1).can_stop);
+    }
+
+    #[test]
+    fn assume_the_worst_of_an_archive_that_is_not_listed_or_not_ready() {
+        // Replicas 0 to 2 hold segments 0 to 4. Replica 6 lacks them, and the rest have pruned them.
+        let build_status = |first_number, missing_count| ArchiveStatus {
+            stored_segments: std::iter::once(first_number..u64::MAX).collect(),
+            missing_segments: std::iter::once(0..missing_count).collect(),
+            missing_count,
+            unverified_count: 0,
+        };
+        for (changed_index, state, archive) in [
+            (3, ReplicaState::NotReady, Some(build_status(0, 0))),
+            (6, ReplicaState::NotReady, Some(build_status(0, 0))),
+            (6, ReplicaState::NotReady, None),
+            (6, ReplicaState::Ready, None),
+            (0, ReplicaState::NotReady, None),
+        ] {
+            let mut report = build_report(|_, _| true);
+            for replica in &mut report.replicas {
+                replica.archive = Some(match replica.index {
+                    0..3 => build_status(0, 0),
+                    3..6 => build_status(5, 0),
+                    _ => build_status(5, 5),
+                });
+            }
+            let replica = &mut report.replicas[changed_index];
+            (replica.state, replica.archive) = (state, archive);
+            let verdict = compute_verdict(&report, 0, 0);
+            assert_eq!(
+                verdict.endangered_segment,
+                Some(0),
+                "changed_index={changed_index}"
+            );
+        }
     }
 }

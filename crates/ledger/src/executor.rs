@@ -17,6 +17,7 @@ mod recorder;
 mod repeats;
 mod run;
 
+pub use budget::MAX_RECENT_BYTES;
 use heronfield_protocol::{
     BlockContext, ClusterId, Digest, FormatError, Parameters, RequestHeader, Timestamp,
 };
@@ -34,8 +35,11 @@ pub trait HistoryReader {
     /// Appends the verified bytes of one record, with its length prefix, to `output`.
     fn read_record(&self, record_index: u64, output: &mut Vec<u8>) -> Result<(), Self::Error>;
 
-    /// Announces records that are not recent and are about to be read, so the reads can overlap.
-    fn prefetch_records(&self, _record_indexes: &[u64]) {}
+    /// Announces the records that a block is about to read, so that the reads can overlap.
+    ///
+    /// Banks pay for a record from `first_recent_index` on as if it were in memory, so the reader
+    /// must keep what it reads of those. They are at most [`MAX_RECENT_BYTES`].
+    fn prefetch_records(&self, _record_indexes: &[u64], _first_recent_index: u64) {}
 }
 
 /// Why a block was not executed.
@@ -168,6 +172,7 @@ impl Executor {
         reader: &R,
     ) -> Result<BlockOutput, ExecutionError<R::Error>> {
         let context = context.into();
+        self.index.finish_summaries();
         let plan = BlockPlan::build_plan(self, context, requests, reader)?;
         Ok(self.run_plan(plan, context)?)
     }

@@ -16,7 +16,7 @@ use std::ops::Range;
 use heronfield_protocol::record::RecordHeader;
 use heronfield_protocol::{BankId, OperationId, Parameters};
 pub use segments::CoverageError;
-pub(crate) use segments::SegmentSummaries;
+pub(crate) use segments::{PAGE_RECORD_COUNT, SegmentSummaries};
 
 use crate::hash_seed::{HashSeed, IdHasher, SeededMap};
 use crate::tag_table::{DenseTable, FreeSlot, KeyHash, ProbeEnd};
@@ -151,13 +151,22 @@ impl HistoryIndex {
         &mut self,
         record_index: u64,
         record: RecordHeader,
-        byte_count: usize,
+        encoded: &[u8],
     ) {
-        self.summaries.add_record(record_index, record, byte_count);
+        self.summaries.add_record(record_index, record, encoded);
+    }
+
+    pub(crate) fn finish_summaries(&mut self) {
+        self.summaries.finish_run();
+    }
+
+    /// The summaries lack the records since the last [`Self::finish_summaries`].
+    pub(crate) fn get_finished_summaries(&self) -> &SegmentSummaries {
+        &self.summaries
     }
 
     pub(crate) fn get_summaries(&mut self) -> &SegmentSummaries {
-        self.summaries.finish_run();
+        self.finish_summaries();
         &self.summaries
     }
 }

@@ -16,7 +16,9 @@ pub use activity::{
     Activity, ActivityCollector, FeedBlock, IndexSource, PageError, PageJob, PageSource, Span,
     Subject, Subscriptions, build_activity_index, has_activity_index, merge_activity_indexes,
 };
-pub use executor::{BlockOutput, ExecutionError, Executor, HistoryReader, RequestContent};
+pub use executor::{
+    BlockOutput, ExecutionError, Executor, HistoryReader, MAX_RECENT_BYTES, RequestContent,
+};
 pub use hash_seed::HashSeed;
 pub use history_index::{CoverageError, HistoryIndex};
 pub use reply_address::LedgerReply;

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
+use heronfield_ledger::MAX_RECENT_BYTES;
 use heronfield_protocol::ReplicaIndex;
 
 /// The local settings of the state stages.
@@ -34,8 +35,8 @@ pub struct StateConfig {
     /// The limit on reading segments to index them for statements. Indexing pauses while the history
     /// grows faster than this. With zero, a query that needs the index of a segment builds it.
     pub index_bytes_per_second: u64,
-    /// The size of the newest records that stay in memory after they are written. It should hold
-    /// most of the genesis file's `recent_record_count` records, which banks may read at a high rate.
+    /// The size of the newest records that stay in memory after they are written. Execution also
+    /// keeps those of the newest [`MAX_RECENT_BYTES`] that it has had to read.
     pub history_cache_bytes: u64,
     /// The shortest time between two writes of the certificate file.
     pub certificate_interval: Duration,
@@ -68,7 +69,7 @@ impl StateConfig {
             archive_refill_bytes_per_second: 32_000_000,
             scrub_bytes_per_second: 4_000_000,
             index_bytes_per_second: 32_000_000,
-            history_cache_bytes: 128 << 20,
+            history_cache_bytes: MAX_RECENT_BYTES,
             certificate_interval: Duration::from_millis(250),
             removal_delay: Duration::from_secs(2),
             request_timeout: Duration::from_millis(500),

@@ -11,7 +11,7 @@ mod segment_index;
 mod store;
 mod writer;
 
-pub use block_reader::BlockReader;
+pub use block_reader::{BatchMap, BlockReader};
 pub use geometry::Geometry;
 pub use segment::{Segment, SegmentTarget};
 pub use segment_index::{SegmentIndex, compute_segment_root, skip_records};

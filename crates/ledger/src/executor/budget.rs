@@ -7,6 +7,10 @@
 //! A hit is charged for the page that it reads. A resent request repeats consecutive records, which
 //! share pages, so a bank can resend its traffic much faster than it can probe scattered ids.
 //!
+//! Only the newest [`MAX_RECENT_BYTES`] are in memory. An older page is charged by its size, both to its
+//! bank and to a budget that all banks share. That one refuses nothing: once it is exhausted, the price
+//! of old pages rises until all banks together read no faster than one could.
+//!
 //! A repeat that needs a record is also charged for the bytes that it copies, so that short
 //! operations cannot add long records faster than writes could.
 //!
@@ -15,15 +19,25 @@
 //!
 //! The operators share a bank id but do not trust each other, so they have no common budget that
 //! one of them could exhaust. Instead, each operator key gets a few operations per block.
+//! Their records stay in memory, and their row holds the shared budget.
 
 use std::collections::BTreeMap;
 
 use heronfield_protocol::{
-    BankId, Event, Operation, Parameters, PublicKey, RequestHeader, Timestamp,
+    ActivityQuery, BankId, BlockContext, Event, Operation, Parameters, PublicKey, RequestHeader,
+    RulesVersion, Timestamp,
 };
 
 use super::recorder::Recorder;
+use crate::history_index::{PAGE_RECORD_COUNT, SegmentSummaries};
 use crate::{ApplyError, Tables};
+
+/// The most history that counts as recent, whatever `recent_record_count` is.
+pub const MAX_RECENT_BYTES: u64 = 128 << 20;
+/// A larger page costs proportionally more than one old read.
+const OLD_READ_BYTES: u64 = 8 << 10;
+/// The price of an old page doubles this often while the shared debt rises from one budget to two.
+const PRICE_DOUBLING_COUNT: u64 = 8;
 
 /// Bounds the history reads and signature checks that one operator causes in a block.
 const MAX_OPERATOR_OPERATIONS: u32 = 4;
@@ -31,8 +45,6 @@ const MAX_OPERATOR_OPERATIONS: u32 = 4;
 /// The cost of a query or of the proof of a new key, in old reads.
 const QUERY_READ_COUNT: u64 = 25;
 
-/// The records that one verified read of the history returns.
-const PAGE_RECORD_COUNT: u64 = 64;
 /// A later record in the page of the bank's previous hit costs this fraction of a recent read.
 const SAME_PAGE_COST_DIVISOR: u64 = 16;
 
@@ -49,28 +61,43 @@ struct Charge {
 #[derive(Clone)]
 pub(super) struct ReadBudgets {
     parameters: Parameters,
+    rules: RulesVersion,
     timestamp: Timestamp,
-    first_recent_index: u64,
+    /// The first of the newest `recent_record_count` records.
+    first_counted_index: u64,
+    /// The first of those that is also among the newest [`MAX_RECENT_BYTES`].
+    pub first_recent_index: u64,
     /// By the index of the bank's row.
     charges: BTreeMap<u32, Charge>,
+    /// The debt of the shared budget before this block.
+    shared_debt_us: u64,
+    shared_cost_us: u64,
     operator_operation_counts: BTreeMap<PublicKey, u32>,
 }
 
 impl ReadBudgets {
-    pub fn new(parameters: Parameters, tables: &Tables, timestamp: Timestamp) -> Self {
+    pub fn new(parameters: Parameters, tables: &Tables, context: BlockContext) -> Self {
+        let first_counted_index =
+            (tables.get_record_count()).saturating_sub(parameters.recent_record_count);
+        let shared_refilled_at =
+            (tables.find_bank(BankId::OPERATORS)).map_or(0, |(_, row)| row.reads_refilled_at);
         Self {
             parameters,
-            timestamp,
-            first_recent_index: tables
-                .get_record_count()
-                .saturating_sub(parameters.recent_record_count),
+            rules: context.rules,
+            timestamp: context.timestamp,
+            first_counted_index,
+            first_recent_index: first_counted_index,
             charges: BTreeMap::new(),
+            shared_debt_us: shared_refilled_at.saturating_sub(context.timestamp.0),
+            shared_cost_us: 0,
             operator_operation_counts: BTreeMap::new(),
         }
     }
 
-    pub fn is_recent(&self, record_index: u64) -> bool {
-        record_index >= self.first_recent_index
+    /// Applies [`MAX_RECENT_BYTES`]. It must precede the first [`Self::charge_read`].
+    pub fn limit_recent_bytes(&mut self, summaries: &SegmentSummaries) {
+        self.first_recent_index =
+            (self.first_counted_index).max(summaries.find_suffix_start(MAX_RECENT_BYTES));
     }
 
     /// Returns the block time that the bank's budget needs to refill, in microseconds.
@@ -92,6 +119,7 @@ impl ReadBudgets {
         operation: &Operation<'_>,
     ) -> bool {
         let max_debt_us = match operation {
+            Operation::Query(query) if !self.is_charged(query) => u64::MAX,
             Operation::Write(_) | Operation::RequireWrite { .. } => self.parameters.read_budget_us,
             Operation::GetTransfer { .. } | Operation::Query(_) => {
                 self.parameters.read_budget_us.div_ceil(2)
@@ -109,24 +137,58 @@ impl ReadBudgets {
         *count <= MAX_OPERATOR_OPERATIONS
     }
 
+    /// A subscription reads no history, and a live feed ends unless it is renewed.
+    pub fn is_charged(&self, query: &ActivityQuery) -> bool {
+        self.rules < RulesVersion::V3 || !matches!(query, ActivityQuery::Subscribe { .. })
+    }
+
     /// Returns whether [`Self::admit_operation`] would admit any number of operations of any kind.
     pub fn is_unrestricted(&self, header: &RequestHeader, debt_us: u64) -> bool {
         header.bank_id != BankId::OPERATORS && debt_us < self.parameters.read_budget_us / 2
     }
 
-    pub fn charge_read(&mut self, bank_index: u32, record_index: u64) {
+    pub fn charge_read(
+        &mut self,
+        summaries: &SegmentSummaries,
+        bank_index: u32,
+        record_index: u64,
+    ) {
         let charge = self.charges.entry(bank_index).or_default();
         let is_same_page = (charge.last_record_index.replace(record_index)).is_some_and(|last| {
             last < record_index && last / PAGE_RECORD_COUNT == record_index / PAGE_RECORD_COUNT
         });
         let cost_us = if is_same_page {
             self.parameters.recent_read_cost_us / SAME_PAGE_COST_DIVISOR
-        } else if self.is_recent(record_index) {
+        } else if self.rules < RulesVersion::V3 {
+            match record_index >= self.first_counted_index {
+                true => self.parameters.recent_read_cost_us,
+                false => self.parameters.old_read_cost_us,
+            }
+        } else if record_index >= self.first_recent_index {
             self.parameters.recent_read_cost_us
         } else {
-            self.parameters.old_read_cost_us
+            self.charge_shared_budget(summaries.get_page_byte_count(record_index))
         };
         self.add_charge(bank_index, cost_us);
+    }
+
+    /// Charges an old page of `byte_count` bytes, and returns what its bank pays for it.
+    fn charge_shared_budget(&mut self, byte_count: u64) -> u64 {
+        let (budget_us, read_cost_us) = (
+            self.parameters.read_budget_us,
+            self.parameters.old_read_cost_us,
+        );
+        let cost_us = read_cost_us.saturating_mul(byte_count.max(OLD_READ_BYTES)) / OLD_READ_BYTES;
+        let excess_us = self.get_shared_debt().saturating_sub(budget_us);
+        let doubling_count = excess_us / (budget_us / PRICE_DOUBLING_COUNT).max(1);
+        self.shared_cost_us = self.shared_cost_us.saturating_add(cost_us);
+        // With this limit, other banks' reads cannot make a look-up throttle its bank's writes.
+        let max_price_us = cost_us.max(budget_us / 2);
+        max_price_us.min(cost_us.saturating_mul(1 << doubling_count.min(32)))
+    }
+
+    fn get_shared_debt(&self) -> u64 {
+        self.shared_debt_us.saturating_add(self.shared_cost_us)
     }
 
     pub fn charge_repeat(&mut self, bank_index: u32, byte_count: usize) {
@@ -162,6 +224,15 @@ impl ReadBudgets {
                     refilled_at: Timestamp(self.timestamp.0.saturating_add(debt_us)),
                 })?;
             }
+        }
+        if self.shared_cost_us > self.parameters.old_read_cost_us {
+            // Beyond this the price is at its limit, and more debt would only prolong it.
+            let debt_us =
+                (self.get_shared_debt()).min(self.parameters.read_budget_us.saturating_mul(3));
+            recorder.record_event(Event::ReadsCharged {
+                bank_id: BankId::OPERATORS,
+                refilled_at: Timestamp(self.timestamp.0.saturating_add(debt_us)),
+            })?;
         }
         Ok(())
     }

@@ -3,13 +3,14 @@
 use std::ops::Range;
 
 use heronfield_protocol::record::RecordHeader;
-use heronfield_protocol::{BlockContext, Operation};
+use heronfield_protocol::{BankId, BlockContext, Operation};
 
 use super::budget::ReadBudgets;
 use super::decoded_block::{Candidate, DecodedBlock, Step, get_id, is_key_addition};
 use super::repeats::needs_record;
 use super::{ExecutionError, Executor, HistoryReader, RequestContent};
 use crate::Tables;
+use crate::history_index::SegmentSummaries;
 
 pub(super) struct BlockPlan<'a> {
     pub context: BlockContext,
@@ -31,38 +32,39 @@ impl<'a> BlockPlan<'a> {
             context,
             block: DecodedBlock::decode_requests(tables, &executor.index, context, requests),
             found_records: Vec::new(),
-            budgets: ReadBudgets::new(executor.parameters, tables, context.timestamp),
+            budgets: ReadBudgets::new(executor.parameters, tables, context),
         };
-        let old_indexes = plan.select_old_reads(tables);
-        if !old_indexes.is_empty() {
-            reader.prefetch_records(&old_indexes);
+        let summaries = executor.index.get_finished_summaries();
+        if !plan.block.candidates.is_empty() {
+            plan.budgets.limit_recent_bytes(summaries);
+            let record_indexes = plan.select_reads(tables, summaries);
+            reader.prefetch_records(&record_indexes, plan.budgets.first_recent_index);
         }
-        plan.confirm_candidates(tables, reader)?;
+        plan.confirm_candidates(tables, summaries, reader)?;
         Ok(plan)
     }
 
-    /// Returns the candidates that are not recent and that the budgets allow, if all are hits.
-    fn select_old_reads(&self, tables: &Tables) -> Vec<u64> {
+    /// Returns the banks' candidates that the budgets allow, if all are hits.
+    fn select_reads(&self, tables: &Tables, summaries: &SegmentSummaries) -> Vec<u64> {
         let mut budgets = self.budgets.clone();
         let mut record_indexes = Vec::new();
-        let candidates = (self.block.candidates.iter())
-            .filter(|candidate| !self.budgets.is_recent(candidate.record_index));
         for &Candidate {
             operation_index,
             record_index,
-        } in candidates
+        } in &self.block.candidates
         {
             let request_index = (self.block.requests)
                 .partition_point(|request| request.operation_indexes.end <= operation_index);
             let request = &self.block.requests[request_index];
             if let Ok(bank_index) = request.admission
+                && request.content.header.bank_id != BankId::OPERATORS
                 && budgets.admit_operation(
                     request.content.header,
                     budgets.get_debt(tables, bank_index),
                     &self.block.operations[operation_index],
                 )
             {
-                budgets.charge_read(bank_index, record_index);
+                budgets.charge_read(summaries, bank_index, record_index);
                 record_indexes.push(record_index);
             }
         }
@@ -73,6 +75,7 @@ impl<'a> BlockPlan<'a> {
     fn confirm_candidates<R: HistoryReader>(
         &mut self,
         tables: &Tables,
+        summaries: &SegmentSummaries,
         reader: &R,
     ) -> Result<(), ExecutionError<R::Error>> {
         let mut candidates = self.block.candidates.iter().peekable();
@@ -102,7 +105,9 @@ impl<'a> BlockPlan<'a> {
                     .admit_operation(request.content.header, debt_us, operation)
                 {
                     *step = Step::Throttled;
-                } else if matches!(operation, Operation::Query(_)) || is_key_addition(operation) {
+                } else if matches!(operation, Operation::Query(query) if self.budgets.is_charged(query))
+                    || is_key_addition(operation)
+                {
                     self.budgets.charge_query(bank_index);
                     debt_us = self.budgets.get_debt(tables, bank_index);
                 }
@@ -111,7 +116,8 @@ impl<'a> BlockPlan<'a> {
                     let (record_index, offset) = (candidate.record_index, self.found_records.len());
                     if matches!(step, Step::Absent(..))
                         && let Some((bank_id, id, created_at)) =
-                            read_header(reader, record_index, &mut self.found_records)?.write
+                            read_header(summaries, reader, record_index, &mut self.found_records)?
+                                .write
                         && (bank_id, Some(id))
                             == (request.content.header.bank_id, get_id(operation))
                     {
@@ -119,7 +125,11 @@ impl<'a> BlockPlan<'a> {
                             record_index,
                             offset,
                         };
-                        self.budgets.charge_read(bank_index, record_index);
+                        if bank_id == BankId::OPERATORS {
+                            continue;
+                        }
+                        self.budgets
+                            .charge_read(summaries, bank_index, record_index);
                         if let Operation::Write(write) = operation
                             && needs_record(self.context.rules, write, created_at)
                         {
@@ -137,15 +147,21 @@ impl<'a> BlockPlan<'a> {
 
 /// Appends a record to `buffer` and returns its header.
 fn read_header<R: HistoryReader>(
+    summaries: &SegmentSummaries,
     reader: &R,
     record_index: u64,
     buffer: &mut Vec<u8>,
 ) -> Result<RecordHeader, ExecutionError<R::Error>> {
     let offset = buffer.len();
-    (reader.read_record(record_index, buffer)).map_err(|error| ExecutionError::Read {
-        record_index,
-        error,
-    })?;
+    match summaries.get_operator_records().get(&record_index) {
+        Some(encoded) => buffer.extend_from_slice(encoded),
+        None => {
+            (reader.read_record(record_index, buffer)).map_err(|error| ExecutionError::Read {
+                record_index,
+                error,
+            })?
+        }
+    }
     RecordHeader::decode_prefix(&buffer[offset..]).map_err(|error| ExecutionError::Format {
         record_index,
         error,

@@ -105,7 +105,7 @@ impl HistoryIndex {
         while !bytes.is_empty() {
             let encoded = take_record(&mut bytes)?;
             let header = RecordHeader::decode_prefix(encoded)?;
-            summaries.add_record(record_index, header, encoded.len());
+            summaries.add_record(record_index, header, encoded);
             match header.write {
                 Some((bank_id, id, _)) if header.is_repeat => {
                     repeats.push((bank_id, id, record_index))

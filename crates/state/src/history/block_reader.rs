@@ -1,7 +1,8 @@
 //! The history as the executor reads it during one block.
 //!
-//! A resent request repeats adjacent records, so the reader keeps every run of records that it has
-//! found or read, and reads ahead when the next record is adjacent to one.
+//! The executor announces the block's reads, and those that need the disk run in parallel. An old
+//! page stays until the block ends. Recent records, for which banks pay as if they were in memory, stay
+//! while they are recent, so each is read from the disk once after a load.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -17,32 +18,65 @@ use crate::context::Context;
 /// The most records in one read from disk, about 45 kB.
 const MAX_RUN_RECORD_COUNT: u64 = 512;
 
+/// Runs of records, by the index of the first.
+#[derive(Default)]
+pub struct BatchMap(RefCell<BTreeMap<u64, Arc<RecordBatch>>>);
+
+impl BatchMap {
+    fn find_batch(&self, record_index: u64) -> Option<Arc<RecordBatch>> {
+        let batches = self.0.borrow();
+        let (_, batch) = batches.range(..=record_index).next_back()?;
+        (record_index < batch.get_end_index()).then(|| Arc::clone(batch))
+    }
+
+    fn insert_batch(&self, batch: Arc<RecordBatch>) {
+        self.0.borrow_mut().insert(batch.get_first_index(), batch);
+    }
+
+    fn remove_batches_before(&self, record_index: u64) {
+        let mut batches = self.0.borrow_mut();
+        *batches = batches.split_off(&record_index);
+    }
+}
+
 /// See the module documentation.
 pub struct BlockReader<'a> {
     context: &'a Context,
-    /// By the index of the first record.
-    batches: RefCell<BTreeMap<u64, Arc<RecordBatch>>>,
+    /// The aligned runs of recent records that this and earlier blocks have read from the disk.
+    recent_batches: &'a BatchMap,
+    batches: BatchMap,
 }
 
 impl<'a> BlockReader<'a> {
-    pub fn new(context: &'a Context) -> Self {
+    /// `recent_batches` must be empty after each load of the state.
+    pub fn new(context: &'a Context, recent_batches: &'a BatchMap) -> Self {
         Self {
             context,
-            batches: RefCell::default(),
+            recent_batches,
+            batches: BatchMap::default(),
         }
     }
 
-    /// Groups `record_indexes` into runs without a gap of a page.
-    fn list_runs(&self, record_indexes: &[u64]) -> Vec<Range<u64>> {
-        let geometry = self.context.geometry;
-        let mut sorted_indexes = record_indexes.to_vec();
-        sorted_indexes.sort_unstable();
-        let window_size = MAX_RUN_RECORD_COUNT.min(geometry.get_segment_size());
-        let runs = sorted_indexes.chunk_by(|previous, next| {
-            next - previous <= geometry.get_page_size()
-                && previous / window_size == next / window_size
+    fn get_window_size(&self) -> u64 {
+        MAX_RUN_RECORD_COUNT.min(self.context.geometry.get_segment_size())
+    }
+
+    /// Groups `sorted_indexes` into runs: whole windows from `recent_start` on, and before it runs
+    /// without an unused page.
+    fn list_runs(&self, sorted_indexes: &[u64], recent_start: u64) -> Vec<Range<u64>> {
+        let (page_size, window_size) = (
+            self.context.geometry.get_page_size(),
+            self.get_window_size(),
+        );
+        let runs = sorted_indexes.chunk_by(|&previous, &next| {
+            previous / window_size == next / window_size
+                && (previous >= recent_start || next / page_size - previous / page_size <= 1)
         });
-        runs.map(|run| run[0]..run[run.len() - 1] + 1).collect()
+        let get_range = |run: &[u64]| match run[0] - run[0] % window_size {
+            start if start >= recent_start => start..start + window_size,
+            _ => run[0]..run[run.len() - 1] + 1,
+        };
+        runs.map(get_range).collect()
     }
 }
 
@@ -50,34 +84,40 @@ impl HistoryReader for BlockReader<'_> {
     type Error = ReadError;
 
     fn read_record(&self, record_index: u64, output: &mut Vec<u8>) -> Result<(), ReadError> {
-        let mut batches = self.batches.borrow_mut();
-        let previous = batches
-            .range(..=record_index)
-            .next_back()
-            .map(|entry| entry.1);
-        if let Some(record) = previous.and_then(|batch| batch.get_record(record_index)) {
-            output.extend_from_slice(record);
-            return Ok(());
-        }
-        let is_adjacent = previous.is_some_and(|batch| batch.get_end_index() == record_index);
-        let count = if is_adjacent { MAX_RUN_RECORD_COUNT } else { 1 };
-        let batch = (self.context.history).get_batch(record_index..record_index + count)?;
-        output.extend_from_slice(
-            batch
-                .get_record(record_index)
-                .expect("the batch has its start"),
-        );
-        batches.insert(batch.get_first_index(), batch);
+        let found = (self.batches.find_batch(record_index))
+            .or_else(|| self.recent_batches.find_batch(record_index));
+        let batch = match found {
+            Some(batch) => batch,
+            None => {
+                let batch = (self.context.history).get_batch(record_index..record_index + 1)?;
+                self.batches.insert_batch(Arc::clone(&batch));
+                batch
+            }
+        };
+        let record = batch.get_record(record_index);
+        output.extend_from_slice(record.expect("the batch has record_index"));
         Ok(())
     }
 
     /// Reads the runs in parallel, so that a block waits for the disk about once.
-    fn prefetch_records(&self, record_indexes: &[u64]) {
+    fn prefetch_records(&self, record_indexes: &[u64], first_recent_index: u64) {
         let history = &self.context.history;
-        let results =
-            (self.context).map_all(self.list_runs(record_indexes), |run| history.get_batch(run));
+        let recent_start = first_recent_index - first_recent_index % self.get_window_size();
+        self.recent_batches.remove_batches_before(recent_start);
+        let first_cached_index = history.get_first_cached_index();
+        let mut missing_indexes = record_indexes.to_vec();
+        missing_indexes.retain(|&index| {
+            index < first_cached_index && self.recent_batches.find_batch(index).is_none()
+        });
+        missing_indexes.sort_unstable();
+        let runs = self.list_runs(&missing_indexes, recent_start);
+        let results = self.context.map_all(runs, |run| history.get_batch(run));
         // A failed read is repeated and reported if the record turns out to be needed.
-        let batches = results.into_iter().flatten();
-        (self.batches.borrow_mut()).extend(batches.map(|batch| (batch.get_first_index(), batch)));
+        for batch in results.into_iter().flatten() {
+            match batch.get_first_index() >= recent_start {
+                true => self.recent_batches.insert_batch(batch),
+                false => self.batches.insert_batch(batch),
+            }
+        }
     }
 }

@@ -77,6 +77,11 @@ impl RecentRecords {
         self.batches.push_back(RecordBatch::new(first_index, bytes));
     }
 
+    /// Returns the index of the oldest record, if there is one.
+    pub fn get_first_index(&self) -> Option<u64> {
+        self.batches.front().map(|batch| batch.first_index)
+    }
+
     /// Returns the last batch that starts at or before `record_index`.
     pub fn find_batch(&self, record_index: u64) -> Option<Arc<RecordBatch>> {
         let batches = &self.batches;

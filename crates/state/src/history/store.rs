@@ -142,6 +142,11 @@ impl HistoryStore {
         let _batches = self.recent.lock().remove_batches(written_count, max_bytes);
     }
 
+    /// Returns the index from which all executed records are in memory.
+    pub fn get_first_cached_index(&self) -> u64 {
+        self.recent.lock().get_first_index().unwrap_or(u64::MAX)
+    }
+
     /// Drops all recent records.
     pub fn clear_recent(&self) {
         *self.recent.lock() = RecentRecords::default();

@@ -9,7 +9,7 @@ use heronfield_pipeline::{CommittedBlock, StateCommand, StateEvent};
 use heronfield_protocol::{Height, Now, StateSummary, Timestamp};
 
 use crate::context::Context;
-use crate::history::BlockReader;
+use crate::history::{BatchMap, BlockReader};
 use crate::internal::{Batch, LoadedState, Message, PendingCheckpoint, Suspension};
 use crate::replies::{FeedInput, build_messages, list_request_contents};
 use crate::{BankKeys, StageId, StateAction, StateError, StateInput, StateStage};
@@ -29,6 +29,7 @@ pub struct ExecutionStage {
 struct Execution {
     generation: u64,
     executor: Executor,
+    recent_batches: BatchMap,
     height: Height,
     reported_height: Height,
     reported_key_version: Option<u64>,
@@ -77,6 +78,7 @@ impl ExecutionStage {
             executor: Executor::new(tables, index, self.context.parameters, cluster_id)
                 .expect("recovery has indexed every retained record")
                 .with_genesis_time(self.context.opening.timestamp),
+            recent_batches: BatchMap::default(),
             height: checkpoint.block.height,
             reported_height: checkpoint.block.height,
             reported_key_version: None,
@@ -174,9 +176,10 @@ impl Execution {
         let block = &committed.block;
         assert_eq!(block.height, self.height.get_next(), "heights have a gap");
         let requests = list_request_contents(committed);
+        let reader = BlockReader::new(context, &self.recent_batches);
         let output = self
             .executor
-            .execute_requests(block.get_context(), &requests, &BlockReader::new(context))
+            .execute_requests(block.get_context(), &requests, &reader)
             .map_err(|error| error.to_string())?;
         self.height = block.height;
         // A bank that has seen the reply to a key change may connect with the new key at once.

@@ -7,6 +7,7 @@ mod indexes;
 mod offline;
 mod power_loss;
 mod query;
+mod reads;
 mod replica;
 mod replies;
 mod running;

@@ -1,0 +1,156 @@
+//! The bytes of history that duplicates and look-ups can make execution read.
+
+use heronfield_protocol::*;
+
+use crate::harness::*;
+
+const PAGE_RECORD_COUNT: usize = 64;
+/// What `old_read_cost_us` pays for.
+const READ_BYTES: usize = 8 << 10;
+
+/// Returns a group that is rejected, and has a record of about 900 bytes.
+fn build_long_command() -> Command<'static> {
+    let leg = GroupLeg {
+        debit_account: AccountId(u64::MAX),
+        credit_account: AccountId(u64::MAX),
+        amount: Amount(i64::MAX),
+        currency: Currency::EUR,
+        hold_id: Some(OperationId::from_u128(1)),
+    };
+    Command::TransferGroup(Group {
+        legs: vec![leg; 16].try_into().unwrap(),
+        reference: Reference::new("r".repeat(175)).unwrap(),
+    })
+}
+
+/// Records `page_count` pages of long writes of `bank_id`, and returns the first write of each.
+fn fill_pages(ledger: &mut TestLedger, bank_id: u32, page_count: usize) -> Vec<Write<'static>> {
+    let fill_page = |_| {
+        let writes = [(); PAGE_RECORD_COUNT].map(|()| ledger.build_write(build_long_command()));
+        let first_write = writes[0].clone();
+        ledger.submit_operations(bank_id, &writes.map(Operation::Write));
+        first_write
+    };
+    (0..page_count).map(fill_page).collect()
+}
+
+/// Executes `requests` as one block, and returns the size of the pages whose records it read.
+fn measure_read_bytes(ledger: &mut TestLedger, requests: &[TestRequest]) -> usize {
+    ledger.history.read_count.set(0);
+    ledger.execute_block(requests);
+    ledger.history.read_count.get() * PAGE_RECORD_COUNT * ledger.history.records[0].len()
+}
+
+#[test]
+fn bound_the_bytes_that_a_bank_reads_beyond_the_newest_128_mib() {
+    let mut ledger = TestLedger::new(Parameters::default());
+    let old_writes = fill_pages(&mut ledger, 1, 1000);
+    let page_bytes = PAGE_RECORD_COUNT * ledger.history.records[0].len();
+    let recent_writes = fill_pages(&mut ledger, 1, (128 << 20) / page_bytes);
+    let build_operations: [fn(&Write<'static>) -> Operation<'static>; 3] = [
+        build_lookup,
+        |write| Operation::Write(write.clone()),
+        |write| Operation::RequireWrite {
+            id: write.id,
+            dependent_count: 0,
+        },
+    ];
+    for (seed, build_operation) in (0..).zip(build_operations) {
+        ledger.now.0 += 1_000_000;
+        let operations = Vec::from_iter(old_writes.iter().map(build_operation));
+        let request = ledger.build_request(1, &operations);
+        let read_bytes = measure_read_bytes(&mut ledger, &[request]);
+        assert!(
+            (1250 * READ_BYTES..=2500 * READ_BYTES + page_bytes).contains(&read_bytes),
+            "read_bytes={read_bytes}"
+        );
+        ledger.restart_executor(seed);
+    }
+    ledger.now.0 += 1_000_000;
+    let lookups = Vec::from_iter(recent_writes[10..].iter().map(build_lookup));
+    assert!(!list_results(&ledger.submit_operations(1, &lookups)).contains(&ResultCode::Throttled));
+}
+
+#[test]
+fn charge_blocks_of_version_2_by_the_count_of_reads() {
+    let mut ledger = TestLedger::new(Parameters {
+        recent_record_count: 0,
+        ..Parameters::default()
+    });
+    ledger.rules = RulesVersion::V2;
+    let lookups = Vec::from_iter(fill_pages(&mut ledger, 1, 100).iter().map(build_lookup));
+    let refilled_at = Timestamp(ledger.now.0 + 100 * 200);
+    ledger.submit_operations(1, &lookups);
+    let [record] = &ledger.history.records[100 * PAGE_RECORD_COUNT..] else {
+        panic!("expected one record");
+    };
+    let bank_id = BankId(1);
+    assert_eq!(
+        Record::decode_exact(record).unwrap().event,
+        Event::ReadsCharged {
+            bank_id,
+            refilled_at
+        }
+    );
+}
+
+#[test]
+fn share_the_rate_of_old_reads_between_banks() {
+    let mut ledger = TestLedger::new(Parameters {
+        recent_record_count: 0,
+        ..Parameters::default()
+    });
+    let lookups = [1, 2, 3].map(|bank_id| {
+        let writes = fill_pages(&mut ledger, bank_id, 100);
+        (bank_id, Vec::from_iter(writes.iter().map(build_lookup)))
+    });
+    let mut read_bytes = 0;
+    // Ten seconds pay for 50,000 reads.
+    for _ in 0..200 {
+        ledger.now.0 += 49_000;
+        let requests = (lookups.each_ref())
+            .map(|(bank_id, operations)| ledger.build_request(*bank_id, operations));
+        read_bytes += measure_read_bytes(&mut ledger, &requests);
+    }
+    assert!(
+        (45_000 * READ_BYTES..55_000 * READ_BYTES).contains(&read_bytes),
+        "read_bytes={read_bytes}"
+    );
+    let result = ledger.submit_command(1, build_transfer_command(1, 2, 1));
+    assert_eq!(result, ResultCode::Ok);
+}
+
+/// The operators have no budget.
+#[test]
+fn read_no_history_for_the_operators() {
+    let mut ledger = TestLedger::default();
+    let proposal = ledger.build_proposal(GovernanceAction::AddCurrency(Currency::EUR));
+    let write = approve_proposal(&proposal);
+    let first_outcome = ledger.submit_write(0, &write);
+    ledger.restart_executor(1);
+    assert_eq!(ledger.submit_write(0, &write), first_outcome);
+    assert_eq!(ledger.history.read_count.get(), 0);
+}
+
+#[test]
+fn admit_a_subscription_while_resends_exhaust_the_budget() {
+    for (rules, is_admitted) in [(RulesVersion::V2, false), (RulesVersion::V3, true)] {
+        let mut ledger = TestLedger::new(Parameters {
+            recent_read_cost_us: 10_000,
+            ..Parameters::default()
+        });
+        ledger.rules = rules;
+        let write = ledger.build_write(build_transfer_command(1, 2, 1));
+        ledger.submit_write(1, &write);
+        let outcomes = ledger.submit_operations(1, &vec![Operation::Write(write); 100]);
+        assert_eq!(outcomes[99].result, ResultCode::Throttled);
+        let query = Operation::Query(ActivityQuery::Subscribe {
+            interval_us: 0,
+            duration_us: 1_000_000,
+            standby_replicas: ReplicaSet::default(),
+        });
+        let request = ledger.build_request(1, &[query]);
+        let output = ledger.try_execute_block(&[request]).unwrap();
+        assert_eq!(output.feed_block.is_some(), is_admitted, "rules={rules:?}");
+    }
+}

@@ -13,6 +13,7 @@ mod decoded_block;
 mod expiry;
 mod genesis_time;
 mod plan;
+mod proposals;
 mod recorder;
 mod repeats;
 mod run;

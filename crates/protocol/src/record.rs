@@ -72,10 +72,14 @@ pub enum Event<'a> {
     },
     /// The overlap of a retired key has ended.
     KeyExpired(PublicKey),
-    /// A used id was answered under a later `created_at`. Nothing took effect.
+    /// A used id was answered under a later `created_at`, or a proposal that has not expired stays
+    /// in the state. Nothing took effect.
     Repeat(Box<RepeatEvent<'a>>),
     /// The genesis file was dated in the future. Writes may be dated from this time instead.
     GenesisTimeCorrected(Timestamp),
+    /// Records of proposals are about to leave the state, with this highest `created_at`. Unlike
+    /// [`Self::HorizonAdvanced`], it does not stop a proposal that has not expired.
+    ProposalHorizonAdvanced(Timestamp),
 }
 
 implement_compact_enum!(<'a> Event<'a> {
@@ -88,6 +92,7 @@ implement_compact_enum!(<'a> Event<'a> {
     6 => KeyExpired(public_key),
     7 => Repeat(repeat),
     8 => GenesisTimeCorrected(time),
+    9 => ProposalHorizonAdvanced(horizon),
 });
 
 /// Why a hold ended.

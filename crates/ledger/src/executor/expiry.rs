@@ -1,7 +1,8 @@
 //! The events that block time and the growth of the history cause, without any request.
 
-use heronfield_protocol::{BlockContext, Event, Parameters, ReleaseReason, RulesVersion};
+use heronfield_protocol::{BankId, BlockContext, Event, Parameters, ReleaseReason, RulesVersion};
 
+use super::proposals::expire_proposals;
 use super::recorder::Recorder;
 use crate::ApplyError;
 use crate::history_index::MAX_RETAINED_RECORD_COUNT;
@@ -65,14 +66,19 @@ pub(super) fn expire_segments(
         if !is_surplus && retained_count <= MAX_RETAINED_RECORD_COUNT {
             return Ok(());
         }
-        for horizon in oldest.horizons.clone() {
+        let mut horizons = oldest.horizons.to_vec();
+        let first_retained_index = first_retained_index + segment_record_count;
+        if context.rules >= RulesVersion::V3 {
+            horizons.retain(|horizon| { horizon.bank_id } != BankId::OPERATORS);
+            expire_proposals(recorder, context, first_retained_index)?;
+        }
+        for horizon in horizons {
             let (bank_id, horizon) = (horizon.bank_id, horizon.created_at);
             let bank = recorder.get_tables().find_bank(bank_id);
             if bank.is_some_and(|(_, bank)| !bank.is_within_horizon(horizon)) {
                 recorder.record_event(Event::HorizonAdvanced { bank_id, horizon })?;
             }
         }
-        let first_retained_index = first_retained_index + segment_record_count;
         recorder.record_event(Event::RetentionAdvanced {
             first_retained_index,
         })?;

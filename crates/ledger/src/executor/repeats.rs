@@ -14,13 +14,13 @@ use heronfield_protocol::{
 use super::recorder::Recorder;
 use crate::ApplyError;
 
-/// Returns whether the answer to `repeat` needs a record, given the highest recorded date of its id.
+/// Returns whether a repeat with `created_at` needs a record, given the highest recorded date of its id.
 pub(super) fn needs_record(
     rules: RulesVersion,
-    repeat: &Write<'_>,
+    created_at: Timestamp,
     max_created_at: Timestamp,
 ) -> bool {
-    rules >= RulesVersion::V2 && repeat.created_at > max_created_at
+    rules >= RulesVersion::V2 && created_at > max_created_at
 }
 
 /// The newest record of an id.
@@ -92,11 +92,21 @@ impl PendingRepeats {
     pub fn record_repeats(self, recorder: &mut Recorder<'_>) -> Result<(), ApplyError> {
         for (old_index, PendingRepeat { created_at, first }) in self.0 {
             let first = RecordedWrite::decode_exact(&first)?;
-            let hash = recorder.index.hash_id(first.write.bank_id, first.write.id);
-            let repeat = Box::new(RepeatEvent { created_at, first });
-            let new_index = recorder.record_event(Event::Repeat(repeat))?;
-            recorder.index.supersede_id(hash, old_index, new_index);
+            record_repeat(recorder, old_index, RepeatEvent { created_at, first })?;
         }
         Ok(())
     }
+}
+
+/// Records `repeat`, which supersedes the record at `old_index`.
+pub(super) fn record_repeat(
+    recorder: &mut Recorder<'_>,
+    old_index: u64,
+    repeat: RepeatEvent<'_>,
+) -> Result<(), ApplyError> {
+    let write = &repeat.first.write;
+    let hash = recorder.index.hash_id(write.bank_id, write.id);
+    let new_index = recorder.record_event(Event::Repeat(Box::new(repeat)))?;
+    recorder.index.supersede_id(hash, old_index, new_index);
+    Ok(())
 }

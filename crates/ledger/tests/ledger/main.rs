@@ -10,6 +10,7 @@ mod holds;
 mod images;
 mod live_feeds;
 mod properties;
+mod proposals;
 mod read_costs;
 mod repeats;
 mod transfers;

@@ -165,3 +165,56 @@ fn conserve_money_or_fail_without_a_panic_on_damaged_records() {
     }
     assert_eq!(verdicts.len(), 2);
 }
+
+#[test]
+fn agree_with_the_model_on_proposals_that_outlast_the_retention() {
+    let (operator_keys, banks) = list_genesis_members();
+    let mut results = BTreeSet::new();
+    for seed in 0..8 {
+        let parameters = build_parameters(seed);
+        let (mut ledger, mut workload) = (TestLedger::new(parameters), Workload::new(seed));
+        let accounts = ledger.follower.iterate_accounts();
+        let mut model = Model::new(CLUSTER_ID, parameters, &operator_keys, &banks, accounts);
+        let mut proposals = Vec::new();
+        for block_index in 0..300 {
+            let mut requests = workload.generate_block(&ledger);
+            let random = &mut workload.random;
+            let mut proposal = ledger.build_proposal(GovernanceAction::AddCurrency(Currency::EUR));
+            proposal.expires_at.0 = ledger.now.0 + random.random_range(0..80_000);
+            proposals.push(proposal);
+            let mut proposal =
+                proposals[proposals.len().saturating_sub(random.random_range(1..60))];
+            match random.random_range(0..60) {
+                0 => proposal.created_at = ledger.now,
+                1 => proposal.expires_at.0 += 50_000,
+                _ => {}
+            }
+            let write = approve_proposal(&proposal);
+            requests
+                .push(ledger.build_request(0, &[build_lookup(&write), Operation::Write(write)]));
+            ledger.rules = match seed % 2 == 1 && block_index < 50 {
+                true => RulesVersion::V2,
+                false => RulesVersion::V3,
+            };
+            model.start_block(BlockContext {
+                rules: ledger.rules,
+                ..ledger.now.into()
+            });
+            let outcomes = ledger.execute_block(&requests);
+            for (request, outcomes) in requests.iter().zip(&outcomes) {
+                (model.check_request(&request.header, &request.payload, outcomes))
+                    .unwrap_or_else(|mismatch| panic!("seed={seed}: {mismatch}"));
+            }
+            let outcomes = &outcomes[requests.len() - 1];
+            results.insert([0, 1].map(|index| outcomes[index].result.as_str()));
+            let expired_count = ledger.follower.get_first_retained_index() as usize;
+            model.expire_records(&ledger.history.records[..expired_count]);
+            if workload.random.random_ratio(1, 20) {
+                ledger.restart_executor(workload.random.random());
+            }
+        }
+    }
+    for expected in [["too_old", "ok"], ["too_old", "too_old"], ["ok", "ok"]] {
+        assert!(results.contains(&expected), "results={results:?}");
+    }
+}

@@ -8,7 +8,7 @@ use heronfield_protocol::*;
 
 use crate::harness::*;
 
-fn build_ledger() -> TestLedger {
+pub fn build_ledger() -> TestLedger {
     TestLedger::new(Parameters {
         retention_bytes: 2000,
         min_retention_us: 0,
@@ -37,7 +37,7 @@ fn expire_records(ledger: &mut TestLedger, end_index: u64) {
     }
 }
 
-fn expire_all_records(ledger: &mut TestLedger) {
+pub fn expire_all_records(ledger: &mut TestLedger) {
     expire_records(ledger, ledger.follower.get_record_count());
 }
 

@@ -8,6 +8,7 @@ use super::Runner;
 use crate::ApplyError;
 use crate::executor::decide::Sender;
 use crate::executor::decoded_block::Step;
+use crate::executor::proposals::{get_repeat_date, is_unexpired_proposal};
 use crate::executor::recorder::Recorder;
 use crate::executor::repeats::{IdRecord, needs_record};
 
@@ -22,17 +23,26 @@ impl Runner<'_, '_> {
         let verdict = match find_record(self.recorder, self.found_records, sender, write.id, step) {
             Ok(Some(record)) => {
                 let mut verdict = self.check_not_expired(&record, operation_index);
-                if needs_record(rules, &write, self.repeats.get_max_created_at(&record)) {
+                let created_at = get_repeat_date(rules, &record.first, &write);
+                if needs_record(rules, created_at, self.repeats.get_max_created_at(&record)) {
                     verdict = (self.build_decider(sender).check_repeat(&write))
-                        .map(|()| self.repeats.add_repeat(&record, write.created_at))
+                        .map(|()| self.repeats.add_repeat(&record, created_at))
                         .and(verdict);
                 }
                 verdict.map(|()| record.answer_repeat(rules, &write))
             }
-            Ok(None) => match self.check_unused(sender, Some(write.created_at), operation_index) {
-                Ok(()) => return self.run_new_write(sender, write),
-                Err(result) => Err(result),
-            },
+            Ok(None) => {
+                let is_unexpired = is_unexpired_proposal(self.context, &write);
+                match self.check_unused(
+                    sender,
+                    Some(write.created_at),
+                    is_unexpired,
+                    operation_index,
+                ) {
+                    Ok(()) => return self.run_new_write(sender, write),
+                    Err(result) => Err(result),
+                }
+            }
             Err(result) => Err(result),
         };
         Ok(verdict.unwrap_or_else(|result| self.build_outcome(result)))
@@ -82,7 +92,7 @@ impl Runner<'_, '_> {
             },
             Ok(None) => {
                 let created_at = Some(created_at).filter(|time| time.0 != 0);
-                let verdict = self.check_unused(sender, created_at, operation_index);
+                let verdict = self.check_unused(sender, created_at, false, operation_index);
                 self.build_outcome(verdict.err().unwrap_or(ResultCode::NotFound))
             }
             Err(result) => self.build_outcome(result),
@@ -123,11 +133,15 @@ impl Runner<'_, '_> {
         &self,
         sender: Sender<'_>,
         created_at: Option<Timestamp>,
+        is_unexpired_proposal: bool,
         operation_index: usize,
     ) -> Result<(), ResultCode> {
+        let bank = self.recorder.get_tables().get_bank(sender.bank_index);
+        let may_be_expired_proposal = !is_unexpired_proposal
+            && created_at.unwrap_or_default().0 < bank.min_proposal_created_at;
         if operation_index < self.unindexed_end {
             Err(ResultCode::IndexBehind)
-        } else if self.is_too_old(sender, created_at) {
+        } else if may_be_expired_proposal || self.is_too_old(sender, created_at) {
             Err(ResultCode::TooOld)
         } else {
             Ok(())

@@ -1,0 +1,99 @@
+//! Proposals that are valid for longer than the retention.
+
+use heronfield_protocol::ResultCode::{IdConflict, Ok, ProposalExpired, TooOld};
+use heronfield_protocol::*;
+
+use crate::harness::*;
+use crate::repeats::{build_ledger, expire_all_records};
+
+const DAY_US: u64 = 86_400_000_000;
+
+fn build_funding(ledger: &mut TestLedger, amount: i64, valid_us: u64) -> Proposal {
+    let action = GovernanceAction::Fund(AccountAmount {
+        account_id: AccountId(1),
+        amount: Amount(amount),
+        currency: Currency::EUR,
+    });
+    Proposal {
+        expires_at: Timestamp(ledger.now.0 + valid_us),
+        ..ledger.build_proposal(action)
+    }
+}
+
+fn submit_proposal(ledger: &mut TestLedger, proposal: &Proposal) -> Outcome {
+    ledger.submit_write(0, &approve_proposal(proposal))
+}
+
+#[test]
+fn enact_a_proposal_after_later_ones_have_left_the_retention() {
+    let mut ledger = build_ledger();
+    let [waiting, unused] = [1, 1000].map(|amount| build_funding(&mut ledger, amount, 7 * DAY_US));
+    for (valid_us, expected) in [(7 * DAY_US, Ok), (1000, Ok), (0, ProposalExpired)] {
+        let later = build_funding(&mut ledger, 10, valid_us);
+        ledger.execute_block(&[]);
+        assert_eq!(submit_proposal(&mut ledger, &later).result, expected);
+    }
+    expire_all_records(&mut ledger);
+    ledger.restart_executor(1);
+    ledger.now = waiting.expires_at;
+    assert_eq!(submit_proposal(&mut ledger, &waiting).result, Ok);
+    assert_eq!(submit_proposal(&mut ledger, &unused).result, TooOld);
+    assert_eq!(ledger.get_balance(1), OPENING_BALANCE + 21);
+}
+
+#[test]
+fn answer_an_enacted_proposal_until_it_expires_and_never_enact_it_again() {
+    let mut ledger = build_ledger();
+    let proposal = build_funding(&mut ledger, 5, 7 * DAY_US);
+    let first_outcome = submit_proposal(&mut ledger, &proposal);
+    for day in 1..7 {
+        ledger.now.0 += DAY_US;
+        expire_all_records(&mut ledger);
+        if day % 2 == 0 {
+            ledger.restart_executor(day);
+        }
+        assert_eq!(
+            submit_proposal(&mut ledger, &proposal),
+            first_outcome,
+            "day={day}"
+        );
+    }
+    ledger.now.0 += DAY_US;
+    expire_all_records(&mut ledger);
+    // The clocks step back to a time at which the proposal was valid.
+    ledger.calendar_lag_us = 2 * DAY_US;
+    assert_eq!(submit_proposal(&mut ledger, &proposal).result, TooOld);
+    let lookup = build_lookup(&approve_proposal(&proposal));
+    assert_eq!(ledger.submit_operations(0, &[lookup])[0].result, TooOld);
+    assert_eq!(ledger.get_balance(1), OPENING_BALANCE + 5);
+}
+
+#[test]
+fn never_enact_an_answered_repeat_that_has_a_later_expiry() {
+    for (amount, expected) in [(5, Ok), (6, IdConflict)] {
+        let mut ledger = build_ledger();
+        let first = build_funding(&mut ledger, 5, 1000);
+        let repeat = Proposal {
+            id: first.id,
+            ..build_funding(&mut ledger, amount, DAY_US)
+        };
+        submit_proposal(&mut ledger, &first);
+        assert_eq!(submit_proposal(&mut ledger, &repeat).result, expected);
+        expire_all_records(&mut ledger);
+        assert_eq!(submit_proposal(&mut ledger, &repeat).result, TooOld);
+        assert_eq!(ledger.get_balance(1), OPENING_BALANCE + 5);
+    }
+}
+
+#[test]
+fn never_enact_a_proposal_again_that_left_the_retention_under_version_2() {
+    let mut ledger = build_ledger();
+    ledger.rules = RulesVersion::V2;
+    let proposal = build_funding(&mut ledger, 5, DAY_US);
+    assert_eq!(submit_proposal(&mut ledger, &proposal).result, Ok);
+    expire_all_records(&mut ledger);
+    for rules in [RulesVersion::V2, RulesVersion::V3] {
+        ledger.rules = rules;
+        assert_eq!(submit_proposal(&mut ledger, &proposal).result, TooOld);
+    }
+}

@@ -56,6 +56,8 @@ and a random page write per insert. That bank probably needs an LSM tree.
 
 ## The SDK without the index
 
+`Client` has since [got the index too](bug-sdk-pays-redated-id-twice.md), which replaced the option chosen here.
+
 `Client` paid an expired id again under a later date. The guide says to keep the date, but `WriteId::from_parts(id, Some(now))` is an easy
 mistake. It even paid a write that a gateway had just called a duplicate: the gateway left one marker with a fresh id, which raises the horizon
 only a retention later. Now it leaves a tombstone under each such id, and withholds the answer until that is saved. That is one short record per

@@ -73,6 +73,8 @@ impl Banks {
                 &BankConfig::load_file(directory.get_bank_config_path(bank_id))?,
                 limits,
             )
+            // The load never changes the date of an id, and measures the ledger alone.
+            .map(|client| client.without_id_index())
         };
         let banks = Self {
             clients: bank_ids

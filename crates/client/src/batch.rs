@@ -11,7 +11,7 @@ use crate::session::get_dependent_count;
 use crate::{CallResult, Client, ClientError, OutcomeUnknown};
 
 /// This many operations always fit in a request.
-pub(crate) const CHUNK_OPERATION_COUNT: usize = 32;
+const CHUNK_OPERATION_COUNT: usize = 32;
 /// The time until an operation that was answered `throttled` is sent again.
 pub(crate) const THROTTLE_DELAY: Duration = Duration::from_millis(50);
 
@@ -92,7 +92,7 @@ impl Client {
     ) -> Vec<CallResult> {
         let execute_submission = |indexes: Vec<usize>| {
             let submission = Vec::from_iter(indexes.iter().map(|&index| operations[index].clone()));
-            async move { self.execute_once(&submission).await }
+            self.execute_submission(&submission, None)
         };
         let submissions = list_submissions(operations, units).into_iter();
         let results = join_all(submissions.map(execute_submission)).await;

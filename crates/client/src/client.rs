@@ -1,27 +1,37 @@
 //! The handle through which a bank calls the ledger.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures_channel::oneshot;
 use heronfield_protocol::{BankId, Committee, Genesis, Operation, ReplicaIndex, Timestamp};
+use heronfield_transport::DialOptions;
 use parking_lot::Mutex;
 
+use crate::id_index::IdIndex;
 use crate::network_thread::{Command, SharedSession};
 use crate::query::{QueryCommand, QueryLimiter, RenewalTimer};
 use crate::session::Batchable;
+use crate::write_id::record_backdated_ids;
 use crate::{BankConfig, CallResult, ClientPool, ConfigError, Limits, OutcomeUnknown};
 
 /// One bank's connections to every replica. Clones share them, and the last one closes them.
 ///
 /// Concurrent calls are batched into signed requests automatically and are not ordered among
 /// themselves. The futures work on any executor.
+///
+/// An id that has left the ledger's state is `too_old` for seven days, whatever its `created_at` is now.
+/// The [id index](crate::id_index) that tells is stored beside the key file, and is created only once a
+/// call has an id that is not a recent one of [`WriteId::generate_unique`](crate::WriteId::generate_unique).
+/// Such a call is `index_behind` if the index cannot be updated within its timeout.
 #[derive(Clone)]
 pub struct Client {
     state: Arc<ClientState>,
     /// When the timeout started that all calls of this handle share, by the pool's clock.
     started_at: Option<Duration>,
+    id_index: Option<Arc<IdIndex>>,
 }
 
 struct ClientState {
@@ -31,6 +41,7 @@ struct ClientState {
     bank_id: BankId,
     time_zone: Option<String>,
     limits: Limits,
+    replicas: Vec<DialOptions>,
     subscription_timer: Mutex<RenewalTimer>,
     query_limiter: QueryLimiter,
 }
@@ -50,6 +61,7 @@ impl Client {
         shared: Arc<SharedSession>,
         config: &BankConfig,
         limits: Limits,
+        replicas: Vec<DialOptions>,
     ) -> Self {
         let state = Arc::new(ClientState {
             pool,
@@ -58,12 +70,14 @@ impl Client {
             bank_id: config.bank_id,
             time_zone: config.time_zone.clone(),
             limits,
+            replicas,
             subscription_timer: Mutex::default(),
             query_limiter: QueryLimiter::default(),
         });
         Self {
             state,
             started_at: None,
+            id_index: None,
         }
     }
 
@@ -77,6 +91,44 @@ impl Client {
     pub fn connect_with_limits(config: &BankConfig, limits: Limits) -> Result<Self, ConfigError> {
         ClientPool::start_threads(Genesis::read_file(&config.genesis_file)?, 1)?
             .connect_bank(config, limits)
+    }
+
+    /// Returns a handle whose id index is in the first of `directories` that is writable.
+    ///
+    /// `is_archive_discarded`, which may block, tells whether the replicas declare that they keep no
+    /// archive. The index then skips the records that they lack; otherwise those are a gap.
+    pub fn with_id_index(
+        &self,
+        directories: Vec<PathBuf>,
+        is_archive_discarded: impl Fn() -> bool + Send + Sync + 'static,
+    ) -> Self {
+        let reader = Self {
+            started_at: None,
+            ..self.without_id_index()
+        };
+        Self {
+            id_index: Some(Arc::new(IdIndex::new(
+                reader,
+                directories,
+                is_archive_discarded,
+            ))),
+            ..self.clone()
+        }
+    }
+
+    /// Returns a handle that sends operations as they are. The ledger then **executes an expired id
+    /// again** if its `created_at` is later than the first time.
+    pub fn without_id_index(&self) -> Self {
+        Self {
+            state: self.state.clone(),
+            started_at: self.started_at,
+            id_index: None,
+        }
+    }
+
+    /// Returns the id index, unless this handle is from [`Self::without_id_index`].
+    pub fn get_id_index(&self) -> Option<&IdIndex> {
+        self.id_index.as_deref()
     }
 
     /// Returns a handle whose calls all end within one [`Limits::timeout`] from now, or by the end of
@@ -113,10 +165,9 @@ impl Client {
     }
 
     /// Queues `operations`, which execute consecutively and in order within one request, and
-    /// returns without blocking. This is the cheapest call: one allocation per submission. Unlike
-    /// [`Self::execute_batch`], it does not check a UUIDv7 that has a later `created_at`.
+    /// returns without waiting for the network. This is the cheapest call.
     ///
-    /// `callback` runs exactly once, with one result per operation: on the network thread, where it
+    /// `callback` runs exactly once, with one result per operation: on a thread of the SDK, where it
     /// must not block, or before this returns if the submission is refused.
     ///
     /// ```no_run
@@ -142,6 +193,13 @@ impl Client {
         deadline: Option<Timestamp>,
         callback: impl FnOnce(&[CallResult]) + Send + 'static,
     ) {
+        record_backdated_ids(operations);
+        if let Some(index) = &self.id_index
+            && self.needs_id_index(operations)
+        {
+            let client = self.without_id_index().with_shared_timeout();
+            return index.submit_operations(client, operations, deadline, Box::new(callback));
+        }
         let ClientState {
             pool,
             client_index,
@@ -188,6 +246,10 @@ impl Client {
         &self.state.query_limiter
     }
 
+    pub(crate) fn get_min_retention(&self) -> Duration {
+        Duration::from_micros(self.get_genesis().parameters.min_retention_us)
+    }
+
     /// Returns the highest sequence of any outcome so far.
     pub(crate) fn get_max_sequence(&self) -> u64 {
         self.state.shared.max_sequence.load(Ordering::Relaxed)
@@ -216,6 +278,11 @@ impl Client {
     /// Returns the replica set of the cluster, which verifies receipts.
     pub fn get_committee(&self) -> &Committee {
         self.state.pool.get_committee()
+    }
+
+    /// Returns whether 2f+1 replicas state that they keep no archive. It blocks while it asks them.
+    pub fn is_archive_discarded(&self) -> bool {
+        crate::archive_policy::is_archive_discarded(&self.state.replicas)
     }
 
     /// Returns how many replicas are connected now.

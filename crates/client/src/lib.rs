@@ -25,18 +25,23 @@
 //! # }
 //! ```
 //!
+//! An id that has left the ledger's state is `too_old` under any `created_at` for seven days, because
+//! the client keeps an [index of the bank's ids](id_index) on disk.
+//!
 //! [`Client::open_statement`], [`Client::open_feed`] and [`Client::get_receipt`] read the history.
 //! [`ClientPool`] shares network threads among many banks. [`Session`] is the same logic without
 //! I/O, for simulation or another runtime.
 
+mod archive_policy;
+mod background;
 mod batch;
 mod client;
 mod config;
 mod error;
+pub mod id_index;
 mod network_thread;
 mod pool;
 mod query;
-mod redated_ids;
 pub mod session;
 mod timeout;
 mod write_id;

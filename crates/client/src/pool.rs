@@ -14,6 +14,7 @@ use heronfield_transport::{
 };
 use parking_lot::Mutex;
 
+use crate::id_index::list_default_directories;
 use crate::network_thread::{Command, NetworkThread, SharedSession};
 use crate::query::QueryTable;
 use crate::session::ClusterParameters;
@@ -109,16 +110,13 @@ impl ClientPool {
                     self.get_committee().clone(),
                     config.spare_feed_replica_count,
                 )),
-                replicas,
+                replicas: replicas.clone(),
             },
         );
-        Ok(Client::new(
-            self.clone(),
-            client_index,
-            shared,
-            config,
-            limits,
-        ))
+        let client = Client::new(self.clone(), client_index, shared, config, limits, replicas);
+        let (directories, policy_client) =
+            (list_default_directories(&config.key_file), client.clone());
+        Ok(client.with_id_index(directories, move || policy_client.is_archive_discarded()))
     }
 
     fn build_dial_options(

@@ -13,9 +13,11 @@ use serde::Serialize;
 use self::batch::PendingBatch;
 use crate::id_index::IndexedClient;
 
+const THROTTLED: ClientError =
+    ClientError::OutcomeUnknown(OutcomeUnknown::Indeterminate(ResultCode::Throttled));
 const THROTTLE_DELAY: Duration = Duration::from_millis(50);
 /// How long `throttled` may prevent all progress before it is reported.
-pub(crate) const THROTTLE_TIMEOUT: Duration = Duration::from_secs(30);
+const THROTTLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Enough to fill the SDK's window.
 const MAX_IN_FLIGHT_COUNT: usize = 8;
 /// How often in a row the retention may overtake the id index before `index_behind` is reported.
@@ -96,11 +98,20 @@ pub async fn execute_in_order(
         client,
         None,
         operations,
-        THROTTLE_TIMEOUT,
+        TimeoutScope::Request,
         None,
         report_progress,
     )
     .await
+}
+
+/// What the client's timeout limits.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum TimeoutScope {
+    /// Each request. Throttled operations are sent again for [`THROTTLE_TIMEOUT`].
+    Request,
+    /// All requests since the start, or since the last wait for the id index.
+    Call,
 }
 
 /// Implements [`execute_in_order`]. If `index` cannot be updated, the remaining known ids are still
@@ -109,7 +120,7 @@ pub(crate) async fn run_operations(
     client: &Client,
     index: Option<&IndexedClient>,
     operations: &[Operation<'_>],
-    throttle_timeout: Duration,
+    timeout_scope: TimeoutScope,
     deadline: Option<Timestamp>,
     report_progress: impl Fn(usize),
 ) -> Vec<CallResult> {
@@ -125,6 +136,13 @@ pub(crate) async fn run_operations(
             _ => vec![Err(NotSent::UnsupportedOperation { index }.into()); operations.len()],
         };
     }
+    // With `index`, each request has its own requirements.
+    let sender = index.map_or_else(|| client.clone(), |_| client.without_id_index());
+    let start_timeout = || match timeout_scope {
+        TimeoutScope::Request => sender.clone(),
+        TimeoutScope::Call => sender.with_shared_timeout(),
+    };
+    let (mut client, mut is_throttled) = (start_timeout(), false);
     let mut answers = Vec::with_capacity(operations.len());
     let (mut progressed_at, mut window) = (Instant::now(), MAX_IN_FLIGHT_COUNT);
     let (mut can_use_new_ids, mut update_count) = (true, 0);
@@ -144,7 +162,7 @@ pub(crate) async fn run_operations(
             let required_id = in_flight.back().and_then(|batch| batch.marker_id);
             let unsent = &operations[sent_count..];
             let batch = PendingBatch::submit_prefix(
-                client,
+                &client,
                 index,
                 unsent,
                 required_id,
@@ -157,7 +175,7 @@ pub(crate) async fn run_operations(
         }
         let batch = in_flight.pop_front().expect("an operation is unanswered");
         let end_index = batch.get_end_index();
-        let (mut batch_answers, has_overtaken) = batch.receive_answers(client).await;
+        let (mut batch_answers, has_overtaken) = batch.receive_answers(&client).await;
         let is_interruption = |(offset, answer): (usize, &CallResult)| match get_result_code(answer)
         {
             None => *answer != Err(OutcomeUnknown::ReorderedRead.into()),
@@ -185,15 +203,23 @@ pub(crate) async fn run_operations(
         in_flight.clear();
         window = 1;
         let result = get_result_code(interruption);
+        let is_time_over = match timeout_scope {
+            TimeoutScope::Request => progressed_at.elapsed() >= THROTTLE_TIMEOUT,
+            TimeoutScope::Call => client.get_remaining_time() <= THROTTLE_DELAY,
+        };
         if let (Some(ResultCode::IndexBehind), Some(index)) = (result, index) {
             update_count += 1;
             can_use_new_ids =
                 update_count <= MAX_INDEX_UPDATE_COUNT && index.advance_index(end_index).await;
-            progressed_at = Instant::now();
-        } else if result.is_none() || progressed_at.elapsed() >= throttle_timeout {
+            (progressed_at, client, is_throttled) = (Instant::now(), start_timeout(), false);
+        } else if result.is_none() && is_throttled && timeout_scope == TimeoutScope::Call {
+            // The last retry had only the rest of the timeout.
+            abandoned.fill_answers(operations, &mut answers, &Err(THROTTLED));
+        } else if result.is_none() || is_time_over {
             abandoned.fill_answers(operations, &mut answers, interruption);
         } else if !has_overtaken {
             // The rows of a file that is submitted again exceed the bank's budget of history reads.
+            is_throttled = true;
             tokio::time::sleep(THROTTLE_DELAY).await;
         }
     }
@@ -249,8 +275,7 @@ impl AbandonedRequests {
         interruption: &CallResult,
     ) {
         // A requirement that stays `not_found` throttles its dependents.
-        let throttled = OutcomeUnknown::Indeterminate(ResultCode::Throttled).into();
-        let error = interruption.clone().err().unwrap_or(throttled);
+        let error = interruption.clone().err().unwrap_or(THROTTLED);
         let remaining =
             (answers.len()..operations.len()).map(|index| match self.outcomes.remove(&index) {
                 Some(outcome) => Ok(outcome),

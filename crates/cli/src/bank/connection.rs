@@ -1,19 +1,17 @@
 //! A blocking client for commands that make a few calls.
 
-use std::env;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
 use clap::Args;
+use heronfield_client::id_index::list_default_directories;
 use heronfield_client::{BankConfig, Client, ClientError, Limits};
 use heronfield_console::parsers::parse_seconds;
 use heronfield_console::progress::start_spinner;
 use heronfield_console::system::run_async;
 use heronfield_interchange::id_index::IndexedClient;
 use heronfield_protocol::{AccountId, AccountState, Detail, Operation, Outcome, ResultCode};
-
-use crate::status::ClusterMonitor;
 
 /// How a command reaches the ledger.
 #[derive(Debug, Args)]
@@ -37,42 +35,18 @@ impl ConnectionOptions {
             ..Limits::default()
         };
         let client = Client::connect_with_limits(&BankConfig::load_file(&self.config)?, limits)?;
-        let config_path = self.config.clone();
-        let is_archive_discarded = move || is_archive_discarded(&config_path).unwrap_or(false);
+        let policy_client = client.clone();
+        let is_archive_discarded = move || policy_client.is_archive_discarded();
+        let directories = match &self.index_directory {
+            Some(directory) => vec![directory.clone()],
+            None => list_default_directories(&self.config),
+        };
+        let indexed_client = IndexedClient::new(client, directories, is_archive_discarded);
         Ok(BankConnection {
-            indexed_client: IndexedClient::new(
-                client.clone(),
-                self.list_index_directories(),
-                is_archive_discarded,
-            ),
-            client,
+            client: indexed_client.get_client().clone(),
+            indexed_client,
         })
     }
-
-    /// Returns the candidates in order of preference, since the configuration may be read-only.
-    fn list_index_directories(&self) -> Vec<PathBuf> {
-        if let Some(directory) = &self.index_directory {
-            return vec![directory.clone()];
-        }
-        let cache_directory = (env::var_os("XDG_CACHE_HOME").map(PathBuf::from))
-            .or_else(|| Some(env::home_dir()?.join(".cache")));
-        let user_id = rustix::process::geteuid().as_raw();
-        let mut directories = vec![self.config.with_file_name("id-index")];
-        directories.extend(cache_directory.map(|directory| directory.join("heronfield/id-index")));
-        directories.push(env::temp_dir().join(format!("heronfield-id-index-{user_id}")));
-        directories
-    }
-}
-
-/// Returns whether 2f+1 replicas state that they keep no archive.
-fn is_archive_discarded(config_path: &Path) -> Result<bool> {
-    let replicas = ClusterMonitor::open_config(config_path)?
-        .fetch_report()?
-        .replicas;
-    let discarding_replicas = replicas
-        .iter()
-        .filter(|replica| replica.is_archive_discarded);
-    Ok(3 * discarding_replicas.count() > 2 * replicas.len())
 }
 
 /// One bank's connections to every replica.

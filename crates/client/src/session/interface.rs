@@ -10,10 +10,8 @@ use heronfield_protocol::{BankMessage, Committee, Genesis, Outcome, ReplicaIndex
 #[cfg(doc)]
 use super::Session;
 use super::discard_reordered_reads;
+use crate::timeout::MAX_TIMEOUT;
 use crate::{CallResult, ClientError, OutcomeUnknown};
-
-/// About 32 years, which every clock can add without overflow.
-const MAX_TIMEOUT: Duration = Duration::from_secs(1_000_000_000);
 
 /// The limits that a caller may choose.
 #[derive(Clone, Copy, Debug)]

@@ -3,6 +3,7 @@
 
 use std::pin::Pin;
 
+use heronfield_client::id_index::{IndexEntry, IndexSearch};
 use heronfield_client::{CallResult, Client, ClientError, WriteId};
 use heronfield_protocol::operation::PayloadEncoder;
 use heronfield_protocol::request::{
@@ -11,7 +12,7 @@ use heronfield_protocol::request::{
 use heronfield_protocol::{Command, Compact, Operation, OperationId, ResultCode, Timestamp};
 
 use super::get_result_code;
-use crate::id_index::{IndexEntry, IndexSearch, IndexedClient};
+use crate::id_index::IndexedClient;
 
 /// Above the encoded size of a `RequireIndex`.
 const INDEX_REQUIREMENT_BYTES: usize = 16;
@@ -80,7 +81,9 @@ impl<'a> PendingBatch<'a> {
         }
         let mut search = None;
         if let Some(index) = index {
-            let entries = &mut search.insert(index.search_index(operations).await).entries;
+            let entries = &mut search
+                .insert(index.get_index().search_index(operations).await)
+                .entries;
             if entries.iter().any(Option::is_some) {
                 entries.truncate(measure_prefix(operations, |index| {
                     index == 0 || !is_same_run(&entries[index - 1], &entries[index])
@@ -165,7 +168,10 @@ impl<'a> PendingBatch<'a> {
             && (search.entries.iter().zip(&answers))
                 .any(|(entry, answer)| entry.is_some() && is_expired(answer))
         {
-            let entries = index.find_current_entries(self.operations).await;
+            let entries = index
+                .get_index()
+                .find_current_entries(self.operations)
+                .await;
             answer_expired_ids(client, self.operations, &entries, &mut answers).await;
         }
         (answers, has_overtaken)

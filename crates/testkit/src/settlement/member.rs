@@ -68,7 +68,8 @@ impl Member {
             ..Limits::default()
         };
         Ok(Self {
-            client: Client::connect_with_limits(config, limits)?,
+            // The model checks the ledger's answers to exactly these operations.
+            client: Client::connect_with_limits(config, limits)?.without_id_index(),
             public_key: SigningKey::read_file(&config.key_file)?.get_public_key(),
         })
     }

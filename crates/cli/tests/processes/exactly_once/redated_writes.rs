@@ -1,17 +1,20 @@
-//! Expired ids under a later `created_at`, through the SDK's `Client`, which has no id index.
+//! Expired ids under a later `created_at`, through the SDK's `Client`.
 
 use std::time::Duration;
 
-use heronfield_client::{CallResult, WriteId};
+use heronfield_client::{CallResult, Client, WriteId};
 use heronfield_console::system::run_async;
 use heronfield_interchange::execution::{get_first_created_at, get_result_code};
 use heronfield_interchange::id_index::IndexedClient;
+use heronfield_protocol::request::MAX_REQUEST_OPERATIONS;
 use heronfield_protocol::{
     AccountId, Amount, Command, Operation, OperationId, Reference, ResultCode, Timestamp, Transfer,
 };
 use pollster::block_on;
 
 use super::expired_ids::{expire_records, start_cluster};
+use crate::sdk_calls::submit_operations;
+use crate::support::{TIMEOUT, TestCluster};
 
 pub fn build_transfer(id: OperationId, created_at: Timestamp, amount: i64) -> Operation<'static> {
     WriteId { id, created_at }.build_write(Command::Transfer(Transfer {
@@ -68,7 +71,9 @@ fn pay_no_write_that_the_index_has_answered() {
             )
         })
     };
-    let send_plain = |writes: &[Operation]| list_results(&block_on(client.execute_batch(writes)));
+    let plain_client = client.without_id_index();
+    let send_plain =
+        |writes: &[Operation]| list_results(&block_on(plain_client.execute_batch(writes)));
     let send_with_new_index = |writes: &[Operation]| {
         let directory = tempfile::tempdir().unwrap();
         let indexed_client =
@@ -106,4 +111,95 @@ fn pay_no_write_that_the_index_has_answered() {
     let audit = format!("audit --config replica-0/replica.toml --find {id}");
     let report = cluster.run_command(&audit).expect_success();
     assert_eq!(report["matches"].as_array().unwrap().len(), 1, "{report}");
+}
+
+#[test]
+fn pay_no_expired_id_of_any_kind_under_any_date() {
+    let cluster = start_cluster("keep");
+    // A UUIDv7 is never dated before the genesis file here.
+    std::thread::sleep(Duration::from_millis(20));
+    let generated = [(); 2].map(|()| WriteId::generate_unique());
+    let first_created_at = generated[0]
+        .created_at
+        .saturating_sub(Duration::from_millis(10));
+    let foreign_ids = [uuid::Uuid::now_v7().into(), OperationId::from_u128(1)];
+    let ids = [generated.map(|identity| identity.id), foreign_ids].concat();
+    let build_writes =
+        |created_at| Vec::from_iter(ids.iter().map(|&id| build_transfer(id, created_at, 1)));
+    let client = cluster.connect_bank(1);
+    let results = block_on(client.execute_batch(&build_writes(first_created_at)));
+    assert_eq!(list_results(&results), [ResultCode::Ok; 4]);
+    expire_records(&cluster);
+
+    let mut repeats = build_writes(Timestamp::read_clock());
+    let identities = (ids.iter()).filter_map(|&id| WriteId::from_parts(id, None).ok());
+    for identity in identities {
+        let write = build_transfer(identity.id, identity.created_at, 1);
+        repeats.splice(..0, [identity.build_lookup(), write]);
+    }
+    for client in [client, cluster.connect_bank(1)] {
+        for repeat in &repeats {
+            let result = block_on(client.execute_operation(repeat.clone()));
+            assert_eq!(list_results(&[result]), [ResultCode::TooOld], "{repeat:?}");
+        }
+    }
+    // The second submission leaves no room in its request for a requirement.
+    for (number, operation_count) in [(2, repeats.len() + 1), (3, MAX_REQUEST_OPERATIONS)] {
+        let mut operations = repeats.clone();
+        let new_id = OperationId::from_u128(number);
+        operations.push(build_transfer(new_id, Timestamp::read_clock(), 100));
+        operations.resize(operation_count, Operation::GetAccount(AccountId(1)));
+        let mut expected = vec![ResultCode::TooOld; repeats.len()];
+        expected.resize(operation_count, ResultCode::Ok);
+        let results = submit_operations(&cluster.connect_bank(1), &operations).recv();
+        assert_eq!(list_results(&results.unwrap()), expected);
+    }
+    assert_eq!(cluster.read_balance(2), "1000000002.04");
+}
+
+#[test]
+fn record_the_later_date_of_an_indexed_id_that_is_still_retained() {
+    let cluster = start_cluster("keep");
+    let client = cluster.connect_bank(1);
+    let execute_transfer = |client: &Client, number, created_at| {
+        let write = build_transfer(OperationId::from_u128(number), created_at, 1);
+        block_on(client.execute_operation(write))
+    };
+    expire_records(&cluster);
+    let first_created_at = Timestamp::read_clock();
+    let first = execute_transfer(&client, 1, first_created_at).unwrap();
+    let index = client.get_id_index().unwrap();
+    assert!(block_on(index.advance_index(u64::MAX, TIMEOUT)));
+    let later_created_at = Timestamp::read_clock();
+    let repeat = execute_transfer(&client, 1, later_created_at);
+    assert_eq!(get_first_created_at(&repeat), Some(first_created_at));
+    assert_eq!(repeat.unwrap().sequence, first.sequence);
+    expire_records(&cluster);
+    let unindexed = execute_transfer(&client.without_id_index(), 1, later_created_at);
+    assert_eq!(list_results(&[unindexed]), [ResultCode::TooOld]);
+    assert_eq!(cluster.read_balance(2), "1000000000.01");
+}
+
+#[test]
+fn pay_new_ids_and_no_indexed_one_on_a_network_without_archive() {
+    let mut cluster = start_cluster("discard");
+    let execute_transfer = |cluster: &TestCluster, number| {
+        let write = build_transfer(OperationId::from_u128(number), Timestamp::read_clock(), 1);
+        let client = cluster.connect_bank(1);
+        let result = block_on(client.execute_operation(write));
+        block_on(client.get_id_index().unwrap().save_recent_writes());
+        get_result_code(&result).unwrap()
+    };
+    for (number, expected) in [
+        (1, ResultCode::Ok),
+        (1, ResultCode::TooOld),
+        (2, ResultCode::Ok),
+    ] {
+        expire_records(&cluster);
+        // A running replica may still read a discarded segment from memory.
+        (0..7).for_each(|index| cluster.stop_replica(index));
+        cluster.restart_replicas(0..7);
+        assert_eq!(execute_transfer(&cluster, number), expected);
+    }
+    assert_eq!(cluster.read_balance(2), "1000000000.02");
 }

@@ -15,7 +15,7 @@ use tempfile::NamedTempFile;
 use super::IndexError;
 use super::tables::{self, Coverage, Update};
 
-const READER_COUNT: usize = 4;
+pub(super) const READER_COUNT: usize = 4;
 /// How long an update waits for that of another process.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(30);
 /// A power loss may undo the last updates, which are then read from the history again.

@@ -5,6 +5,8 @@
 //! state covers the rest. That statement is true because every search is checked against one root
 //! (`hash_tree`), and the root against the ledger's history (`verifier`).
 
+mod directories;
+mod guard;
 mod hash_tree;
 mod rows;
 mod store;
@@ -18,18 +20,21 @@ mod version_1;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
-use heronfield_client::{CallResult, Client, QueryError};
+use futures_timer::Delay;
 use heronfield_protocol::{Operation, OperationId, Parameters, Timestamp};
 use rusqlite::ErrorCode;
 
-use self::store::Store;
-pub(crate) use self::tables::IndexEntry;
+pub use self::directories::list_default_directories;
+use self::store::{READER_COUNT, Store};
+pub use self::tables::IndexEntry;
 use self::updater::Updater;
 use self::verifier::Verifier;
-use crate::execution::{THROTTLE_TIMEOUT, run_blocking, run_operations};
+use crate::background::{run_blocking, run_in_background};
+use crate::timeout::run_with_timeout;
+use crate::{Client, QueryError};
 
 /// More ids than this are looked up outside the async worker threads.
 const MAX_INLINE_ID_COUNT: usize = 16;
@@ -86,29 +91,15 @@ impl IndexError {
 }
 
 /// What the index knows about the ids of some operations.
-pub(crate) struct IndexSearch {
+pub struct IndexSearch {
     /// The index has read the history up to this record index.
     pub end_index: u64,
     /// One per operation.
     pub entries: Vec<Option<IndexEntry>>,
 }
 
-/// A client whose writes and look-ups also find the ids that have left the ledger's state. Its calls
-/// need a Tokio runtime, and answer `index_behind` for a new id while the index cannot be updated.
-///
-/// ```no_run
-/// use std::sync::Arc;
-///
-/// use heronfield_interchange::id_index::IndexedClient;
-///
-/// # async fn run_example(client: heronfield_client::Client, write: heronfield_protocol::Operation<'_>) {
-/// let client = Arc::new(IndexedClient::new(client, vec!["id-index".into()], || false));
-/// let follower = client.clone();
-/// tokio::spawn(async move { follower.follow_history().await });
-/// println!("{:?}", client.execute_operation(write).await);
-/// # }
-/// ```
-pub struct IndexedClient {
+/// The id index of one bank. [`Client::get_id_index`] returns that of a client.
+pub struct IdIndex {
     client: Client,
     store: Arc<Store>,
     updater: tokio::sync::Mutex<UpdateState>,
@@ -116,7 +107,12 @@ pub struct IndexedClient {
     verification_lifetime: Duration,
     /// Until this is set, requests state an empty index, which suffices while no record has expired.
     has_expired_records: AtomicBool,
-    update_timeout: Duration,
+    /// One permit per connection that reads, so that waiting searches occupy no thread.
+    search_permits: tokio::sync::Semaphore,
+    /// When the last background update ended, or `None` while one runs.
+    followed_at: parking_lot::Mutex<Option<Instant>>,
+    /// The size of the submissions that wait for the index.
+    waiting_bytes: AtomicUsize,
 }
 
 struct UpdateState {
@@ -137,21 +133,18 @@ impl UpdateState {
     }
 }
 
-impl IndexedClient {
-    /// The index is created on first use, in the first of `directories` that is writable.
-    ///
-    /// `is_archive_discarded`, which may block, tells whether the replicas declare that they keep no
-    /// archive. The index then skips the records that they lack; otherwise those are a gap.
-    pub fn new(
+impl IdIndex {
+    /// See [`Client::with_id_index`]. `client` must have no index itself.
+    pub(crate) fn new(
         client: Client,
         directories: Vec<PathBuf>,
         is_archive_discarded: impl Fn() -> bool + Send + Sync + 'static,
     ) -> Self {
-        let cluster_id = client.get_genesis().compute_cluster_id();
+        let cluster_id = client.get_committee().get_cluster_id();
         let file_name = format!("{cluster_id}-bank-{}.v2.sqlite", client.get_bank_id());
         let store = Arc::new(Store::new(directories, file_name));
         let verifier = Arc::new(Verifier::new(client.clone(), store.clone()));
-        let retention = Duration::from_micros(client.get_genesis().parameters.min_retention_us);
+        let retention = client.get_min_retention();
         let updater = Updater::new(
             client.clone(),
             store.clone(),
@@ -169,81 +162,45 @@ impl IndexedClient {
             }),
             client,
             store,
-            update_timeout: Duration::MAX,
+            search_permits: tokio::sync::Semaphore::new(READER_COUNT),
+            followed_at: Some(Instant::now()).into(),
+            waiting_bytes: AtomicUsize::new(0),
         }
-    }
-
-    /// Limits how long a call waits for the index. By default it waits even for a rebuild.
-    pub fn with_update_timeout(self, update_timeout: Duration) -> Self {
-        Self {
-            update_timeout,
-            ..self
-        }
-    }
-
-    /// Returns the client for calls that need no index.
-    pub fn get_client(&self) -> &Client {
-        &self.client
-    }
-
-    /// Like [`Client::execute_operation`].
-    pub async fn execute_operation(&self, operation: Operation<'_>) -> CallResult {
-        let timeout = self.client.get_limits().timeout;
-        let mut answers = run_operations(
-            &self.client,
-            Some(self),
-            &[operation],
-            timeout,
-            None,
-            |_| {},
-        )
-        .await;
-        answers.remove(0)
-    }
-
-    /// Like [`execute_in_order`](crate::execution::execute_in_order).
-    pub async fn execute_in_order(
-        &self,
-        operations: &[Operation<'_>],
-        report_progress: impl Fn(usize),
-    ) -> Vec<CallResult> {
-        self.execute_with_deadline(operations, None, report_progress)
-            .await
-    }
-
-    /// Like [`Self::execute_in_order`], with the `deadline` of [`Client::submit_with_deadline`].
-    pub(crate) async fn execute_with_deadline(
-        &self,
-        operations: &[Operation<'_>],
-        deadline: Option<Timestamp>,
-        report_progress: impl Fn(usize),
-    ) -> Vec<CallResult> {
-        run_operations(
-            &self.client,
-            Some(self),
-            operations,
-            THROTTLE_TIMEOUT,
-            deadline,
-            report_progress,
-        )
-        .await
     }
 
     /// Keeps the index ahead of the retention, so that no call waits for it. Never returns.
-    ///
-    /// A record is read halfway through `min_retention_us`, before which it cannot expire.
     pub async fn follow_history(&self) {
-        let retention =
-            Duration::from_micros(self.client.get_genesis().parameters.min_retention_us);
         loop {
-            // Records expire by block time, which may be far ahead of the wall clock.
-            if let Ok(range) = self.client.find_range(None, None, None).await {
-                self.has_expired_records
-                    .fetch_or(range.start_index > 0, Ordering::Relaxed);
-                let to = range.timestamp.saturating_sub(retention / 2);
-                self.updater.lock().await.update_index(Some(to)).await;
-            }
-            tokio::time::sleep(MIN_UPDATE_INTERVAL.max(retention / UPDATES_PER_RETENTION)).await;
+            self.read_expiring_records().await;
+            Delay::new(self.get_update_interval()).await;
+        }
+    }
+
+    /// Starts one step of [`Self::follow_history`], unless one has run within `min_interval`.
+    fn start_background_update(self: &Arc<Self>, min_interval: Duration) {
+        let is_due = |time: &mut Instant| time.elapsed() >= min_interval;
+        if self.followed_at.lock().take_if(is_due).is_some() {
+            let index = self.clone();
+            run_in_background(async move {
+                index.read_expiring_records().await;
+                *index.followed_at.lock() = Some(Instant::now());
+            });
+        }
+    }
+
+    fn get_update_interval(&self) -> Duration {
+        MIN_UPDATE_INTERVAL.max(self.client.get_min_retention() / UPDATES_PER_RETENTION)
+    }
+
+    /// A record is read halfway through `min_retention_us`, before which it cannot expire.
+    async fn read_expiring_records(&self) {
+        let retention = self.client.get_min_retention();
+        // Records expire by block time, which may be far ahead of the wall clock.
+        if let Ok(range) = self.client.find_range(None, None, None).await {
+            self.has_expired_records
+                .fetch_or(range.start_index > 0, Ordering::Relaxed);
+            let to = range.timestamp.saturating_sub(retention / 2);
+            self.updater.lock().await.update_index(Some(to)).await;
         }
     }
 
@@ -260,7 +217,7 @@ impl IndexedClient {
     }
 
     /// Handles `index_behind` for a request that stated `end_index`. Returns whether to send it again.
-    pub(crate) async fn advance_index(&self, end_index: u64) -> bool {
+    pub async fn advance_index(&self, end_index: u64, timeout: Duration) -> bool {
         self.has_expired_records.store(true, Ordering::Relaxed);
         let has_advanced = || {
             self.is_index_in_use()
@@ -281,7 +238,7 @@ impl IndexedClient {
             }
         };
         has_advanced()
-            || tokio::time::timeout(self.update_timeout, update_index).await == Ok(true)
+            || run_with_timeout(timeout, update_index).await == Some(true)
             || has_advanced()
     }
 
@@ -303,7 +260,7 @@ impl IndexedClient {
 
     /// Returns the entries that may serve as answers to `operations`. Unlike those of
     /// [`Self::search_index`], none is of a write that a reset has just dropped.
-    pub(crate) async fn find_current_entries(
+    pub async fn find_current_entries(
         &self,
         operations: &[Operation<'_>],
     ) -> Vec<Option<IndexEntry>> {
@@ -314,7 +271,7 @@ impl IndexedClient {
     }
 
     /// Looks up the id of each write and look-up among `operations`.
-    pub(crate) async fn search_index(&self, operations: &[Operation<'_>]) -> IndexSearch {
+    pub async fn search_index(&self, operations: &[Operation<'_>]) -> IndexSearch {
         if self.is_index_in_use() {
             let (store, ids) = (
                 self.store.clone(),
@@ -322,7 +279,10 @@ impl IndexedClient {
             );
             let result = match ids.len() {
                 ..=MAX_INLINE_ID_COUNT => search_store(&store, &ids),
-                _ => run_blocking(move || search_store(&store, &ids)).await,
+                _ => {
+                    let _permit = self.search_permits.acquire().await;
+                    run_blocking(move || search_store(&store, &ids)).await
+                }
             };
             match result {
                 Ok(search) if self.is_index_in_use() => return search,

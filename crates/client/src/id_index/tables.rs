@@ -15,7 +15,7 @@ const MAX_EXTRA_DELETION_COUNT: usize = 100_000;
 
 /// The first write with an id, kept encoded.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) struct IndexEntry {
+pub struct IndexEntry {
     /// The index of the write's record, or of a later record that repeats it.
     pub(super) record_index: u64,
     encoded_write: Vec<u8>,
@@ -42,7 +42,8 @@ impl IndexEntry {
         [hash_id(self.decode_write().write.id), self.record_index]
     }
 
-    pub(crate) fn decode_write(&self) -> RecordedWrite<'_> {
+    /// Returns the write with its outcome.
+    pub fn decode_write(&self) -> RecordedWrite<'_> {
         RecordedWrite::decode_exact(&self.encoded_write).expect("the encoding was validated")
     }
 }

@@ -4,13 +4,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use heronfield_client::{Client, QueryError};
 use heronfield_protocol::{ResultCode, Timestamp};
 
 use super::IndexError;
 use super::store::Store;
 use super::tables::{Anchor, Coverage};
-use crate::execution::run_blocking;
+use crate::background::run_blocking;
+use crate::{Client, QueryError};
 
 /// Returns whether `error` says that too few replicas have the archived records.
 pub(super) fn is_history_lacking(error: &QueryError) -> bool {

@@ -5,7 +5,6 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use heronfield_client::{Client, PageReader, QueryError};
 use heronfield_protocol::{Command, HistoryRange, Page, Timestamp};
 
 use super::IndexError;
@@ -13,7 +12,8 @@ use super::store::Store;
 use super::tables::{Anchor, IndexEntry, Update};
 use super::verifier::{Verification, Verifier, is_history_lacking};
 use super::version_1::Version1Index;
-use crate::execution::run_blocking;
+use crate::background::run_blocking;
+use crate::{Client, PageReader, QueryError};
 
 /// The index holds every write of this much block time, or else answers for no new id.
 const REQUIRED_PERIOD: Duration = Duration::from_secs(7 * 24 * 3600);

@@ -1,0 +1,247 @@
+//! Keeps a submission from executing an expired id again.
+//!
+//! The ledger refuses an expired id under its first `created_at`. So each id that the index knows is
+//! sent under that date, and a `RequireIndex` makes the ledger check that the index lacks no expired id.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use heronfield_protocol::operation::{decode_operations, encode_operations};
+use heronfield_protocol::request::{
+    MAX_REQUEST_BYTES, MAX_REQUEST_OPERATIONS, REQUEST_OVERHEAD_BYTES,
+};
+use heronfield_protocol::{Command, Operation, ResultCode, Timestamp};
+
+use super::{IdIndex, IndexEntry, IndexSearch};
+use crate::background::run_in_background;
+use crate::network_thread::Callback;
+use crate::session::REQUEST_LIFETIME;
+use crate::{CallResult, Client, ClientError, NotSent, OutcomeUnknown, WriteId};
+
+const INDEX_BEHIND: CallResult = build_refusal(ResultCode::IndexBehind);
+
+const fn build_refusal(result: ResultCode) -> CallResult {
+    Err(ClientError::OutcomeUnknown(OutcomeUnknown::Indeterminate(
+        result,
+    )))
+}
+
+impl Client {
+    /// Returns a time within which no new record expires. On a test network with less retention, it is
+    /// the lifetime of a request.
+    fn get_retained_period(&self) -> Duration {
+        REQUEST_LIFETIME.max(self.get_min_retention() / 2)
+    }
+
+    /// Returns whether the answer to one of `operations` may depend on an expired record.
+    pub(crate) fn needs_id_index(&self, operations: &[Operation<'_>]) -> bool {
+        let min_id_time = Timestamp::read_clock().saturating_sub(self.get_retained_period());
+        let may_have_expired = |id, created_at| {
+            created_at < min_id_time || !WriteId { id, created_at }.is_generated_unchanged()
+        };
+        operations.iter().any(|operation| match operation {
+            Operation::Write(write) => match write.command {
+                // The first two have no effect, and the operators have signed the date of a proposal.
+                Command::Marker | Command::Tombstone | Command::Govern(_) => false,
+                _ => may_have_expired(write.id, write.created_at),
+            },
+            Operation::GetTransfer { id, created_at } => may_have_expired(*id, *created_at),
+            _ => false,
+        })
+    }
+}
+
+impl IdIndex {
+    /// Implements [`Client::submit_with_deadline`]. `client` has a shared timeout and no index.
+    pub(crate) fn submit_operations(
+        self: &Arc<Self>,
+        client: Client,
+        operations: &[Operation<'_>],
+        deadline: Option<Timestamp>,
+        callback: Callback,
+    ) {
+        let (payload, operation_count) = (encode_operations(operations), operations.len());
+        if operation_count > MAX_REQUEST_OPERATIONS
+            || REQUEST_OVERHEAD_BYTES + payload.len() > MAX_REQUEST_BYTES
+            || decode_operations(&payload, operation_count, &mut Vec::new()).is_err()
+        {
+            // The queue or the ledger refuses all of these operations, with the reason.
+            return client.submit_with_deadline(operations, deadline, callback);
+        }
+        let max_queued_bytes = client.get_limits().max_queued_bytes;
+        if self.waiting_bytes.load(Ordering::Relaxed) >= max_queued_bytes {
+            let refusal = Err(NotSent::QueueFull { max_queued_bytes }.into());
+            return callback(&vec![refusal; operation_count]);
+        }
+        self.start_background_update(self.get_update_interval());
+        let index = self.clone();
+        run_in_background(async move {
+            let mut operations = Vec::new();
+            decode_operations(&payload, operation_count, &mut operations)
+                .expect("it decoded above");
+            let submission = GuardedSubmission {
+                index,
+                client,
+                operations,
+                byte_count: payload.len(),
+                deadline,
+            };
+            callback(&submission.execute_operations().await);
+        });
+    }
+}
+
+struct GuardedSubmission<'a> {
+    index: Arc<IdIndex>,
+    client: Client,
+    operations: Vec<Operation<'a>>,
+    byte_count: usize,
+    deadline: Option<Timestamp>,
+}
+
+impl<'a> GuardedSubmission<'a> {
+    /// If the requirement fails, no operation has had an effect, so sending all again keeps their order.
+    async fn execute_operations(&self) -> Vec<CallResult> {
+        let mut is_resent = false;
+        loop {
+            let search = self.search_index().await;
+            let mut request = vec![Operation::RequireIndex {
+                end_index: search.end_index,
+                dependent_count: self.operations.len() as u32,
+            }];
+            request.extend(self.restore_dates(&search));
+            let mut results = self
+                .client
+                .execute_submission(&request, self.deadline)
+                .await;
+            match results.remove(0) {
+                Err(ClientError::NotSent(NotSent::Size { .. })) => {
+                    return self.execute_without_requirement().await;
+                }
+                Err(error @ ClientError::NotSent(_)) if is_resent => {
+                    return vec![Err(error.mark_as_sent()); results.len()];
+                }
+                INDEX_BEHIND
+                    if results.contains(&INDEX_BEHIND)
+                        && self.advance_index(search.end_index).await =>
+                {
+                    is_resent = true;
+                }
+                _ => return self.record_later_dates(&request[1..], results).await,
+            }
+        }
+    }
+
+    /// For operations that fill a request: the index reads up to the present instead, and the request
+    /// expires before any later record can.
+    async fn execute_without_requirement(&self) -> Vec<CallResult> {
+        let latest_time = Timestamp::read_clock().saturating_add(self.client.get_retained_period());
+        let deadline = self
+            .deadline
+            .map_or(latest_time, |time| time.min(latest_time));
+        let range = (self.count_as_waiting(self.client.find_range(None, None, None))).await;
+        let Ok(range) = range else {
+            let error = OutcomeUnknown::Timeout {
+                timeout: self.client.get_limits().timeout,
+                connected_count: self.client.get_connected_count(),
+                last_refusal: None,
+            };
+            return vec![Err(error.into()); self.operations.len()];
+        };
+        loop {
+            let search = self.search_index().await;
+            if search.end_index >= range.record_count {
+                let request = self.restore_dates(&search);
+                let results = self
+                    .client
+                    .execute_submission(&request, Some(deadline))
+                    .await;
+                return self.record_later_dates(&request, results).await;
+            }
+            if !self.advance_index(range.record_count - 1).await {
+                return vec![INDEX_BEHIND; self.operations.len()];
+            }
+        }
+    }
+
+    async fn search_index(&self) -> IndexSearch {
+        (self.count_as_waiting(self.index.search_index(&self.operations))).await
+    }
+
+    /// Returns whether to try again with an index that reaches beyond `end_index`.
+    async fn advance_index(&self, end_index: u64) -> bool {
+        let update = (self.index).advance_index(end_index, self.client.get_remaining_time());
+        let has_advanced = self.count_as_waiting(update).await;
+        let has_time = !self.client.get_remaining_time().is_zero();
+        if !has_time {
+            // A rebuild may take longer than any call.
+            self.index.start_background_update(Duration::ZERO);
+        }
+        has_advanced && has_time
+    }
+
+    /// Counts the operations towards the limit of the queue while `step` runs.
+    async fn count_as_waiting<T>(&self, step: impl Future<Output = T>) -> T {
+        (self.index.waiting_bytes).fetch_add(self.byte_count, Ordering::Relaxed);
+        let output = step.await;
+        (self.index.waiting_bytes).fetch_sub(self.byte_count, Ordering::Relaxed);
+        output
+    }
+
+    /// Returns the operations, none of them dated after the first use of its id.
+    fn restore_dates(&self, search: &IndexSearch) -> Vec<Operation<'a>> {
+        let restore_date = |(mut operation, entry): (Operation<'a>, &Option<IndexEntry>)| {
+            let created_at = match &mut operation {
+                Operation::Write(write)
+                    if !matches!(write.command, Command::Tombstone | Command::Govern(_)) =>
+                {
+                    &mut write.created_at
+                }
+                Operation::GetTransfer { created_at, .. } => created_at,
+                _ => return operation,
+            };
+            if let Some(entry) = entry {
+                *created_at = entry.decode_write().get_created_at().min(*created_at);
+            }
+            operation
+        };
+        Vec::from_iter((self.operations.iter().cloned().zip(&search.entries)).map(restore_date))
+    }
+
+    /// A write of `request` that has an outcome under a restored date is still retained. The outcome is
+    /// final for the caller's date only once the ledger has recorded that date too.
+    async fn record_later_dates(
+        &self,
+        request: &[Operation<'_>],
+        mut results: Vec<CallResult>,
+    ) -> Vec<CallResult> {
+        let mut repeats = Vec::new();
+        for ((operation, sent), result) in self.operations.iter().zip(request).zip(&mut results) {
+            if let Operation::Write(write) = operation
+                && result.is_ok()
+                && operation != sent
+            {
+                // The record may expire first, and then the write must not execute.
+                let requirement = Operation::RequireWrite {
+                    id: write.id,
+                    dependent_count: 1,
+                };
+                let answers = (self.client)
+                    .execute_submission(&[requirement, operation.clone()], self.deadline);
+                repeats.push(async move {
+                    let mut answers = answers.await;
+                    *result = match &answers[0] {
+                        Ok(outcome) if outcome.result == ResultCode::NotFound => {
+                            build_refusal(ResultCode::TooOld)
+                        }
+                        _ => answers.remove(1).map_err(ClientError::mark_as_sent),
+                    };
+                });
+            }
+        }
+        join_all(repeats).await;
+        results
+    }
+}

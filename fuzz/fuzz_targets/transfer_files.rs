@@ -4,12 +4,12 @@
 
 use heronfield_interchange::iso20022::{BusinessTimeZone, read_document};
 use heronfield_interchange::table::TableOptions;
-use heronfield_interchange::transfer_file::read_rows;
+use heronfield_interchange::transfer_file::TransferFile;
 
 const HEADER: &[u8] = b"id,created_at,debit_account,credit_account,amount,currency,reference\n";
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     let _ = read_document(bytes, &BusinessTimeZone::UTC);
-    let _ = read_rows(bytes, TableOptions::default());
-    let _ = read_rows(&[HEADER, bytes].concat()[..], TableOptions::default());
+    let _ = TransferFile::read_file(bytes, TableOptions::default());
+    let _ = TransferFile::read_file(&[HEADER, bytes].concat()[..], TableOptions::default());
 });

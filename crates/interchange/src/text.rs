@@ -6,6 +6,7 @@ use std::io::Read;
 
 pub use encoding_rs::Encoding;
 use encoding_rs_io::{DecodeReaderBytes, DecodeReaderBytesBuilder};
+use icu_normalizer::ComposingNormalizerBorrowed;
 use icu_properties::props::{
     BinaryProperty, DefaultIgnorableCodePoint, EnumeratedProperty, GeneralCategory,
     GeneralCategoryGroup,
@@ -48,11 +49,127 @@ impl fmt::Display for Quoted<'_> {
     }
 }
 
-/// Prefixes an apostrophe to text that a spreadsheet would evaluate as a formula.
+/// Prefixes an apostrophe to each part of `text` that a spreadsheet would evaluate as a formula.
+///
+/// A spreadsheet that splits at another separator than the file's ignores the quotes around a value, so
+/// a cell may start after any separator or line break in `text`.
 pub fn escape_formula(text: &str) -> Cow<'_, str> {
     const FORMULA_PREFIXES: [char; 8] = ['=', '+', '-', '@', '＝', '＋', '－', '＠'];
-    match text.trim_start().starts_with(FORMULA_PREFIXES) || text.starts_with(['\t', '\r', '\n']) {
-        true => Cow::Owned(format!("'{text}")),
-        false => Cow::Borrowed(text),
+    const CELL_SEPARATORS: [char; 6] = [',', ';', '\t', '|', '\r', '\n'];
+    if !text.contains(FORMULA_PREFIXES) && !text.starts_with(['\t', '\r', '\n']) {
+        return Cow::Borrowed(text);
+    }
+    let is_padding = |character: char| character.is_whitespace() || character == '"';
+    let mut escaped = String::new();
+    for (index, cell) in text.split_inclusive(CELL_SEPARATORS).enumerate() {
+        if cell
+            .trim_start_matches(is_padding)
+            .starts_with(FORMULA_PREFIXES)
+            || (index == 0 && cell.starts_with(['\t', '\r', '\n']))
+        {
+            escaped.push('\'');
+        }
+        escaped.push_str(cell);
+    }
+    Cow::Owned(escaped)
+}
+
+/// A run of digits, a run of letters, or a currency sign.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Token<'a> {
+    /// The text between the previous token and this one.
+    pub(crate) gap: &'a str,
+    pub(crate) text: &'a str,
+}
+
+impl Token<'_> {
+    pub(crate) fn is_number(&self) -> bool {
+        self.text
+            .starts_with(|character: char| character.is_ascii_digit())
     }
 }
+
+/// Returns the tokens of `text` in order.
+pub(crate) fn split_tokens(mut text: &str) -> impl Iterator<Item = Token<'_>> {
+    let is_letter = |character: char| character.is_alphabetic();
+    let is_digit = |character: char| character.is_ascii_digit();
+    std::iter::from_fn(move || {
+        let start =
+            text.find(|next| is_digit(next) || is_letter(next) || is_currency_sign(next))?;
+        let (gap, rest) = text.split_at(start);
+        text = match rest.chars().next()? {
+            first if is_digit(first) => rest.trim_start_matches(is_digit),
+            first if is_letter(first) => rest.trim_start_matches(is_letter),
+            first => &rest[first.len_utf8()..],
+        };
+        Some(Token {
+            gap,
+            text: &rest[..rest.len() - text.len()],
+        })
+    })
+}
+
+pub(crate) fn is_currency_sign(character: char) -> bool {
+    GeneralCategory::for_char(character) == GeneralCategory::CurrencySymbol
+}
+
+/// Returns `text` in normalization form KC, with ASCII digits for those of any script and without
+/// invisible characters.
+pub(crate) fn normalize_digits(text: &str) -> Cow<'_, str> {
+    if text.is_ascii() {
+        return Cow::Borrowed(text);
+    }
+    let is_digit = |code: &u32| {
+        char::from_u32(*code).map(GeneralCategory::for_char) == Some(GeneralCategory::DecimalNumber)
+    };
+    // Unicode encodes the digits of each script consecutively from zero.
+    let convert_digit = |character: char| {
+        let digit_count = (0..=u32::from(character))
+            .rev()
+            .take_while(is_digit)
+            .count();
+        (digit_count.checked_sub(1))
+            .map_or(character, |value| char::from(b'0' + (value % 10) as u8))
+    };
+    let characters = (text.chars()).filter(|&next| next.is_whitespace() || !is_invisible(next));
+    let normalizer = ComposingNormalizerBorrowed::new_nfkc();
+    Cow::Owned(
+        normalizer
+            .normalize_iter(characters)
+            .map(convert_digit)
+            .collect(),
+    )
+}
+
+/// The legacy encodings in which spreadsheets save CSV files.
+pub(crate) const CODE_PAGES: [&Encoding; 26] = {
+    use encoding_rs::*;
+    [
+        WINDOWS_1252,
+        WINDOWS_1250,
+        WINDOWS_1251,
+        WINDOWS_1253,
+        WINDOWS_1254,
+        WINDOWS_1255,
+        WINDOWS_1256,
+        WINDOWS_1257,
+        WINDOWS_1258,
+        WINDOWS_874,
+        ISO_8859_2,
+        ISO_8859_4,
+        ISO_8859_5,
+        ISO_8859_7,
+        ISO_8859_13,
+        ISO_8859_15,
+        ISO_8859_16,
+        KOI8_R,
+        KOI8_U,
+        IBM866,
+        MACINTOSH,
+        SHIFT_JIS,
+        EUC_JP,
+        EUC_KR,
+        GBK,
+        BIG5,
+    ]
+};

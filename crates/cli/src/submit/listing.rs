@@ -46,8 +46,8 @@ struct Listing<'a> {
 
 pub(super) fn print_listing(content: &Content, output: &Output) -> Result<()> {
     let listing = match content {
-        Content::Csv(rows) => Listing {
-            transfers: rows.iter().map(list_row).collect(),
+        Content::Csv(file) => Listing {
+            transfers: file.get_rows().iter().map(list_row).collect(),
             ..Listing::default()
         },
         Content::Iso20022(document) => Listing {

@@ -8,8 +8,9 @@ use std::fs::File;
 use std::io::{BufRead, BufReader};
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
+use heronfield_client::CallResult;
 use heronfield_console::UnknownOutcome;
 use heronfield_console::progress::{start_byte_progress, start_item_progress};
 use heronfield_console::system::run_async;
@@ -20,7 +21,7 @@ use heronfield_interchange::iso20022::{self, BusinessTimeZone, DirectoryCache, D
 use heronfield_interchange::table::TableOptions;
 use heronfield_interchange::text::decode_text;
 use heronfield_interchange::time::DateOrder;
-use heronfield_interchange::transfer_file::{self, SubmitError, TransferRow};
+use heronfield_interchange::transfer_file::{self, EarlierOutcomes, TransferFile, TransferRow};
 use result_file::ResultFile;
 use summary::Summary;
 
@@ -52,18 +53,12 @@ pub struct SubmitArguments {
 
 /// The validated content of a file.
 enum Content {
-    Csv(Vec<TransferRow>),
+    Csv(TransferFile),
     Iso20022(Document),
 }
 
 /// Validates the whole file, then executes it in order and writes one result per transfer.
 pub fn run_submit(arguments: SubmitArguments, output: &Output) -> Result<()> {
-    let describe_refusal = || {
-        format!(
-            "{} was refused and nothing was sent",
-            arguments.file.display()
-        )
-    };
     let connection = (arguments
         .connection
         .as_ref()
@@ -73,8 +68,15 @@ pub fn run_submit(arguments: SubmitArguments, output: &Output) -> Result<()> {
         Some(connection) => BusinessTimeZone::from_client(&connection.client)?,
         None => BusinessTimeZone::UTC,
     };
-    let content = read_content(&arguments, &time_zone).with_context(describe_refusal)?;
+    let mut content =
+        read_content(&arguments, &time_zone).with_context(|| describe_refusal(&arguments))?;
     let Some(connection) = connection.filter(|_| !arguments.dry_run) else {
+        if let Content::Csv(file) = &mut content {
+            file.check_without_ledger();
+            if let Some(errors) = file.get_errors() {
+                bail!("{}: {errors}", describe_refusal(&arguments));
+            }
+        }
         return listing::print_listing(&content, output);
     };
     let client = connection.indexed_client;
@@ -89,16 +91,7 @@ pub fn run_submit(arguments: SubmitArguments, output: &Output) -> Result<()> {
     )?;
     let summary = run_async(async {
         let summary = match content {
-            Content::Csv(mut rows) => {
-                match transfer_file::prepare_rows(client.get_client(), &mut rows).await {
-                    result @ Err(SubmitError::Client(_)) => result.context(UnknownOutcome(
-                        "nothing was sent, and the outcome of any earlier submission is unknown"
-                            .into(),
-                    ))?,
-                    result => result.with_context(describe_refusal)?,
-                }
-                submit_rows(&client, &rows, result_file).await
-            }
+            Content::Csv(file) => submit_csv(&client, file, &arguments, result_file, output).await,
             Content::Iso20022(document) => submit_document(&client, &document, result_file).await,
         };
         client.save_recent_writes().await;
@@ -108,6 +101,13 @@ pub fn run_submit(arguments: SubmitArguments, output: &Output) -> Result<()> {
         .print_result(&summary, &summary)
         .context(UnknownOutcome("the file was submitted".into()))?;
     summary.require_all_applied()
+}
+
+fn describe_refusal(arguments: &SubmitArguments) -> String {
+    format!(
+        "{} was refused and nothing was sent",
+        arguments.file.display()
+    )
 }
 
 fn read_content(arguments: &SubmitArguments, time_zone: &BusinessTimeZone) -> Result<Content> {
@@ -123,20 +123,65 @@ fn read_content(arguments: &SubmitArguments, time_zone: &BusinessTimeZone) -> Re
         decimal_separator: arguments.format.decimal_separator,
         date_order: arguments.date_order,
     };
-    Ok(Content::Csv(transfer_file::read_rows(text, options)?))
+    Ok(Content::Csv(TransferFile::read_file(text, options)?))
 }
 
-async fn submit_rows(
+/// Executes `file`, or if it is refused, reports what earlier submissions did with its rows.
+async fn submit_csv(
     client: &IndexedClient,
+    mut file: TransferFile,
+    arguments: &SubmitArguments,
+    result_file: ResultFile,
+    output: &Output,
+) -> Result<Summary> {
+    let name = arguments.file.display();
+    let find_outcomes = async {
+        file.prepare_rows(client.get_client()).await?;
+        (file.check_other_encodings(client, arguments.format.encoding)).await?;
+        match file.get_errors() {
+            Some(_) => file.find_earlier_outcomes(client).await.map(Some),
+            None => Ok(None),
+        }
+    };
+    let outcomes = find_outcomes.await.with_context(|| {
+        let refusal = (file.get_errors()).map(|errors| format!("{name} was refused: {errors}\n"));
+        UnknownOutcome(format!(
+            "{}nothing was sent, and the outcome of any earlier submission is unknown",
+            refusal.unwrap_or_default()
+        ))
+    })?;
+    let rows = file.get_rows();
+    let answers = match outcomes.zip(file.get_errors()) {
+        None => {
+            let progress = start_item_progress("Submitting", rows.len() as u64);
+            transfer_file::submit_rows(client, rows, |count| progress.set_position(count as u64))
+                .await
+        }
+        Some((EarlierOutcomes::Complete(answers), errors)) => {
+            output.print_message(format_args!(
+                "warning: an earlier submission has executed all of {name}, and these are its results. \
+                 Check them, because a new file would be refused: {errors}"
+            ));
+            answers
+        }
+        Some((EarlierOutcomes::Partial(used_ids), errors)) if used_ids.is_empty() => {
+            bail!("{}: {errors}", describe_refusal(arguments))
+        }
+        Some((EarlierOutcomes::Partial(used_ids), errors)) => {
+            bail!("{name} was refused, but {used_ids}: {errors}")
+        }
+    };
+    write_csv_results(rows, &answers, result_file)
+}
+
+fn write_csv_results(
     rows: &[TransferRow],
+    answers: &[CallResult],
     result_file: ResultFile,
 ) -> Result<Summary> {
-    let progress = start_item_progress("Submitting", rows.len() as u64);
-    let answers =
-        transfer_file::submit_rows(client, rows, |count| progress.set_position(count as u64)).await;
     let path = result_file.write_content(
         answers.iter().any(Result::is_err),
-        |output| transfer_file::write_results(output, rows, &answers),
+        |output| transfer_file::write_results(output, rows, answers),
         transfer_file::read_results,
     )?;
     let results = answers.iter().map(|answer| {

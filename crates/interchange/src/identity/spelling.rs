@@ -7,7 +7,8 @@ use icu_normalizer::ComposingNormalizerBorrowed;
 use icu_properties::props::{BinaryProperty, Dash, EnumeratedProperty, QuotationMark, Script};
 
 use crate::table::{is_digits, is_leading_group};
-use crate::text::is_invisible;
+use crate::text::{CODE_PAGES, is_invisible};
+use crate::time::shapes::is_spreadsheet_date;
 
 /// What exports write for a missing value or a failed formula.
 const PLACEHOLDERS: [&str; 17] = [
@@ -44,6 +45,8 @@ pub enum SpellingError {
     Confusable(char),
     #[error("mixes Latin, Greek or Cyrillic letters in one word")]
     MixedScripts,
+    #[error("has only letters that look like Latin ones, but U+{:04X} is not Latin", u32::from(*.0))]
+    LatinHomoglyphs(char),
     #[error("is not in Unicode normalization form C, as when an accent is a separate character")]
     Decomposed,
     #[error("contains bytes that are invalid in the file's encoding, or were decoded with another")]
@@ -52,6 +55,10 @@ pub enum SpellingError {
     Scientific,
     #[error("is an integer with decimals or thousands separators; format the column as text")]
     FormattedNumber,
+    #[error(
+        "is a date or time, into which a spreadsheet may have converted it; format the column as text"
+    )]
+    Date,
     #[error("includes the quote that marks it as text")]
     Quoted,
     #[error("is the placeholder of a missing value")]
@@ -76,6 +83,8 @@ pub fn check_id_characters(text: &str) -> Result<(), SpellingError> {
         Err(SpellingError::Decomposed)
     } else if words.any(has_mixed_scripts) {
         Err(SpellingError::MixedScripts)
+    } else if let Some(character) = find_latin_homoglyph(text) {
+        Err(SpellingError::LatinHomoglyphs(character))
     } else {
         Ok(())
     }
@@ -89,6 +98,8 @@ pub fn check_spreadsheet_id(text: &str) -> Result<(), SpellingError> {
         Err(SpellingError::Scientific)
     } else if is_formatted_integer(text.strip_prefix('-').unwrap_or(text)) {
         Err(SpellingError::FormattedNumber)
+    } else if is_spreadsheet_date(text) {
+        Err(SpellingError::Date)
     } else if text.starts_with(['\'', '"']) || text.starts_with("=\"") {
         Err(SpellingError::Quoted)
     } else if is_placeholder(text) {
@@ -103,10 +114,60 @@ pub fn check_spreadsheet_id(text: &str) -> Result<(), SpellingError> {
     }
 }
 
-/// Recognizes `Ã©`, which is the UTF-8 of `é` decoded as windows-1252.
+/// Recognizes `Ã©` and `Ă©`, which are the UTF-8 of `é` decoded with a code page.
 fn is_misdecoded_utf8(text: &str) -> bool {
-    let (bytes, _, has_unmappable_character) = encoding_rs::WINDOWS_1252.encode(text);
-    !has_unmappable_character && str::from_utf8(&bytes).is_ok()
+    CODE_PAGES.into_iter().any(|encoding| {
+        let (bytes, _, has_unmappable_character) = encoding.encode(text);
+        !has_unmappable_character
+            && str::from_utf8(&bytes).is_ok_and(|original| {
+                encoding == encoding_rs::WINDOWS_1252 || is_plausible_original(original)
+            })
+    })
+}
+
+/// Short legacy text is often valid UTF-8 by chance, as `SPÓŁKA` is in windows-1250. It then decodes to
+/// isolated letters of unrelated scripts.
+fn is_plausible_original(text: &str) -> bool {
+    const MIN_LETTER_COUNT: usize = 3;
+    let is_plausible_word = |word: &str| {
+        let mut scripts = word.chars().map(Script::for_char);
+        let first_script = scripts.next();
+        let is_latin = first_script == Some(Script::Latin)
+            && word
+                .chars()
+                .all(|letter| !('\u{180}'..'\u{1e00}').contains(&letter));
+        scripts.all(|script| Some(script) == first_script)
+            && match is_latin {
+                true => word.contains(|letter: char| letter.is_ascii()),
+                false => {
+                    first_script != Some(Script::Latin) && word.chars().count() >= MIN_LETTER_COUNT
+                }
+            }
+    };
+    // Three bytes rarely form a sign such as `€`, or two characters, by chance.
+    let is_sign = |character: char| matches!(character, '\u{2010}'..='\u{214f}');
+    let long_character_count = text.chars().filter(|next| next.len_utf8() >= 3).count();
+    let mut words = text.split(|character: char| !character.is_alphabetic());
+    !text.chars().any(is_invisible)
+        && (text.contains(is_sign)
+            || long_character_count >= 2
+            || words.any(|word| !word.is_ascii() && is_plausible_word(word)))
+}
+
+/// Returns the first letter of another alphabet if `text` as a whole looks like ASCII, as the Cyrillic
+/// `РАС-1` does.
+fn find_latin_homoglyph(text: &str) -> Option<char> {
+    let is_homoglyph = |letter: char| {
+        Script::for_char(letter) != Script::Latin
+            && (letter.is_uppercase() || letter.is_lowercase())
+            && unicode_security::skeleton(letter.encode_utf8(&mut [0; 4]))
+                .all(|prototype| prototype.is_ascii_alphabetic())
+    };
+    let mut characters = text.chars().filter(|character| !character.is_ascii());
+    characters
+        .clone()
+        .all(is_homoglyph)
+        .then(|| characters.next())?
 }
 
 /// Finds a character that resembles ASCII and is not how the script of `text` is normally typed.

@@ -5,7 +5,8 @@ use std::fmt::Display;
 
 use heronfield_protocol::{Amount, Currency, Timestamp};
 
-use super::currency_labels::CurrencyLabels;
+use super::currency_labels::{CurrencyLabels, find_amount_label};
+use super::currency_mentions::CurrencyMention;
 use super::number::{self, DecimalSeparator, NumberError, remove_trailing_zeros};
 use super::{TableError, TableOptions};
 use crate::text::Quoted;
@@ -31,6 +32,8 @@ pub struct Cell<'a> {
     pub(super) unit: &'a str,
     /// Whether the value ends a row that lacks fields or a line break.
     pub(crate) may_be_truncated: bool,
+    /// Whether no quote or line break follows the value, and no earlier row shows how such a value ends.
+    pub(super) is_unterminated: bool,
     pub(super) separator: u8,
     pub(super) options: &'a TableOptions,
 }
@@ -58,23 +61,13 @@ impl<'a> Cell<'a> {
         }
     }
 
-    /// Returns whether this value and `next_field` look like an unquoted `1,250.50` or `12,00`. In a row
-    /// that omits its last field, the field count does not reveal that.
-    pub(super) fn may_continue_in(self, next_field: &[u8]) -> bool {
-        let is_continuation = || match next_field {
-            b"00" | b"000" => true,
-            [first, second, third, b'.', fraction @ ..] => {
-                fraction.len() <= DEFAULT_DECIMAL_PLACES
-                    && [first, second, third]
-                        .into_iter()
-                        .chain(fraction)
-                        .all(u8::is_ascii_digit)
-            }
-            _ => false,
-        };
-        (self.column_name, self.separator) == ("amount", b',')
-            && number::is_leading_group(self.text)
-            && is_continuation()
+    /// Returns the cell as it is read if its row is complete.
+    pub(crate) fn assume_complete(self) -> Self {
+        Self {
+            may_be_truncated: false,
+            is_unterminated: false,
+            ..self
+        }
     }
 
     /// Returns the text, or an error if the cell is empty.
@@ -143,8 +136,29 @@ impl<'a> Cell<'a> {
     ///
     /// The value may carry the code or symbol of `currency`.
     pub fn normalize_amount(self, currency: Option<Currency>) -> Result<Cow<'a, str>, TableError> {
-        let labels = CurrencyLabels(currency);
-        if !self.unit.is_empty() && !labels.contains_label(self.unit) {
+        self.check_unit(currency)?;
+        let decimal_places = currency.map_or(DEFAULT_DECIMAL_PLACES, Currency::get_decimal_places);
+        self.normalize_number(CurrencyLabels(currency), decimal_places)
+    }
+
+    /// Like [`Self::normalize_amount`] for a currency that is not known yet. Also returns the code or
+    /// symbol in the value, and the fewest decimal places of a currency in which this reading holds.
+    pub(crate) fn normalize_unresolved_amount(
+        self,
+    ) -> Result<(Cow<'a, str>, Option<CurrencyMention>, u8), TableError> {
+        self.check_unit(None)?;
+        let label = find_amount_label(self.text);
+        let labels = CurrencyLabels(label.map(|(_, currencies)| currencies[0]));
+        let mention =
+            label.map(|(label, currencies)| CurrencyMention::new(label, currencies.to_vec()));
+        match self.normalize_number(labels, DEFAULT_DECIMAL_PLACES) {
+            Ok(decimal) => Ok((decimal, mention, 0)),
+            Err(error) => Ok((self.normalize_number(labels, 3).or(Err(error))?, mention, 3)),
+        }
+    }
+
+    fn check_unit(self, currency: Option<Currency>) -> Result<(), TableError> {
+        if !self.unit.is_empty() && !CurrencyLabels(currency).contains_label(self.unit) {
             return Err(self.create_bare_error(match currency {
                 Some(currency) => format!(
                     "the header states the unit {}, but the currency is {currency}",
@@ -156,11 +170,19 @@ impl<'a> Cell<'a> {
                 ),
             }));
         }
+        Ok(())
+    }
+
+    fn normalize_number(
+        self,
+        labels: CurrencyLabels,
+        decimal_places: usize,
+    ) -> Result<Cow<'a, str>, TableError> {
         let (is_negative, text) = (labels.extract_magnitude(self.require_text()?))
             .map_err(|error| self.create_error(error))?;
-        let decimal_places = currency.map_or(DEFAULT_DECIMAL_PLACES, Currency::get_decimal_places);
         self.check_complete(|whole_text| {
-            !whole_text.ends_with(text) || self.has_complete_fraction(text, decimal_places)
+            !self.is_unterminated
+                && (!whole_text.ends_with(text) || self.has_complete_fraction(text, decimal_places))
         })?;
 
         // `1.250` is the canonical form in a three-decimal currency.

@@ -1,11 +1,60 @@
 //! The code or symbol of a currency, and the sign, around the digits of an amount.
 
+use std::collections::HashMap;
+use std::sync::LazyLock;
+
 use heronfield_protocol::Currency;
+use iso_currency::IntoEnumIterator;
 
 use super::number::{NumberError, split_sign};
 
 /// Symbols that mean thousands, millions or an exponent when they follow a number.
 const MULTIPLIER_SYMBOLS: [&str; 3] = ["K", "M", "E"];
+
+/// The currencies that have each code or symbol.
+static CURRENCIES_BY_LABEL: LazyLock<HashMap<String, Vec<Currency>>> = LazyLock::new(|| {
+    let mut currencies = HashMap::<_, Vec<_>>::new();
+    for (currency, _) in list_currencies() {
+        for label in CurrencyLabels(Some(currency)).list_labels() {
+            currencies.entry(label).or_default().push(currency);
+        }
+    }
+    currencies
+});
+
+/// Lists the ledger's currencies, each with its names and symbol.
+pub(super) fn list_currencies() -> impl Iterator<Item = (Currency, iso_currency::Currency)> {
+    iso_currency::Currency::iter().filter_map(|entry| Some((entry.code().parse().ok()?, entry)))
+}
+
+/// Returns the currencies whose code or symbol is `label`.
+pub(super) fn find_label_currencies(label: &str) -> Option<&'static [Currency]> {
+    CURRENCIES_BY_LABEL.get(label).map(Vec::as_slice)
+}
+
+/// Returns the text before and after the digits of `amount`, without signs.
+pub(super) fn split_affixes(amount: &str) -> [&str; 2] {
+    let is_digit = |character: char| character.is_ascii_digit();
+    let is_sign = |character: char| character.is_whitespace() || "+-\u{2212}()".contains(character);
+    [
+        amount.split(is_digit).next(),
+        amount.rsplit(is_digit).next(),
+    ]
+    .map(|affix| affix.unwrap_or_default().trim_matches(is_sign))
+}
+
+/// Returns the code or symbol that `amount` carries, and the currencies that have it. One letter after
+/// the digits is more likely to be a multiplier or a direction.
+pub(super) fn find_amount_label(amount: &str) -> Option<(&str, &'static [Currency])> {
+    let [prefix, suffix] = split_affixes(amount);
+    let is_letter = suffix.len() == 1 && suffix != "$";
+    let labels = [
+        prefix,
+        prefix.trim_end_matches('.'),
+        if is_letter { "" } else { suffix },
+    ];
+    (labels.into_iter()).find_map(|label| Some((label, find_label_currencies(label)?)))
+}
 
 /// The labels that an amount in a currency may carry. An unknown currency has none.
 #[derive(Clone, Copy)]
@@ -51,7 +100,7 @@ impl CurrencyLabels {
         Ok(text)
     }
 
-    fn list_labels(self) -> impl Iterator<Item = String> {
+    pub(super) fn list_labels(self) -> impl Iterator<Item = String> {
         let entry =
             (self.0).and_then(|currency| iso_currency::Currency::from_code(currency.as_str()));
         let code = self.0.map(|currency| currency.to_string());

@@ -25,6 +25,19 @@ pub enum TableError {
         names: String,
     },
     #[error(
+        "row {row_number}: the header lacks the column {column_name}, and {name} may name another \
+         column; rename it to {column_name} if it is that column, or else to a name without that word"
+    )]
+    AmbiguousColumn {
+        row_number: u64,
+        column_name: &'static str,
+        name: String,
+    },
+    #[error(
+        "row {row_number}: {value} is not UTF-8; save the file as \"CSV UTF-8\", or pass --encoding"
+    )]
+    UndecodableText { row_number: u64, value: String },
+    #[error(
         "row {row_number}, column {name}: {value} may state {topic}, but this column is not \
          supported; remove it if the rows are valid without it"
     )]

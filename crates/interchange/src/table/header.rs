@@ -19,6 +19,8 @@ pub(super) struct Header<const N: usize> {
     pub(super) units: [String; N],
     /// A requested column and two field indexes that name it.
     duplicate_column: Option<(&'static str, [usize; 2])>,
+    /// A requested column whose field has further words in another script, and that field's index.
+    extended_column: Option<(&'static str, usize)>,
 }
 
 impl<const N: usize> Header<N> {
@@ -88,6 +90,7 @@ impl<const N: usize> Header<N> {
             field_indexes: [None; N],
             units: [const { String::new() }; N],
             duplicate_column: None,
+            extended_column: None,
         };
         for (field_index, field) in record.iterate_fields().enumerate() {
             let name = String::from_utf8_lossy(field);
@@ -103,7 +106,26 @@ impl<const N: usize> Header<N> {
             }
             header.names.push(name.into_owned());
         }
+        for (column, field_index) in columns.iter().zip(&mut header.field_indexes) {
+            if field_index.is_none() {
+                *field_index = (header.names.iter())
+                    .position(|name| Words::split_text(name).extends_column_name(column));
+                let extended_column = field_index.map(|index| (column.name, index));
+                header.extended_column = header.extended_column.or(extended_column);
+            }
+        }
         header
+    }
+
+    /// Refuses a name such as `顧客ID` in the absence of `id`: it may be that column or another.
+    pub(super) fn check_names(&self) -> Result<(), TableError> {
+        self.extended_column.map_or(Ok(()), |(column_name, index)| {
+            Err(TableError::AmbiguousColumn {
+                row_number: self.row_number,
+                column_name,
+                name: Quoted(&self.names[index]).to_string(),
+            })
+        })
     }
 
     fn list_missing_columns(&self, columns: &[Column; N]) -> impl Iterator<Item = &'static str> {

@@ -2,7 +2,7 @@
 //!
 //! The header is the first row that names every required column. Rows above it, empty rows and
 //! unknown columns are ignored, unless they may bear on whether, when, to whom or how much money
-//! moves. Column names match regardless of case, spaces and punctuation.
+//! moves, which their names or the shapes of their values show. Column names match regardless of case, spaces and punctuation.
 //!
 //! The separator is whichever of `,`, `;`, tab and `|` yields a header. Row numbers are those that
 //! a spreadsheet displays. A value that has two plausible readings, or may be truncated, is refused.
@@ -19,35 +19,46 @@
 //! # Ok::<(), heronfield_interchange::table::TableError>(())
 //! ```
 
+mod amount_notation;
 mod cell;
 mod currency_labels;
+mod currency_mentions;
 mod error;
+mod flags;
 mod header;
 mod ignored_text;
 mod number;
+mod other_columns;
 mod record;
+mod scale;
+mod split_amount;
 #[cfg(test)]
 mod tests;
+mod titles;
 mod vocabulary;
 
-use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{BufReader, Chain, Cursor, Read};
 use std::path::Path;
 
+use amount_notation::AmountNotation;
 pub use cell::Cell;
 pub(crate) use cell::{DEFAULT_DECIMAL_PLACES, TRUNCATION_REASON};
+pub(crate) use currency_mentions::CurrencyMention;
 use encoding_rs_io::DecodeReaderBytes;
 pub use error::TableError;
 use header::Header;
-use heronfield_protocol::Currency;
+use heronfield_protocol::{Currency, Timestamp};
 use ignored_text::IgnoredText;
 pub use number::{DecimalSeparator, is_digits};
 pub(crate) use number::{is_leading_group, remove_trailing_zeros};
+use other_columns::OtherColumns;
 use record::RecordReader;
+use titles::Titles;
 
 use crate::text::{Encoding, decode_text};
 use crate::time::DateOrder;
+use crate::time::shapes::FutureDateFinder;
 
 /// The header must end within this many bytes of the start of the text.
 const HEADER_SEARCH_BYTES: u64 = 64 * 1024;
@@ -91,12 +102,18 @@ pub struct TableOptions {
 
 type DecodedInput<R> = BufReader<Chain<Cursor<Vec<u8>>, DecodeReaderBytes<R, Vec<u8>>>>;
 
+/// A value as it reads at face value, and the reason to refuse it, if there is one.
+pub(crate) type Checked<T> = (T, Result<(), TableError>);
+
 /// Reads the `N` requested columns of each data row, without allocating per row.
 pub struct TableReader<R, const N: usize> {
     records: RecordReader<DecodedInput<R>>,
     columns: [Column; N],
     header: Header<N>,
     ignored_text: IgnoredText,
+    titles: Titles,
+    last_field_notation: AmountNotation,
+    other_columns: OtherColumns,
     /// The currency in the name of an amount column. It is the default of the column `currency`.
     header_currency: Option<Currency>,
     /// The fewest fields in a row so far, at most `named_field_count`.
@@ -116,6 +133,16 @@ impl<const N: usize> TableReader<File, N> {
 impl<R: Read, const N: usize> TableReader<R, N> {
     /// Reads `input` up to the end of the header.
     pub fn new(input: R, columns: [Column; N], options: TableOptions) -> Result<Self, TableError> {
+        let (reader, check) = Self::open_leniently(input, columns, options)?;
+        check.map(|()| reader)
+    }
+
+    /// Like [`Self::new`], but also returns a reader if the titles or the header are ambiguous.
+    pub(crate) fn open_leniently(
+        input: R,
+        columns: [Column; N],
+        options: TableOptions,
+    ) -> Result<Checked<Self>, TableError> {
         let mut decoder = decode_text(input, options.encoding);
         let mut prefix = Vec::new();
         (&mut decoder)
@@ -125,17 +152,25 @@ impl<R: Read, const N: usize> TableReader<R, N> {
 
         let text = BufReader::with_capacity(READ_BUFFER_BYTES, Cursor::new(prefix).chain(decoder));
         let mut records = RecordReader::new(text, header.separator);
-        let mut ignored_text = IgnoredText::new(&header, &columns);
+        let ignored_text = IgnoredText::new(&header, &columns);
+        let date_finder = (columns.iter().any(|column| column.name == "amount"))
+            .then(|| FutureDateFinder::new(Timestamp::read_clock(), options.date_order));
+        let (mut titles, mut check) = (Titles::new(date_finder), Ok(()));
         while records.get_row_number() < header.row_number && records.read_record()? {
-            ignored_text.check_quoted_values(&records)?;
+            check = check.and(ignored_text.check_quoted_values(&records));
             if records.get_row_number() < header.row_number {
-                ignored_text.read_title(&records, &columns)?;
+                check = (check.and(ignored_text.check_title_row(&records)))
+                    .and(titles.read_title(&records, &columns));
             }
         }
+        check = check.and(header.check_names());
         let last_named_index = header.names.iter().rposition(|name| !name.is_empty());
         let named_field_count = last_named_index.map_or(0, |index| index + 1);
-        Ok(Self {
+        let reader = Self {
             records,
+            titles,
+            last_field_notation: AmountNotation::default(),
+            other_columns: OtherColumns::new(&header, &columns, date_finder),
             columns,
             header_currency: (header.units.iter())
                 .find_map(|unit| vocabulary::find_unit_currency(unit)),
@@ -144,35 +179,60 @@ impl<R: Read, const N: usize> TableReader<R, N> {
             min_field_count: named_field_count,
             named_field_count,
             options,
-        })
+        };
+        Ok((reader, check))
     }
 
-    /// Returns the currency codes in the rows above the header. They may apply to any amount that
+    /// Returns the currencies that the rows above the header name. They may apply to any amount that
     /// has no currency.
-    pub fn get_title_currencies(&self) -> &BTreeSet<Currency> {
-        self.ignored_text.get_title_currencies()
+    pub(crate) fn get_title_currencies(&self) -> &[CurrencyMention] {
+        self.titles.get_currencies()
     }
 
     /// Returns the cells of the next non-empty row in the order of the requested columns, or
     /// `None` at the end. Reading may continue after an error for which
     /// [`TableError::is_confined_to_row`] holds.
     pub fn read_row(&mut self) -> Result<Option<[Cell<'_>; N]>, TableError> {
-        loop {
-            if !self.records.read_record()? {
-                return Ok(None);
-            }
+        if !self.advance_to_row()? {
+            return self.check_whole_columns().map(|()| None);
+        }
+        let (cells, check) = self.read_cells_leniently()?;
+        check.map(|()| Some(cells))
+    }
+
+    /// Advances to the next non-empty row. Returns `false` at the end of the input.
+    pub(crate) fn advance_to_row(&mut self) -> Result<bool, TableError> {
+        while self.records.read_record()? {
             if !self.records.is_blank() {
-                break;
+                return Ok(true);
             }
         }
-        self.ignored_text.check_quoted_values(&self.records)?;
-        let open_field_index = self.check_field_count()?;
+        Ok(false)
+    }
+
+    /// Completes the checks that need all the values of a column.
+    pub(crate) fn check_whole_columns(&self) -> Result<(), TableError> {
+        self.other_columns.check_flag_columns()
+    }
+
+    /// Returns the cells of the current row, even if the row is ambiguous.
+    pub(crate) fn read_cells_leniently(&mut self) -> Result<Checked<[Cell<'_>; N]>, TableError> {
+        let check = self.ignored_text.check_quoted_values(&self.records);
+        let (open_field_index, check) = match self.check_field_count() {
+            Ok(index) => (index, check),
+            Err(error) => (None, check.and(Err(error))),
+        };
+        let last_field = self
+            .records
+            .get_field(self.min_field_count.saturating_sub(1));
+        let has_known_notation = self.last_field_notation.add_value(last_field);
         let mut cells = std::array::from_fn(|index| Cell {
             text: "",
             row_number: self.records.get_row_number(),
             column_name: self.columns[index].name,
             unit: &self.header.units[index],
             may_be_truncated: false,
+            is_unterminated: false,
             separator: self.header.separator,
             options: &self.options,
         });
@@ -180,23 +240,28 @@ impl<R: Read, const N: usize> TableReader<R, N> {
             if let Some(index) = field_index {
                 cell.set_text(self.records.get_field(index))?;
                 cell.may_be_truncated = field_index == open_field_index;
-                if cell.may_continue_in(self.records.get_field(index + 1)) {
-                    return Err(cell.create_error(
-                        "may continue after the comma; write the amount with a decimal point and no comma",
-                    ));
-                }
+                cell.is_unterminated =
+                    cell.may_be_truncated && !self.records.has_terminator() && !has_known_notation;
             }
         }
-        let mut has_currency = false;
+        let (mut currency, mut title_check) = (None, Ok(()));
         if let Some(cell) = cells.iter_mut().find(|cell| cell.column_name == "currency") {
             if let ("", Some(currency)) = (cell.text, &self.header_currency) {
                 cell.text = currency.as_str();
             }
-            has_currency = !cell.text.is_empty();
+            currency = cell.text.parse().ok();
+            title_check = currency.map_or(Ok(()), |currency| {
+                self.titles.check_currency(*cell, currency)
+            });
         }
-        self.ignored_text
-            .check_columns(&self.records, has_currency)?;
-        Ok(Some(cells))
+        let check = check
+            .and_then(|()| self.other_columns.check_values(&self.records, currency))
+            .and_then(|()| {
+                let field_indexes = &self.header.field_indexes;
+                split_amount::check_amounts(&self.records, &cells, field_indexes, currency)
+            })
+            .and(title_check);
+        Ok((cells, check))
     }
 
     /// Returns the index of the last field if the layout does not show that it is complete.

@@ -26,7 +26,8 @@ pub(super) enum NumberError {
     Malformed,
     #[error(
         "is ambiguous: {0:?} may separate thousands or decimals; \
-         write the value without a thousands separator"
+         write thousands without it, as in 1250, and decimals as in 1.25 or 1.2500, \
+         or pass --decimal-separator"
     )]
     Ambiguous(char),
     #[error("is in scientific notation, which may have lost digits; format the column as text")]

@@ -18,6 +18,8 @@ pub(super) struct RecordReader<R> {
     parser: Reader,
     field_bytes: Vec<u8>,
     field_ends: Vec<usize>,
+    /// The record as it is written, with its quotes.
+    source_bytes: Vec<u8>,
     field_count: usize,
     row_number: u64,
     is_after_carriage_return: bool,
@@ -32,6 +34,7 @@ impl<R: BufRead> RecordReader<R> {
             parser: ReaderBuilder::new().delimiter(separator).build(),
             field_bytes: vec![0; MAX_ROW_BYTES],
             field_ends: vec![0; MAX_FIELD_COUNT],
+            source_bytes: Vec::new(),
             field_count: 0,
             row_number: 0,
             is_after_carriage_return: false,
@@ -47,6 +50,7 @@ impl<R: BufRead> RecordReader<R> {
         }
         self.row_number += 1;
         self.field_count = 0;
+        self.source_bytes.clear();
         let row_number = self.row_number;
         let mut byte_count = 0;
         loop {
@@ -59,6 +63,7 @@ impl<R: BufRead> RecordReader<R> {
                 &mut self.field_bytes[byte_count..],
                 &mut self.field_ends[self.field_count..],
             );
+            self.source_bytes.extend_from_slice(&input[..read_count]);
             byte_count += written_count;
             self.field_count += field_count;
             self.is_after_carriage_return = input[..read_count].last() == Some(&b'\r');
@@ -139,6 +144,15 @@ impl<R: BufRead> RecordReader<R> {
         let byte_count = self.field_ends[..self.field_count].last().copied();
         let bytes = &self.field_bytes[..byte_count.unwrap_or(0)];
         bytes.contains(&b'\n') || bytes.contains(&b'\r')
+    }
+
+    /// Whether `text` is written in the record without a quote inside it.
+    pub(super) fn contains_unquoted(&self, text: &str) -> bool {
+        let mut parts = self.source_bytes.split(|&byte| byte == b'"');
+        parts.any(|part| {
+            part.windows(text.len())
+                .any(|window| window == text.as_bytes())
+        })
     }
 
     /// Whether a line break follows the record.

@@ -1,23 +1,22 @@
 //! What the words in column names and title rows say about money.
+//!
+//! No list of names is complete, so values are also judged by their shape. A name that is missing from
+//! the lists of descriptive columns makes that judgment stricter.
+
+use std::collections::BTreeMap;
 
 use heronfield_protocol::Currency;
 
 use super::Column;
 use super::currency_labels::CurrencyLabels;
+use super::flags::{STATUS_TERMS, STATUS_TOPIC};
 use crate::text::is_invisible;
 
 /// The columns whose name may carry a unit, as in `amount (EUR)`.
-const AMOUNT_COLUMNS: [&str; 3] = ["amount", "balance", "credit_limit"];
+pub(super) const AMOUNT_COLUMNS: [&str; 3] = ["amount", "balance", "credit_limit"];
 /// The names that are read as `currency`. `Valuta` is absent because it is also a value date.
 const CURRENCY_NAMES: &str = "currency currencycode currencyiso isocurrency isocurrencycode ccy \
     ccycode curr cur crncy währung waehrung wahrung devise monnaie moneda divisa moeda waluta";
-const SCALE_TERMS: &str = "cents pence minorunits thousand thousands million millions lakhs crores 000s \
-    teur keur kusd tsd mio";
-/// Currency codes that are more likely to be a word or a name in free text.
-const HOMOGRAPH_CODES: [&str; 5] = ["ALL", "BOB", "CUP", "SOS", "TOP"];
-/// Further currency codes that are words or names in lower case.
-const LOWER_CASE_HOMOGRAPHS: &str = "cop gel mad mop pen php ron rub try";
-const CURRENCY_SYMBOLS: [&str; 7] = ["$", "€", "£", "¥", "￥", "₹", "₩"];
 /// The ends of column names that are descriptive, whatever terms they contain.
 const DESCRIPTIVE_SUFFIXES: &str = "accountname accountholder accountowner accountmanager approvedby \
     authorizedby authorisedby approvalid approvalnumber approvaldate incharge chargecode signoff \
@@ -25,7 +24,27 @@ const DESCRIPTIVE_SUFFIXES: &str = "accountname accountholder accountowner accou
 /// The last words of columns that name a person or an organization.
 const NAME_SUFFIXES: &str = "name by initials customer client supplier vendor company payee \
     beneficiary department dept team project";
+/// The last words of columns of free text.
+const TEXT_SUFFIXES: &str = "note notes comment comments remark remarks description memo text details \
+    narrative category designation purpose subject title address city country contact other *bemerkung \
+    kommentar notiz *zweck land libellé commentaire pays concepto descripción país descrizione \
+    omschrijving opis uwagi примечание комментарий 備考 摘要 备注 비고";
+/// The last words of columns that number, count or identify something.
+const IDENTIFIER_SUFFIXES: &str = "id no nr num number *nummer numéro número n nº ref reference code \
+    iban bic type index idx row line pos position seq sequence batch run page item quantity qty count \
+    hours priority level version centre center invoice order po zip postcode phone account zeile \
+    menge *stelle rechnung ligne facture factura fattura lp номер 番号 编号 序号 번호";
+const DATE_TERMS: &str = "date* *datum *termin *tag *dag *dato day dt time timestamp fecha data \
+    tarih* *päivä *pvm дата ημερομηνία 日 일 วันที่ تاريخ";
+/// The labels in a title that describe the file and not its payments.
+const FILE_LABELS: &str = "date datum fecha startdate account accountid accountnumber accountno from to \
+    type value net gross sent processed";
+const FILE_LABEL_SUFFIXES: &str = "amount amt *betrag montant importe total sum balance iban bic";
 const ADDRESS_TERMS: &str = "city zip zipcode postcode postalcode street";
+
+pub(super) const DATE_TOPIC: &str = "when to pay";
+pub(super) const CURRENCY_TOPIC: &str = "a currency";
+pub(super) const AMOUNT_TOPIC: &str = "an amount or its unit";
 
 /// A kind of column that would change the meaning of a row, and so must not be ignored.
 struct Topic {
@@ -43,7 +62,7 @@ struct Topic {
 
 const TOPICS: [Topic; 9] = [
     Topic {
-        description: "when to pay",
+        description: DATE_TOPIC,
         scope: &["amount"],
         names: "date datum fecha when due schedule scheduled",
         terms: "valuta valutadatum wertstellung ausführungsdatum ausführung fälligkeit échéance \
@@ -57,7 +76,7 @@ const TOPICS: [Topic; 9] = [
         ],
     },
     Topic {
-        description: "a currency",
+        description: CURRENCY_TOPIC,
         scope: &["amount", "balance"],
         names: CURRENCY_NAMES,
         terms: "currency currencies ccy währung waehrung devise moneda denomination valuutta \
@@ -73,20 +92,21 @@ const TOPICS: [Topic; 9] = [
         term_pairs: ["debit credit dc cd", "indicator ind flag mark is"],
     },
     Topic {
-        description: "an amount or its unit",
+        description: AMOUNT_TOPIC,
         scope: &["amount", "balance"],
         names: "value sum total net gross rate unit units",
         terms: "amount amt betrag montant importe fee fees charge charges commission discount \
+            *gebühr* frais comisión commissione комиссия 手数料 手续费 수수료 deduction surcharge \
             withholding cents pence minorunits thousands millions scale multiplier exponent \
             decimals decimalplaces exchangerate fxrate",
         term_pairs: ["", ""],
     },
     Topic {
-        description: "whether the row is in effect",
+        description: STATUS_TOPIC,
         scope: &["amount", "balance"],
         names: "state action active inactive enabled disabled valid test hold stop include isactive \
             istest testmode ishold holdflag pending confirmed released",
-        terms: "status approved approval authorized authorised cancel cancelled canceled void voided \
+        terms: "*status statut stato estado статус 状態 状态 상태 ステータス approved approval authorized authorised cancel cancelled canceled void voided \
             deleted rejected blocked frozen closed suspended onhold skip ignore exclude excluded \
             draft dryrun revoked storno",
         term_pairs: ["payment transfer transaction account", "state"],
@@ -125,6 +145,25 @@ const TOPICS: [Topic; 9] = [
     },
 ];
 
+/// Terms by the first four bytes of their stems.
+pub(super) struct TermIndex(BTreeMap<u32, Vec<&'static str>>);
+
+impl TermIndex {
+    pub(super) fn new(terms: &'static str) -> Self {
+        let mut index = BTreeMap::<_, Vec<_>>::new();
+        for term in terms.split_whitespace() {
+            let key = term.trim_matches('*').as_bytes().first_chunk();
+            index
+                .entry(u32::from_le_bytes(
+                    *key.expect("a stem has at least 4 bytes"),
+                ))
+                .or_default()
+                .push(term);
+        }
+        Self(index)
+    }
+}
+
 /// The words of a name or a title. `valueDate2`, `Value date (2)` and `VALUE_DATE_2` have the same.
 pub(super) struct Words<'a> {
     text: &'a str,
@@ -162,15 +201,13 @@ impl<'a> Words<'a> {
         if column.name == "currency" && self.equals_any(CURRENCY_NAMES) {
             return Some(String::new());
         }
-        let mut letters = self.joined.chars().filter(char::is_ascii);
-        let mut expected_letters = column.name.chars().filter(|&letter| letter != '_');
-        if !expected_letters.all(|letter| letters.next() == Some(letter)) {
-            return None;
-        }
-        let suffix = String::from_iter(letters);
+        let name = column.name.replace('_', "");
+        let suffix = self.joined.strip_prefix(&name)?;
         if !AMOUNT_COLUMNS.contains(&column.name) {
-            return suffix.is_empty().then_some(suffix);
+            return suffix.is_empty().then(String::new);
         }
+        // Other letters are a unit, as in `amount (円)`.
+        let suffix = String::from_iter(suffix.chars().filter(char::is_ascii));
         let symbol = String::from_iter(self.text.chars().filter(|&character| {
             matches!(character, '$' | '%')
                 || !(character.is_ascii() || character.is_whitespace() || is_invisible(character))
@@ -184,6 +221,12 @@ impl<'a> Words<'a> {
             .then(|| currency.to_string())
     }
 
+    /// Returns whether this is the name of `column` beside words in another script, as `顧客ID` is.
+    pub(super) fn extends_column_name(&self, column: &Column) -> bool {
+        let letters = self.joined.chars().filter(char::is_ascii);
+        letters.eq(column.name.chars().filter(|&letter| letter != '_'))
+    }
+
     /// Describes what a column with this name may state in a table that reads only `columns`.
     /// Returns `None` if the column can be ignored. `has_address` tells what `State` means.
     pub(super) fn find_column_topic(
@@ -191,25 +234,15 @@ impl<'a> Words<'a> {
         columns: &[Column],
         has_address: bool,
     ) -> Option<&'static str> {
-        if DESCRIPTIVE_SUFFIXES
-            .split_whitespace()
-            .any(|suffix| self.joined.ends_with(suffix))
-            || (has_address && self.joined == "state")
-        {
+        if self.has_descriptive_suffix() || (has_address && self.joined == "state") {
             return None;
         }
-        (TOPICS.iter())
-            .filter(|topic| {
-                columns
-                    .iter()
-                    .any(|column| topic.scope.contains(&column.name))
-            })
-            .find(|topic| {
-                self.equals_any(topic.names)
-                    || self.contains_any(topic.terms)
-                    || self.contains_pair(topic.term_pairs)
-            })
-            .map(|topic| topic.description)
+        let topic = find_topic(columns, |topic| {
+            self.equals_any(topic.names)
+                || self.contains_any(topic.terms)
+                || self.contains_pair(topic.term_pairs)
+        });
+        topic.or(self.contains_any(STATUS_TERMS).then_some(STATUS_TOPIC))
     }
 
     pub(super) fn is_address_part(&self) -> bool {
@@ -225,71 +258,122 @@ impl<'a> Words<'a> {
         (NAME_SUFFIXES.split_whitespace()).any(|suffix| self.joined.ends_with(suffix))
     }
 
-    /// Describes what this title states for all rows, apart from a currency.
-    pub(super) fn find_title_topic(&self, columns: &[Column]) -> Option<&'static str> {
-        const DATE_TERMS: &str =
-            "valuedate executiondate settlementdate paymentdate notbefore duedate payon donotpay";
-        let has_payments = columns.iter().any(|column| column.name == "amount");
-        if has_amounts(columns) && (self.contains_any(SCALE_TERMS) || self.text.contains(" '000")) {
-            Some("the unit of the amounts")
-        } else {
-            (has_payments && self.contains_any(DATE_TERMS)).then_some("when to pay")
+    /// Returns whether the values under this name are free text, or the names of things.
+    pub(super) fn is_text_column(&self) -> bool {
+        self.is_name_column() || self.has_descriptive_suffix() || self.ends_with_any(TEXT_SUFFIXES)
+    }
+
+    /// Returns whether the values under this name number or identify something. A spreadsheet gives its
+    /// row numbers no name.
+    pub(super) fn is_identifier_column(&self) -> bool {
+        self.joined.is_empty()
+            || self.joined.starts_with("unnamed")
+            || self.ends_with_any(IDENTIFIER_SUFFIXES)
+    }
+
+    pub(super) fn is_date_column(&self) -> bool {
+        self.contains_any(DATE_TERMS) || self.ends_with_any("on at am le")
+    }
+
+    fn has_descriptive_suffix(&self) -> bool {
+        (DESCRIPTIVE_SUFFIXES.split_whitespace()).any(|suffix| self.joined.ends_with(suffix))
+    }
+
+    /// Describes what the value after this label in a title may state. Only the last word counts, since
+    /// `Refund list: January` is no direction.
+    pub(super) fn find_label_topic(&self, columns: &[Column]) -> Option<&'static str> {
+        if self.has_descriptive_suffix()
+            || self.equals_any(FILE_LABELS)
+            || self.ends_with_any(FILE_LABEL_SUFFIXES)
+        {
+            return None;
         }
-    }
-
-    /// Lists the currency codes in this title, as in `Amounts in JPY`.
-    pub(super) fn list_currencies(&self) -> impl Iterator<Item = Currency> {
-        (self
-            .text
-            .split(|character: char| !character.is_alphabetic()))
-        .filter_map(|word| find_currency_code(word.as_bytes()))
-    }
-
-    /// Returns whether consecutive words spell `term`.
-    pub(super) fn contains_term(&self, term: &str) -> bool {
-        self.boundaries.iter().any(|&start| {
-            self.joined[start..].starts_with(term)
-                && self.boundaries.binary_search(&(start + term.len())).is_ok()
+        find_topic(columns, |topic| {
+            self.equals_any(topic.names)
+                || self.ends_with_any(topic.terms)
+                || self.is_compound(topic.term_pairs)
         })
     }
 
-    fn equals_any(&self, terms: &str) -> bool {
+    /// Returns whether consecutive words spell `term`. A `*` at either end of `term` stands for any letters.
+    pub(super) fn contains_term(&self, term: &str) -> bool {
+        self.find_term(term).next().is_some()
+    }
+
+    /// Returns whether each match of `term` starts the text, and whether it ends it.
+    fn find_term(&self, term: &str) -> impl Iterator<Item = (bool, bool)> {
+        /// From Thai on, most scripts put no spaces between words.
+        const FIRST_UNSPACED_CHARACTER: char = '\u{e00}';
+        let stem = term.trim_matches('*');
+        let is_unspaced = stem.starts_with(|letter| letter >= FIRST_UNSPACED_CHARACTER);
+        let (is_open_start, is_open_end) = (term.starts_with('*'), term.ends_with('*'));
+        self.joined
+            .match_indices(stem)
+            .filter_map(move |(start, _)| {
+                let start_index = self.boundaries.binary_search(&start);
+                let end_index = self.boundaries.binary_search(&(start + stem.len()));
+                let is_match = is_unspaced
+                    || (is_open_start || start_index.is_ok()) && (is_open_end || end_index.is_ok());
+                let (Ok(end_index) | Err(end_index)) = end_index;
+                is_match.then_some((
+                    matches!(start_index, Ok(0) | Err(1)),
+                    end_index + 1 == self.boundaries.len(),
+                ))
+            })
+    }
+
+    /// Like [`Self::contains_any`], in a time that does not depend on the number of terms. With
+    /// `is_at_edge`, the term must start or end the text.
+    pub(super) fn contains_indexed(&self, index: &TermIndex, is_at_edge: bool) -> bool {
+        let keys = self.joined.as_bytes().array_windows();
+        let mut terms = keys
+            .filter_map(|key| index.0.get(&u32::from_le_bytes(*key)))
+            .flatten();
+        terms.any(|term| {
+            (self.find_term(term)).any(|(is_start, is_end)| !is_at_edge || is_start || is_end)
+        })
+    }
+
+    pub(super) fn equals_any(&self, terms: &str) -> bool {
         terms.split_whitespace().any(|term| term == self.joined)
     }
 
-    fn contains_any(&self, terms: &str) -> bool {
+    pub(super) fn contains_any(&self, terms: &str) -> bool {
         (terms.split_whitespace()).any(|term| self.contains_term(term))
     }
 
-    fn contains_pair(&self, [first_terms, second_terms]: [&str; 2]) -> bool {
-        let is_compound = (first_terms.split_whitespace())
-            .filter_map(|first| self.joined.strip_prefix(first))
-            .any(|rest| second_terms.split_whitespace().any(|second| second == rest));
-        is_compound || (self.contains_any(first_terms) && self.contains_any(second_terms))
+    pub(super) fn ends_with_any(&self, terms: &str) -> bool {
+        (terms.split_whitespace()).any(|term| self.find_term(term).any(|(_, is_end)| is_end))
     }
+
+    pub(super) fn as_joined(&self) -> &str {
+        &self.joined
+    }
+
+    fn is_compound(&self, [first_terms, second_terms]: [&str; 2]) -> bool {
+        (first_terms.split_whitespace())
+            .filter_map(|first| self.joined.strip_prefix(first))
+            .any(|rest| second_terms.split_whitespace().any(|second| second == rest))
+    }
+
+    fn contains_pair(&self, pair: [&str; 2]) -> bool {
+        self.is_compound(pair) || pair.iter().all(|terms| self.contains_any(terms))
+    }
+}
+
+fn find_topic(columns: &[Column], is_match: impl Fn(&Topic) -> bool) -> Option<&'static str> {
+    let is_in_scope =
+        |topic: &&Topic| (columns.iter()).any(|column| topic.scope.contains(&column.name));
+    let topic = TOPICS
+        .iter()
+        .filter(is_in_scope)
+        .find(|topic| is_match(topic))?;
+    Some(topic.description)
 }
 
 /// Returns whether a table with `columns` holds amounts of money.
 pub(super) fn has_amounts(columns: &[Column]) -> bool {
     (columns.iter()).any(|column| AMOUNT_COLUMNS.contains(&column.name))
-}
-
-/// Returns whether the whole `value` is a common currency symbol, or a code in one letter case.
-pub(super) fn is_currency_label(value: &[u8]) -> bool {
-    let is_value = |text: &str| text.as_bytes() == value;
-    match <[u8; 3]>::try_from(value) {
-        Ok(code) if code.iter().all(u8::is_ascii_lowercase) => {
-            find_currency_code(&code.map(|letter| letter.to_ascii_uppercase())).is_some()
-                && !LOWER_CASE_HOMOGRAPHS.split(' ').any(is_value)
-        }
-        _ => find_currency_code(value).is_some() || CURRENCY_SYMBOLS.into_iter().any(is_value),
-    }
-}
-
-/// Recognizes a currency code in free text, where only capital letters count.
-fn find_currency_code(word: &[u8]) -> Option<Currency> {
-    let code = Currency::from_bytes(word.try_into().ok()?)?;
-    (code.as_str().parse().ok()).filter(|_| !HOMOGRAPH_CODES.contains(&code.as_str()))
 }
 
 /// Returns the currency that the unit in a column name identifies. Most symbols identify none.

@@ -1,6 +1,7 @@
 //! CSV files of transfers: `id,created_at,debit_account,credit_account,amount,currency,reference`.
 
 mod amount;
+mod earlier_submissions;
 mod submission;
 #[cfg(test)]
 mod tests;
@@ -10,8 +11,10 @@ use std::fmt;
 use std::io::Read;
 
 pub use amount::{RowAmount, UnresolvedAmount};
-use heronfield_protocol::{AccountId, Currency, OperationId, Reference, Timestamp};
-pub use submission::{SubmitError, prepare_rows, read_results, submit_rows, write_results};
+use amount::{TitleCurrency, combine_mentions};
+pub use earlier_submissions::{EarlierOutcomes, UsedIds};
+use heronfield_protocol::{AccountId, OperationId, Reference, Timestamp};
+pub use submission::{read_results, submit_rows, write_results};
 
 use crate::identity::{SpellingError, check_spreadsheet_id, derive_id};
 use crate::table::{Cell, Column, TableError, TableOptions, TableReader};
@@ -67,20 +70,9 @@ impl FileErrors {
         }
     }
 
-    fn into_result(self) -> Result<(), Self> {
-        if self.total_count == 0 {
-            Ok(())
-        } else {
-            Err(self)
-        }
-    }
-}
-
-impl From<TableError> for FileErrors {
-    fn from(error: TableError) -> Self {
-        Self {
-            listed: vec![error],
-            total_count: 1,
+    fn add_check(&mut self, check: Result<(), TableError>) {
+        if let Err(error) = check {
+            self.push_error(error);
         }
     }
 }
@@ -101,46 +93,152 @@ impl fmt::Display for FileErrors {
     }
 }
 
-/// Reads and validates a whole file. One invalid row refuses all of them.
-pub fn read_rows(input: impl Read, options: TableOptions) -> Result<Vec<TransferRow>, FileErrors> {
-    let mut reader = TableReader::new(input, COLUMNS, options)?;
-    let title_currencies = Vec::from_iter(reader.get_title_currencies().iter().copied());
-    let mut rows = Vec::new();
-    let mut row_numbers = HashMap::new();
-    let mut errors = FileErrors::default();
-    loop {
-        let result = match reader.read_row() {
-            Ok(Some(cells)) => parse_row(cells, &title_currencies, &mut row_numbers),
-            Ok(None) => break,
-            Err(error) => Err(error),
-        };
-        match result {
-            Ok(_) if rows.len() == MAX_TRANSFER_COUNT => {
+/// The identity of a row.
+#[derive(Clone, Copy, Debug)]
+struct RowId {
+    row_number: u64,
+    id: OperationId,
+    created_at: Timestamp,
+}
+
+/// A file as it reads at face value, and the reasons to refuse it. One reason refuses all rows.
+#[derive(Debug, Default)]
+pub struct TransferFile {
+    rows: Vec<TransferRow>,
+    /// The rows that have an id, but no valid terms.
+    unreadable_rows: Vec<RowId>,
+    /// Whether a part of the file has no id and date of its own.
+    has_unreadable_text: bool,
+    /// The rows that have been applied under the id that another encoding gives.
+    reencoded_row_numbers: Vec<u64>,
+    errors: FileErrors,
+}
+
+impl TransferFile {
+    /// Reads and validates a whole file. Fails only if it has no header or too many rows.
+    pub fn read_file(input: impl Read, options: TableOptions) -> Result<Self, TableError> {
+        let (mut reader, check) = TableReader::open_leniently(input, COLUMNS, options)?;
+        let title_currency = combine_mentions(reader.get_title_currencies());
+        let (mut file, mut row_numbers) = (Self::default(), HashMap::new());
+        file.errors.add_check(check);
+        loop {
+            let result = match reader.advance_to_row() {
+                Ok(false) => break,
+                Ok(true) => reader.read_cells_leniently(),
+                Err(error) => Err(error),
+            };
+            match result {
+                Ok((cells, check)) => file.add_row(cells, check, &title_currency, &mut row_numbers),
+                Err(error) => {
+                    let can_continue = error.is_confined_to_row();
+                    file.has_unreadable_text = true;
+                    file.errors.push_error(error);
+                    if !can_continue {
+                        break;
+                    }
+                }
+            }
+            if file.rows.len() + file.unreadable_rows.len() > MAX_TRANSFER_COUNT {
                 return Err(TableError::TooManyRows {
                     max_row_count: MAX_TRANSFER_COUNT,
-                }
-                .into());
+                });
             }
-            Ok(row) => rows.push(row),
-            Err(error) if error.is_confined_to_row() => errors.push_error(error),
+        }
+        file.errors.add_check(reader.check_whole_columns());
+        if let Some(row) = find_commented_row(&file.rows) {
+            file.errors.push_error(TableError::InvalidCell {
+                row_number: row.row_number,
+                column_name: "id",
+                reason: format!(
+                    "{} {}",
+                    Quoted(&row.source_id),
+                    SpellingError::CommentMarker
+                ),
+            });
+        }
+        Ok(file)
+    }
+
+    /// `row_numbers` maps the ids seen so far to their rows.
+    fn add_row(
+        &mut self,
+        cells: [Cell; 7],
+        check: Result<(), TableError>,
+        title_currency: &TitleCurrency,
+        row_numbers: &mut HashMap<OperationId, u64>,
+    ) {
+        let [id_cell, created_at, ..] = cells;
+        let check = check.and_then(|()| check_id(id_cell));
+        let (row, check) = match parse_row(cells, title_currency) {
+            Ok(row) => (Some(row), check),
             Err(error) => {
-                errors.push_error(error);
-                break;
+                let row = parse_row(cells.map(Cell::assume_complete), &Ok(None));
+                (row.ok(), check.and(Err(error)))
+            }
+        };
+        let Some(row) = row else {
+            self.errors.add_check(check);
+            let id = derive_id(id_cell.text);
+            if let Some(created_at) = created_at.parse_time().ok().or(id.get_created_at()) {
+                self.unreadable_rows.push(RowId {
+                    row_number: id_cell.row_number,
+                    id,
+                    created_at,
+                });
+            } else {
+                self.has_unreadable_text = true;
+            }
+            return;
+        };
+        // The ledger would pay only the first of two rows with one id, even if both were intended.
+        let first_row_number = *row_numbers.entry(row.id).or_insert(row.row_number);
+        if first_row_number == row.row_number {
+            self.errors.add_check(check);
+        } else {
+            self.has_unreadable_text = true;
+            let error =
+                id_cell.create_error(format_args!("repeats the id of row {first_row_number}"));
+            self.errors.add_check(check.and(Err(error)));
+        }
+        self.rows.push(row);
+    }
+
+    /// Returns the rows as they read at face value, even if the file is refused.
+    pub fn get_rows(&self) -> &[TransferRow] {
+        &self.rows
+    }
+
+    /// Returns the reasons to refuse the file, if there are any.
+    pub fn get_errors(&self) -> Option<&FileErrors> {
+        (self.errors.total_count > 0).then_some(&self.errors)
+    }
+
+    /// Refuses the amounts whose value depends on the debit account, for a caller that cannot read it.
+    pub fn check_without_ledger(&mut self) {
+        for row in &self.rows {
+            if let RowAmount::Unresolved(amount) = &row.amount {
+                self.errors
+                    .add_check(amount.check_unambiguous().map_err(|reason| {
+                        TableError::InvalidCell {
+                            row_number: row.row_number,
+                            column_name: "amount",
+                            reason,
+                        }
+                    }));
             }
         }
     }
-    if let Some(row) = find_commented_row(&rows) {
-        errors.push_error(TableError::InvalidCell {
-            row_number: row.row_number,
-            column_name: "id",
-            reason: format!(
-                "{} {}",
-                Quoted(&row.source_id),
-                SpellingError::CommentMarker
-            ),
-        });
+
+    /// Returns whether the file has rows, and each has the complete terms of a transfer.
+    fn has_all_terms(&self) -> bool {
+        !self.rows.is_empty()
+            && !self.has_unreadable_text
+            && self.unreadable_rows.is_empty()
+            && self
+                .rows
+                .iter()
+                .all(|row| row.amount.get_currency().is_some())
     }
-    errors.into_result().map(|()| rows)
 }
 
 /// `#17` is an ordinary id among others of that form, and a disabled row among ids such as `18`.
@@ -149,12 +247,7 @@ fn find_commented_row(rows: &[TransferRow]) -> Option<&TransferRow> {
     (rows.iter().find(|row| has_marker(row))).filter(|_| !rows.iter().all(has_marker))
 }
 
-/// `row_numbers` maps the ids seen so far to their rows.
-fn parse_row(
-    cells: [Cell; 7],
-    title_currencies: &[Currency],
-    row_numbers: &mut HashMap<OperationId, u64>,
-) -> Result<TransferRow, TableError> {
+fn parse_row(cells: [Cell; 7], title_currency: &TitleCurrency) -> Result<TransferRow, TableError> {
     let [
         id_cell,
         created_at,
@@ -164,8 +257,8 @@ fn parse_row(
         currency,
         reference,
     ] = cells;
-    let id = parse_id(id_cell)?;
-    let row = TransferRow {
+    let id = derive_id(id_cell.require_text()?);
+    Ok(TransferRow {
         row_number: id_cell.row_number,
         source_id: id_cell.text.into(),
         id,
@@ -177,26 +270,18 @@ fn parse_row(
         },
         debit_account: AccountId(debit_account.parse_u64()?),
         credit_account: AccountId(credit_account.parse_u64()?),
-        amount: RowAmount::parse_cells(amount, currency, title_currencies)?,
+        amount: RowAmount::parse_cells(amount, currency, title_currency)?,
         reference: Reference::new(reference.text.to_owned())
             .map_err(|error| reference.create_bare_error(error.to_string()))?,
-    };
-    // The ledger would pay only the first of two rows with one id, even if both were intended.
-    match *row_numbers.entry(id).or_insert(row.row_number) {
-        first_row_number if first_row_number == row.row_number => Ok(row),
-        first_row_number => {
-            Err(id_cell.create_error(format_args!("repeats the id of row {first_row_number}")))
-        }
-    }
+    })
 }
 
-fn parse_id(cell: Cell) -> Result<OperationId, TableError> {
+fn check_id(cell: Cell) -> Result<(), TableError> {
     let text = cell.require_text()?;
     cell.check_complete(|text| text.parse::<uuid::fmt::Hyphenated>().is_ok())?;
     check_spreadsheet_id(text).map_err(|error| {
         cell.create_error(format_args!(
             "{error}. Another spelling is another id: look this one up before changing it"
         ))
-    })?;
-    Ok(derive_id(text))
+    })
 }

@@ -10,7 +10,7 @@ use heronfield_protocol::{
 };
 use serde::Serialize;
 
-use super::{FileErrors, RowAmount, TransferRow};
+use super::{RowAmount, TransferFile, TransferRow};
 use crate::execution::{
     WriteStatus, execute_in_order, get_first_created_at, get_result_name, get_sequence,
 };
@@ -19,47 +19,37 @@ use crate::table::TableError;
 use crate::text::escape_formula;
 use crate::time::{check_not_in_future, format_time};
 
-/// Why no row of a file was sent.
-#[derive(Debug, thiserror::Error)]
-pub enum SubmitError {
-    /// Rows are invalid.
-    #[error(transparent)]
-    File(#[from] FileErrors),
-    /// The ledger did not answer.
-    #[error("cannot read the debit accounts: {0}")]
-    Client(#[from] ClientError),
-}
-
-/// Completes the validation that needs the ledger or a clock, and resolves missing currencies.
-///
-/// Every debit account must be one of the bank's: a file meant for another bank is refused whole.
-pub async fn prepare_rows(client: &Client, rows: &mut [TransferRow]) -> Result<(), SubmitError> {
-    let account_ids: BTreeSet<_> = rows.iter().map(|row| row.debit_account).collect();
-    let reads: Vec<_> = account_ids.into_iter().map(Operation::GetAccount).collect();
-    let mut currencies = HashMap::new();
-    for answer in execute_in_order(client, &reads, |_| {}).await {
-        match answer.map(|outcome| outcome.detail) {
-            Ok(Detail::Account(account)) => {
-                currencies.insert(account.account_id, account.currency);
+impl TransferFile {
+    /// Completes the validation that needs the ledger or a clock, and resolves missing currencies.
+    ///
+    /// Every debit account must be one of the bank's: a file meant for another bank is refused whole.
+    pub async fn prepare_rows(&mut self, client: &Client) -> Result<(), ClientError> {
+        let account_ids: BTreeSet<_> = self.rows.iter().map(|row| row.debit_account).collect();
+        let reads: Vec<_> = account_ids.into_iter().map(Operation::GetAccount).collect();
+        let mut currencies = HashMap::new();
+        for answer in execute_in_order(client, &reads, |_| {}).await {
+            match answer.map(|outcome| outcome.detail) {
+                Ok(Detail::Account(account)) => {
+                    currencies.insert(account.account_id, account.currency);
+                }
+                Err(error) if error.get_result_code() != Some(ResultCode::Unauthorized) => {
+                    return Err(error);
+                }
+                _ => {}
             }
-            Err(error) if error.get_result_code() != Some(ResultCode::Unauthorized) => {
-                return Err(error.into());
+        }
+        let now = Timestamp::read_clock();
+        for row in &mut self.rows {
+            if let Err((column_name, reason)) = prepare_row(row, &currencies, now) {
+                self.errors.push_error(TableError::InvalidCell {
+                    row_number: row.row_number,
+                    column_name,
+                    reason,
+                });
             }
-            _ => {}
         }
+        Ok(())
     }
-    let now = Timestamp::read_clock();
-    let mut errors = FileErrors::default();
-    for row in rows {
-        if let Err((column_name, reason)) = prepare_row(row, &currencies, now) {
-            errors.push_error(TableError::InvalidCell {
-                row_number: row.row_number,
-                column_name,
-                reason,
-            });
-        }
-    }
-    Ok(errors.into_result()?)
 }
 
 /// An error holds the name of the column and the reason.
@@ -76,10 +66,11 @@ fn prepare_row(
         ));
     };
     if let RowAmount::Unresolved(amount) = &row.amount {
-        let amount = amount
-            .resolve_amount(currency)
-            .map_err(|reason| ("amount", reason))?;
-        row.amount = RowAmount::Resolved(amount, currency);
+        let result = amount.resolve_amount(currency);
+        if let Ok(amount) = amount.convert_amount(currency) {
+            row.amount = RowAmount::Resolved(amount, currency);
+        }
+        result.map_err(|reason| ("amount", reason))?;
     }
     Ok(())
 }
@@ -87,7 +78,7 @@ fn prepare_row(
 /// Executes `rows` in order.
 ///
 /// # Panics
-/// If [`prepare_rows`] has not accepted `rows`.
+/// If [`TransferFile::prepare_rows`] has not accepted `rows`.
 pub async fn submit_rows(
     client: &IndexedClient,
     rows: &[TransferRow],

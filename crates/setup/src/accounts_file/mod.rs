@@ -121,7 +121,7 @@ fn parse_row(
         balance: balance.parse_amount(currency)?,
         credit_limit: match credit_limit.text {
             // It often ends a file without a line break, and starts no limit of a major unit or more.
-            "0" | "0.0" => Amount(0),
+            "0" | "0.0" | "0.00" | "0,00" | "0.000" => Amount(0),
             _ => credit_limit.parse_amount(currency)?,
         },
     };

@@ -89,3 +89,23 @@ fn name_row_and_column_of_invalid_value() {
         );
     }
 }
+
+#[test]
+fn refuse_balance_or_limit_that_an_unquoted_comma_may_split() {
+    let header = HEADER.replace('\n', ",note\n");
+    for (row, column_name) in [
+        ("1,1,EUR,1,250.50,0.00", "balance"),
+        ("1,1,EUR,-1,250.50,0.00", "balance"),
+        ("1,1,EUR,5.00,1,250.50", "credit_limit"),
+    ] {
+        let message = parse_text(&format!("{header}{row}\n"))
+            .unwrap_err()
+            .to_string();
+        assert!(
+            message.contains(&format!("column {column_name}")) && message.contains("may continue"),
+            "{message}"
+        );
+    }
+    assert!(parse_text(&format!("{header}1,1,EUR,1,250.50,new\n2,1,EUR,100,50,\n")).is_ok());
+    assert!(parse_text(&format!("Balances in €'000\n{HEADER}1,1,EUR,5,0\n")).is_err());
+}

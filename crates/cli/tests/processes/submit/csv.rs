@@ -1,5 +1,7 @@
 //! CSV files that would pay other than they say.
 
+use heronfield_interchange::identity::derive_id;
+
 use super::{format_balance, write_file};
 use crate::support::TestCluster;
 
@@ -13,10 +15,10 @@ fn pay_nothing_from_truncated_or_ambiguous_file() {
         write_file(&cluster, "transfers.csv", text);
         cluster.run_command("submit transfers.csv --config bank-1/bank.toml")
     };
-    submit_text(&format!("{HEADER}\n1001,{TERMS},1250.50")).expect_success();
+    submit_text(&format!("{HEADER}\n1001,{TERMS},1250.50\n")).expect_success();
     for (text, expected_message) in [
         (
-            format!("{HEADER}\n1001.0,{TERMS},1250.50"),
+            format!("{HEADER}\n1001.0,{TERMS},1250.50\n"),
             "\"1001.0\" is an integer with",
         ),
         (format!("{HEADER}\na,{TERMS},12"), "may be truncated"),
@@ -40,4 +42,61 @@ fn pay_nothing_from_truncated_or_ambiguous_file() {
         submit_text(&text).expect_failure(expected_message);
     }
     assert_eq!(cluster.read_balance(2), format_balance(125_050));
+}
+
+#[test]
+fn report_earlier_payments_of_refused_file() {
+    let cluster = TestCluster::start_cluster("");
+    // `transfer` takes any id, as earlier releases did in a file.
+    let id = derive_id("Jan-27");
+    let options = "--created-at 2026-12-15 --config bank-1/bank.toml";
+    let arguments =
+        format!("transfer --from 1 --to 2 --amount 5.00 --currency EUR --id {id} {options}");
+    cluster.run_command(&arguments).expect_success();
+
+    let text = format!("Amounts in £\n{HEADER},Parked\nJan-27,{TERMS},5.00,yes\n");
+    let result = cluster.submit_content("paid.csv", &text);
+    assert_eq!(result.expect_success()["applied_count"], 1);
+    assert!(
+        result.stderr.contains("a new file would be refused"),
+        "{result:#?}"
+    );
+    let results = cluster.read_file("paid.csv.results.csv");
+    assert!(results.contains(",applied,ok,"), "{results}");
+
+    for changed_text in [
+        format!("{text}new-1,{TERMS},7.00,\n"),
+        text.replace("5.00", "6.00"),
+        text.replace("5.00", "5k"),
+        text.replace("12-15", "12-16"),
+    ] {
+        (cluster.submit_content("paid.csv", &changed_text))
+            .expect_failure("has already applied the ids of 1 of its rows (row 3)");
+    }
+    (cluster.submit_content("paid.csv", &text.replace("Jan", "Feb")))
+        .expect_failure("was refused and nothing was sent");
+    assert_eq!(cluster.read_file("paid.csv.results.csv"), results);
+    assert_eq!(cluster.read_balance(2), format_balance(500));
+}
+
+#[test]
+fn pay_file_once_under_any_encoding() {
+    let cluster = TestCluster::start_cluster("");
+    let bytes = [
+        HEADER.as_bytes(),
+        b"\n\xc8\xe1stka-1,",
+        TERMS.as_bytes(),
+        b",5.00\n",
+    ]
+    .concat();
+    std::fs::write(cluster.directory.get_root().join("legacy.csv"), bytes).unwrap();
+    let submit_file = |encoding| {
+        cluster.run_command(&format!(
+            "submit legacy.csv --encoding {encoding} --config bank-1/bank.toml"
+        ))
+    };
+    submit_file("windows-1250").expect_success();
+    submit_file("windows-1252").expect_failure("was applied as \"Částka-1\"");
+    submit_file("windows-1250").expect_success();
+    assert_eq!(cluster.read_balance(2), format_balance(500));
 }

@@ -220,13 +220,13 @@ fn refuse_future_date_under_any_name() {
 
 #[test]
 fn refuse_unquoted_comma_in_amount_of_row_without_last_field() {
-    for values in ["1,250.50", "5,000", "12,00"] {
+    for values in ["1,250.50", "5,000", "12,00", "12,250", "12,7"] {
         assert_refusal(
             build_file("amount,reference", values),
             "may continue after the comma",
         );
     }
-    for values in ["12,250", "12,7", "12,250.1001", "12.00,250.50"] {
+    for values in ["12,\"250\"", "12,1007", "12,250.1001", "12.00,250.50"] {
         let text = build_file("amount,reference", values);
         assert_eq!(resolve_first_amount(&text, "EUR"), Ok(Amount(1200)));
     }

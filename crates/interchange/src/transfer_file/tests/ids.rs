@@ -62,7 +62,7 @@ fn refuse_undecodable_bytes_in_id() {
         encoding: Some(encoding_rs::UTF_8),
         ..Default::default()
     };
-    let message = read_rows(&bytes[..], options).unwrap_err().to_string();
+    let message = read_rows(&bytes[..], options).unwrap_err();
     assert!(
         message.contains("invalid in the file's encoding"),
         "{message}"

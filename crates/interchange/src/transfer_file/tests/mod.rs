@@ -2,9 +2,10 @@ mod amounts;
 mod columns;
 mod ids;
 mod rows;
+mod shapes;
 
 use heronfield_client::{ClientError, NotSent, OutcomeUnknown};
-use heronfield_protocol::{Amount, Outcome, ResultCode};
+use heronfield_protocol::{Amount, Currency, Outcome, ResultCode};
 
 use super::*;
 
@@ -14,8 +15,16 @@ fn read_text(rows: &str) -> Result<Vec<TransferRow>, String> {
     read_file(format!("{HEADER}{rows}"))
 }
 
+fn read_rows(bytes: &[u8], options: TableOptions) -> Result<Vec<TransferRow>, String> {
+    let file = TransferFile::read_file(bytes, options).map_err(|error| error.to_string())?;
+    match file.get_errors() {
+        Some(errors) => Err(errors.to_string()),
+        None => Ok(file.rows),
+    }
+}
+
 fn read_file(bytes: impl AsRef<[u8]>) -> Result<Vec<TransferRow>, String> {
-    read_rows(bytes.as_ref(), TableOptions::default()).map_err(|errors| errors.to_string())
+    read_rows(bytes.as_ref(), TableOptions::default())
 }
 
 #[track_caller]

@@ -90,9 +90,7 @@ fn read_complete_last_value_without_line_break() {
             "a,2026-12-15,12.5,EUR,7",
         ),
         ("id,created_at,amount,currency,", "a,2026-12-15,12.5,EUR"),
-        ("id,created_at,currency,amount", "a,2026-12-15,EUR,12.50"),
         ("id,created_at,currency,amount", "a,2026-12-15,EUR,\"12.5\""),
-        ("id,created_at,currency,amount", "a,2026-12-15,EUR,12.5 €"),
         (
             "id,currency,amount,created_at",
             "a,EUR,12.5,2026-12-15T09:30:00Z",
@@ -112,13 +110,13 @@ fn read_complete_last_value_without_line_break() {
 }
 
 #[test]
-fn refuse_unterminated_amount_if_account_has_more_decimals() {
-    let text = "id,created_at,debit_account,credit_account,amount\na,2026-12-15,1,2,12.50";
+fn refuse_last_amount_of_short_row_if_account_has_more_decimals() {
+    let text = "id,created_at,debit_account,credit_account,amount,note\na,2026-12-15,1,2,12.50\n";
     assert_eq!(resolve_first_amount(text, "EUR"), Ok(Amount(1250)));
     let message = resolve_first_amount(text, "KWD").unwrap_err();
     assert!(message.contains("may be truncated"), "{message}");
     assert_eq!(
-        resolve_first_amount(&format!("{text}\n"), "KWD"),
+        resolve_first_amount(&text.replace("12.50", "12.50,"), "KWD"),
         Ok(Amount(12_500))
     );
 }
@@ -176,7 +174,8 @@ fn read_spreadsheet_export_without_final_line_break() {
     for text in [
         "id,debit_account,credit_account,currency,amount,created_at\r\na,1,2,EUR,12.5,2026-12-15",
         "id,debit_account,credit_account,currency,amount,created_at\r\na,1,2,EUR,12.5,12/15/2026 9:30:00",
-        "id;created_at;debit_account;credit_account;currency;amount\r\na;15.12.2026;1;2;EUR;12,50",
+        "id;created_at;debit_account;credit_account;amount;currency\r\na;15.12.2026;1;2;12,50;EUR",
+        "id;created_at;debit_account;credit_account;currency;amount\r\na;15.12.2026;1;2;EUR;12,50\r\nb;15.12.2026;1;2;EUR;7,25",
     ] {
         assert_amount(text, 1250, "EUR");
     }

@@ -1,0 +1,147 @@
+//! Checks that the rows above the header state no term of the payments.
+
+use std::io::BufRead;
+
+use heronfield_protocol::Currency;
+
+use super::currency_mentions::CurrencyMention;
+use super::flags::{FlagShape, STATUS_TOPIC, classify_flag, is_status, is_status_title};
+use super::ignored_text::decode_ignored_value;
+use super::record::RecordReader;
+use super::scale::states_scale;
+use super::vocabulary::{AMOUNT_TOPIC, CURRENCY_TOPIC, DATE_TOPIC, Words, has_amounts};
+use super::{Cell, Column, TableError};
+use crate::text::{Quoted, split_tokens};
+use crate::time::shapes::{DateContext, FutureDateFinder};
+
+const UNIT_TOPIC: &str = "the unit of the amounts";
+const DATE_TERMS: &str = "valuedate executiondate settlementdate paymentdate paydate notbefore duedate \
+    payon tomorrow nextweek nextmonth";
+const DIRECTION_TERMS: &str = "directdebit* reversal* *lastschrift* prélèvement*";
+const DEDUCTION_TERMS: &str = "netof lessfee* feesdeducted deduct abzüglich";
+/// A unit follows these, whether or not it is a known currency.
+const UNIT_PREFIXES: &str = "amountsin amountin valuesin figuresin amountsarein statedin expressedin \
+    denominatedin beträgein betragin angabenin montantsen importesen importiin valoresem bedragenin \
+    kwotyw суммыв 単位 单位 單位 단위";
+
+pub(super) struct Titles {
+    /// Absent for a table without payments.
+    date_finder: Option<FutureDateFinder>,
+    currencies: Vec<CurrencyMention>,
+}
+
+impl Titles {
+    pub(super) fn new(date_finder: Option<FutureDateFinder>) -> Self {
+        Self {
+            date_finder,
+            currencies: Vec::new(),
+        }
+    }
+
+    pub(super) fn get_currencies(&self) -> &[CurrencyMention] {
+        &self.currencies
+    }
+
+    /// Checks a row above the header, and collects the currencies that it names.
+    pub(super) fn read_title(
+        &mut self,
+        record: &RecordReader<impl BufRead>,
+        columns: &[Column],
+    ) -> Result<(), TableError> {
+        if !has_amounts(columns) {
+            return Ok(());
+        }
+        let row_number = record.get_row_number();
+        let fields = record.iterate_fields().filter(|field| !field.is_empty());
+        let cells: Vec<_> = (fields.map(|field| decode_ignored_value(field, row_number)))
+            .collect::<Result<_, _>>()?;
+        let title = cells.join(", ");
+        let labels = list_labeled_values(&cells);
+        let currency_count = self.currencies.len();
+        let texts = labels.iter().map(|&(_, value)| value);
+        for text in [title.as_str()].into_iter().chain(texts) {
+            let tokens = Vec::from_iter(split_tokens(text));
+            let mentions =
+                (0..tokens.len()).filter_map(|index| CurrencyMention::parse_token(&tokens, index));
+            self.currencies.extend(mentions);
+        }
+        let has_currency = self.currencies.len() > currency_count;
+        let find_label_topic = |&(label, value): &(&str, &str)| {
+            let is_flag = classify_flag(value).is_some_and(|shape| shape != FlagShape::Short)
+                || value.eq_ignore_ascii_case("no");
+            match Words::split_text(label).find_label_topic(columns) {
+                // `Valuta` is a currency or a value date.
+                Some(CURRENCY_TOPIC | DATE_TOPIC)
+                    if has_currency && !value.contains(char::is_numeric) =>
+                {
+                    None
+                }
+                None if is_flag || is_status(&Words::split_text(value)) => Some(STATUS_TOPIC),
+                topic => topic,
+            }
+        };
+        let is_period = |&(label, _): &(&str, &str)| Words::split_text(label).is_period_column();
+        let is_period = !labels.is_empty() && labels.iter().all(is_period) && title.contains(':');
+        let topic = (self.find_text_topic(&title, has_currency, is_period))
+            .or_else(|| labels.iter().find_map(find_label_topic));
+        topic.map_or(Ok(()), |topic| {
+            Err(TableError::UnsupportedTitle {
+                row_number,
+                title: Quoted(&title).to_string(),
+                topic,
+            })
+        })
+    }
+
+    fn find_text_topic(
+        &self,
+        title: &str,
+        has_currency: bool,
+        is_period: bool,
+    ) -> Option<&'static str> {
+        let words = Words::split_text(title);
+        // An unquoted comma splits `x 1,000` into two cells.
+        let joined_title = title.replace(", 000", ",000");
+        let tokens = Vec::from_iter(split_tokens(&joined_title));
+        let has_payments = self.date_finder.is_some();
+        let has_future_date = (self.date_finder).is_some_and(|finder| {
+            !is_period && finder.contains_future_date(title, DateContext::Title)
+        });
+        if states_scale(&tokens, &words) || (!has_currency && words.contains_any(UNIT_PREFIXES)) {
+            Some(UNIT_TOPIC)
+        } else if has_future_date || (has_payments && words.contains_any(DATE_TERMS)) {
+            Some(DATE_TOPIC)
+        } else if is_status_title(&words) {
+            Some(STATUS_TOPIC)
+        } else if has_payments && words.contains_any(DIRECTION_TERMS) {
+            Some("the direction of an amount")
+        } else {
+            (title.contains('%') || words.contains_any(DEDUCTION_TERMS)).then_some(AMOUNT_TOPIC)
+        }
+    }
+
+    /// Refuses the `currency` in `cell` if the titles state only other currencies as the unit.
+    pub(super) fn check_currency(&self, cell: Cell, currency: Currency) -> Result<(), TableError> {
+        let is_named =
+            (self.currencies.iter()).any(|mention| mention.currencies.contains(&currency));
+        match self.currencies.iter().find(|mention| mention.is_unit) {
+            Some(unit) if !is_named => Err(cell.create_error(format_args!(
+                "contradicts the title, which names {}",
+                unit.label
+            ))),
+            _ => Ok(()),
+        }
+    }
+}
+
+/// Lists the pairs in `Status: final` and in the cells `Status` and `final`.
+fn list_labeled_values(cells: &[impl AsRef<str>]) -> Vec<(&str, &str)> {
+    let parts = cells
+        .iter()
+        .flat_map(|cell| cell.as_ref().split([':', '=', '|', ';']));
+    let parts = Vec::from_iter(parts.map(str::trim).filter(|part| !part.is_empty()));
+    let pairs = parts.windows(2).map(|pair| (pair[0], pair[1]));
+    pairs
+        .filter(|(label, _)| label.contains(char::is_alphabetic))
+        .collect()
+}

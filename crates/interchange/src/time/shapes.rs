@@ -1,0 +1,376 @@
+//! Recognizes dates in any notation and language, without deciding on one reading.
+//!
+//! [`parse_time`] accepts only what it can read for certain. This module serves the opposite need:
+//! text that may be a date must not be ignored.
+
+use std::collections::HashMap;
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use heronfield_protocol::Timestamp;
+use jiff::civil::Date;
+use jiff::tz::Offset;
+
+use super::{DateOrder, format_time, parse_time};
+use crate::text::{Token, normalize_digits, split_tokens};
+
+/// A local time without an offset is read as UTC, and can then be this far in the future.
+const MAX_UTC_OFFSET: Duration = Duration::from_secs(14 * 3600);
+/// A two-digit year further ahead is one of the last century, or no year.
+const MAX_SHORT_YEAR_DISTANCE: i16 = 10;
+/// Digits that spell a date further ahead are more likely to be a number.
+const MAX_NUMERIC_YEAR_DISTANCE: i16 = 2;
+/// The year before the first of the Japanese era Reiwa.
+const REIWA_BASE_YEAR: i16 = 2018;
+/// Words inside a date, as in `1st of May`, `1 de mayo` and `5月1日`.
+const FILLER_WORDS: [&str; 15] = [
+    "st", "nd", "rd", "th", "er", "o", "of", "de", "del", "年", "月", "日", "년", "월", "일",
+];
+/// The names of each month. Three or more of their first letters abbreviate them.
+const MONTH_NAMES: [&str; 12] = [
+    "january januari jänner janvier enero janeiro gennaio styczeń stycznia ianuarie tammikuuta ocak январь января січень січня ιανουαρίου",
+    "february februari février fevrier febrero fevereiro febbraio luty lutego helmikuuta şubat февраль февраля лютий лютого φεβρουαρίου",
+    "march märz maerz mrz mars marts marzo março maart mrt marzec marca martie március maret maaliskuuta март марта березень березня μαρτίου",
+    "april avril abril aprile kwiecień kwietnia aprilie április huhtikuuta nisan апрель апреля квітень квітня απριλίου",
+    "may mayo maio maggio mei maja május toukokuuta mayıs май мая травень травня μαΐου",
+    "june juni juin junio junho giugno czerwiec czerwca iunie június kesäkuuta haziran июнь июня червень червня ιουνίου",
+    "july juli juillet julio julho luglio lipiec lipca iulie július heinäkuuta temmuz июль июля липень липня ιουλίου",
+    "augustus augusti août aout agosto sierpień sierpnia augusztus agustus elokuuta ağustos август августа серпень серпня αυγούστου",
+    "september septembre septiembre setembro settembre wrzesień września szeptember syyskuuta eylül сентябрь сентября вересень вересня σεπτεμβρίου",
+    "october oktober octobre octubre outubro ottobre październik października lokakuuta ekim октябрь октября жовтень жовтня οκτωβρίου",
+    "november novembre noviembre novembro listopada noiembrie marraskuuta kasım ноябрь ноября листопада νοεμβρίου",
+    "december dezember desember décembre decembre diciembre dezembro dicembre grudzień grudnia joulukuuta aralık декабрь декабря грудень грудня δεκεμβρίου",
+];
+
+static MONTHS_BY_PREFIX: LazyLock<HashMap<&str, i8>> = LazyLock::new(|| {
+    let mut months = HashMap::new();
+    for (month, names) in (1..).zip(MONTH_NAMES) {
+        for name in names.split(' ') {
+            for (index, letter) in name.char_indices().skip(2) {
+                months
+                    .entry(&name[..index + letter.len_utf8()])
+                    .or_insert(month);
+            }
+        }
+    }
+    months
+});
+
+/// How much of a text's context suggests that it is a date.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum DateContext {
+    /// An identifier: only a date with a four-digit year counts.
+    Identifier,
+    /// Any value. As the whole value, `20270201` and `1 Feb` count too.
+    Value,
+    /// A title, in which a date without a year counts anywhere.
+    Title,
+    /// A value that is named as a date: serial numbers, Unix times and `01/02` count too.
+    Date,
+}
+
+/// Finds dates that lie in the future in every time zone.
+#[derive(Clone, Copy)]
+pub(crate) struct FutureDateFinder {
+    max_time: Timestamp,
+    max_date: Date,
+    date_order: Option<DateOrder>,
+}
+
+impl FutureDateFinder {
+    pub(crate) fn new(now: Timestamp, date_order: Option<DateOrder>) -> Self {
+        let max_time = now.saturating_add(MAX_UTC_OFFSET);
+        Self {
+            max_time,
+            max_date: Offset::UTC.to_datetime(format_time(max_time)).date(),
+            date_order,
+        }
+    }
+
+    /// Returns whether `text` has a date that is in the future in any reading. The end of a period,
+    /// as in `2027-01-01 to 2027-12-31`, does not count.
+    pub(crate) fn contains_future_date(&self, text: &str, context: DateContext) -> bool {
+        if !text.contains(char::is_numeric) {
+            return false;
+        }
+        let text = normalize_digits(text);
+        let tokens = split_date_tokens(&text);
+        let is_future = |dates: &[Date]| dates.iter().any(|&date| date > self.max_date);
+        if is_future(&self.read_bare_number(&tokens, context)) {
+            return true;
+        }
+        let (mut index, mut period_end_limit) = (0, 0);
+        while index + 1 < tokens.len() {
+            let Some((length, dates)) = self.read_date(&tokens, index, context) else {
+                index += 1;
+                continue;
+            };
+            let is_period_end = index < period_end_limit && !tokens[index].gap.contains([':', ',']);
+            if !is_period_end && is_future(&dates) {
+                return true;
+            }
+            if dates.contains(&self.max_date)
+                && parse_time(&text, self.date_order).is_ok_and(|time| time > self.max_time)
+            {
+                return true;
+            }
+            index += length;
+            let has_conjunction = (tokens.get(index))
+                .is_some_and(|token| is_conjunction(token.text) && token.gap == " ");
+            period_end_limit = index + 1 + usize::from(has_conjunction);
+        }
+        false
+    }
+
+    /// Returns the token count and the readings of the date that starts at `index`.
+    fn read_date(
+        &self,
+        tokens: &[Token],
+        index: usize,
+        context: DateContext,
+    ) -> Option<(usize, Vec<Date>)> {
+        let previous = index.checked_sub(1).map(|index| tokens[index]);
+        // As in `INV-2027-02-01` or `10.1.2.27`.
+        let is_inside_code = previous.is_some_and(|previous| {
+            matches!(tokens[index].gap, "-" | "." | "/" | "_")
+                && !previous.text.contains(char::is_lowercase)
+        });
+        if is_inside_code {
+            return None;
+        }
+        let is_reiwa = previous.is_some_and(|token| matches!(token.text, "令和" | "R"));
+        let base_year = if is_reiwa { REIWA_BASE_YEAR } else { 2000 };
+        let dates = self.read_full_date(&tokens[index..], base_year, context);
+        if !dates.is_empty() {
+            return Some((3, dates));
+        }
+        let is_date_expected = match context {
+            DateContext::Identifier => false,
+            DateContext::Value => tokens.len() == 2,
+            DateContext::Title | DateContext::Date => true,
+        };
+        let dates = self.read_day_and_month(&tokens[index..], context);
+        (is_date_expected && !dates.is_empty()).then_some((2, dates))
+    }
+
+    fn read_full_date(&self, tokens: &[Token], base_year: i16, context: DateContext) -> Vec<Date> {
+        let [first, second, third, rest @ ..] = tokens else {
+            return Vec::new();
+        };
+        let is_numeric = [first, second, third].iter().all(|token| token.is_number());
+        let has_long_year = first.text.len() == 4 && first.is_number() || third.text.len() == 4;
+        let continues = (rest.first())
+            .is_some_and(|next| next.is_number() && matches!(next.gap, "-" | "." | "/" | ":"));
+        let has_date_gaps =
+            !is_numeric || (second.gap == third.gap && (second.gap != " " || has_long_year));
+        if !(has_date_gaps && is_date_gap(second.gap) && is_date_gap(third.gap))
+            || (is_numeric && second.gap.contains(','))
+            || (!has_long_year && (continues || context == DateContext::Identifier))
+        {
+            return Vec::new();
+        }
+        let build_date = |year: &Token, month: &Token, day: &Token, max_distance: i16| {
+            let number = year.text.parse::<i16>().ok()?;
+            let year = match year.text.len() {
+                4 => Some(number).filter(|year| (1900..3000).contains(year))?,
+                length if length == 2 || base_year == REIWA_BASE_YEAR => match base_year + number {
+                    year if year <= self.max_date.year() + max_distance => year,
+                    year => year - 100,
+                },
+                _ => return None,
+            };
+            // A word in an unknown language may name the last month.
+            let is_unknown_month = || {
+                let is_foreign = context == DateContext::Date || !month.text.is_ascii();
+                has_long_year && is_foreign && !month.is_number() && month.gap.ends_with(' ')
+            };
+            let month = parse_month(month.text).or_else(|| is_unknown_month().then_some(12))?;
+            Date::new(year, month, parse_day(day.text)?).ok()
+        };
+        let day_first = build_date(third, second, first, MAX_SHORT_YEAR_DISTANCE);
+        let month_first = build_date(third, first, second, MAX_SHORT_YEAR_DISTANCE)
+            .filter(|_| parse_month(first.text).is_some());
+        let year_first = build_date(first, second, third, 0);
+        let is_dotted = second.gap.starts_with('.');
+        let date_order = self.date_order.or(is_dotted.then_some(DateOrder::DayFirst));
+        let mut dates = select_readings(day_first, month_first, date_order);
+        if dates.is_empty() || (is_numeric && self.date_order.is_none() && !is_dotted) {
+            dates.extend(year_first);
+        }
+        if base_year == REIWA_BASE_YEAR {
+            dates.extend(build_date(first, second, third, MAX_SHORT_YEAR_DISTANCE));
+        }
+        dates
+    }
+
+    /// Reads `1 Feb`, `Feb 1` or `2月1日` as the nearest such day.
+    fn read_day_and_month(&self, tokens: &[Token], context: DateContext) -> Vec<Date> {
+        let [first, second, ..] = tokens else {
+            return Vec::new();
+        };
+        let is_numeric = first.is_number() && second.is_number();
+        let is_named = second.gap == "月";
+        let is_word =
+            |token: &Token| token.text.len() == 3 && token.text.starts_with(char::is_lowercase);
+        if !is_date_gap(second.gap)
+            || second.gap.contains(',')
+            || (is_numeric && !is_named && (context != DateContext::Date || tokens.len() > 2))
+            || (context == DateContext::Title && (is_word(first) || is_word(second)))
+        {
+            return Vec::new();
+        }
+        let build_date = |month: &Token, day: &Token| {
+            let (month, day) = (parse_month(month.text)?, parse_day(day.text)?);
+            (-1..=1)
+                .filter_map(|offset| Date::new(self.max_date.year() + offset, month, day).ok())
+                .min_by_key(|&date| self.max_date.duration_until(date).abs())
+        };
+        let date_order = is_named
+            .then_some(DateOrder::MonthFirst)
+            .or(self.date_order);
+        select_readings(
+            build_date(second, first),
+            build_date(first, second),
+            date_order,
+        )
+    }
+
+    /// Reads `20270201`, `01022027`, `270201`, the serial number of a spreadsheet or a Unix time.
+    fn read_bare_number(&self, tokens: &[Token], context: DateContext) -> Vec<Date> {
+        let Some(first) = tokens.first().filter(|token| token.is_number()) else {
+            return Vec::new();
+        };
+        let (digits, is_named) = (first.text, context == DateContext::Date);
+        let is_whole = matches!(tokens.get(1), None | Some(Token { text: "T", .. }));
+        let parse_digits = |format| Date::strptime(format, &digits[..digits.len().min(8)]).ok();
+        let number = digits.parse::<i64>().unwrap_or(0);
+        let mut dates = match digits.len() {
+            _ if context == DateContext::Identifier || !first.gap.is_empty() => Vec::new(),
+            8 | 12 | 14 if is_named || is_whole => {
+                let mut dates = Vec::from_iter(parse_digits("%Y%m%d"));
+                if is_named && dates.is_empty() {
+                    let (day_first, month_first) = (parse_digits("%d%m%Y"), parse_digits("%m%d%Y"));
+                    dates = select_readings(day_first, month_first, self.date_order);
+                }
+                dates
+            }
+            6 if is_named => {
+                let (day_first, month_first) = (parse_digits("%d%m%y"), parse_digits("%m%d%y"));
+                let mut dates = select_readings(day_first, month_first, self.date_order);
+                dates.extend(parse_digits("%y%m%d"));
+                dates
+            }
+            5 if is_named => Vec::from_iter(
+                (jiff::civil::date(1899, 12, 30).checked_add(jiff::Span::new().days(number))).ok(),
+            ),
+            length @ (10 | 13) if is_named => {
+                let seconds = if length == 13 { number / 1000 } else { number };
+                let instant = jiff::Timestamp::from_second(seconds).ok();
+                Vec::from_iter(instant.map(|instant| Offset::UTC.to_datetime(instant).date()))
+            }
+            _ => Vec::new(),
+        };
+        dates.retain(|date| date.year() <= self.max_date.year() + MAX_NUMERIC_YEAR_DISTANCE);
+        dates
+    }
+}
+
+/// Returns whether `text` is a date or a time in a form that spreadsheets write, as they save the
+/// cells `2027-01`, `3/4` and `12:30`.
+pub(crate) fn is_spreadsheet_date(text: &str) -> bool {
+    const MAX_DATE_BYTES: usize = 48;
+    if text.len() > MAX_DATE_BYTES || text.parse::<u128>().is_ok() {
+        return false;
+    }
+    let tokens = split_date_tokens(text);
+    let is_month_name = |token: &Token| {
+        !token.is_number()
+            && token.text.contains(char::is_lowercase)
+            && parse_month(token.text).is_some()
+    };
+    let has_date_gaps = |tokens: &[Token]| tokens[1..].iter().all(|token| is_date_gap(token.gap));
+    match &tokens[..] {
+        [first, ..] if !first.gap.is_empty() => false,
+        [first, second] if second.gap == "月" => first.is_number() && second.is_number(),
+        [first, second] if has_date_gaps(&tokens) && !second.gap.is_empty() => {
+            (is_month_name(first) && second.is_number() && second.text.len() == 2)
+                || (parse_day(first.text).is_some() && is_month_name(second))
+        }
+        [_, _, _, time @ ..] if time.is_empty() || is_time_of_day(time) => {
+            let finder = FutureDateFinder::new(Timestamp(0), None);
+            !(finder.read_full_date(&tokens[..3], 2000, DateContext::Value)).is_empty()
+                || is_time_of_day(&tokens)
+        }
+        _ => is_time_of_day(&tokens),
+    }
+}
+
+/// Recognizes `9:30`, `09:30:00` and `9:30:00 AM`.
+fn is_time_of_day(tokens: &[Token]) -> bool {
+    let numbers = match tokens {
+        [numbers @ .., last] if matches!(last.text, "AM" | "PM") => numbers,
+        numbers => numbers,
+    };
+    let is_part = |token: &Token| token.gap == ":" && token.is_number() && token.text.len() == 2;
+    matches!(numbers, [hour, parts @ ..]
+        if hour.is_number() && hour.text.len() <= 2 && (1..=2).contains(&parts.len()) && parts.iter().all(is_part))
+}
+
+/// Returns the reading in `date_order` if it is valid, and else each valid one.
+fn select_readings(
+    day_first: Option<Date>,
+    month_first: Option<Date>,
+    date_order: Option<DateOrder>,
+) -> Vec<Date> {
+    match (date_order, day_first, month_first) {
+        (Some(DateOrder::DayFirst), Some(date), _)
+        | (Some(DateOrder::MonthFirst), _, Some(date)) => vec![date],
+        _ => day_first.into_iter().chain(month_first).collect(),
+    }
+}
+
+/// Splits `text` into tokens. A filler word becomes part of the gap before the next token.
+fn split_date_tokens(text: &str) -> Vec<Token<'_>> {
+    let (mut tokens, mut filler) = (Vec::<Token>::new(), None);
+    for token in split_tokens(text) {
+        if !tokens.is_empty() && FILLER_WORDS.contains(&token.text) {
+            filler = Some(token.text);
+            continue;
+        }
+        let gap = match filler.take() {
+            Some(word) if word.is_ascii() => " ",
+            // Both gaps of `2027年2月1日` must be equal.
+            Some(_) => "月",
+            None => token.gap,
+        };
+        tokens.push(Token { gap, ..token });
+    }
+    tokens
+}
+
+fn is_date_gap(gap: &str) -> bool {
+    matches!(
+        gap,
+        "" | " " | "-" | "/" | "." | "_" | ". " | ".-" | ", " | "," | " / " | "\u{2013}" | "月"
+    )
+}
+
+/// Recognizes `to`, `bis` or `until` between two dates by its length.
+fn is_conjunction(word: &str) -> bool {
+    word == "through"
+        || (word.chars().count() <= 5
+            && word.chars().all(char::is_lowercase)
+            && word != "pay"
+            && word != "due")
+}
+
+fn parse_day(text: &str) -> Option<i8> {
+    (text.parse().ok()).filter(|day| text.len() <= 2 && (1..=31).contains(day))
+}
+
+fn parse_month(text: &str) -> Option<i8> {
+    if text.starts_with(|character: char| character.is_ascii_digit()) {
+        return parse_day(text).filter(|&month| month <= 12);
+    }
+    MONTHS_BY_PREFIX.get(text.to_lowercase().as_str()).copied()
+}

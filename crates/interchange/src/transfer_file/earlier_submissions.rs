@@ -1,0 +1,191 @@
+//! What the ledger knows about the rows of a file that is refused, or that is read with another
+//! encoding than before.
+//!
+//! An earlier release may have accepted the file. Its refusal must not suggest that those rows are unpaid.
+
+use std::collections::HashSet;
+use std::fmt;
+
+use heronfield_client::{CallResult, ClientError};
+use heronfield_protocol::{Detail, Operation, OperationId, ResultCode, StoredWrite, Timestamp};
+
+use super::{RowId, TransferFile, submit_rows};
+use crate::execution::get_result_code;
+use crate::id_index::IndexedClient;
+use crate::identity::derive_id;
+use crate::table::TableError;
+use crate::text::{CODE_PAGES, Encoding, Quoted};
+
+/// Rows execute in order and share one encoding, so the first ids that depend on it stand for all.
+const MAX_REENCODED_ID_COUNT: usize = 16;
+const MAX_LISTED_ROW_COUNT: usize = 20;
+
+/// The outcomes of the ids in a refused file.
+#[derive(Debug)]
+pub enum EarlierOutcomes {
+    /// The ledger has executed exactly these rows, with these answers.
+    Complete(Vec<CallResult>),
+    /// Some rows are new, changed or unreadable.
+    Partial(UsedIds),
+}
+
+/// The rows whose ids earlier submissions have used.
+#[derive(Debug, Default)]
+pub struct UsedIds {
+    applied_row_numbers: Vec<u64>,
+    /// The ledger no longer knows whether it has executed these.
+    expired_count: usize,
+}
+
+impl UsedIds {
+    /// Returns whether no row has been paid.
+    pub fn is_empty(&self) -> bool {
+        self.applied_row_numbers.is_empty() && self.expired_count == 0
+    }
+}
+
+impl fmt::Display for UsedIds {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (count, expired_count) = (self.applied_row_numbers.len(), self.expired_count);
+        if count > 0 {
+            let listed = self.applied_row_numbers.iter().take(MAX_LISTED_ROW_COUNT);
+            write!(
+                formatter,
+                "an earlier submission has already applied the ids of {count} of its rows (row {}{}); \
+                 under other ids they would be paid again",
+                Vec::from_iter(listed.map(u64::to_string)).join(", "),
+                if count > MAX_LISTED_ROW_COUNT {
+                    ", ..."
+                } else {
+                    ""
+                },
+            )?;
+        }
+        if expired_count > 0 {
+            write!(
+                formatter,
+                "{}{expired_count} of its rows are too_old to look up and may have been applied; \
+                 look for them in a statement",
+                if count > 0 { ". " } else { "" },
+            )?;
+        }
+        Ok(())
+    }
+}
+
+impl TransferFile {
+    /// Refuses the file if it has been submitted under another encoding than `encoding`, with which it
+    /// was decoded. `None` is UTF-8.
+    pub async fn check_other_encodings(
+        &mut self,
+        client: &IndexedClient,
+        encoding: Option<&'static Encoding>,
+    ) -> Result<(), ClientError> {
+        let rows =
+            (self.rows.iter().filter(|row| !row.source_id.is_ascii())).take(MAX_REENCODED_ID_COUNT);
+        let mut spellings = Vec::new();
+        for row in rows {
+            let (bytes, ..) = encoding
+                .unwrap_or(encoding_rs::UTF_8)
+                .encode(&row.source_id);
+            for other_encoding in CODE_PAGES.into_iter().chain([encoding_rs::UTF_8]) {
+                let text = other_encoding
+                    .decode_without_bom_handling(&bytes)
+                    .0
+                    .into_owned();
+                spellings.push((row, derive_id(&text), text, other_encoding));
+            }
+        }
+        if spellings.is_empty() {
+            return Ok(());
+        }
+        let mut checked_ids: HashSet<_> = self.rows.iter().map(|row| row.id).collect();
+        spellings.retain(|&(_, id, ..)| checked_ids.insert(id));
+        let ids = spellings.iter().map(|&(row, id, ..)| (id, row.created_at));
+        let answers = look_up_ids(client, ids).await?;
+        for ((row, _, text, other_encoding), answer) in spellings.iter().zip(&answers) {
+            let is_same_payment = get_stored_write(answer).is_some_and(|write| {
+                (write.transfer.as_ref()).map_or(write.created_at == row.created_at, |transfer| {
+                    (transfer.debit_account, transfer.credit_account)
+                        == (row.debit_account, row.credit_account)
+                })
+            });
+            if is_same_payment && get_result_code(answer) == Some(ResultCode::Ok) {
+                self.reencoded_row_numbers.push(row.row_number);
+                self.errors.push_error(TableError::InvalidCell {
+                    row_number: row.row_number,
+                    column_name: "id",
+                    reason: format!(
+                        "{} was applied as {}; submit the file with --encoding {} to get its results",
+                        Quoted(&row.source_id),
+                        Quoted(text),
+                        other_encoding.name()
+                    ),
+                });
+            }
+        }
+        Ok(())
+    }
+
+    /// Looks up every id of a refused file. Executes nothing new.
+    pub async fn find_earlier_outcomes(
+        &self,
+        client: &IndexedClient,
+    ) -> Result<EarlierOutcomes, ClientError> {
+        let row_ids = self.rows.iter().map(|row| RowId {
+            row_number: row.row_number,
+            id: row.id,
+            created_at: row.created_at,
+        });
+        let row_ids = Vec::from_iter(row_ids.chain(self.unreadable_rows.iter().copied()));
+        let answers =
+            look_up_ids(client, row_ids.iter().map(|row| (row.id, row.created_at))).await?;
+        let is_executed = |(row, answer): (&RowId, &CallResult)| {
+            get_stored_write(answer).is_some_and(|write| write.created_at == row.created_at)
+        };
+        if self.has_all_terms() && row_ids.iter().zip(&answers).all(is_executed) {
+            // Only a repetition compares the terms of a write that has left the ledger's state.
+            let answers = submit_rows(client, &self.rows, |_| {}).await;
+            let is_conflict = |answer| get_result_code(answer) == Some(ResultCode::IdConflict);
+            if !answers.iter().any(is_conflict) {
+                return Ok(EarlierOutcomes::Complete(answers));
+            }
+        }
+        let mut used_ids = UsedIds {
+            applied_row_numbers: self.reencoded_row_numbers.clone(),
+            expired_count: 0,
+        };
+        for (row, answer) in row_ids.iter().zip(&answers) {
+            match get_result_code(answer) {
+                Some(ResultCode::Ok) => used_ids.applied_row_numbers.push(row.row_number),
+                Some(ResultCode::TooOld) => used_ids.expired_count += 1,
+                _ => {}
+            }
+        }
+        used_ids.applied_row_numbers.sort_unstable();
+        used_ids.applied_row_numbers.dedup();
+        Ok(EarlierOutcomes::Partial(used_ids))
+    }
+}
+
+/// Fails unless each answer is an outcome, `not_found` or `too_old`.
+async fn look_up_ids(
+    client: &IndexedClient,
+    ids: impl Iterator<Item = (OperationId, Timestamp)>,
+) -> Result<Vec<CallResult>, ClientError> {
+    let lookups =
+        Vec::from_iter(ids.map(|(id, created_at)| Operation::GetTransfer { id, created_at }));
+    let answers = client.execute_in_order(&lookups, |_| {}).await;
+    let mut errors = answers.iter().filter_map(|answer| answer.as_ref().err());
+    match errors.find(|error| error.get_result_code() != Some(ResultCode::TooOld)) {
+        Some(error) => Err(*error),
+        None => Ok(answers),
+    }
+}
+
+fn get_stored_write(answer: &CallResult) -> Option<&StoredWrite> {
+    match &answer.as_ref().ok()?.detail {
+        Detail::StoredWrite(write) => Some(write),
+        _ => None,
+    }
+}

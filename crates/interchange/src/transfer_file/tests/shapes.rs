@@ -1,0 +1,340 @@
+//! Terms that only the shape of a value, a title or an id shows.
+
+use jiff::ToSpan;
+
+use super::*;
+use crate::table::DecimalSeparator;
+use crate::text::escape_formula;
+use crate::time::DateOrder;
+use crate::time::shapes::{DateContext, FutureDateFinder};
+
+/// Builds a file with one row for each line of `values`, which are those of the last columns `names`.
+fn build_file(names: &str, values: &str) -> String {
+    let rows =
+        (values.lines().enumerate()).map(|(index, row)| format!("t{index},2020-12-15,1,2,{row}\n"));
+    format!(
+        "id,created_at,debit_account,credit_account,{names}\n{}",
+        String::from_iter(rows)
+    )
+}
+
+/// Asserts `is_expected` for the result of every case, and reports all that fail.
+#[track_caller]
+fn assert_cases<T: fmt::Debug>(
+    cases: &str,
+    read: impl Fn(&str) -> Result<T, String>,
+    is_expected: impl Fn(&Result<T, String>) -> bool,
+) {
+    let results = cases.split('|').map(|case| (case, read(case)));
+    let failures = Vec::from_iter(results.filter(|(_, result)| !is_expected(result)));
+    assert!(
+        failures.is_empty(),
+        "{}",
+        String::from_iter(failures.iter().map(|failure| format!("\n{failure:?}")))
+    );
+}
+
+#[track_caller]
+fn assert_refusals<T: fmt::Debug>(
+    cases: &str,
+    read: impl Fn(&str) -> Result<T, String>,
+    expected: &str,
+) {
+    assert_cases(cases, read, |result| {
+        result
+            .as_ref()
+            .is_err_and(|message| message.contains(expected))
+    });
+}
+
+/// Reads the case `NAME=VALUE`, in which `^` separates the values of several rows.
+fn read_column(case: &str) -> Result<usize, String> {
+    let (name, values) = case.split_once('=').unwrap();
+    let rows = String::from_iter(
+        values
+            .split('^')
+            .map(|value| format!("5.00,EUR,\"{value}\"\n")),
+    );
+    read_file(build_file(&format!("amount,currency,{name}"), &rows)).map(|rows| rows.len())
+}
+
+fn read_title(title: &str) -> Result<Amount, String> {
+    resolve_first_amount(&format!("{title}\n{}", build_file("amount", "5")), "EUR")
+}
+
+fn read_id(id: &str) -> Result<usize, String> {
+    read_text(&format!("\"{id}\",2020-12-15,1,2,5,EUR,\n")).map(|rows| rows.len())
+}
+
+#[test]
+fn refuse_amount_that_an_unquoted_comma_may_split() {
+    let read =
+        |values: &str| read_file(build_file("currency,amount,reference,note", values)).map(|_| ());
+    assert_refusals(
+        "EUR,12,50|EUR,12,5|EUR,1250,50|EUR,12,250|EUR,€1,250.50|EUR,1,250.50 €|EUR,EUR 1,250.50|\
+         EUR,+1,250.50|EUR,1,250,000.50|EUR,1 250,50|KWD,1,250.500|KWD,1.250,500|JPY,¥1,250|\
+         INR,12,34,567.80|,12,50|EUR,12,50,Rent|EUR,0,99",
+        read,
+        "may continue after the comma",
+    );
+    assert_cases(
+        "EUR,12.00,50,|EUR,\"12\",50,|EUR,12,\"50\",|EUR,12,1001,|JPY,500,12,|EUR,1250,123,|EUR,12,50 chairs,",
+        read,
+        Result::is_ok,
+    );
+    // The other reading lacks the credit account.
+    let text =
+        "id,created_at,currency,amount,debit_account,credit_account\na,2020-12-15,EUR,12,50,2\n";
+    assert_amount(text, 1200, "EUR");
+    let options = TableOptions {
+        decimal_separator: Some(DecimalSeparator::Point),
+        ..Default::default()
+    };
+    assert!(read_rows(build_file("amount,reference", "12,50").as_bytes(), options).is_ok());
+}
+
+#[test]
+fn refuse_amount_that_ends_the_file_without_line_break() {
+    assert_refusals(
+        "1.25|12.50|1250.50|12.50 €",
+        |amount| read_file(build_file("currency,amount", &format!("EUR,{amount}")).trim_end()),
+        "may be truncated",
+    );
+    let read_rows = |amounts: &str| {
+        let rows = format!("EUR,{}", amounts.replace('^', "\nEUR,"));
+        read_file(build_file("currency,amount", &rows).trim_end())
+    };
+    assert_refusals(
+        "2.500.000^1.25|7^1.25|5.00 EUR^12.50",
+        read_rows,
+        "may be truncated",
+    );
+    assert_cases(
+        "5.00^12.50|1250.5^20^7.25|5.00 €^12.50 €",
+        read_rows,
+        Result::is_ok,
+    );
+}
+
+#[test]
+fn read_amount_in_currency_of_debit_account() {
+    let resolve = |amount, code| resolve_first_amount(&build_file("amount", amount), code);
+    for (amount, code, expected) in [
+        ("1.250", "KWD", 1250),
+        ("€12.50", "EUR", 1250),
+        ("12.50 EUR", "EUR", 1250),
+        ("$12.50", "CAD", 1250),
+        ("kr. 12.50", "DKK", 1250),
+        ("1.250 KWD", "KWD", 1250),
+    ] {
+        assert_eq!(resolve(amount, code), Ok(Amount(expected)), "{amount}");
+    }
+    assert_refusals(
+        "1.250|€1.000",
+        |amount| resolve_first_amount(&build_file("amount", amount), "EUR"),
+        "is ambiguous",
+    );
+    assert_refusals(
+        "€12.50|12.50 CHF",
+        |amount| resolve_first_amount(&build_file("amount", amount), "USD"),
+        "the amount names",
+    );
+}
+
+#[test]
+fn refuse_flag_status_or_amount_under_any_name() {
+    assert_refusals(
+        "Withdrawn=yes|Rückruf=ja|Freigabe=nein|Gestrichen=x|Retenu=VRAI|Pidätetty=kyllä|除外=○|Стоп=да|\
+         Parked=1|Parked=0^1^0|Parked=^Y|Go=no|OK?=N|Check=✓|Seite=S^H|Stage=Withdrawn|Fase=annullato|\
+         Note=DO NOT PAY|Comment=cancelled by customer|Withdrawn on=2020-01-05|区分=取消|Zahlungsstatus=offen",
+        read_column,
+        "may state whether the row is in effect",
+    );
+    assert_refusals(
+        "Skonto=2,50|Tax=1.90|Rabatt=5%|Retenue=€3|Abzug=3 EUR|Abzug (EUR)=3|Korrektur=-3|Note=$4.20|源泉=300円",
+        read_column,
+        "may state an amount",
+    );
+    assert_refusals(
+        "Auszahlung=USD|Pénznem=zł|Paga en=US dollars",
+        read_column,
+        "may state a currency",
+    );
+    assert_cases(
+        "Abteilung=Einkauf|Kostenstelle=4711|Konto=4711.0|Row=1|Lfd. Nr.=1|Rang=1^2^3|Country=NO|Kraj=NO^DE|\
+         Note=Refund for a cancelled order|Payee=Void Ltd|Version=1.2|Invoice=2026.001|Telefon=+49 30 1234|\
+         Beleg=CAD-123|Konto in=EUR|顧客名=山田商事|Description=Rent for February 2999|Email=a@example.com|\
+         Description=Cover 01.01.2020 - 31.12.2999|Beleg=INV-2999-02-01|Назначение=Оплата по счету 15",
+        read_column,
+        Result::is_ok,
+    );
+}
+
+#[test]
+fn find_future_date_in_any_notation() {
+    let now = crate::time::parse_time("2027-01-08T09:00:00Z", None).unwrap();
+    let check = |cases, date_order, context, expected| {
+        let finder = FutureDateFinder::new(now, date_order);
+        let read = |text: &str| Ok(finder.contains_future_date(text, context));
+        assert_cases(cases, read, |result| *result == Ok(expected));
+    };
+    let future_dates = "01/02/2027|02/01/2027|01/02/27|1.2.27|27-02-01|1-Feb-27|01FEB2027|1 Feb|Feb 1st, 2027|\
+        Monday, 1 February 2027|1. März 2027|1er février 2027|1 de febrero de 2027|1 февраля 2027 г.|\
+        2027年2月1日|2027년 2월 1일|令和9年2月1日|2027. 02. 01.|２０２７／２／１|٠١/٠٢/٢٠٢٧|20270201|\
+        2027-02-01 09:00 CET|2027-02-01T09:00:00+01:00[Europe/Paris]|ab 01.02.2027|1. února 2027|2月1日|\
+        2027-01-08 23:30|Created 2027-01-08, pay on 2027-02-17";
+    check(future_dates, None, DateContext::Value, true);
+    let other_values = "2027-01-08|31/12/2026|31/12/26|07.01.2027|28.12.26|15 Dec|12/05/65|46419|10.1.2.27|\
+        2027-01-01 to 2027-01-31|01.01.2027-31.12.2027|February 2027|20261215|09:30|1.2.3|2027-01-08 22:30";
+    check(other_values, None, DateContext::Value, false);
+    check(
+        "46419|1801440000|270201|01022027|15/02",
+        None,
+        DateContext::Date,
+        true,
+    );
+    check("46380|20261215|1700000000", None, DateContext::Date, false);
+    check("20270201|20-11-30", None, DateContext::Identifier, false);
+    check(
+        "01/02/2027|02/15/2027",
+        Some(DateOrder::DayFirst),
+        DateContext::Value,
+        true,
+    );
+    check(
+        "07/01/2027|07/01/27",
+        Some(DateOrder::DayFirst),
+        DateContext::Value,
+        false,
+    );
+    check(
+        "01/02/2027",
+        Some(DateOrder::MonthFirst),
+        DateContext::Value,
+        false,
+    );
+}
+
+#[test]
+fn refuse_future_date_in_column_or_title() {
+    let date = jiff::tz::Offset::UTC
+        .to_datetime(jiff::Timestamp::now())
+        .date()
+        + 40.days();
+    for format in ["%d/%m/%y", "%d %b %y", "%Y年%m月%d日", "%A %d %B %Y"] {
+        let text = date.strftime(format);
+        assert_refusals(
+            &format!("Buchung={text}"),
+            read_column,
+            "may state when to pay",
+        );
+        let titles = format!("Zahltag: {text}|Run of {text}|Le,{text}");
+        assert_refusals(&titles, read_title, "may state when to pay");
+    }
+}
+
+#[test]
+fn refuse_title_by_its_shape() {
+    assert_refusals(
+        "Amounts in €'000|€000|EUR (000s)|in k€|€m|T€|kEUR|EUR bn|x 1,000|×1000|Beträge in 1.000 EUR|\
+         en milliers d'euros|в тыс. руб.|単位:千円|w tūkst. EUR|Amounts in gold coins|Beträge in Cent|Payments 2020 '000",
+        read_title,
+        "may state the unit",
+    );
+    assert_refusals(
+        "Status: CANCELLED|Status,final|STORNIERT|Payments (draft)|Statut : annulé|Freigegeben: nein|\
+         Do not pay|Payments - on hold|ОТМЕНЕНО|Estado: en revisión|TEST",
+        read_title,
+        "may state whether the row",
+    );
+    assert_refusals(
+        "Pay date: next Friday|Fee: 2.50|Less 2% discount|Direction: incoming|Direct debits|\
+         Beneficiary account: 7|Currency: doubloons",
+        read_title,
+        "may state",
+    );
+    assert_refusals(
+        "Amounts in £|Beträge in US$|in gbp|Amounts in Swiss francs|Kwoty w zł|Dollar payments|単位:円|Currency,usd",
+        read_title,
+        "the title names",
+    );
+    assert_cases(
+        "Payments|Payment run January 2020|Supplier payments, week 2|Zahlungsliste Januar|支払一覧|\
+         Amounts in €|Beträge in Euro (EUR)|Currency: EUR|Exported on: 2020-12-15 09:30|Date:,15.12.2020|\
+         Prepared by: Ron|Approved by: A. Smith|Approved payments|Total amount: 1,000.00 EUR|Total: 1000 EUR|Account: 1|\
+         Page 1 of 100|Period: 2020-01-01 to 2999-12-31|Payroll February 2999|Refund list: January|\
+         Number of payments: 1|Payments in January|Müller & Söhne GmbH|sep=,|Report generated 15 Dec 2020",
+        read_title,
+        |result| *result == Ok(Amount(500)),
+    );
+    let file = build_file("amount,currency", "5,EUR");
+    assert_refusal(format!("Amounts in £\n{file}"), "contradicts the title");
+    assert_refusal(
+        [b"Amounts in \xa3\n", file.as_bytes()].concat(),
+        "contradicts the title",
+    );
+    assert_amount(&format!("AMD supplier payments\n{file}"), 500, "EUR");
+}
+
+#[test]
+fn match_every_letter_of_column_name() {
+    let text = build_file("amount,currency,顧客ID", "5,EUR,C-7");
+    assert_eq!(read_file(&text).unwrap()[0].id, derive_id("t0"));
+    assert_refusal(
+        text.replacen("id,", "note,", 1),
+        "lacks the column id, and \"顧客ID\" may",
+    );
+    assert_refusal(
+        build_file("amount,Номер reference", "5.00,x"),
+        "lacks the column reference",
+    );
+}
+
+#[test]
+fn refuse_id_that_is_a_date_or_looks_latin() {
+    assert_refusals(
+        "Jan-27|1-Mar|01. Mrz|Mär 27|janv.-27|ene-27|янв.27|1/2/2027|01.02.27|2027-01-01|1-Feb-27|1月2日|\
+         2027-01-01 00:00:00|12:30:00|12:30:00 PM",
+        read_id,
+        "is a date or time",
+    );
+    assert_refusals(
+        "\u{420}\u{410}\u{421}-1|\u{391}\u{392}\u{395}7|INV-\u{410}1|\u{440}\u{430}\u{443}-1",
+        read_id,
+        "look like Latin",
+    );
+    assert_cases(
+        "2027-01|MAR-1|JAN-27|jan-2027|rent-12|2027-01-15-001|INV-2027-01-15|20270115|12-34-56|1-2|may-rent-1|\
+         ЗАКАЗ-1|тов-1|Τιμολόγιο-1|SPÓŁKA-1|Zamówienie-1|Její-1|联通-1|ﾃｽ1|Kıra-1|Её-1|발주-1|支払-1",
+        read_id,
+        Result::is_ok,
+    );
+}
+
+#[test]
+fn refuse_utf8_id_that_was_decoded_with_a_code_page() {
+    for encoding in crate::text::CODE_PAGES {
+        let options = TableOptions {
+            encoding: Some(encoding),
+            ..Default::default()
+        };
+        let read = |id: &str| {
+            let text = format!("{HEADER}{id},2020-12-15,1,2,5,EUR,\n");
+            read_rows(text.as_bytes(), options).map(|_| encoding)
+        };
+        assert_refusals("Zamówienie-1|Счёт-1|請求書-1", read, "column id");
+    }
+}
+
+#[test]
+fn escape_formula_after_any_separator() {
+    for (text, expected) in [
+        ("rent;=1+1;May", "rent;'=1+1;May"),
+        ("a\t@b\n +c|\"-d", "a\t'@b\n' +c|'\"-d"),
+        ("=1,=2", "'=1,'=2"),
+        ("\tx", "'\tx"),
+        ("a-1; b = 2", "a-1; b = 2"),
+    ] {
+        assert_eq!(escape_formula(text), expected);
+    }
+}

@@ -1,5 +1,6 @@
 //! `view-reset`: the three offline steps that resume commits after more than f lost voting records.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -16,7 +17,8 @@ use heronfield_protocol::{Genesis, ReplicaIndex, SigningKey, Timestamp};
 use heronfield_replica::{ReplicaConfig, open_data_directory};
 use heronfield_state::{OfflineError, StoredState, withdraw_checkpoint};
 use heronfield_storage::{DataDirectory, OsFileSystem};
-use heronfield_view_reset::{Plan, Report, StoppedReplica};
+use heronfield_view_reset::{Plan, Report, ResetApproval, StoppedReplica};
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use crate::replica_files::ReplicaFiles;
@@ -95,7 +97,10 @@ impl ViewResetCommand {
                 config,
                 report_file,
             } => write_report(&config, &report_file)?,
-            Self::Plan(arguments) => describe_plan(&arguments.derive_plan()?.0),
+            Self::Plan(arguments) => {
+                let (plan, reports) = arguments.derive_plan()?;
+                describe_plan(&plan, &reports)
+            }
             Self::Approve {
                 arguments,
                 accept_loss,
@@ -105,14 +110,21 @@ impl ViewResetCommand {
                 approval_files,
                 accept_loss,
                 config,
-            } => {
-                let approvals = approval_files.iter().map(|path| read_json_file(path));
-                let approvals = approvals.collect::<Result<_>>()?;
-                let locked = LockedReplica::open_replica(&config)?;
-                json!({ "view": locked.replica.apply_approvals(approvals, accept_loss)? })
-            }
+            } => apply_approvals(&approval_files, accept_loss, &config)?,
         })
     }
+}
+
+/// The content of an approval's file.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ApprovalFile {
+    #[serde(flatten)]
+    approval: ResetApproval,
+    /// Whether the approver's state and log do not reach the plan's checkpoint. A replica that has
+    /// not approved may be emptied, so one approver must reach it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    lacks_checkpoint: bool,
 }
 
 /// A stopped replica whose data directory stays locked.
@@ -217,7 +229,8 @@ fn approve_plan(arguments: &PlanArguments, accepts_loss: bool, path: &Path) -> R
     let locked = LockedReplica::open_replica(&arguments.config)?;
     let files = ReplicaFiles::read_config(&arguments.config)?;
     let state = read_loadable_state(&files)?;
-    if let Some(report) = reports.iter().find(|report| report.index == locked.index) {
+    let own_report = reports.iter().find(|report| report.index == locked.index);
+    if let Some(report) = own_report {
         let certificate = state.as_ref().and_then(StoredState::get_certificate);
         ensure!(
             report.stored.as_ref().map(|stored| stored.statement)
@@ -231,15 +244,45 @@ fn approve_plan(arguments: &PlanArguments, accepts_loss: bool, path: &Path) -> R
         // Its checkpoint may be beyond the plan, and recovering replicas would wait for its files.
         withdraw_checkpoint(&OsFileSystem, &files.get_state_path())?;
     }
-    create_json_file(path, Access::Private, &approval)?;
-    Ok(describe_plan(&plan))
+    let holds_checkpoint = own_report.zip(state).is_some_and(|(report, state)| {
+        report.has_chain(state.get_checkpoint().block, plan.checkpoint.block)
+    });
+    let content = ApprovalFile {
+        approval,
+        lacks_checkpoint: !holds_checkpoint,
+    };
+    create_json_file(path, Access::Private, &content)?;
+    Ok(describe_plan(&plan, &reports))
 }
 
-fn describe_plan(plan: &Plan) -> Value {
+fn apply_approvals(paths: &[PathBuf], accepts_loss: bool, config_path: &Path) -> Result<Value> {
+    let files = paths.iter().map(|path| read_json_file(path));
+    let files: Vec<ApprovalFile> = files.collect::<Result<_>>()?;
+    let locked = LockedReplica::open_replica(config_path)?;
+    // Too few approvals have an error of their own.
+    let signers: BTreeSet<_> = files.iter().map(|file| file.approval.signer).collect();
+    let quorum_size = ReplicaFiles::read_config(config_path)?
+        .committee
+        .get_quorum_size();
+    ensure!(
+        signers.len() < quorum_size || files.iter().any(|file| !file.lacks_checkpoint),
+        "no approver holds the state from which the plan starts; add the approval of one of its \
+         checkpoint_holders, or approve a plan without their reports and with a higher --reset-number"
+    );
+    let approvals = files.into_iter().map(|file| file.approval).collect();
+    Ok(json!({ "view": locked.replica.apply_approvals(approvals, accepts_loss)? }))
+}
+
+fn describe_plan(plan: &Plan, reports: &[Report]) -> Value {
+    let is_holder = |report: &&Report| {
+        (report.stored.as_ref()).is_some_and(|stored| stored.statement == plan.checkpoint)
+    };
+    let holders = BTreeSet::from_iter(reports.iter().filter(is_holder).map(|report| report.index));
     json!({
         "fingerprint": plan.reset_block.digest,
         "reset_number": plan.reset_block.view.get_reset_number(),
         "checkpoint": plan.checkpoint.number,
+        "checkpoint_holders": holders,
         "last_height": plan.last_block.height,
         "last_timestamp": format_time(plan.last_timestamp).to_string(),
         "intact_record_count": plan.intact_record_count,

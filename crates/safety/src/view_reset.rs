@@ -176,20 +176,28 @@ impl ResetSigner {
 
     /// Enters the view that `proof` opens, with a record that covers every view from the reset's.
     /// A repetition changes nothing.
+    ///
+    /// A replica that has approved another plan, of this reset or an earlier one, enters the view as
+    /// one that approved none: it keeps its fence and its certificates.
     pub fn apply_reset<L: DurableLog>(
         &mut self,
         proof: &Verified<TimeoutCertificate>,
         log: L,
     ) -> Result<(), ResetRefusal<L::Error>> {
         let (record, block) = (&mut self.record, proof.high_certificate.statement.0);
-        if record.get_unapplied_reset() == Some(block) && proof.view == block.view {
+        let approved = record.get_unapplied_reset();
+        if approved == Some(block) && proof.view == block.view {
             record.coverage = Coverage::AboveFence(View(block.view.0 - 1));
             record.view_proof = Some((**proof).clone());
             record.high_certificate = proof.high_certificate.clone();
             record.fast_chain = FastChain::default();
             record.timeout_evidence = None;
             record.report_nonce = None;
-        } else if record.get_view() <= proof.view {
+        } else if approved.is_some_and(|approved| approved.view <= proof.view) {
+            record.view_proof = Some((**proof).clone());
+            record.timeout_evidence = None;
+            record.report_nonce = None;
+        } else if approved.is_some() || record.get_view() <= proof.view {
             return Err(ResetRefusal::NotApproved);
         }
         Ok(log.append_and_sync(record)?)

@@ -1,13 +1,16 @@
 //! What survives on one replica, in a file that its TLS key signs.
 
+use std::collections::HashMap;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use heronfield_consensus::FullBlock;
 use heronfield_protocol::keys::{Message, SignatureClaim};
 use heronfield_protocol::peer_message::LatestCertificates;
 use heronfield_protocol::view_start::FastChain;
 use heronfield_protocol::{
-    Certificate, CertificateError, Committee, Digest, Genesis, Prepare, ReplicaIndex, Signature,
-    SigningKey, StableCertificate, TimeoutCertificate, Timestamp, decode_value, encode_value,
+    BlockRef, Certificate, CertificateError, Committee, Digest, Genesis, Prepare, ReplicaIndex,
+    Signature, SigningKey, StableCertificate, TimeoutCertificate, Timestamp, decode_value,
+    encode_value,
 };
 
 const DOMAIN: &str = "heronfield/reset-report";
@@ -58,6 +61,15 @@ impl Report {
             &encode_value(&(FORMAT_VERSION, signature, self)),
         ]
         .concat()
+    }
+
+    /// Returns whether the logged blocks lead from `start` to `end`, or the two are the same block.
+    pub fn has_chain(&self, start: BlockRef, end: BlockRef) -> bool {
+        let parents: HashMap<_, _> = (self.blocks.iter())
+            .map(|full| (full.block.get_digest(), full.block.parent_digest))
+            .collect();
+        std::iter::successors(Some(end.digest), |digest| parents.get(digest).copied())
+            .any(|digest| digest == start.digest)
     }
 
     /// Decodes a report's file, and verifies its signature and its certificates.

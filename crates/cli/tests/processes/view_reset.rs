@@ -228,3 +228,70 @@ fn resume_without_a_stored_state_that_is_damaged() {
     write_receipt(&cluster, "after.json");
     cluster.wait_for_new_checkpoint();
 }
+
+#[test]
+fn admit_a_replica_that_has_approved_another_plan() {
+    let mut cluster = TestCluster::start_cluster("");
+    cluster.wait_for_new_checkpoint();
+    cluster.wait_for_new_checkpoint();
+    cluster.stop_replica(6);
+    let load = Load::start_load(&cluster);
+    load.wait_for_transfers(2000);
+    cluster.processes.kill_all_replicas();
+    remove_data(&cluster, 0..3);
+    let reports = write_reports(&cluster);
+    for index in 0..6 {
+        approve_reset(&cluster, index, &reports);
+    }
+    // With a report of an empty disk for replica 3, the plan of replica 6 has none of the transfers.
+    let data_directory = cluster.directory.get_data_directory(3);
+    fs::rename(&data_directory, data_directory.with_extension("kept")).unwrap();
+    run_step(&cluster, 3, "report --output empty-3").expect_success();
+    remove_data(&cluster, [3]);
+    fs::rename(data_directory.with_extension("kept"), &data_directory).unwrap();
+    let other_reports = list_names("report-N", [0, 1, 2, 6]);
+    approve_reset(
+        &cluster,
+        6,
+        &format!("{other_reports} empty-3 --accept-loss"),
+    );
+    run_step(
+        &cluster,
+        6,
+        &format!("apply {}", list_names("approval-N", 0..7)),
+    )
+    .expect_failure("have approved different plans");
+
+    let apply = format!("apply {}", list_names("approval-N", 0..6));
+    for index in 0..7 {
+        run_step(&cluster, index, &apply).expect_success();
+    }
+    cluster.restart_replicas(0..7);
+    // The quorum now needs it.
+    cluster.kill_replicas(0..2);
+    load.wait_for_transfers(2000);
+    load.verify_ledger();
+}
+
+#[test]
+fn refuse_a_reset_whose_state_no_approver_holds() {
+    let mut cluster = TestCluster::start_cluster("");
+    write_receipt(&cluster, "before.json");
+    cluster.wait_for_new_checkpoint();
+    cluster.wait_for_new_checkpoint();
+    cluster.processes.kill_all_replicas();
+    remove_data(&cluster, 1..7);
+    let reports = format!("{} --accept-loss", write_reports(&cluster));
+    for index in 1..7 {
+        approve_reset(&cluster, index, &reports);
+    }
+    let apply = |indexes| format!("apply {} --accept-loss", list_names("approval-N", indexes));
+    run_step(&cluster, 1, &apply(1..7)).expect_failure("no approver holds");
+    let plan = approve_reset(&cluster, 0, &reports);
+    assert_eq!(plan["checkpoint_holders"], json!([0]));
+    for index in 0..7 {
+        run_step(&cluster, index, &apply(0..7)).expect_success();
+    }
+    cluster.restart_replicas(0..7);
+    assert_eq!(cluster.read_balance(2), "1000000010.00");
+}

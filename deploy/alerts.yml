@@ -64,10 +64,10 @@ groups:
         labels: { severity: page }
         annotations: { summary: "No new stable checkpoint on {{ $labels.instance }}, so its WAL cannot be truncated" }
       - alert: HeronfieldDiskFilling
-        expr: predict_linear(heronfield_disk_free_bytes[1h], 24 * 3600) < 0
+        expr: predict_linear(heronfield_directory_free_bytes[1h], 24 * 3600) < 0
         for: 30m
         labels: { severity: ticket }
-        annotations: { summary: "The disk of {{ $labels.instance }} fills within a day" }
+        annotations: { summary: "The {{ $labels.directory }} disk of {{ $labels.instance }} fills within a day" }
       - alert: HeronfieldFrequentViewChanges
         # Counts views and not scrapes. A replica that is starting reports view 0.
         expr: heronfield_view - min_over_time((heronfield_view unless heronfield_ready == 0)[10m:15s]) > 5

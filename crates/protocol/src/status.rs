@@ -98,6 +98,10 @@ pub struct ArchiveStatus {
     pub missing_count: u64,
     /// The number of expired segments that are yet to be verified and moved to the archive.
     pub unverified_count: u64,
+    /// The number of segments that have left the state.
+    pub expired_count: u64,
+    /// The number of segments in the history that the replica has reached, the open one included.
+    pub segment_count: u64,
 }
 
 impl ArchiveStatus {
@@ -116,7 +120,8 @@ impl ArchiveStatus {
 
     /// Returns whether segment `number` is stored and not known to be damaged.
     pub fn has_segment(&self, number: u64) -> bool {
-        (self.stored_segments.iter()).any(|range| range.contains(&number))
+        number < self.segment_count
+            && (self.stored_segments.iter()).any(|range| range.contains(&number))
             && !self.is_missing(number)
     }
 }

@@ -157,7 +157,8 @@ def list_samples(replica: Replica, time: int, bounds: list[str]) -> dict[str, fl
         "start_time_seconds": replica.start_time,
         "committed_height": 10 * (time if replica.is_committing else healthy_time),
         "stable_checkpoint": time if replica.is_checkpointing else healthy_time,
-        "disk_free_bytes": 1e12 - replica.used_disk_bytes,
+        'directory_free_bytes{directory="wal"}': 1e9,
+        'directory_free_bytes{directory="archive"}': 1e12 - replica.used_disk_bytes,
         "archive_missing_segments": replica.missing_segment_count,
         "equivocating_replicas": replica.equivocator_count,
     }

@@ -111,6 +111,13 @@ impl ArchiveInventory {
         present.gaps(&(0..self.expired_count)).collect()
     }
 
+    /// Forgets the pruning of segments that have a file again, or that a restore or a view reset has
+    /// returned to the state. Returns whether the list must be recorded again.
+    pub fn forget_present_segments(&mut self) -> bool {
+        let pruned = self.find_pruned_segments();
+        std::mem::replace(&mut self.pruned, pruned) != self.pruned
+    }
+
     /// Returns the path of the list of pruned segments.
     pub fn get_pruned_list_path(&self) -> PathBuf {
         self.state_directory.path.join(PRUNED_LIST_NAME)

@@ -15,6 +15,8 @@ pub struct StateConfig {
     pub state_directory: PathBuf,
     /// Receives the segments that leave the state. With `None` they are deleted.
     pub archive_directory: Option<PathBuf>,
+    /// Holds the WAL. The stages only watch its free space.
+    pub wal_directory: Option<PathBuf>,
     /// The secret key of the in-memory hash tables. Draw it at random for each process.
     pub hash_seed: [u8; 32],
     /// Whether the stages use the rayon thread pool. With `false` a stage starts no thread.
@@ -60,6 +62,7 @@ impl StateConfig {
             replica_index,
             state_directory,
             archive_directory,
+            wal_directory: None,
             hash_seed,
             is_parallel: true,
             hashing_thread_count: 4,

@@ -95,15 +95,15 @@ impl Context {
         }
     }
 
-    /// Returns `None` for an error that a removal of the archive has caused. An operator may remove
-    /// it at any time, and the next step of recovery creates it again.
+    /// Returns `None` for an error that a removal or a hang of the archive has caused. An operator may
+    /// remove it at any time, and the next step of recovery creates it again.
     pub fn tolerate_archive_removal<T>(
         &self,
         result: Result<T, IoError>,
     ) -> Result<Option<T>, IoError> {
         match (result, &self.archive) {
             (Err(error), Some(archive)) if archive.is_removal(&error) => {
-                tracing::warn!(%error, "the archive was removed while in use");
+                tracing::warn!(%error, "the archive was removed or has stopped responding while in use");
                 Ok(None)
             }
             (result, _) => result.map(Some),

@@ -143,9 +143,10 @@ impl Directory {
         Ok(())
     }
 
-    /// Returns whether `error` reports that this directory, or a file in it, does not exist.
+    /// Returns whether `error` reports that this directory, or a file in it, does not exist or does
+    /// not respond.
     pub fn is_removal(&self, error: &IoError) -> bool {
-        error.is_not_found() && error.path.starts_with(&self.path)
+        (error.is_not_found() || error.is_timeout()) && error.path.starts_with(&self.path)
     }
 
     /// Refuses a segment or image whose name has another format version. A missing directory passes.
@@ -211,6 +212,9 @@ impl Directory {
                 self.read_aligned(&*handle, 0, buffer)
             });
             if let Err(error) = result {
+                if error.is_timeout() {
+                    return Err(error);
+                }
                 tracing::warn!(%error, "treating an unreadable file as damaged");
                 buffer.set_length(0);
             }

@@ -160,6 +160,11 @@ impl IoError {
         matches!(self.operation, Open | Read | GetLength) && is_media_error(&self.cause)
     }
 
+    /// Returns whether the file system did not respond in time. That says nothing about the data.
+    pub fn is_timeout(&self) -> bool {
+        self.cause.kind() == ErrorKind::TimedOut
+    }
+
     /// Returns whether a read went past the end of the file.
     pub fn is_end_of_file(&self) -> bool {
         self.cause.kind() == ErrorKind::UnexpectedEof

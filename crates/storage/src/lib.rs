@@ -8,6 +8,7 @@ mod atomic_file;
 mod data_directory;
 mod file_system;
 mod os_file_system;
+mod timeout_file_system;
 mod wal;
 
 pub use aligned_buffer::{AlignedBuffer, SECTOR_SIZE};
@@ -18,4 +19,5 @@ pub use atomic_file::{
 pub use data_directory::{DataDirectory, DataDirectoryError, Identity};
 pub use file_system::{File, FileLock, FileSystem, IoError, IoOperation, OpenMode, is_media_error};
 pub use os_file_system::OsFileSystem;
+pub use timeout_file_system::TimeoutFileSystem;
 pub use wal::{Wal, WalAppend, WalConfig, WalError, WalLoss, WalRecovery};

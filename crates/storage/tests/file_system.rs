@@ -3,12 +3,13 @@
 use std::io::ErrorKind;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use heronfield_simulated_disk::{PowerLoss, SimulatedDisk};
 use heronfield_storage::{
     AlignedBuffer, DataDirectory, DataDirectoryError, FileSystem, Identity, OpenMode, OsFileSystem,
-    SECTOR_SIZE, Wal, WalConfig, WalLoss, WalRecovery, create_directory_durably, read_file,
-    replace_file,
+    SECTOR_SIZE, TimeoutFileSystem, Wal, WalConfig, WalLoss, WalRecovery, create_directory_durably,
+    read_file, replace_file,
 };
 
 const IDENTITY: Identity = Identity {
@@ -23,6 +24,9 @@ const WAL_CONFIG: WalConfig = WalConfig {
 fn run_on_both_file_systems(check: impl Fn(Arc<dyn FileSystem>, &Path)) {
     check(Arc::new(OsFileSystem), tempfile::tempdir().unwrap().path());
     check(SimulatedDisk::new(0).mount_file_system(), Path::new("/"));
+    let (root, timeout) = (tempfile::tempdir().unwrap(), Duration::from_secs(60));
+    let timed = TimeoutFileSystem::new(Arc::new(OsFileSystem), root.path().into(), timeout);
+    check(Arc::new(timed), root.path());
 }
 
 #[test]

@@ -58,12 +58,7 @@ fn export_segments(
     }
     let state = files.read_state(&[], Ok)?;
     let expired_count = state.get_first_stored_segment();
-    let inventory = ArchiveInventory::read_directories(
-        &(Arc::new(OsFileSystem) as Arc<dyn FileSystem>),
-        &files.get_state_path(),
-        &archive.0,
-        expired_count,
-    )?;
+    let inventory = update_inventory(files, expired_count)?;
     claim_store(store, files)?;
     let versions = store.list_versions()?;
     let (gaps, pruned) = (inventory.find_gaps(), inventory.find_pruned_segments());
@@ -199,6 +194,23 @@ impl Export<'_> {
             numbers => record_pruned_segments(&mut self.inventory, self.files, numbers),
         }
     }
+}
+
+/// Lists the expired segments, and removes those that have a file again from the pruned ones.
+pub(super) fn update_inventory(
+    files: &ReplicaFiles,
+    expired_count: u64,
+) -> Result<ArchiveInventory> {
+    let mut inventory = ArchiveInventory::read_directories(
+        &(Arc::new(OsFileSystem) as Arc<dyn FileSystem>),
+        &files.get_state_path(),
+        &files.get_archive_path(),
+        expired_count,
+    )?;
+    if inventory.forget_present_segments() {
+        record_pruned_segments(&mut inventory, files, &[])?;
+    }
+    Ok(inventory)
 }
 
 fn record_pruned_segments(

@@ -26,7 +26,7 @@ use heronfield_state::{StoredState, format_segment_name};
 use heronfield_storage::is_media_error;
 use serde::Serialize;
 
-use self::export::run_export;
+use self::export::{run_export, update_inventory};
 pub(crate) use self::overlap::ensure_outside;
 use self::peers::PeerSources;
 use self::status::{StatusArguments, run_status};
@@ -185,6 +185,8 @@ fn fetch_segments(
             None => summary.failed_segments.push(number),
         }
     }
+    // A running replica may have expired more segments, and an export may have pruned them.
+    update_inventory(files, files.read_state(&[], Ok)?.get_first_stored_segment())?;
     Ok(summary)
 }
 

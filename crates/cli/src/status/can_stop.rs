@@ -160,23 +160,23 @@ fn find_endangered_segment(
     let has_unlisted_peer = others.clone().any(is_unlisted);
     let archives = Vec::from_iter(others.filter_map(ReplicaReport::get_current_archive));
     let required_count = committee.get_fault_limit() + 1 + spare_count;
+    let listings = || archives.iter().chain(&own_archive);
+    let expired_count = listings().map(|archive| archive.expired_count).max()?;
     // The holders change only at the bounds of a range.
-    (archives.iter().chain(&own_archive))
+    listings()
         .flat_map(|archive| {
-            archive
-                .stored_segments
-                .iter()
-                .chain(&archive.missing_segments)
+            let ranges = (archive.stored_segments.iter()).chain(&archive.missing_segments);
+            (ranges.flat_map(|range| [range.start, range.end])).chain([archive.segment_count])
         })
-        .flat_map(|range| [range.start, range.end])
+        .chain([0])
+        .filter(|&number| number < expired_count)
         .find(|&number| {
             let holders = archives
                 .iter()
                 .filter(|archive| archive.has_segment(number));
-            let may_hold = own_archive.is_some_and(|archive| archive.has_segment(number))
-                || (is_unlisted(own_replica) && number < u64::MAX);
-            may_hold
-                && (has_unlisted_peer || archives.iter().any(|archive| archive.is_missing(number)))
+            own_archive.map_or(is_unlisted(own_replica), |archive| {
+                archive.has_segment(number)
+            }) && (has_unlisted_peer || archives.iter().any(|archive| archive.is_missing(number)))
                 && holders.count() < required_count
         })
 }
@@ -235,6 +235,8 @@ mod tests {
                     missing_segments: std::iter::once(0..missing_count).collect(),
                     missing_count,
                     unverified_count: 0,
+                    expired_count: 5,
+                    segment_count: 9,
                 });
             }
             report
@@ -289,8 +291,17 @@ mod tests {
             missing_segments: std::iter::once(0..missing_count).collect(),
             missing_count,
             unverified_count: 0,
+            expired_count: 5,
+            segment_count: 9,
+        };
+        // That of a paused replica, which has yet to notice that it is behind.
+        let outdated_status = ArchiveStatus {
+            expired_count: 0,
+            segment_count: 0,
+            ..build_status(0, 0)
         };
         for (changed_index, state, archive) in [
+            (3, ReplicaState::Ready, Some(outdated_status)),
             (3, ReplicaState::NotReady, Some(build_status(0, 0))),
             (6, ReplicaState::NotReady, Some(build_status(0, 0))),
             (6, ReplicaState::NotReady, None),

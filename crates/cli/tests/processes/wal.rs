@@ -150,3 +150,13 @@ fn keep_wal_while_four_replicas_sign_checkpoints() {
         (0..4).all(|index| fetch_retained_size(&cluster, index) < 2 * MEBIBYTE)
     });
 }
+
+#[test]
+fn measure_the_free_space_of_each_directory() {
+    let cluster = TestCluster::start_cluster("");
+    let metrics = cluster.fetch_monitoring_path(0, "/metrics");
+    for name in ["wal", "state", "archive"] {
+        let series = format!("heronfield_directory_free_bytes{{directory=\"{name}\"}} ");
+        assert!(metrics.contains(&series), "{metrics}");
+    }
+}

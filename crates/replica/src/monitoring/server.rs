@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::Duration;
@@ -40,6 +41,8 @@ pub(crate) struct MonitoringSources {
     pub metrics: Arc<Metrics>,
     pub status: Arc<SharedStatus>,
     pub file_system: Arc<dyn FileSystem>,
+    /// The subdirectories of the data directory, by name. Each may have its own file system.
+    pub directories: [(&'static str, PathBuf); 3],
     pub config: ReplicaConfig,
     pub genesis: Genesis,
     pub committee: Committee,
@@ -192,15 +195,17 @@ async fn get_metrics(State(state): State<Arc<ServerState>>) -> Result<Response, 
         metrics,
         status,
         file_system,
-        config,
+        directories,
         ..
     } = &state.sources;
+    let get_free_space =
+        |(name, path): &(_, PathBuf)| Some((*name, file_system.get_free_space(path).ok()?));
     let mut registry = Registry::with_prefix("heronfield");
     metrics.register_all(&mut registry);
     register_status(
         &mut registry,
         &status.get_status(),
-        file_system.get_free_space(&config.data_directory).ok(),
+        &Vec::from_iter(directories.iter().filter_map(get_free_space)),
     );
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &registry).map_err(report_error)?;

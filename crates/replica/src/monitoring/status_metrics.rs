@@ -12,7 +12,7 @@ use prometheus_client::registry::Registry;
 pub(super) fn register_status(
     registry: &mut Registry,
     status: &ReplicaStatus,
-    disk_free_bytes: Option<u64>,
+    free_space: &[(&str, u64)],
 ) {
     register_progress(registry, status);
     register_recovery(registry, &status.progress);
@@ -27,14 +27,27 @@ pub(super) fn register_status(
     let help = "Replicas proven to have signed conflicting messages";
     let equivocation_count = status.equivocations.len() as u64;
     register("equivocating_replicas", help, Some(equivocation_count));
-    let help = "Free space for the data directory";
-    register("disk_free_bytes", help, disk_free_bytes);
+    let help = "The least free space among the WAL, the state and the archive";
+    register(
+        "disk_free_bytes",
+        help,
+        free_space.iter().map(|&(_, bytes)| bytes).min(),
+    );
     let help = "Expired segments that are damaged, or absent without having been pruned";
     let missing_count = status.archive.as_ref().map(|archive| archive.missing_count);
     register("archive_missing_segments", help, missing_count);
     let help = "The wall clock minus the median of all replicas";
     let clock_offset = ConstGauge::new(status.clock_offset_us as f64 / 1e6);
     registry.register("clock_offset_seconds", help, clock_offset);
+    let values = free_space
+        .iter()
+        .map(|&(name, bytes)| (name.to_owned(), bytes as f64));
+    let help = "Free space for each subdirectory of the data directory";
+    registry.register(
+        "directory_free_bytes",
+        help,
+        build_family("directory", values),
+    );
     let alarms = status.alarms.keys().map(|kind| (kind.clone(), 1.0));
     let help = "1 for each raised alarm";
     registry.register("alarm", help, build_family("kind", alarms));

@@ -2,13 +2,13 @@
 
 use std::num::NonZeroUsize;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, bounded, unbounded};
 use heronfield_ordering::{ConsensusSetup, OrderingStage, WalCommand, WalStage};
 use heronfield_protocol::{Committee, Genesis, SigningKey};
 use heronfield_state::{FeedInput, StageId, StateConfig};
-use heronfield_storage::FileSystem;
+use heronfield_storage::{FileSystem, TimeoutFileSystem};
 use heronfield_transport::{
     ConnectionKind, Dialer, EventLoop, Identity, Listener, ListenerOptions, raise_file_limit,
 };
@@ -38,6 +38,10 @@ const EXCLUSIVE_FILE_COUNT: u64 = 256;
 /// The most unauthenticated connections. Reconnecting banks beyond it back off and retry.
 const MAX_HANDSHAKE_COUNT: usize = 2048;
 
+/// The first limit on a call to the archive, which may be a network mount. The threads that use it
+/// also store certificates and serve peers.
+const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(5);
+
 pub(super) fn start_replica(
     config: &ReplicaConfig,
     environment: Environment,
@@ -48,13 +52,22 @@ pub(super) fn start_replica(
     let identity = Identity::from_seed(&keys.tls_key.expose_seed())?;
     let file_limit = raise_file_limit(genesis.banks.len() as u64 + RESERVED_FILE_COUNT)?;
     let (router, inputs) = build_router(config, &genesis, &committee, &environment)?;
-    let file_system = environment.file_system;
-    let directory = open_data_directory(&*file_system, config, &committee)?;
+    let directory = open_data_directory(&*environment.file_system, config, &committee)?;
+    let file_system: Arc<dyn FileSystem> = Arc::new(TimeoutFileSystem::new(
+        environment.file_system,
+        directory.get_archive_path(),
+        ARCHIVE_TIMEOUT,
+    ));
 
     let monitoring_server = MonitoringServer::start_server(MonitoringSources {
         metrics: router.metrics.clone(),
         status: router.status.clone(),
         file_system: file_system.clone(),
+        directories: [
+            ("wal", directory.get_wal_path()),
+            ("state", directory.get_state_path()),
+            ("archive", directory.get_archive_path()),
+        ],
         config: config.clone(),
         genesis: genesis.clone(),
         committee,
@@ -311,6 +324,7 @@ impl Replica {
             archive_path,
             rand::random(),
         );
+        state_config.wal_directory = Some(self.data_directory.get_wal_path());
         config.state.apply_to(&mut state_config);
         let stages = heronfield_state::build_stages(
             state_config,

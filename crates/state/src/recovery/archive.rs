@@ -23,6 +23,7 @@ use crate::context::Context;
 use crate::directory::{Directory, StateFile};
 use crate::{StateAction, StateCounter};
 
+const ALARM_KIND: &str = "archive_incomplete";
 const MIN_LISTING_INTERVAL: Duration = Duration::from_secs(1);
 /// Keeps listing a small fraction of the stage's time: 90 s for an archive of 1 TB.
 const LISTING_INTERVAL_PER_FILE: Duration = Duration::from_millis(1);
@@ -35,6 +36,8 @@ pub struct ArchiveMaintenance {
     /// The expiring segments that may turn out to be incomplete.
     unverified: Vec<u64>,
     next_listing: Duration,
+    /// Set while the directory does not respond.
+    next_probe: Option<Duration>,
     /// Whether a segment was fetched since the last listing.
     has_refilled: bool,
     /// The last status and the text of its alarm, or `None` before the first.
@@ -53,6 +56,7 @@ impl ArchiveMaintenance {
             inventory: None,
             unverified: Vec::new(),
             next_listing: Duration::ZERO,
+            next_probe: None,
             has_refilled: false,
             published: None,
             access_check: AccessCheck::default(),
@@ -64,6 +68,9 @@ impl ArchiveMaintenance {
 
     /// Returns when [`Self::advance_jobs`] must next run.
     pub fn get_deadline(&self, downloads: &Downloads) -> Duration {
+        if let Some(time) = self.next_probe {
+            return time;
+        }
         let has_segments =
             (self.inventory.as_ref()).is_some_and(|inventory| !inventory.archived.is_empty());
         let deadlines = [
@@ -81,11 +88,33 @@ impl ArchiveMaintenance {
     }
 
     /// Creates the directory again if it was deleted. That fails for a link to a missing mount.
-    pub fn restore_directory(&self) -> Result<(), IoError> {
-        match self.archive.file_system.get_free_space(&self.archive.path) {
+    ///
+    /// If the directory does not respond, it withdraws the status and pauses the jobs.
+    pub fn restore_directory(
+        &mut self,
+        now: Duration,
+        actions: &mut Vec<StateAction>,
+    ) -> Result<(), IoError> {
+        let result = match self.archive.file_system.get_free_space(&self.archive.path) {
             Err(error) if error.is_not_found() => self.archive.prepare_directory(),
             result => result.map(drop),
+        };
+        let was_paused = self.next_probe.take().is_some();
+        let Some(error) = result.as_ref().err().filter(|error| error.is_timeout()) else {
+            return result;
+        };
+        self.next_probe = Some(now + MIN_LISTING_INTERVAL);
+        if !was_paused {
+            (self.inventory, self.published) = (None, None);
+            self.access_check = AccessCheck::default();
+            *self.context.archive_status.write() = None;
+            let text = format!("{error}; expired segments stay in the state directory");
+            tracing::warn!("{text}");
+            let (kind, text) = (ALARM_KIND, Some(text));
+            actions.push(StateAction::Event(StateEvent::Alarm { kind, text }));
+            actions.push(StateAction::Archive(None));
         }
+        Ok(())
     }
 
     /// Does one step of each job that is due. Nothing is fetched without `has_free_space`, because
@@ -98,6 +127,9 @@ impl ArchiveMaintenance {
         now: Duration,
         actions: &mut Vec<StateAction>,
     ) -> Result<(), IoError> {
+        if self.next_probe.is_some() {
+            return Ok(());
+        }
         let mut inventory = match self.inventory.take() {
             Some(inventory) if now < self.next_listing => inventory,
             _ => self.list_segments(summary, now)?,
@@ -125,7 +157,7 @@ impl ArchiveMaintenance {
             actions.push(StateAction::Count(StateCounter::ArchiveRefilled));
         }
         downloads.send_requests(now, actions);
-        self.publish_status(self.build_status(&inventory), actions);
+        self.publish_status(self.build_status(&inventory, summary), actions);
         self.inventory = Some(inventory);
         Ok(())
     }
@@ -142,7 +174,9 @@ impl ArchiveMaintenance {
             &archive.path,
             count_expired_segments(context, summary),
         )?;
-        if !inventory.has_pruned_list {
+        // Later listings leave that to the export, which records a segment before it removes it.
+        let has_changed = self.published.is_none() && inventory.forget_present_segments();
+        if has_changed || !inventory.has_pruned_list {
             inventory.record_pruned_segments(&[])?;
         }
         self.access_check.start_pass(&inventory.archived);
@@ -179,7 +213,7 @@ impl ArchiveMaintenance {
         missing
     }
 
-    fn build_status(&self, inventory: &ArchiveInventory) -> ArchiveStatus {
+    fn build_status(&self, inventory: &ArchiveInventory, summary: &StateSummary) -> ArchiveStatus {
         let mut missing = self.find_missing_segments(inventory);
         missing.extend(
             self.access_check
@@ -197,6 +231,9 @@ impl ArchiveMaintenance {
         ArchiveStatus {
             stored_segments: list_newest_ranges(&stored),
             missing_segments: list_newest_ranges(&missing),
+            expired_count: count_expired_segments(&self.context, summary),
+            segment_count: (summary.record_count)
+                .div_ceil(self.context.geometry.get_segment_size()),
             missing_count: missing.iter().map(|range| range.end - range.start).sum(),
             unverified_count: (self.unverified.len() + absent_count) as u64
                 + self.access_check.count_unchecked(&inventory.archived),
@@ -218,7 +255,7 @@ impl ArchiveMaintenance {
             _ => {}
         }
         if previous_text.as_ref() != Some(&text) {
-            let kind = "archive_incomplete";
+            let kind = ALARM_KIND;
             actions.push(StateAction::Event(StateEvent::Alarm { kind, text }));
         }
         actions.push(StateAction::Archive(Some(status)));

@@ -1,5 +1,6 @@
 //! Warns before the disk fills.
 
+use std::path::Path;
 use std::time::Duration;
 
 use heronfield_pipeline::StateEvent;
@@ -8,13 +9,15 @@ use heronfield_storage::IoError;
 
 use crate::StateAction;
 use crate::context::Context;
-use crate::directory::Directory;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// The alarm is raised when the history's growth would fill the disk within this time.
 const WARNING_TIME: Duration = Duration::from_secs(24 * 3600);
 /// Growth is averaged over at least this time, so that a burst raises no alarm.
 const MIN_AVERAGING_TIME: Duration = Duration::from_secs(3600);
+
+/// The WAL reuses its files, and needs room only for a burst.
+const MAX_WAL_RESERVE_BYTES: u64 = 256 << 20;
 
 /// Compares the free space with the growth of the history.
 #[derive(Debug)]
@@ -60,17 +63,31 @@ impl DiskMonitor {
         }
         // The retention bounds the state. The archive may share its file system, so it is charged
         // the whole growth.
-        let growth = self.predict_growth(summary, now);
+        let (reserve, growth) = (
+            context.config.low_disk_bytes,
+            self.predict_growth(summary, now),
+        );
         let max_state_growth =
             (context.parameters.retention_bytes).saturating_sub(summary.history_bytes);
         let archive_text = match &context.archive {
-            Some(archive) => describe_shortage(context, archive, growth)?,
+            Some(archive) => match describe_shortage(context, &archive.path, reserve + growth) {
+                // That has an alarm of its own.
+                Err(error) if error.is_timeout() => None,
+                result => result?,
+            },
             None => None,
         };
         self.has_archive_space = archive_text.is_none();
-        let state_text =
-            describe_shortage(context, &context.directory, growth.min(max_state_growth))?;
-        let text = state_text.or(archive_text);
+        let state_text = describe_shortage(
+            context,
+            &context.directory.path,
+            reserve + growth.min(max_state_growth),
+        )?;
+        let wal_text = match &context.config.wal_directory {
+            Some(path) => describe_shortage(context, path, reserve.min(MAX_WAL_RESERVE_BYTES))?,
+            None => None,
+        };
+        let text = wal_text.or(state_text).or(archive_text);
         self.next_check = now + CHECK_INTERVAL;
         let has_changed = self.is_alarm_raised.replace(text.is_some()) != Some(text.is_some());
         if let Some(text) = text.as_ref().filter(|_| has_changed) {
@@ -91,19 +108,18 @@ impl DiskMonitor {
     }
 }
 
-/// Returns the text of the alarm if `directory` has no room for `growth_bytes`.
+/// Returns the text of the alarm if the directory `path` has less than `required_bytes` free.
 fn describe_shortage(
     context: &Context,
-    directory: &Directory,
-    growth_bytes: u64,
+    path: &Path,
+    required_bytes: u64,
 ) -> Result<Option<String>, IoError> {
-    let required_bytes = context.config.low_disk_bytes + growth_bytes;
-    let free_bytes = directory.file_system.get_free_space(&directory.path)?;
+    let free_bytes = context.directory.file_system.get_free_space(path)?;
     Ok((free_bytes < required_bytes).then(|| {
         format!(
             "{} has {free_bytes} bytes free, but the next {} hours need {required_bytes}; \
              the replica stops when the disk is full",
-            directory.path.display(),
+            path.display(),
             WARNING_TIME.as_secs() / 3600,
         )
     }))

@@ -143,8 +143,8 @@ impl Maintenance {
             let event = StateEvent::Durable(self.matched.checkpoint);
             actions.push(StateAction::Event(event));
         }
-        if let Some(archive) = &self.archive {
-            archive.restore_directory()?;
+        if let Some(archive) = &mut self.archive {
+            archive.restore_directory(now, actions)?;
         }
         self.expiry.remove_files(&self.context, now, actions)?;
         match self.scrubber.scrub_next(&self.context, now) {

@@ -192,3 +192,20 @@ fn stop_on_a_failed_sync_and_keep_every_durable_checkpoint() {
         assert_eq!(cluster.replicas[1].received_bytes, 0);
     }
 }
+
+#[test]
+fn raise_the_alarm_for_a_full_volume_of_the_wal() {
+    let mut cluster = Cluster::start_replicas(4);
+    let (replica, path) = (&mut cluster.replicas[1], std::path::Path::new("/wal"));
+    replica.kill_process();
+    replica
+        .disk
+        .mount_file_system()
+        .create_directory(path)
+        .unwrap();
+    replica.disk.set_free_space(path, 999);
+    (replica.config.wal_directory, replica.config.low_disk_bytes) = (Some(path.into()), 1000);
+    cluster.start_replica(1);
+    cluster.wait_until_caught_up(1);
+    assert!(cluster.replicas[1].alarms["disk_space"].starts_with("/wal has 999 bytes free"));
+}

@@ -178,3 +178,52 @@ fn refill_a_segment_that_is_a_dangling_link() {
     wait_until("the segment is refilled", || has_first_segment(&cluster, 0));
     assert_eq!(fs::read(&path).unwrap(), expected_contents);
 }
+
+#[test]
+fn refill_a_segment_that_was_pruned_and_fetched_back() {
+    let (cluster, _) = start_idle_cluster();
+    let path = (cluster.directory.get_data_directory(0).join("archive")).join(FIRST_SEGMENT_NAME);
+    run_on_replica(&cluster, 0, "archive export store --prune-above 0");
+    run_on_replica(&cluster, 0, "archive fetch store");
+    fs::remove_file(path).unwrap();
+    wait_until("the segment is refilled", || has_first_segment(&cluster, 0));
+}
+
+/// Opening a named pipe blocks, as every call on a hung network mount does.
+#[test]
+#[cfg(target_os = "linux")]
+fn store_checkpoints_and_raise_an_alarm_while_the_archive_hangs() {
+    let (mut cluster, _) = start_idle_cluster();
+    let root = cluster.directory.get_root().to_owned();
+    let path = root.join("replica-0/data/archive").join(FIRST_SEGMENT_NAME);
+    let hang_archive = |cluster: &mut TestCluster| {
+        let pipe_path = root.join("pipe");
+        rustix::fs::mkfifoat(rustix::fs::CWD, &pipe_path, 0o600.into()).unwrap();
+        fs::rename(pipe_path, &path).unwrap();
+        cluster.wait_for_status("the alarm is raised", |report| {
+            let alarm = report.replicas[0].alarms.get("archive_incomplete");
+            alarm.is_some_and(|text| text.contains("does not respond"))
+                && report.replicas[0].archive.is_none()
+        })
+    };
+    let stable_number = hang_archive(&mut cluster).replicas[0].stable_checkpoint;
+    cluster
+        .run_command(&format!("archive status {CONFIG}"))
+        .expect_failure("has not listed its archive");
+    wait_until("a later checkpoint is stored", || {
+        run_on_replica(&cluster, 0, "backup create backup")["checkpoint"].as_u64() > stable_number
+    });
+
+    let writer = fs::File::options()
+        .read(true)
+        .write(true)
+        .open(&path)
+        .unwrap();
+    fs::remove_file(&path).unwrap();
+    wait_until("the segment is refilled", || has_first_segment(&cluster, 0));
+    run_on_replica(&cluster, 0, "archive status --wait 50");
+    drop(writer);
+
+    hang_archive(&mut cluster);
+    cluster.stop_replica(0);
+}

@@ -1,0 +1,266 @@
+//! Bounds the wait for a directory that may stop responding, such as a network mount.
+//!
+//! Each call below the directory runs on another thread. While one is overdue, all others fail at
+//! once, so a late call never overtakes one that was made after its failure.
+
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+use std::sync::mpsc::{self, RecvTimeoutError, Sender};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
+use std::time::Duration;
+
+use crate::{AlignedBuffer, File, FileLock, FileSystem, IoError, IoOperation, OpenMode};
+
+/// The timeout doubles up to this whenever a call exceeds it, so that a slow device makes progress.
+const MAX_TIMEOUT: Duration = Duration::from_secs(300);
+
+type Job = Box<dyn FnOnce() + Send>;
+
+/// A file system whose calls below one directory fail with [`ErrorKind::TimedOut`] instead of
+/// blocking. Such a call may still take effect.
+#[derive(Debug)]
+pub struct TimeoutFileSystem {
+    inner: Arc<dyn FileSystem>,
+    directory: PathBuf,
+    pool: Arc<CallPool>,
+}
+
+#[derive(Debug)]
+struct CallPool(Mutex<PoolState>);
+
+#[derive(Debug)]
+struct PoolState {
+    timeout: Duration,
+    idle_threads: Vec<Sender<Job>>,
+    /// Each holds its token until it returns.
+    overdue_calls: Vec<Weak<()>>,
+}
+
+impl CallPool {
+    fn lock_state(&self) -> MutexGuard<'_, PoolState> {
+        self.0.lock().expect("no holder of the lock panics")
+    }
+
+    fn run_call<T: Send + 'static>(
+        &self,
+        operation: IoOperation,
+        path: &Path,
+        call: impl FnOnce(&Path) -> Result<T, IoError> + Send + 'static,
+    ) -> Result<T, IoError> {
+        let build_error = |cause| IoError::new(operation, path, cause);
+        let build_timeout_error = || {
+            build_error(io::Error::new(
+                ErrorKind::TimedOut,
+                "the file system does not respond",
+            ))
+        };
+        let mut state = self.lock_state();
+        state.overdue_calls.retain(|token| token.strong_count() > 0);
+        if !state.overdue_calls.is_empty() {
+            return Err(build_timeout_error());
+        }
+        let (timeout, idle_thread) = (state.timeout, state.idle_threads.pop());
+        drop(state);
+        let thread = idle_thread
+            .map_or_else(spawn_thread, Ok)
+            .map_err(build_error)?;
+        let ((sender, receiver), token, path) = (mpsc::channel(), Arc::new(()), path.to_owned());
+        let weak_token = Arc::downgrade(&token);
+        let _ = thread.send(Box::new(move || {
+            let _token = token;
+            let _ = sender.send(call(&path));
+        }));
+        match receiver.recv_timeout(timeout) {
+            Ok(result) => {
+                self.lock_state().idle_threads.push(thread);
+                result
+            }
+            Err(RecvTimeoutError::Timeout) => {
+                let mut state = self.lock_state();
+                state.overdue_calls.push(weak_token);
+                state.timeout = state.timeout.max(MAX_TIMEOUT.min(timeout * 2));
+                Err(build_timeout_error())
+            }
+            Err(RecvTimeoutError::Disconnected) => panic!("a file-system call has panicked"),
+        }
+    }
+}
+
+/// The thread ends when the result is dropped and its last job has returned.
+fn spawn_thread() -> io::Result<Sender<Job>> {
+    let (sender, jobs) = mpsc::channel::<Job>();
+    let builder = std::thread::Builder::new().name("timed_io".into());
+    builder.spawn(|| jobs.into_iter().for_each(|job| job()))?;
+    Ok(sender)
+}
+
+impl TimeoutFileSystem {
+    /// Applies `initial_timeout` to the calls on `directory` and on the paths below it.
+    pub fn new(inner: Arc<dyn FileSystem>, directory: PathBuf, initial_timeout: Duration) -> Self {
+        let state = PoolState {
+            timeout: initial_timeout,
+            idle_threads: Vec::new(),
+            overdue_calls: Vec::new(),
+        };
+        Self {
+            inner,
+            directory,
+            pool: Arc::new(CallPool(Mutex::new(state))),
+        }
+    }
+
+    fn run_call<T: Send + 'static>(
+        &self,
+        operation: IoOperation,
+        path: &Path,
+        call: impl FnOnce(&dyn FileSystem, &Path) -> Result<T, IoError> + Send + 'static,
+    ) -> Result<T, IoError> {
+        if !path.starts_with(&self.directory) {
+            return call(&*self.inner, path);
+        }
+        let inner = Arc::clone(&self.inner);
+        (self.pool).run_call(operation, path, move |path| call(&*inner, path))
+    }
+}
+
+impl FileSystem for TimeoutFileSystem {
+    fn open_file(&self, path: &Path, mode: OpenMode) -> Result<Arc<dyn File>, IoError> {
+        let file = self.run_call(IoOperation::Open, path, move |inner, path| {
+            inner.open_file(path, mode)
+        })?;
+        if !path.starts_with(&self.directory) {
+            return Ok(file);
+        }
+        Ok(Arc::new(TimeoutFile {
+            inner: file,
+            path: path.to_owned(),
+            pool: Arc::clone(&self.pool),
+        }))
+    }
+
+    fn create_directory(&self, path: &Path) -> Result<(), IoError> {
+        self.run_call(IoOperation::CreateDirectory, path, |inner, path| {
+            inner.create_directory(path)
+        })
+    }
+
+    fn list_directory(&self, path: &Path) -> Result<Vec<String>, IoError> {
+        self.run_call(IoOperation::ListDirectory, path, |inner, path| {
+            inner.list_directory(path)
+        })
+    }
+
+    fn rename_file(&self, source: &Path, destination: &Path) -> Result<(), IoError> {
+        let source = source.to_owned();
+        self.run_call(IoOperation::Rename, destination, move |inner, path| {
+            inner.rename_file(&source, path)
+        })
+    }
+
+    fn remove_file(&self, path: &Path) -> Result<(), IoError> {
+        self.run_call(IoOperation::Remove, path, |inner, path| {
+            inner.remove_file(path)
+        })
+    }
+
+    fn create_hard_link(&self, source: &Path, destination: &Path) -> Result<(), IoError> {
+        let source = source.to_owned();
+        self.run_call(
+            IoOperation::CreateHardLink,
+            destination,
+            move |inner, path| inner.create_hard_link(&source, path),
+        )
+    }
+
+    fn sync_directory(&self, path: &Path) -> Result<(), IoError> {
+        self.run_call(IoOperation::SyncDirectory, path, |inner, path| {
+            inner.sync_directory(path)
+        })
+    }
+
+    fn lock_file(&self, path: &Path) -> Result<Box<dyn FileLock>, IoError> {
+        self.run_call(IoOperation::Lock, path, |inner, path| inner.lock_file(path))
+    }
+
+    fn get_free_space(&self, path: &Path) -> Result<u64, IoError> {
+        self.run_call(IoOperation::GetFreeSpace, path, |inner, path| {
+            inner.get_free_space(path)
+        })
+    }
+}
+
+/// Copies the data of each call, because an overdue call outlives its caller's buffer.
+#[derive(Debug)]
+struct TimeoutFile {
+    inner: Arc<dyn File>,
+    path: PathBuf,
+    pool: Arc<CallPool>,
+}
+
+impl TimeoutFile {
+    fn run_call<T: Send + 'static>(
+        &self,
+        operation: IoOperation,
+        call: impl FnOnce(&dyn File) -> Result<T, IoError> + Send + 'static,
+    ) -> Result<T, IoError> {
+        let inner = Arc::clone(&self.inner);
+        (self.pool).run_call(operation, &self.path, move |_| call(&*inner))
+    }
+
+    fn read_copy(
+        &self,
+        buffer: &mut [u8],
+        read: impl FnOnce(&dyn File, &mut [u8]) -> Result<(), IoError> + Send + 'static,
+    ) -> Result<(), IoError> {
+        let mut copy = AlignedBuffer::new(buffer.len());
+        let copy = self.run_call(IoOperation::Read, |file| {
+            read(file, &mut copy).map(|()| copy)
+        })?;
+        buffer.copy_from_slice(&copy);
+        Ok(())
+    }
+
+    fn write_copy(
+        &self,
+        data: &[u8],
+        write: impl FnOnce(&dyn File, &[u8]) -> Result<(), IoError> + Send + 'static,
+    ) -> Result<(), IoError> {
+        let mut copy = AlignedBuffer::default();
+        copy.extend_from_slice(data);
+        self.run_call(IoOperation::Write, move |file| write(file, &copy))
+    }
+}
+
+impl File for TimeoutFile {
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<(), IoError> {
+        self.read_copy(buffer, move |file, copy| file.read_at(offset, copy))
+    }
+
+    fn write_at(&self, offset: u64, data: &[u8]) -> Result<(), IoError> {
+        self.write_copy(data, move |file, copy| file.write_at(offset, copy))
+    }
+
+    fn read_bulk_at(&self, offset: u64, buffer: &mut [u8]) -> Result<(), IoError> {
+        self.read_copy(buffer, move |file, copy| file.read_bulk_at(offset, copy))
+    }
+
+    fn write_bulk_at(&self, offset: u64, data: &[u8]) -> Result<(), IoError> {
+        self.write_copy(data, move |file, copy| file.write_bulk_at(offset, copy))
+    }
+
+    fn sync_data(&self) -> Result<(), IoError> {
+        self.run_call(IoOperation::Sync, |file| file.sync_data())
+    }
+
+    fn get_length(&self) -> Result<u64, IoError> {
+        self.run_call(IoOperation::GetLength, |file| file.get_length())
+    }
+
+    fn has_several_links(&self) -> Result<bool, IoError> {
+        self.run_call(IoOperation::GetLength, |file| file.has_several_links())
+    }
+
+    fn set_length(&self, length: u64) -> Result<(), IoError> {
+        self.run_call(IoOperation::SetLength, move |file| file.set_length(length))
+    }
+}

@@ -2,13 +2,13 @@
 
 use std::process::ExitCode;
 
-use clap::Parser;
 use heronfield::CommandLine;
+use heronfield_console::parse_command_line;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() -> ExitCode {
-    let CommandLine { options, command } = CommandLine::parse();
+    let CommandLine { options, command } = parse_command_line();
     options.run_main(|output| command.run_command(output))
 }

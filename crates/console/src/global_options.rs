@@ -5,7 +5,7 @@ use std::io::{self, IsTerminal};
 use std::process::ExitCode;
 
 use anyhow::Result;
-use clap::{Args, ValueEnum};
+use clap::{Args, Parser, ValueEnum};
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::EnvFilter;
 
@@ -40,6 +40,19 @@ pub struct GlobalOptions {
 enum LogFormat {
     Text,
     Json,
+}
+
+/// Like [`Parser::parse`], but an invalid command line with `--json` also prints `{"error": …}`.
+pub fn parse_command_line<T: Parser>() -> T {
+    T::try_parse().unwrap_or_else(|error| {
+        let mut options = std::env::args_os().take_while(|argument| argument != "--");
+        if error.use_stderr() && options.any(|option| option == "--json") {
+            let text = error.to_string();
+            let message = text.trim_start_matches("error: ").split("\n\n").next();
+            let _ = Output::new(true).print_fields(&serde_json::json!({ "error": message }));
+        }
+        error.exit()
+    })
 }
 
 impl GlobalOptions {

@@ -9,6 +9,7 @@ pub mod progress;
 pub mod system;
 mod text_format;
 
+pub use global_options::parse_command_line;
 pub use global_options::{GlobalOptions, UnknownOutcome};
 pub use output::{Output, format_table};
 pub use text_format::TextFormat;

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
-use heronfield_console::GlobalOptions;
+use heronfield_console::{GlobalOptions, parse_command_line};
 use heronfield_testkit::chaos::{ChaosOptions, run_chaos};
 use heronfield_testkit::check::{CheckOptions, run_check};
 use heronfield_testkit::faulty_replica::run_faulty_replica;
@@ -61,7 +61,7 @@ enum ReplicaCommand {
 }
 
 fn main() -> ExitCode {
-    let CommandLine { options, command } = CommandLine::parse();
+    let CommandLine { options, command } = parse_command_line();
     options.run_main(|output| match command {
         Command::Chaos(options) => run_chaos(&options, output),
         Command::Replica(ReplicaCommand::Run { config }) => run_faulty_replica(&config),

@@ -228,3 +228,18 @@ fn keep_prefilled_history_near_small_retention() {
         "state_bytes={state_bytes}"
     );
 }
+
+#[test]
+fn print_json_object_for_invalid_command_line() {
+    let directory = TempDir::new().unwrap();
+    for (arguments, expected_text) in [
+        ("submit rows.csv --dry-run --encoding ansi", "--encoding"),
+        ("transfer --unknown", "--unknown"),
+        ("unknown", "unknown"),
+    ] {
+        let result = run_command(directory.path(), arguments);
+        assert_eq!(result.exit_code, Some(2), "{result:#?}");
+        let error = result.parse_json()["error"].to_string();
+        assert!(error.contains(expected_text), "error={error}");
+    }
+}

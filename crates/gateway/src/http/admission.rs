@@ -13,6 +13,7 @@ use heronfield_protocol::Digest;
 use tower_service::Service;
 
 use super::body::BodyBudget;
+use super::idle::ConnectionActivity;
 use super::problem::{Problem, convert_to_problem};
 
 const MIN_TOKEN_LENGTH: usize = 16;
@@ -99,7 +100,7 @@ pub(super) async fn admit_request(
     State(admission): State<Arc<Admission>>,
     request: Request,
 ) -> Result<Response, Problem> {
-    let (parts, body) = request.into_parts();
+    let (mut parts, body) = request.into_parts();
     if Token::find_in_headers(&parts.headers).as_ref() != Some(&admission.token) {
         let detail = "expected the header `Authorization: Bearer TOKEN` with the gateway's token";
         return Err(Problem::new(
@@ -108,6 +109,7 @@ pub(super) async fn admit_request(
             detail,
         ));
     }
+    let _guard = (parts.extensions.remove()).map(ConnectionActivity::start_request);
     let has_query = parts.uri.query().is_some_and(|query| !query.is_empty());
     let router = match parts.method == Method::POST && has_query {
         true => &admission.read_only_router,

@@ -11,6 +11,7 @@ mod feed_event;
 mod governance;
 mod groups;
 mod holds;
+mod idle;
 mod iso20022;
 mod membership;
 mod problem;

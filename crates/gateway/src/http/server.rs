@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use axum::handler::Handler;
 use axum_server::Handle;
-use axum_server::accept::NoDelayAcceptor;
 use axum_server::tls_rustls::{RustlsAcceptor, RustlsConfig};
 use heronfield_interchange::id_index::IndexedClient;
 use hyper_util::rt::TokioTimer;
@@ -16,6 +15,7 @@ use tokio::net::TcpSocket;
 use tokio::sync::watch;
 
 use super::admission::{Admission, admit_request};
+use super::idle::IdleAcceptor;
 use super::{Token, build_router};
 
 /// How long a connection may stay idle, or take to send the headers of a request.
@@ -28,7 +28,7 @@ const LISTEN_BACKLOG: u32 = 4096;
 /// Lets one HTTP/2 connection carry 20,000 requests per second at a latency of 200 ms.
 const MAX_CONCURRENT_STREAMS: u32 = 4096;
 const MAX_HEADER_BYTES: usize = 64 << 10;
-/// How long the requests in progress may continue after a shutdown.
+/// How long a connection may stay idle after a shutdown.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// The gateway's TLS identity.
@@ -119,11 +119,15 @@ impl Server {
     ) -> io::Result<()> {
         heronfield_interchange::iso20022::BusinessTimeZone::from_client(client.get_client())
             .map_err(io::Error::other)?;
+        // An export writes nothing while it waits for the ledger.
+        let call_timeout = client.get_client().get_limits().timeout;
+        let min_idle_timeout = call_timeout.saturating_add(call_timeout / 2);
+        let (timeout_sender, idle_timeout) = watch::channel(HEADER_TIMEOUT.max(min_idle_timeout));
         let handle = Handle::new();
         let mut server = axum_server::from_tcp(self.listener)?
             .handle(handle.clone())
             .first_request_timeout(FIRST_REQUEST_TIMEOUT)
-            .acceptor(NoDelayAcceptor::new());
+            .acceptor(IdleAcceptor(idle_timeout));
         (server.http_builder().http1())
             .timer(TokioTimer::new())
             .header_read_timeout(HEADER_TIMEOUT)
@@ -133,7 +137,8 @@ impl Server {
         tokio::spawn(async move {
             shutdown.await;
             stop_sender.send_replace(true);
-            handle.graceful_shutdown(Some(SHUTDOWN_TIMEOUT));
+            timeout_sender.send_replace(SHUTDOWN_TIMEOUT.max(min_idle_timeout));
+            handle.graceful_shutdown(None);
         });
         let router = build_router(client, can_change_keys, is_stopping);
         let admission = Arc::new(Admission::new(router, token));

@@ -31,6 +31,8 @@ use crate::{ReplicaConfig, ReplicaError};
 const MAX_CONNECTION_COUNT: usize = 64;
 /// An idle connection is closed after this time.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(10);
+/// A connection carries one request, and ends after this time even if the response is unread.
+const CONNECTION_TIMEOUT: Duration = Duration::from_secs(20);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// The ordering loop publishes the status at least ten times a second unless it is stuck.
 const MAX_STATUS_AGE: Duration = Duration::from_secs(10);
@@ -115,13 +117,14 @@ async fn serve_connections(listener: TcpListener, routes: Router) {
         };
         let connection = http1::Builder::new()
             .timer(TokioTimer::new())
+            .keep_alive(false)
             .header_read_timeout(HEADER_TIMEOUT)
             .serve_connection(
                 TokioIo::new(stream),
                 TowerToHyperService::new(routes.clone()),
             );
         tokio::spawn(async move {
-            if let Err(error) = connection.await {
+            if let Ok(Err(error)) = tokio::time::timeout(CONNECTION_TIMEOUT, connection).await {
                 tracing::debug!(%error, "monitoring connection failed");
             }
             drop(permit);

@@ -147,3 +147,17 @@ fn serve_archived_segments_of_several_chunks() {
     }
     assert!(read_segment(2).is_empty() && archive.read_page_hashes(2).unwrap().is_empty());
 }
+
+#[test]
+fn report_liveness_while_clients_read_no_response() {
+    let single = SingleReplica::start_replica();
+    let requests = "GET /page.js HTTP/1.1\r\nHost: localhost\r\n\r\n".repeat(1500);
+    let _streams = [(); 64].map(|()| {
+        let mut stream =
+            TcpStream::connect(single.replica.get_monitoring_address().unwrap()).unwrap();
+        // The server may close the connection before it has read them all.
+        let _ = stream.write_all(requests.as_bytes());
+        stream
+    });
+    assert!(fetch_path(&single, "GET", "/livez").starts_with("HTTP/1.1 200"));
+}

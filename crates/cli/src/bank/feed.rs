@@ -5,7 +5,7 @@ use std::pin::pin;
 
 use anyhow::{Context, Result};
 use clap::Args;
-use heronfield_client::{Client, QueryError};
+use heronfield_client::Client;
 use heronfield_console::Output;
 use heronfield_console::system::watch_termination_signals;
 use heronfield_gateway::http::FeedEvent;
@@ -64,7 +64,7 @@ async fn follow_feed(client: &Client, cursor: Option<u64>) -> Result<Option<u64>
             () = &mut termination => return Ok(feed.get_cursor()),
             page = feed.read_page() => match page {
                 Ok(page) => print_page(&page)?,
-                Err(error @ QueryError::Timeout(_)) => tracing::warn!(%error, "waiting for the ledger"),
+                Err(error) if error.is_transient() => tracing::warn!(%error, "waiting for the ledger"),
                 Err(error) => return Err(error).context("the feed cannot continue"),
             },
         }

@@ -153,3 +153,14 @@ fn verify_receipt_offline_and_refuse_modified_one() {
         .run_command(verify)
         .expect_failure("is not at record_index 0");
 }
+
+#[test]
+fn keep_following_the_feed_while_queries_are_throttled() {
+    // One query exhausts the read budget for 100 s.
+    let cluster = TestCluster::start_cluster("--parameter old_read_cost_us=4000000");
+    let arguments = "feed --follow --timeout 2 --config bank-1/bank.toml";
+    let mut follower = BackgroundCommand::start_program(cluster.directory.get_root(), arguments);
+    follower.wait_for_message("throttled");
+    follower.send_signal(Signal::INT);
+    follower.wait_for_exit().expect_success();
+}

@@ -74,6 +74,18 @@ pub enum QueryError {
     },
 }
 
+impl QueryError {
+    /// Returns whether the same query may succeed later without any change.
+    pub fn is_transient(self) -> bool {
+        matches!(
+            self,
+            Self::Timeout(_)
+                | Self::HistoryUnavailable { .. }
+                | Self::Refused(ResultCode::Throttled)
+        )
+    }
+}
+
 /// Returns the detail of a reply that holds one successful outcome.
 fn decode_detail(payload: &[u8]) -> Result<Detail, QueryError> {
     let outcome = decode_outcomes(payload, 1)

@@ -10,7 +10,7 @@ use axum::http::HeaderMap;
 use axum::response::sse::{Event, Sse};
 use futures_util::{Stream, StreamExt, stream};
 use heronfield_client::{Feed, QueryError};
-use heronfield_protocol::{Page, ResultCode};
+use heronfield_protocol::Page;
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -76,11 +76,7 @@ fn parse_last_event_id(headers: &HeaderMap) -> Result<Option<u64>, Problem> {
 /// An outage of the ledger does not end the stream: it continues without a gap afterwards.
 async fn read_events(feed: &mut Feed) -> Result<Vec<Event>, QueryError> {
     match feed.read_page().await {
-        Err(
-            error @ (QueryError::Timeout(_)
-            | QueryError::HistoryUnavailable { .. }
-            | QueryError::Refused(ResultCode::Throttled)),
-        ) => Ok(vec![Event::default().comment(error.to_string())]),
+        Err(error) if error.is_transient() => Ok(vec![Event::default().comment(error.to_string())]),
         result => result.map(|page| list_events(&page)),
     }
 }

@@ -2,10 +2,12 @@
 
 use std::pin::pin;
 use std::sync::mpsc;
-use std::task::{Context, Waker};
+use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
-use heronfield_client::{BankConfig, CallResult, Client, ClientError, Limits, WriteId};
+use heronfield_client::{
+    BankConfig, CallResult, Client, ClientError, Limits, NotSent, OutcomeUnknown, WriteId,
+};
 use heronfield_console::system::run_async;
 use heronfield_interchange::execution::execute_in_order;
 use heronfield_interchange::id_index::IndexedClient;
@@ -150,6 +152,9 @@ fn keep_the_answer_of_an_applied_write_if_a_tombstone_is_not_sent() {
         (indexed_client.execute_operation(build_payment(1, 1)).await).unwrap();
         expire_records(&cluster);
         (indexed_client.execute_operation(build_payment(2, 1)).await).unwrap();
+        // The index is verified now, so the first request of the call executes.
+        let index = client.get_id_index().unwrap();
+        assert!(index.advance_index(u64::MAX, TIMEOUT).await);
         let operations = [build_payment(1, 1), build_payment(3, 1)];
         let mut call = pin!(indexed_client.execute_in_order(&operations, |_| {}));
         let mut context = Context::from_waker(Waker::noop());
@@ -157,18 +162,22 @@ fn keep_the_answer_of_an_applied_write_if_a_tombstone_is_not_sent() {
         wait_until("the new transfer is applied", || {
             cluster.read_balance(2) == "1000000000.03"
         });
-        let release_sender = block_network_thread(client);
-        submit_operations(client, &[READ]);
-        let first_poll = call.as_mut().poll(&mut context);
-        drop(release_sender);
-        let answers = match first_poll {
-            std::task::Poll::Ready(answers) => answers,
-            std::task::Poll::Pending => call.await,
+        // From here on, the call runs only while the queue is full.
+        let mut answers = Vec::new();
+        wait_until("the call ends", || {
+            let release_sender = block_network_thread(client);
+            let queued_read = submit_operations(client, &[READ]);
+            if let Poll::Ready(final_answers) = call.as_mut().poll(&mut context) {
+                answers = final_answers;
+            }
+            drop(release_sender);
+            queued_read.recv().unwrap();
+            !answers.is_empty()
+        });
+        let refusal = NotSent::QueueFull {
+            max_queued_bytes: 1,
         };
-        assert!(
-            !matches!(answers[0], Err(ClientError::NotSent(_))),
-            "{answers:?}"
-        );
+        assert_eq!(answers[0], Err(OutcomeUnknown::Interrupted(refusal).into()));
         assert_eq!(list_results(&answers[1..]), [ResultCode::Ok]);
         Ok(())
     })
@@ -178,12 +187,14 @@ fn keep_the_answer_of_an_applied_write_if_a_tombstone_is_not_sent() {
 #[test]
 fn execute_no_dependent_of_a_failed_requirement_in_a_batch() {
     let cluster = TestCluster::start_cluster("");
-    block_on(cluster.connect_bank(1).execute_operation(READ)).unwrap();
     let limits = Limits {
         timeout: Duration::from_secs(3),
         ..Limits::default()
     };
     let client = connect_with_limits(&cluster, limits);
+    wait_until("the client is connected", || {
+        block_on(client.execute_operation(READ)).is_ok()
+    });
     // The dependents cross the boundary of a submission, and a nested requirement succeeds.
     let mut operations = vec![READ; 29];
     operations.extend([build_requirement(1, 40), build_requirement(2, 0)]);

@@ -5,7 +5,7 @@ use std::fs;
 use heronfield_protocol::status::Phase;
 use serde_json::{Value, json};
 
-use crate::support::{CommandResult, Load, TestCluster, flip_bit};
+use crate::support::{CommandResult, Load, TestCluster, flip_bit, wait_until};
 
 const TRANSFER: &str = "transfer --config bank-1/bank.toml --from 1 --to 2";
 
@@ -204,6 +204,10 @@ fn resume_without_a_stored_state_that_is_damaged() {
     (5..7).for_each(|index| cluster.stop_replica(index));
     let load = Load::start_load(&cluster);
     load.wait_for_transfers(10_000);
+    wait_until("the stored checkpoint covers the first segment", || {
+        let audit = cluster.run_command("audit --config replica-0/replica.toml");
+        audit.expect_success()["record_count"].as_u64() >= Some(4096)
+    });
     drop(load);
     cluster.processes.kill_all_replicas();
     remove_data(&cluster, 1..5);

@@ -222,8 +222,6 @@ impl ArchiveMaintenance {
                 .copied()
                 .map(build_unit_range),
         );
-        // Until the next listing, these may be dangling links or may have been pruned.
-        let absent_count = self.scrubber.absent_segments.len();
         let mut stored = inventory.archived.clone();
         stored.extend(inventory.expiring.iter().copied().map(build_unit_range));
         stored.insert(inventory.expired_count..u64::MAX);
@@ -235,7 +233,7 @@ impl ArchiveMaintenance {
             segment_count: (summary.record_count)
                 .div_ceil(self.context.geometry.get_segment_size()),
             missing_count: missing.iter().map(|range| range.end - range.start).sum(),
-            unverified_count: (self.unverified.len() + absent_count) as u64
+            unverified_count: self.unverified.len() as u64
                 + self.access_check.count_unchecked(&inventory.archived),
         }
     }

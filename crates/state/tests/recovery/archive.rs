@@ -381,3 +381,24 @@ fn refill_whatever_the_free_space_of_a_separate_state_volume() {
         );
     }
 }
+
+#[test]
+fn stay_complete_while_an_export_prunes() {
+    let mut cluster = start_archiving_cluster(4);
+    wait_for_missing_count(&mut cluster, 1, 0);
+    let file_system = cluster.replicas[1].disk.mount_file_system();
+    let numbers = Vec::from_iter(0..30);
+    ArchiveInventory::read_directories(
+        &file_system,
+        Path::new(STATE_PATH),
+        Path::new(ARCHIVE_PATH),
+        30,
+    )
+    .and_then(|mut inventory| inventory.record_pruned_segments(&numbers))
+    .unwrap();
+    remove_segments(&cluster, 1, numbers);
+    for _ in 0..200 {
+        cluster.run_blocks(1);
+        assert!(cluster.replicas[1].archive.as_ref().unwrap().is_complete());
+    }
+}

@@ -18,6 +18,9 @@ pub struct AccessCheck {
     /// The segments that the current pass has yet to open.
     remaining_numbers: Range<u64>,
     has_completed_pass: bool,
+    /// The files that the first pass has not found. The next listing shows whether they are dangling
+    /// links. Later passes do not count them, because an export prunes at any time.
+    absent_count: u64,
     /// The segments that could not be opened, with the cause. That may say nothing about their data.
     pub failures: BTreeMap<u64, IoError>,
 }
@@ -26,6 +29,7 @@ impl AccessCheck {
     /// Starts a pass over a new listing of the `archived` segments, unless one is in progress.
     pub fn start_pass(&mut self, archived: &RangeSet<u64>) {
         self.failures.retain(|number, _| archived.contains(number));
+        self.absent_count = 0;
         if !self.is_in_progress() {
             self.remaining_numbers = 0..archived.last().map_or(0, |range| range.end);
         }
@@ -38,13 +42,14 @@ impl AccessCheck {
 
     /// Returns the number of `archived` segments that no pass has opened.
     pub fn count_unchecked(&self, archived: &RangeSet<u64>) -> u64 {
-        match self.has_completed_pass {
-            true => 0,
-            false => self
-                .list_remaining(archived)
-                .map(|range| range.end - range.start)
-                .sum(),
-        }
+        self.absent_count
+            + match self.has_completed_pass {
+                true => 0,
+                false => self
+                    .list_remaining(archived)
+                    .map(|range| range.end - range.start)
+                    .sum(),
+            }
     }
 
     /// Opens the next few of the `archived` segments. Returns those that are absent or damaged.
@@ -62,7 +67,6 @@ impl AccessCheck {
             Some(number) => number + 1,
             None => self.remaining_numbers.end,
         };
-        self.has_completed_pass |= !self.is_in_progress();
         let mut lost_segments = Vec::new();
         for number in numbers {
             self.failures.remove(&number);
@@ -74,6 +78,13 @@ impl AccessCheck {
                 }
                 Err(error) => _ = self.failures.insert(number, error),
             }
+        }
+        if !self.has_completed_pass {
+            let absent = lost_segments
+                .iter()
+                .filter(|(_, error)| error.is_not_found());
+            self.absent_count += absent.count() as u64;
+            self.has_completed_pass = !self.is_in_progress();
         }
         lost_segments
     }

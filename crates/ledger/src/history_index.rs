@@ -8,6 +8,7 @@
 //! A repeat supersedes the earlier records of its id and takes over their entry, so no number of
 //! repeats lengthens a probe. Loading may leave a superseded entry, so the newest candidate counts.
 
+mod charged_requests;
 mod loading;
 mod segments;
 

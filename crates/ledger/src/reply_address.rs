@@ -23,7 +23,7 @@ pub struct LedgerReply {
 pub(crate) struct ReplyAddress {
     pub bank_id: BankId,
     pub session_id: SessionId,
-    request_digest: Digest,
+    pub request_digest: Digest,
 }
 
 impl ReplyAddress {

@@ -26,6 +26,9 @@ use crate::{
 /// An upper bound on the size of one record, with its length prefix.
 pub const MAX_RECORD_BYTES: usize = 8 << 10;
 
+/// The first bytes of the digest of a request.
+pub type DigestPrefix = [u8; 8];
+
 /// One entry of the history.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Record<'a> {
@@ -80,6 +83,9 @@ pub enum Event<'a> {
     /// Records of proposals are about to leave the state, with this highest `created_at`. Unlike
     /// [`Self::HorizonAdvanced`], it does not stop a proposal that has not expired.
     ProposalHorizonAdvanced(Timestamp),
+    /// The request whose digest starts with these bytes has used much of its sender's read budget.
+    /// Copies of it leave the rest to other requests.
+    RequestCharged(DigestPrefix),
 }
 
 implement_compact_enum!(<'a> Event<'a> {
@@ -93,6 +99,7 @@ implement_compact_enum!(<'a> Event<'a> {
     7 => Repeat(repeat),
     8 => GenesisTimeCorrected(time),
     9 => ProposalHorizonAdvanced(horizon),
+    10 => RequestCharged(digest_prefix),
 });
 
 /// Why a hold ended.
@@ -226,6 +233,8 @@ pub struct RecordHeader {
     pub write: Option<(BankId, OperationId, Timestamp)>,
     /// Whether the record is an [`Event::Repeat`].
     pub is_repeat: bool,
+    /// The content of an [`Event::RequestCharged`].
+    pub charged_request: Option<DigestPrefix>,
 }
 
 impl RecordHeader {
@@ -234,6 +243,7 @@ impl RecordHeader {
     pub fn decode_prefix(mut encoded: &[u8]) -> Result<Self, FormatError> {
         const WRITE_TAG: u8 = 0;
         const REPEAT_TAG: u8 = 7;
+        const REQUEST_CHARGED_TAG: u8 = 10;
         let input = &mut encoded;
         decode_record_length(input)?;
         let (_sequence, timestamp) = (u64::decode_from(input)?, Timestamp::decode_from(input)?);
@@ -255,6 +265,9 @@ impl RecordHeader {
             timestamp,
             write,
             is_repeat: tag == REPEAT_TAG,
+            charged_request: (tag == REQUEST_CHARGED_TAG)
+                .then(|| Compact::decode_from(input))
+                .transpose()?,
         })
     }
 }
@@ -299,6 +312,10 @@ impl Record<'_> {
             timestamp: self.timestamp,
             write,
             is_repeat: matches!(self.event, Event::Repeat(_)),
+            charged_request: match self.event {
+                Event::RequestCharged(digest_prefix) => Some(digest_prefix),
+                _ => None,
+            },
         }
     }
 }

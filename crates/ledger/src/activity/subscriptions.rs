@@ -5,14 +5,14 @@
 //! because a write to a socket costs many times more than a page.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BinaryHeap, VecDeque};
 
 use heronfield_protocol::activity::{HEARTBEAT_INTERVAL_US, MAX_SUBSCRIPTION_US, Page};
 use heronfield_protocol::outcome::OutcomeEncoder;
 use heronfield_protocol::record::take_record;
 use heronfield_protocol::{
-    BankId, Compact, Detail, Outcome, PublicKey, Record, ReplicaIndex, ReplicaSet, ResultCode,
-    SessionId, Timestamp,
+    BankId, Compact, Detail, Digest, Outcome, PublicKey, Record, ReplicaIndex, ReplicaSet,
+    ResultCode, SessionId, Timestamp,
 };
 
 use super::feed_block::{FeedBlock, FeedPosition};
@@ -22,6 +22,8 @@ use crate::{RequestContent, Tables};
 
 /// A further subscription of a bank ends its oldest.
 const MAX_BANK_SUBSCRIPTIONS: usize = 8;
+/// Far more than a bank replaces within the lifetime of a request.
+const MAX_REPLACED_DIGESTS: usize = 256;
 /// Well below the number of pages that the SDK remembers of each replica.
 const MAX_BATCH_PAGE_COUNT: usize = 32;
 const MAX_BATCH_BYTES: usize = 64 << 10;
@@ -146,6 +148,9 @@ impl Subscription {
 pub struct Subscriptions {
     /// Oldest first.
     banks: SeededMap<BankId, Vec<Subscription>>,
+    /// The requests of replaced subscriptions, newest first. A faulty replica may order copies of
+    /// them, which must not replace their successors.
+    replaced_digests: SeededMap<BankId, VecDeque<Digest>>,
     /// One valid timer per subscription, and those of ended subscriptions until they expire.
     heartbeat_timers: BinaryHeap<Timer>,
     /// One timer per page that has entries.
@@ -158,6 +163,7 @@ impl Subscriptions {
     pub fn new(seed: HashSeed) -> Self {
         Self {
             banks: seed.build_map(),
+            replaced_digests: seed.build_map(),
             heartbeat_timers: BinaryHeap::new(),
             page_timers: BinaryHeap::new(),
             replies: Vec::new(),
@@ -208,11 +214,19 @@ impl Subscriptions {
     /// Sends the empty first page.
     fn add_subscription(&mut self, mut subscription: Subscription, position: FeedPosition) {
         let (address, now) = (subscription.address, position.timestamp);
+        let replaced_digests = self.replaced_digests.entry(address.bank_id).or_default();
+        if replaced_digests.contains(&address.request_digest) {
+            return;
+        }
         let subscriptions = self.banks.entry(address.bank_id).or_default();
         let replaced_index = (subscriptions.iter())
             .position(|other| other.address.session_id == address.session_id)
             .or((subscriptions.len() == MAX_BANK_SUBSCRIPTIONS).then_some(0));
         if let Some(mut replaced) = replaced_index.map(|index| subscriptions.remove(index)) {
+            if replaced.address.request_digest != address.request_digest {
+                replaced_digests.truncate(MAX_REPLACED_DIGESTS - 1);
+                replaced_digests.push_front(replaced.address.request_digest);
+            }
             replaced.ends_at = now;
             replaced.finish_page(position, &mut self.replies);
         }

@@ -14,6 +14,10 @@
 //! A repeat that needs a record is also charged for the bytes that it copies, so that short
 //! operations cannot add long records faster than writes could.
 //!
+//! A faulty replica can order copies of a signed request until it expires. So a request that is charged
+//! beyond a quarter of the budget is recorded, and its copies stop at that quarter. Likewise, the
+//! requests that fill the share of an operator key are recorded, and copies get a share of their own.
+//!
 //! The bucket is one timestamp in the bank's row, changed by a record like any other state. A
 //! block's charge of at most one old read is not applied, so ordinary traffic adds few such records.
 //!
@@ -21,13 +25,15 @@
 //! one of them could exhaust. Instead, each operator key gets a few operations per block.
 //! Their records stay in memory, and their row holds the shared budget.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use heronfield_protocol::record::DigestPrefix;
 use heronfield_protocol::{
     ActivityQuery, BankId, BlockContext, Event, Operation, Parameters, PublicKey, RequestHeader,
     RulesVersion, Timestamp,
 };
 
+use super::RequestContent;
 use super::recorder::Recorder;
 use crate::history_index::{PAGE_RECORD_COUNT, SegmentSummaries};
 use crate::{ApplyError, Tables};
@@ -40,7 +46,7 @@ const OLD_READ_BYTES: u64 = 8 << 10;
 const PRICE_DOUBLING_COUNT: u64 = 8;
 
 /// Bounds the history reads and signature checks that one operator causes in a block.
-const MAX_OPERATOR_OPERATIONS: u32 = 4;
+const MAX_OPERATOR_OPERATIONS: usize = 4;
 
 /// The cost of a query or of the proof of a new key, in old reads.
 const QUERY_READ_COUNT: u64 = 25;
@@ -50,6 +56,18 @@ const SAME_PAGE_COST_DIVISOR: u64 = 16;
 
 /// A repeat that copies this many bytes into its record costs one recent read more.
 const COPIED_BYTES_PER_READ: u64 = 256;
+
+/// Copies of a recorded request may use this fraction of the budget.
+const COPY_BUDGET_DIVISOR: u64 = 4;
+
+/// A request as the budgets know it.
+#[derive(Clone, Copy)]
+pub(super) struct Requester<'a> {
+    header: &'a RequestHeader,
+    digest_prefix: DigestPrefix,
+    /// Whether the request is recorded as charged.
+    is_copy: bool,
+}
 
 /// One bank's reads in this block.
 #[derive(Clone, Copy, Default)]
@@ -72,7 +90,10 @@ pub(super) struct ReadBudgets {
     /// The debt of the shared budget before this block.
     shared_debt_us: u64,
     shared_cost_us: u64,
-    operator_operation_counts: BTreeMap<PublicKey, u32>,
+    /// By key and by whether they are copies: the request of each admitted operation.
+    operator_operations: BTreeMap<(PublicKey, bool), Vec<DigestPrefix>>,
+    /// The requests that this block records.
+    charged_requests: BTreeSet<DigestPrefix>,
 }
 
 impl ReadBudgets {
@@ -90,7 +111,8 @@ impl ReadBudgets {
             charges: BTreeMap::new(),
             shared_debt_us: shared_refilled_at.saturating_sub(context.timestamp.0),
             shared_cost_us: 0,
-            operator_operation_counts: BTreeMap::new(),
+            operator_operations: BTreeMap::new(),
+            charged_requests: BTreeSet::new(),
         }
     }
 
@@ -110,31 +132,76 @@ impl ReadBudgets {
             .saturating_add(charge.cost_us)
     }
 
+    #[inline]
+    pub fn start_request<'a>(
+        &self,
+        summaries: &SegmentSummaries,
+        request: &RequestContent<'a>,
+    ) -> Requester<'a> {
+        let digest_prefix = request.digest.0.as_chunks().0[0];
+        Requester {
+            header: request.header,
+            digest_prefix,
+            is_copy: self.charged_requests.contains(&digest_prefix)
+                || summaries.charged_requests.has_request(digest_prefix),
+        }
+    }
+
+    /// Ends a request that has raised the debt of its bank to `debt_us`.
+    pub fn finish_charged_request(&mut self, requester: Requester<'_>, debt_us: u64) {
+        if self.rules >= RulesVersion::V3
+            && requester.header.bank_id != BankId::OPERATORS
+            && !requester.is_copy
+            && debt_us >= self.get_max_copy_debt()
+        {
+            self.charged_requests.insert(requester.digest_prefix);
+        }
+    }
+
+    fn get_max_copy_debt(&self) -> u64 {
+        self.parameters.read_budget_us.div_ceil(COPY_BUDGET_DIVISOR)
+    }
+
     /// Returns whether `operation` may read the history, given the `debt_us` of its bank.
     #[inline]
     pub fn admit_operation(
         &mut self,
-        header: &RequestHeader,
+        requester: Requester<'_>,
         debt_us: u64,
         operation: &Operation<'_>,
     ) -> bool {
         let max_debt_us = match operation {
             Operation::Query(query) if !self.is_charged(query) => u64::MAX,
+            Operation::Write(_)
+            | Operation::RequireWrite { .. }
+            | Operation::GetTransfer { .. }
+            | Operation::Query(_)
+                if requester.is_copy =>
+            {
+                self.get_max_copy_debt()
+            }
             Operation::Write(_) | Operation::RequireWrite { .. } => self.parameters.read_budget_us,
             Operation::GetTransfer { .. } | Operation::Query(_) => {
                 self.parameters.read_budget_us.div_ceil(2)
             }
             _ => return true,
         };
-        if header.bank_id != BankId::OPERATORS {
-            return debt_us < max_debt_us;
+        match requester.header.bank_id {
+            BankId::OPERATORS => self.admit_operator_operation(requester),
+            _ => debt_us < max_debt_us,
         }
-        let count = self
-            .operator_operation_counts
-            .entry(header.public_key)
-            .or_default();
-        *count += 1;
-        *count <= MAX_OPERATOR_OPERATIONS
+    }
+
+    fn admit_operator_operation(&mut self, requester: Requester<'_>) -> bool {
+        let key = (requester.header.public_key, requester.is_copy);
+        let digest_prefixes = self.operator_operations.entry(key).or_default();
+        let is_admitted = digest_prefixes.len() < MAX_OPERATOR_OPERATIONS;
+        if is_admitted {
+            digest_prefixes.push(requester.digest_prefix);
+        } else if self.rules >= RulesVersion::V3 && !requester.is_copy {
+            self.charged_requests.extend(digest_prefixes.iter());
+        }
+        is_admitted
     }
 
     /// A subscription reads no history, and a live feed ends unless it is renewed.
@@ -143,8 +210,10 @@ impl ReadBudgets {
     }
 
     /// Returns whether [`Self::admit_operation`] would admit any number of operations of any kind.
-    pub fn is_unrestricted(&self, header: &RequestHeader, debt_us: u64) -> bool {
-        header.bank_id != BankId::OPERATORS && debt_us < self.parameters.read_budget_us / 2
+    pub fn is_unrestricted(&self, requester: Requester<'_>, debt_us: u64) -> bool {
+        requester.header.bank_id != BankId::OPERATORS
+            && !requester.is_copy
+            && debt_us < self.parameters.read_budget_us / 2
     }
 
     pub fn charge_read(
@@ -224,6 +293,9 @@ impl ReadBudgets {
                     refilled_at: Timestamp(self.timestamp.0.saturating_add(debt_us)),
                 })?;
             }
+        }
+        for &digest_prefix in &self.charged_requests {
+            recorder.record_event(Event::RequestCharged(digest_prefix))?;
         }
         if self.shared_cost_us > self.parameters.old_read_cost_us {
             // Beyond this the price is at its limit, and more debt would only prolong it.

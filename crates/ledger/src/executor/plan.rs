@@ -59,7 +59,7 @@ impl<'a> BlockPlan<'a> {
             if let Ok(bank_index) = request.admission
                 && request.content.header.bank_id != BankId::OPERATORS
                 && budgets.admit_operation(
-                    request.content.header,
+                    budgets.start_request(summaries, &request.content),
                     budgets.get_debt(tables, bank_index),
                     &self.block.operations[operation_index],
                 )
@@ -83,7 +83,9 @@ impl<'a> BlockPlan<'a> {
             let Ok(bank_index) = request.admission else {
                 continue;
             };
-            let mut debt_us = self.budgets.get_debt(tables, bank_index);
+            let requester = self.budgets.start_request(summaries, &request.content);
+            let initial_debt_us = self.budgets.get_debt(tables, bank_index);
+            let mut debt_us = initial_debt_us;
             let Range { start, end } = request.operation_indexes;
             // Nothing is charged without a candidate, a new key or a query, which is alone in its request.
             if end - start > 1
@@ -91,19 +93,14 @@ impl<'a> BlockPlan<'a> {
                 && candidates
                     .peek()
                     .is_none_or(|next| next.operation_index >= end)
-                && self
-                    .budgets
-                    .is_unrestricted(request.content.header, debt_us)
+                && self.budgets.is_unrestricted(requester, debt_us)
             {
                 continue;
             }
             for index in start..end {
                 let (operation, step) =
                     (&self.block.operations[index], &mut self.block.steps[index]);
-                if !self
-                    .budgets
-                    .admit_operation(request.content.header, debt_us, operation)
-                {
+                if !self.budgets.admit_operation(requester, debt_us, operation) {
                     *step = Step::Throttled;
                 } else if matches!(operation, Operation::Query(query) if self.budgets.is_charged(query))
                     || is_key_addition(operation)
@@ -139,6 +136,9 @@ impl<'a> BlockPlan<'a> {
                         debt_us = self.budgets.get_debt(tables, bank_index);
                     }
                 }
+            }
+            if debt_us > initial_debt_us {
+                self.budgets.finish_charged_request(requester, debt_us);
             }
         }
         Ok(())

@@ -6,6 +6,7 @@ use std::ops::Range;
 use heronfield_protocol::record::RecordHeader;
 use heronfield_protocol::{BankId, Timestamp};
 
+use super::charged_requests::ChargedRequests;
 use crate::hash_seed::{HashSeed, SeededMap};
 
 /// The records that one verified read of the history returns.
@@ -85,6 +86,7 @@ pub(crate) struct SegmentSummaries {
     byte_count: u64,
     /// The encoded writes and repeats of the operators, by record index. Each needs a quorum.
     operator_records: BTreeMap<u64, Box<[u8]>>,
+    pub charged_requests: ChargedRequests,
     /// Not yet part of the other fields; see [`Self::finish_run`].
     run: Run,
 }
@@ -97,6 +99,7 @@ impl SegmentSummaries {
             page_record_count: segment_record_count.clamp(1, PAGE_RECORD_COUNT),
             segments: BTreeMap::new(),
             operator_records: BTreeMap::new(),
+            charged_requests: ChargedRequests::default(),
             run: Run::default(),
             byte_count: 0,
         }
@@ -171,6 +174,10 @@ impl SegmentSummaries {
         if bank_id == Some(BankId::OPERATORS) {
             self.add_operator_record(record_index, encoded);
         }
+        if let Some(digest_prefix) = record.charged_request {
+            self.charged_requests
+                .add_request(record_index, digest_prefix);
+        }
         let run = &mut self.run;
         run.record_indexes.end += 1;
         run.byte_count += encoded.len() as u64;
@@ -217,6 +224,7 @@ impl SegmentSummaries {
     pub fn merge_summaries(&mut self, mut other: Self) {
         other.finish_run();
         self.operator_records.extend(other.operator_records);
+        self.charged_requests.merge_requests(other.charged_requests);
         for (number, part) in other.segments {
             if part.record_count == self.segment_record_count
                 && !self.segments.contains_key(&number)
@@ -283,6 +291,7 @@ impl SegmentSummaries {
     pub fn expire_segments(&mut self, first_retained_index: u64) {
         self.finish_run();
         self.operator_records = self.operator_records.split_off(&first_retained_index);
+        self.charged_requests.expire_requests(first_retained_index);
         let expired_numbers = ..first_retained_index / self.segment_record_count;
         for (_, segment) in self.segments.extract_if(expired_numbers, |_, _| true) {
             self.byte_count -= segment.byte_count;

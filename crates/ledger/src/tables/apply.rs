@@ -149,7 +149,7 @@ impl Tables {
         let counters = &mut self.counters;
         match *event {
             Event::Write(ref write) if write.result == ResultCode::Ok => self.apply_write(write),
-            Event::Write(_) | Event::Repeat(_) => Ok(()),
+            Event::Write(_) | Event::Repeat(_) | Event::RequestCharged(_) => Ok(()),
             Event::Posting(ref posting) => self.apply_transfer(&posting.transfer),
             Event::HoldReleased { ref hold, .. } => self.remove_hold(hold.bank_id, hold.hold_id),
             Event::KeyExpired(public_key) => self.limit_key(public_key, KeyRow::ENDED),

@@ -246,7 +246,7 @@ impl TestLedger {
         let contents: Vec<_> = (requests.iter())
             .map(|TestRequest { header, payload }| RequestContent {
                 header,
-                digest: Digest::hash_bytes("test", payload),
+                digest: Digest::compute_encoded("test", &(header, payload)),
                 payload,
                 should_reply: true,
             })

@@ -13,6 +13,7 @@ mod properties;
 mod proposals;
 mod read_costs;
 mod repeats;
+mod replays;
 mod transfers;
 mod version_1;
 mod workload;

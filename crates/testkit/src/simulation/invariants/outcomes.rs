@@ -102,12 +102,14 @@ impl OutcomeChecker {
     }
 
     fn execute_block(&mut self, committed: &CommittedBlock, coverage: &mut Coverage) -> Vec<Bytes> {
-        // A digest only addresses the reply, so it can name the position in the block.
+        // The end of a digest only addresses the reply, so it can name the position in the block.
         let contents =
             Vec::from_iter((0_u64..).zip(&committed.requests).map(|(index, request)| {
+                let mut digest = request.get_digest();
+                digest.0[24..].copy_from_slice(&index.to_le_bytes());
                 RequestContent {
                     header: request.get_header(),
-                    digest: Digest::compute_encoded("position", &index),
+                    digest,
                     payload: request.get_payload(),
                     should_reply: true,
                 }

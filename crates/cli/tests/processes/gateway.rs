@@ -1,5 +1,10 @@
 //! `heronfield gateway`. `.ci/gateway-checks` adds checks with outside tools.
 
+mod postings;
+mod proposals;
+mod receipts;
+mod statements;
+
 use std::fs;
 use std::io::{BufRead, BufReader};
 use std::os::unix::fs::PermissionsExt;

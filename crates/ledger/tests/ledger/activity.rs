@@ -531,12 +531,11 @@ fn throttle_a_flood_of_queries() {
         from: None,
         to: None,
     };
-    let output = ledger
-        .try_execute_block(&vec![
-            ledger.build_request(1, &[Operation::Query(query)]);
-            60
-        ])
-        .unwrap();
+    let mut requests = vec![ledger.build_request(1, &[Operation::Query(query)]); 60];
+    for (nonce, request) in (0..).zip(&mut requests) {
+        request.header.nonce = nonce;
+    }
+    let output = ledger.try_execute_block(&requests).unwrap();
     assert_eq!((output.page_jobs.len(), output.replies.len()), (50, 10));
     assert_eq!(
         decode_reply(&output.replies[0], 1)[0].result,

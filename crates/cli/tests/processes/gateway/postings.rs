@@ -1,0 +1,44 @@
+//! Postings of holds in another currency, and of holds that do not exist.
+
+use serde_json::json;
+
+use super::{Gateway, generate_id};
+use crate::support::TestCluster;
+
+#[test]
+fn refuse_a_posting_in_another_currency_than_the_hold() {
+    let cluster = TestCluster::start_cluster("");
+    let gateway = Gateway::start_gateway(&cluster, 1, "");
+    let (hold_id, posting_id) = (generate_id(), generate_id());
+    let transfer = json!({ "debit_account": "1", "credit_account": "2", "amount": "50.00", "currency": "EUR" });
+    let hold = json!({ "id": hold_id, "timeout_seconds": 600, "transfer": transfer });
+    assert_eq!(gateway.post_write("/v1/holds", hold), "ok");
+    let path = format!("/v1/holds/{}/post", hold_id.as_str().unwrap());
+    let in_euros = json!({ "id": posting_id, "amount": "12.50", "currency": "EUR" });
+    let in_yen = json!({ "id": posting_id, "amount": "1250", "currency": "JPY" });
+    for (posting, expected) in [
+        (&json!({ "currency": "JPY" }), "invalid_request"),
+        (&in_yen, "invalid_request"),
+        (&in_euros, "ok"),
+        (&in_euros, "ok"),
+        (&in_yen, "id_conflict"),
+    ] {
+        assert_eq!(gateway.post_write(&path, posting.clone()), expected, "{posting}");
+    }
+}
+
+#[test]
+fn reject_a_partial_posting_of_an_unknown_hold_for_good() {
+    let cluster = TestCluster::start_cluster("");
+    let [hold_id, id] = [(); 2].map(|()| heronfield_client::WriteId::generate_unique().id);
+    let config = "--config bank-1/bank.toml";
+    let expect_rejection = || {
+        let result = cluster.run_command(&format!("hold post {hold_id} --amount 1 --id {id} {config}"));
+        assert_eq!(result.expect_failure("unknown_hold").exit_code, Some(1));
+    };
+    expect_rejection();
+    expect_rejection();
+    let creation = format!("hold create --from 1 --to 2 --amount 4 --expires-in 600 --id {hold_id} {config}");
+    cluster.run_command(&creation).expect_success();
+    expect_rejection();
+}

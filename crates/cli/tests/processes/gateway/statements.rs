@@ -1,0 +1,92 @@
+//! Statements of periods that have not ended, and long statements.
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::TcpStream;
+use std::process::{Command, Stdio};
+
+use heronfield_client::WriteId;
+use heronfield_interchange::time::format_time;
+use heronfield_protocol::{AccountId, Amount, Reference, Timestamp, Transfer};
+use pollster::block_on;
+use serde_json::Value;
+
+use super::Gateway;
+use crate::support::{PROGRAM, TestCluster};
+
+#[test]
+fn close_a_statement_only_after_its_period() {
+    let cluster = TestCluster::start_cluster("");
+    let client = cluster.connect_bank(1);
+    let now = block_on(client.find_range(None, None, None)).unwrap().timestamp;
+    let to = Timestamp(now.0 + 2_000_000);
+    let statement = block_on(client.open_statement(AccountId(1), None, Some(to))).unwrap();
+    assert!(statement.range.timestamp >= to);
+
+    let tomorrow = format_time(Timestamp(now.0 + 86_400_000_000));
+    let gateway = Gateway::start_gateway(&cluster, 1, "");
+    for extension in ["", ".csv", ".xml"] {
+        let (status, problem) = gateway.get_json(&format!("/v1/accounts/1/statement{extension}?to={tomorrow}"));
+        assert_eq!(status, 422, "{problem}");
+    }
+    (cluster.run_command(&format!("statement 1 --to {tomorrow} --config bank-1/bank.toml")))
+        .expect_failure("has not ended");
+}
+
+#[test]
+fn refuse_an_export_over_http_1_0() {
+    let cluster = TestCluster::start_cluster("");
+    let gateway = Gateway::start_gateway(&cluster, 1, "");
+    for (extension, expected_status) in [("", "200"), (".csv", "505"), (".xml", "505")] {
+        let mut stream = TcpStream::connect(gateway.url.trim_start_matches("http://")).unwrap();
+        let request = format!(
+            "GET /v1/accounts/1/statement{extension} HTTP/1.0\r\nAuthorization: Bearer {}\r\n\r\n",
+            gateway.token
+        );
+        stream.write_all(request.as_bytes()).unwrap();
+        let status_line = BufReader::new(stream).lines().next().unwrap().unwrap();
+        assert_eq!(status_line.split(' ').nth(1), Some(expected_status));
+    }
+}
+
+/// Returns the peak resident memory of a process in kB, or `None` once it has exited.
+fn read_peak_memory(process_id: u32) -> Option<u64> {
+    let status = std::fs::read_to_string(format!("/proc/{process_id}/status")).ok()?;
+    let value = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?;
+    value.trim_end_matches("kB").trim().parse().ok()
+}
+
+#[test]
+fn print_a_long_statement_as_json_in_bounded_memory() {
+    const BATCH_COUNT: usize = 25;
+    const BATCH_SIZE: usize = 4000;
+    let cluster = TestCluster::start_cluster("");
+    let client = cluster.connect_bank(1);
+    let command = heronfield_protocol::Command::Transfer(Transfer {
+        debit_account: AccountId(1),
+        credit_account: AccountId(2),
+        amount: Amount(1),
+        currency: None,
+        reference: Reference::default(),
+    });
+    for _ in 0..BATCH_COUNT {
+        let writes = (0..BATCH_SIZE).map(|_| WriteId::generate_unique().build_write(command.clone()));
+        assert!(block_on(client.execute_batch(&Vec::from_iter(writes))).iter().all(Result::is_ok));
+    }
+    let mut process = Command::new(PROGRAM)
+        .current_dir(cluster.directory.get_root())
+        .args("statement 1 --json --config bank-1/bank.toml".split(' '))
+        .stdout(Stdio::piped())
+        .spawn()
+        .unwrap();
+    // The process cannot exit while more than the capacity of the pipe is unread.
+    let (mut stdout, mut text, mut peak_kb) = (process.stdout.take().unwrap(), Vec::new(), None);
+    while (&mut stdout).take(1 << 20).read_to_end(&mut text).unwrap() > 0 {
+        peak_kb = peak_kb.max(read_peak_memory(process.id()));
+    }
+    assert!(process.wait().unwrap().success());
+    let statement: Value = serde_json::from_slice(&text).unwrap();
+    let entries = statement["entries"].as_array().unwrap();
+    assert_eq!(entries.len(), BATCH_COUNT * BATCH_SIZE);
+    assert_eq!(entries[entries.len() - 1]["balance"], statement["closing_balance"]);
+    assert!(peak_kb.unwrap() < 150_000, "peak_kb={peak_kb:?}");
+}

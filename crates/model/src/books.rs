@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use heronfield_protocol::{
     AccountId, AccountState, BankId, Bic, ClusterId, Command, Currency, GenesisBank, HoldState,
-    OperationId, Parameters, PublicKey, ResultCode, Timestamp, Write,
+    OperationId, Parameters, PublicKey, ResultCode, RulesVersion, Timestamp, Write,
 };
 
 use crate::keys::Key;
@@ -29,11 +29,14 @@ pub struct Bank {
 #[derive(Clone, Default)]
 pub struct Books {
     pub parameters: Parameters,
+    pub rules: RulesVersion,
     pub now: Timestamp,
     pub calendar_time: Timestamp,
     pub accounts: BTreeMap<AccountId, (BankId, AccountState)>,
     pub banks: BTreeMap<BankId, Bank>,
     pub holds: BTreeMap<(BankId, OperationId), HoldState>,
+    /// From rules version 3, these leave their banks' lists.
+    pub revoked_keys: BTreeSet<PublicKey>,
     pub currencies: BTreeSet<Currency>,
     /// The changes of balances by the current write, in order.
     pub changes: Vec<(AccountId, i64)>,
@@ -103,10 +106,15 @@ impl Books {
                 Ok(())
             }
             Command::CloseAccount(account_id) => {
+                let has_incoming_hold = self.rules >= RulesVersion::V3
+                    && self
+                        .holds
+                        .values()
+                        .any(|hold| hold.credit_account == account_id);
                 let account = self.get_open_account_mut(bank_id, account_id)?;
                 account.is_closed = true;
                 require_condition(
-                    account.balance.0 == 0 && account.held.0 == 0,
+                    account.balance.0 == 0 && account.held.0 == 0 && !has_incoming_hold,
                     ResultCode::AccountNotEmpty,
                 )
             }
@@ -114,6 +122,14 @@ impl Books {
             Command::PostHold {
                 hold_id, amount, ..
             } => self.post_hold(bank_id, hold_id, amount),
+            Command::PostHoldInCurrency(ref posting) => {
+                let hold = self.get_hold(bank_id, posting.hold_id)?;
+                require_condition(
+                    hold.currency == posting.currency,
+                    ResultCode::CurrencyMismatch,
+                )?;
+                self.post_hold(bank_id, posting.hold_id, posting.amount)
+            }
             Command::VoidHold(hold_id) => self.release_hold(bank_id, hold_id).map(drop),
             Command::TransferGroup(ref group) => self.execute_group(bank_id, group),
             Command::Marker | Command::Tombstone => Ok(()),

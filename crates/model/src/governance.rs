@@ -89,8 +89,10 @@ impl Books {
                 bank_id,
                 public_key,
             } => {
-                let keys = &mut self.get_member_mut(bank_id)?.keys;
-                keys.iter_mut().for_each(|key| key.is_ended = true);
+                let keys = self.get_member_mut(bank_id)?.keys.clone();
+                for key in keys.iter().filter(|key| !key.is_ended) {
+                    self.revoke_key(key.public_key)?;
+                }
                 self.add_key(bank_id, public_key)?;
             }
             GovernanceAction::AddCurrency(currency) => self.currencies.extend([currency]),

@@ -2,7 +2,7 @@
 
 use heronfield_protocol::ResultCode::{KeyInUse, LastKey, QuotaExceeded, UnknownKey, WeakKey};
 use heronfield_protocol::operation::MAX_BANK_KEYS;
-use heronfield_protocol::{BankId, PublicKey, Timestamp};
+use heronfield_protocol::{BankId, PublicKey, RulesVersion, Timestamp};
 
 use crate::books::{Books, Verdict, require_condition};
 
@@ -47,6 +47,7 @@ impl Books {
         require_condition(!public_key.has_small_order(), WeakKey)?;
         let mut all_keys = self.banks.values().flat_map(|bank| &bank.keys);
         require_condition(all_keys.all(|key| key.public_key != public_key), KeyInUse)?;
+        require_condition(!self.revoked_keys.contains(&public_key), KeyInUse)?;
         let keys = &mut self.get_bank_mut(bank_id).keys;
         if keys.len() < MAX_BANK_KEYS {
             keys.push(Key::new(public_key));
@@ -82,6 +83,12 @@ impl Books {
             .iter_mut()
             .filter(|entry| *entry.0 != BankId::OPERATORS);
         find_key(members.flat_map(|(_, bank)| &mut bank.keys), public_key)?.is_ended = true;
+        if self.rules >= RulesVersion::V3 {
+            self.revoked_keys.insert(public_key);
+            for bank in self.banks.values_mut() {
+                bank.keys.retain(|key| key.public_key != public_key);
+            }
+        }
         Ok(())
     }
 }

@@ -40,7 +40,6 @@ pub struct Mismatch {
 #[derive(Clone)]
 pub struct Model {
     cluster_id: ClusterId,
-    rules: RulesVersion,
     books: Books,
     movements: Movements,
     /// The keys that were valid when the block began.
@@ -71,7 +70,6 @@ impl Model {
     ) -> Self {
         Self {
             cluster_id,
-            rules: RulesVersion::CURRENT,
             books: Books::new(parameters, operator_keys, banks, accounts),
             movements: Movements::default(),
             block_keys: BTreeSet::new(),
@@ -103,7 +101,7 @@ impl Model {
     /// Starts a block, which ends the holds and keys whose time has passed.
     pub fn start_block(&mut self, context: impl Into<BlockContext>) {
         let context = context.into();
-        (self.rules, self.books.now) = (context.rules, context.timestamp);
+        (self.books.rules, self.books.now) = (context.rules, context.timestamp);
         self.books.calendar_time = context.calendar_time;
         self.books.expire_holds();
         self.books.expire_keys();
@@ -123,7 +121,7 @@ impl Model {
         outcomes: &[Outcome],
     ) -> Result<(), Mismatch> {
         let operations = self.admit_request(header, payload);
-        if operations.is_ok() && self.rules > RulesVersion::V1 && self.sequence == 0 {
+        if operations.is_ok() && self.books.rules > RulesVersion::V1 && self.sequence == 0 {
             self.genesis_time = self.get_min_created_at();
         }
         (self.skipped_count, self.unindexed_count) = (0, 0);
@@ -153,7 +151,7 @@ impl Model {
         let (key, mut operations) = ((header.bank_id, header.public_key), Vec::new());
         require_condition(self.block_keys.contains(&key), ResultCode::Unauthorized)?;
         decode_versioned_operations(
-            self.rules,
+            self.books.rules,
             payload,
             header.operation_count.into(),
             &mut operations,

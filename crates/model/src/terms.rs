@@ -22,6 +22,9 @@ pub struct Terms {
 impl Terms {
     pub fn new(write: &Write<'_>) -> Self {
         let (mut command, mut debit_account, mut currency) = (write.command.clone(), None, None);
+        if let Command::PostHoldInCurrency(posting) = &command {
+            command = posting.to_recorded_command();
+        }
         let take_text = |reference: &mut Reference<'_>| take(reference).as_str().to_owned();
         let mut strip_transfer = |transfer: &mut Transfer<'_>| {
             (debit_account, currency) = (Some(transfer.debit_account), transfer.currency.take());

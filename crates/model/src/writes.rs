@@ -43,7 +43,7 @@ impl Model {
         let first = &self.writes[&(bank_id, id)];
         let max_created_at = first.max_created_at;
         if let Some(expires_at) = first.expires_at
-            && self.rules >= RulesVersion::V3
+            && self.books.rules >= RulesVersion::V3
             && created_at == first.created_at
         {
             self.proposal_horizon = self.proposal_horizon.max(Some(created_at));
@@ -89,7 +89,7 @@ impl Model {
             && (bank_id != BankId::OPERATORS
                 || expires_at >= Some(self.books.now)
                 || (self.proposal_horizon).is_none_or(|horizon| created_at > Some(horizon)))
-            && (self.rules == RulesVersion::V1
+            && (self.books.rules == RulesVersion::V1
                 || created_at.is_none_or(|time| time >= self.get_min_created_at()));
         require_condition(write.is_some() || is_new, ResultCode::TooOld).map(|()| write)
     }
@@ -118,9 +118,12 @@ impl Model {
     }
 
     fn answer_repeat(&mut self, header: &RequestHeader, write: &Write<'_>) -> Verdict<Outcome> {
-        let (key, has_dates) = ((header.bank_id, write.id), self.rules >= RulesVersion::V2);
+        let (key, has_dates) = (
+            (header.bank_id, write.id),
+            self.books.rules >= RulesVersion::V2,
+        );
         let (first, mut created_at) = (&self.writes[&key], write.created_at);
-        if self.rules >= RulesVersion::V3
+        if self.books.rules >= RulesVersion::V3
             && first.expires_at.is_some()
             && get_expiry(write) > first.expires_at
         {
@@ -136,7 +139,10 @@ impl Model {
         }
         let first = self.require_outcome(&self.writes[&key])?;
         let mut outcome = Outcome::new(first.result, first.sequence);
-        if !first.terms.is_repeated_by(&Terms::new(write), self.rules) {
+        if !first
+            .terms
+            .is_repeated_by(&Terms::new(write), self.books.rules)
+        {
             outcome.result = ResultCode::IdConflict;
         } else if has_dates
             && (write.created_at != first.created_at || first.terms.has_other_fingerprints(write))

@@ -46,6 +46,7 @@ pub struct Slot {
     serde::Serialize,
     serde::Deserialize,
 )]
+#[serde(deny_unknown_fields)]
 pub struct BlockRef {
     /// The view in which the block was proposed.
     pub view: View,

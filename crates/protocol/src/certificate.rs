@@ -49,6 +49,7 @@ pub enum CertificateError {
 
 /// Exactly [`Statement::get_quorum_size`] signatures on `statement`, in increasing order of signer.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Certificate<S> {
     /// What the quorum signed.
     pub statement: S,

@@ -56,8 +56,8 @@ pub use keys::{PublicKey, Signature, SigningKey};
 pub use money::{Amount, Currency};
 pub use operation::{
     AccountAmount, AccountId, Approval, Command, Governance, GovernanceAction, Group, GroupLeg,
-    Hold, NewKey, Operation, OperationId, Proposal, Reference, TermsDigest, Transfer, Write,
-    WriteKind,
+    Hold, HoldPosting, NewKey, Operation, OperationId, Proposal, Reference, TermsDigest, Transfer,
+    Write, WriteKind,
 };
 pub use outcome::{AccountState, Detail, HoldState, Outcome, ResultCode, StoredWrite};
 pub use parameters::Parameters;

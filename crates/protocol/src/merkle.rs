@@ -48,6 +48,7 @@ pub fn compute_subtree_root(nodes: &[Digest], height: usize) -> Digest {
 #[derive(
     Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
+#[serde(deny_unknown_fields)]
 pub struct MerklePath {
     /// Per level, from the bottom: the other children of the parent, in order.
     pub siblings: Vec<[Digest; FAN_OUT - 1]>,

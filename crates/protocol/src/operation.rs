@@ -12,7 +12,8 @@ mod terms;
 mod write_kind;
 
 pub use command::{
-    Command, Group, GroupLeg, Hold, MAX_BANK_KEYS, MAX_GROUP_LEGS, MAX_HOLD_TIMEOUT_US, Transfer,
+    Command, Group, GroupLeg, Hold, HoldPosting, MAX_BANK_KEYS, MAX_GROUP_LEGS,
+    MAX_HOLD_TIMEOUT_US, Transfer,
 };
 pub use governance::{
     AccountAmount, Approval, Governance, GovernanceAction, MAX_APPROVALS, Proposal,
@@ -105,6 +106,10 @@ impl<'a> Operation<'a> {
     /// Returns the first rules that have this operation. Under earlier ones its request is malformed.
     pub fn get_min_rules(&self) -> RulesVersion {
         match self {
+            Self::Write(Write {
+                command: Command::PostHoldInCurrency(_),
+                ..
+            }) => RulesVersion::V3,
             Self::Write(
                 Write {
                     terms_digest: Some(_),

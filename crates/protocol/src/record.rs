@@ -86,6 +86,8 @@ pub enum Event<'a> {
     /// The request whose digest starts with these bytes has used much of its sender's read budget.
     /// Copies of it leave the rest to other requests.
     RequestCharged(DigestPrefix),
+    /// The next write ends this key by governance, so it can never be added again.
+    KeyRevoked(PublicKey),
 }
 
 implement_compact_enum!(<'a> Event<'a> {
@@ -100,6 +102,7 @@ implement_compact_enum!(<'a> Event<'a> {
     8 => GenesisTimeCorrected(time),
     9 => ProposalHorizonAdvanced(horizon),
     10 => RequestCharged(digest_prefix),
+    11 => KeyRevoked(public_key),
 });
 
 /// Why a hold ended.

@@ -24,6 +24,7 @@ use crate::Digest;
     Serialize,
     Deserialize,
 )]
+#[serde(deny_unknown_fields)]
 pub struct ImageRef {
     /// The number of records applied to the tables.
     pub record_count: u64,
@@ -44,6 +45,7 @@ pub struct ImageRef {
     Serialize,
     Deserialize,
 )]
+#[serde(deny_unknown_fields)]
 pub struct StateSummary {
     /// The root of the tables after all records.
     pub tables_root: Digest,

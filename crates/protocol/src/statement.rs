@@ -65,6 +65,7 @@ pub struct Timeout {
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
+#[serde(deny_unknown_fields)]
 pub struct Checkpoint {
     /// Counts checkpoints from 0, the opening state.
     pub number: u64,

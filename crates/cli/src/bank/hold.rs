@@ -10,7 +10,8 @@ use heronfield_console::parsers::parse_seconds;
 use heronfield_interchange::time::format_time;
 use heronfield_protocol::time::convert_to_microseconds;
 use heronfield_protocol::{
-    Amount, Command, Currency, Detail, Hold, Operation, OperationId, Reference, Timestamp,
+    Amount, Command, Currency, Detail, Hold, HoldPosting, Operation, OperationId, Reference,
+    Timestamp,
 };
 use serde_json::json;
 
@@ -113,16 +114,22 @@ impl HoldCommand {
                 options,
             } => {
                 let build_command = |connection: &BankConnection| {
-                    let parse_amount = |text: String| {
-                        let currency =
-                            read_hold_currency(connection, hold_id).context(FailedRead(None))?;
-                        anyhow::Ok(Amount::parse_decimal(&text, currency)?)
+                    let reference = reference.parse_reference()?;
+                    let Some(text) = amount else {
+                        return Ok(Command::PostHold {
+                            hold_id,
+                            amount: None,
+                            reference,
+                        });
                     };
-                    Ok(Command::PostHold {
+                    let currency = read_hold_currency(connection, hold_id, options.id)
+                        .context(FailedRead(None))?;
+                    Ok(Command::PostHoldInCurrency(Box::new(HoldPosting {
                         hold_id,
-                        reference: reference.parse_reference()?,
-                        amount: amount.map(parse_amount).transpose()?,
-                    })
+                        amount: Some(Amount::parse_decimal(&text, currency)?),
+                        currency,
+                        reference,
+                    })))
                 };
                 options.execute_after_reads(build_command, output)
             }
@@ -149,21 +156,40 @@ fn print_hold(connection: &BankConnection, hold_id: OperationId, output: &Output
     }))
 }
 
-/// Reads the hold or, since a retried posting finds it closed, the write that created it.
-fn read_hold_currency(connection: &BankConnection, hold_id: OperationId) -> Result<Currency> {
+/// Reads the hold or, since a retried posting finds it closed, the write that created it or the
+/// movement of the posting `posting_id`.
+fn read_hold_currency(
+    connection: &BankConnection,
+    hold_id: OperationId,
+    posting_id: Option<OperationId>,
+) -> Result<Currency> {
     if let Detail::Hold(hold) = connection.execute_read(Operation::GetHold(hold_id))?.detail {
         return Ok(hold.currency);
     }
-    let creation = connection.execute_with_index(Operation::GetTransfer {
-        id: hold_id,
-        created_at: Timestamp(u64::MAX),
-    })?;
-    if let Detail::StoredWrite(write) = creation.detail
-        && let Some(currency) = write.held_transfer.and_then(|transfer| transfer.currency)
-    {
+    let find_write = |id| {
+        let created_at = Timestamp(u64::MAX);
+        anyhow::Ok(
+            match connection
+                .execute_with_index(Operation::GetTransfer { id, created_at })?
+                .detail
+            {
+                Detail::StoredWrite(write) => Some(write),
+                _ => None,
+            },
+        )
+    };
+    if let Some(currency) = find_write(hold_id)?.and_then(|write| write.held_transfer?.currency) {
         return Ok(currency);
     }
-    bail!(
-        "unknown_hold: the bank has no open or recent hold {hold_id}; `lookup` shows the outcome of an earlier posting"
-    )
+    let posting = posting_id.map(find_write).transpose()?.flatten();
+    let Some(posting) = posting.filter(|write| write.has_moved_money) else {
+        // Any currency will do: the posting is sent so that its rejection is recorded and final.
+        return Ok(Currency::EUR);
+    };
+    // The write is followed by the release of the hold and by the movement.
+    let record_indexes = posting.record_index..posting.record_index + 3;
+    let page = pollster::block_on(connection.client.read_page(None, record_indexes, 3))?;
+    let mut records = page.entries.iterate_records();
+    (records.find_map(|(_, record)| Some(record.get_movement()?.currency)))
+        .with_context(|| format!("no movement follows record_index {}", posting.record_index))
 }

@@ -5,11 +5,12 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use clap::{Args, Subcommand};
-use heronfield_console::Output;
+use heronfield_client::QueryError;
 use heronfield_console::parsers::parse_id;
 use heronfield_console::progress::start_spinner;
+use heronfield_console::{Output, UnknownOutcome};
 use heronfield_files::{Access, replace_file};
-use heronfield_protocol::{Detail, Genesis, Operation, OperationId, Receipt};
+use heronfield_protocol::{Detail, Genesis, Operation, OperationId, Receipt, ResultCode};
 use serde_json::{Value, json};
 
 use super::ConnectionOptions;
@@ -87,8 +88,18 @@ fn fetch_receipt(arguments: &GetArguments, output: &Output) -> Result<()> {
         (None, None) => unreachable!("clap requires ID or --record-index"),
     };
     let spinner = start_spinner("Waiting for a stable checkpoint");
-    let receipt = pollster::block_on(connection.client.get_receipt(record_index))
-        .with_context(|| format!("receipt of record_index {record_index}"))?;
+    let receipt =
+        pollster::block_on(connection.client.get_receipt(record_index)).map_err(|error| {
+            let description = format!("receipt of record_index {record_index}");
+            match error {
+                QueryError::Timeout(_)
+                | QueryError::HistoryUnavailable { .. }
+                | QueryError::Refused(ResultCode::Throttled) => {
+                    anyhow::Error::new(error).context(UnknownOutcome(description))
+                }
+                _ => anyhow::Error::new(error).context(description),
+            }
+        })?;
     drop(spinner);
     let text = serde_json::to_string_pretty(&receipt)?;
     let Some(path) = &arguments.output_file else {

@@ -1,6 +1,6 @@
 //! `statement`: the movements of one account, with the balances at both ends.
 
-use std::io::{self, Write};
+use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -62,7 +62,7 @@ pub async fn run_statement(arguments: &StatementArguments, output: &Output) -> R
     let statement = (open_statement(&client, account_id, from, to).await)
         .with_context(|| format!("statement of account {account_id}"))?;
     let currency = statement.currency;
-    let mut summary = json!({
+    let summary = json!({
         "account_id": account_id,
         "currency": currency,
         "opening_balance": statement.opening_balance.format_decimal(currency),
@@ -76,7 +76,10 @@ pub async fn run_statement(arguments: &StatementArguments, output: &Output) -> R
         Some(path) => write_file(StatementExport::new(statement, from, to, format), path)
             .await
             .with_context(|| format!("cannot write {}", path.display()))?,
-        None if output.is_json() => summary["entries"] = collect_entries(statement).await?.into(),
+        None if output.is_json() => {
+            drop(spinner);
+            return print_json(statement, &summary).await;
+        }
         None => {
             drop(spinner);
             return copy_chunks(
@@ -107,11 +110,37 @@ async fn copy_chunks(mut export: StatementExport, mut destination: impl Write) -
     Ok(destination.flush()?)
 }
 
-async fn collect_entries(mut statement: Statement) -> Result<Vec<Value>> {
-    let mut values = Vec::new();
-    while let Some(entries) = statement.read_entries().await? {
-        let entries = entries.into_iter();
-        values.extend(entries.map(|entry| json!(StatementEntry::new(entry, statement.currency))));
+/// Prints `summary` with the `entries` as one line. A reader that exits early is no error.
+async fn print_json(statement: Statement, summary: &Value) -> Result<()> {
+    let mut stdout = BufWriter::new(io::stdout());
+    let result = write_json(statement, summary, &mut stdout).await;
+    // After a failure the object stays open, and the error follows on a line of its own.
+    let line_result = writeln!(stdout).and_then(|()| stdout.flush());
+    match line_result {
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+        line_result => result.and(line_result.context("cannot write to standard output")),
     }
-    Ok(values)
+}
+
+async fn write_json(
+    mut statement: Statement,
+    summary: &Value,
+    mut destination: impl Write,
+) -> Result<()> {
+    let fields = summary.to_string();
+    let fields = fields.strip_suffix('}').expect("the summary is an object");
+    write!(destination, r#"{fields},"entries":["#)?;
+    let mut separator = "";
+    while let Some(entries) =
+        (statement.read_entries().await).context("the statement is incomplete")?
+    {
+        for entry in entries {
+            destination.write_all(std::mem::replace(&mut separator, ",").as_bytes())?;
+            serde_json::to_writer(
+                &mut destination,
+                &StatementEntry::new(entry, statement.currency),
+            )?;
+        }
+    }
+    Ok(write!(destination, "]}}")?)
 }

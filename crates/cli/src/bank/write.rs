@@ -25,7 +25,7 @@ pub struct WriteOptions {
     pub(super) connection: ConnectionOptions,
     /// The id of this write; repeat it to retry safely [default: a new UUIDv7]
     #[arg(long, value_name = "UUID")]
-    id: Option<OperationId>,
+    pub(super) id: Option<OperationId>,
     /// When the id was first used; required unless the id is a UUIDv7
     #[arg(long, value_name = "TIME", requires = "id", value_parser = parse_timestamp)]
     created_at: Option<Timestamp>,
@@ -145,14 +145,20 @@ impl WriteReport {
     }
 }
 
-/// Executes a write whose `created_at` cannot change between attempts, and so needs no id index.
+/// Executes a write whose `created_at` cannot change between attempts, and so needs the id index only
+/// for the outcome that the ledger has forgotten.
 pub fn execute_write(
     connection: &BankConnection,
     write_id: WriteId,
     command: Command<'_>,
     output: &Output,
 ) -> Result<()> {
-    let execute = |operation| connection.execute_operation(operation);
+    let execute = |operation: Operation<'_>| match connection.execute_operation(operation.clone()) {
+        Err(error) if find_result_code(&error) == Some(ResultCode::TooOld) => {
+            connection.execute_with_index(operation)
+        }
+        answer => answer,
+    };
     run_write(write_id, command, execute, output)
 }
 

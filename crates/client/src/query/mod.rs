@@ -72,6 +72,14 @@ pub enum QueryError {
         /// The number of records in the history.
         record_count: u64,
     },
+    /// The period of a statement does not end within the timeout, so later transfers would change it.
+    #[error(
+        "the period has not ended: `to` is {remaining:?} after the ledger's time; repeat the query then, or omit `to`"
+    )]
+    OpenPeriod {
+        /// The block time until the end of the period.
+        remaining: Duration,
+    },
 }
 
 impl QueryError {

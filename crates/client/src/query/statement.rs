@@ -1,5 +1,8 @@
 //! The movements of one account in a range of block time, with the balances at both ends.
 
+use std::time::Duration;
+
+use futures_timer::Delay;
 use heronfield_protocol::activity::HistoryRange;
 use heronfield_protocol::{
     AccountId, ActivityQuery, Amount, BankId, Currency, Detail, OperationId, Record, Timestamp,
@@ -8,6 +11,9 @@ use heronfield_protocol::{
 use super::QueryError;
 use super::page_reader::PageReader;
 use crate::Client;
+
+/// The shortest wait for the end of a period.
+const MIN_PERIOD_DELAY: Duration = Duration::from_millis(50);
 
 /// One line of a statement.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -92,6 +98,9 @@ pub struct Statement {
 impl Client {
     /// Opens the statement of one of the bank's accounts for the block times `from..to`. `None`
     /// stands for the oldest retained record and for now.
+    ///
+    /// It waits until the ledger's time reaches `to`, or fails with [`QueryError::OpenPeriod`] if that
+    /// takes longer than the timeout.
     pub async fn open_statement(
         &self,
         account_id: AccountId,
@@ -104,8 +113,20 @@ impl Client {
             to,
             max_entry_count: Statement::FIRST_PAGE_ENTRIES,
         };
-        let Detail::Statement(start) = self.run_query(query, |_| None).await? else {
-            return Err(QueryError::MalformedReply);
+        let client = self.with_shared_timeout();
+        let start = loop {
+            let Detail::Statement(start) = client.run_query(query, |_| None).await? else {
+                return Err(QueryError::MalformedReply);
+            };
+            let remaining = to.unwrap_or_default().duration_since(start.range.timestamp);
+            if remaining.is_zero() {
+                break start;
+            }
+            let delay = remaining.max(MIN_PERIOD_DELAY);
+            if delay >= client.get_remaining_time() {
+                return Err(QueryError::OpenPeriod { remaining });
+            }
+            Delay::new(delay).await;
         };
         let (range, first_page) = (start.range, start.first_page);
         let account = range.account.ok_or(QueryError::MalformedReply)?;

@@ -167,6 +167,7 @@ fn describe_write(write: &WriteEvent, timestamp: Timestamp) -> Option<(FeedEvent
         Command::Transfer(_)
         | Command::TransferGroup(_)
         | Command::PostHold { .. }
+        | Command::PostHoldInCurrency(_)
         | Command::Marker
         | Command::CancelId
         | Command::Tombstone

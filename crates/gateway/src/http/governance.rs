@@ -7,7 +7,7 @@ use heronfield_client::WriteId;
 use heronfield_interchange::governance::{ProposalFile, build_approved_write};
 use heronfield_interchange::versioned_file::VersionedFile;
 use heronfield_protocol::genesis::MAX_REPLICA_COUNT;
-use heronfield_protocol::{Approval, BankId};
+use heronfield_protocol::{Approval, BankId, ResultCode};
 use serde::Deserialize;
 use utoipa::openapi::{ArrayBuilder, ObjectBuilder};
 use utoipa::{PartialSchema, ToSchema};
@@ -79,7 +79,14 @@ pub(super) async fn submit_proposal(
         id: write.id,
         created_at: write.created_at,
     };
-    // The approvals sign `created_at`, so the ledger's horizon suffices and no index is needed.
+    // The approvals sign `created_at`, so the ledger alone prevents a second execution. An index that is
+    // behind must not stop a new proposal, so it is asked only for a forgotten outcome.
     let operation = write_id.build_write(write.command);
-    build_response(write_id, client.execute_operation(operation).await)
+    let answer = match client.execute_operation(operation.clone()).await {
+        Err(error) if error.get_result_code() == Some(ResultCode::TooOld) => {
+            gateway.indexed_client.execute_operation(operation).await
+        }
+        answer => answer,
+    };
+    build_response(write_id, answer)
 }

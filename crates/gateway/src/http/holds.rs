@@ -4,7 +4,8 @@ use axum::Json;
 use axum::extract::{Path, State};
 use heronfield_protocol::operation::MAX_HOLD_TIMEOUT_US;
 use heronfield_protocol::{
-    Amount, Command, Detail, Digest, HoldState, Operation, OperationId, Timestamp, Transfer,
+    Command, Detail, Digest, HoldPosting, HoldState, Operation, OperationId, TermsDigest,
+    Timestamp, Transfer,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -13,7 +14,9 @@ use super::groups::{GroupLeg, parse_group};
 use super::problem::Problem;
 use super::transfers::TransferTerms;
 use super::values::{AccountNumber, CurrencyCode, Decimal, FieldError, Id, Time, parse_reference};
-use super::writes::{WriteIdentity, WriteResponse, WriteResult, execute_write, parse_write_id};
+use super::writes::{
+    WriteIdentity, WriteResponse, WriteResult, build_response, execute_write, parse_write_id,
+};
 use super::{Gateway, SharedGateway};
 
 const MICROSECONDS_PER_SECOND: u64 = 1_000_000;
@@ -180,45 +183,43 @@ pub(super) async fn post_hold(
 ) -> WriteResponse {
     let write_id = parse_write_id(&request.id, &request.created_at)?;
     let reference = parse_reference(&request.reference)?;
-    let amount = match (&request.amount, &request.currency) {
-        (None, _) => None,
-        (Some(amount), Some(currency)) => {
-            Some(parse_partial_amount(&gateway, hold_id, amount, currency).await?)
+    let Some(currency) = &request.currency else {
+        if request.amount.is_some() {
+            return Err(FieldError::new("currency", "required with amount").into());
         }
-        (Some(_), None) => return Err(FieldError::new("currency", "required with amount").into()),
-    };
-    execute_write(
-        &gateway.indexed_client,
-        write_id,
-        Command::PostHold {
+        let command = Command::PostHold {
             hold_id,
-            amount,
+            amount: None,
             reference,
-        },
+        };
+        return execute_write(&gateway.indexed_client, write_id, command).await;
+    };
+    let posting = HoldPosting {
+        hold_id,
+        amount: (request.amount.map(|amount| amount.to_amount(currency))).transpose()?,
+        currency: currency.0,
+        reference,
+    };
+    check_currency(&gateway, &posting).await?;
+    // The record has no currency, so the digest makes it a term.
+    let digest = TermsDigest::hash_fields(&[&posting.currency.to_string()]);
+    let operation = (write_id.build_write(Command::PostHoldInCurrency(Box::new(posting))))
+        .with_terms_digest(Some(digest));
+    build_response(
+        write_id,
+        gateway.indexed_client.execute_operation(operation).await,
     )
-    .await
 }
 
-/// The command carries no currency, so a wrong one would scale the amount unnoticed. A hold that is
-/// not open is no error here: this may be the retry of the posting that released it.
-async fn parse_partial_amount(
-    gateway: &Gateway,
-    hold_id: OperationId,
-    amount: &Decimal,
-    currency: &CurrencyCode,
-) -> Result<Amount, Problem> {
-    let amount = amount.to_amount(currency)?;
-    match gateway
-        .client
-        .execute_operation(Operation::GetHold(hold_id))
-        .await?
-        .detail
-    {
-        Detail::Hold(hold) if hold.currency != currency.0 => Err(Problem::from_field(
+/// Refuses a wrong currency before it uses up the id. The ledger checks a hold that is not open yet.
+async fn check_currency(gateway: &Gateway, posting: &HoldPosting<'_>) -> Result<(), Problem> {
+    let read = Operation::GetHold(posting.hold_id);
+    match gateway.client.execute_operation(read).await?.detail {
+        Detail::Hold(hold) if hold.currency != posting.currency => Err(Problem::from_field(
             "currency",
             format_args!("the hold is in {}", hold.currency),
         )),
-        _ => Ok(amount),
+        _ => Ok(()),
     }
 }
 

@@ -108,7 +108,7 @@ impl From<QueryError> for Problem {
             QueryError::Timeout(_) | QueryError::HistoryUnavailable { .. } => {
                 Self::new(StatusCode::GATEWAY_TIMEOUT, "no_reply", error)
             }
-            QueryError::InvalidCursor { .. } => {
+            QueryError::InvalidCursor { .. } | QueryError::OpenPeriod { .. } => {
                 Self::new(StatusCode::UNPROCESSABLE_ENTITY, "invalid_request", error)
             }
             QueryError::MalformedReply => Self::new(StatusCode::BAD_GATEWAY, "no_reply", error),

@@ -5,7 +5,7 @@ use std::str::FromStr;
 use axum::Json;
 use axum::body::Body;
 use axum::extract::{Path, Query, State};
-use axum::http::{StatusCode, header};
+use axum::http::{StatusCode, Version, header};
 use axum::response::{IntoResponse, Response};
 use heronfield_client::{Client, QueryError};
 use heronfield_interchange::statement_export::{
@@ -34,7 +34,8 @@ pub(super) struct PeriodQuery {
     /// The first time included. The default is the start of the ledger.
     #[param(nullable = false)]
     from: Option<Time>,
-    /// The first time excluded. The default is now.
+    /// The first time excluded. The default is now. A time that the ledger does not reach within the
+    /// timeout is refused.
     #[param(nullable = false)]
     to: Option<Time>,
 }
@@ -238,8 +239,9 @@ pub(super) async fn export_csv_statement(
     State(gateway): SharedGateway,
     Path(account): Path<AccountNumber>,
     Query(period): Query<PeriodQuery>,
+    version: Version,
 ) -> Result<Response, Problem> {
-    let body = stream_statement(&gateway, account.0, period, StatementFormat::Csv).await?;
+    let body = stream_statement(&gateway, version, account.0, period, StatementFormat::Csv).await?;
     Ok(([(header::CONTENT_TYPE, "text/csv; charset=utf-8")], body).into_response())
 }
 
@@ -251,18 +253,34 @@ pub(super) async fn export_camt053_statement(
     State(gateway): SharedGateway,
     Path(account): Path<AccountNumber>,
     Query(period): Query<PeriodQuery>,
+    version: Version,
 ) -> Result<Response, Problem> {
-    let body = stream_statement(&gateway, account.0, period, StatementFormat::Camt053).await?;
+    let body = stream_statement(
+        &gateway,
+        version,
+        account.0,
+        period,
+        StatementFormat::Camt053,
+    )
+    .await?;
     Ok(([(header::CONTENT_TYPE, "application/xml")], body).into_response())
 }
 
 /// An error after the start aborts the response, so that a partial file never looks complete.
 async fn stream_statement(
     gateway: &Gateway,
+    version: Version,
     account_id: AccountId,
     period: PeriodQuery,
     format: StatementFormat,
 ) -> Result<Body, Problem> {
+    if version < Version::HTTP_11 {
+        return Err(Problem::new(
+            StatusCode::HTTP_VERSION_NOT_SUPPORTED,
+            "invalid_request",
+            "HTTP/1.0 cannot show that an export is incomplete; use HTTP/1.1, in nginx with `proxy_http_version 1.1`",
+        ));
+    }
     let permit = gateway.acquire_stream_permit()?;
     let [from, to] = period.to_timestamps()?;
     let export = StatementExport::new(

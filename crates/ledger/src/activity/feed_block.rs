@@ -11,6 +11,8 @@ pub(crate) struct FeedPosition {
     pub record_count: u64,
     pub sequence: u64,
     pub timestamp: Timestamp,
+    /// Whether block time is ahead of the clocks, and so runs at half speed.
+    pub is_time_ahead: bool,
     /// This replica, if it answers the block.
     pub replier: Option<ReplicaIndex>,
 }

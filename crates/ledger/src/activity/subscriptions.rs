@@ -36,6 +36,8 @@ type Timer = Reverse<(Timestamp, BankId, SessionId)>;
 #[derive(Debug, Default)]
 struct Batch {
     started_at: Timestamp,
+    /// The block time that passes in [`HEARTBEAT_INTERVAL_US`].
+    max_duration_us: u64,
     page_count: usize,
     byte_count: usize,
     /// Empty unless this replica is a standby.
@@ -83,7 +85,8 @@ impl Subscription {
     }
 
     fn get_heartbeat_time(&self) -> Timestamp {
-        Timestamp((self.batch.started_at.0).saturating_add(HEARTBEAT_INTERVAL_US)).min(self.ends_at)
+        Timestamp((self.batch.started_at.0).saturating_add(self.batch.max_duration_us))
+            .min(self.ends_at)
     }
 
     fn get_due_time(&self) -> Timestamp {
@@ -101,7 +104,7 @@ impl Subscription {
     /// A batch lasts half to all of the heartbeat interval, so that its last page rarely is an
     /// additional, empty one. Sessions differ, because after an outage all subscribe at once.
     fn is_batch_complete(&self, now: Timestamp) -> bool {
-        let min_duration_us = HEARTBEAT_INTERVAL_US / 2;
+        let min_duration_us = (self.batch.max_duration_us / 2).max(1);
         let duration_us = min_duration_us + self.address.session_id.0 % min_duration_us;
         now.0 >= self.batch.started_at.0.saturating_add(duration_us)
             || now >= self.ends_at
@@ -109,9 +112,13 @@ impl Subscription {
             || self.batch.byte_count >= MAX_BATCH_BYTES
     }
 
-    fn send_batch(&mut self, now: Timestamp, replies: &mut Vec<LedgerReply>) {
+    fn send_batch(&mut self, position: FeedPosition, replies: &mut Vec<LedgerReply>) {
         let batch = &mut self.batch;
-        (batch.started_at, batch.page_count, batch.byte_count) = (now, 0, 0);
+        (batch.started_at, batch.page_count, batch.byte_count) = (position.timestamp, 0, 0);
+        batch.max_duration_us = match position.is_time_ahead {
+            true => HEARTBEAT_INTERVAL_US / 2,
+            false => HEARTBEAT_INTERVAL_US,
+        };
         replies.append(&mut batch.pending_replies);
     }
 
@@ -138,7 +145,7 @@ impl Subscription {
             None => self.batch.pending_replies.clear(),
         }
         if self.is_batch_complete(position.timestamp) {
-            self.send_batch(position.timestamp, replies);
+            self.send_batch(position, replies);
         }
     }
 }
@@ -231,7 +238,7 @@ impl Subscriptions {
             replaced.finish_page(position, &mut self.replies);
         }
         subscription.finish_page(position, &mut self.replies);
-        subscription.send_batch(now, &mut self.replies);
+        subscription.send_batch(position, &mut self.replies);
         self.heartbeat_timers.push(subscription.build_timer(now));
         subscriptions.push(subscription);
     }

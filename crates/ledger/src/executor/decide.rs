@@ -11,8 +11,8 @@ mod keys;
 mod transfers;
 
 use heronfield_protocol::{
-    AccountId, BankId, ClusterId, Command, Detail, Event, Operation, RequestHeader, ResultCode,
-    Timestamp, Write,
+    AccountId, BankId, ClusterId, Command, Detail, Event, Operation, PublicKey, RequestHeader,
+    ResultCode, RulesVersion, Timestamp, Write,
 };
 
 use crate::Tables;
@@ -30,6 +30,7 @@ pub(super) struct Sender<'a> {
 pub(super) struct Decider<'a> {
     pub tables: &'a Tables,
     pub sender: Sender<'a>,
+    pub rules: RulesVersion,
     pub timestamp: Timestamp,
     pub calendar_time: Timestamp,
     pub cluster_id: &'a ClusterId,
@@ -39,6 +40,8 @@ pub(super) struct Decider<'a> {
 #[derive(Default)]
 pub(super) struct Acceptance<'a> {
     pub counterparty_id: Option<BankId>,
+    /// The keys that the write revokes. They are recorded before it, because it may reuse a row.
+    pub revoked_keys: Vec<PublicKey>,
     /// The events that follow the record of the write.
     pub effects: Vec<Event<'a>>,
 }
@@ -48,7 +51,7 @@ impl From<BankId> for Acceptance<'_> {
     fn from(counterparty_id: BankId) -> Self {
         Self {
             counterparty_id: Some(counterparty_id),
-            effects: Vec::new(),
+            ..Self::default()
         }
     }
 }
@@ -62,8 +65,8 @@ impl From<()> for Acceptance<'_> {
 impl<'a> From<Vec<Event<'a>>> for Acceptance<'a> {
     fn from(effects: Vec<Event<'a>>) -> Self {
         Self {
-            counterparty_id: None,
             effects,
+            ..Self::default()
         }
     }
 }
@@ -94,7 +97,8 @@ impl<'a> Decider<'a> {
             .map(drop)
     }
 
-    /// Decides a write with an unused id. Fills in a currency that a transfer leaves out.
+    /// Decides a write with an unused id. Fills in a currency that a transfer leaves out, and
+    /// gives a posting its recorded form.
     pub fn decide_write<'text>(&self, write: &mut Write<'text>) -> Verdict<Acceptance<'text>> {
         self.check_write(
             write.created_at,
@@ -120,8 +124,21 @@ impl<'a> Decider<'a> {
                 amount,
                 reference,
             } => self
-                .decide_posting(id, *hold_id, *amount, reference)?
+                .decide_posting(id, *hold_id, *amount, None, reference)?
                 .into(),
+            Command::PostHoldInCurrency(posting) => {
+                let posting = posting.clone();
+                write.command = posting.to_recorded_command();
+                let currency = Some(posting.currency);
+                self.decide_posting(
+                    id,
+                    posting.hold_id,
+                    posting.amount,
+                    currency,
+                    &posting.reference,
+                )?
+                .into()
+            }
             Command::VoidHold(hold_id) => self.decide_voiding(*hold_id)?.into(),
             Command::TransferGroup(group) => self.decide_group(id, group)?.into(),
             Command::Marker | Command::Tombstone => ().into(),

@@ -76,6 +76,7 @@ impl<'a> Recorder<'a> {
                 record_count: tables.get_record_count(),
                 sequence: tables.get_sequence(),
                 timestamp,
+                is_time_ahead: plan.context.calendar_time < timestamp,
                 replier: None,
             },
             tables,

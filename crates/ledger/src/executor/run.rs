@@ -296,6 +296,7 @@ impl Runner<'_, '_> {
         Decider {
             tables: self.recorder.get_tables(),
             sender,
+            rules: self.context.rules,
             timestamp: self.recorder.timestamp,
             calendar_time: self.context.calendar_time,
             cluster_id: self.cluster_id,

@@ -153,6 +153,7 @@ impl Tables {
             Event::Posting(ref posting) => self.apply_transfer(&posting.transfer),
             Event::HoldReleased { ref hold, .. } => self.remove_hold(hold.bank_id, hold.hold_id),
             Event::KeyExpired(public_key) => self.limit_key(public_key, KeyRow::ENDED),
+            Event::KeyRevoked(public_key) => self.mark_key_revoked(public_key),
             Event::HorizonAdvanced { bank_id, horizon } => {
                 let bank = self.get_bank_mut(bank_id)?;
                 bank.min_created_at = bank.min_created_at.max(horizon.0.saturating_add(1));
@@ -216,7 +217,10 @@ impl Tables {
             }
             Command::CreateHold(ref hold) => self.insert_hold(write.bank_id, write.id, hold),
             // The records that follow hold the effects.
-            Command::PostHold { .. } | Command::VoidHold(_) | Command::TransferGroup(_) => Ok(()),
+            Command::PostHold { .. }
+            | Command::PostHoldInCurrency(_)
+            | Command::VoidHold(_)
+            | Command::TransferGroup(_) => Ok(()),
             Command::Marker | Command::CancelId | Command::Tombstone => Ok(()),
             Command::AddKey(ref new_key) => {
                 self.insert_key(self.locate_bank(write.bank_id)?, new_key.public_key)

@@ -22,6 +22,17 @@ impl Tables {
         (expires_at <= timestamp).then(|| self.describe_hold(row_index))
     }
 
+    /// Returns whether an open hold is to credit `account_id`.
+    pub(crate) fn has_incoming_hold(&self, account_id: AccountId) -> bool {
+        self.find_account(account_id).is_some_and(|(index, _)| {
+            self.lookups
+                .hold_credits
+                .range((index, 0)..=(index, u32::MAX))
+                .next()
+                .is_some()
+        })
+    }
+
     fn describe_hold(&self, row_index: u32) -> HoldState {
         let row = self.holds.get_row(row_index);
         let [debit, credit] = row
@@ -85,6 +96,9 @@ impl Tables {
         self.lookups
             .hold_expiries
             .remove(&(Timestamp(row.expires_at), row_index));
+        self.lookups
+            .hold_credits
+            .remove(&(row.account_indexes[1], row_index));
         self.lookups.free_hold_indexes.insert(row_index);
         let debit = self.accounts.get_row_mut(row.account_indexes[0]);
         debit.held -= row.amount;

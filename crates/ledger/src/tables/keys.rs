@@ -1,7 +1,8 @@
 //! The table of bank keys.
 //!
 //! An ended key keeps its row, which stops anyone from adding it again, until its bank has
-//! [`MAX_BANK_KEYS`] rows and needs one for a new key.
+//! [`MAX_BANK_KEYS`] rows and needs one for a new key. The row of a revoked key stays for good, and is not
+//! one of those.
 
 use heronfield_protocol::operation::MAX_BANK_KEYS;
 use heronfield_protocol::{BankId, PublicKey, Timestamp};
@@ -72,7 +73,8 @@ impl Tables {
             bank_index,
             ..KeyRow::default()
         };
-        let row_indexes = &self.lookups.bank_key_indexes[bank_index as usize];
+        let mut row_indexes = self.lookups.bank_key_indexes[bank_index as usize].clone();
+        row_indexes.retain(|&index| self.keys.get_row(index).is_revoked == 0);
         let reusable_index = (row_indexes.iter().copied()).find(|&index| {
             row_indexes.len() >= MAX_BANK_KEYS && !self.keys.get_row(index).is_valid()
         });
@@ -86,6 +88,13 @@ impl Tables {
             self.lookups.add_key(self.keys.push_row(row), &row);
         }
         self.counters.key_version += 1;
+        Ok(())
+    }
+
+    pub(super) fn mark_key_revoked(&mut self, public_key: PublicKey) -> Result<(), ApplyError> {
+        let (row_index, _) =
+            (self.find_key(public_key)).ok_or(ApplyError::UnknownKey(public_key))?;
+        self.keys.get_row_mut(row_index).is_revoked = true.into();
         Ok(())
     }
 

@@ -25,6 +25,8 @@ pub(crate) struct Lookups {
     pub key_expiries: BTreeSet<(Timestamp, PublicKey)>,
     pub hold_indexes: BTreeMap<(BankId, OperationId), u32>,
     pub hold_expiries: BTreeSet<(Timestamp, u32)>,
+    /// The row indexes of the credit account and of the hold.
+    pub hold_credits: BTreeSet<(u32, u32)>,
     pub free_hold_indexes: BTreeSet<u32>,
     /// By the index of the bank's row: the indexes of its key rows, ascending.
     pub bank_key_indexes: Vec<Vec<u32>>,
@@ -50,6 +52,7 @@ impl Lookups {
             key_expiries: BTreeSet::new(),
             hold_indexes: BTreeMap::new(),
             hold_expiries: BTreeSet::new(),
+            hold_credits: BTreeSet::new(),
             free_hold_indexes: BTreeSet::new(),
             bank_key_indexes: Vec::new(),
             suspended_bank_count: 0,
@@ -122,6 +125,8 @@ impl Lookups {
                 .insert((BankId(row.bank_id), OperationId(row.hold_id)), row_index);
             self.hold_expiries
                 .insert((Timestamp(row.expires_at), row_index));
+            self.hold_credits
+                .insert((row.account_indexes[1], row_index));
         }
     }
 }

@@ -107,7 +107,9 @@ pub(crate) struct KeyRow {
     /// The first block time at which the key is invalid.
     pub expires_at: u64,
     pub bank_index: u32,
-    pub reserved: [u8; 20],
+    /// Whether governance has ended the key. Its row is then never reused.
+    pub is_revoked: u8,
+    pub reserved: [u8; 19],
 }
 
 impl KeyRow {

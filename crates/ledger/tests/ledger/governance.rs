@@ -359,3 +359,40 @@ fn find_banks_by_their_current_directory_entries_after_a_restart() {
         ledger.restart_executor(7);
     }
 }
+
+#[test]
+fn never_accept_a_revoked_key_again() {
+    let replacement = ReplaceKeys {
+        bank_id: BankId(1),
+        public_key: get_bank_key(60),
+    };
+    for (action, signer) in [(RevokeKey(get_bank_key(50)), 1), (replacement, 60)] {
+        for (rules, expected) in [(RulesVersion::V2, Ok), (RulesVersion::V3, KeyInUse)] {
+            let mut ledger = TestLedger::default();
+            ledger.rules = rules;
+            ledger.expect_results([(1, build_addition(CLUSTER_ID, 50), Ok)]);
+            ledger.expect_governance([(action, Ok)]);
+            ledger.restart_executor(1);
+            let mut submit_command = |command| {
+                let write = ledger.build_write(command);
+                let mut request = ledger.build_request(1, &[Operation::Write(write)]);
+                request.header.public_key = get_bank_key(signer);
+                ledger.execute_block(&[request])[0][0].result
+            };
+            // Three valid keys and the signer's take every row that may be reused.
+            for key_number in 70..73 {
+                assert_eq!(submit_command(build_addition(CLUSTER_ID, key_number)), Ok);
+            }
+            let retirement = Command::RetireKey {
+                public_key: get_bank_key(70),
+                overlap_us: 0,
+            };
+            assert_eq!(submit_command(retirement), Ok);
+            assert_eq!(
+                submit_command(build_addition(CLUSTER_ID, 50)),
+                expected,
+                "rules={rules:?}"
+            );
+        }
+    }
+}

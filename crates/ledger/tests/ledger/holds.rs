@@ -231,3 +231,60 @@ fn refuse_one_hold_for_two_legs() {
     create_consent_hold(&mut ledger, 2, leg, &group);
     ledger.expect_results([(1, Command::TransferGroup(group), ConsentMissing)]);
 }
+
+#[test]
+fn post_a_hold_only_in_its_currency() {
+    let mut ledger = TestLedger::default();
+    let hold_id = create_hold(&mut ledger, 500);
+    let [in_dollars, in_euros] = [Currency::USD, Currency::EUR].map(|currency| {
+        ledger.build_write(Command::PostHoldInCurrency(Box::new(HoldPosting {
+            hold_id,
+            amount: Some(Amount(125)),
+            currency,
+            reference: Reference::default(),
+        })))
+    });
+    ledger.rules = RulesVersion::V2;
+    assert_eq!(ledger.submit_write(1, &in_euros).result, Malformed);
+    ledger.rules = RulesVersion::V3;
+    assert_eq!(ledger.submit_write(1, &in_dollars).result, CurrencyMismatch);
+    assert_eq!(ledger.get_account(1).held, Amount(500));
+    let outcome = ledger.submit_write(1, &in_euros);
+    assert_eq!(outcome.result, Ok);
+    assert_eq!(ledger.submit_write(1, &in_euros), outcome);
+    assert_eq!(ledger.get_balance(1), OPENING_BALANCE - 125);
+    // A bank's program that does not know the command can still decode its records.
+    for encoded in &ledger.history.records[1..=2] {
+        let Event::Write(write) = Record::decode_exact(encoded).unwrap().event else {
+            panic!("expected a write");
+        };
+        assert_eq!(write.command, build_post(hold_id, Some(125)));
+    }
+}
+
+#[test]
+fn keep_an_account_open_while_a_hold_is_to_credit_it() {
+    for (rules, closing_result, posting_result) in [
+        (RulesVersion::V2, Ok, AccountClosed),
+        (RulesVersion::V3, AccountNotEmpty, Ok),
+    ] {
+        let mut ledger = TestLedger::default();
+        ledger.rules = rules;
+        let (hold_id, closing) = (
+            create_hold(&mut ledger, 5),
+            Command::CloseAccount(AccountId(2)),
+        );
+        ledger.expect_results([
+            (2, build_transfer_command(2, 3, OPENING_BALANCE), Ok),
+            (2, closing.clone(), closing_result),
+            (1, build_post(hold_id, None), posting_result),
+        ]);
+        if posting_result == Ok {
+            assert_eq!(
+                ledger.submit_command(2, build_transfer_command(2, 3, 5)),
+                Ok
+            );
+            assert_eq!(ledger.submit_command(2, closing), Ok);
+        }
+    }
+}

@@ -161,3 +161,18 @@ fn end_subscriptions_when_the_state_is_reloaded() {
         [Page::build_empty(ledger.history.records.len() as u64)]
     );
 }
+
+#[test]
+fn send_a_page_per_second_while_block_time_runs_at_half_speed() {
+    let mut ledger = TestLedger::new(build_parameters());
+    ledger.calendar_lag_us = 3_600_000_000;
+    let mut requests = vec![build_subscription(&ledger, 0, 60_000_000)];
+    let mut page_count = 0;
+    // Ten seconds, with a block every 100 ms.
+    for _ in 0..100 {
+        page_count += collect_live_pages(&mut ledger, &std::mem::take(&mut requests)).len();
+        ledger.now.0 += 49_000;
+        ledger.calendar_lag_us -= 50_000;
+    }
+    assert_eq!(page_count, 10);
+}

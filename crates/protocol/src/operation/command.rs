@@ -32,7 +32,8 @@ pub enum Command<'a> {
         /// Whether credits are refused from now on.
         is_credit_blocked: bool,
     },
-    /// Closes one of the bank's accounts for good. It must have no balance and no open hold.
+    /// Closes one of the bank's accounts for good. It must have no balance, and no open hold may
+    /// debit or credit it.
     CloseAccount(AccountId),
     /// Reserves money for a transfer. The id of this write is the id of the hold.
     CreateHold(Box<Hold<'a>>),
@@ -69,6 +70,9 @@ pub enum Command<'a> {
     /// Records that its id belongs to a write that has left the state. Every later write or look-up
     /// with that id is `too_old`, and on expiry the horizon rises to this write's `created_at`.
     Tombstone,
+    /// Like [`Self::PostHold`], but `currency_mismatch` unless the hold has the given currency. It is
+    /// recorded, and compared with an earlier write, as that `PostHold`.
+    PostHoldInCurrency(Box<HoldPosting<'a>>),
 }
 
 implement_compact_enum!(<'a> Command<'a> {
@@ -86,7 +90,34 @@ implement_compact_enum!(<'a> Command<'a> {
     11 => Marker,
     12 => CancelId,
     13 => Tombstone,
+    14 => PostHoldInCurrency(posting),
 });
+
+/// The fields of a [`Command::PostHold`], with the currency that its sender expects.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct HoldPosting<'a> {
+    /// The id of the hold.
+    pub hold_id: OperationId,
+    /// The part to transfer, or `None` for all of it.
+    pub amount: Option<Amount>,
+    /// The currency of the hold, in whose minor units `amount` is.
+    pub currency: Currency,
+    /// Text for the receiver.
+    pub reference: Reference<'a>,
+}
+
+implement_compact_struct!(<'a> HoldPosting<'a> { hold_id, amount, currency, reference });
+
+impl<'a> HoldPosting<'a> {
+    /// Returns the command that a record of this posting has.
+    pub fn to_recorded_command(&self) -> Command<'a> {
+        Command::PostHold {
+            hold_id: self.hold_id,
+            amount: self.amount,
+            reference: self.reference.clone(),
+        }
+    }
+}
 
 /// A movement of money between two accounts of one currency.
 #[derive(Clone, Debug, PartialEq, Eq)]

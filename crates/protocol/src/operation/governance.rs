@@ -156,6 +156,7 @@ impl Proposal {
 
 /// One operator's signature of a [`Proposal`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Approval {
     /// An operator key of the genesis file.
     pub public_key: PublicKey,

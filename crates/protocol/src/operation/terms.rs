@@ -139,6 +139,10 @@ impl Command<'_> {
                     ..
                 },
             ) => (hold_id, amount) == (other_id, other_amount),
+            (_, Command::PostHoldInCurrency(posting)) => {
+                self.has_same_core_terms(&posting.to_recorded_command())
+            }
+            (Command::PostHoldInCurrency(_), _) => other.has_same_core_terms(self),
             (TransferGroup(first), TransferGroup(second)) => first.legs == second.legs,
             (Govern(first), Govern(second)) => first.action == second.action,
             _ => self == other,
@@ -150,6 +154,7 @@ impl Command<'_> {
             Self::Transfer(transfer) => Some(&transfer.reference),
             Self::CreateHold(hold) => Some(&hold.transfer.reference),
             Self::PostHold { reference, .. } => Some(reference),
+            Self::PostHoldInCurrency(posting) => Some(&posting.reference),
             Self::TransferGroup(group) => Some(&group.reference),
             _ => None,
         }

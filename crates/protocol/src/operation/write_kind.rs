@@ -27,6 +27,7 @@ macro_rules! define_write_kinds {
             pub fn get_kind(&self) -> WriteKind {
                 match self {
                     $(Self::$variant { .. } => WriteKind::$variant,)*
+                    Self::PostHoldInCurrency(_) => WriteKind::PostHold,
                 }
             }
         }

@@ -23,7 +23,11 @@ fn refuse_a_posting_in_another_currency_than_the_hold() {
         (&in_euros, "ok"),
         (&in_yen, "id_conflict"),
     ] {
-        assert_eq!(gateway.post_write(&path, posting.clone()), expected, "{posting}");
+        assert_eq!(
+            gateway.post_write(&path, posting.clone()),
+            expected,
+            "{posting}"
+        );
     }
 }
 
@@ -33,12 +37,15 @@ fn reject_a_partial_posting_of_an_unknown_hold_for_good() {
     let [hold_id, id] = [(); 2].map(|()| heronfield_client::WriteId::generate_unique().id);
     let config = "--config bank-1/bank.toml";
     let expect_rejection = || {
-        let result = cluster.run_command(&format!("hold post {hold_id} --amount 1 --id {id} {config}"));
+        let result = cluster.run_command(&format!(
+            "hold post {hold_id} --amount 1 --id {id} {config}"
+        ));
         assert_eq!(result.expect_failure("unknown_hold").exit_code, Some(1));
     };
     expect_rejection();
     expect_rejection();
-    let creation = format!("hold create --from 1 --to 2 --amount 4 --expires-in 600 --id {hold_id} {config}");
+    let creation =
+        format!("hold create --from 1 --to 2 --amount 4 --expires-in 600 --id {hold_id} {config}");
     cluster.run_command(&creation).expect_success();
     expect_rejection();
 }

@@ -17,7 +17,9 @@ use crate::support::{PROGRAM, TestCluster};
 fn close_a_statement_only_after_its_period() {
     let cluster = TestCluster::start_cluster("");
     let client = cluster.connect_bank(1);
-    let now = block_on(client.find_range(None, None, None)).unwrap().timestamp;
+    let now = block_on(client.find_range(None, None, None))
+        .unwrap()
+        .timestamp;
     let to = Timestamp(now.0 + 2_000_000);
     let statement = block_on(client.open_statement(AccountId(1), None, Some(to))).unwrap();
     assert!(statement.range.timestamp >= to);
@@ -25,11 +27,15 @@ fn close_a_statement_only_after_its_period() {
     let tomorrow = format_time(Timestamp(now.0 + 86_400_000_000));
     let gateway = Gateway::start_gateway(&cluster, 1, "");
     for extension in ["", ".csv", ".xml"] {
-        let (status, problem) = gateway.get_json(&format!("/v1/accounts/1/statement{extension}?to={tomorrow}"));
+        let (status, problem) = gateway.get_json(&format!(
+            "/v1/accounts/1/statement{extension}?to={tomorrow}"
+        ));
         assert_eq!(status, 422, "{problem}");
     }
-    (cluster.run_command(&format!("statement 1 --to {tomorrow} --config bank-1/bank.toml")))
-        .expect_failure("has not ended");
+    (cluster.run_command(&format!(
+        "statement 1 --to {tomorrow} --config bank-1/bank.toml"
+    )))
+    .expect_failure("has not ended");
 }
 
 #[test]
@@ -51,7 +57,9 @@ fn refuse_an_export_over_http_1_0() {
 /// Returns the peak resident memory of a process in kB, or `None` once it has exited.
 fn read_peak_memory(process_id: u32) -> Option<u64> {
     let status = std::fs::read_to_string(format!("/proc/{process_id}/status")).ok()?;
-    let value = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?;
+    let value = status
+        .lines()
+        .find_map(|line| line.strip_prefix("VmHWM:"))?;
     value.trim_end_matches("kB").trim().parse().ok()
 }
 
@@ -69,8 +77,13 @@ fn print_a_long_statement_as_json_in_bounded_memory() {
         reference: Reference::default(),
     });
     for _ in 0..BATCH_COUNT {
-        let writes = (0..BATCH_SIZE).map(|_| WriteId::generate_unique().build_write(command.clone()));
-        assert!(block_on(client.execute_batch(&Vec::from_iter(writes))).iter().all(Result::is_ok));
+        let writes =
+            (0..BATCH_SIZE).map(|_| WriteId::generate_unique().build_write(command.clone()));
+        assert!(
+            block_on(client.execute_batch(&Vec::from_iter(writes)))
+                .iter()
+                .all(Result::is_ok)
+        );
     }
     let mut process = Command::new(PROGRAM)
         .current_dir(cluster.directory.get_root())
@@ -87,6 +100,9 @@ fn print_a_long_statement_as_json_in_bounded_memory() {
     let statement: Value = serde_json::from_slice(&text).unwrap();
     let entries = statement["entries"].as_array().unwrap();
     assert_eq!(entries.len(), BATCH_COUNT * BATCH_SIZE);
-    assert_eq!(entries[entries.len() - 1]["balance"], statement["closing_balance"]);
+    assert_eq!(
+        entries[entries.len() - 1]["balance"],
+        statement["closing_balance"]
+    );
     assert!(peak_kb.unwrap() < 150_000, "peak_kb={peak_kb:?}");
 }

@@ -3,7 +3,7 @@
 use heronfield_protocol::operation::compute_approval_quorum;
 use heronfield_protocol::{
     AccountAmount, Approval, BankId, DirectoryEntry, Governance, GovernanceAction, OperationId,
-    Proposal, ResultCode, Timestamp,
+    Proposal, PublicKey, ResultCode, RulesVersion, Timestamp,
 };
 
 use super::{Acceptance, Decider, Verdict, require_condition};
@@ -82,7 +82,24 @@ impl<'a> Decider<'a> {
             }
             GovernanceAction::SetDirectoryEntry(entry) => self.decide_directory_entry(entry)?,
         };
-        Ok(bank_id.into())
+        Ok(Acceptance {
+            revoked_keys: self.list_revoked_keys(proposal.action),
+            ..bank_id.into()
+        })
+    }
+
+    fn list_revoked_keys(&self, action: GovernanceAction) -> Vec<PublicKey> {
+        match action {
+            _ if self.rules < RulesVersion::V3 => Vec::new(),
+            GovernanceAction::RevokeKey(public_key) => vec![public_key],
+            GovernanceAction::ReplaceKeys { bank_id, .. } => {
+                (self.tables.find_bank(bank_id).into_iter())
+                    .flat_map(|(bank_index, _)| self.tables.iterate_valid_keys(bank_index))
+                    .map(|key| PublicKey(key.public_key))
+                    .collect()
+            }
+            _ => Vec::new(),
+        }
     }
 
     fn decide_directory_entry(&self, entry: DirectoryEntry) -> Verdict<BankId> {

@@ -2,8 +2,8 @@
 
 use heronfield_protocol::operation::MAX_HOLD_TIMEOUT_US;
 use heronfield_protocol::{
-    Amount, BankId, Event, Hold, HoldState, OperationId, Posting, Reference, ReleaseReason,
-    ResultCode, Transfer,
+    Amount, BankId, Currency, Event, Hold, HoldState, OperationId, Posting, Reference,
+    ReleaseReason, ResultCode, Transfer,
 };
 
 use super::transfers::check_overflow;
@@ -39,9 +39,14 @@ impl Decider<'_> {
         id: OperationId,
         hold_id: OperationId,
         amount: Option<Amount>,
+        currency: Option<Currency>,
         reference: &Reference<'text>,
     ) -> Verdict<Vec<Event<'text>>> {
         let hold = self.find_open_hold(self.sender.header.bank_id, hold_id)?;
+        require_condition(
+            currency.is_none_or(|currency| currency == hold.currency),
+            ResultCode::CurrencyMismatch,
+        )?;
         let transfer = Transfer {
             debit_account: hold.debit_account,
             credit_account: hold.credit_account,

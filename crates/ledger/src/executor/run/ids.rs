@@ -59,6 +59,9 @@ impl Runner<'_, '_> {
             Err(result) => (result, Default::default()),
         };
         if result.is_recorded() {
+            for public_key in acceptance.revoked_keys {
+                self.recorder.record_event(Event::KeyRevoked(public_key))?;
+            }
             let record_index = self.recorder.record_event(Event::Write(WriteEvent {
                 bank_id,
                 id,

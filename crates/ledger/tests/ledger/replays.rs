@@ -44,7 +44,7 @@ fn serve_a_bank_behind_copies_of_its_requests() {
             0 => Operation::Write(write.clone()),
             1 => build_lookup(&write),
             2 => Operation::Query(query),
-            _ => Operation::Write(ledger.build_write(Command::AddKey(new_key.clone().into()))),
+            _ => Operation::Write(ledger.build_write(Command::AddKey(new_key.into()))),
         };
         let copies = vec![ledger.build_request(1, &[operation]); 3000];
         check_service(&mut ledger, &copies, |ledger| {

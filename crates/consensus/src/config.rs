@@ -14,6 +14,9 @@ pub(crate) const RESEND_INTERVAL: Duration = Duration::from_millis(250);
 pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(25);
 /// The WAL space that the appends of one block take beyond its requests.
 pub(crate) const WAL_BYTES_PER_BLOCK: usize = 16 << 10;
+/// The most memory of the blocks above a replica's high certificate that have its fast vote. The next
+/// leader must fetch that much from each reporter, and may have to verify the signatures in it.
+pub(crate) const MAX_FAST_CHAIN_BYTES: usize = 1 << 20;
 
 /// The limits of the ordering stage.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

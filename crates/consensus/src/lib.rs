@@ -21,6 +21,7 @@ mod leader_monitor;
 mod log_entry;
 mod peers;
 mod recent_requests;
+mod reported_blocks;
 mod request_pool;
 mod session_keys;
 mod start_builder;

@@ -29,6 +29,7 @@ const LANE_ITEM_COST: Duration = Duration::from_micros(10);
 pub(crate) struct PeerReport {
     pub(crate) is_ready: bool,
     pub(crate) is_impaired: bool,
+    pub(crate) is_fetching: bool,
     pub(crate) tail_start: Height,
     pub(crate) view: View,
     pub(crate) complaint: Option<Complaint>,
@@ -47,6 +48,8 @@ pub(crate) struct Peer {
     pub(crate) last_heard_at: Duration,
     pub(crate) round_trip: Option<Duration>,
     pub(crate) last_round_trip: Duration,
+    /// When the last heartbeat that it has echoed was sent.
+    pub(crate) echoed_at: Duration,
     muted_until: Duration,
     avoided_until: Duration,
     serving_budget: TokenBucket,
@@ -64,6 +67,7 @@ impl Peer {
             last_heard_at: Duration::ZERO,
             round_trip: None,
             last_round_trip: Duration::ZERO,
+            echoed_at: Duration::ZERO,
             muted_until: Duration::ZERO,
             avoided_until: Duration::ZERO,
             serving_budget: TokenBucket::new(SERVING_BURST),
@@ -114,6 +118,12 @@ impl Peer {
         let sample = sample.min(MAX_ROUND_TRIP_SAMPLE);
         let mean = (self.round_trip.unwrap_or(sample) * 7 + sample) / 8;
         (self.round_trip, self.last_round_trip) = (Some(mean.min(2 * sample)), sample);
+    }
+
+    /// Returns whether it has answered or dropped the requests that were sent to it until `time`. The
+    /// connection is FIFO, so the echo of a later heartbeat shows that.
+    pub(crate) fn has_answered_until(&self, time: Duration) -> bool {
+        self.echoed_at > time
     }
 
     pub(crate) fn can_be_served(&self, now: Duration) -> bool {

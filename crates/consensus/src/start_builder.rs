@@ -6,27 +6,14 @@
 //! with valid signatures, with which every follower can validate them.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
-use hashbrown::HashMap;
 use heronfield_protocol::view_start::{ChainReport, StartBlocks, ViewStart};
-use heronfield_protocol::{
-    BlockRef, Certificate, Committee, Digest, Height, Prepare, ReplicaIndex, View,
-};
+use heronfield_protocol::{BlockRef, Certificate, Committee, Height, Prepare, ReplicaIndex, View};
 use heronfield_safety::Verified;
 
-use crate::FullBlock;
 use crate::block_tree::{BlockTree, get_key};
-
-/// A block from a reporter. It stays out of the block tree until it is known to be authentic.
-#[derive(Debug)]
-pub(crate) struct FetchedBlock {
-    pub(crate) full: FullBlock,
-    pub(crate) has_valid_signatures: bool,
-}
-
-/// The blocks that keep reports from counting, each with a replica that has reported it.
-pub(crate) type MissingBlocks = Vec<(ReplicaIndex, Digest)>;
+use crate::reported_blocks::{MissingBlocks, ReportedBlocks};
+use crate::verification::verify_until_invalid;
 
 /// See the module documentation.
 #[derive(Debug, Default)]
@@ -34,20 +21,20 @@ pub(crate) struct StartBuilder {
     /// The verified reports, and the highest certificate that came with them.
     pub(crate) reports: BTreeMap<ReplicaIndex, ChainReport>,
     pub(crate) high_certificate: Option<Verified<Certificate<Prepare>>>,
-    pub(crate) fetched_blocks: HashMap<Digest, FetchedBlock>,
     pub(crate) is_previous_leader_faulty: bool,
-    /// When each unanswered request for a missing block was sent.
-    pub(crate) request_times: HashMap<(ReplicaIndex, Digest), Duration>,
 }
 
 impl StartBuilder {
-    /// Returns a start of `view`, and moves the fetched blocks that it keeps into `tree`.
+    /// Returns a start of `view`, and moves the blocks that it keeps from `fetched` into `tree`. A report
+    /// whose uncommitted blocks exceed `max_chain_bytes` does not count.
     pub(crate) fn build_start(
         &mut self,
         view: View,
         committee: &Committee,
         tree: &mut BlockTree,
+        fetched: &mut ReportedBlocks,
         tip_height: Height,
+        max_chain_bytes: usize,
     ) -> Result<ViewStart, MissingBlocks> {
         let quorum_size = committee.get_quorum_size();
         let high_certificate = (self.high_certificate.as_deref())
@@ -57,17 +44,22 @@ impl StartBuilder {
         let list_uncommitted = |report: &ChainReport| {
             (report.list_supported(highest).into_iter()).filter(|block| block.height > tip_height)
         };
-        let is_held = |block: &BlockRef| {
-            self.fetched_blocks.contains_key(&block.digest)
-                || (tree.get_node(&get_key(block)))
-                    .is_some_and(|node| node.get_full_block().is_some())
+        let find_block = |block: &BlockRef| {
+            (fetched.get_block(&block.digest))
+                .or_else(|| tree.get_node(&get_key(block))?.get_full_block())
         };
         let (mut missing, mut reports) = (Vec::new(), Vec::new());
         for (&signer, report) in &self.reports {
-            let missing_count = missing.len();
-            let absent = list_uncommitted(report).filter(|block| !is_held(block));
-            missing.extend(absent.map(|block| (signer, block.digest)));
-            reports.extend((missing.len() == missing_count).then(|| report.clone()));
+            let (missing_count, mut chain_bytes) = (missing.len(), 0);
+            for block in list_uncommitted(report) {
+                match find_block(&block) {
+                    Some(full) => chain_bytes += full.get_memory_bytes(),
+                    None => missing.push((signer, block.digest)),
+                }
+            }
+            if missing.len() == missing_count && chain_bytes <= max_chain_bytes {
+                reports.push(report.clone());
+            }
         }
         let previous_leader = committee.get_leader(highest.view);
         if reports.len() > quorum_size || self.is_previous_leader_faulty {
@@ -90,21 +82,29 @@ impl StartBuilder {
             .find(|chain| chain.contains(&parent))
             .unwrap_or_default();
         kept.retain(|block| block.height <= parent.height);
-        let unproven = Vec::from_iter(kept.iter().filter(|block| {
-            block.height > attested.height
-                && previous_leader != committee.get_leader(view)
-                && !(self.fetched_blocks.get(&block.digest))
-                    .is_some_and(|block| block.has_valid_signatures)
-        }));
+        // Only a block's proposer has verified every signature. Its other voters may have checked MACs.
+        let unattested = kept.iter().filter(|block| {
+            block.height > attested.height && previous_leader != committee.get_leader(view)
+        });
+        let find_proof = |block: &BlockRef| fetched.get_block_from(&block.digest, previous_leader);
+        let unproven = Vec::from_iter(
+            unattested
+                .clone()
+                .filter(|block| find_proof(block).is_none()),
+        );
         if !unproven.is_empty() {
             missing.extend(unproven.iter().map(|block| (previous_leader, block.digest)));
             return Err(missing);
         }
-        for fetched in kept
-            .iter()
-            .filter_map(|block| self.fetched_blocks.remove(&block.digest))
-        {
-            tree.replace_requests(fetched.full);
+        if unattested.filter_map(find_proof).any(|full| {
+            verify_until_invalid(&full.requests, committee.get_cluster_id()).len()
+                < full.requests.len()
+        }) {
+            self.is_previous_leader_faulty = true;
+            return Err(missing);
+        }
+        for full in (kept.iter()).filter_map(|block| fetched.remove_block(&block.digest)) {
+            tree.replace_requests(full);
         }
         Ok(start)
     }

@@ -142,6 +142,8 @@ pub struct Heartbeat {
     pub is_ready: bool,
     /// Whether its clock is skewed, or its votes or execution lag. Only the peers' status shows it.
     pub is_impaired: bool,
+    /// Whether it lacks uncommitted blocks that it needs to start `view` or to vote in it.
+    pub is_fetching: bool,
     /// The sender's current complaint about the leader of `view`.
     pub complaint: Option<Complaint>,
     /// The duration of the sender's WAL syncs.

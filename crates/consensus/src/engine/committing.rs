@@ -154,6 +154,7 @@ impl Consensus {
         if block.view >= self.get_view() {
             self.view.first_commit_at.get_or_insert(now.monotonic);
             self.monitor.record_commit();
+            self.reported_blocks = Default::default();
             self.view.last_commit_at = Some(now.monotonic);
         }
     }

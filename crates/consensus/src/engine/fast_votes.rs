@@ -1,9 +1,11 @@
 //! Fast votes. 3f of them commit a block one message delay before its commit votes would.
 
-use heronfield_protocol::{Block, Certificate, FastVote, Now, Prepare, Signed};
+use heronfield_protocol::{Block, BlockRef, Certificate, FastVote, Now, Prepare, Signed};
 use heronfield_safety::Verified;
 
 use super::Consensus;
+use crate::block_tree::get_key;
+use crate::config::MAX_FAST_CHAIN_BYTES;
 use crate::validation::has_steady_times;
 
 impl Consensus {
@@ -37,9 +39,13 @@ impl Consensus {
         (chain.iter().take(block_count)).try_fold(parent_timestamp, |timestamp, block| {
             has_steady_times(block, timestamp).then_some(block.timestamp)
         })?;
+        let last_block = chain.get(block_count - 1)?.get_ref();
+        if self.count_fast_chain_bytes(&last_block)? > MAX_FAST_CHAIN_BYTES as u64 {
+            return None;
+        }
         let mut leader_vote = None;
         if !self.is_leader() {
-            let statement = Prepare(chain.get(block_count - 1)?.get_ref());
+            let statement = Prepare(last_block);
             let vote = self
                 .prepares
                 .list_matching(statement)
@@ -52,6 +58,16 @@ impl Consensus {
         self.signer
             .vote_fast(&chain, block_count, leader_vote.as_ref())
             .ok()
+    }
+
+    /// Returns the memory of the blocks above the high certificate up to its descendant `last_block`.
+    fn count_fast_chain_bytes(&self, last_block: &BlockRef) -> Option<u64> {
+        let find_offset = |block: &BlockRef| match self.tail.find_block(&block.digest) {
+            Some(_) => Some(self.tail.get_offset_after(block.height)),
+            None => Some(self.find_accepted_position(&get_key(block))?.offset),
+        };
+        let high_block = self.get_record().get_high_certificate().statement.0;
+        find_offset(last_block)?.checked_sub(find_offset(&high_block)?)
     }
 
     pub(super) fn handle_fast_vote(&mut self, vote: Signed<FastVote>, now: Now) {

@@ -51,6 +51,14 @@ impl Consensus {
         self.fetcher.bodies.insert(key, fetch);
     }
 
+    /// Returns whether a proposal or a vote of this replica waits for uncommitted blocks.
+    pub(super) fn is_fetching_undecided(&self) -> bool {
+        self.view.is_awaiting_reported_blocks
+            || self.fetcher.headers.contains_key(&HeaderPurpose::Voting)
+            || (self.fetcher.bodies.keys().next_back())
+                .is_some_and(|key| !self.tree.is_decided(key))
+    }
+
     pub(super) fn cancel_undecided_fetches(&mut self) {
         self.fetcher.headers.remove(&HeaderPurpose::Voting);
         self.fetcher

@@ -50,6 +50,7 @@ impl Consensus {
         self.peers[sender].report = Some(PeerReport {
             is_ready: heartbeat.is_ready,
             is_impaired: heartbeat.is_impaired,
+            is_fetching: heartbeat.is_fetching,
             tail_start: heartbeat.tail_start,
             view: heartbeat.view,
             complaint: heartbeat.complaint,
@@ -67,9 +68,9 @@ impl Consensus {
     }
 
     pub(super) fn handle_echo(&mut self, sender: ReplicaIndex, sent_at_us: u64, now: Now) {
-        let sample = now
-            .monotonic
-            .saturating_sub(Duration::from_micros(sent_at_us));
+        let sent_at = Duration::from_micros(sent_at_us).min(now.monotonic);
+        let sample = now.monotonic - sent_at;
+        self.peers[sender].echoed_at = sent_at;
         self.peers[sender].record_round_trip(sample);
         tracing::trace!(%sender, ?sample, "measured a round trip");
     }
@@ -158,6 +159,7 @@ impl Consensus {
             view: self.get_view(),
             is_ready: self.is_participating(),
             is_impaired: self.find_impairment(now).is_some(),
+            is_fetching: self.is_fetching_undecided(),
             complaint: self.view.complaint.map(|(complaint, _)| complaint),
             sync_time_us: convert_to_microseconds(self.get_sync_time(now)),
             clocks: self.clock.build_report(now),

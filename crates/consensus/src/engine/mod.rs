@@ -48,6 +48,7 @@ use crate::lane_window::LaneWindow;
 use crate::leader_monitor::LeaderMonitor;
 use crate::peers::Peers;
 use crate::recent_requests::RecentRequests;
+use crate::reported_blocks::ReportedBlocks;
 use crate::request_pool::RequestPool;
 use crate::session_keys::SessionKeys;
 use crate::start_builder::StartBuilder;
@@ -133,6 +134,8 @@ struct ViewState {
     /// The reports on which the leader builds the first block, and what follows from them.
     start: Option<(Verified<ViewStart>, StartBlocks)>,
     start_builder: StartBuilder,
+    /// Whether this leader has q reports, of which fewer count.
+    is_awaiting_reported_blocks: bool,
     /// The proposals that await this replica's vote.
     proposals: BTreeMap<Height, Digest>,
     /// The highest proposal that has left `proposals`. Nothing signed stops a leader from sending
@@ -183,6 +186,7 @@ pub struct Consensus {
     checkpoints: CheckpointTracker,
     wal_queue: WalQueue,
     fetcher: Fetcher,
+    reported_blocks: ReportedBlocks,
     view: ViewState,
     monitor: LeaderMonitor,
 
@@ -254,6 +258,7 @@ impl Consensus {
             checkpoints: CheckpointTracker::new(&committee, checkpoint_interval),
             wal_queue: WalQueue::default(),
             fetcher: Fetcher::default(),
+            reported_blocks: ReportedBlocks::default(),
             view: ViewState::default(),
             monitor: LeaderMonitor::new(leader),
             lane: Lane::new(LaneWindow::with_size(

@@ -128,7 +128,16 @@ impl Consensus {
         let voters = self.peers.list_live(now).filter(|(_, peer)| {
             now < peer.last_heard_at + timeout && peer.report.is_some_and(|report| report.is_ready)
         });
-        let voter_count = voters.count();
+        let is_fetching = |peer: &Peer| peer.report.is_some_and(|report| report.is_fetching);
+        let voters = Vec::from_iter(
+            (voters.map(|(index, peer)| (index, is_fetching(peer))))
+                .chain([(self.index, self.is_fetching_undecided())]),
+        );
+        let voter_count = voters.len() - 1;
+        let fetching_count = voters
+            .iter()
+            .filter(|(_, is_fetching)| *is_fetching)
+            .count();
         // They save half a round trip, and may wait for one more sync.
         self.can_commit_fast = voter_count + 1 >= FastVote::get_quorum_size(&self.committee)
             && self.round_trip / 2 >= self.vote_delay.saturating_sub(self.round_trip);
@@ -144,6 +153,8 @@ impl Consensus {
         Observation {
             is_leader_silent: !self.is_leader() && now >= silent_at,
             has_quorum: voter_count >= 2 * fault_limit,
+            is_awaiting_fetches: voters.contains(&(self.get_leader(), true))
+                || fetching_count > 0 && voters.len() - fetching_count <= 2 * fault_limit,
             due_since,
             is_lane_full: self.lane.window.is_full(),
             vote_delay,

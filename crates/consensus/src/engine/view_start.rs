@@ -9,10 +9,8 @@ use super::Consensus;
 use super::voting::Acceptance;
 use crate::FullBlock;
 use crate::block_tree::{get_key, get_parent_key};
-use crate::config::RESEND_INTERVAL;
-use crate::start_builder::FetchedBlock;
+use crate::config::MAX_FAST_CHAIN_BYTES;
 use crate::validation::{InvalidBlock, has_steady_times};
-use crate::verification::verify_until_invalid;
 
 impl Consensus {
     /// Keeps the report until this replica has entered the next view, if it leads that.
@@ -24,6 +22,7 @@ impl Consensus {
     }
 
     pub(super) fn build_view_start(&mut self, now: Now) {
+        self.view.is_awaiting_reported_blocks = false;
         if self.view.start.is_some() || !self.signer.can_propose() {
             return;
         }
@@ -34,8 +33,21 @@ impl Consensus {
         for (sender, message) in Vec::from_iter(reports) {
             self.verify_report(sender, *message, now);
         }
-        let builder = &mut self.view.start_builder;
-        match builder.build_start(view, &self.committee, &mut self.tree, tip_height) {
+        // An honest report exceeds the limit only if its votes date from format version 2, which had none.
+        let max_chain_bytes =
+            match (self.monitor).has_fetch_allowance(self.committee.get_fault_limit()) {
+                true => usize::MAX,
+                false => MAX_FAST_CHAIN_BYTES,
+            };
+        let (builder, fetched) = (&mut self.view.start_builder, &mut self.reported_blocks);
+        match builder.build_start(
+            view,
+            &self.committee,
+            &mut self.tree,
+            fetched,
+            tip_height,
+            max_chain_bytes,
+        ) {
             Ok(start) => match Verified::new(start, &self.committee) {
                 Ok(start) => self.adopt_view_start(start),
                 Err(error) => {
@@ -43,17 +55,11 @@ impl Consensus {
                 }
             },
             Err(missing) => {
-                (builder.request_times)
-                    .retain(|_, sent_at| now.monotonic < *sent_at + RESEND_INTERVAL);
-                for (peer, digest) in missing {
-                    if builder
-                        .request_times
-                        .try_insert((peer, digest), now.monotonic)
-                        .is_ok()
-                    {
-                        self.outbox
-                            .send_message(peer, PeerMessage::GetReportedBlock(digest));
-                    }
+                self.view.is_awaiting_reported_blocks =
+                    builder.reports.len() >= self.committee.get_quorum_size();
+                for (peer, digest) in fetched.start_requests(missing, &self.peers, now.monotonic) {
+                    self.outbox
+                        .send_message(peer, PeerMessage::GetReportedBlock(digest));
                 }
             }
         }
@@ -74,6 +80,7 @@ impl Consensus {
             self.view.start_builder.high_certificate = Some(certificate);
             self.view.start_builder.is_previous_leader_faulty = false;
         }
+        self.reported_blocks.retain_reported(&message.chain_report);
         self.view
             .start_builder
             .reports
@@ -129,32 +136,17 @@ impl Consensus {
         requests: Vec<Request>,
         now: Now,
     ) {
-        let (builder, digest) = (&mut self.view.start_builder, block.get_digest());
-        if builder.request_times.remove(&(sender, digest)).is_none() {
+        if !(self.reported_blocks).finish_request(sender, block.get_digest()) {
             return;
         }
+        let proposer = self.committee.get_leader(block.view);
         let full = FullBlock {
             block,
             requests: requests.into(),
         };
-        // Only a block's proposer has verified every signature. Its other voters may have checked MACs.
-        let has_valid_signatures = sender == self.committee.get_leader(full.block.view);
-        let cluster_id = self.committee.get_cluster_id();
-        if !full.has_matching_requests()
-            || full.count_request_bytes() > MAX_BLOCK_BYTES
-            || has_valid_signatures
-                && verify_until_invalid(&full.requests, cluster_id).len() < full.requests.len()
-        {
+        if !full.has_matching_requests() || full.count_request_bytes() > MAX_BLOCK_BYTES {
             return self.mute_peer(sender, now);
         }
-        if has_valid_signatures || !builder.fetched_blocks.contains_key(&digest) {
-            builder.fetched_blocks.insert(
-                digest,
-                FetchedBlock {
-                    full,
-                    has_valid_signatures,
-                },
-            );
-        }
+        self.reported_blocks.insert_block(full, sender, proposer);
     }
 }

@@ -4,6 +4,7 @@
 //! a quorum needs. No leader can make that shorter. Its clock runs only while this replica runs and hears
 //! from a quorum, because no leader could do better otherwise.
 
+mod fetch_allowance;
 mod slowness;
 
 use std::time::Duration;
@@ -11,6 +12,7 @@ use std::time::Duration;
 use heronfield_protocol::peer_message::Complaint;
 use heronfield_protocol::{BankId, ReplicaIndex};
 
+use self::fetch_allowance::FetchAllowance;
 use self::slowness::SlownessDetector;
 use crate::FullBlock;
 use crate::config::TICK_INTERVAL;
@@ -43,6 +45,8 @@ pub(crate) struct Observation {
     pub(crate) is_leader_silent: bool,
     /// Whether 2f peers are ready and not silent.
     pub(crate) has_quorum: bool,
+    /// Whether the leader, or a follower that the quorum needs, is fetching uncommitted blocks.
+    pub(crate) is_awaiting_fetches: bool,
     /// Since when the first announcement is due, on [`LeaderMonitor::get_time`].
     pub(crate) due_since: Option<Duration>,
     pub(crate) is_lane_full: bool,
@@ -70,6 +74,7 @@ pub(crate) struct LeaderMonitor {
     interrupted_at: Duration,
     /// The view changes since a leader last met the limits. Beyond f of them, the cause is not the leader.
     failed_view_count: usize,
+    fetch_allowance: FetchAllowance,
     slowness: SlownessDetector,
 }
 
@@ -101,6 +106,12 @@ impl LeaderMonitor {
 
     pub(crate) fn record_commit(&mut self) {
         self.progress_at = self.time;
+        self.fetch_allowance = FetchAllowance::default();
+    }
+
+    /// Returns whether the views are lengthened for fetches. See [`fetch_allowance`].
+    pub(crate) fn has_fetch_allowance(&self, fault_limit: usize) -> bool {
+        !self.fetch_allowance.compute_limit(fault_limit).is_zero()
     }
 
     pub(crate) fn record_block(&mut self, full: &FullBlock) {
@@ -126,6 +137,7 @@ impl LeaderMonitor {
 
     pub(crate) fn enter_view(&mut self, leader: ReplicaIndex) {
         self.slowness.enter_view(leader);
+        self.fetch_allowance.enter_view();
         self.failed_view_count += 1;
         (self.entered_at, self.exceeded_at) = (self.time, self.time);
         self.restart_timers();
@@ -148,7 +160,11 @@ impl LeaderMonitor {
     ) -> Option<(Complaint, &'static str)> {
         let elapsed = self.time - std::mem::replace(&mut self.observed_at, self.time);
         self.has_quorum = observation.has_quorum;
-        let commit_delay = COMMIT_VOTE_COUNT * observation.vote_delay;
+        if observation.is_awaiting_fetches {
+            self.fetch_allowance.record_fetch_time(elapsed);
+        }
+        let commit_delay = COMMIT_VOTE_COUNT * observation.vote_delay
+            + self.fetch_allowance.compute_extension(fault_limit);
         let [commit_excess, lane_excess] =
             [Some(self.progress_at), observation.due_since].map(|since| {
                 self.time
@@ -193,7 +209,9 @@ impl LeaderMonitor {
         {
             Some((Complaint::Faulty, "it is silent"))
         } else {
-            (self.slowness.is_leader_slow()).then_some((Complaint::Slow, "it is slow"))
+            // The fetches fill the leader's links, and would fill those of its successor.
+            (self.slowness.is_leader_slow() && !self.has_fetch_allowance(fault_limit))
+                .then_some((Complaint::Slow, "it is slow"))
         }
     }
 }

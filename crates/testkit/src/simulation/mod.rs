@@ -35,6 +35,7 @@ mod scripting;
 mod settings;
 mod settlement_bank;
 mod steady_leader;
+mod stored_votes;
 mod verification;
 mod view_reset;
 

@@ -1,6 +1,6 @@
 //! The operators' steps of a view reset, on the disks of stopped replicas.
 
-use heronfield_ordering::WalStage;
+use heronfield_ordering::{RecoveredLog, WalStage};
 use heronfield_protocol::{Committee, Height};
 use heronfield_state::StoredState;
 use heronfield_storage::{
@@ -34,21 +34,22 @@ impl Simulation {
     }
 
     /// Opens the WAL of the stopped replica on `machine`.
-    pub fn open_stopped_replica(&self, machine: NodeId) -> StoppedReplica {
+    pub(super) fn open_wal(&self, machine: NodeId) -> (WalStage, RecoveredLog) {
         let (machine, keys) = (&self.machines[machine], &self.keys);
         let file_system = machine.disk.mount_file_system();
         let identity = keys.get_identity(machine.index);
         let directory =
             DataDirectory::open_for_replica(&*file_system, DATA_PATH.as_ref(), identity);
         let wal_path = directory.expect("the replica is stopped").get_wal_path();
-        let log = WalStage::open_log(file_system, &wal_path, self.settings.wal, &keys.committee);
-        let key = keys.consensus_keys[usize::from(machine.index)].clone();
-        StoppedReplica::new(
-            keys.committee.clone(),
-            machine.index,
-            key,
-            log.expect("the disk has no faults"),
-        )
+        WalStage::open_log(file_system, &wal_path, self.settings.wal, &keys.committee)
+            .expect("the disk has no faults")
+    }
+
+    /// Opens the WAL and the key of the stopped replica on `machine`.
+    pub fn open_stopped_replica(&self, machine: NodeId) -> StoppedReplica {
+        let (index, keys) = (self.machines[machine].index, &self.keys);
+        let key = keys.consensus_keys[usize::from(index)].clone();
+        StoppedReplica::new(keys.committee.clone(), index, key, self.open_wal(machine))
     }
 
     /// Returns the report of the stopped replica on `machine`, after a round trip through its file format.

@@ -1,0 +1,67 @@
+//! Lengthens the views while they end only because their blocks are still being fetched.
+//!
+//! A faulty leader can claim to fetch, so the first f+1 such views get no extra time. One of them has had
+//! an honest leader. Each further one gets twice as much as the one before.
+
+use std::time::Duration;
+
+use super::{BACK_OFF_FACTOR, MAX_BACK_OFF_DOUBLINGS, PROGRESS_MARGIN};
+
+/// See the module documentation. A commit resets it.
+#[derive(Debug, Default)]
+pub(super) struct FetchAllowance {
+    /// How long the current view has waited for fetches.
+    fetch_time: Duration,
+    /// The views that ended after such a wait, less those that ended without one.
+    fetching_view_count: usize,
+}
+
+impl FetchAllowance {
+    pub(super) fn record_fetch_time(&mut self, elapsed: Duration) {
+        self.fetch_time += elapsed;
+    }
+
+    pub(super) fn enter_view(&mut self) {
+        self.fetching_view_count = match std::mem::take(&mut self.fetch_time) > PROGRESS_MARGIN / 2
+        {
+            true => self.fetching_view_count + 1,
+            false => self.fetching_view_count.saturating_sub(1),
+        };
+    }
+
+    /// Returns the most time for fetches that the deadlines of the current view leave out.
+    pub(super) fn compute_limit(&self, fault_limit: usize) -> Duration {
+        let doubling_count = self.fetching_view_count.checked_sub(fault_limit + 1);
+        doubling_count.map_or(Duration::ZERO, |count| {
+            (BACK_OFF_FACTOR << count.min(MAX_BACK_OFF_DOUBLINGS)) * PROGRESS_MARGIN
+        })
+    }
+
+    /// Returns the time that they leave out so far.
+    pub(super) fn compute_extension(&self, fault_limit: usize) -> Duration {
+        self.fetch_time.min(self.compute_limit(fault_limit))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the limit after views that each waited for fetches or did not, with f = 2.
+    fn compute_limit_ms(views: &[bool]) -> u128 {
+        let mut allowance = FetchAllowance::default();
+        for &has_waited in views {
+            allowance.record_fetch_time(PROGRESS_MARGIN * u32::from(has_waited));
+            allowance.enter_view();
+        }
+        allowance.compute_limit(2).as_millis()
+    }
+
+    #[test]
+    fn double_the_limit_only_for_honest_leaders() {
+        let limits_ms = [2, 3, 4, 8, 100].map(|count| compute_limit_ms(&vec![true; count]));
+        assert_eq!(limits_ms, [0, 1_350, 2_700, 43_200, 43_200]);
+        let two_faulty_leaders = [false, false, false, false, false, true, true];
+        assert_eq!(compute_limit_ms(&two_faulty_leaders.repeat(100)), 0);
+    }
+}

@@ -5,6 +5,7 @@ mod invariants;
 use std::collections::{BTreeMap, BTreeSet};
 
 use hashbrown::HashMap;
+use heronfield_protocol::block::MAX_BLOCK_BYTES;
 use heronfield_protocol::{Block, BlockRef, Digest, Height, Request, View};
 
 use crate::FullBlock;
@@ -83,15 +84,26 @@ impl Node {
         indexes
     }
 
+    /// Returns those of `fetched` that the block names and lacks, each once, as far as they fit in a block.
+    pub(crate) fn select_missing(&self, fetched: Vec<Request>) -> Vec<Request> {
+        let mut fetched = index_by_digest(fetched);
+        let mut byte_count = self.count_collected_bytes();
+        (self.block.request_digests.iter().enumerate())
+            .filter(|&(index, _)| self.get_request(index).is_none())
+            .filter_map(|(_, digest)| fetched.remove(digest))
+            .take_while(|request| {
+                byte_count += request.as_bytes().len();
+                byte_count <= MAX_BLOCK_BYTES
+            })
+            .collect()
+    }
+
     /// Adds those of `fetched` that the block names and lacks.
     pub(crate) fn add_requests(&mut self, fetched: Vec<Request>) {
         let Bodies::Partial { requests, .. } = &mut self.bodies else {
             return;
         };
-        let fetched: HashMap<_, _> = fetched
-            .into_iter()
-            .map(|request| (request.get_digest(), request))
-            .collect();
+        let fetched = index_by_digest(fetched);
         for (request, digest) in requests.iter_mut().zip(&self.block.request_digests) {
             if request.is_none() {
                 *request = fetched.get(digest).cloned();
@@ -100,7 +112,7 @@ impl Node {
     }
 
     /// Returns the size of the requests collected so far.
-    pub(crate) fn count_collected_bytes(&self) -> usize {
+    fn count_collected_bytes(&self) -> usize {
         let indexes = 0..self.block.request_digests.len();
         let requests = indexes.filter_map(|index| self.get_request(index));
         requests.map(|request| request.as_bytes().len()).sum()
@@ -112,6 +124,11 @@ impl Node {
             Bodies::Complete(full) => full.requests.get(index),
         }
     }
+}
+
+fn index_by_digest(requests: Vec<Request>) -> HashMap<Digest, Request> {
+    let requests = requests.into_iter();
+    HashMap::from_iter(requests.map(|request| (request.get_digest(), request)))
 }
 
 /// Identifies a block, ordered by height.

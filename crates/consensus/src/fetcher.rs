@@ -30,6 +30,8 @@ pub(crate) struct Fetch {
     asked_peers: Vec<ReplicaIndex>,
     /// The peer to ask first.
     first_server: Option<ReplicaIndex>,
+    /// The verification jobs for its answers. No attempt starts until they have finished.
+    pub(crate) job_count: usize,
 }
 
 impl Fetch {
@@ -41,11 +43,12 @@ impl Fetch {
             server: None,
             asked_peers: Vec::new(),
             first_server,
+            job_count: 0,
         }
     }
 
     pub(crate) fn is_due(&self, now: Duration) -> bool {
-        now >= self.due_at
+        self.job_count == 0 && now >= self.due_at
     }
 
     pub(crate) fn postpone_first_attempt(&mut self, now: Duration) {
@@ -145,6 +148,7 @@ impl Fetcher {
         let headers = self.headers.values().map(|header| &header.fetch);
         headers
             .chain(self.bodies.values())
+            .filter(|fetch| fetch.job_count == 0)
             .map(|fetch| fetch.due_at)
             .min()
     }

@@ -5,6 +5,7 @@
 //! the steady load, which the cluster has shown that it can carry.
 
 use heronfield_protocol::Request;
+use heronfield_protocol::block::MAX_BLOCK_BYTES;
 use heronfield_protocol::request::MAX_REQUEST_BYTES;
 
 use crate::config::TICK_INTERVAL;
@@ -46,9 +47,11 @@ impl LaneWindow {
         self.weight >= self.size
     }
 
-    /// Returns whether an announcement of `request_count` requests may take another.
-    pub(crate) fn has_room(&self, request_count: usize) -> bool {
+    /// Returns whether an announcement of `request_count` requests in `byte_count` bytes may take another.
+    /// All of its requests must fit in one message.
+    pub(crate) fn has_room(&self, request_count: usize, byte_count: usize) -> bool {
         request_count < self.get_max_request_count()
+            && byte_count < MAX_BLOCK_BYTES
             && (!self.is_full() || self.credit > 0.0 && self.weight < TOTAL_LANE_WEIGHT)
     }
 
@@ -71,8 +74,18 @@ impl LaneWindow {
 
 #[cfg(test)]
 mod tests {
+    use heronfield_protocol::peer_message::MAX_PEER_MESSAGE_BYTES;
+
     use super::*;
     use crate::request_pool::tests::build_request;
+
+    #[test]
+    fn end_an_announcement_before_its_requests_exceed_a_message() {
+        let window = LaneWindow::with_size(TOTAL_LANE_WEIGHT);
+        let max_bytes =
+            MAX_PEER_MESSAGE_BYTES - MAX_REQUEST_BYTES - 4 * window.get_max_request_count();
+        assert!(window.has_room(1, MAX_REQUEST_BYTES) && !window.has_room(1, max_bytes));
+    }
 
     #[test]
     fn admit_the_steady_load_into_a_full_window_up_to_the_total_weight() {
@@ -83,7 +96,7 @@ mod tests {
             let (mut window, mut request_count) = (LaneWindow::with_size(1), 0);
             for _ in 0..1_000 / TICK_INTERVAL.as_millis() {
                 window.add_credit((requests_per_second * weight) as f64);
-                while window.has_room(0) {
+                while window.has_room(0, 0) {
                     window.add_request(&request);
                     request_count += 1;
                 }

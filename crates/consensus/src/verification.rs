@@ -1,7 +1,9 @@
-//! The signatures of requests from peers, which are verified off the ordering thread unless they
-//! were fetched.
+//! The signatures of requests from peers, which are verified off the ordering thread. The exception
+//! is a reported chain, which is short.
 
 use heronfield_protocol::{ClusterId, ReplicaIndex, Request, VerifiedRequest};
+
+use crate::block_tree::BlockKey;
 
 /// Larger batches gain little per signature, and smaller ones spread over the threads.
 pub(crate) const VERIFICATION_BATCH_SIZE: usize = 128;
@@ -24,6 +26,8 @@ pub(crate) fn verify_until_invalid(requests: &[Request], cluster_id: ClusterId) 
 #[derive(Debug)]
 pub struct VerificationJob {
     pub(crate) sender: ReplicaIndex,
+    /// The block for which the requests were fetched, if they are not for the pool.
+    pub(crate) block_key: Option<BlockKey>,
     pub(crate) requests: Vec<Request>,
     pub(crate) cluster_id: ClusterId,
 }
@@ -32,6 +36,7 @@ pub struct VerificationJob {
 #[derive(Debug)]
 pub struct VerificationResult {
     pub(crate) sender: ReplicaIndex,
+    pub(crate) block_key: Option<BlockKey>,
     pub(crate) valid: Vec<VerifiedRequest>,
     pub(crate) invalid: Vec<Request>,
 }
@@ -47,6 +52,7 @@ impl VerificationJob {
         let (valid, invalid) = VerifiedRequest::verify_batch(self.requests, self.cluster_id);
         VerificationResult {
             sender: self.sender,
+            block_key: self.block_key,
             valid,
             invalid,
         }

@@ -42,7 +42,8 @@ pub enum RefusalReason {
     Busy,
     /// `expires_at` has passed or is too far ahead, by the replica's clock.
     InvalidExpiry,
-    /// The signature is invalid, or the request names another bank than the connection does.
+    /// The signature is invalid, the number of MACs is neither 0 nor that of the replicas, or the request
+    /// names another bank than the connection does.
     Unauthorized,
 }
 

@@ -2,21 +2,18 @@
 
 use std::time::Duration;
 
-use heronfield_protocol::block::MAX_BLOCK_BYTES;
 use heronfield_protocol::{Block, Digest, Now, PeerMessage, ReplicaIndex, Request};
 
 use super::Consensus;
 use super::serving::{MAX_HEADER_RESPONSE_BYTES, count_header_bytes};
 use crate::block_tree::{BlockKey, get_key, get_parent_key};
 use crate::fetcher::{Fetch, HeaderPurpose};
-use crate::verification::verify_until_invalid;
 
 /// A voting replica waits this long plus half a round trip for the bank's own copy of a body.
 const BODY_GRACE_PERIOD: Duration = Duration::from_millis(8);
 /// The committed blocks above the tip whose bodies are fetched in parallel.
 const DECIDED_FETCH_COUNT: u64 = 96;
-/// No fetch for an uncommitted block starts while this many fetches are in progress, which bounds
-/// the signatures that a faulty leader can make a follower verify.
+/// No fetch for an uncommitted block starts while this many fetches are in progress.
 const UNDECIDED_FETCH_COUNT: usize = 32;
 
 impl Consensus {
@@ -174,34 +171,61 @@ impl Consensus {
         &mut self,
         sender: ReplicaIndex,
         block_digest: Digest,
-        mut requests: Vec<Request>,
+        requests: Vec<Request>,
         now: Now,
     ) {
         let Some(key) = self.tree.find_key(block_digest) else {
             return;
         };
-        let Some(fetch) = self.fetcher.bodies.get_mut(&key) else {
+        let (Some(fetch), Some(node)) =
+            (self.fetcher.bodies.get_mut(&key), self.tree.get_node(&key))
+        else {
             return;
         };
-        // The certificate of a block stands in for the signatures of its requests.
-        if !self.tree.is_decided(&key)
-            && let Some(node) = self.tree.get_node(&key).filter(|node| !node.is_certified)
-        {
-            if !fetch.was_sent_to(sender) {
-                return;
-            }
-            requests.truncate(node.block.request_digests.len());
-            requests = verify_until_invalid(&requests, self.committee.get_cluster_id());
+        // Even an empty answer costs a pass over the block.
+        if !fetch.was_sent_to(sender) {
+            return;
         }
+        // The certificate of a block stands in for the signatures of its requests.
+        let is_certified = node.is_certified || self.tree.is_decided(&key);
         fetch.record_answer(sender, now.monotonic);
+        let mut requests = node.select_missing(requests);
+        if !is_certified {
+            let job_count =
+                self.start_verification(sender, &std::mem::take(&mut requests), Some(key));
+            (self.fetcher.bodies.entry(key)).and_modify(|fetch| fetch.job_count += job_count);
+        }
+        self.add_bodies(sender, key, requests, now);
+    }
+
+    /// Takes the valid `requests` of one verification job for the block at `key`.
+    pub(super) fn handle_verified_bodies(
+        &mut self,
+        sender: ReplicaIndex,
+        key: BlockKey,
+        requests: Vec<Request>,
+        now: Now,
+    ) {
+        // The fetch may have been cancelled and started again meanwhile.
+        (self.fetcher.bodies.entry(key))
+            .and_modify(|fetch| fetch.job_count = fetch.job_count.saturating_sub(1));
+        self.add_bodies(sender, key, requests, now);
+    }
+
+    fn add_bodies(
+        &mut self,
+        sender: ReplicaIndex,
+        key: BlockKey,
+        requests: Vec<Request>,
+        now: Now,
+    ) {
         let Some(node) = self.tree.get_mut(&key) else {
             return;
         };
-        // A block that is already oversized can never be accepted.
-        if node.count_collected_bytes() <= MAX_BLOCK_BYTES {
-            node.add_requests(requests);
-        }
-        if node.complete_from_pool(&mut self.pool).is_none() {
+        node.add_requests(requests);
+        let is_answer_processed =
+            (self.fetcher.bodies.get(&key)).is_some_and(|fetch| fetch.job_count == 0);
+        if node.complete_from_pool(&mut self.pool).is_none() && is_answer_processed {
             self.peers[sender].avoid_as_source(now.monotonic);
         }
     }

@@ -7,6 +7,7 @@ use heronfield_protocol::{
 };
 
 use super::Consensus;
+use crate::block_tree::BlockKey;
 use crate::config::TICK_INTERVAL;
 use crate::request_pool::Source;
 use crate::validation::is_valid_at;
@@ -39,6 +40,9 @@ impl Consensus {
         if !self.is_participating() {
             return Err((request.into_request(), RefusalReason::NotReady));
         }
+        if !self.has_valid_authenticator_count(&request) {
+            return Err((request.into_request(), RefusalReason::Unauthorized));
+        }
         let calendar_time = self.clock.get_calendar_time(now);
         if !is_valid_at(&request, calendar_time, self.max_request_lifetime) {
             return Err((request.into_request(), RefusalReason::InvalidExpiry));
@@ -52,6 +56,12 @@ impl Consensus {
         self.pool
             .insert_request(source, request, now.monotonic)
             .map_err(|request| (request, RefusalReason::Busy))
+    }
+
+    /// The windows count payloads, so further MACs would take links and memory for free.
+    fn has_valid_authenticator_count(&self, request: &Request) -> bool {
+        let authenticator_count = request.get_header().route.get_authenticator_count();
+        [0, self.committee.get_replica_count()].contains(&authenticator_count)
     }
 
     /// Admits the requests that a follower has announced, or that the leader sends ahead of a proposal.
@@ -73,6 +83,7 @@ impl Consensus {
             let digest = request.get_digest();
             // A leader orders a request again for a follower that has skipped its commit.
             if !is_from_leader && self.recent_requests.has_request(&digest)
+                || !self.has_valid_authenticator_count(request)
                 || self.pool.promote_request(sender, &digest, now.monotonic)
             {
                 return false;
@@ -87,7 +98,18 @@ impl Consensus {
                 .insert_authenticated(sender, authenticated, now.monotonic);
             false
         });
-        let cluster_id = self.committee.get_cluster_id();
+        self.start_verification(sender, &requests, None);
+    }
+
+    /// Queues the verification of `requests`, which are for the pool unless they were fetched for
+    /// `block_key`. Returns the number of jobs.
+    pub(super) fn start_verification(
+        &mut self,
+        sender: ReplicaIndex,
+        requests: &[Request],
+        block_key: Option<BlockKey>,
+    ) -> usize {
+        let (cluster_id, mut job_count) = (self.committee.get_cluster_id(), 0);
         for requests in requests.chunks(VERIFICATION_BATCH_SIZE) {
             let unverified_bytes = &mut self.peers[sender].unverified_bytes;
             // An honest follower sends less than this, and a dropped body is fetched.
@@ -100,24 +122,37 @@ impl Consensus {
                 .sum::<usize>();
             self.outbox.verification_jobs.push(VerificationJob {
                 sender,
+                block_key,
                 requests: requests.to_vec(),
                 cluster_id,
             });
+            job_count += 1;
         }
+        job_count
     }
 
     /// Admits the requests of a peer whose signatures have been verified.
     pub fn handle_verification(&mut self, result: VerificationResult, now: Now) {
         let VerificationResult {
             sender,
+            block_key,
             valid,
             invalid,
         } = result;
         let requests = valid.iter().map(|request| &**request).chain(&invalid);
         self.peers[sender].unverified_bytes -=
             requests.map(Request::get_memory_bytes).sum::<usize>();
-        if !invalid.is_empty() {
+        // Only a block's proposer has verified every signature. Its other voters may have checked MACs.
+        let must_be_valid = block_key.is_none_or(|key| {
+            (self.tree.get_node(&key))
+                .is_some_and(|node| self.committee.get_leader(node.block.view) == sender)
+        });
+        if must_be_valid && !invalid.is_empty() {
             self.mute_peer(sender, now);
+        }
+        if let Some(key) = block_key {
+            let requests = valid.into_iter().map(VerifiedRequest::into_request);
+            return self.handle_verified_bodies(sender, key, requests.collect(), now);
         }
         for request in valid {
             if self.is_participating()

@@ -154,14 +154,15 @@ impl RequestPool {
         window: &mut LaneWindow,
         is_valid: &dyn Fn(&Request) -> bool,
     ) -> Vec<Request> {
-        let mut requests = Vec::new();
+        let (mut requests, mut byte_count) = (Vec::new(), 0);
         self.serve_queues(Class::Banks, is_valid, |entry, _, arrived_at| {
-            if !window.has_room(requests.len()) {
+            if !window.has_room(requests.len(), byte_count) {
                 Selection::Stop
             } else if arrived_at.max(entry.inserted_at) >= arrived_before {
                 Selection::Defer
             } else if entry.is_from_bank {
                 window.add_request(&entry.request);
+                byte_count += entry.request.as_bytes().len();
                 requests.push(entry.request.clone());
                 Selection::Take(compute_lane_weight(&entry.request))
             } else {
@@ -169,7 +170,7 @@ impl RequestPool {
                 Selection::Take(0)
             }
         });
-        if window.has_room(requests.len()) {
+        if window.has_room(requests.len(), byte_count) {
             self.schedules[Class::Banks as usize].end_busy_period();
         }
         requests

@@ -8,8 +8,8 @@ use heronfield_transport::{ConnectionKind, ConnectionLimits};
 
 use crate::archive_query::CHUNK_SIZE;
 
-/// Request bodies are not queued behind this much for a peer, which can fetch them from another. A
-/// full queue would close the connection, and the peer would suspect its leader.
+/// Request bodies and fetched blocks are not queued behind this much for a peer, which fetches them again.
+/// A full queue would close the connection, and the peer would suspect its leader.
 const MAX_QUEUED_SIZE_FOR_BODIES: usize = 16 << 20;
 
 /// Returns the replica's memory limits for one connection of `kind`.
@@ -31,7 +31,11 @@ pub fn get_limits(kind: ConnectionKind) -> ConnectionLimits {
 pub fn can_queue_peer_message(message: &PeerMessage, queued_size: usize) -> bool {
     let has_bodies = matches!(
         message,
-        PeerMessage::InlineRequests(_) | PeerMessage::Bodies { .. } | PeerMessage::Requests(_)
+        PeerMessage::InlineRequests(_)
+            | PeerMessage::Bodies { .. }
+            | PeerMessage::Requests(_)
+            | PeerMessage::ReportedBlock { .. }
+            | PeerMessage::Blocks { .. }
     );
     !has_bodies || queued_size <= MAX_QUEUED_SIZE_FOR_BODIES
 }

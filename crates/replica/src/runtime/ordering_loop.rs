@@ -12,6 +12,7 @@ use heronfield_ordering::{
 use heronfield_pipeline::{StateCommand, StateEvent};
 use heronfield_protocol::authenticator::SessionCredential;
 use heronfield_protocol::encoding::encode_into;
+use heronfield_protocol::peer_message::MAX_PEER_MESSAGE_BYTES;
 use heronfield_protocol::{PeerMessage, ReplicaIndex, VerifiedRequest, decode_value};
 use heronfield_transport::{CloseReason, ConnectionId, Connections, Handler, Peer};
 
@@ -84,6 +85,13 @@ impl OrderingLoop {
     ) {
         self.frame.clear();
         encode_into(message, &mut self.frame);
+        if self.frame.len() > MAX_PEER_MESSAGE_BYTES {
+            // The peer would close the connection, and lose the messages behind this one too.
+            return tracing::error!(
+                frame_size = self.frame.len(),
+                "dropping an oversized consensus message"
+            );
+        }
         let can_queue = |queued_size| can_queue_peer_message(message, queued_size);
         for peer in peers {
             if let Some(id) = self.links.get_connection(peer)

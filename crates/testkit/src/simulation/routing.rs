@@ -6,7 +6,7 @@ use std::time::Duration;
 use heronfield_ordering::{OrderingAction, OrderingInput, Persisted};
 use heronfield_pipeline::{StateCommand, StateEvent};
 use heronfield_protocol::bank_message::AddressedMessage;
-use heronfield_protocol::peer_message::Complaint;
+use heronfield_protocol::peer_message::{Complaint, MAX_PEER_MESSAGE_BYTES};
 use heronfield_protocol::{
     BankId, BankMessage, PeerMessage, RefusalReason, ReplicaIndex, decode_value, encode_value,
 };
@@ -22,6 +22,7 @@ use super::bank_loop::BankLoopInput;
 use super::network::{Channel, Frame, Packet, Route};
 use super::process::{Process, Stage, StageOutput};
 use super::{Crash, NodeId, Simulation};
+use crate::check::ViolationKind;
 
 impl Simulation {
     pub(super) fn route_output(&mut self, machine: NodeId, output: StageOutput) {
@@ -293,6 +294,11 @@ impl Simulation {
             return self.coverage.count_path("bodies_dropped");
         }
         tracing::trace!(receiver, ?message);
+        let frame_size = borsh::object_length(&message).expect("counting bytes cannot fail");
+        if frame_size > MAX_PEER_MESSAGE_BYTES && !self.machines[machine].is_byzantine {
+            let message = format!("sends frame_size={frame_size}, which its peer refuses");
+            (self.invariants).add_violation(ViolationKind::OversizedMessage, machine, message);
+        }
         // The only message that its encoding changes.
         let frame = Frame::Peer(match message {
             PeerMessage::InlineRequests(_) => {

@@ -29,6 +29,8 @@ struct Announcement {
     acknowledging_peers: ReplicaSet,
     /// Since when the leader must order it, on the monitor's clock.
     due_since: Option<Duration>,
+    /// When it was last repeated for being overdue, on the same clock.
+    repeated_at: Option<Duration>,
 }
 
 impl Announcement {
@@ -86,6 +88,7 @@ impl Lane {
             served_peers: ReplicaSet::default(),
             acknowledging_peers: ReplicaSet::default(),
             due_since: None,
+            repeated_at: None,
         };
         self.next_number += 1;
         let message = announcement.build_message();
@@ -102,7 +105,31 @@ impl Lane {
         self.unsettled.iter_mut().map(repeat).collect()
     }
 
-    /// Counts an acknowledgement without `missing_indexes`, or returns those requests, once per connection.
+    /// Returns the announcements that have been due for `timeout` since they were last sent, and that have a
+    /// request which satisfies `is_waiting`. A full queue or budget may have kept them from `leader`.
+    pub(crate) fn repeat_overdue(
+        &mut self,
+        leader: ReplicaIndex,
+        is_waiting: impl Fn(&Request) -> bool,
+        timeout: Duration,
+        now: Duration,
+    ) -> Vec<PeerMessage> {
+        let repeat = |announcement: &mut Announcement| {
+            if now < announcement.repeated_at.or(announcement.due_since)? + timeout {
+                return None;
+            }
+            announcement.repeated_at = Some(now);
+            announcement
+                .requests
+                .iter()
+                .find(|request| is_waiting(request))?;
+            announcement.served_peers.remove_replica(leader);
+            Some(announcement.build_message())
+        };
+        self.unsettled.iter_mut().filter_map(repeat).collect()
+    }
+
+    /// Counts an acknowledgement without `missing_indexes`, or returns those requests, once per repetition.
     pub(crate) fn record_acknowledgement(
         &mut self,
         peer: ReplicaIndex,

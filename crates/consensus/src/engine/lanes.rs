@@ -10,6 +10,9 @@ use crate::validation::is_valid_at;
 
 /// A request this close to its expiry may be dropped by an honest leader.
 const EXPIRY_MARGIN: Duration = Duration::from_secs(1);
+/// A due announcement that no block names is repeated after this time plus two vote delays, which is
+/// before it is late.
+const REPEAT_MARGIN: Duration = Duration::from_millis(100);
 
 impl Consensus {
     pub(super) fn announce_overdue_requests(&mut self, now: Now) {
@@ -26,6 +29,7 @@ impl Consensus {
         {
             return;
         }
+        self.repeat_overdue_announcements(now);
         let (calendar_time, lifetime) = (self.tail.get_calendar_time(), self.max_request_lifetime);
         let rate = self
             .monitor
@@ -57,6 +61,24 @@ impl Consensus {
                 now.monotonic,
             );
             self.outbox.broadcast_message(message);
+        }
+    }
+
+    fn repeat_overdue_announcements(&mut self, now: Now) {
+        let (view, leader) = (self.get_view(), self.get_leader());
+        let is_waiting = |request: &Request| {
+            let digest = request.get_digest();
+            self.pool.has_request(&digest) && !self.pool.is_proposed_in(&digest, view)
+        };
+        let timeout = REPEAT_MARGIN + 2 * self.vote_delay;
+        for message in
+            (self.lane).repeat_overdue(leader, is_waiting, timeout, self.monitor.get_time())
+        {
+            if let PeerMessage::Announcement { digests, .. } = &message
+                && self.peers[self.index].charge_lane_items(2 * digests.len(), now.monotonic)
+            {
+                self.outbox.send_message(leader, message);
+            }
         }
     }
 

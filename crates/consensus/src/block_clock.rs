@@ -1,7 +1,9 @@
 //! The two times of a block, and the local clocks that they are chosen by and checked against.
 //!
-//! *Calendar time* follows the wall clocks, in both directions, and decides only which requests are
-//! valid. *Block time* never decreases and expires holds, keys and ids, so it follows the *settled
+//! *Calendar time* follows the wall clocks and decides only which requests are valid. It decreases only
+//! after a long backward step of a quorum's clocks, so that an expiry is final.
+//!
+//! *Block time* never decreases and expires holds, keys and ids, so it follows the *settled
 //! clock*: the wall clock without any step that is not yet confirmed. While block time is ahead of the
 //! settled clock, it runs at half speed.
 
@@ -13,12 +15,17 @@ use std::time::Duration;
 
 use heronfield_protocol::peer_message::ClockReport;
 use heronfield_protocol::time::convert_to_microseconds;
-use heronfield_protocol::{Block, Now, ReplicaIndex, Timestamp};
+use heronfield_protocol::{Block, BlockContext, Now, ReplicaIndex, Timestamp};
 
-use crate::validation::{InvalidBlock, get_min_timestamp};
+use crate::validation::{
+    InvalidBlock, check_calendar_order, find_min_calendar_time, get_min_timestamp,
+};
 
 /// How far a block's times may be from a voter's clocks. A smaller clock step needs no confirmation.
 pub const MAX_CLOCK_SKEW: Duration = Duration::from_secs(10);
+/// A leader keeps its parent's calendar time while that is at most this far ahead of the clocks. Voters
+/// allow [`MAX_CLOCK_SKEW`] more, and allow a decrease from as much less.
+const MAX_CALENDAR_LEAD: Duration = MAX_CLOCK_SKEW.saturating_mul(3);
 /// A clock step that nobody has corrected after this long is confirmed.
 const STEP_CONFIRMATION_DELAY: Duration = Duration::from_secs(15 * 60);
 
@@ -123,14 +130,21 @@ impl BlockClock {
         }
     }
 
-    /// Returns the calendar time of a block proposed now: the wall clock, or the replicas' median if
-    /// they would refuse that.
-    pub(crate) fn get_calendar_time(&self, now: Now) -> Timestamp {
+    /// Returns the wall clock, or the replicas' median if that is later or they would refuse the wall clock.
+    fn get_calendar_time(&self, now: Now) -> Timestamp {
         let median = self.median_wall.read_time(now.monotonic);
-        match is_within_skew(now.wall, median) {
-            true => now.wall,
-            false => median,
+        match self.is_skewed(now) {
+            true => median,
+            false => median.max(now.wall),
         }
+    }
+
+    /// Returns the calendar time of a child of `parent` that is proposed now.
+    pub(crate) fn choose_calendar_time(&self, parent: &BlockContext, now: Now) -> Timestamp {
+        let time = self.get_calendar_time(now);
+        find_min_calendar_time(parent)
+            .filter(|min_time| min_time.duration_since(time) <= MAX_CALENDAR_LEAD)
+            .map_or(time, |min_time| min_time.max(time))
     }
 
     /// Returns the block time of a block proposed `elapsed` after its parent.
@@ -153,18 +167,21 @@ impl BlockClock {
     pub(crate) fn check_uncertified(
         &self,
         block: &Block,
-        parent_timestamp: Timestamp,
+        parent: &BlockContext,
         now: Now,
     ) -> Result<bool, InvalidBlock> {
-        let earliest_time = parent_timestamp.min(now.wall);
+        check_calendar_order(block, parent, now.wall)?;
+        let is_unchanged = find_min_calendar_time(parent) == Some(block.calendar_time)
+            && block.calendar_time.duration_since(now.wall) <= MAX_CALENDAR_LEAD + MAX_CLOCK_SKEW;
+        let earliest_time = parent.timestamp.min(now.wall);
         let nearest_time = block.calendar_time.clamp(earliest_time, now.wall);
-        if !is_within_skew(block.calendar_time, nearest_time) {
+        if !is_unchanged && !is_within_skew(block.calendar_time, nearest_time) {
             return Err(InvalidBlock::ClockSkew(block.calendar_time));
         }
         let max_timestamp = (self.build_report(now).settled)
             .saturating_add(MAX_CLOCK_SKEW)
             .max(self.slew_limit.read_time(get_slewed_monotonic(now)))
-            .max(get_min_timestamp(parent_timestamp));
+            .max(get_min_timestamp(parent.timestamp));
         Ok(block.timestamp <= max_timestamp)
     }
 
@@ -191,7 +208,7 @@ impl BlockClock {
 
     /// Returns whether this replica refuses the blocks of a leader with the median clock.
     pub(crate) fn is_skewed(&self, now: Now) -> bool {
-        self.get_calendar_time(now) != now.wall
+        !is_within_skew(now.wall, self.median_wall.read_time(now.monotonic))
     }
 
     pub(crate) fn list_alarms(

@@ -4,10 +4,11 @@
 use std::collections::VecDeque;
 
 use hashbrown::HashMap;
-use heronfield_protocol::{BlockRef, Digest, Height, Timestamp};
+use heronfield_protocol::{BlockContext, BlockRef, Digest, Height, Timestamp};
 
 use crate::FullBlock;
 use crate::config::WAL_BYTES_PER_BLOCK;
+use crate::validation::build_checkpoint_context;
 
 #[derive(Debug)]
 pub(crate) struct TailBlock {
@@ -22,8 +23,7 @@ pub(crate) struct TailBlock {
 #[derive(Debug)]
 pub(crate) struct CommittedTail {
     tip: BlockRef,
-    tip_timestamp: Timestamp,
-    calendar_time: Timestamp,
+    tip_context: BlockContext,
     blocks: VecDeque<TailBlock>,
     heights: HashMap<Digest, Height>,
     end_offset: u64,
@@ -33,8 +33,7 @@ impl CommittedTail {
     pub(crate) fn new(tip: BlockRef, tip_timestamp: Timestamp) -> Self {
         Self {
             tip,
-            tip_timestamp,
-            calendar_time: tip_timestamp,
+            tip_context: build_checkpoint_context(tip_timestamp),
             blocks: VecDeque::new(),
             heights: HashMap::new(),
             end_offset: 0,
@@ -54,12 +53,16 @@ impl CommittedTail {
     }
 
     pub(crate) fn get_tip_timestamp(&self) -> Timestamp {
-        self.tip_timestamp
+        self.tip_context.timestamp
+    }
+
+    pub(crate) fn get_tip_context(&self) -> BlockContext {
+        self.tip_context
     }
 
     /// Returns the tip's calendar time, or its block time if the tip is only known from a checkpoint.
     pub(crate) fn get_calendar_time(&self) -> Timestamp {
-        self.calendar_time
+        self.tip_context.calendar_time
     }
 
     /// Returns the height of the oldest block, or the height after the tip if there is none.
@@ -91,8 +94,7 @@ impl CommittedTail {
 
     pub(crate) fn push_block(&mut self, full: FullBlock, is_logged: bool) {
         self.tip = full.block.get_ref();
-        self.tip_timestamp = full.block.timestamp;
-        self.calendar_time = full.block.calendar_time;
+        self.tip_context = full.block.get_context();
         self.heights.insert(self.tip.digest, self.tip.height);
         let start_offset = self.end_offset;
         self.end_offset += full.get_memory_bytes() as u64;

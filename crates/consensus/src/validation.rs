@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use heronfield_protocol::block::{MAX_BLOCK_BYTES, MAX_BLOCK_OPERATIONS};
 use heronfield_protocol::committee::EPOCH;
-use heronfield_protocol::{Block, BlockRef, Request, RulesVersion, Timestamp};
+use heronfield_protocol::{Block, BlockContext, BlockRef, Request, RulesVersion, Timestamp};
 
 use crate::config::{IDLE_BLOCK_INTERVAL, TICK_INTERVAL};
 use crate::{FullBlock, MAX_CLOCK_SKEW};
@@ -19,6 +19,8 @@ pub enum InvalidBlock {
     Rules(RulesVersion),
     #[error("timestamp {0} is not after the parent's")]
     TimestampOrder(Timestamp),
+    #[error("calendar_time {0} is before the parent's")]
+    CalendarOrder(Timestamp),
     #[error("timestamp {0} is more than {MAX_CLOCK_SKEW:?} from the local clock")]
     ClockSkew(Timestamp),
     #[error("the block has {operation_count} operations in {byte_count} bytes")]
@@ -59,12 +61,47 @@ pub fn validate_block(
     }
 }
 
+/// Returns the lowest calendar time of a child of `parent`, unless the clocks have stepped back. Rules
+/// before version 3 had none.
+pub fn find_min_calendar_time(parent: &BlockContext) -> Option<Timestamp> {
+    (parent.rules >= RulesVersion::V3).then_some(parent.calendar_time)
+}
+
+/// Checks that `block` revives no request that had expired at `parent`. Only a `clock` that has stepped back
+/// since the vote for `parent` can be so far behind it that calendar time may decrease.
+pub fn check_calendar_order(
+    block: &Block,
+    parent: &BlockContext,
+    clock: Timestamp,
+) -> Result<(), InvalidBlock> {
+    let is_valid = find_min_calendar_time(parent).is_none_or(|min_time| {
+        block.calendar_time >= min_time || min_time.duration_since(clock) > 2 * MAX_CLOCK_SKEW
+    });
+    (is_valid.then_some(())).ok_or(InvalidBlock::CalendarOrder(block.calendar_time))
+}
+
 /// Returns whether `block` may have fast votes. A later view may have to keep such a block whatever the
 /// clocks show then, so a whole chain of them must stay within seconds of its certified ancestor.
-pub(crate) fn has_steady_times(block: &Block, parent_timestamp: Timestamp) -> bool {
+pub(crate) fn has_steady_times(block: &Block, parent: &BlockContext) -> bool {
+    let is_short_step = |from: Timestamp, to| {
+        (from..=from.saturating_add(IDLE_BLOCK_INTERVAL + TICK_INTERVAL)).contains(&to)
+    };
     let offset = Duration::from_micros(block.calendar_time.0.abs_diff(block.timestamp.0));
-    offset <= MAX_CLOCK_SKEW
-        && block.timestamp.duration_since(parent_timestamp) <= IDLE_BLOCK_INTERVAL + TICK_INTERVAL
+    block.rules >= parent.rules
+        && offset <= MAX_CLOCK_SKEW
+        && is_short_step(parent.timestamp, block.timestamp)
+        && find_min_calendar_time(parent)
+            .is_none_or(|time| is_short_step(time, block.calendar_time))
+}
+
+/// Returns what stands in for the context of a block of which only the checkpoint is known. The oldest
+/// rules constrain its child least. The signers of the checkpoint keep the block, and check the child.
+pub fn build_checkpoint_context(timestamp: Timestamp) -> BlockContext {
+    BlockContext {
+        rules: RulesVersion::V1,
+        timestamp,
+        calendar_time: timestamp,
+    }
 }
 
 /// Returns the lowest timestamp of a block whose parent has `parent_timestamp`.

@@ -166,7 +166,8 @@ impl WalStage {
             return Ok(Persisted::default());
         };
         if let Some(height) = command.truncation_height {
-            self.wal.truncate_through(height.0);
+            // The checkpoint's own block stays, because its calendar time bounds that of its child.
+            self.wal.truncate_through(height.0.saturating_sub(1));
         }
         let messages = command
             .record

@@ -103,7 +103,8 @@ pub struct BlockHeader {
     pub parent_digest: Digest,
     /// Block time, strictly later than the parent's.
     pub timestamp: Timestamp,
-    /// The leader's wall clock, which requests are checked against. It may be earlier than the parent's.
+    /// The time that requests are checked against. It is earlier than the parent's only after a long
+    /// backward step of the clocks, or under rules before version 3.
     pub calendar_time: Timestamp,
     /// The requests, in execution order.
     pub request_digests: Vec<Digest>,

@@ -50,7 +50,7 @@ pub struct RequestHeader {
     pub route: Route,
     /// Distinguishes requests of one session that have equal payloads.
     pub nonce: u64,
-    /// No block with a later timestamp may contain the request.
+    /// No block with a later calendar time may contain the request, nor may any of its descendants.
     pub expires_at: Timestamp,
     /// The number of operations in the payload.
     pub operation_count: u16,

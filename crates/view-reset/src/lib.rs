@@ -97,7 +97,7 @@ impl StoppedReplica {
         let record = self.signer.get_record();
         let stored_height = stored.as_ref().map(|stored| stored.statement.block.height);
         let mut blocks = self.entry.blocks;
-        blocks.retain(|full| Some(full.block.height) > stored_height);
+        blocks.retain(|full| Some(full.block.height) >= stored_height);
         Ok(Report {
             index: self.index,
             nonce,

@@ -11,8 +11,8 @@ use heronfield_consensus::{FullBlock, LogEntry, MAX_CLOCK_SKEW};
 use heronfield_protocol::committee::EPOCH;
 use heronfield_protocol::peer_message::LatestCertificates;
 use heronfield_protocol::{
-    Block, BlockHeader, BlockRef, Checkpoint, Committee, Genesis, Height, ReplicaIndex,
-    RulesVersion, Statement, Timestamp, View,
+    Block, BlockContext, BlockHeader, BlockRef, Checkpoint, Committee, Genesis, Height,
+    ReplicaIndex, RulesVersion, Statement, Timestamp, View,
 };
 
 use crate::Report;
@@ -84,7 +84,11 @@ impl Plan {
         let tree =
             ReportedTree::build_tree(genesis, committee.get_cluster_id(), checkpoint, reports);
         let (locked, is_highest_lock) = choose_locked_block(locks, checkpoint.block, &tree);
-        check_report_times(reports, tree.get_calendar_time(&locked), clock)?;
+        check_report_times(
+            reports,
+            tree.get_context(&locked.digest).calendar_time,
+            clock,
+        )?;
         let fast_votes = FastVotes::collect_chains(committee, reports, locked);
         let attested = fast_votes.follow_branch(locked, |block, support_count| {
             // The leader's signature adds one.
@@ -98,8 +102,8 @@ impl Plan {
         .max_by_key(|block| (block.get_slot(), block.digest))
         .unwrap_or(voted);
 
-        let last_timestamp = tree.get_timestamp(&last_block);
-        let reset = build_reset_block(reset_view, last_block, last_timestamp);
+        let last_context = tree.get_context(&last_block.digest);
+        let reset = build_reset_block(reset_view, last_block, &last_context);
         let mut blocks = tree.list_chain(&last_block);
         let is_kept = |block: &BlockRef| {
             *block == checkpoint.block || blocks.iter().any(|full| full.block.get_ref() == *block)
@@ -121,7 +125,7 @@ impl Plan {
         Ok(Self {
             checkpoint,
             last_block,
-            last_timestamp,
+            last_timestamp: last_context.timestamp,
             reset_block,
             intact_record_count,
             dropped_height,
@@ -241,7 +245,7 @@ fn select_certificates(
     }
 }
 
-fn build_reset_block(view: View, parent: BlockRef, parent_timestamp: Timestamp) -> FullBlock {
+fn build_reset_block(view: View, parent: BlockRef, parent_context: &BlockContext) -> FullBlock {
     FullBlock {
         block: Block::new(BlockHeader {
             rules: RulesVersion::CURRENT,
@@ -249,8 +253,8 @@ fn build_reset_block(view: View, parent: BlockRef, parent_timestamp: Timestamp) 
             view,
             height: parent.height.get_next(),
             parent_digest: parent.digest,
-            timestamp: get_min_timestamp(parent_timestamp),
-            calendar_time: get_min_timestamp(parent_timestamp),
+            timestamp: get_min_timestamp(parent_context.timestamp),
+            calendar_time: parent_context.calendar_time,
             request_digests: Vec::new(),
         }),
         requests: [].into(),

@@ -18,7 +18,7 @@ const DOMAIN: &str = "heronfield/reset-report";
 /// The version of the report file. A report serves one reset, so no earlier version is read.
 const FORMAT_VERSION: u32 = 2;
 
-/// One replica's certificates, and its blocks above its stored state.
+/// One replica's certificates, and its blocks from that of its stored state on.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Report {
     /// The replica.

@@ -2,10 +2,13 @@
 
 use std::collections::{HashMap, HashSet};
 
-use heronfield_consensus::validation::validate_block;
+use heronfield_consensus::validation::{
+    build_checkpoint_context, check_calendar_order, validate_block,
+};
 use heronfield_consensus::{FullBlock, MAX_CLOCK_SKEW};
 use heronfield_protocol::{
-    Block, BlockRef, Checkpoint, ClusterId, Digest, Genesis, Timestamp, VerifiedRequest, View,
+    Block, BlockContext, BlockRef, Checkpoint, ClusterId, Digest, Genesis, Timestamp,
+    VerifiedRequest, View,
 };
 
 use crate::Report;
@@ -14,6 +17,7 @@ use crate::Report;
 pub(crate) struct ReportedTree<'a> {
     cluster_id: ClusterId,
     checkpoint: Checkpoint,
+    checkpoint_context: BlockContext,
     blocks: HashMap<Digest, &'a FullBlock>,
 }
 
@@ -24,9 +28,15 @@ impl<'a> ReportedTree<'a> {
         checkpoint: Checkpoint,
         reports: &'a [Report],
     ) -> Self {
+        let mut blocks = reports.iter().flat_map(|report| &report.blocks);
+        let checkpoint_context = (blocks.find(|full| full.block.get_ref() == checkpoint.block))
+            .map_or(build_checkpoint_context(checkpoint.timestamp), |full| {
+                full.block.get_context()
+            });
         let mut tree = Self {
             cluster_id,
             checkpoint,
+            checkpoint_context,
             blocks: HashMap::new(),
         };
         let lifetime = genesis.parameters.get_max_request_lifetime();
@@ -65,16 +75,10 @@ impl<'a> ReportedTree<'a> {
         Some((parent.get_ref(), parent.timestamp))
     }
 
-    /// Returns the timestamp of `block`, which is in the tree or is the checkpoint's.
-    pub fn get_timestamp(&self, block: &BlockRef) -> Timestamp {
-        let full = self.blocks.get(&block.digest);
-        full.map_or(self.checkpoint.timestamp, |full| full.block.timestamp)
-    }
-
-    /// Like [`Self::get_timestamp`] for the calendar time, for which a checkpoint's block time stands in.
-    pub fn get_calendar_time(&self, block: &BlockRef) -> Timestamp {
-        let full = self.blocks.get(&block.digest);
-        full.map_or(self.checkpoint.timestamp, |full| full.block.calendar_time)
+    /// Returns the context of the block with `digest`, which is in the tree or is the checkpoint's.
+    pub fn get_context(&self, digest: &Digest) -> BlockContext {
+        let full = self.blocks.get(digest);
+        full.map_or(self.checkpoint_context, |full| full.block.get_context())
     }
 
     /// Returns `root` and its descendants through blocks that a
@@ -86,11 +90,19 @@ impl<'a> ReportedTree<'a> {
         clock: Timestamp,
     ) -> Vec<BlockRef> {
         // Block time that was ahead at `root` has since advanced no faster than the clock.
-        let elapsed = clock.duration_since(self.get_calendar_time(&root));
-        let max_timestamp = clock.max(self.get_timestamp(&root).saturating_add(elapsed));
+        let root_context = self.get_context(&root.digest);
+        let elapsed = clock.duration_since(root_context.calendar_time);
+        let max_timestamp = clock.max(root_context.timestamp.saturating_add(elapsed));
+        let max_calendar_time = clock.max(root_context.calendar_time);
         let is_valid = |full @ FullBlock { block, .. }: &FullBlock| {
+            let parent = self.get_context(&block.parent_digest);
             block.view <= last_view
+                && block.rules >= parent.rules
                 && block.timestamp.duration_since(max_timestamp) <= MAX_CLOCK_SKEW
+                && block.calendar_time.duration_since(max_calendar_time) <= MAX_CLOCK_SKEW
+                && (parent.timestamp.min(clock)).duration_since(block.calendar_time)
+                    <= MAX_CLOCK_SKEW
+                && check_calendar_order(block, &parent, clock).is_ok()
                 && self.has_valid_signatures(full)
         };
         let mut descendants = HashMap::from([(root.digest, root)]);

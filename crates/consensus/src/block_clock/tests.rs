@@ -78,7 +78,11 @@ impl TestReplica {
             calendar_time: now.wall,
             request_digests: Vec::new(),
         });
-        (self.clock).check_uncertified(&block, self.committed_timestamp, now) == Ok(true)
+        let parent = BlockContext {
+            timestamp: self.committed_timestamp,
+            ..block.get_context()
+        };
+        (self.clock).check_uncertified(&block, &parent, now) == Ok(true)
             && self.clock.check_fresh(&block, now).is_ok()
     }
 

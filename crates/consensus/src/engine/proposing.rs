@@ -38,7 +38,9 @@ impl Consensus {
             .view
             .flow_control
             .get_time_since_proposal(now.monotonic);
-        let timestamp = self.clock.choose_timestamp(parent.timestamp, elapsed, now);
+        let timestamp = self
+            .clock
+            .choose_timestamp(parent.context.timestamp, elapsed, now);
         let block = Block::new(BlockHeader {
             rules: RulesVersion::CURRENT,
             epoch: EPOCH,
@@ -46,7 +48,7 @@ impl Consensus {
             height: parent.block.height.get_next(),
             parent_digest: parent.block.digest,
             timestamp,
-            calendar_time: self.clock.get_calendar_time(now),
+            calendar_time: self.clock.choose_calendar_time(&parent.context, now),
             request_digests: batch
                 .requests
                 .iter()
@@ -103,8 +105,10 @@ impl Consensus {
             self.next_proposal_at = Some(due_at.min(idle_block_at));
             return None;
         }
-        let (calendar_time, lifetime) =
-            (self.clock.get_calendar_time(now), self.max_request_lifetime);
+        let (calendar_time, lifetime) = (
+            self.clock.choose_calendar_time(&parent.context, now),
+            self.max_request_lifetime,
+        );
         let inventories = (self.peers).collect_inventories(committee, now.monotonic);
         let report_timeout = flow_control.get_uplink_delay();
         let rules = BatchRules {

@@ -43,7 +43,7 @@ impl Consensus {
         if !self.has_valid_authenticator_count(&request) {
             return Err((request.into_request(), RefusalReason::Unauthorized));
         }
-        let calendar_time = self.clock.get_calendar_time(now);
+        let calendar_time = (self.clock).choose_calendar_time(&self.tail.get_tip_context(), now);
         if !is_valid_at(&request, calendar_time, self.max_request_lifetime) {
             return Err((request.into_request(), RefusalReason::InvalidExpiry));
         }

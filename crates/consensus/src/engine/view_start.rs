@@ -106,7 +106,7 @@ impl Consensus {
         {
             key = get_parent_key(&node.block);
             let parent = self.find_accepted_position(&key);
-            if parent.is_some_and(|parent| !has_steady_times(&node.block, parent.timestamp)) {
+            if parent.is_some_and(|parent| !has_steady_times(&node.block, &parent.context)) {
                 return Acceptance::Invalid(InvalidBlock::ClockSkew(node.block.timestamp));
             }
         }

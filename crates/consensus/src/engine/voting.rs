@@ -3,7 +3,8 @@
 
 use heronfield_protocol::peer_message::Proposal;
 use heronfield_protocol::{
-    Block, BlockRef, Evidence, Height, Now, Prepare, ReplicaIndex, RulesVersion, Signed, Timestamp,
+    Block, BlockContext, BlockRef, Evidence, Height, Now, Prepare, ReplicaIndex, RulesVersion,
+    Signed,
 };
 use heronfield_safety::{Anchor, Verified};
 
@@ -17,7 +18,7 @@ use crate::validation::{InvalidBlock, has_steady_times, validate_block};
 #[derive(Clone, Copy, Debug)]
 pub(super) struct ChainPosition {
     pub(super) block: BlockRef,
-    pub(super) timestamp: Timestamp,
+    pub(super) context: BlockContext,
     /// The memory of all blocks up to this one, on the scale of the committed tail.
     pub(super) offset: u64,
 }
@@ -267,11 +268,11 @@ impl Consensus {
         validate_block(
             full,
             &parent.block,
-            parent.timestamp,
+            parent.context.timestamp,
             self.max_request_lifetime,
         )?;
         if is_reported && !is_certified {
-            if !has_steady_times(&full.block, parent.timestamp) {
+            if !has_steady_times(&full.block, &parent.context) {
                 return Err(InvalidBlock::ClockSkew(full.block.timestamp));
             }
         } else if !is_certified {
@@ -280,7 +281,7 @@ impl Consensus {
             if full.block.rules != RulesVersion::CURRENT {
                 return Err(InvalidBlock::Rules(full.block.rules));
             }
-            if !(self.clock).check_uncertified(&full.block, parent.timestamp, now)? {
+            if !(self.clock).check_uncertified(&full.block, &parent.context, now)? {
                 return Ok(None);
             }
             let limit = match (
@@ -323,7 +324,7 @@ impl Consensus {
         let node = self.tree.get_node(key)?;
         Some(ChainPosition {
             block: node.block.get_ref(),
-            timestamp: node.block.timestamp,
+            context: node.block.get_context(),
             offset: node.accepted_offset?,
         })
     }
@@ -331,7 +332,7 @@ impl Consensus {
     pub(super) fn get_tip_position(&self) -> ChainPosition {
         ChainPosition {
             block: self.tail.get_tip(),
-            timestamp: self.tail.get_tip_timestamp(),
+            context: self.tail.get_tip_context(),
             offset: self.tail.get_end_offset(),
         }
     }

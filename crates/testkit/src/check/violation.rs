@@ -49,6 +49,8 @@ pub enum ViolationKind {
     LeaderReplaced,
     /// A short clock step advanced block time, which expires holds, keys and ids.
     BlockTimeAhead,
+    /// A request executed after a block whose calendar time is later than its expiry.
+    ExpiredRequest,
     /// The load generator's own verification failed.
     LoadNotVerified,
 }
@@ -68,6 +70,7 @@ impl ViolationKind {
             Self::UnexpectedExit | Self::NotRecovered | Self::LeaderReplaced => "recovery",
             Self::BlockTimeAhead
             | Self::DuplicateExecution
+            | Self::ExpiredRequest
             | Self::UnexplainedWrites
             | Self::LoadNotVerified => "P8",
         }

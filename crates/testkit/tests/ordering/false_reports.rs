@@ -28,11 +28,17 @@ enum ReportedChain {
     ExcessiveTimestampStep,
     FutureTimestamp,
     PastCalendarTime,
+    DecreasingCalendarTime,
+    ExcessiveCalendarStep,
+    OlderRules,
     MissingBodies,
     Unserved,
 }
 
-const INVALID_HEADERS: [ReportedChain; 5] = [
+const INVALID_HEADERS: [ReportedChain; 8] = [
+    ReportedChain::DecreasingCalendarTime,
+    ReportedChain::ExcessiveCalendarStep,
+    ReportedChain::OlderRules,
     ReportedChain::ExcessiveTimestampStep,
     ReportedChain::WrongEpoch,
     ReportedChain::RepeatedTimestamp,
@@ -97,6 +103,11 @@ fn build_chain(
         ReportedChain::PastCalendarTime => {
             header.calendar_time = parent.calendar_time.saturating_sub(30 * SECOND)
         }
+        ReportedChain::DecreasingCalendarTime => header.calendar_time.0 -= 1,
+        ReportedChain::ExcessiveCalendarStep => {
+            header.calendar_time = header.calendar_time.saturating_add(2 * MAX_TIMESTAMP_STEP)
+        }
+        ReportedChain::OlderRules => header.rules = RulesVersion::V2,
         _ => {}
     }
     let mut request = cluster

@@ -85,6 +85,9 @@ impl Invariants {
         let block = committed.block.get_ref();
         if !self.executed_blocks.contains_key(&block.height) {
             self.check_outcomes(machine, committed, coverage);
+            if let Err(message) = self.expiry_checker.check_block(committed) {
+                self.add_violation(ViolationKind::ExpiredRequest, machine, message);
+            }
             if let Some(chain) = &mut self.executed_chain {
                 chain.push(committed.clone());
             }

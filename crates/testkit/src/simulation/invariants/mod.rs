@@ -4,6 +4,7 @@
 //! block is committed, and a checkpoint stable, only if enough votes were really released.
 
 mod agreement;
+mod expiry;
 mod outcomes;
 mod signatures;
 
@@ -20,6 +21,7 @@ use heronfield_protocol::{
 };
 use heronfield_safety::VotingRecord;
 
+use self::expiry::ExpiryChecker;
 use self::outcomes::OutcomeChecker;
 use super::cluster_keys::{ClusterKeys, build_opening_tables};
 use super::machine::Machine;
@@ -148,6 +150,7 @@ pub struct Invariants {
     executed_chain: Option<Vec<CommittedBlock>>,
     executed_requests: HashMap<Digest, RequestFacts>,
     outcome_checker: OutcomeChecker,
+    pub expiry_checker: ExpiryChecker,
     computed_checkpoints: BTreeMap<u64, Checkpoint>,
     stable_checkpoints: BTreeMap<u64, Checkpoint>,
 }
@@ -186,6 +189,7 @@ impl Invariants {
             executed_chain: settings.has_exhaustive_checks.then(Vec::new),
             executed_requests: HashMap::new(),
             outcome_checker: create_outcome_checker(keys, settings),
+            expiry_checker: ExpiryChecker::default(),
             computed_checkpoints: BTreeMap::new(),
             stable_checkpoints: BTreeMap::new(),
         }

@@ -14,7 +14,9 @@ const MAX_BLOCK_TIME_LEAD: Duration = Duration::from_secs(24);
 impl Simulation {
     /// Sets how far the wall clock of `machine` is from the true time.
     pub fn set_clock_offset(&mut self, machine: NodeId, offset_us: i64) {
-        self.machines[machine].clock_offset_us = offset_us;
+        let previous_offset_us =
+            std::mem::replace(&mut self.machines[machine].clock_offset_us, offset_us);
+        (self.invariants.expiry_checker).record_step(machine, previous_offset_us, offset_us);
     }
 
     /// Returns the block time of the newest stable checkpoint minus the true time.

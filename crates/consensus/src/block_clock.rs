@@ -208,7 +208,12 @@ impl BlockClock {
 
     /// Returns whether this replica refuses the blocks of a leader with the median clock.
     pub(crate) fn is_skewed(&self, now: Now) -> bool {
-        !is_within_skew(now.wall, self.median_wall.read_time(now.monotonic))
+        self.is_far_from_median(now.wall, now)
+    }
+
+    /// Like [`Self::is_skewed`] for a replica whose wall clock shows `wall`.
+    pub(crate) fn is_far_from_median(&self, wall: Timestamp, now: Now) -> bool {
+        !is_within_skew(wall, self.median_wall.read_time(now.monotonic))
     }
 
     pub(crate) fn list_alarms(

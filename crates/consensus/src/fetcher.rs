@@ -6,8 +6,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use heronfield_protocol::{Digest, Height, ReplicaIndex};
+use heronfield_protocol::block::MAX_BLOCK_BYTES;
+use heronfield_protocol::request::MAX_REQUEST_BYTES;
+use heronfield_protocol::{Block, Digest, Height, ReplicaIndex};
 
+use crate::FullBlock;
 use crate::block_tree::BlockKey;
 use crate::peers::Peers;
 
@@ -51,8 +54,9 @@ impl Fetch {
         self.job_count == 0 && now >= self.due_at
     }
 
+    /// Applies only to a fetch from the proposer, which may have sent the bodies ahead.
     pub(crate) fn postpone_first_attempt(&mut self, now: Duration) {
-        if self.attempt_count == 0 && self.is_due(now) {
+        if self.first_server.is_some() && self.is_due(now) {
             self.due_at = self.latest_start_at.min(now + RETRY_DELAY);
         }
     }
@@ -120,9 +124,24 @@ pub(crate) struct HeaderFetch {
 pub(crate) struct Fetcher {
     pub(crate) headers: BTreeMap<HeaderPurpose, HeaderFetch>,
     pub(crate) bodies: BTreeMap<BlockKey, Fetch>,
+    /// The smoothed size of a committed request.
+    mean_request_bytes: Option<usize>,
 }
 
 impl Fetcher {
+    pub(crate) fn record_block(&mut self, full: &FullBlock) {
+        if let Some(sample) = full.count_request_bytes().checked_div(full.requests.len()) {
+            self.mean_request_bytes =
+                Some((7 * self.mean_request_bytes.unwrap_or(sample) + sample) / 8);
+        }
+    }
+
+    /// Returns the expected size of the requests of `block`, of which its header shows only the number.
+    pub(crate) fn estimate_bytes(&self, block: &Block) -> usize {
+        let request_bytes = self.mean_request_bytes.unwrap_or(MAX_REQUEST_BYTES);
+        (block.request_digests.len() * request_bytes).min(MAX_BLOCK_BYTES)
+    }
+
     /// Schedules a header fetch, unless one for `purpose` is in progress.
     pub(crate) fn request_headers(
         &mut self,

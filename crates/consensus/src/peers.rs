@@ -15,6 +15,8 @@ const MUTE_DURATION: Duration = Duration::from_secs(1);
 /// A peer that leaves a fetch unanswered is asked last for this long.
 const AVOID_DURATION: Duration = Duration::from_secs(2);
 const MAX_ROUND_TRIP_SAMPLE: Duration = Duration::from_secs(1);
+/// A commit takes two vote delays, so with a longer one it cannot resume within five seconds.
+const MAX_DELAY: Duration = Duration::from_millis(2_500);
 /// Serving a peer is limited to 125 MB/s, in bursts of 8 MB.
 const SERVING_COST_PER_BYTE: Duration = Duration::from_nanos(8);
 const SERVING_BURST: Duration = Duration::from_millis(64);
@@ -28,12 +30,23 @@ const LANE_ITEM_COST: Duration = Duration::from_micros(10);
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct PeerReport {
     pub(crate) is_ready: bool,
+    pub(crate) is_joining: bool,
+    pub(crate) is_clock_skewed: bool,
     pub(crate) is_impaired: bool,
     pub(crate) is_fetching: bool,
     pub(crate) tail_start: Height,
     pub(crate) view: View,
     pub(crate) complaint: Option<Complaint>,
     pub(crate) sync_time: Duration,
+    pub(crate) last_sync_time: Duration,
+}
+
+impl PeerReport {
+    /// Returns whether a quorum can count on the peer. A faulty leader can cause its other impairments,
+    /// so they must not change the timers.
+    pub(crate) fn can_vote(&self) -> bool {
+        self.is_ready && !self.is_clock_skewed
+    }
 }
 
 #[derive(Debug)]
@@ -168,7 +181,7 @@ impl Peers {
             Vec::from_iter(self.list_live(now).filter_map(|(_, peer)| get_delay(peer)));
         delays.sort_unstable();
         delays.truncate(rank);
-        delays.pop().unwrap_or_default().min(MAX_ROUND_TRIP_SAMPLE)
+        delays.pop().unwrap_or_default().min(MAX_DELAY)
     }
 
     pub(crate) fn collect_inventories(

@@ -318,6 +318,7 @@ impl OrderingStage {
             self.transfer_count = 0;
         }
         let participation = match (self.is_ready, self.stop_deadline) {
+            (false, _) if self.has_matched_state() => Participation::Joining,
             (false, _) => Participation::Following,
             (true, None) => Participation::Voting,
             (true, Some(_)) => Participation::Stopping,
@@ -325,17 +326,22 @@ impl OrderingStage {
         self.consensus.set_participation(participation, now);
     }
 
-    fn is_caught_up(&self) -> bool {
+    /// Returns whether the state has matched the required checkpoint, and can continue from the tail.
+    fn has_matched_state(&self) -> bool {
         self.feed.as_ref().is_some_and(|feed| {
-            let lag = self
-                .consensus
-                .get_commit_target_height()
-                .count_since(feed.get_executed_height());
             let matched = feed.get_matched();
             matched.is_some_and(|matched| matched.number >= self.required_checkpoint_number)
-                && lag <= self.config.window_block_count
                 && feed.get_next_height() >= self.consensus.get_tail_start_height()
         })
+    }
+
+    fn is_caught_up(&self) -> bool {
+        let target_height = self.consensus.get_commit_target_height();
+        self.has_matched_state()
+            && self.feed.as_ref().is_some_and(|feed| {
+                target_height.count_since(feed.get_executed_height())
+                    <= self.config.window_block_count
+            })
     }
 
     /// Tells the banks when this replica stops being the next to propose, or succeeds a leader whose failure

@@ -140,14 +140,18 @@ pub struct Heartbeat {
     pub view: View,
     /// Whether the sender votes and answers banks.
     pub is_ready: bool,
+    /// Whether it is not ready only because it lags, and so asks the leader for the bodies of new blocks.
+    pub is_joining: bool,
     /// Whether its clock is skewed, or its votes or execution lag. Only the peers' status shows it.
     pub is_impaired: bool,
     /// Whether it lacks uncommitted blocks that it needs to start `view` or to vote in it.
     pub is_fetching: bool,
     /// The sender's current complaint about the leader of `view`.
     pub complaint: Option<Complaint>,
-    /// The duration of the sender's WAL syncs.
+    /// The smoothed duration of the sender's WAL syncs.
     pub sync_time_us: u64,
+    /// The duration of its last one, or the age of the current one if that is more.
+    pub last_sync_time_us: u64,
     /// The sender's clocks.
     pub clocks: ClockReport,
     /// The lowest height of the committed blocks that the sender still serves.

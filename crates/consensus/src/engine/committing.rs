@@ -12,6 +12,10 @@ use crate::block_tree::get_key;
 /// A replica below the stable checkpoint that commits nothing for this long, plus four round trips,
 /// skips to that checkpoint.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(1);
+/// A ready replica is catching up once it has been behind for this long plus two round trips, which is more
+/// than one fetch takes, or if it lacks this many windows.
+const MAX_TIME_BEHIND: Duration = Duration::from_millis(500);
+const MAX_WINDOWS_BEHIND: u64 = 16;
 
 impl Consensus {
     /// Returns the height of the highest block that is known to be committed.
@@ -90,6 +94,13 @@ impl Consensus {
             > self.config.window_block_count
     }
 
+    pub(super) fn is_catching_up(&self, now: Now) -> bool {
+        let missing_count = (self.commit_target.height).count_since(self.tail.get_tip().height);
+        missing_count > MAX_WINDOWS_BEHIND * self.config.window_block_count
+            || (self.behind_since)
+                .is_some_and(|since| now.monotonic > since + MAX_TIME_BEHIND + 2 * self.round_trip)
+    }
+
     pub(super) fn handle_commit(&mut self, vote: Signed<Commit>, now: Now) {
         let block = vote.statement.0;
         if self
@@ -164,6 +175,7 @@ impl Consensus {
             self.stalled_since = None;
         }
         self.skip_unavailable_blocks(now);
+        self.behind_since = (self.is_behind()).then(|| self.behind_since.unwrap_or(now.monotonic));
         self.settle_lane();
     }
 
@@ -184,6 +196,7 @@ impl Consensus {
         let operation_count = full.count_operations();
         self.committed_operation_count += operation_count as u64;
         self.monitor.record_block(&full);
+        self.fetcher.record_block(&full);
         self.tail.push_block(full, is_logged);
         Some(())
     }

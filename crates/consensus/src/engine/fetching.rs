@@ -11,8 +11,10 @@ use crate::fetcher::{Fetch, HeaderPurpose};
 
 /// A voting replica waits this long plus half a round trip for the bank's own copy of a body.
 const BODY_GRACE_PERIOD: Duration = Duration::from_millis(8);
-/// The committed blocks above the tip whose bodies are fetched in parallel.
-const DECIDED_FETCH_COUNT: u64 = 96;
+/// The committed blocks above the tip whose bodies are fetched in parallel: at least the first number,
+/// and up to the second while they are expected to fit in [`DECIDED_FETCH_BYTES`].
+const DECIDED_FETCH_COUNTS: (usize, u64) = (96, 4_096);
+const DECIDED_FETCH_BYTES: usize = 8 << 20;
 /// No fetch for an uncommitted block starts while this many fetches are in progress.
 const UNDECIDED_FETCH_COUNT: usize = 32;
 
@@ -37,7 +39,9 @@ impl Consensus {
         if !is_decided && !is_lowest && self.fetcher.bodies.len() >= UNDECIDED_FETCH_COUNT {
             return;
         }
-        let fetch = if self.is_participating() && !self.is_behind() {
+        let is_sent_ahead =
+            self.accepts_requests_from(proposer) && (!is_decided || !self.is_behind());
+        let fetch = if is_sent_ahead {
             Fetch::new(
                 now.monotonic + BODY_GRACE_PERIOD + self.round_trip / 2,
                 Some(proposer),
@@ -63,9 +67,22 @@ impl Consensus {
             .retain(|key, _| self.tree.is_decided(key));
     }
 
+    /// Returns the committed blocks whose bodies are to be fetched now.
+    fn list_decided_fetches(&self) -> Vec<BlockKey> {
+        let (min_count, max_count) = DECIDED_FETCH_COUNTS;
+        let mut byte_count = 0;
+        let is_within_limit = |(index, key): &(usize, BlockKey)| {
+            let node = self.tree.get_node(key);
+            byte_count += node.map_or(0, |node| self.fetcher.estimate_bytes(&node.block));
+            *index < min_count || byte_count <= DECIDED_FETCH_BYTES
+        };
+        let keys = self.tree.list_decided(max_count).enumerate();
+        Vec::from_iter(keys.take_while(is_within_limit).map(|(_, key)| key))
+    }
+
     pub(super) fn run_fetches(&mut self, now: Now) {
         self.run_header_fetches(now);
-        let decided: Vec<_> = self.tree.list_decided(DECIDED_FETCH_COUNT).collect();
+        let decided = self.list_decided_fetches();
         // Proposals that arrived while the limit on fetches was reached would otherwise be fetched one
         // by one, each when its vote is due.
         let proposals = self

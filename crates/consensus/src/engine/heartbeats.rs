@@ -6,7 +6,7 @@ use heronfield_protocol::peer_message::{HandshakeResponse, Heartbeat, LatestCert
 use heronfield_protocol::time::convert_to_microseconds;
 use heronfield_protocol::{Now, PeerMessage, ReplicaIndex};
 
-use super::Consensus;
+use super::{Consensus, Participation};
 use crate::config::{HEARTBEAT_INTERVAL, RESEND_INTERVAL};
 use crate::peers::PeerReport;
 
@@ -47,16 +47,19 @@ impl Consensus {
                 self.outbox.send_message(sender, message);
             }
         }
+        self.clock.record_report(sender, heartbeat.clocks, now);
         self.peers[sender].report = Some(PeerReport {
             is_ready: heartbeat.is_ready,
+            is_joining: heartbeat.is_joining && !heartbeat.is_ready,
+            is_clock_skewed: self.clock.is_far_from_median(heartbeat.clocks.wall, now),
             is_impaired: heartbeat.is_impaired,
             is_fetching: heartbeat.is_fetching,
             tail_start: heartbeat.tail_start,
             view: heartbeat.view,
             complaint: heartbeat.complaint,
             sync_time: Duration::from_micros(heartbeat.sync_time_us),
+            last_sync_time: Duration::from_micros(heartbeat.last_sync_time_us),
         });
-        self.clock.record_report(sender, heartbeat.clocks, now);
         self.handle_certificates(sender, heartbeat.certificates, now);
         if self.reserve_small_response(sender, now) {
             self.outbox
@@ -158,10 +161,14 @@ impl Consensus {
             sent_at_us: convert_to_microseconds(now.monotonic),
             view: self.get_view(),
             is_ready: self.is_participating(),
+            is_joining: self.participation == Participation::Joining,
             is_impaired: self.find_impairment(now).is_some(),
             is_fetching: self.is_fetching_undecided(),
             complaint: self.view.complaint.map(|(complaint, _)| complaint),
             sync_time_us: convert_to_microseconds(self.get_sync_time(now)),
+            last_sync_time_us: convert_to_microseconds(
+                self.wal_queue.get_last_sync_time(now.monotonic),
+            ),
             clocks: self.clock.build_report(now),
             tail_start: self.tail.get_start_height(),
             certificates: self.get_latest_certificates(),

@@ -19,8 +19,8 @@ impl Consensus {
         is_forced: bool,
         now: Now,
     ) -> Option<(PendingRecord, LogEntry, usize)> {
-        if !is_forced && !self.signer.has_unsaved_changes() && !self.wal_queue.has_unlogged_blocks()
-        {
+        let has_changes = self.signer.has_unsaved_changes() || self.wal_queue.has_unlogged_blocks();
+        if !is_forced && (!has_changes || self.wal_queue.should_defer_append()) {
             return None;
         }
         let replicas = self.committee.list_replicas().filter(|_| is_forced);

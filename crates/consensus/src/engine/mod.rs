@@ -79,6 +79,8 @@ pub struct ConsensusSetup<'a> {
 pub enum Participation {
     /// It follows the committed chain, serves peers and signs only checkpoints.
     Following,
+    /// It also takes the bodies of new blocks from the leader. Without them it would lag by a round trip.
+    Joining,
     /// It also accepts requests, votes and proposes.
     Voting,
     /// Like `Voting`, but as leader it stops proposing and then hands over.
@@ -208,6 +210,8 @@ pub struct Consensus {
     commit_target: BlockRef,
     /// Since when the tip has stood still below the stable checkpoint.
     stalled_since: Option<Duration>,
+    /// Since when the tip has been more than a window below the commit target.
+    behind_since: Option<Duration>,
     /// The height at which certificates contradict the committed chain. It takes over f faults.
     fork_height: Option<Height>,
     committed_operation_count: u64,
@@ -278,6 +282,7 @@ impl Consensus {
             fast_certificate: None,
             commit_target: committee.get_genesis_block(),
             stalled_since: None,
+            behind_since: None,
             fork_height: None,
             committed_operation_count: 0,
             next_heartbeat_at: now.monotonic,
@@ -343,9 +348,13 @@ impl Consensus {
 
     /// Changes how far the replica takes part, and tells the peers.
     pub fn set_participation(&mut self, participation: Participation, now: Now) {
+        let was_participating = self.is_participating();
         let previous = std::mem::replace(&mut self.participation, participation);
-        if (previous == Participation::Following) != (participation == Participation::Following) {
+        // A replica that starts to vote keeps the bodies that the leader has sent ahead.
+        if previous != participation && !self.is_participating() {
             self.pool.clear_requests();
+        }
+        if was_participating != self.is_participating() {
             (self.vote_lag, self.execution_lag) = Default::default();
             self.lane.clear_announcements();
             self.next_heartbeat_at = now.monotonic;
@@ -511,6 +520,7 @@ impl Consensus {
     pub fn find_impairment(&self, now: Now) -> Option<Phase> {
         let conditions = [
             (self.clock.is_skewed(now), Phase::ClockSkewed),
+            (self.is_catching_up(now), Phase::CatchingUp),
             (self.vote_lag.is_lagging(), Phase::NotVoting),
             (self.execution_lag.is_lagging(), Phase::NotExecuting),
         ];
@@ -532,6 +542,15 @@ impl Consensus {
     }
 
     fn is_participating(&self) -> bool {
-        self.participation != Participation::Following
+        matches!(
+            self.participation,
+            Participation::Voting | Participation::Stopping
+        )
+    }
+
+    /// Returns whether this replica takes the requests that `sender` sends.
+    fn accepts_requests_from(&self, sender: ReplicaIndex) -> bool {
+        self.is_participating()
+            || self.participation == Participation::Joining && sender == self.get_leader()
     }
 }

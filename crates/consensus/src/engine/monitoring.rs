@@ -8,7 +8,7 @@ use heronfield_protocol::{FastVote, Now, Statement};
 use super::{Consensus, Participation};
 use crate::config::{TICK_INTERVAL, WAL_BYTES_PER_BLOCK};
 use crate::leader_monitor::{Observation, compute_silence_timeout};
-use crate::peers::{Peer, VIEW_CHANGE_COST};
+use crate::peers::{Peer, PeerReport, VIEW_CHANGE_COST};
 
 /// A round trip is slow if it exceeds the (f+1)-th shortest mean by a quarter, and by this. Leading alone
 /// adds this much to a quarter of the samples on a busy host.
@@ -105,7 +105,7 @@ impl Consensus {
         let rank = 2 * self.committee.get_fault_limit();
         self.round_trip = self.peers.select_delay(rank, now, |peer| peer.round_trip);
         self.vote_delay = self.peers.select_delay(rank, now, |peer| {
-            Some(peer.round_trip? + peer.report.filter(|report| report.is_ready)?.sync_time)
+            Some(peer.round_trip? + peer.report.filter(PeerReport::can_vote)?.sync_time)
         });
     }
 
@@ -126,7 +126,8 @@ impl Consensus {
             self.next_observation_at = self.next_observation_at.min(silent_at);
         }
         let voters = self.peers.list_live(now).filter(|(_, peer)| {
-            now < peer.last_heard_at + timeout && peer.report.is_some_and(|report| report.is_ready)
+            now < peer.last_heard_at + timeout
+                && peer.report.is_some_and(|report| report.can_vote())
         });
         let is_fetching = |peer: &Peer| peer.report.is_some_and(|report| report.is_fetching);
         let voters = Vec::from_iter(
@@ -148,7 +149,7 @@ impl Consensus {
             peer.last_round_trip > max_round_trip
                 || peer
                     .report
-                    .is_some_and(|report| report.sync_time > vote_delay + SLOW_MARGIN)
+                    .is_some_and(|report| report.last_sync_time > vote_delay + SLOW_MARGIN)
         };
         Observation {
             is_leader_silent: !self.is_leader() && now >= silent_at,
@@ -157,6 +158,7 @@ impl Consensus {
                 || fetching_count > 0 && voters.len() - fetching_count <= 2 * fault_limit,
             due_since,
             is_lane_full: self.lane.window.is_full(),
+            round_trip: self.round_trip,
             vote_delay,
             slow_round_trips: (self.peers.list_live(now))
                 .map(|(index, peer)| (index, is_slow(peer)))

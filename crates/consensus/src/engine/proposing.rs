@@ -65,7 +65,7 @@ impl Consensus {
         }
         let header_bytes = count_header_bytes(&block) * 3 * self.committee.get_fault_limit();
         (self.view.flow_control).record_proposal(block.height, &batch, header_bytes, now.monotonic);
-        self.send_inline_bodies(&batch);
+        self.send_inline_bodies(&batch, now);
         self.send_proposal(block.clone());
         let key = get_key(&block.get_ref());
         let requests = batch.requests.into();
@@ -184,10 +184,19 @@ impl Consensus {
         self.view.last_proposal = Some(proposal);
     }
 
-    /// Sends each follower the bodies that it lacks, ahead of the proposal.
-    fn send_inline_bodies(&mut self, batch: &Batch) {
+    /// Sends each follower the bodies that it lacks, ahead of the proposal. One that is joining lacks all, and
+    /// gets them within the budget for its fetches.
+    fn send_inline_bodies(&mut self, batch: &Batch, now: Now) {
         for receiver in self.committee.list_replicas() {
-            let requests = batch.list_relayed_requests(receiver);
+            let peer = &mut self.peers[receiver];
+            let is_joining =
+                peer.is_live(now.monotonic) && peer.report.is_some_and(|report| report.is_joining);
+            let requests = if is_joining && peer.can_be_served(now.monotonic) {
+                peer.charge_served_bytes(batch.byte_count, now.monotonic);
+                batch.requests.clone()
+            } else {
+                batch.list_relayed_requests(receiver)
+            };
             if !requests.is_empty() {
                 let message = PeerMessage::InlineRequests(InlineRequests { receiver, requests });
                 self.outbox.send_message(receiver, message);

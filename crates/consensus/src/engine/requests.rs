@@ -73,7 +73,7 @@ impl Consensus {
     ) {
         let is_leader = self.is_leader();
         let is_from_leader = sender == self.get_leader();
-        if !self.is_participating()
+        if !self.accepts_requests_from(sender)
             || !(is_from_leader
                 || self.peers[sender].charge_lane_items(requests.len(), now.monotonic))
         {
@@ -155,7 +155,7 @@ impl Consensus {
             return self.handle_verified_bodies(sender, key, requests.collect(), now);
         }
         for request in valid {
-            if self.is_participating()
+            if self.accepts_requests_from(sender)
                 && (sender == self.get_leader()
                     || !self.recent_requests.has_request(&request.get_digest()))
             {

@@ -73,7 +73,7 @@ impl Consensus {
         let key = get_key(&block.get_ref());
         if *self.view.proposals.entry(key.0).or_insert(key.1) == key.1 {
             self.tree.insert_header(block);
-            if self.is_participating() {
+            if self.accepts_requests_from(sender) {
                 self.request_bodies(key, now);
             }
         }

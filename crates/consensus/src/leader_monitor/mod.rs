@@ -39,6 +39,21 @@ pub(crate) fn compute_silence_timeout(vote_delay: Duration) -> Duration {
     SILENCE_MARGIN + vote_delay
 }
 
+/// Returns the longest time without a commit before the back-off. Two such views must fit into five seconds
+/// with their view changes, which take round trips. But a view must be able to commit: that takes a round
+/// trip and a half, and up to four syncs, because each vote can wait for one in progress.
+fn compute_max_commit_gap(observation: &Observation) -> Duration {
+    let Observation {
+        round_trip,
+        vote_delay,
+        ..
+    } = *observation;
+    let required_time = 3 * round_trip + 4 * vote_delay.saturating_sub(round_trip);
+    ((1 + BACK_OFF_FACTOR) * PROGRESS_MARGIN)
+        .saturating_sub(round_trip)
+        .max(required_time)
+}
+
 /// What a replica knows of its leader and its peers at one moment.
 #[derive(Default)]
 pub(crate) struct Observation {
@@ -50,6 +65,8 @@ pub(crate) struct Observation {
     /// Since when the first announcement is due, on [`LeaderMonitor::get_time`].
     pub(crate) due_since: Option<Duration>,
     pub(crate) is_lane_full: bool,
+    /// The part of `vote_delay` that is not a sync.
+    pub(crate) round_trip: Duration,
     pub(crate) vote_delay: Duration,
     /// Each peer, and whether the round trip to it is much longer than to most.
     pub(crate) slow_round_trips: Vec<(ReplicaIndex, bool)>,
@@ -197,7 +214,7 @@ impl LeaderMonitor {
         // Faulty replicas can select the slowest honest vote delay. Their views must still end in time.
         let is_stalled = commit_excess >= factor * PROGRESS_MARGIN
             || !is_backed_off
-                && self.time >= self.progress_at + (1 + BACK_OFF_FACTOR) * PROGRESS_MARGIN;
+                && self.time >= self.progress_at + compute_max_commit_gap(observation);
         if is_stalled {
             Some((Complaint::Faulty, "nothing commits"))
         } else if self.lateness >= MAX_LATENESS {

@@ -48,7 +48,7 @@ pub(crate) struct Batch {
     /// The followers to which each request is sent ahead of the proposal.
     receivers: Vec<ReplicaSet>,
     operation_count: usize,
-    byte_count: usize,
+    pub(crate) byte_count: usize,
     /// The size of all copies that [`Relay::copy_count`] counts.
     pub(crate) relay_bytes: usize,
     pub(crate) lane_weights: BTreeMap<ReplicaIndex, usize>,

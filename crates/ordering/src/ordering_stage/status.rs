@@ -47,14 +47,12 @@ impl OrderingStage {
         let Some(feed) = &self.feed else {
             return self.state_progress;
         };
+        let ready_phase =
+            (self.is_ready).then(|| self.consensus.find_impairment(now).unwrap_or(Phase::Ready));
         let (phase, completed, total) = if self.stop_deadline.is_some() {
             (Phase::Stopping, 0, 0)
-        } else if self.is_ready {
-            (
-                self.consensus.find_impairment(now).unwrap_or(Phase::Ready),
-                0,
-                0,
-            )
+        } else if let Some(phase) = ready_phase.filter(|&phase| phase != Phase::CatchingUp) {
+            (phase, 0, 0)
         } else if !self.handshake.is_complete() {
             let (answer_count, required_count) = self.handshake.get_progress();
             (Phase::Handshake, answer_count as u64, required_count as u64)

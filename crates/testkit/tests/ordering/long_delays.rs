@@ -1,0 +1,144 @@
+//! The timers at long round trips and sync times.
+
+use std::time::Duration;
+
+use heronfield_protocol::PeerMessage;
+use heronfield_testkit::simulation::{Hardware, Settings};
+
+use crate::cluster::{Cluster, build_settings};
+use crate::{ALL, SECOND, assert_max_latency, get_follower};
+
+const STEP: Duration = Duration::from_millis(10);
+
+fn start_cluster(round_trip_ms: u64) -> Cluster {
+    let mut cluster = Cluster::start_with_settings(Settings {
+        site_round_trips: vec![vec![Duration::from_millis(round_trip_ms)]],
+        hardware: Some(Hardware::default()),
+        consensus: Default::default(),
+        wal: Default::default(),
+        ..build_settings(64)
+    });
+    cluster.run_for(6 * SECOND);
+    cluster
+}
+
+fn set_sync_time(cluster: &mut Cluster, replica: usize, sync_time_ms: u64) {
+    (cluster.simulation).change_hardware(replica, |hardware| {
+        hardware.sync_time = Duration::from_millis(sync_time_ms)
+    });
+}
+
+/// Runs for `duration`, and returns the longest time in which `replica` committed no block.
+fn measure_commit_gap(cluster: &mut Cluster, replica: usize, duration: Duration) -> Duration {
+    let (mut height, mut committed_at) = (cluster.get_status(replica).height, cluster.time);
+    let (end_time, mut max_gap) = (cluster.time + duration, Duration::ZERO);
+    while cluster.time < end_time {
+        cluster.run_for(STEP);
+        max_gap = max_gap.max(cluster.time - committed_at);
+        if cluster.get_status(replica).height > height {
+            (height, committed_at) = (cluster.get_status(replica).height, cluster.time);
+        }
+    }
+    max_gap
+}
+
+#[test]
+fn resume_within_5_s_after_two_leaders_that_commit_nothing() {
+    for round_trip_ms in [20, 150, 310, 380, 400] {
+        let mut cluster = start_cluster(round_trip_ms);
+        let [first, second, observer] = [0, 1, 3].map(|distance| get_follower(&cluster, distance));
+        cluster.set_link_filter(move |sender, _, message| {
+            let is_heartbeat = matches!(
+                message,
+                PeerMessage::Heartbeat(_) | PeerMessage::HeartbeatEcho(_)
+            );
+            (is_heartbeat || ![first, second].contains(&sender)).then_some(Duration::ZERO)
+        });
+        let gap = measure_commit_gap(&mut cluster, observer, 8 * SECOND);
+        println!("round_trip_ms={round_trip_ms}, gap={gap:?}");
+        assert!(
+            gap < 5 * SECOND,
+            "round_trip_ms={round_trip_ms}, gap={gap:?}"
+        );
+        assert_eq!(
+            cluster.get_view(),
+            heronfield_protocol::View(first as u64 + 2)
+        );
+    }
+}
+
+#[test]
+fn keep_the_leader_while_two_replicas_are_down_and_a_third_syncs_slowly() {
+    for (round_trip_ms, sync_time_ms) in [(20, 700), (20, 1_500), (150, 1_500), (380, 1_200)] {
+        let mut cluster = start_cluster(round_trip_ms);
+        let (view, leader) = (cluster.get_view(), cluster.get_leader());
+        let [slow, first, second] = [2, 4, 5].map(|distance| get_follower(&cluster, distance));
+        set_sync_time(&mut cluster, slow, sync_time_ms);
+        cluster.run_for(4 * SECOND);
+        [first, second]
+            .into_iter()
+            .for_each(|index| cluster.cut_power(index));
+        let gap = measure_commit_gap(&mut cluster, leader, 20 * SECOND);
+        let case =
+            format!("round_trip_ms={round_trip_ms}, sync_time_ms={sync_time_ms}, gap={gap:?}");
+        println!("{case}");
+        assert!(gap < 5 * SECOND && cluster.get_view() == view, "{case}");
+    }
+}
+
+/// The view change and the first commit each take up to three syncs of the slow replica.
+#[test]
+fn keep_the_next_leader_while_a_needed_replica_syncs_slowly() {
+    let mut cluster = start_cluster(20);
+    let view = cluster.get_view();
+    let [leader, slow, follower] = [0, 3, 5].map(|distance| get_follower(&cluster, distance));
+    set_sync_time(&mut cluster, slow, 1_500);
+    cluster.run_for(4 * SECOND);
+    [leader, follower]
+        .into_iter()
+        .for_each(|index| cluster.cut_power(index));
+    let gap = measure_commit_gap(&mut cluster, slow, 30 * SECOND);
+    println!("gap={gap:?}");
+    assert_eq!(cluster.get_view(), view.get_next(), "gap={gap:?}");
+    assert!(gap < 10 * SECOND, "gap={gap:?}");
+}
+
+#[test]
+fn keep_the_leader_while_wrong_clocks_make_the_quorum_need_slow_disks() {
+    let mut cluster = start_cluster(10);
+    let (view, leader) = (cluster.get_view(), cluster.get_leader());
+    let followers = [2, 3, 4, 5].map(|distance| get_follower(&cluster, distance));
+    (followers[2..].iter()).for_each(|&index| set_sync_time(&mut cluster, index, 380));
+    cluster.run_for(2 * SECOND);
+    (followers[..2].iter()).for_each(|&index| cluster.clock_lags[index] = 60 * SECOND);
+    let gap = measure_commit_gap(&mut cluster, leader, 15 * SECOND);
+    assert_eq!(cluster.get_view(), view, "gap={gap:?}");
+}
+
+/// Returns the latency of a request that the next two leaders neither receive nor fetch.
+fn measure_censored_latency(round_trip_ms: u64) -> Duration {
+    let mut cluster = start_cluster(round_trip_ms);
+    let censors = [0, 1].map(|distance| get_follower(&cluster, distance));
+    cluster.set_link_filter(move |_, receiver, message| {
+        (!censors.contains(&receiver) || !matches!(message, PeerMessage::Requests(_)))
+            .then_some(Duration::ZERO)
+    });
+    let receivers = Vec::from_iter(ALL.into_iter().filter(|index| !censors.contains(index)));
+    let submission = (cluster.submit_request(1, &receivers), cluster.time);
+    cluster.run_for(15 * SECOND);
+    let latency = cluster.list_latencies(&[submission])[0];
+    println!("round_trip_ms={round_trip_ms}, latency={latency:?}");
+    latency
+}
+
+#[test]
+fn serve_a_bank_within_5_s_under_two_censors_at_100_ms() {
+    assert_max_latency(&[measure_censored_latency(100)], 5_000);
+}
+
+/// An open bug: each censor's view takes about 13 round trips.
+#[test]
+#[should_panic(expected = "limit_ms=5000")]
+fn serve_a_bank_within_5_s_under_two_censors_at_380_ms() {
+    assert_max_latency(&[150, 200, 380].map(measure_censored_latency), 5_000);
+}

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_timer::Delay;
 use futures_util::future::join_all;
-use heronfield_protocol::{Operation, ResultCode};
+use heronfield_protocol::{Operation, ResultCode, Timestamp};
 
 use crate::session::get_dependent_count;
 use crate::{CallResult, Client, ClientError, OutcomeUnknown};
@@ -51,6 +51,12 @@ fn needs_retry(result: &CallResult) -> bool {
     )
 }
 
+/// Returns whether `operation` is a look-up and `result` is `not_found`.
+pub fn is_absent_write(operation: &Operation<'_>, result: &CallResult) -> bool {
+    matches!(operation, Operation::GetTransfer { .. })
+        && (result.as_ref()).is_ok_and(|outcome| outcome.result == ResultCode::NotFound)
+}
+
 impl Client {
     /// Executes one operation. Dropping the future does not withdraw it.
     pub async fn execute_operation(&self, operation: Operation<'_>) -> CallResult {
@@ -62,7 +68,48 @@ impl Client {
     ///
     /// Operations that are `throttled` are sent again until the timeout.
     /// Operations beyond [`Limits::max_queued_bytes`](crate::Limits::max_queued_bytes) are not sent.
+    ///
+    /// A look-up that is no dependent answers `not_found` only once the ledger's time has reached the start
+    /// of this call, so no request that had expired by then can still execute.
     pub async fn execute_batch(&self, operations: &[Operation<'_>]) -> Vec<CallResult> {
+        let (client, started_at) = (self.with_shared_timeout(), Timestamp::read_clock());
+        let mut results = client.execute_with_retries(operations).await;
+        let indexes = Vec::from_iter(
+            (list_units(operations).into_iter().map(|unit| unit.start))
+                .filter(|&index| is_absent_write(&operations[index], &results[index])),
+        );
+        if indexes.is_empty() {
+            return results;
+        }
+        let lookups = Vec::from_iter(indexes.iter().map(|&index| operations[index].clone()));
+        let final_results = match client.wait_for_ledger_time(started_at).await {
+            Ok(()) => client.execute_with_retries(&lookups).await,
+            Err(error) => vec![Err(error); lookups.len()],
+        };
+        for (index, result) in indexes.into_iter().zip(final_results) {
+            results[index] = result;
+        }
+        results
+    }
+
+    /// Waits until the ledger's calendar time has reached `time`, after which no request that expires
+    /// earlier can execute. Fails with `throttled` if the timeout ends first.
+    pub async fn wait_for_ledger_time(&self, time: Timestamp) -> Result<(), ClientError> {
+        let results = self
+            .execute_with_retries(&[Operation::CheckTime(time)])
+            .await;
+        match results
+            .into_iter()
+            .next()
+            .expect("there is one operation")?
+            .result
+        {
+            ResultCode::Ok => Ok(()),
+            result => Err(OutcomeUnknown::Indeterminate(result).into()),
+        }
+    }
+
+    async fn execute_with_retries(&self, operations: &[Operation<'_>]) -> Vec<CallResult> {
         let client = self.with_shared_timeout();
         let mut units = list_units(operations);
         let mut results = client.execute_units(operations, &units).await;

@@ -46,6 +46,7 @@ pub mod session;
 mod timeout;
 mod write_id;
 
+pub use batch::is_absent_write;
 pub use client::Client;
 pub use config::{BankConfig, ConfigError, ReplicaEndpoint};
 pub use error::{CallResult, ClientError, NotSent, OutcomeUnknown};

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use heronfield_client::id_index::IdIndex;
-use heronfield_client::{CallResult, Client};
+use heronfield_client::{CallResult, Client, is_absent_write};
 use heronfield_protocol::{Operation, Timestamp};
 
 use crate::execution::{TimeoutScope, run_operations};
@@ -62,8 +62,22 @@ impl IndexedClient {
 
     /// Like [`Client::execute_operation`]. The timeout starts again after a wait for the index.
     pub async fn execute_operation(&self, operation: Operation<'_>) -> CallResult {
+        let (client, started_at) = (self.client.with_shared_timeout(), Timestamp::read_clock());
         let (operations, scope) = ([operation], TimeoutScope::Call);
-        (run_operations(&self.client, Some(self), &operations, scope, None, |_| {}).await).remove(0)
+        let mut answers =
+            run_operations(&self.client, Some(self), &operations, scope, None, |_| {}).await;
+        if is_absent_write(&operations[0], &answers[0]) {
+            // Only a wait for the index can have outlasted the timeout.
+            let has_waited_for_index = client.get_remaining_time().is_zero();
+            let client = if has_waited_for_index {
+                self.client.with_shared_timeout()
+            } else {
+                client
+            };
+            client.wait_for_ledger_time(started_at).await?;
+            answers = run_operations(&client, Some(self), &operations, scope, None, |_| {}).await;
+        }
+        answers.remove(0)
     }
 
     /// Like [`execute_in_order`](crate::execution::execute_in_order).

@@ -230,6 +230,10 @@ impl Model {
                 .books
                 .sum_position(bank_id, currency)
                 .map(Detail::Position),
+            Operation::CheckTime(time) => {
+                require_condition(time <= self.books.calendar_time, ResultCode::Throttled)
+                    .map(|()| Detail::None)
+            }
             Operation::FindBank { name, currency } => self
                 .books
                 .find_bank(name, currency)

@@ -77,6 +77,9 @@ pub enum Operation<'a> {
         /// How many of the next operations depend on it.
         dependent_count: u32,
     },
+    /// Answers `ok` if the block's calendar time has reached this time, and `throttled` before. After
+    /// an `ok`, no request that expires earlier can execute.
+    CheckTime(Timestamp),
 }
 
 implement_compact_enum!(<'a> Operation<'a> {
@@ -89,6 +92,7 @@ implement_compact_enum!(<'a> Operation<'a> {
     6 => FindBank { name, currency },
     7 => RequireWrite { id, dependent_count },
     8 => RequireIndex { end_index, dependent_count },
+    9 => CheckTime(time),
 });
 
 impl<'a> Operation<'a> {
@@ -122,6 +126,7 @@ impl<'a> Operation<'a> {
             )
             | Self::RequireIndex { .. }
             | Self::Query(ActivityQuery::ReadWrites { .. }) => RulesVersion::V2,
+            Self::CheckTime(_) => RulesVersion::V3,
             _ => RulesVersion::V1,
         }
     }

@@ -172,6 +172,9 @@ impl<'a> Decider<'a> {
                 let entry = self.tables.find_directory_entry(name, currency);
                 Detail::Bank(Box::new(entry.ok_or(ResultCode::UnknownBank)?))
             }
+            Operation::CheckTime(time) => (self.calendar_time >= time)
+                .then_some(Detail::None)
+                .ok_or(ResultCode::Throttled)?,
             Operation::Write(_)
             | Operation::GetTransfer { .. }
             | Operation::RequireWrite { .. }

@@ -106,3 +106,19 @@ fn accept_new_writes_and_proposals_after_the_clocks_of_replicas_and_banks_were_f
     ledger.execute_block(&[]);
     assert!(ledger.executor.get_tables().get_first_retained_index() > 0);
 }
+
+#[test]
+fn check_time_against_the_calendar_time_and_only_under_the_current_rules() {
+    let mut ledger = start_ledger(START_TIME);
+    ledger.calendar_lag_us = DAY_US;
+    let calendar_time = ledger.now.0 - DAY_US;
+    let checks = [calendar_time, calendar_time + DAY_US / 2]
+        .map(|time| Operation::CheckTime(Timestamp(time)));
+    let actual = list_results(&ledger.submit_operations(1, &checks));
+    assert_eq!(actual, [Ok, ResultCode::Throttled]);
+
+    let mut ledger = start_ledger(START_TIME);
+    ledger.rules = RulesVersion::V2;
+    let actual = list_results(&ledger.submit_operations(1, &checks));
+    assert_eq!(actual, [ResultCode::Malformed; 2]);
+}

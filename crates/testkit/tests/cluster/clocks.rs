@@ -3,10 +3,13 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use heronfield_client::{BankConfig, Client, WriteId};
+use heronfield_client::{BankConfig, Client, Limits, WriteId};
 use heronfield_console::system::run_async;
+use heronfield_interchange::id_index::IndexedClient;
 use heronfield_protocol::status::Phase;
-use heronfield_protocol::{AccountId, Amount, Command, Hold, Operation, ResultCode, Transfer};
+use heronfield_protocol::{
+    AccountId, Amount, Command, Hold, Operation, ResultCode, Timestamp, Transfer,
+};
 use heronfield_testkit::chaos::ChaosCluster;
 
 use crate::harness::{FOLLOWERS, ScenarioSteps, check_scenario};
@@ -85,4 +88,53 @@ fn report_not_ready_while_not_voting_or_not_executing() {
             Ok(())
         },
     );
+}
+
+/// The ledger's time is 5 s behind the bank's. A request that has expired by the bank's clock, and that was
+/// delayed until after the look-up, must not execute.
+#[test]
+fn execute_no_expired_request_after_a_lookup_has_answered_not_found() {
+    check_scenario("", |cluster, load| {
+        cluster.inject_steps(&["set_clock -5"], &[0, 1, 2, 3, 4, 5, 6])?;
+        load.stop_load();
+        cluster.wait_for_condition("the end of the load", |_| load.is_finished())?;
+        // Calendar time stands still until the clocks have reached it again.
+        cluster.wait_until(Duration::from_secs(5), |_| false)?;
+
+        let config = BankConfig::load_file(cluster.get_directory().get_bank_config_path(8))?;
+        let limits = Limits {
+            timeout: Duration::from_secs(30),
+            ..Limits::default()
+        };
+        let client = Client::connect_with_limits(&config, limits)?;
+        let index_directory = tempfile::tempdir()?;
+        let indexed_client =
+            IndexedClient::new(client.clone(), vec![index_directory.path().into()], || {
+                false
+            });
+        for has_index in [false, true] {
+            let (write_id, expires_at) = (WriteId::generate_unique(), Timestamp::read_clock());
+            let look_up_write = || {
+                run_async(async {
+                    let answer = match has_index {
+                        true => {
+                            indexed_client
+                                .execute_operation(write_id.build_lookup())
+                                .await
+                        }
+                        false => client.execute_operation(write_id.build_lookup()).await,
+                    };
+                    Ok(answer?.result)
+                })
+            };
+            assert_eq!(look_up_write()?, ResultCode::NotFound);
+            let write = [write_id.build_write(Command::Marker)];
+            let answers = pollster::block_on(client.execute_submission(&write, Some(expires_at)));
+            assert!(
+                answers[0].is_err(),
+                "has_index={has_index}, answers={answers:?}"
+            );
+        }
+        cluster.restore_replicas()
+    });
 }

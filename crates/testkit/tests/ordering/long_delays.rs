@@ -136,7 +136,7 @@ fn serve_a_bank_within_5_s_under_two_censors_at_100_ms() {
     assert_max_latency(&[measure_censored_latency(100)], 5_000);
 }
 
-/// An open bug: each censor's view takes about 13 round trips.
+/// An open bug: each censor's view takes about 11 round trips.
 #[test]
 #[should_panic(expected = "limit_ms=5000")]
 fn serve_a_bank_within_5_s_under_two_censors_at_380_ms() {

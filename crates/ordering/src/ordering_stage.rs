@@ -117,15 +117,15 @@ impl OrderingStage {
         self.request_view_change(now);
         self.announce_leader_change(now, actions);
         self.flush_outbox(actions);
-        let truncation_height = self.truncation_height.take();
-        if let Some((record, entry, byte_count)) =
-            self.consensus.take_append(truncation_height.is_some(), now)
+        if let Some((record, entry, byte_count)) = self
+            .consensus
+            .take_append(self.truncation_height.is_some(), now)
         {
             actions.push(OrderingAction::Wal(Box::new(WalCommand {
                 record,
                 entry,
                 byte_count,
-                truncation_height,
+                truncation_height: self.truncation_height.take(),
             })));
         }
         let is_leading = self.is_ready && self.consensus.is_leader();

@@ -13,14 +13,15 @@ impl Consensus {
     /// Takes the next append: the voting record together with the blocks that it votes for. The third
     /// value is the size to pass to [`Self::handle_persisted`].
     ///
-    /// With `is_forced` there is always an append, and it holds the peers' latest votes too.
+    /// With `is_forced` there is an append even without a change, and it holds the peers' latest votes
+    /// too. Any append may have to wait for a slow sync.
     pub fn take_append(
         &mut self,
         is_forced: bool,
         now: Now,
     ) -> Option<(PendingRecord, LogEntry, usize)> {
         let has_changes = self.signer.has_unsaved_changes() || self.wal_queue.has_unlogged_blocks();
-        if !is_forced && (!has_changes || self.wal_queue.should_defer_append()) {
+        if !is_forced && !has_changes || self.wal_queue.should_defer_append() {
             return None;
         }
         let replicas = self.committee.list_replicas().filter(|_| is_forced);

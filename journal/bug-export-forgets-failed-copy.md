@@ -12,4 +12,4 @@ Found by an independent model tester of the operator's tools.
 
 **Cost.** Each object is read once more, in the pass after its upload. The first export after the upgrade or a disk replacement reads the whole store. Decay that changes no metadata is found only by pruning, `audit --archive` or a deleted `verified-objects`.
 
-**Tests.** `replace_or_report_a_damaged_object_of_the_store`, `prune_nothing_into_an_unmounted_store`.
+**Tests.** `replace_or_report_a_damaged_object_of_the_store`, `prune_nothing_into_an_unmounted_store`, `sync_a_copy_that_the_store_already_has_before_pruning`.

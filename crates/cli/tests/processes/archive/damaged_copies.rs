@@ -7,7 +7,7 @@ use heronfield_state::{format_segment_name, parse_segment_name};
 use serde_json::json;
 
 use super::{CONFIG, FIRST_SEGMENT_NAME, count_archived_segments, start_expiring_cluster};
-use crate::support::{TestCluster, flip_bit, list_entries, wait_until};
+use crate::support::{BackgroundCommand, PROGRAM, TestCluster, flip_bit, list_entries, wait_until};
 
 fn list_segment_numbers(directory: &Path) -> Vec<u64> {
     let paths = list_entries(directory).into_iter();
@@ -182,4 +182,25 @@ fn keep_unarchived_segments_in_a_restore() {
         let archived_numbers = list_segment_numbers(&archive);
         (numbers[..numbers.len() - 2].iter()).all(|number| archived_numbers.contains(number))
     });
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn sync_a_copy_that_the_store_already_has_before_pruning() {
+    let cluster = build_backup_and_store();
+    let script = format!(
+        "exec strace -f -y -o trace -e trace=fsync,fdatasync,/^unlink \"$0\" --json \
+         archive export store {CONFIG} --prune-above 0"
+    );
+    let mut command = std::process::Command::new("sh");
+    command.current_dir(cluster.directory.get_root());
+    let export = BackgroundCommand::start_command(command.args(["-c", &script, PROGRAM]));
+    assert_eq!(export.wait_for_exit().expect_success()["copied_count"], 0);
+    let trace = cluster.read_file("trace");
+    let (earlier_calls, _) =
+        (trace.split_once(&format!("archive/{FIRST_SEGMENT_NAME}\""))).unwrap();
+    for descriptor in [format!("/store/{FIRST_SEGMENT_NAME}>"), "/store>".into()] {
+        let is_sync = |call: &str| call.contains("sync(") && call.contains(&descriptor);
+        assert!(earlier_calls.lines().any(is_sync), "{descriptor}: {trace}");
+    }
 }

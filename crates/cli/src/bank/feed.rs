@@ -65,7 +65,10 @@ async fn follow_feed(client: &Client, cursor: Option<u64>) -> Result<Option<u64>
             page = feed.read_page() => match page {
                 Ok(page) => print_page(&page)?,
                 Err(error) if error.is_transient() => tracing::warn!(%error, "waiting for the ledger"),
-                Err(error) => return Err(error).context("the feed cannot continue"),
+                Err(error) => {
+                    let position = feed.get_cursor().map(|cursor| format!(" at cursor {cursor}"));
+                    return Err(error).context(format!("the feed cannot continue{}", position.unwrap_or_default()));
+                }
             },
         }
     }

@@ -5,12 +5,11 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use clap::{Args, Subcommand};
-use heronfield_client::QueryError;
 use heronfield_console::parsers::parse_id;
 use heronfield_console::progress::start_spinner;
 use heronfield_console::{Output, UnknownOutcome};
 use heronfield_files::{Access, replace_file};
-use heronfield_protocol::{Detail, Genesis, Operation, OperationId, Receipt, ResultCode};
+use heronfield_protocol::{Detail, Genesis, Operation, OperationId, Receipt};
 use serde_json::{Value, json};
 
 use super::ConnectionOptions;
@@ -91,13 +90,9 @@ fn fetch_receipt(arguments: &GetArguments, output: &Output) -> Result<()> {
     let receipt =
         pollster::block_on(connection.client.get_receipt(record_index)).map_err(|error| {
             let description = format!("receipt of record_index {record_index}");
-            match error {
-                QueryError::Timeout(_)
-                | QueryError::HistoryUnavailable { .. }
-                | QueryError::Refused(ResultCode::Throttled) => {
-                    anyhow::Error::new(error).context(UnknownOutcome(description))
-                }
-                _ => anyhow::Error::new(error).context(description),
+            match error.is_transient() {
+                true => anyhow::Error::new(error).context(UnknownOutcome(description)),
+                false => anyhow::Error::new(error).context(description),
             }
         })?;
     drop(spinner);

@@ -1,5 +1,6 @@
 //! `heronfield gateway`. `.ci/gateway-checks` adds checks with outside tools.
 
+mod contract;
 mod postings;
 mod proposals;
 mod receipts;

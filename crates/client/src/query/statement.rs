@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures_timer::Delay;
-use heronfield_protocol::activity::HistoryRange;
+use heronfield_protocol::activity::{HistoryRange, StatementStart};
 use heronfield_protocol::{
     AccountId, ActivityQuery, Amount, BankId, Currency, Detail, OperationId, Record, Timestamp,
 };
@@ -89,7 +89,8 @@ pub struct Statement {
     pub opening_balance: Amount,
     /// The balance after the last entry.
     pub closing_balance: Amount,
-    /// The records that the statement covers, and the block time at which it was made.
+    /// The records that the statement covers, and the block time at which it was made. Without `to`,
+    /// that time is the `from` of the next statement.
     pub range: HistoryRange,
     reader: PageReader,
     running_balance: Amount,
@@ -107,27 +108,25 @@ impl Client {
         from: Option<Timestamp>,
         to: Option<Timestamp>,
     ) -> Result<Statement, QueryError> {
-        let query = ActivityQuery::OpenStatement {
-            account_id,
-            from,
-            to,
-            max_entry_count: Statement::FIRST_PAGE_ENTRIES,
-        };
         let client = self.with_shared_timeout();
-        let start = loop {
-            let Detail::Statement(start) = client.run_query(query, |_| None).await? else {
-                return Err(QueryError::MalformedReply);
-            };
-            let remaining = to.unwrap_or_default().duration_since(start.range.timestamp);
-            if remaining.is_zero() {
-                break start;
+        let mut start = client.read_statement_start(account_id, from, to).await?;
+        if to.is_none() && !ends_before_read(&start) {
+            // The range may end among the records of one block time, where no later period can start.
+            let end = Timestamp(start.range.timestamp.0.saturating_add(1));
+            start = match client
+                .read_statement_start(account_id, from, Some(end))
+                .await
+            {
+                Err(QueryError::OpenPeriod { .. }) => {
+                    Err(QueryError::Timeout(self.get_limits().timeout))
+                }
+                result => result,
+            }?;
+            (start.range.timestamp, start.range.record_count) = (end, start.range.end_index);
+            if let Some(account) = &mut start.range.account {
+                account.balance = start.closing_balance;
             }
-            let delay = remaining.max(MIN_PERIOD_DELAY);
-            if delay >= client.get_remaining_time() {
-                return Err(QueryError::OpenPeriod { remaining });
-            }
-            Delay::new(delay).await;
-        };
+        }
         let (range, first_page) = (start.range, start.first_page);
         let account = range.account.ok_or(QueryError::MalformedReply)?;
         let mut reader =
@@ -143,6 +142,42 @@ impl Client {
             running_balance: start.opening_balance,
         })
     }
+
+    /// Repeats the query until the ledger's time has reached `to`.
+    async fn read_statement_start(
+        &self,
+        account_id: AccountId,
+        from: Option<Timestamp>,
+        to: Option<Timestamp>,
+    ) -> Result<Box<StatementStart>, QueryError> {
+        let query = ActivityQuery::OpenStatement {
+            account_id,
+            from,
+            to,
+            max_entry_count: Statement::FIRST_PAGE_ENTRIES,
+        };
+        loop {
+            let Detail::Statement(start) = self.run_query(query, |_| None).await? else {
+                return Err(QueryError::MalformedReply);
+            };
+            let remaining = to.unwrap_or_default().duration_since(start.range.timestamp);
+            if remaining.is_zero() {
+                return Ok(start);
+            }
+            let delay = remaining.max(MIN_PERIOD_DELAY);
+            if delay >= self.get_remaining_time() {
+                return Err(QueryError::OpenPeriod { remaining });
+            }
+            Delay::new(delay).await;
+        }
+    }
+}
+
+/// Returns whether all movements in the range are known to precede the block time of the read.
+fn ends_before_read(start: &StatementStart) -> bool {
+    let mut records = start.first_page.entries.iterate_records();
+    start.first_page.end_index == start.range.end_index
+        && records.all(|(_, record)| record.timestamp < start.range.timestamp)
 }
 
 impl Statement {

@@ -1,4 +1,5 @@
-//! What happens to every request before its handler: the token check and the size limits.
+//! What happens to every request before its handler: the token check, the size limits and
+//! the shape of JSON.
 
 use std::sync::Arc;
 
@@ -14,6 +15,7 @@ use tower_service::Service;
 
 use super::body::BodyBudget;
 use super::idle::ConnectionActivity;
+use super::json_shape::ArrayProperties;
 use super::problem::{Problem, convert_to_problem};
 
 const MIN_TOKEN_LENGTH: usize = 16;
@@ -67,11 +69,13 @@ pub(super) struct Admission {
     read_only_router: Router,
     token: Token,
     budget: BodyBudget,
+    array_properties: ArrayProperties,
 }
 
 impl Admission {
     pub(super) fn new(router: Router, token: Token) -> Self {
-        let paths = super::build_openapi().paths.paths;
+        let document = super::build_openapi();
+        let paths = &document.paths.paths;
         let write_paths = paths.iter().filter(|(_, item)| item.post.is_some());
         let read_only_router = write_paths
             .fold(Router::new(), |refusals, (path, _)| {
@@ -83,6 +87,7 @@ impl Admission {
             read_only_router,
             token,
             budget: BodyBudget::default(),
+            array_properties: ArrayProperties::new(&document),
         }
     }
 }
@@ -120,6 +125,9 @@ pub(super) async fn admit_request(
         _ => MAX_JSON_BYTES,
     };
     let (contents, _permit) = admission.budget.read_body(body, max_bytes).await?;
+    if parts.uri.path() != super::iso20022::PATH {
+        admission.array_properties.check_body(&contents)?;
+    }
     let mut request = Request::from_parts(parts, Body::from(contents));
     DefaultBodyLimit::disable().apply(&mut request);
     let Ok(response) = router.clone().call(request).await;

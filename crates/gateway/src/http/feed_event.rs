@@ -34,6 +34,10 @@ pub struct FeedEvent {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     hold: Option<Hold>,
+    /// Set for `hold_created`: the text of the hold. Its transfer has that of the posting.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    reference: Option<String>,
     /// Set for `account_opened`, `account_changed` and `account_closed`.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
@@ -99,6 +103,14 @@ impl FeedEvent {
             result: None,
             transfer: None,
             hold: None,
+            reference: match &record.event {
+                Event::Write(WriteEvent {
+                    command: Command::CreateHold(hold),
+                    result: ResultCode::Ok,
+                    ..
+                }) => Some(hold.transfer.reference.as_str().to_owned()),
+                _ => None,
+            },
             account_id: None,
         };
         match subject {

@@ -10,6 +10,7 @@ use heronfield_protocol::{
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use super::SharedGateway;
 use super::groups::{GroupLeg, parse_group};
 use super::problem::Problem;
 use super::transfers::TransferTerms;
@@ -17,7 +18,6 @@ use super::values::{AccountNumber, CurrencyCode, Decimal, FieldError, Id, Time, 
 use super::writes::{
     WriteIdentity, WriteResponse, WriteResult, build_response, execute_write, parse_write_id,
 };
-use super::{Gateway, SharedGateway};
 
 const MICROSECONDS_PER_SECOND: u64 = 1_000_000;
 
@@ -200,7 +200,22 @@ pub(super) async fn post_hold(
         currency: currency.0,
         reference,
     };
-    check_currency(&gateway, &posting).await?;
+    // A wrong currency must not use up the id. The ledger checks a hold that is not open yet.
+    match (gateway
+        .client
+        .execute_operation(Operation::GetHold(hold_id))
+        .await)
+        .map(|outcome| outcome.detail)
+    {
+        Ok(Detail::Hold(hold)) if hold.currency != posting.currency => {
+            return Err(Problem::from_field(
+                "currency",
+                format_args!("the hold is in {}", hold.currency),
+            ));
+        }
+        Ok(_) => {}
+        Err(error) => return build_response(write_id, Err(error)),
+    }
     // The record has no currency, so the digest makes it a term.
     let digest = TermsDigest::hash_fields(&[&posting.currency.to_string()]);
     let operation = (write_id.build_write(Command::PostHoldInCurrency(Box::new(posting))))
@@ -209,18 +224,6 @@ pub(super) async fn post_hold(
         write_id,
         gateway.indexed_client.execute_operation(operation).await,
     )
-}
-
-/// Refuses a wrong currency before it uses up the id. The ledger checks a hold that is not open yet.
-async fn check_currency(gateway: &Gateway, posting: &HoldPosting<'_>) -> Result<(), Problem> {
-    let read = Operation::GetHold(posting.hold_id);
-    match gateway.client.execute_operation(read).await?.detail {
-        Detail::Hold(hold) if hold.currency != posting.currency => Err(Problem::from_field(
-            "currency",
-            format_args!("the hold is in {}", hold.currency),
-        )),
-        _ => Ok(()),
-    }
 }
 
 /// Release a hold without a transfer.

@@ -13,7 +13,7 @@ use utoipa::openapi::{Content, OpenApi, Ref, ResponseBuilder};
 
 use super::writes::WriteResult;
 
-const CONTENT_TYPE: &str = "application/problem+json";
+pub(super) const CONTENT_TYPE: &str = "application/problem+json";
 const MAX_DETAIL_BYTES: usize = 1000;
 
 /// Why a request failed (RFC 9457).

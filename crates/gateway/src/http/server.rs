@@ -16,6 +16,7 @@ use tokio::sync::watch;
 
 use super::admission::{Admission, admit_request};
 use super::idle::IdleAcceptor;
+use super::parse_errors::ProblemAcceptor;
 use super::{Token, build_router};
 
 /// How long a connection may stay idle, or take to send the headers of a request.
@@ -146,11 +147,11 @@ impl Server {
         match self.tls_config {
             Some(config) => {
                 server
-                    .map(|acceptor| RustlsAcceptor::new(config).acceptor(acceptor))
+                    .map(|acceptor| ProblemAcceptor(RustlsAcceptor::new(config).acceptor(acceptor)))
                     .serve(service)
                     .await
             }
-            None => server.serve(service).await,
+            None => server.map(ProblemAcceptor).serve(service).await,
         }
     }
 }

@@ -49,3 +49,26 @@ fn reject_a_partial_posting_of_an_unknown_hold_for_good() {
     cluster.run_command(&creation).expect_success();
     expect_rejection();
 }
+
+#[test]
+fn describe_the_write_of_a_partial_posting_during_an_outage() {
+    let mut cluster = TestCluster::start_cluster("");
+    let gateway = Gateway::start_gateway(&cluster, 1, "--timeout 1");
+    cluster.kill_replicas(0..3);
+    let path = format!("/v1/holds/{}/post", generate_id().as_str().unwrap());
+    let posting = json!({ "id": generate_id(), "amount": "1.00", "currency": "EUR" });
+    let (_, problem) = gateway.post_json(&path, &posting);
+    assert_eq!(problem["write"]["id"], posting["id"], "{problem}");
+    assert_eq!(problem["write"]["status"], "unknown");
+}
+
+#[test]
+fn show_the_reference_of_a_hold_to_its_receiver() {
+    let cluster = TestCluster::start_cluster("");
+    let creation =
+        "hold create --from 1 --to 2 --amount 4 --expires-in 600 --reference invoice-2291";
+    (cluster.run_command(&format!("{creation} --config bank-1/bank.toml"))).expect_success();
+    let gateway = Gateway::start_gateway(&cluster, 2, "");
+    let (_, event) = gateway.follow_feed("?cursor=0").next().unwrap();
+    assert_eq!(event["reference"], "invoice-2291", "{event}");
+}

@@ -6,12 +6,39 @@ use std::process::{Command, Stdio};
 
 use heronfield_client::WriteId;
 use heronfield_interchange::time::format_time;
-use heronfield_protocol::{AccountId, Amount, Reference, Timestamp, Transfer};
+use heronfield_protocol::{AccountId, Amount, Operation, Reference, Timestamp, Transfer};
 use pollster::block_on;
 use serde_json::Value;
 
 use super::Gateway;
-use crate::support::{PROGRAM, TestCluster};
+use crate::support::{OPENING_BALANCE, PROGRAM, TestCluster};
+
+fn build_transfer() -> Operation<'static> {
+    WriteId::generate_unique().build_write(heronfield_protocol::Command::Transfer(Transfer {
+        debit_account: AccountId(1),
+        credit_account: AccountId(2),
+        amount: Amount(1),
+        currency: None,
+        reference: Reference::default(),
+    }))
+}
+
+/// Each query is sent with a transfer, so that many share a block with it.
+#[test]
+fn start_a_statement_where_the_last_one_without_an_end_closed() {
+    let cluster = TestCluster::start_cluster("");
+    let client = cluster.connect_bank(1);
+    let mut previous = block_on(client.open_statement(AccountId(1), None, None)).unwrap();
+    for saved_count in 0..100 {
+        let transfer = client.execute_submission(&[build_transfer()], None);
+        let from = Some(previous.range.timestamp);
+        let statement = block_on(client.open_statement(AccountId(1), from, None)).unwrap();
+        assert_eq!(statement.opening_balance, previous.closing_balance);
+        assert!(statement.closing_balance.0 <= OPENING_BALANCE - saved_count);
+        assert!(block_on(transfer)[0].is_ok());
+        previous = statement;
+    }
+}
 
 #[test]
 fn close_a_statement_only_after_its_period() {
@@ -69,16 +96,8 @@ fn print_a_long_statement_as_json_in_bounded_memory() {
     const BATCH_SIZE: usize = 4000;
     let cluster = TestCluster::start_cluster("");
     let client = cluster.connect_bank(1);
-    let command = heronfield_protocol::Command::Transfer(Transfer {
-        debit_account: AccountId(1),
-        credit_account: AccountId(2),
-        amount: Amount(1),
-        currency: None,
-        reference: Reference::default(),
-    });
     for _ in 0..BATCH_COUNT {
-        let writes =
-            (0..BATCH_SIZE).map(|_| WriteId::generate_unique().build_write(command.clone()));
+        let writes = (0..BATCH_SIZE).map(|_| build_transfer());
         assert!(
             block_on(client.execute_batch(&Vec::from_iter(writes)))
                 .iter()

@@ -16,7 +16,7 @@ use heronfield_model::{Mismatch, Model};
 use heronfield_pipeline::CommittedBlock;
 use heronfield_protocol::outcome::decode_outcomes;
 use heronfield_protocol::record::split_records;
-use heronfield_protocol::{Compact, Digest, Genesis, Record};
+use heronfield_protocol::{Compact, Genesis, Record};
 
 use crate::settlement::traffic::classify_event;
 use crate::simulation::coverage::Coverage;

@@ -1,0 +1,58 @@
+//! Requests that the OpenAPI document or HTTP does not allow.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
+use serde_json::{Value, json};
+
+use super::{Gateway, generate_id};
+use crate::support::TestCluster;
+
+#[test]
+fn refuse_an_array_in_place_of_an_object() {
+    let cluster = TestCluster::start_cluster("");
+    let gateway = Gateway::start_gateway(&cluster, 1, "");
+    let transfer = json!([generate_id(), null, "1", "2", "0.01", "EUR"]);
+    let terms = json!(["1", "2", "0.01", "EUR"]);
+    for (path, body) in [
+        ("/v1/transfers", transfer.clone()),
+        ("/v1/transfer-batches", json!({ "transfers": [transfer] })),
+        (
+            "/v1/holds",
+            json!({ "id": generate_id(), "timeout_seconds": 60, "transfer": terms }),
+        ),
+    ] {
+        let (status, problem) = gateway.post_json(path, &body);
+        assert_eq!(
+            (status, &problem["code"]),
+            (422, &json!("invalid_request")),
+            "path={path}"
+        );
+    }
+}
+
+#[test]
+fn answer_malformed_http_with_a_problem_document() {
+    let cluster = TestCluster::start_cluster("");
+    let gateway = Gateway::start_gateway(&cluster, 1, "");
+    let many_headers = "X-Header: a\r\n".repeat(120);
+    for (headers, expected_status) in [(many_headers.as_str(), 431), ("Content-Length: x\r\n", 400)]
+    {
+        let mut stream = TcpStream::connect(gateway.url.trim_start_matches("http://")).unwrap();
+        let request = format!("POST /v1/transfers HTTP/1.1\r\n{headers}\r\n");
+        stream.write_all(request.as_bytes()).unwrap();
+        let mut response = String::new();
+        stream.read_to_string(&mut response).unwrap();
+        let (head, body) = response.split_once("\r\n\r\n").unwrap();
+        assert!(
+            head.contains("content-type: application/problem+json"),
+            "{head}"
+        );
+        assert!(
+            head.contains(&format!("content-length: {}", body.len())),
+            "{head}"
+        );
+        let problem: Value = serde_json::from_str(body).unwrap();
+        assert_eq!(problem["status"], expected_status);
+    }
+}

@@ -158,6 +158,10 @@ impl Books {
         let entry = match name {
             BankName::Id(BankId::OPERATORS) => None,
             BankName::Id(bank_id) => self.banks.get_key_value(&bank_id),
+            BankName::Account(account_id) => {
+                let &(owner_id, _) = self.accounts.get(&account_id).ok_or(UnknownBank)?;
+                return self.find_bank(BankName::Id(owner_id), currency);
+            }
             BankName::Bic(bic) => find_by_bic(bic).or(find_by_bic(bic.to_institution())),
         };
         let (&bank_id, bank) = entry.ok_or(UnknownBank)?;

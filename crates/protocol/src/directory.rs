@@ -97,6 +97,8 @@ pub enum BankName {
     Id(BankId),
     /// By its BIC. A branch that is not listed resolves to its institution.
     Bic(Bic),
+    /// As the owner of an account.
+    Account(AccountId),
 }
 
 /// A number is a member id: the country code in a BIC has letters.
@@ -116,11 +118,12 @@ impl fmt::Display for BankName {
         match self {
             Self::Id(bank_id) => bank_id.fmt(formatter),
             Self::Bic(bic) => bic.fmt(formatter),
+            Self::Account(account_id) => write!(formatter, "the owner of account {account_id}"),
         }
     }
 }
 
-implement_compact_enum!(<'a> BankName { 0 => Id(bank_id), 1 => Bic(bic) });
+implement_compact_enum!(<'a> BankName { 0 => Id(bank_id), 1 => Bic(bic), 2 => Account(account_id) });
 
 /// What every member may know of a bank, for one currency.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

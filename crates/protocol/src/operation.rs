@@ -126,7 +126,11 @@ impl<'a> Operation<'a> {
             )
             | Self::RequireIndex { .. }
             | Self::Query(ActivityQuery::ReadWrites { .. }) => RulesVersion::V2,
-            Self::CheckTime(_) => RulesVersion::V3,
+            Self::CheckTime(_)
+            | Self::FindBank {
+                name: BankName::Account(_),
+                ..
+            } => RulesVersion::V3,
             _ => RulesVersion::V1,
         }
     }

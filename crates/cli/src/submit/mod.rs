@@ -5,7 +5,7 @@ mod result_file;
 mod summary;
 
 use std::fs::File;
-use std::io::{BufRead, BufReader};
+use std::io::{BufReader, Read};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
@@ -28,6 +28,7 @@ use summary::Summary;
 use crate::bank::ConnectionOptions;
 
 const READ_BUFFER_BYTES: usize = 256 << 10;
+const UNREAD_FILE_NOTE: &str = "earlier submissions were not looked up";
 
 /// The arguments of `submit`.
 #[derive(Debug, clap::Args)]
@@ -68,8 +69,8 @@ pub fn run_submit(arguments: SubmitArguments, output: &Output) -> Result<()> {
         Some(connection) => BusinessTimeZone::from_client(&connection.client)?,
         None => BusinessTimeZone::UTC,
     };
-    let mut content =
-        read_content(&arguments, &time_zone).with_context(|| describe_refusal(&arguments))?;
+    let mut content = read_content(&arguments, &time_zone)
+        .with_context(|| format!("{} ({UNREAD_FILE_NOTE})", describe_refusal(&arguments)))?;
     let Some(connection) = connection.filter(|_| !arguments.dry_run) else {
         if let Content::Csv(file) = &mut content {
             file.check_without_ledger();
@@ -113,9 +114,14 @@ fn describe_refusal(arguments: &SubmitArguments) -> String {
 fn read_content(arguments: &SubmitArguments, time_zone: &BusinessTimeZone) -> Result<Content> {
     let file = File::open(&arguments.file)?;
     let progress = start_byte_progress("Validating", file.metadata()?.len());
-    let text = decode_text(progress.wrap_read(file), arguments.format.encoding);
-    let mut text = BufReader::with_capacity(READ_BUFFER_BYTES, text);
-    if text.fill_buf()?.trim_ascii_start().starts_with(b"<") {
+    let mut decoder = decode_text(progress.wrap_read(file), arguments.format.encoding);
+    let mut prefix = Vec::new();
+    (decoder.by_ref().take(READ_BUFFER_BYTES as u64)).read_to_end(&mut prefix)?;
+    // The header of a CSV file must be within the prefix.
+    let is_xml = (prefix.trim_ascii_start().first())
+        .map_or(prefix.len() == READ_BUFFER_BYTES, |&byte| byte == b'<');
+    let text = BufReader::with_capacity(READ_BUFFER_BYTES, prefix.as_slice().chain(decoder));
+    if is_xml {
         return Ok(Content::Iso20022(iso20022::read_document(text, time_zone)?));
     }
     let options = TableOptions {
@@ -205,7 +211,9 @@ async fn submit_document(
         progress.set_position(count as u64)
     })
     .await
-    .context("the document was refused and nothing was sent")?;
+    .with_context(|| {
+        format!("the document was refused and nothing was sent ({UNREAD_FILE_NOTE})")
+    })?;
     let path = result_file.write_content(
         statuses
             .iter()

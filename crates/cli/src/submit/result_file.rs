@@ -85,11 +85,16 @@ fn list_unknown_ids(
 /// Returns the first of `path` and its numbered variants that has no known result for `unknown_ids`.
 fn choose_path(path: &Path, unknown_ids: &HashSet<String>, read: ResultReader) -> PathBuf {
     let is_replaceable = |path: &PathBuf| {
-        let mut loses_result = false;
-        let mut visit = |id: &str, is_known| loses_result |= is_known && unknown_ids.contains(id);
-        // A file that is missing or has another format holds no further results.
-        let _ = File::open(path).and_then(|file| read(&mut BufReader::new(file), &mut visit));
-        !loses_result
+        let (mut has_results, mut loses_result) = (false, false);
+        let mut visit = |id: &str, is_known| {
+            has_results = true;
+            loses_result |= is_known && unknown_ids.contains(id);
+        };
+        let is_read =
+            (File::open(path).and_then(|file| read(&mut BufReader::new(file), &mut visit))).is_ok();
+        // A file that cannot be read, as after a spreadsheet has saved it, may hold any result.
+        let is_empty = path.metadata().map_or(true, |metadata| metadata.len() == 0);
+        is_empty || (is_read && has_results && !loses_result)
     };
     let extension = path.extension().unwrap_or_default();
     let variants = (2_u64..).map(|number| {

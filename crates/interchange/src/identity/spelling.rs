@@ -3,6 +3,7 @@
 //! Such a text hashes to another id than its original, and would pay a second time. It is refused
 //! and not normalized, because an earlier file may have been paid under either spelling.
 
+use heronfield_protocol::OperationId;
 use icu_normalizer::ComposingNormalizerBorrowed;
 use icu_properties::props::{BinaryProperty, Dash, EnumeratedProperty, QuotationMark, Script};
 
@@ -10,26 +11,10 @@ use crate::table::{is_digits, is_leading_group};
 use crate::text::{CODE_PAGES, is_invisible};
 use crate::time::shapes::is_spreadsheet_date;
 
-/// What exports write for a missing value or a failed formula.
-const PLACEHOLDERS: [&str; 17] = [
-    "na",
-    "\\n",
-    "nan",
-    "null",
-    "none",
-    "n/a",
-    "<na>",
-    "undefined",
-    "#n/a",
-    "#ref!",
-    "#value!",
-    "#name?",
-    "#div/0!",
-    "#num!",
-    "#null!",
-    "#spill!",
-    "#error!",
-];
+/// What programs and people write for a missing value or a failed formula, without punctuation.
+const PLACEHOLDERS: &str = "na nan nil null none undefined unknown empty blank default string tbd todo \
+    placeholder notprovided notavailable notapplicable notspecified notset notused noref nonref \
+    noreference objectobject";
 /// What editors put before a line to disable it. `#17` is an ordinary id.
 const COMMENT_MARKERS: [&str; 3] = ["# ", "//", "-- "];
 /// Typed as such in `Nº 7`, although Unicode maps them to ASCII letters.
@@ -234,7 +219,35 @@ fn is_formatted_integer(text: &str) -> bool {
             })
 }
 
-fn is_placeholder(text: &str) -> bool {
-    text.bytes().all(|byte| byte == b'#')
-        || (PLACEHOLDERS.iter()).any(|placeholder| placeholder.eq_ignore_ascii_case(text))
+/// Returns whether `text` stands for a missing id, which many payments may then share.
+pub(crate) fn is_placeholder(text: &str) -> bool {
+    if let Ok(id) = text.parse() {
+        return is_placeholder_uuid(id);
+    }
+    // As in `#REF!`, `${id}` and `{{id}}`.
+    let is_unevaluated = text.eq_ignore_ascii_case("\\N")
+        || (text.starts_with('#') && text.ends_with(['!', '?']))
+        || (["${", "{{"].iter().any(|start| text.starts_with(start)) && text.ends_with('}'));
+    if is_unevaluated || text.contains(|next: char| next.is_ascii_digit()) {
+        return is_unevaluated;
+    }
+    let word = text
+        .replace(
+            |next: char| next.is_ascii() && !next.is_ascii_alphabetic(),
+            "",
+        )
+        .to_lowercase();
+    word.is_empty()
+        || (word.len() >= 3 && word.bytes().all(|letter| letter == b'x'))
+        || PLACEHOLDERS
+            .split_whitespace()
+            .any(|placeholder| placeholder == word)
+}
+
+/// Recognizes a UUID that repeats one digit apart from its version and variant.
+pub(crate) fn is_placeholder_uuid(id: OperationId) -> bool {
+    const VALUE_MASK: u128 = 0xffffffff_ffff_0fff_0fff_ffffffffffff;
+    let value = uuid::Uuid::from(id).as_u128();
+    let repeated_digit = (value & 0xf) * (u128::MAX / 0xf);
+    value & VALUE_MASK == repeated_digit & VALUE_MASK
 }

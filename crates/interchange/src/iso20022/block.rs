@@ -74,6 +74,16 @@ impl Block {
         self.read_element(reader, content, namespace)
     }
 
+    /// Returns a block with only the child `child_name`.
+    pub(super) fn from_value(name: &str, child_name: &str, value: &str) -> Self {
+        let mut block = Self {
+            name: name.into(),
+            ..Self::default()
+        };
+        block.push_leaf(child_name, value);
+        block
+    }
+
     /// The reader's depth limit bounds the recursion.
     fn read_element(
         &mut self,

@@ -8,6 +8,7 @@ use super::block::Block;
 use super::envelope::get_message_type;
 use super::fields::Fields;
 use super::terms::normalize_leaf;
+use super::time_zone::Day;
 use super::{BusinessTimeZone, IsoError, SCHEME_NAME};
 use crate::text::Quoted;
 use crate::time::TimeOfDay;
@@ -38,20 +39,24 @@ impl From<String> for Condition {
     }
 }
 
-/// Returns the conditions that `AppHdr` and `GrpHdr` put on every payment of the message.
+/// Returns the conditions that `GrpHdr` and the headers in the envelope put on every payment of the
+/// message.
 pub(super) fn read_message_conditions(
-    application_header: Fields,
+    outer_headers: &[&Block],
     header: Fields,
     message_name: &str,
 ) -> Result<Vec<Condition>, IsoError> {
-    let reason = find_unsupported_header(application_header.block, message_name)
+    let reason = (outer_headers.iter())
+        .find_map(|block| find_unsupported_header(block, message_name))
         .or_else(|| find_unsupported_element(header.block));
     let mut conditions = Vec::from_iter(reason.map(Condition::from));
-    if let Some(time) = application_header.find_time("BizPrcgDt")? {
-        conditions.push(Condition::NotBefore(
-            "BizPrcgDt",
-            header.time_zone.resolve_latest(time),
-        ));
+    for block in outer_headers {
+        if let Some(time) = Fields::new(block, header.time_zone).find_time("BizPrcgDt")? {
+            conditions.push(Condition::NotBefore(
+                "BizPrcgDt",
+                header.time_zone.resolve_latest(time),
+            ));
+        }
     }
     if let Some(time) = header.find_time("XpryDtTm")? {
         conditions.push(Condition::RejectAfter(
@@ -81,18 +86,13 @@ pub(super) fn read_payment_conditions(
             time_zone.resolve_latest(date),
         ));
     }
-    let add_date = |time: TimeOfDay| {
-        let date = settlement_date.map_or_else(
-            || time_zone.get_date(created_at, time.offset),
-            |date| date.date_time.date(),
-        );
-        time.add_date(date)
+    let day = settlement_date.map_or(Day::Containing(created_at), Day::Stated);
+    let resolve_deadlines = |time| {
+        (time_zone.list_readings(time, day)).map(|reading| time_zone.resolve_earliest(reading))
     };
     if let Some(time) = fields.find_time_of_day("SttlmTmReq/FrTm")? {
-        conditions.push(Condition::NotBefore(
-            "FrTm",
-            time_zone.resolve_latest(add_date(time)),
-        ));
+        let start = time_zone.resolve_start(time_zone.list_readings(time, day));
+        conditions.push(Condition::NotBefore("FrTm", start));
         if settlement_date.is_none() {
             conditions.push(Condition::NotBeforeTimeOfDay(Box::new((
                 time,
@@ -101,10 +101,12 @@ pub(super) fn read_payment_conditions(
         }
     }
     if let Some(time) = fields.find_time_of_day("SttlmTmReq/RjctTm")? {
-        conditions.push(Condition::RejectAfter(
-            "RjctTm",
-            time_zone.resolve_earliest(add_date(time)),
-        ));
+        // A rejection is final, so it waits for the later reading.
+        let [within_day, literal] = resolve_deadlines(time);
+        if within_day < literal {
+            conditions.push(Condition::NotAfter("RjctTm", within_day));
+        }
+        conditions.push(Condition::RejectAfter("RjctTm", within_day.max(literal)));
     }
     for path in ["XpryDtTm", "AddtlDtTm/XpryDtTm"] {
         if let Some(time) = fields.find_time(path)? {
@@ -119,10 +121,7 @@ pub(super) fn read_payment_conditions(
         ("CLSTm", "SttlmTmReq/CLSTm"),
     ] {
         if let Some(time) = fields.find_time_of_day(path)? {
-            conditions.push(Condition::NotAfter(
-                name,
-                time_zone.resolve_earliest(add_date(time)),
-            ));
+            conditions.push(Condition::NotAfter(name, resolve_deadlines(time)[0]));
         }
     }
     Ok(())
@@ -143,7 +142,11 @@ fn find_unsupported_header(block: &Block, message_name: &str) -> Option<String> 
             }
             _ => return None,
         };
-        Some(format!("AppHdr/{path} {} {predicate}", Quoted(value)))
+        Some(format!(
+            "{}/{path} {} {predicate}",
+            block.name,
+            Quoted(value)
+        ))
     });
     reason.or_else(|| block.violation.clone())
 }
@@ -172,7 +175,7 @@ fn find_unsupported_element(block: &Block) -> Option<String> {
             }
             _ => return None,
         };
-        Some(format!("{path} {} {predicate}", Quoted(value)))
+        Some(format!("{path:.200} {} {predicate}", Quoted(value)))
     };
     (block.violation.clone()).or_else(|| block.list_leaves().find_map(describe_leaf))
 }

@@ -4,12 +4,13 @@
 //! a later or corrected message with the same id can settle.
 
 use heronfield_protocol::{
-    AccountId, BankId, BankName, DirectoryEntry, Reference, Timestamp, Transfer,
+    AccountId, BankId, BankName, DirectoryEntry, Reference, ResultCode, Timestamp, Transfer,
 };
 
 use super::conditions::Condition;
 use super::directory::BankDirectory;
 use super::party::{Agent, ROUTING_NUMBER_SYSTEM};
+use super::time_zone::Day;
 use super::{Party, Payment, TransactionStatus};
 use crate::execution::WriteStatus;
 use crate::time::format_time;
@@ -65,7 +66,7 @@ fn check_conditions(payment: &Payment, now: Timestamp) -> Result<(), Transaction
             refuse_payment(
                 "DT01",
                 &format!(
-                    "{name} is in the future; send it again from {}",
+                    "{name} is in the future; send it again from {} with a new CreDtTm",
                     format_time(start)
                 ),
             )
@@ -80,8 +81,8 @@ fn check_conditions(payment: &Payment, now: Timestamp) -> Result<(), Transaction
             Condition::NotBefore(name, start) => check_start(name, start),
             Condition::NotBeforeTimeOfDay(ref start) => {
                 let (time, time_zone) = &**start;
-                let today = time_zone.get_date(now, time.offset);
-                check_start("FrTm", time_zone.resolve_latest(time.add_date(today)))
+                let readings = time_zone.list_readings(*time, Day::Containing(now));
+                check_start("FrTm", time_zone.resolve_start(readings))
             }
             Condition::NotAfter(name, end) => {
                 (now > end).then(|| refuse_payment("TM01", &describe_deadline(name, end)))
@@ -93,6 +94,11 @@ fn check_conditions(payment: &Payment, now: Timestamp) -> Result<(), Transaction
     statuses
         .min_by_key(|status| status.is_refused)
         .map_or(Ok(()), Err)
+}
+
+fn has_other_bic(agent: &Agent, entry: &DirectoryEntry) -> bool {
+    (agent.bic.zip(entry.bic))
+        .is_some_and(|(stated, listed)| stated.to_institution() != listed.to_institution())
 }
 
 struct Resolver<'a, 'b> {
@@ -128,18 +134,33 @@ impl<'a> Resolver<'a, '_> {
         match self.find_members(agent) {
             [Some(by_bic), Some(by_number)] => by_bic.bank_id != by_number.bank_id,
             [Some(_), None] => agent.member_id.is_some(),
-            [None, Some(by_number)] => (agent.bic.zip(by_number.bic))
-                .is_some_and(|(stated, listed)| stated.to_institution() != listed.to_institution()),
+            [None, Some(by_number)] => has_other_bic(agent, by_number),
             [None, None] => false,
+        }
+    }
+
+    fn find_owner(&self, account_id: AccountId) -> Option<&DirectoryEntry> {
+        (self.directory).find_entry(BankName::Account(account_id), self.payment.currency)
+    }
+
+    /// Returns whether `agent` may be the member `owner`. An unlisted BIC may belong to a member that
+    /// lists none.
+    fn may_be_member(&self, agent: &Agent, owner: &DirectoryEntry) -> bool {
+        match self.find_member(agent) {
+            Some(entry) => entry.bank_id == owner.bank_id && !self.has_contradiction(agent),
+            None => agent.member_id.is_none() && !has_other_bic(agent, owner),
         }
     }
 
     /// An unknown routing number does not prove that its bank is no member.
     fn check_routing_numbers(&self) -> Result<(), TransactionStatus> {
-        for party in [&self.payment.payer, &self.payment.payee] {
-            if let Some(BankId(number)) = party.agent.routing_number
-                && party.ledger_account.is_none()
-                && self.find_member(&party.agent).is_none()
+        let Payment { payer, payee, .. } = self.payment;
+        for agent in [&payer.agent, &payee.agent]
+            .into_iter()
+            .chain(payee.servicing_agent.as_deref())
+        {
+            if let Some(BankId(number)) = agent.routing_number
+                && self.find_member(agent).is_none()
             {
                 let reason = format!(
                     "{ROUTING_NUMBER_SYSTEM} MmbId {number:09} is not the bank's member id; expected a listed BICFI"
@@ -154,14 +175,17 @@ impl<'a> Resolver<'a, '_> {
         let Party {
             agent,
             ledger_account,
+            ..
         } = &self.payment.payer;
         let own_bank_id = self.directory.own_bank_id;
         // The ledger checks the owner of a debited ledger account.
-        let is_own_bank = self
-            .find_member(agent)
-            .map_or(ledger_account.is_some(), |entry| {
-                entry.bank_id == own_bank_id
-            });
+        let is_own_bank = match (self.find_member(agent), ledger_account) {
+            (Some(entry), _) => entry.bank_id == own_bank_id,
+            (None, Some(account_id)) => {
+                (self.find_owner(*account_id)).is_none_or(|owner| self.may_be_member(agent, owner))
+            }
+            (None, None) => false,
+        };
         if is_own_bank && !self.has_contradiction(agent) {
             return Ok(());
         }
@@ -170,12 +194,39 @@ impl<'a> Resolver<'a, '_> {
         Err(TransactionStatus::reject_payment("DNOR", description))
     }
 
-    fn check_payee(&self) -> Result<(), TransactionStatus> {
+    /// The credited ledger account must belong to each bank that the message names for it.
+    fn check_credited_account(&self, account_id: AccountId) -> Result<(), TransactionStatus> {
         let Party {
             agent,
-            ledger_account,
+            servicing_agent,
+            ..
         } = &self.payment.payee;
-        let (None, Some(bic)) = (ledger_account, agent.bic) else {
+        let owner = self.find_owner(account_id).ok_or_else(|| {
+            TransactionStatus::reject_payment("AC01", ResultCode::UnknownAccount.as_str().into())
+        })?;
+        let is_other_agent = |other: &Agent| {
+            !self.may_be_member(other, owner)
+                || (agent.bic.zip(other.bic)).is_some_and(|(first, second)| {
+                    first.to_institution() != second.to_institution()
+                })
+        };
+        let name = if !self.may_be_member(agent, owner) {
+            "the credited agent"
+        } else if servicing_agent.as_deref().is_some_and(is_other_agent) {
+            "both InstdAgt and CdtrAgt"
+        } else {
+            return Ok(());
+        };
+        let reason = format!("ledger account {account_id} does not belong to {name}");
+        Err(refuse_payment("NARR", &reason))
+    }
+
+    fn check_payee(&self) -> Result<(), TransactionStatus> {
+        let agent = &self.payment.payee.agent;
+        if let Some(account_id) = self.payment.payee.ledger_account {
+            return self.check_credited_account(account_id);
+        }
+        let Some(bic) = agent.bic else {
             return Ok(());
         };
         if self.has_contradiction(agent) {

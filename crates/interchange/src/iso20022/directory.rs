@@ -79,15 +79,10 @@ pub(super) fn list_keys(document: &Document) -> BTreeSet<(BankName, Currency)> {
         .iter()
         .filter_map(|item| item.get_payment())
     {
-        let payee = payment
-            .payee
-            .ledger_account
-            .is_none()
-            .then_some(&payment.payee);
-        let parties = [&payment.payer].into_iter().chain(payee);
         keys.extend(
-            parties
-                .flat_map(|party| party.agent.list_names())
+            [&payment.payer, &payment.payee]
+                .into_iter()
+                .flat_map(|party| party.list_names())
                 .map(|name| (name, payment.currency)),
         );
     }

@@ -11,7 +11,9 @@ use super::fields::Fields;
 use super::payment::read_payments;
 use super::status_request::read_status_requests;
 use super::{BusinessTimeZone, IsoError, OriginalTerms, Payment};
-use crate::identity::{check_id_characters, derive_end_to_end_id, derive_id};
+use crate::identity::{
+    check_id_characters, derive_end_to_end_id, derive_id, is_placeholder, is_placeholder_uuid,
+};
 use crate::text::Quoted;
 use crate::transfer_file::MAX_TRANSFER_COUNT;
 
@@ -84,9 +86,13 @@ pub fn read_document(
 }
 
 impl Document {
-    /// Gives `fields` the number of the next transaction.
-    pub(super) fn start_transaction<'a>(&self, fields: Fields<'a>) -> Result<Fields<'a>, IsoError> {
-        match self.transactions.len() {
+    /// Gives `fields` the number of the transaction that follows `pending_count` more.
+    pub(super) fn start_transaction<'a>(
+        &self,
+        fields: Fields<'a>,
+        pending_count: usize,
+    ) -> Result<Fields<'a>, IsoError> {
+        match self.transactions.len() + pending_count {
             MAX_TRANSFER_COUNT => Err(IsoError::TooManyTransactions(MAX_TRANSFER_COUNT)),
             count => Ok(Fields {
                 transaction_number: Some(count + 1),
@@ -133,8 +139,28 @@ impl References {
             })
     }
 
-    /// Describes a character that makes the source of [`Self::derive_id`] look like another text.
+    /// Returns the name of the source of [`Self::derive_id`] if it stands for a missing value. Its id
+    /// then tells nothing about a payment.
+    pub(super) fn find_placeholder(&self) -> Option<&'static str> {
+        let is_missing =
+            |text: &str| is_placeholder(text) || text.bytes().all(|byte| b"0-".contains(&byte));
+        match (self.uetr, &self.transaction_id) {
+            (Some(uetr), _) => is_placeholder_uuid(uetr).then_some("UETR"),
+            (None, Some(text)) => is_missing(text).then_some("TxId"),
+            (None, None) => (is_missing(&self.message.as_ref()?.id)
+                && is_missing(self.end_to_end_id.as_ref()?))
+            .then_some("MsgId"),
+        }
+    }
+
+    /// Describes why the source of [`Self::derive_id`] may be another payment's, or may stand for
+    /// another text.
     pub(super) fn find_ambiguous_id(&self) -> Option<String> {
+        if let Some(name) = self.find_placeholder() {
+            return Some(format!(
+                "{name} is the placeholder of a missing value; expected a unique one"
+            ));
+        }
         let check_text = |name, text: &str| {
             let error = check_id_characters(text).err()?;
             Some(format!("{name} {} {error}", Quoted(text)))

@@ -5,38 +5,62 @@
 use std::io::BufRead;
 
 use super::block::Block;
-use super::schema::{APPLICATION_HEADER, Children, Content, MESSAGE_ROOTS, is_message_part};
+use super::schema::{
+    APPLICATION_HEADER, Children, Content, MESSAGE_ROOTS, is_header_term, is_message_part,
+};
 use super::xml_reader::{Token, XmlReader};
 use super::{IsoError, NAMESPACE_PREFIX};
 use crate::text::Quoted;
 
 /// The ISO 20022 business areas whose messages move, return, cancel or report money.
 const PAYMENT_AREAS: [&str; 3] = ["pacs.", "camt.", "pain."];
+/// Each payment has the conditions of all of them.
+const MAX_HEADER_TERM_COUNT: usize = 16;
 
 pub(super) struct MessageReader<R> {
     reader: XmlReader<R>,
     /// The `AppHdr` of the current message. It is empty if the message has none.
-    pub(super) application_header: Block,
-    header_scope: HeaderScope,
+    application_header: ScopedHeader,
+    /// The children of an application header that are elsewhere in the envelope, as in a header with
+    /// another name. Each has its own scope.
+    header_terms: Vec<ScopedHeader>,
     /// The namespace of the current message's first block. Bulk files put the root in their own.
     namespace: Option<String>,
 }
 
 /// A header applies to the messages in the innermost element that contains it and its first message.
 #[derive(Default)]
-struct HeaderScope {
+struct ScopedHeader {
+    block: Block,
     depth: usize,
     is_awaiting_message: bool,
+}
+
+impl ScopedHeader {
+    /// `depth` is that after an end tag. Returns whether the header still applies.
+    fn update_scope(&mut self, depth: usize) -> bool {
+        let is_in_scope = self.is_awaiting_message || depth >= self.depth;
+        self.depth = self.depth.min(depth);
+        is_in_scope
+    }
 }
 
 impl<R: BufRead> MessageReader<R> {
     pub(super) fn new(input: R) -> Self {
         Self {
             reader: XmlReader::new(input),
-            application_header: Block::default(),
-            header_scope: HeaderScope::default(),
+            application_header: ScopedHeader::default(),
+            header_terms: Vec::new(),
             namespace: None,
         }
+    }
+
+    /// Returns the headers that apply to the current message.
+    pub(super) fn list_headers(&self) -> Vec<&Block> {
+        let headers = [&self.application_header]
+            .into_iter()
+            .chain(&self.header_terms);
+        headers.map(|header| &header.block).collect()
     }
 
     /// Advances into the next message, and returns its name, such as `pacs.008.001.08`.
@@ -49,11 +73,23 @@ impl<R: BufRead> MessageReader<R> {
             match token {
                 Token::Start => {}
                 Token::End => {
-                    self.check_test_code(parent_name.take().as_deref())?;
-                    self.update_header_scope();
+                    let leaf_name = parent_name.take();
+                    self.check_test_code(leaf_name.as_deref())?;
+                    if !self.application_header.update_scope(self.reader.depth) {
+                        self.application_header = ScopedHeader::default();
+                    }
+                    self.header_terms
+                        .retain_mut(|term| term.update_scope(self.reader.depth));
+                    self.read_header_term(leaf_name.as_deref().unwrap_or_default())?;
                     continue;
                 }
-                Token::EndOfDocument => return self.check_header_has_message().map(|()| None),
+                Token::EndOfDocument => {
+                    self.check_header_has_message(&self.application_header)?;
+                    let mut terms = self.header_terms.iter();
+                    return terms
+                        .try_for_each(|term| self.check_header_has_message(term))
+                        .map(|()| None);
+                }
             }
             let name = self.reader.tag.name.clone();
             if let Some((_, default_name)) = MESSAGE_ROOTS.iter().find(|root| root.0 == name) {
@@ -66,7 +102,9 @@ impl<R: BufRead> MessageReader<R> {
                 Some(parent) if is_message_part(&name) => {
                     return Err(IsoError::UnsupportedMessage(self.describe_message(&parent)));
                 }
-                _ if name == "AppHdr" => self.read_application_header()?,
+                _ if name == "AppHdr" || name.starts_with("BusinessApplicationHeader") => {
+                    self.read_application_header()?
+                }
                 _ => {
                     self.check_envelope_element()?;
                     parent_name = Some(name);
@@ -122,7 +160,16 @@ impl<R: BufRead> MessageReader<R> {
             )));
         }
         self.namespace = None;
-        self.header_scope.is_awaiting_message = false;
+        self.application_header.is_awaiting_message = false;
+        // A header replaces the earlier ones of its own scope, but not those of an enclosing one.
+        let new_terms = self
+            .header_terms
+            .iter()
+            .filter(|term| term.is_awaiting_message);
+        let new_depth = new_terms.map(|term| term.depth).min().unwrap_or(usize::MAX);
+        (self.header_terms).retain_mut(|term| {
+            std::mem::take(&mut term.is_awaiting_message) || term.depth < new_depth
+        });
         Ok((self.reader.list_namespaces())
             .filter_map(|namespace| namespace.strip_prefix(NAMESPACE_PREFIX))
             .find(|name| name.starts_with(message_type) && name.len() == default_name.len())
@@ -201,29 +248,41 @@ impl<R: BufRead> MessageReader<R> {
     }
 
     fn read_application_header(&mut self) -> Result<(), IsoError> {
-        self.check_header_has_message()?;
-        (self.application_header).read_content(&mut self.reader, APPLICATION_HEADER, None)?;
-        self.header_scope = HeaderScope {
-            depth: self.reader.depth,
-            is_awaiting_message: true,
-        };
+        self.check_header_has_message(&self.application_header)?;
+        let header = &mut self.application_header;
+        (header.block).read_content(&mut self.reader, APPLICATION_HEADER, None)?;
+        (header.depth, header.is_awaiting_message) = (self.reader.depth, true);
         Ok(())
     }
 
-    fn update_header_scope(&mut self) {
-        if self.reader.depth < self.header_scope.depth {
-            self.header_scope.depth = self.reader.depth;
-            if !self.header_scope.is_awaiting_message {
-                self.application_header = Block::default();
-            }
+    /// Records the element `leaf_name`, which has just ended, if it belongs to an application header.
+    fn read_header_term(&mut self, leaf_name: &str) -> Result<(), IsoError> {
+        let value = self.reader.text.trim();
+        // An envelope's own `MsgName` may be any title.
+        let is_title =
+            leaf_name == "MsgName" && !PAYMENT_AREAS.iter().any(|area| value.starts_with(area));
+        if !is_header_term(leaf_name) || is_title {
+            return Ok(());
         }
+        if self.header_terms.len() == MAX_HEADER_TERM_COUNT {
+            return Err((self.reader).create_error(format_args!(
+                "the envelope has more than {MAX_HEADER_TERM_COUNT} elements of an application header"
+            )));
+        }
+        self.header_terms.push(ScopedHeader {
+            block: Block::from_value("header", leaf_name, value),
+            depth: self.reader.depth,
+            is_awaiting_message: true,
+        });
+        Ok(())
     }
 
-    fn check_header_has_message(&self) -> Result<(), IsoError> {
-        match self.header_scope.is_awaiting_message {
-            true => Err(self
-                .reader
-                .create_error("an AppHdr is not followed by its message")),
+    fn check_header_has_message(&self, header: &ScopedHeader) -> Result<(), IsoError> {
+        match header.is_awaiting_message {
+            true => Err((self.reader).create_error(format_args!(
+                "the {} is not followed by its message",
+                header.block.name
+            ))),
             false => Ok(()),
         }
     }

@@ -6,10 +6,10 @@ use std::collections::BTreeSet;
 
 use heronfield_protocol::compact::BoundedList;
 use heronfield_protocol::operation::{Fingerprint, MAX_FINGERPRINTS};
-use heronfield_protocol::{Digest, StoredWrite};
+use heronfield_protocol::{Amount, Currency, Digest, StoredWrite};
 
 use super::block::Block;
-use super::document::References;
+use super::document::{MessageIdentity, References};
 use super::terms::{is_master_data, normalize_leaf};
 use crate::table::remove_trailing_zeros;
 use crate::time::format_time;
@@ -57,6 +57,15 @@ fn hash_instructed_amount(decimal: &str, currency: &str) -> Element<'static> {
     hash_element("Amt", &[(currency, remove_trailing_zeros(decimal))])
 }
 
+/// Hashes `IntrBkSttlmAmt`, for a write that has no transfer.
+pub(super) fn hash_amount(amount: Amount, currency: Currency) -> Fingerprint {
+    hash_element(
+        "IntrBkSttlmAmt",
+        &[(currency.as_str(), &amount.0.to_string())],
+    )
+    .1
+}
+
 fn find_instructed_amount(block: &Block, path: &str) -> Option<Element<'static>> {
     let decimal = block.list_values("", path).next()?;
     Some(hash_instructed_amount(
@@ -83,14 +92,16 @@ fn hash_composite<'a>(block: &Block, path: &str, name: &'a str) -> Option<Elemen
     (!leaves.is_empty()).then(|| hash_element(name, &leaves))
 }
 
+pub(super) fn hash_message(message: &MessageIdentity) -> Element<'static> {
+    // Senders write `pacs.009.001.08`, `PACS.009` or `pacs009`.
+    let digits = message.name.chars().filter(char::is_ascii_digit);
+    let message_type = String::from_iter(digits.take("009".len()));
+    hash_element("OrgnlGrpInf", &[(&message_type, &message.id)])
+}
+
 /// Hashes the identifiers of a payment, or those that a status request states.
 pub(super) fn hash_references(references: &References) -> impl Iterator<Item = Element<'static>> {
-    let message = references.message.as_ref().map(|message| {
-        // Senders write `pacs.009.001.08`, `PACS.009` or `pacs009`.
-        let digits = message.name.chars().filter(char::is_ascii_digit);
-        let message_type = String::from_iter(digits.take("009".len()));
-        hash_element("OrgnlGrpInf", &[(&message_type, &message.id)])
-    });
+    let message = references.message.as_deref().map(hash_message);
     let identifiers = [
         ("OrgnlInstrId", &references.instruction_id),
         ("OrgnlEndToEndId", &references.end_to_end_id),

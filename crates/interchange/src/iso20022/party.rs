@@ -5,6 +5,7 @@ use heronfield_protocol::{AccountId, BankId, BankName, Bic, Currency};
 use super::conditions::Condition;
 use super::fields::Fields;
 use super::{IsoError, SCHEME_NAME};
+use crate::identity::is_placeholder;
 use crate::text::Quoted;
 
 /// The clearing system code of United States routing numbers.
@@ -16,16 +17,27 @@ pub(super) struct PartyElements {
     /// In order of precedence. `GrpHdr` can have the first.
     agents: &'static [&'static str],
     accounts: [&'static str; 2],
+    /// The banks through which the money must pass on its way to the accounts.
+    intermediaries: &'static [&'static str],
 }
 
 pub(super) const PAYER_ELEMENTS: PartyElements = PartyElements {
     agents: &["InstgAgt", "DbtrAgt", "Dbtr"],
     accounts: ["DbtrAgtAcct", "DbtrAcct"],
+    intermediaries: &[],
 };
 
 pub(super) const PAYEE_ELEMENTS: PartyElements = PartyElements {
     agents: &["InstdAgt", "IntrmyAgt1", "CdtrAgt", "Cdtr"],
     accounts: ["CdtrAgtAcct", "CdtrAcct"],
+    intermediaries: &[
+        "IntrmyAgt1",
+        "IntrmyAgt2",
+        "IntrmyAgt3",
+        "IntrmyAgt1Acct",
+        "IntrmyAgt2Acct",
+        "IntrmyAgt3Acct",
+    ],
 };
 
 /// One side of a payment.
@@ -34,6 +46,21 @@ pub struct Party {
     pub(super) agent: Agent,
     /// The account that the message names instead of the bank's settlement account.
     pub ledger_account: Option<AccountId>,
+    /// `CdtrAgt`, if it keeps `ledger_account` and the payment is sent to `InstdAgt`.
+    pub(super) servicing_agent: Option<Box<Agent>>,
+}
+
+impl Party {
+    /// Returns the directory keys that are needed to resolve and check this side.
+    pub(super) fn list_names(&self) -> impl Iterator<Item = BankName> {
+        (self.agent.list_names())
+            .chain(
+                self.servicing_agent
+                    .iter()
+                    .flat_map(|agent| agent.list_names()),
+            )
+            .chain(self.ledger_account.map(BankName::Account))
+    }
 }
 
 /// The identifiers of a financial institution that the directory can resolve.
@@ -71,15 +98,34 @@ impl PartyElements {
             .find(|(source, name)| source.block.has_descendant(name))
             .unwrap_or((fields, self.agents[0]));
         let (agent, agent_error) = read_agent(source, name)?;
-        let reason = match ledger_account {
-            None => agent_error,
-            Some(account_id) => (name == "IntrmyAgt1")
-                .then(|| format!("crediting ledger account {account_id} would bypass IntrmyAgt1")),
-        };
-        conditions.extend(reason.map(Condition::from));
+        // A ledger account needs no agent, but one that is named must be comparable with its owner.
+        let is_checked = |source, name| ledger_account.is_none() || names_institution(source, name);
+        conditions.extend(
+            agent_error
+                .filter(|_| is_checked(source, name))
+                .map(Condition::from),
+        );
+        let mut servicing_agent = None;
+        if let Some(account_id) = ledger_account {
+            let intermediary =
+                (self.intermediaries.iter()).find(|name| fields.block.has_descendant(name));
+            conditions.extend(intermediary.map(|name| {
+                format!("crediting ledger account {account_id} would bypass {name}").into()
+            }));
+            // `CdtrAgtAcct` is the creditor agent's own account, which `InstdAgt` may keep.
+            if name == "InstdAgt"
+                && fields.find_ledger_account("CdtrAcct")?.is_some()
+                && names_institution(fields, "CdtrAgt")
+            {
+                let (agent, error) = read_agent(fields, "CdtrAgt")?;
+                conditions.extend(error.map(Condition::from));
+                servicing_agent = Some(Box::new(agent));
+            }
+        }
         Ok(Party {
             agent,
             ledger_account,
+            servicing_agent,
         })
     }
 
@@ -146,6 +192,12 @@ pub(super) fn find_foreign_member_id(
             Quoted(code)
         )
     }))
+}
+
+/// Returns whether the element `name` has a financial institution other than `NOTPROVIDED`.
+fn names_institution(fields: Fields, name: &str) -> bool {
+    (fields.block.list_descendants(name))
+        .any(|(path, value)| path.starts_with("FinInstnId/") && !is_placeholder(value))
 }
 
 /// Also returns why the element `name` cannot identify a member, whatever the directory holds.

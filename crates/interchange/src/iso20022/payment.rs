@@ -89,13 +89,12 @@ pub(super) fn read_payments(
         name: message_name.into(),
         created_at: Some(header.require_element("CreDtTm", header.find_creation_time("CreDtTm")?)?),
     });
-    let application_header = Fields::new(&reader.application_header, time_zone);
-    let conditions = read_message_conditions(application_header, header, message_name)?;
+    let conditions = read_message_conditions(&reader.list_headers(), header, message_name)?;
     let first_index = document.transactions.len();
     let mut block = Block::default();
     while reader.read_block(PAYMENT_MESSAGE, &mut block)? {
         if block.name == "CdtTrfTxInf" {
-            let fields = document.start_transaction(Fields::new(&block, time_zone))?;
+            let fields = document.start_transaction(Fields::new(&block, time_zone), 0)?;
             let transaction = parse_payment(fields, header, &message, conditions.clone())?;
             document.transactions.push(transaction);
         } else if let Some(violation) = block.violation {

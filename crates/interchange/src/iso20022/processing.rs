@@ -9,6 +9,8 @@ use heronfield_protocol::{
 
 use super::decision::{Denial, decide_payment};
 use super::directory::BankDirectory;
+use super::passes::execute_transactions;
+use super::refused_ids::record_refusals;
 use super::reused_ids::{record_reused_ids, verify_status_requests};
 use super::{DirectoryCache, Document, IsoError, Payment, Transaction};
 use crate::execution::{WriteStatus, get_first_created_at, get_result_code, get_sequence};
@@ -100,73 +102,30 @@ pub async fn process_document(
             return Ok(vec![status; document.transactions.len()]);
         }
     };
-    let now = Timestamp::read_clock();
-    let mut statuses = execute_document(client, &directory, document, now, &report_progress).await;
-    // A deadline stops the whole document. The second pass denies the late payments and sends the others.
-    let later = Timestamp::read_clock();
-    let is_unknown = |status: &TransactionStatus| status.status == WriteStatus::Unknown;
-    if statuses.iter().any(is_unknown)
-        && find_next_deadline(document, now).is_some_and(|time| time < later)
-    {
-        let retried = execute_document(client, &directory, document, later, &report_progress).await;
-        for (status, new_status) in statuses.iter_mut().zip(retried) {
-            if is_unknown(status) {
-                *status = new_status;
-            }
-        }
-    }
-    Ok(statuses)
-}
-
-/// Returns the earliest deadline in `document` that has not passed at `now`.
-fn find_next_deadline(document: &Document, now: Timestamp) -> Option<Timestamp> {
-    (document.transactions.iter())
-        .filter_map(|transaction| transaction.get_payment()?.get_deadline())
-        .filter(|&deadline| deadline >= now)
-        .min()
-}
-
-/// Decides each payment at `now`, and executes the decisions while they remain valid.
-async fn execute_document(
-    client: &IndexedClient,
-    directory: &BankDirectory,
-    document: &Document,
-    now: Timestamp,
-    report_progress: impl Fn(usize),
-) -> Vec<TransactionStatus> {
-    // A rejection by the gateway cancels the payment's id on the ledger. Otherwise an attempt with
-    // another directory or clock, later or already in flight, could still settle the payment.
-    let (operations, denials): (Vec<_>, Vec<_>) = (document.transactions.iter())
-        .map(|transaction| {
-            let &Transaction { id, created_at, .. } = transaction;
-            match build_operation(transaction, directory, now) {
-                Ok(operation) => (operation, None),
-                Err(denial) if !denial.is_final() => (build_lookup(transaction), Some(denial)),
-                Err(denial) => (
-                    Operation::build_write(id, created_at, Command::CancelId),
-                    Some(denial),
-                ),
-            }
-        })
-        .unzip();
-    let deadline = find_next_deadline(document, now);
-    let mut answers = client
-        .execute_with_deadline(&operations, deadline, report_progress)
-        .await;
+    let (mut answers, denials) =
+        execute_transactions(client, &directory, &document.transactions, report_progress).await;
     look_up_conflicts(client, &document.transactions, &mut answers).await;
     let mut statuses = Vec::from_iter(
         (document.transactions.iter().zip(&answers).zip(denials)).map(
             |((transaction, answer), denial)| match (denial, transaction.get_payment()) {
                 (Some(denial), Some(payment)) => {
-                    build_denied_status(*denial, answer.clone(), payment, transaction.created_at)
+                    build_denied_status(*denial, answer.clone(), payment, transaction)
                 }
                 (_, payment) => build_status(answer.clone(), payment),
             },
         ),
     );
-    record_reused_ids(client, &document.transactions, &answers, &mut statuses).await;
+    let unrecorded = record_refusals(client, &document.transactions, &answers, &mut statuses).await;
+    record_reused_ids(
+        client,
+        &document.transactions,
+        &answers,
+        &unrecorded,
+        &mut statuses,
+    )
+    .await;
     verify_status_requests(client, &document.transactions, &answers, &mut statuses).await;
-    statuses
+    Ok(statuses)
 }
 
 /// Returns the write that the look-up `answer` has found.
@@ -193,16 +152,21 @@ fn build_denied_status(
     denial: Denial,
     answer: CallResult,
     payment: &Payment,
-    created_at: Timestamp,
+    transaction: &Transaction,
 ) -> TransactionStatus {
     let write = get_stored_write(&answer);
     let stored_transfer = write.and_then(|write| get_candidate_transfer(write, payment));
-    if stored_transfer.is_some() && stored_transfer == denial.transfer.as_ref() {
-        let is_other_message = |write: &&StoredWrite| {
-            write.created_at != created_at
-                || (write.terms_digest.as_ref())
-                    .is_some_and(|digest| *digest != payment.terms_digest)
-        };
+    let is_other_message = |write: &&StoredWrite| {
+        write.created_at != transaction.created_at
+            || (write.terms_digest.as_ref()).is_some_and(|digest| *digest != payment.terms_digest)
+    };
+    // Under a placeholder, equal terms in another message may be another payment.
+    let may_be_other_payment =
+        transaction.references.find_placeholder().is_some() && write.iter().any(is_other_message);
+    if stored_transfer.is_some()
+        && stored_transfer == denial.transfer.as_ref()
+        && !may_be_other_payment
+    {
         return TransactionStatus {
             repeat_of: write.filter(is_other_message).map(|write| write.created_at),
             ..TransactionStatus::from_answer(&answer)
@@ -275,7 +239,9 @@ fn can_resolve_to(payment: &Payment, transfer: &Transfer<'_>) -> bool {
         && payment.reference == transfer.reference
 }
 
-fn build_lookup(&Transaction { id, created_at, .. }: &Transaction) -> Operation<'static> {
+pub(super) fn build_lookup(
+    &Transaction { id, created_at, .. }: &Transaction,
+) -> Operation<'static> {
     Operation::GetTransfer { id, created_at }
 }
 

@@ -7,12 +7,14 @@ use std::collections::BTreeSet;
 
 use heronfield_client::CallResult;
 use heronfield_protocol::{
-    Amount, Command, Digest, Operation, OperationId, ResultCode, StoredWrite, Timestamp,
+    Amount, Command, Digest, Operation, OperationId, ResultCode, StoredWrite, TermsDigest,
+    Timestamp,
 };
 
 use super::processing::get_stored_write;
+use super::refused_ids::{SLOT_COUNT, derive_refusal_id, matches_other_refusal};
 use super::{Instruction, OriginalTerms, Transaction, TransactionStatus};
-use crate::execution::{WriteStatus, execute_in_order, get_result_code};
+use crate::execution::{WriteStatus, get_result_code};
 use crate::id_index::IndexedClient;
 use crate::identity::convert_to_id;
 
@@ -58,25 +60,28 @@ fn derive_fingerprints_id(transaction: &Transaction) -> OperationId {
 }
 
 /// Writes the markers of the payments among `transactions`. A conflict whose marker may be missing
-/// becomes unknown, so that the bank sends it again. `answers` has the look-up of each refused payment.
+/// becomes unknown, so that the bank sends it again. `answers` has the look-up of each refused payment,
+/// and `unrecorded_indexes` the refusals that count as conflicts although their ids are unused.
 pub(super) async fn record_reused_ids(
     client: &IndexedClient,
     transactions: &[Transaction],
     answers: &[CallResult],
+    unrecorded_indexes: &[usize],
     statuses: &mut [TransactionStatus],
 ) {
-    let is_conflict = |answer: &CallResult, status: &TransactionStatus| {
+    let is_conflict = |index: usize, status: &TransactionStatus| {
         (status.status, status.reason_code) == (WriteStatus::Rejected, Some("AM05"))
-            || (status.is_refused && get_stored_write(answer).is_some())
+            || (status.is_refused && get_stored_write(&answers[index]).is_some())
+            || unrecorded_indexes.binary_search(&index).is_ok()
     };
     let now = Timestamp::read_clock();
     let build_marker = |id| Operation::build_write(id, now, Command::Marker);
     let (mut markers, mut repeat_ids) = (Vec::new(), BTreeSet::new());
-    for ((transaction, answer), status) in transactions.iter().zip(answers).zip(&*statuses) {
+    for (index, (transaction, status)) in transactions.iter().zip(&*statuses).enumerate() {
         let Some(payment) = transaction.get_payment() else {
             continue;
         };
-        if is_conflict(answer, status) {
+        if is_conflict(index, status) {
             let end_to_end_ids = [None, transaction.references.end_to_end_id.as_deref()];
             markers
                 .extend(end_to_end_ids.map(|id| build_marker(derive_conflict_id(transaction, id))));
@@ -97,10 +102,10 @@ pub(super) async fn record_reused_ids(
     if (statuses.iter()).all(|status| status.status != WriteStatus::Unknown) {
         markers.extend(repeat_ids.into_iter().map(build_marker));
     }
-    let marker_answers = execute_in_order(client.get_client(), &markers, |_| {}).await;
+    let marker_answers = client.execute_in_order(&markers, |_| {}).await;
     if let Some(failure) = marker_answers.iter().find(|answer| answer.is_err()) {
-        for ((transaction, answer), status) in transactions.iter().zip(answers).zip(statuses) {
-            if transaction.get_payment().is_some() && is_conflict(answer, status) {
+        for (index, (transaction, status)) in transactions.iter().zip(statuses).enumerate() {
+            if transaction.get_payment().is_some() && is_conflict(index, status) {
                 *status = TransactionStatus::from_answer(failure);
             }
         }
@@ -138,8 +143,13 @@ pub(super) async fn verify_status_requests(
                     derive_repeat_id(transaction),
                     derive_fingerprints_id(transaction),
                 ];
+                let refusal_ids =
+                    (0..SLOT_COUNT).map(|index| derive_refusal_id(transaction.id, index));
                 let created_at = Timestamp(u64::MAX);
-                lookups.extend(ids.map(|id| Operation::GetTransfer { id, created_at }));
+                lookups.extend(
+                    (ids.into_iter().chain(refusal_ids))
+                        .map(|id| Operation::GetTransfer { id, created_at }),
+                );
                 requests.push((transaction, terms, write, status));
             }
         }
@@ -157,12 +167,25 @@ fn verify_settlement(
     request: &Transaction,
     terms: &OriginalTerms,
     write: &StoredWrite,
-    [conflict_marker, repeat_marker, fingerprints_marker]: &[CallResult; 3],
+    [
+        conflict_marker,
+        repeat_marker,
+        fingerprints_marker,
+        refusal_markers @ ..,
+    ]: &[CallResult; 3 + SLOT_COUNT],
     status: &mut TransactionStatus,
 ) {
     // A request may drop the fraction of a second.
     let truncated_time = write.created_at.0 - write.created_at.0 % MICROSECONDS_PER_SECOND;
-    let has_other_date = ![0, write.created_at.0, truncated_time].contains(&request.created_at.0);
+    let is_other_date =
+        |time: Timestamp| ![0, write.created_at.0, truncated_time].contains(&time.0);
+    let stored = (write.terms_digest.as_ref()).map_or(&[][..], TermsDigest::get_fingerprints);
+    let has_other_date = is_other_date(request.created_at)
+        || terms.messages.as_ref().is_some_and(|messages| {
+            (messages.iter())
+                .filter(|(fingerprint, _)| stored.is_empty() || stored.contains(fingerprint))
+                .all(|&(_, created_at)| created_at.is_some_and(is_other_date))
+        });
     // Unlike a `TxId`, a UETR names one payment in any message.
     let is_repeat = request.references.uetr.is_some() || get_stored_write(repeat_marker).is_some();
     let find_element = |source| terms.find_unconfirmed_element(&request.references, write, source);
@@ -171,13 +194,25 @@ fn verify_settlement(
         Some(marker) if other_element.is_some() => find_element(marker),
         _ => other_element,
     };
+    if let Some(failure) = [conflict_marker]
+        .into_iter()
+        .chain(refusal_markers)
+        .find(|answer| answer.is_err())
+    {
+        *status = TransactionStatus::from_answer(failure);
+        return;
+    }
+    let may_be_refused = (refusal_markers.iter().filter_map(get_stored_write))
+        .any(|marker| matches_other_refusal(request, terms, write, marker));
+    // Earlier releases took each further payment under a placeholder for a repeat.
+    let may_be_dropped = request.references.find_placeholder().is_some()
+        && (get_message_id(request).is_none() || has_other_date || other_element.is_some());
     let reason = match element.or((has_other_date && !is_repeat).then_some("OrgnlCreDtTm")) {
-        _ if conflict_marker.is_err() => {
-            *status = TransactionStatus::from_answer(conflict_marker);
-            return;
-        }
         Some(name) => format!("with another {name:.20}"),
-        None if get_result_code(conflict_marker) != Some(ResultCode::NotFound) => {
+        None if may_be_refused
+            || may_be_dropped
+            || get_result_code(conflict_marker) != Some(ResultCode::NotFound) =>
+        {
             "for another payment".into()
         }
         None => {

@@ -257,6 +257,14 @@ pub(super) const STATUS_REQUEST_MESSAGE: Children = &[
     ("SplmtryData", SUPPLEMENTARY_DATA),
 ];
 
+/// Returns whether `name` is an interpreted child of [`APPLICATION_HEADER`].
+pub(super) fn is_header_term(name: &str) -> bool {
+    matches!(
+        name,
+        "MsgDefIdr" | "MsgName" | "BizSvc" | "BizPrcgDt" | "CpyDplct"
+    )
+}
+
 /// The content of `AppHdr` (head.001).
 pub(super) const APPLICATION_HEADER: Content = Sequence(&[
     ("MsgDefIdr", Text),

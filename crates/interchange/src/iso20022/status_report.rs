@@ -3,11 +3,13 @@
 use std::io::{self, BufRead, Write};
 
 use quick_xml::events::Event;
+use uuid::Uuid;
 
 use super::document::References;
-use super::xml_writer::{MAX_IDENTIFIER_LENGTH, XmlWriter};
+use super::xml_writer::{MAX_IDENTIFIER_LENGTH, XmlWriter, is_valid_uetr};
 use super::{Document, TransactionStatus};
 use crate::execution::WriteStatus;
+use crate::identity::{derive_end_to_end_id, derive_id};
 use crate::time::format_time;
 
 const MAX_ADDITIONAL_INFORMATION_LENGTH: usize = 105;
@@ -25,6 +27,17 @@ pub fn write_status_report(
         writer.open_path("TxInfAndSts")?;
         write_references(&mut writer, &transaction.references)?;
         write_status(&mut writer, status)?;
+        // The schema does not allow this UETR in `OrgnlUETR`.
+        if let Some(uetr) = transaction
+            .references
+            .uetr
+            .filter(|&uetr| !is_valid_uetr(uetr))
+        {
+            writer.write_value("AcctSvcrRef", Uuid::from(uetr).simple())?;
+        }
+        if let Some(sequence) = status.sequence {
+            writer.write_value("ClrSysRef", sequence)?;
+        }
         writer.close_path("TxInfAndSts")?;
     }
     writer.close_path("FIToFIPmtStsRpt")?;
@@ -81,18 +94,17 @@ fn write_status(writer: &mut XmlWriter<impl Write>, status: &TransactionStatus) 
         );
         writer.write_value("StsRsnInf/AddtlInf", note)?;
     }
-    status
-        .sequence
-        .map_or(Ok(()), |sequence| writer.write_value("ClrSysRef", sequence))
+    Ok(())
 }
 
-/// Reads a report of [`write_status_report`]. Passes the identifiers of each transaction to `visit`,
+/// Reads a report of [`write_status_report`]. Passes the id of each transaction to `visit`,
 /// and whether its status is final.
 pub fn read_status_report(
     input: &mut dyn BufRead,
     visit: &mut dyn FnMut(&str, bool),
 ) -> io::Result<()> {
-    const NAMES: [&str; 5] = [
+    const NAMES: [&str; 6] = [
+        "AcctSvcrRef",
         "OrgnlUETR",
         "OrgnlTxId",
         "OrgnlMsgId",
@@ -120,8 +132,22 @@ pub fn read_status_report(
                 }
             }
             Event::End(end) if end.name().into_inner() == "TxInfAndSts" => {
-                let [identifiers @ .., status] = std::mem::take(&mut values);
-                visit(&identifiers.join("<"), status != "PDNG");
+                let [
+                    other_uetr,
+                    uetr,
+                    transaction_id,
+                    message_id,
+                    end_to_end_id,
+                    status,
+                ] = std::mem::take(&mut values);
+                // Reports of earlier releases lack `AcctSvcrRef`, so it is a second key.
+                let id = ([uetr, transaction_id].iter().find(|text| !text.is_empty())).map_or_else(
+                    || derive_end_to_end_id(&message_id, &end_to_end_id),
+                    |text| derive_id(text),
+                );
+                for id in [Some(id), other_uetr.parse().ok()].into_iter().flatten() {
+                    visit(&id.to_string(), status != "PDNG");
+                }
             }
             Event::Eof => return Ok(()),
             _ => {}

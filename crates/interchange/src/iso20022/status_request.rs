@@ -7,8 +7,12 @@ use super::block::Block;
 use super::document::{MessageIdentity, References};
 use super::envelope::MessageReader;
 use super::fields::Fields;
+use super::fingerprints::hash_message;
 use super::schema::STATUS_REQUEST_MESSAGE;
-use super::{BusinessTimeZone, Document, Instruction, IsoError, OriginalTerms, Transaction};
+use super::{BusinessTimeZone, Document, Instruction, IsoError, OriginalTerms};
+
+/// Each transaction may be compared with every group.
+const MAX_GROUP_COUNT: usize = 500;
 
 /// Appends the transactions of the current message to `document`.
 pub(super) fn read_status_requests(
@@ -16,8 +20,7 @@ pub(super) fn read_status_requests(
     time_zone: &BusinessTimeZone,
     document: &mut Document,
 ) -> Result<(), IsoError> {
-    let first_index = document.transactions.len();
-    let mut groups = Vec::new();
+    let (mut groups, mut requests) = (Vec::new(), Vec::new());
     let mut block = Block::default();
     while reader.read_block(STATUS_REQUEST_MESSAGE, &mut block)? {
         if let Some(violation) = block.violation {
@@ -26,28 +29,58 @@ pub(super) fn read_status_requests(
         let fields = Fields::new(&block, time_zone);
         if block.name == "OrgnlGrpInf" {
             groups.extend(parse_original_message(fields, "")?);
+            if groups.len() > MAX_GROUP_COUNT {
+                return Err(IsoError::Inconsistent(format!(
+                    "pacs.028 has more than {MAX_GROUP_COUNT} OrgnlGrpInf"
+                )));
+            }
         } else if block.name == "TxInf" {
-            let default_message = groups.first().filter(|_| groups.len() == 1);
-            let transaction =
-                parse_status_request(document.start_transaction(fields)?, default_message)?;
-            document.transactions.push(transaction);
+            let fields = document.start_transaction(fields, requests.len())?;
+            requests.push((
+                parse_references(fields)?,
+                OriginalTerms::parse_fields(fields)?,
+            ));
         }
     }
-    match document.transactions.len() > first_index {
-        true => Ok(()),
-        false => Err(IsoError::Inconsistent(
+    if requests.is_empty() {
+        return Err(IsoError::Inconsistent(
             "pacs.028 has no TxInf; the ledger stores transactions, not messages".into(),
-        )),
+        ));
     }
+    // A group applies to the transactions before it too.
+    let messages = Arc::from_iter(
+        groups
+            .iter()
+            .map(|group| (hash_message(group).1, group.created_at)),
+    );
+    for (mut references, mut terms) in requests {
+        match (&references.message, &groups[..]) {
+            (None, [group]) => references.message = Some(group.clone()),
+            (None, [_, _, ..]) => terms.messages = Some(Arc::clone(&messages)),
+            _ => {}
+        }
+        let fields = document.start_transaction(Fields::new(&block, time_zone), 0)?;
+        let id = references.derive_id().ok_or_else(|| {
+            fields.create_error(
+                "OrgnlUETR",
+                "expected OrgnlUETR, OrgnlTxId, or OrgnlMsgId with OrgnlEndToEndId",
+            )
+        })?;
+        (document.transactions)
+            .push(references.into_transaction(id, Instruction::StatusRequest(terms)));
+    }
+    Ok(())
 }
 
 fn parse_original_message(
     fields: Fields,
     prefix: &str,
 ) -> Result<Option<Arc<MessageIdentity>>, IsoError> {
-    let Some(id) = fields.find_owned_text(&format!("{prefix}OrgnlMsgId"))? else {
+    if !(fields.block.list_leaves()).any(|(path, _)| path.starts_with(prefix)) {
         return Ok(None);
-    };
+    }
+    let id_path = format!("{prefix}OrgnlMsgId");
+    let id = fields.require_element(&id_path, fields.find_owned_text(&id_path)?)?;
     let name_path = format!("{prefix}OrgnlMsgNmId");
     Ok(Some(Arc::new(MessageIdentity {
         id,
@@ -56,23 +89,12 @@ fn parse_original_message(
     })))
 }
 
-fn parse_status_request(
-    fields: Fields,
-    default_message: Option<&Arc<MessageIdentity>>,
-) -> Result<Transaction, IsoError> {
-    let references = References {
-        message: parse_original_message(fields, "OrgnlGrpInf/")?.or(default_message.cloned()),
+fn parse_references(fields: Fields) -> Result<References, IsoError> {
+    Ok(References {
+        message: parse_original_message(fields, "OrgnlGrpInf/")?,
         instruction_id: fields.find_owned_text("OrgnlInstrId")?,
         end_to_end_id: fields.find_owned_text("OrgnlEndToEndId")?,
         transaction_id: fields.find_owned_text("OrgnlTxId")?,
         uetr: fields.find_uetr("OrgnlUETR")?,
-    };
-    let id = references.derive_id().ok_or_else(|| {
-        fields.create_error(
-            "OrgnlUETR",
-            "expected OrgnlUETR, OrgnlTxId, or OrgnlMsgId with OrgnlEndToEndId",
-        )
-    })?;
-    let terms = OriginalTerms::parse_fields(fields)?;
-    Ok(references.into_transaction(id, Instruction::StatusRequest(terms)))
+    })
 }

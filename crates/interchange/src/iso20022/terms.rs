@@ -3,8 +3,12 @@
 //! The ledger stores the reference and the digest, so both are part of the format: after a change
 //! to either, a resent payment would conflict with itself.
 
+use std::sync::Arc;
+
 use heronfield_protocol::operation::{Fingerprint, MAX_REFERENCE_BYTES};
-use heronfield_protocol::{Amount, Currency, Reference, StoredWrite, TermsDigest, Transfer};
+use heronfield_protocol::{
+    Amount, Currency, Reference, StoredWrite, TermsDigest, Timestamp, Transfer,
+};
 
 use super::IsoError;
 use super::block::Block;
@@ -82,6 +86,8 @@ pub(super) fn build_reference(
     Reference::new(text).expect("the text was shortened to the limit")
 }
 
+pub(super) type ListedMessage = (Fingerprint, Option<Timestamp>);
+
 /// What a pacs.028 states about the payment.
 #[derive(Debug)]
 pub struct OriginalTerms {
@@ -90,6 +96,9 @@ pub struct OriginalTerms {
     reference_prefix: Option<Reference<'static>>,
     /// The name and fingerprint of each other element, except for the identifiers.
     elements: Vec<(Box<str>, Fingerprint)>,
+    /// If the request lists several messages for all its transactions, the fingerprint and the
+    /// `OrgnlCreDtTm` of each. The payment must be of one of them.
+    pub(super) messages: Option<Arc<[ListedMessage]>>,
 }
 
 impl OriginalTerms {
@@ -101,6 +110,7 @@ impl OriginalTerms {
             elements: hash_status_request(fields.block)
                 .map(|(name, fingerprint)| (name.into(), fingerprint))
                 .collect(),
+            messages: None,
         })
     }
 
@@ -136,6 +146,17 @@ impl OriginalTerms {
         let is_unknown = |fingerprint| !known.contains(&fingerprint);
         let identifier =
             hash_references(references).find(|element| !is_identified && is_unknown(element.1));
+        let is_message = |&(fingerprint, created_at): &ListedMessage| match stored {
+            [] => {
+                created_at.is_some()
+                    || references.uetr.is_some()
+                    || references.end_to_end_id.is_some()
+            }
+            _ => stored.contains(&fingerprint),
+        };
+        if (self.messages.as_ref()).is_some_and(|messages| !messages.iter().any(is_message)) {
+            return Some("OrgnlGrpInf");
+        }
         let element = self.elements.iter().find(|element| is_unknown(element.1));
         (identifier.map(|(name, _)| name)).or(element.map(|(name, _)| &**name))
     }

@@ -32,6 +32,7 @@ fn resolve_payments(text: &str) -> Vec<Result<(u64, u64), &'static str>> {
         let mut entry = *banks.iter().find(|bank| match name {
             BankName::Id(bank_id) => bank.bank_id == bank_id,
             BankName::Bic(bic) => bank.bic == Some(bic.to_institution()),
+            BankName::Account(_) => bank.bank_id == BankId(2),
         })?;
         entry
             .settlement_account

@@ -2,11 +2,12 @@
 
 use heronfield_client::Client;
 use heronfield_protocol::Timestamp;
+use jiff::ToSpan;
 use jiff::civil::Date;
 use jiff::tz::{Disambiguation, Offset, TimeZone, TimeZoneDatabase};
 
 use crate::text::Quoted;
-use crate::time::{CivilTime, format_time};
+use crate::time::{CivilTime, TimeOfDay, format_time};
 
 /// The time zone of the business day. Its rules are compiled into the program, not read from the host.
 #[derive(Clone, Debug)]
@@ -14,6 +15,14 @@ pub struct BusinessTimeZone {
     time_zone: TimeZone,
     /// Whether the network may already have executed messages whose `CreDtTm` was read as UTC.
     has_utc_history: bool,
+}
+
+/// The business day to which a time of day belongs.
+#[derive(Clone, Copy)]
+pub(super) enum Day {
+    /// A stated date, which may have its own offset.
+    Stated(CivilTime),
+    Containing(Timestamp),
 }
 
 /// Why a time zone cannot be used.
@@ -93,8 +102,39 @@ impl BusinessTimeZone {
         self.resolve_time(time, Disambiguation::Later)
     }
 
+    /// Returns the occurrence of `time` within `day`, and the one that has the day's date at the offset
+    /// of `time`. In Sydney, `14:00Z` on 9 January is 01:00 on the 9th or, at its own offset, on the 10th.
+    pub(super) fn list_readings(&self, time: TimeOfDay, day: Day) -> [CivilTime; 2] {
+        let (date, day_offset, literal_date) = match day {
+            Day::Stated(date) => (date.date_time.date(), date.offset, date.date_time.date()),
+            Day::Containing(instant) => (
+                self.get_date(instant, None),
+                None,
+                self.get_date(instant, time.offset),
+            ),
+        };
+        let literal = time.add_date(literal_date);
+        let within_day = [0, -1, 1, -2, 2]
+            .into_iter()
+            .filter_map(|day_count| {
+                Some(time.add_date(literal_date.checked_add(day_count.days()).ok()?))
+            })
+            .find(|&reading| self.get_date(self.resolve_earliest(reading), day_offset) == date);
+        [
+            within_day
+                .filter(|_| time.offset.is_some())
+                .unwrap_or(literal),
+            literal,
+        ]
+    }
+
+    /// Returns the instant from which a start time has passed in both `readings`.
+    pub(super) fn resolve_start(&self, [first, second]: [CivilTime; 2]) -> Timestamp {
+        self.resolve_latest(first).max(self.resolve_latest(second))
+    }
+
     /// Returns the date of `instant` at `offset`, or else in this time zone.
-    pub(super) fn get_date(&self, instant: Timestamp, offset: Option<Offset>) -> Date {
+    fn get_date(&self, instant: Timestamp, offset: Option<Offset>) -> Date {
         self.apply_offset(offset)
             .to_datetime(format_time(instant))
             .date()

@@ -104,12 +104,17 @@ impl<W: Write> XmlWriter<W> {
         self.close_path("GrpHdr")
     }
 
-    /// Writes `id` if it is a UUIDv4, the only kind of UETR that the schemas allow.
+    /// Writes `id` if the schemas allow it.
     pub(super) fn write_uetr(&mut self, path: &str, id: OperationId) -> io::Result<()> {
-        let uuid = Uuid::from(id);
-        match (uuid.get_version(), uuid.get_variant()) {
-            (Some(Version::Random), Variant::RFC4122) => self.write_value(path, id),
-            _ => Ok(()),
+        match is_valid_uetr(id) {
+            true => self.write_value(path, id),
+            false => Ok(()),
         }
     }
+}
+
+/// Returns whether `id` is a UUIDv4, the only kind of UETR that the schemas allow.
+pub(super) fn is_valid_uetr(id: OperationId) -> bool {
+    let uuid = Uuid::from(id);
+    (uuid.get_version(), uuid.get_variant()) == (Some(Version::Random), Variant::RFC4122)
 }

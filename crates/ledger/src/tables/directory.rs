@@ -13,6 +13,7 @@ impl Tables {
     ) -> Option<DirectoryEntry> {
         let bank_id = match name {
             BankName::Id(bank_id) => bank_id,
+            BankName::Account(account_id) => BankId(self.find_account(account_id)?.1.bank_id),
             BankName::Bic(bic) => {
                 (self.find_bic_owner(bic)).or_else(|| self.find_bic_owner(bic.to_institution()))?
             }

@@ -1,5 +1,7 @@
 //! Each case edits one valid message of bank 1, and checks the decision at [`NOW`].
 
+mod misdirection;
+
 use super::*;
 use crate::iso20022::directory::list_keys;
 use crate::iso20022::{BusinessTimeZone, read_document};
@@ -34,6 +36,10 @@ fn describe_decisions(text: &str, bank_id: u32, time_zone: &BusinessTimeZone) ->
         let entry = members.iter().find(|entry| match key.0 {
             BankName::Id(bank_id) => entry.bank_id == bank_id,
             BankName::Bic(bic) => entry.bic == Some(bic.to_institution()),
+            // Members 1 to 3 own the accounts below 100 in rotation.
+            BankName::Account(AccountId(number)) => {
+                number < 100 && u64::from(entry.bank_id.0) == (number - 1) % 3 + 1
+            }
         });
         Some((key, *entry?))
     });

@@ -1,0 +1,256 @@
+//! Payments that would settle for another bank, on another day or under a shared id.
+
+use super::*;
+
+fn format_account(name: &str, number: u64) -> String {
+    format!(
+        "<{name}><Id><Othr><Id>{number}</Id><SchmeNm><Prtry>HERONFIELD</Prtry></SchmeNm></Othr></Id></{name}>"
+    )
+}
+
+fn format_agent(name: &str, number: u32) -> String {
+    format!(
+        "<{name}><FinInstnId><ClrSysMmbId><MmbId>{number}</MmbId></ClrSysMmbId></FinInstnId></{name}>"
+    )
+}
+
+#[test]
+fn credit_only_an_account_of_the_named_bank() {
+    for (agent, number, expected) in [
+        (PAYEE, 5, "100 pays 5"),
+        (PAYEE, 6, "refused: ledger account 6 does not belong"),
+        (PAYEE, 500, "rejected: unknown_account"),
+        ("<BICFI>BBBBFRPP</BICFI>", 4, "refused: does not belong"),
+        ("<BICFI>OTHRDEFF</BICFI>", 5, "refused: does not belong"),
+        ("<BICFI>OTHRDEFF</BICFI>", 6, "100 pays 6"),
+        (&PAYEE.replace('2', "99"), 5, "refused: does not belong"),
+        ("<Nm>Other Bank</Nm>", 5, "refused: CdtrAgt has neither"),
+        ("<Othr><Id>NOTPROVIDED</Id></Othr>", 5, "100 pays 5"),
+    ] {
+        let text = append_to_element("CdtTrfTxInf", &format_account("CdtrAcct", number));
+        assert_decision(&text.replace(PAYEE, agent), expected);
+    }
+}
+
+#[test]
+fn bypass_no_bank_of_the_payment_chain() {
+    for (agents, account, expected) in [
+        (&[("InstdAgt", 2)][..], ("CdtrAcct", 5), "100 pays 5"),
+        (
+            &[("InstdAgt", 2), ("IntrmyAgt1", 3)],
+            ("CdtrAcct", 5),
+            "refused: bypass IntrmyAgt1",
+        ),
+        (
+            &[("IntrmyAgt2", 3)],
+            ("CdtrAgtAcct", 5),
+            "refused: bypass IntrmyAgt2",
+        ),
+        (
+            &[("InstdAgt", 3)],
+            ("CdtrAcct", 5),
+            "refused: does not belong",
+        ),
+        (
+            &[("InstdAgt", 3)],
+            ("CdtrAcct", 6),
+            "refused: both InstdAgt and CdtrAgt",
+        ),
+        (&[("InstdAgt", 3)], ("CdtrAgtAcct", 6), "100 pays 6"),
+    ] {
+        let agents = String::from_iter(
+            agents
+                .iter()
+                .map(|&(name, number)| format_agent(name, number)),
+        );
+        let content = agents + &format_account(account.0, account.1);
+        assert_decision(&append_to_element("CdtTrfTxInf", &content), expected);
+    }
+}
+
+#[test]
+fn debit_no_ledger_account_for_another_bank() {
+    let text = append_to_element("CdtTrfTxInf", &format_account("DbtrAcct", 4));
+    for (agent, expected) in [
+        (PAYER, "4 pays 200"),
+        ("<BICFI>AAAADEFF123</BICFI>", "4 pays 200"),
+        ("<BICFI>OTHRDEFFXXX</BICFI>", "rejected: not this bank"),
+        (&PAYER.replace('1', "99"), "rejected: not this bank"),
+        ("<BICFI>OTHR</BICFI>", "refused: malformed BIC"),
+        (&format_member("DEBLZ", "37040044"), "refused: DEBLZ"),
+        (&format_member("USABA", "121000248"), "refused: USABA"),
+    ] {
+        assert_decision(&text.replace(PAYER, agent), expected);
+    }
+}
+
+/// [`NOW`] is 01:00 on 2 December in Auckland, and 01:00 on 1 December in Pago Pago.
+#[test]
+fn place_a_time_with_an_offset_on_the_business_day() {
+    for (zone_name, date, request, expected) in [
+        (
+            "Pacific/Auckland",
+            "2026-12-02",
+            "<RjctTm>11:55:00Z</RjctTm>",
+            "refused: RjctTm 2026-12-01T11:55",
+        ),
+        (
+            "Pacific/Auckland",
+            "2026-12-02",
+            "<TillTm>11:55:00Z</TillTm>",
+            "refused: TillTm",
+        ),
+        (
+            "Pacific/Auckland",
+            "2026-12-02",
+            "<CLSTm>12:55:00+01:00</CLSTm>",
+            "refused: CLSTm",
+        ),
+        (
+            "Pacific/Auckland",
+            "2026-12-02",
+            "<RjctTm>12:05:00Z</RjctTm>",
+            SETTLED,
+        ),
+        (
+            "Pacific/Auckland",
+            "2026-11-30",
+            "<RjctTm>12:05:00Z</RjctTm>",
+            "rejected: RjctTm",
+        ),
+        (
+            "Pacific/Pago_Pago",
+            "2026-12-01",
+            "<FrTm>04:00:00Z</FrTm>",
+            "refused: from 2026-12-02T04:00",
+        ),
+        (
+            "Pacific/Pago_Pago",
+            "2026-12-01",
+            "<RjctTm>04:00:00Z</RjctTm>",
+            SETTLED,
+        ),
+        (
+            "Pacific/Pago_Pago",
+            "",
+            "<FrTm>04:00:00Z</FrTm>",
+            "refused: from 2026-12-02T04:00",
+        ),
+        (
+            "Pacific/Pago_Pago",
+            "",
+            "<RjctTm>04:00:00Z</RjctTm>",
+            SETTLED,
+        ),
+    ] {
+        let content =
+            format!("<IntrBkSttlmDt>{date}</IntrBkSttlmDt><SttlmTmReq>{request}</SttlmTmReq>");
+        let text = append_to_element("CdtTrfTxInf", &content).replace("T09:30", "T11:30");
+        let time_zone = BusinessTimeZone::select_zone(Some(zone_name), None).unwrap();
+        assert_decision_in_zone(&text, &time_zone, expected);
+    }
+}
+
+#[test]
+fn apply_a_header_under_any_name() {
+    for name in ["BusinessApplicationHeaderV02", "Header"] {
+        for (content, expected) in [
+            ("<BizSvc>swift.cbprplus.adv.02</BizSvc>", "refused: advice"),
+            (
+                "<BizMsgIdr>1</BizMsgIdr><BizSvc>TEST</BizSvc>",
+                "refused: test",
+            ),
+            (
+                "<MsgDefIdr>pacs.004.001.09</MsgDefIdr>",
+                "refused: MsgDefIdr",
+            ),
+            (
+                "<BizPrcgDt>2026-12-02T08:00:00Z</BizPrcgDt>",
+                "refused: BizPrcgDt",
+            ),
+            (
+                "<MsgDefIdr>pacs.008.001.08</MsgDefIdr><BizSvc>swift.cbprplus.02</BizSvc>",
+                SETTLED,
+            ),
+        ] {
+            assert_decision(
+                &format!("<E><{name}>{content}</{name}>{MESSAGE}</E>"),
+                expected,
+            );
+        }
+    }
+    let header = "<H><BizSvc>TEST</BizSvc></H>";
+    assert_decision(
+        &format!("<E>{MESSAGE}{header}</E>"),
+        "invalid: is not followed",
+    );
+    let text = format!(
+        "<F><E>{header}{MESSAGE}</E>{}</F>",
+        edit_message("T-1", "T-2")
+    );
+    let decisions = describe_decisions(&text, 1, &BusinessTimeZone::UTC);
+    assert!(
+        decisions.starts_with("refused") && decisions.ends_with(SETTLED),
+        "{decisions}"
+    );
+    let [first, second] =
+        ["T-1", "T-2"].map(|id| format!("<H><BizSvc>PROD</BizSvc></H>{}", edit_message("T-1", id)));
+    for (text, expected_count) in [
+        (format!("<F>{header}<E>{first}</E><E>{second}</E></F>"), 2),
+        (format!("<F>{header}{MESSAGE}{second}</F>"), 1),
+    ] {
+        let decisions = describe_decisions(&text, 1, &BusinessTimeZone::UTC);
+        assert_eq!(
+            decisions.matches("refused").count(),
+            expected_count,
+            "{decisions}"
+        );
+    }
+}
+
+#[test]
+fn refuse_a_placeholder_as_the_source_of_the_id() {
+    for uetr in [
+        "00000000-0000-0000-0000-000000000000",
+        "00000000-0000-4000-8000-000000000000",
+        "FFFFFFFF-FFFF-FFFF-FFFF-FFFFFFFFFFFF",
+    ] {
+        let text = append_to_element("PmtId", &format!("<UETR>{uetr}</UETR>"));
+        assert_decision(&text, "refused: UETR is the placeholder");
+    }
+    for id in [
+        "NOTPROVIDED",
+        "Not provided",
+        "NONREF",
+        "N/A",
+        "-",
+        "000000",
+        "XXXX",
+        "${txId}",
+    ] {
+        assert_decision(&edit_message("T-1", id), "refused: TxId is the placeholder");
+    }
+    let text = edit_message("T-1", "").replace("E-1", "NOTPROVIDED");
+    assert_decision(&text, SETTLED);
+    assert_decision(
+        &text.replace("M-1", "NONE"),
+        "refused: MsgId is the placeholder",
+    );
+}
+
+#[test]
+fn limit_the_length_of_a_reason() {
+    let name = "A".repeat(300_000);
+    let agent =
+        format!("<InstgRmbrsmntAgt><BrnchId><{name}>x</{name}></BrnchId></InstgRmbrsmntAgt>");
+    let decision = describe_decisions(
+        &append_to_element("SttlmInf", &agent),
+        1,
+        &BusinessTimeZone::UTC,
+    );
+    assert!(
+        decision.starts_with("refused") && decision.len() < 300,
+        "length={}",
+        decision.len()
+    );
+}

@@ -1,0 +1,126 @@
+//! Sends the transactions of a document in order, and none of its payments after its deadline.
+//!
+//! A *pass* sends the unanswered transactions in requests that expire at their earliest deadline. If
+//! that stops it, the next pass postpones the payments whose deadlines are too near to be met.
+
+use std::time::{Duration, Instant};
+
+use heronfield_client::CallResult;
+use heronfield_protocol::{Command, Operation, Timestamp};
+
+use super::Transaction;
+use super::decision::Denial;
+use super::directory::BankDirectory;
+use super::processing::{build_lookup, build_operation};
+use crate::id_index::IndexedClient;
+
+/// The time that the second pass has at least. It doubles after each pass without an answer.
+const MIN_PASS_DURATION: Duration = Duration::from_millis(250);
+/// A commit fits in this time at any supported round trip.
+const MAX_PASS_DURATION: Duration = Duration::from_secs(4);
+/// A request may time out this long before the wall clock shows its deadline.
+const CLOCK_TOLERANCE: Duration = Duration::from_millis(50);
+
+/// One transaction as it is decided at the start of a pass.
+struct Step<'a> {
+    index: usize,
+    operation: Operation<'a>,
+    denial: Option<Box<Denial<'a>>>,
+    /// Only a transfer has one.
+    deadline: Option<Timestamp>,
+}
+
+/// Returns the answer to each transaction, and why it was no transfer, if it was denied.
+pub(super) async fn execute_transactions<'a>(
+    client: &IndexedClient,
+    directory: &BankDirectory,
+    transactions: &'a [Transaction],
+    report_progress: impl Fn(usize),
+) -> (Vec<CallResult>, Vec<Option<Box<Denial<'a>>>>) {
+    let (mut answers, mut denials) = (Vec::<CallResult>::new(), Vec::new());
+    let (mut pass_duration, mut progressed_at) = (Duration::ZERO, Instant::now());
+    loop {
+        let now = Timestamp::read_clock();
+        let steps = (transactions.iter().enumerate())
+            .filter(|&(index, _)| answers.get(index).is_none_or(Result::is_err))
+            .map(|(index, transaction)| decide_step(index, transaction, directory, now));
+        let mut steps = Vec::from_iter(steps);
+        let answered_count = transactions.len() - steps.len();
+        let min_deadline = Timestamp::read_clock().saturating_add(pass_duration);
+        let is_due = |step: &Step| {
+            step.deadline
+                .is_none_or(|deadline| deadline >= min_deadline)
+        };
+        // The postponed payments get their last chance when nothing else is left.
+        let has_postponed =
+            !answers.is_empty() && steps.iter().any(is_due) && !steps.iter().all(is_due);
+        if has_postponed {
+            steps.retain(is_due);
+        }
+        let deadline = steps.iter().filter_map(|step| step.deadline).min();
+        let (operations, decisions): (Vec<_>, Vec<_>) = (steps.into_iter())
+            .map(|step| (step.operation, (step.index, step.denial)))
+            .unzip();
+        let new_answers = client
+            .execute_with_deadline(&operations, deadline, |count| {
+                report_progress(answered_count + count)
+            })
+            .await;
+        let is_complete = new_answers.iter().all(Result::is_ok);
+        if new_answers.iter().any(Result::is_ok) {
+            progressed_at = Instant::now();
+        } else {
+            pass_duration *= 2;
+        }
+        pass_duration = pass_duration.clamp(MIN_PASS_DURATION, MAX_PASS_DURATION);
+        for ((index, denial), answer) in decisions.into_iter().zip(new_answers) {
+            if index < answers.len() {
+                (answers[index], denials[index]) = (answer, denial);
+            } else {
+                answers.push(answer);
+                denials.push(denial);
+            }
+        }
+        let has_expired = deadline.is_some_and(|deadline| {
+            deadline <= Timestamp::read_clock().saturating_add(CLOCK_TOLERANCE)
+        });
+        let can_retry =
+            has_expired && progressed_at.elapsed() < client.get_client().get_limits().timeout;
+        if !(if is_complete {
+            has_postponed
+        } else {
+            can_retry
+        }) {
+            return (answers, denials);
+        }
+        if !is_complete {
+            tokio::time::sleep(CLOCK_TOLERANCE).await;
+        }
+    }
+}
+
+fn decide_step<'a>(
+    index: usize,
+    transaction: &'a Transaction,
+    directory: &BankDirectory,
+    now: Timestamp,
+) -> Step<'a> {
+    let &Transaction { id, created_at, .. } = transaction;
+    let (operation, denial) = match build_operation(transaction, directory, now) {
+        Ok(operation) => (operation, None),
+        Err(denial) if !denial.is_final() => (build_lookup(transaction), Some(denial)),
+        // A rejection by the gateway cancels the payment's id on the ledger. Otherwise an attempt with
+        // another directory or clock, later or already in flight, could still settle the payment.
+        Err(denial) => (
+            Operation::build_write(id, created_at, Command::CancelId),
+            Some(denial),
+        ),
+    };
+    let payment = transaction.get_payment().filter(|_| denial.is_none());
+    Step {
+        index,
+        operation,
+        denial,
+        deadline: payment.and_then(|payment| payment.get_deadline()),
+    }
+}

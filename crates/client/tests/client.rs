@@ -289,3 +289,13 @@ fn bound_the_queries_in_flight() {
         count_queries(async |client| drop(client.open_statement(AccountId(1), None, None).await));
     assert_eq!(query_count, 128);
 }
+
+#[test]
+fn read_all_pages_over_a_link_that_cannot_carry_eight_within_the_timeout() {
+    // A full page takes 2 s.
+    let cluster = MockCluster::start_replicas([SendsPagesSlowly(Duration::from_micros(500)); 7]);
+    let client = Client::connect_bank(&cluster.config).unwrap();
+    let mut reader = client.open_page_reader(None, 0..32_000);
+    while block_on(reader.read_page()).unwrap().is_some() {}
+    assert_eq!(reader.get_next_index(), 32_000);
+}

@@ -68,6 +68,15 @@ enum IndexError {
 }
 
 impl IndexError {
+    /// Returns whether another process has held a lock for the whole timeout.
+    fn is_locked(&self) -> bool {
+        match self {
+            Self::Database(error) => error.sqlite_error_code() == Some(ErrorCode::DatabaseBusy),
+            Self::Io(error) => error.kind() == io::ErrorKind::WouldBlock,
+            _ => false,
+        }
+    }
+
     /// Returns whether the cause lies in the files, so that a rebuild removes it.
     fn is_damage(&self) -> bool {
         use rusqlite::ffi;

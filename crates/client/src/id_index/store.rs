@@ -1,12 +1,13 @@
 //! The SQLite files of an index, which the processes of one machine share, and their replacement
 //! after damage.
 
-use std::fs::{self, DirBuilder, File};
+use std::fs::{self, File, TryLockError};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant, SystemTime};
 
 use parking_lot::Mutex;
 use rusqlite::{Connection, OpenFlags};
@@ -16,8 +17,13 @@ use super::IndexError;
 use super::tables::{self, Coverage, Update};
 
 pub(super) const READER_COUNT: usize = 4;
-/// How long an update waits for that of another process.
-const BUSY_TIMEOUT: Duration = Duration::from_secs(30);
+/// A process that holds a lock for this long counts as suspended.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(20);
+/// Ends the search on a file system whose locks always fail.
+const MAX_FALLBACK_COUNT: u64 = 8;
+const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(5);
+/// More than any process has mapped of a `-shm` file. It indexes a write-ahead log of 32 GB.
+const MAX_SHARED_MEMORY_BYTES: u64 = 64 << 20;
 /// A power loss may undo the last updates, which are then read from the history again.
 const SETTINGS: &str = "PRAGMA synchronous = NORMAL; PRAGMA cell_size_check = ON; \
     PRAGMA cache_size = -131072; \
@@ -29,6 +35,8 @@ pub(super) struct Store {
     directories: Vec<PathBuf>,
     file_name: String,
     database: Mutex<Option<Arc<Database>>>,
+    /// How many indexes this process has left because another one kept them locked.
+    fallback_count: AtomicU64,
 }
 
 impl Store {
@@ -37,6 +45,7 @@ impl Store {
             directories,
             file_name,
             database: Mutex::default(),
+            fallback_count: AtomicU64::new(0),
         }
     }
 
@@ -78,19 +87,59 @@ impl Store {
         self.read_snapshot(|_, coverage| Ok(coverage.end))
     }
 
-    /// Runs `access`, and again on an empty database if it finds damage.
+    /// Runs `access`, and again on another database if it finds damage or a suspended process.
     fn access_database<T>(
         &self,
         access: impl Fn(&Arc<Database>) -> Result<T, IndexError>,
     ) -> Result<T, IndexError> {
+        let access_checked = |database: &Arc<Database>| {
+            database.check_shared_memory()?;
+            let value = access(database)?;
+            database.check_shared_memory().map(|()| value)
+        };
         let database = self.get_database()?;
-        match access(&database) {
+        match access_checked(&database) {
             Err(error) if error.is_damage() => {
                 report_damage(&database.path, &error);
                 self.discard_database(&database)?;
-                access(&self.get_database()?)
             }
-            result => result,
+            Err(error) if error.is_locked() => {
+                let mut current = self.database.lock();
+                if current
+                    .take_if(|current| Arc::ptr_eq(current, &database))
+                    .is_some()
+                {
+                    self.select_fallback(&database.path);
+                }
+            }
+            result => return result,
+        }
+        access_checked(&self.get_database()?)
+    }
+
+    fn select_fallback(&self, locked_path: &Path) {
+        let fallback_number = self.fallback_count.fetch_add(1, Ordering::Relaxed) + 1;
+        tracing::warn!(
+            path = %locked_path.display(),
+            "another process has locked the id index for {LOCK_TIMEOUT:?}; continuing in fallback-{fallback_number}"
+        );
+    }
+
+    fn open_in_directory(&self, directory: &Path) -> Result<Database, IndexError> {
+        loop {
+            let fallback_count = self.fallback_count.load(Ordering::Relaxed);
+            let path = match fallback_count {
+                0 => directory.join(&self.file_name),
+                number => directory
+                    .join(format!("fallback-{number}"))
+                    .join(&self.file_name),
+            };
+            match Database::open_or_create(&path) {
+                Err(error) if error.is_locked() && fallback_count < MAX_FALLBACK_COUNT => {
+                    self.select_fallback(&path)
+                }
+                result => return result,
+            }
         }
     }
 
@@ -108,7 +157,7 @@ impl Store {
         }
         let mut causes = Vec::new();
         for directory in &self.directories {
-            match Database::open_or_create(&directory.join(&self.file_name)) {
+            match self.open_in_directory(directory) {
                 Ok(database) => return Ok(current.insert(Arc::new(database)).clone()),
                 Err(error) => causes.push(format!("{}: {error}", directory.display())),
             }
@@ -125,6 +174,8 @@ pub(super) fn report_damage(path: &Path, error: &IndexError) {
 pub(super) struct Database {
     pub path: PathBuf,
     inodes: [Option<u64>; 3],
+    /// The largest size that the `-shm` file has had. SQLite may have mapped all of it.
+    mapped_bytes: AtomicU64,
     writer: Mutex<Connection>,
     readers: Vec<Mutex<Connection>>,
     last_coverage: Mutex<Coverage>,
@@ -185,7 +236,7 @@ impl Database {
             let connection = open_connection(path)?;
             tables::read_coverage(&connection).map(|_| Mutex::new(connection))
         };
-        Ok(Self {
+        let database = Self {
             writer: open_locked()?,
             readers: (0..READER_COUNT)
                 .map(|_| open_locked())
@@ -194,7 +245,30 @@ impl Database {
             path: path.to_owned(),
             last_coverage: Mutex::default(),
             verified_at: Mutex::default(),
-        })
+            mapped_bytes: AtomicU64::new(0),
+        };
+        database.check_shared_memory().map(|()| database)
+    }
+
+    /// Fails if the `-shm` file has shrunk, since any use of a connection would then raise SIGBUS.
+    fn check_shared_memory(&self) -> Result<(), IndexError> {
+        let ([.., path], mapped_bytes) = (
+            list_files(&self.path),
+            self.mapped_bytes.load(Ordering::Acquire),
+        );
+        match fs::metadata(path)
+            .ok()
+            .filter(|file| Some(file.ino()) == self.inodes[2])
+        {
+            Some(file) if file.len() < mapped_bytes => {
+                Err(IndexError::Damaged("a file was truncated"))
+            }
+            file => {
+                self.mapped_bytes
+                    .fetch_max(file.map_or(0, |file| file.len()), Ordering::Release);
+                Ok(())
+            }
+        }
     }
 
     fn is_unlinked(&self) -> bool {
@@ -211,13 +285,37 @@ impl Database {
     }
 }
 
+impl Drop for Database {
+    /// Closing a connection uses the mapping too.
+    fn drop(&mut self) {
+        if self.check_shared_memory().is_err() {
+            extend_shared_memory(&self.path);
+        }
+    }
+}
+
+/// Makes every process's mapping of a truncated `-shm` file valid again. The file stays sparse.
+fn extend_shared_memory(path: &Path) {
+    let ([.., path], mut options) = (list_files(path), File::options());
+    let flags = rustix::fs::OFlags::NOFOLLOW | rustix::fs::OFlags::NONBLOCK;
+    if let Ok(file) = options
+        .write(true)
+        .custom_flags(flags.bits() as i32)
+        .open(path)
+        && (file.metadata()).is_ok_and(|file| file.len() < MAX_SHARED_MEMORY_BYTES)
+    {
+        // A failure must not prevent the removal of the files.
+        let _ = file.set_len(MAX_SHARED_MEMORY_BYTES);
+    }
+}
+
 /// Opens an existing database, and checks that it has its original file name.
 pub(super) fn open_connection(path: &Path) -> Result<Connection, IndexError> {
     // SQLite would silently open a file that is not writable as read-only.
     rustix::fs::access(path, rustix::fs::Access::WRITE_OK).map_err(io::Error::from)?;
     let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
     let connection = Connection::open_with_flags(path, flags)?;
-    connection.busy_timeout(BUSY_TIMEOUT)?;
+    connection.busy_timeout(LOCK_TIMEOUT)?;
     connection.execute_batch(SETTINGS)?;
     tables::check_owner(&connection, get_owner(path))?;
     match connection.is_readonly(rusqlite::MAIN_DB)? {
@@ -234,12 +332,16 @@ fn get_owner(path: &Path) -> &[u8] {
 /// Creates the directory of `path`, and keeps other processes from opening or removing its databases.
 fn lock_directory(path: &Path) -> io::Result<File> {
     let directory = path.with_file_name("");
-    DirBuilder::new()
-        .recursive(true)
-        .mode(0o700)
-        .create(&directory)?;
-    let file = File::open(directory)?;
-    file.lock().map(|()| file)
+    heronfield_files::create_private_directories(&directory)?;
+    let (file, started_at) = (File::open(directory)?, Instant::now());
+    loop {
+        match file.try_lock() {
+            Err(TryLockError::WouldBlock) if started_at.elapsed() < LOCK_TIMEOUT => {
+                std::thread::sleep(LOCK_POLL_INTERVAL)
+            }
+            result => return result.map(|()| file).map_err(io::Error::from),
+        }
+    }
 }
 
 /// Returns the paths of the database, its write-ahead log and its shared memory.
@@ -257,6 +359,8 @@ fn read_inodes(path: &Path) -> [Option<u64>; 3] {
 
 /// Removes the database `path` with its log.
 pub(super) fn remove_files(path: &Path) -> io::Result<()> {
+    // Other processes cannot notice a truncation once the file has no name.
+    extend_shared_memory(path);
     (list_files(path).iter()).try_for_each(|path| match fs::remove_file(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         result => result,

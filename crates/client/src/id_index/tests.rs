@@ -274,3 +274,63 @@ fn append_nothing_to_index_with_unverified_anchor() {
     assert_eq!(append_with_anchor(10..20, 2), 10);
     assert_eq!(append_with_anchor(10..20, 1), 20);
 }
+
+#[test]
+fn rebuild_an_open_index_whose_files_are_truncated() {
+    let directory = tempfile::tempdir().unwrap();
+    let [first, second, closed] = [(); 3].map(|()| open_store(directory.path()));
+    for store in [&first, &second, &closed] {
+        append_entries(store, 0..10, 0);
+    }
+    // Another process truncates them: closing a file here would release this process's locks.
+    let paths = fs::read_dir(directory.path())
+        .unwrap()
+        .map(|entry| entry.unwrap().path());
+    let mut command = std::process::Command::new("truncate");
+    assert!(command.arg("-s0").args(paths).status().unwrap().success());
+    assert_eq!(verify_entries(&first, 0, 10), 0);
+    drop(closed);
+    for store in [&first, &second] {
+        assert_eq!(append_entries(store, 0..20, 0), 20);
+        assert_eq!(verify_entries(store, 0, 30), 20);
+    }
+}
+
+#[test]
+fn continue_in_another_index_while_a_writer_is_suspended() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = open_store(directory.path());
+    append_entries(&store, 0..10, 0);
+    let suspended = rusqlite::Connection::open(directory.path().join(FILE_NAME)).unwrap();
+    suspended.execute_batch("BEGIN IMMEDIATE").unwrap();
+    assert_eq!(append_entries(&store, 10..20, 0), 0);
+    assert_eq!(append_entries(&store, 0..20, 0), 20);
+    assert_eq!(verify_entries(&store, 0, 30), 20);
+}
+
+#[test]
+fn continue_in_another_index_while_the_directory_is_locked() {
+    let directory = tempfile::tempdir().unwrap();
+    let suspended = fs::File::open(directory.path()).unwrap();
+    suspended.lock().unwrap();
+    let (store, (sender, receiver)) = (open_store(directory.path()), std::sync::mpsc::channel());
+    std::thread::spawn(move || sender.send(append_entries(&store, 0..10, 0)));
+    assert_eq!(receiver.recv_timeout(Duration::from_secs(60)), Ok(10));
+}
+
+/// Only root can create another user's files, so any other user checks that it keeps its own.
+#[test]
+fn leave_the_index_directory_to_the_owner_of_its_parent() {
+    use std::os::unix::fs::{MetadataExt, chown};
+
+    let root = tempfile::tempdir().unwrap();
+    let bank_directory = root.path().join("bank");
+    heronfield_files::create_private_directory(&bank_directory).unwrap();
+    if rustix::process::geteuid().is_root() {
+        chown(&bank_directory, Some(12345), Some(12345)).unwrap();
+    }
+    let directories = vec![bank_directory.join("id-index"), root.path().join("cache")];
+    append_entries(&Store::new(directories.clone(), FILE_NAME.into()), 0..1, 0);
+    let get_owner_id = |path: &Path| path.metadata().unwrap().uid();
+    assert_eq!(get_owner_id(&directories[0]), get_owner_id(&bank_directory));
+}

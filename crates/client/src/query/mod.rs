@@ -8,6 +8,7 @@ mod channel;
 mod feed;
 mod limiter;
 mod page_reader;
+mod page_window;
 mod receipt;
 mod renewal;
 mod sources;

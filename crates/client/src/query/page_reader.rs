@@ -5,22 +5,22 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::time::Instant;
 
 use futures_util::future::join_all;
 use heronfield_protocol::activity::{MAX_PAGE_ENTRIES, Page};
 use heronfield_protocol::{AccountId, ActivityQuery, Detail};
 
 use super::QueryError;
+use super::page_window::{MAX_PAGE_COUNT, PageWindow};
 use crate::Client;
-
-/// The most pages that are requested or buffered at a time.
-const MAX_PAGE_COUNT: usize = 8;
 
 /// Returns contiguous pages of records that are known to exist.
 pub struct PageReader {
     client: Client,
     subject: Subject,
     pages: PageBuffer,
+    window: PageWindow,
 }
 
 /// Which records a [`PageReader`] returns.
@@ -42,6 +42,7 @@ impl Client {
             client: self.clone(),
             subject: Subject::Activity(account_id),
             pages: PageBuffer::new(record_indexes),
+            window: PageWindow::new(),
         }
     }
 
@@ -79,21 +80,30 @@ impl PageReader {
             if let Some(page) = self.pages.pop_next_page() {
                 return Ok(Some(page));
             }
-            let spans = self.pages.list_missing_spans();
+            let mut spans = self.pages.list_missing_spans();
+            spans.truncate(self.window.get_page_count());
+            let (entry_count, started_at) = (self.window.get_page_entry_count(), Instant::now());
             let (client, subject) = (&self.client, self.subject);
             let read_span = |span: Range<u64>| async move {
                 match subject {
                     Subject::Activity(account_id) => {
-                        client.read_page(account_id, span, MAX_PAGE_ENTRIES).await
+                        client.read_page(account_id, span, entry_count).await
                     }
-                    Subject::Writes => client.read_writes(span, MAX_PAGE_ENTRIES).await,
+                    Subject::Writes => client.read_writes(span, entry_count).await,
                 }
             };
-            for (span, page) in spans
-                .iter()
-                .zip(join_all(spans.iter().cloned().map(read_span)).await)
-            {
-                self.pages.insert_page(span, page?)?;
+            let pages = join_all(spans.iter().cloned().map(read_span)).await;
+            // A wait for the read budget says nothing about the link.
+            if !client.get_query_limiter().is_throttled_since(started_at) {
+                self.window.record_round(started_at.elapsed());
+            }
+            // After any progress, the next round asks again for the pages that were late.
+            let has_progressed = pages.iter().any(Result::is_ok);
+            for (span, page) in spans.iter().zip(pages) {
+                match page {
+                    Err(QueryError::Timeout(_)) if has_progressed => {}
+                    page => self.pages.insert_page(span, page?)?,
+                }
             }
         }
         Ok(None)

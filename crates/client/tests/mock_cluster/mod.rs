@@ -1,6 +1,6 @@
 //! Replicas that speak the real transport but order nothing.
 
-use std::collections::HashSet;
+use std::collections::{HashSet, VecDeque};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -44,6 +44,8 @@ pub enum Behavior {
     RequiresRenewal,
     /// Answers `too_old` to everything but a subscription, which needs no history.
     LacksHistory,
+    /// Sends its pages over a link that takes this long per record index.
+    SendsPagesSlowly(Duration),
     /// Counts queries and answers none.
     IgnoresQueries,
     /// Answers `throttled` for this long after its first request, and then nothing.
@@ -59,6 +61,8 @@ struct MockReplica {
     first_subscription_at: Option<Instant>,
     first_request_at: Option<Instant>,
     ignored_queries: DigestSet,
+    /// The replies on the slow link, with the times at which they arrive.
+    delayed_replies: VecDeque<(Instant, ConnectionId, Vec<u8>)>,
 }
 
 impl MockReplica {
@@ -67,6 +71,23 @@ impl MockReplica {
             && !matches!(operation, Operation::Query(ActivityQuery::Subscribe { .. }))
         {
             return Outcome::new(ResultCode::TooOld, 0);
+        }
+        if let Behavior::SendsPagesSlowly(_) = self.behavior
+            && let Operation::Query(ActivityQuery::ReadPage {
+                start_index,
+                end_index,
+                max_entry_count,
+                ..
+            }) = *operation
+        {
+            let page = Page {
+                end_index: end_index.min(start_index + u64::from(max_entry_count)),
+                ..Page::build_empty(start_index)
+            };
+            return Outcome {
+                detail: Detail::Page(Box::new(page)),
+                ..Outcome::new(ResultCode::Ok, 0)
+            };
         }
         if let Operation::Query(query) = operation {
             return answer_query(*query, self.behavior == Behavior::Lies);
@@ -124,6 +145,14 @@ impl Handler for MockReplica {
         connections.set_paused(id, self.behavior == Behavior::NeverReads);
     }
 
+    fn finish_iteration(&mut self, connections: &mut Connections) -> Option<Instant> {
+        let now = Instant::now();
+        while let Some((_, id, reply)) = self.delayed_replies.pop_front_if(|reply| reply.0 <= now) {
+            connections.send_frame(id, &reply);
+        }
+        self.delayed_replies.front().map(|reply| reply.0)
+    }
+
     fn handle_frame(&mut self, connections: &mut Connections, id: ConnectionId, frame: &[u8]) {
         let request = Request::parse_bytes(frame).unwrap();
         let mut operations = Vec::new();
@@ -149,6 +178,16 @@ impl Handler for MockReplica {
             Behavior::ThrottlesFor(duration) if first_request_at.elapsed() > duration => {}
             Behavior::IgnoresQueries if matches!(operations[0], Operation::Query(_)) => {
                 (self.ignored_queries.lock().unwrap()).insert(request.get_digest());
+            }
+            Behavior::SendsPagesSlowly(record_duration) => {
+                let Detail::Page(page) = &outcomes[0].detail else {
+                    panic!("operations={operations:?}")
+                };
+                let start =
+                    (self.delayed_replies.back()).map_or_else(Instant::now, |reply| reply.0);
+                let duration = record_duration * (page.end_index - page.start_index) as u32;
+                self.delayed_replies
+                    .push_back((start + duration, id, reply));
             }
             Behavior::SendsGarbage => _ = connections.send_frame(id, &[0xff; 9]),
             Behavior::Lies => (0..3).for_each(|_| _ = connections.send_frame(id, &reply)),
@@ -274,6 +313,7 @@ fn start_replica(
         refused_digests: HashSet::new(),
         first_subscription_at: None,
         first_request_at: None,
+        delayed_replies: VecDeque::new(),
         ignored_queries,
     };
     (

@@ -299,3 +299,16 @@ fn read_all_pages_over_a_link_that_cannot_carry_eight_within_the_timeout() {
     while block_on(reader.read_page()).unwrap().is_some() {}
     assert_eq!(reader.get_next_index(), 32_000);
 }
+
+#[test]
+fn build_an_id_index_while_only_records_older_than_seven_days_are_unavailable() {
+    let mut behaviors = [KeepsRecordsFrom(21); 7];
+    behaviors[..3].copy_from_slice(&[NeverReads, KeepsRecordsFrom(0), KeepsRecordsFrom(0)]);
+    let cluster = MockCluster::start_replicas(behaviors);
+    let directory = tempfile::tempdir().unwrap();
+    let client = Client::connect_bank(&cluster.config).unwrap();
+    let client = client.with_id_index(vec![directory.path().join("index")], || false);
+    let index = client.get_id_index().unwrap();
+    assert!(block_on(index.advance_index(0, Duration::MAX)));
+    assert_eq!(block_on(index.search_index(&[READ])).end_index, 30);
+}

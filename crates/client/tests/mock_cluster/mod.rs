@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use heronfield_client::{BankConfig, ReplicaEndpoint};
-use heronfield_protocol::activity::Page;
+use heronfield_protocol::activity::{HistoryRange, Page};
 use heronfield_protocol::bank_message::{AddressedMessage, RefusalReason};
 use heronfield_protocol::operation::decode_operations;
 use heronfield_protocol::outcome::encode_outcomes;
@@ -46,6 +46,8 @@ pub enum Behavior {
     LacksHistory,
     /// Sends its pages over a link that takes this long per record index.
     SendsPagesSlowly(Duration),
+    /// Has the records from this index on of the history of [`answer_archive_query`].
+    KeepsRecordsFrom(u64),
     /// Counts queries and answers none.
     IgnoresQueries,
     /// Answers `throttled` for this long after its first request, and then nothing.
@@ -71,6 +73,11 @@ impl MockReplica {
             && !matches!(operation, Operation::Query(ActivityQuery::Subscribe { .. }))
         {
             return Outcome::new(ResultCode::TooOld, 0);
+        }
+        if let (Behavior::KeepsRecordsFrom(first_index), Operation::Query(query)) =
+            (self.behavior, operation)
+        {
+            return answer_archive_query(*query, first_index);
         }
         if let Behavior::SendsPagesSlowly(_) = self.behavior
             && let Operation::Query(ActivityQuery::ReadPage {
@@ -105,6 +112,43 @@ impl MockReplica {
             }
             _ => Outcome::new(ResultCode::Ok, account.0),
         }
+    }
+}
+
+/// The history has 30 records, one per day, of which the last is retained. None is the bank's.
+fn answer_archive_query(query: ActivityQuery, first_kept_index: u64) -> Outcome {
+    const DAY_US: u64 = 24 * 3600 * 1_000_000;
+    let (start_index, detail) = match query {
+        ActivityQuery::FindRange { from, .. } => {
+            let start_index = from.map_or(29, |time| time.0.div_ceil(DAY_US).min(30));
+            let range = HistoryRange {
+                start_index,
+                end_index: 30,
+                record_count: 30,
+                timestamp: Timestamp(30 * DAY_US),
+                account: None,
+            };
+            (start_index, Detail::Range(Box::new(range)))
+        }
+        ActivityQuery::ReadWrites {
+            start_index,
+            end_index,
+            ..
+        } => {
+            let page = Page {
+                end_index,
+                ..Page::build_empty(start_index)
+            };
+            (start_index, Detail::Page(Box::new(page)))
+        }
+        query => panic!("query={query:?}"),
+    };
+    match start_index < first_kept_index {
+        true => Outcome::new(ResultCode::TooOld, 0),
+        false => Outcome {
+            detail,
+            ..Outcome::new(ResultCode::Ok, 0)
+        },
     }
 }
 

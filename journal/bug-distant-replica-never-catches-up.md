@@ -7,7 +7,7 @@
 **Cause.** It fetched the bodies of 96 blocks per round trip, however small, while the others committed more. It also got no body before the commit, so even with unlimited fetches
 it would lag by the block rate times the round trip, and never come within the 64 blocks that readiness requires.
 
-**Fix.** The fetches cover 8 MiB, estimated from the size of recent requests, in 96 to 4,096 blocks. A replica whose state has matched says so in its heartbeats, and the leader then sends it the bodies of
+**Fix.** The fetches cover up to 4,096 blocks, within a window of bytes; see `bug-catch-up-refetches-on-slow-link.md`. A replica whose state has matched says so in its heartbeats, and the leader then sends it the bodies of
 every new block, within the budget for its fetches. Its backlog no longer grows, and its lag ends at zero. It still signs nothing until it is ready.
 
 **Rejected.** Readiness by a lag in time: it would weaken the promise of 64 blocks.

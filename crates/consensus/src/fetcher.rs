@@ -6,16 +6,18 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use heronfield_protocol::block::MAX_BLOCK_BYTES;
-use heronfield_protocol::request::MAX_REQUEST_BYTES;
-use heronfield_protocol::{Block, Digest, Height, ReplicaIndex};
+use heronfield_protocol::{Digest, Height, ReplicaIndex};
 
-use crate::FullBlock;
 use crate::block_tree::BlockKey;
+use crate::catch_up_window::CatchUpWindow;
 use crate::peers::Peers;
 
 /// An unanswered fetch moves to another peer after this long plus two round trips.
 const FETCH_TIMEOUT: Duration = Duration::from_millis(100);
+/// It waits longer while the answer may be queued: for the time that the bytes in flight take at
+/// 20 Mbit/s, up to a limit. A second request would only lengthen the queue.
+const MAX_TIME_PER_BYTE: Duration = Duration::from_nanos(400);
+const MAX_QUEUEING_TIME: Duration = Duration::from_secs(4);
 /// The pause before the next attempt after an incomplete answer, or when no peer is live.
 const RETRY_DELAY: Duration = Duration::from_millis(10);
 const MAX_POSTPONEMENT: Duration = Duration::from_millis(100);
@@ -27,6 +29,9 @@ pub(crate) struct Fetch {
     /// The first attempt cannot be postponed beyond this time.
     latest_start_at: Duration,
     attempt_count: u64,
+    /// When the last attempt started, and when it ends even if its answer may be queued.
+    sent_at: Duration,
+    expires_at: Duration,
     /// The peer whose answer is awaited.
     server: Option<ReplicaIndex>,
     /// The peers with an outstanding request, including those that have timed out.
@@ -43,6 +48,8 @@ impl Fetch {
             due_at,
             latest_start_at: due_at + MAX_POSTPONEMENT,
             attempt_count: 0,
+            sent_at: Duration::ZERO,
+            expires_at: Duration::ZERO,
             server: None,
             asked_peers: Vec::new(),
             first_server,
@@ -61,14 +68,31 @@ impl Fetch {
         }
     }
 
-    /// Starts the next attempt and returns the peer to ask.
+    /// Returns whether the last attempt goes on, because its answer may still be on its way.
+    fn extend_attempt(&mut self, peers: &Peers, now: Duration) -> bool {
+        let may_be_queued = now < self.expires_at
+            && self.server.is_some_and(|server| {
+                peers[server].is_live(now) && !peers[server].has_answered_until(self.sent_at)
+            });
+        if may_be_queued {
+            self.due_at = self.expires_at.min(now + FETCH_TIMEOUT / 2);
+        }
+        may_be_queued
+    }
+
+    /// Starts the next attempt, unless the last one goes on, and returns the peer to ask. Its answer may
+    /// have to wait for `in_flight_bytes`.
     pub(crate) fn start_attempt(
         &mut self,
         height: Height,
         peers: &mut Peers,
         round_trip: Duration,
+        in_flight_bytes: usize,
         now: Duration,
     ) -> Option<ReplicaIndex> {
+        if self.extend_attempt(peers, now) {
+            return None;
+        }
         if let Some(silent_server) = self.server {
             peers[silent_server].avoid_as_source(now);
         }
@@ -85,6 +109,8 @@ impl Fetch {
             Some(_) => now + FETCH_TIMEOUT + 2 * round_trip,
             None => now + RETRY_DELAY,
         };
+        let queueing_time = MAX_TIME_PER_BYTE * u32::try_from(in_flight_bytes).unwrap_or(u32::MAX);
+        (self.sent_at, self.expires_at) = (now, self.due_at + queueing_time.min(MAX_QUEUEING_TIME));
         self.server
     }
 
@@ -124,24 +150,10 @@ pub(crate) struct HeaderFetch {
 pub(crate) struct Fetcher {
     pub(crate) headers: BTreeMap<HeaderPurpose, HeaderFetch>,
     pub(crate) bodies: BTreeMap<BlockKey, Fetch>,
-    /// The smoothed size of a committed request.
-    mean_request_bytes: Option<usize>,
+    pub(crate) window: CatchUpWindow,
 }
 
 impl Fetcher {
-    pub(crate) fn record_block(&mut self, full: &FullBlock) {
-        if let Some(sample) = full.count_request_bytes().checked_div(full.requests.len()) {
-            self.mean_request_bytes =
-                Some((7 * self.mean_request_bytes.unwrap_or(sample) + sample) / 8);
-        }
-    }
-
-    /// Returns the expected size of the requests of `block`, of which its header shows only the number.
-    pub(crate) fn estimate_bytes(&self, block: &Block) -> usize {
-        let request_bytes = self.mean_request_bytes.unwrap_or(MAX_REQUEST_BYTES);
-        (block.request_digests.len() * request_bytes).min(MAX_BLOCK_BYTES)
-    }
-
     /// Schedules a header fetch, unless one for `purpose` is in progress.
     pub(crate) fn request_headers(
         &mut self,

@@ -10,6 +10,7 @@ use std::time::Duration;
 use heronfield_protocol::{Height, PeerMessage, ReplicaIndex, ReplicaSet, Request, Timestamp};
 
 use crate::lane_window::{LaneWindow, compute_lane_weight};
+use crate::peers::{Peer, Peers};
 
 /// The sum of all followers' windows. It also bounds one lane, and the steady load of one second.
 pub(crate) const TOTAL_LANE_WEIGHT: usize = 8 << 20;
@@ -29,11 +30,20 @@ struct Announcement {
     acknowledging_peers: ReplicaSet,
     /// Since when the leader must order it, on the monitor's clock.
     due_since: Option<Duration>,
-    /// When it was last repeated for being overdue, on the same clock.
-    repeated_at: Option<Duration>,
+    /// When it or its requests were last sent, on the monotonic clock.
+    sent_at: Duration,
 }
 
 impl Announcement {
+    /// Returns whether all requests satisfy `is_settled`, whose second argument is `announced_at`.
+    fn settle_requests(&mut self, is_settled: impl Fn(&Request, Duration) -> bool) -> bool {
+        let requests = self.requests[self.settled_count..].iter();
+        self.settled_count += requests
+            .take_while(|request| is_settled(request, self.announced_at))
+            .count();
+        self.settled_count == self.requests.len()
+    }
+
     fn build_message(&self) -> PeerMessage {
         PeerMessage::Announcement {
             committed_until: self.committed_until,
@@ -88,7 +98,7 @@ impl Lane {
             served_peers: ReplicaSet::default(),
             acknowledging_peers: ReplicaSet::default(),
             due_since: None,
-            repeated_at: None,
+            sent_at: now,
         };
         self.next_number += 1;
         let message = announcement.build_message();
@@ -105,28 +115,43 @@ impl Lane {
         self.unsettled.iter_mut().map(repeat).collect()
     }
 
-    /// Returns the announcements that have been due for `timeout` since they were last sent, and that have a
-    /// request which satisfies `is_waiting`. A full queue or budget may have kept them from `leader`.
+    /// Returns the announcements to repeat because a full queue or budget may have dropped them, each with
+    /// its receiver. They were last sent at least `timeout` ago, and have a request that `is_waiting`. One that
+    /// is due goes to `leader`, and any other to the peers that have left it unacknowledged.
     pub(crate) fn repeat_overdue(
         &mut self,
         leader: ReplicaIndex,
+        peers: &Peers,
         is_waiting: impl Fn(&Request) -> bool,
         timeout: Duration,
         now: Duration,
-    ) -> Vec<PeerMessage> {
-        let repeat = |announcement: &mut Announcement| {
-            if now < announcement.repeated_at.or(announcement.due_since)? + timeout {
-                return None;
+    ) -> Vec<(ReplicaIndex, PeerMessage)> {
+        let mut messages = Vec::new();
+        for announcement in &mut self.unsettled {
+            let sent_at = announcement.sent_at;
+            if now < sent_at + timeout {
+                continue;
             }
-            announcement.repeated_at = Some(now);
-            announcement
-                .requests
-                .iter()
-                .find(|request| is_waiting(request))?;
-            announcement.served_peers.remove_replica(leader);
-            Some(announcement.build_message())
-        };
-        self.unsettled.iter_mut().filter_map(repeat).collect()
+            let is_receiver = |&(index, peer): &(ReplicaIndex, &Peer)| {
+                peer.has_answered_until(sent_at)
+                    && match announcement.due_since {
+                        Some(_) => index == leader,
+                        None => !announcement.acknowledging_peers.contains_replica(index),
+                    }
+            };
+            let receivers = Vec::from_iter(peers.list_live(now).filter(is_receiver));
+            if receivers.is_empty() {
+                continue;
+            }
+            announcement.sent_at = now;
+            if announcement.requests.iter().any(&is_waiting) {
+                for (receiver, _) in receivers {
+                    announcement.served_peers.remove_replica(receiver);
+                    messages.push((receiver, announcement.build_message()));
+                }
+            }
+        }
+        messages
     }
 
     /// Counts an acknowledgement without `missing_indexes`, or returns those requests, once per repetition.
@@ -135,6 +160,7 @@ impl Lane {
         peer: ReplicaIndex,
         number: u64,
         missing_indexes: &[u16],
+        now: Duration,
     ) -> Option<Vec<Request>> {
         let index = number.checked_sub(self.unsettled.front()?.number)?;
         let announcement = self.unsettled.get_mut(usize::try_from(index).ok()?)?;
@@ -145,6 +171,7 @@ impl Lane {
         if !announcement.served_peers.insert_replica(peer) {
             return None;
         }
+        announcement.sent_at = now;
         let missing = (0..)
             .zip(&announcement.requests)
             .filter(|(index, _)| missing_indexes.binary_search(index).is_ok());
@@ -159,11 +186,7 @@ impl Lane {
         height: Height,
     ) {
         while let Some(oldest) = self.unsettled.front_mut() {
-            let requests = oldest.requests[oldest.settled_count..].iter();
-            oldest.settled_count += requests
-                .take_while(|request| is_settled(request, oldest.announced_at))
-                .count();
-            if oldest.settled_count < oldest.requests.len() {
+            if !oldest.settle_requests(&is_settled) {
                 return;
             }
             self.unexecuted.push_back((height, oldest.weight));
@@ -178,11 +201,12 @@ impl Lane {
     }
 
     /// Makes each announcement due that `peer_count` peers have acknowledged, if the blocks up to its
-    /// height leave room for it. Returns since when the first one is due.
+    /// height leave room for it. Returns since when the first one is due that has not settled.
     pub(crate) fn start_deadlines(
         &mut self,
         peer_count: usize,
         has_room_after: impl Fn(Height) -> bool,
+        is_settled: impl Fn(&Request, Duration) -> bool,
         now: Duration,
     ) -> Option<Duration> {
         let start_deadline = |announcement: &mut Announcement| {
@@ -192,7 +216,10 @@ impl Lane {
             {
                 announcement.due_since = Some(now);
             }
-            announcement.due_since
+            // It stays in the queue while an earlier one, which need not be due, has not settled.
+            announcement
+                .due_since
+                .filter(|_| !announcement.settle_requests(&is_settled))
         };
         self.unsettled.iter_mut().filter_map(start_deadline).min()
     }

@@ -7,6 +7,7 @@
 
 mod block_clock;
 mod block_tree;
+mod catch_up_window;
 mod checkpoint_tracker;
 mod committed_tail;
 mod config;

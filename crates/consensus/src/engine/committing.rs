@@ -196,7 +196,7 @@ impl Consensus {
         let operation_count = full.count_operations();
         self.committed_operation_count += operation_count as u64;
         self.monitor.record_block(&full);
-        self.fetcher.record_block(&full);
+        self.fetcher.window.record_sizes(&full.requests);
         self.tail.push_block(full, is_logged);
         Some(())
     }

@@ -11,11 +11,9 @@ use crate::fetcher::{Fetch, HeaderPurpose};
 
 /// A voting replica waits this long plus half a round trip for the bank's own copy of a body.
 const BODY_GRACE_PERIOD: Duration = Duration::from_millis(8);
-/// The committed blocks above the tip whose bodies are fetched in parallel: at least the first number,
-/// and up to the second while they are expected to fit in [`DECIDED_FETCH_BYTES`].
-const DECIDED_FETCH_COUNTS: (usize, u64) = (96, 4_096);
-const DECIDED_FETCH_BYTES: usize = 8 << 20;
-/// No fetch for an uncommitted block starts while this many fetches are in progress.
+/// The committed blocks above the tip among which bodies are fetched, as far as the window allows.
+const MAX_DECIDED_FETCH_COUNT: u64 = 4_096;
+/// No fetch for an uncommitted block starts while this many such fetches are in progress.
 const UNDECIDED_FETCH_COUNT: usize = 32;
 
 impl Consensus {
@@ -31,12 +29,13 @@ impl Consensus {
         }
         let proposer = self.committee.get_leader(node.block.view);
         let is_decided = self.tree.is_decided(&key);
-        let is_lowest = self
-            .fetcher
-            .bodies
-            .first_key_value()
-            .is_none_or(|(lowest, _)| key < *lowest);
-        if !is_decided && !is_lowest && self.fetcher.bodies.len() >= UNDECIDED_FETCH_COUNT {
+        let undecided =
+            (self.fetcher.bodies.keys().rev()).take_while(|key| !self.tree.is_decided(key));
+        // A block below all others is the one that a vote waits for.
+        if !is_decided
+            && undecided.clone().nth(UNDECIDED_FETCH_COUNT - 1).is_some()
+            && undecided.last().is_some_and(|lowest| key > *lowest)
+        {
             return;
         }
         let is_sent_ahead =
@@ -68,20 +67,27 @@ impl Consensus {
     }
 
     /// Returns the committed blocks whose bodies are to be fetched now.
-    fn list_decided_fetches(&self) -> Vec<BlockKey> {
-        let (min_count, max_count) = DECIDED_FETCH_COUNTS;
-        let mut byte_count = 0;
-        let is_within_limit = |(index, key): &(usize, BlockKey)| {
-            let node = self.tree.get_node(key);
-            byte_count += node.map_or(0, |node| self.fetcher.estimate_bytes(&node.block));
-            *index < min_count || byte_count <= DECIDED_FETCH_BYTES
-        };
-        let keys = self.tree.list_decided(max_count).enumerate();
-        Vec::from_iter(keys.take_while(is_within_limit).map(|(_, key)| key))
+    fn list_decided_fetches(&mut self) -> Vec<BlockKey> {
+        let window = &mut self.fetcher.window;
+        let mut free_weight = window.update_size(self.round_trip);
+        let mut keys = Vec::new();
+        for key in self.tree.list_decided(MAX_DECIDED_FETCH_COUNT) {
+            let node = self.tree.get_node(&key);
+            if let Some(node) = node.filter(|node| node.get_full_block().is_none()) {
+                keys.push(key);
+                free_weight = free_weight.saturating_sub(window.estimate_weight(&node.block));
+            }
+            if free_weight == 0 {
+                break;
+            }
+        }
+        if self.tail.get_tip() == self.commit_target {
+            window.reset_measurements();
+        }
+        keys
     }
 
     pub(super) fn run_fetches(&mut self, now: Now) {
-        self.run_header_fetches(now);
         let decided = self.list_decided_fetches();
         // Proposals that arrived while the limit on fetches was reached would otherwise be fetched one
         // by one, each when its vote is due.
@@ -98,6 +104,10 @@ impl Consensus {
         for key in decided.into_iter().chain(proposed) {
             self.request_bodies(key, now);
         }
+        let nodes = (self.fetcher.bodies.keys()).filter_map(|key| self.tree.get_node(key));
+        let in_flight_bytes =
+            (nodes.map(|node| self.fetcher.window.estimate_weight(&node.block))).sum();
+        self.run_header_fetches(in_flight_bytes + MAX_HEADER_RESPONSE_BYTES, now);
         let is_verifying = self.peers[self.get_leader()].unverified_bytes > 0;
         self.fetcher.bodies.retain(|key, fetch| {
             let Some(node) = self.tree.get_mut(key) else {
@@ -111,8 +121,13 @@ impl Consensus {
                 fetch.postpone_first_attempt(now.monotonic);
             }
             if fetch.is_due(now.monotonic)
-                && let Some(peer) =
-                    fetch.start_attempt(key.0, &mut self.peers, self.round_trip, now.monotonic)
+                && let Some(peer) = fetch.start_attempt(
+                    key.0,
+                    &mut self.peers,
+                    self.round_trip,
+                    in_flight_bytes,
+                    now.monotonic,
+                )
             {
                 let request = PeerMessage::GetBodies {
                     block_digest: key.1,
@@ -124,7 +139,7 @@ impl Consensus {
         });
     }
 
-    fn run_header_fetches(&mut self, now: Now) {
+    fn run_header_fetches(&mut self, in_flight_bytes: usize, now: Now) {
         let next_height = self.tail.get_tip().height.get_next();
         self.fetcher.headers.retain(|_, header| {
             header.key.0 >= next_height && self.tree.get_node(&header.key).is_none()
@@ -144,6 +159,7 @@ impl Consensus {
                     height,
                     &mut self.peers,
                     self.round_trip,
+                    in_flight_bytes,
                     now.monotonic,
                 )
             {
@@ -207,6 +223,11 @@ impl Consensus {
         let is_certified = node.is_certified || self.tree.is_decided(&key);
         fetch.record_answer(sender, now.monotonic);
         let mut requests = node.select_missing(requests);
+        if !requests.is_empty() {
+            self.fetcher
+                .window
+                .record_delivery(&requests, now.monotonic);
+        }
         if !is_certified {
             let job_count =
                 self.start_verification(sender, &std::mem::take(&mut requests), Some(key));

@@ -6,13 +6,26 @@ use heronfield_protocol::{Digest, Height, Now, PeerMessage, ReplicaIndex, Reques
 
 use super::Consensus;
 use crate::config::TICK_INTERVAL;
+use crate::request_pool::RequestPool;
 use crate::validation::is_valid_at;
 
 /// A request this close to its expiry may be dropped by an honest leader.
 const EXPIRY_MARGIN: Duration = Duration::from_secs(1);
-/// A due announcement that no block names is repeated after this time plus two vote delays, which is
+/// An announcement that no block names is repeated after this time plus three vote delays, which is
 /// before it is late.
 const REPEAT_MARGIN: Duration = Duration::from_millis(100);
+
+/// Returns the check whether a request that was announced at some time has committed or expired.
+fn build_settlement_check(
+    pool: &RequestPool,
+    calendar_time: Timestamp,
+) -> impl Fn(&Request, Duration) -> bool {
+    let min_expires_at = calendar_time.saturating_add(EXPIRY_MARGIN);
+    move |request, announced_at| {
+        request.get_header().expires_at < min_expires_at
+            || !pool.has_request_since(&request.get_digest(), announced_at)
+    }
+}
 
 impl Consensus {
     pub(super) fn announce_overdue_requests(&mut self, now: Now) {
@@ -70,26 +83,20 @@ impl Consensus {
             let digest = request.get_digest();
             self.pool.has_request(&digest) && !self.pool.is_proposed_in(&digest, view)
         };
-        let timeout = REPEAT_MARGIN + 2 * self.vote_delay;
-        for message in
-            (self.lane).repeat_overdue(leader, is_waiting, timeout, self.monitor.get_time())
+        let timeout = REPEAT_MARGIN + 3 * self.vote_delay;
+        for (receiver, message) in
+            (self.lane).repeat_overdue(leader, &self.peers, is_waiting, timeout, now.monotonic)
         {
             if let PeerMessage::Announcement { digests, .. } = &message
                 && self.peers[self.index].charge_lane_items(2 * digests.len(), now.monotonic)
             {
-                self.outbox.send_message(leader, message);
+                self.outbox.send_message(receiver, message);
             }
         }
     }
 
     pub(super) fn settle_lane(&mut self) {
-        let min_expires_at = self.tail.get_calendar_time().saturating_add(EXPIRY_MARGIN);
-        let is_settled = |request: &Request, announced_at| {
-            request.get_header().expires_at < min_expires_at
-                || !self
-                    .pool
-                    .has_request_since(&request.get_digest(), announced_at)
-        };
+        let is_settled = build_settlement_check(&self.pool, self.tail.get_calendar_time());
         self.lane
             .settle_requests(is_settled, self.tail.get_tip().height);
     }
@@ -110,8 +117,13 @@ impl Consensus {
             !is_throttled || self.tail.count_wal_bytes(stable_height, height, offset) <= max_bytes
         };
         let peer_count = 2 * self.committee.get_fault_limit();
-        self.lane
-            .start_deadlines(peer_count, has_room_after, self.monitor.get_time())
+        let is_settled = build_settlement_check(&self.pool, self.tail.get_calendar_time());
+        self.lane.start_deadlines(
+            peer_count,
+            has_room_after,
+            is_settled,
+            self.monitor.get_time(),
+        )
     }
 
     /// Answers with the requests that this replica lacks. A leader gives the others priority.
@@ -154,10 +166,11 @@ impl Consensus {
         sender: ReplicaIndex,
         number: u64,
         missing_indexes: &[u16],
+        now: Now,
     ) {
-        if let Some(requests) = self
-            .lane
-            .record_acknowledgement(sender, number, missing_indexes)
+        if let Some(requests) =
+            self.lane
+                .record_acknowledgement(sender, number, missing_indexes, now.monotonic)
         {
             self.outbox
                 .send_message(sender, PeerMessage::Requests(requests));

@@ -418,7 +418,7 @@ impl Consensus {
             PeerMessage::Acknowledgement {
                 number,
                 missing_indexes,
-            } => self.handle_acknowledgement(sender, number, &missing_indexes),
+            } => self.handle_acknowledgement(sender, number, &missing_indexes, now),
             PeerMessage::Inventory {
                 received_height,
                 short_ids,

@@ -20,6 +20,8 @@ pub struct Cluster {
     pub simulation: Simulation,
     /// The time that a byte takes on a replica's link, which all its connections share.
     pub uplink_byte_time: Duration,
+    /// Replaces `uplink_byte_time` for single replicas.
+    pub link_megabits_per_second: [Option<f64>; REPLICA_COUNT],
     /// The replicas whose state machine reports no checkpoints.
     pub checkpoint_withholders: Vec<usize>,
     /// The replicas whose state machine matches no certificate, as if it had skipped those roots.
@@ -119,6 +121,7 @@ impl Cluster {
         let mut cluster = Self {
             simulation,
             uplink_byte_time: Duration::ZERO,
+            link_megabits_per_second: Default::default(),
             checkpoint_withholders: Vec::new(),
             root_skippers: Vec::new(),
             wall_offset: Duration::ZERO,
@@ -316,8 +319,9 @@ impl Cluster {
         for (index, lag) in self.clock_lags[..replica_count].iter().enumerate() {
             let offset_us = self.wall_offset.as_micros() as i64 - lag.as_micros() as i64;
             self.simulation.set_clock_offset(index, offset_us);
-            self.simulation
-                .set_bandwidth(index, (byte_ns > 0).then(|| 8_000.0 / byte_ns as f64));
+            let bandwidth = (byte_ns > 0).then(|| 8_000.0 / byte_ns as f64);
+            (self.simulation)
+                .set_bandwidth(index, self.link_megabits_per_second[index].or(bandwidth));
         }
         let (withholders, skippers) = (
             self.checkpoint_withholders.clone(),

@@ -1,5 +1,7 @@
 //! A replica catches up under load at any round trip, and is not `ready` meanwhile.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use heronfield_ordering::ConsensusConfig;
@@ -109,4 +111,43 @@ fn report_catching_up_after_an_isolation_until_the_blocks_have_arrived() {
         REPLICA_COUNT - 2
     );
     assert_votes_again(&mut cluster, round_trip_ms);
+}
+
+/// The replica has missed 30 MB. The load takes 20 Mbit/s of its link, and goes on.
+#[test]
+fn catch_up_with_few_duplicates_over_a_link_of_50_mbit() {
+    for round_trip_ms in [20, 150, 380] {
+        let mut cluster = start_cluster(round_trip_ms);
+        let run_load_step = |cluster: &mut Cluster, payload_bytes| {
+            let request =
+                cluster.build_request(1, 1, payload_bytes, Route::build_direct([], REPLICA_COUNT));
+            cluster.send_request(&request, &[cluster.get_leader()]);
+            cluster.run_for(Duration::from_millis(20));
+        };
+        cluster.cut_power(DISTANT_INDEX);
+        (0..150).for_each(|_| run_load_step(&mut cluster, 200_000));
+        let served_bytes = Rc::new(Cell::new(0));
+        let counter = Rc::clone(&served_bytes);
+        cluster.set_link_filter(move |_, receiver, message| {
+            if let (DISTANT_INDEX, PeerMessage::Bodies { .. } | PeerMessage::InlineRequests(_)) =
+                (receiver, message)
+            {
+                counter.update(|count| count + encode_value(message).len());
+            }
+            Some(Duration::ZERO)
+        });
+        cluster.link_megabits_per_second[DISTANT_INDEX] = Some(50.0);
+        cluster.start_replica(DISTANT_INDEX);
+        let (deadline, mut committed_bytes) = (cluster.time + 15 * SECOND, 150 * 200_000);
+        while get_distant_phase(&cluster) != Phase::Ready && cluster.time < deadline {
+            run_load_step(&mut cluster, 50_000);
+            committed_bytes += 50_000;
+        }
+        let case = format!(
+            "round_trip_ms={round_trip_ms}, served_bytes={served_bytes:?}, committed_bytes={committed_bytes}"
+        );
+        println!("{case}");
+        assert_eq!(get_distant_phase(&cluster), Phase::Ready, "{case}");
+        assert!(served_bytes.get() < committed_bytes * 5 / 4, "{case}");
+    }
 }

@@ -7,8 +7,7 @@
 **Cause.** Results were keyed by all four identifiers, so a new `MsgId` made them other payments. A file that could not be parsed
 counted as empty.
 
-**Fix.** The key follows the precedence of the payment's id. A UETR that the schema does not allow is reported in `AcctSvcrRef`,
-so that it can be a key. An unreadable result file is kept.
+**Fix.** The key follows the precedence of the payment's id. An unreadable result file is kept.
 
 **Rejected.** Keeping every file with any known result would leave another document's statuses under the default name.
 

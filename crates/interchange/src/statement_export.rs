@@ -12,12 +12,15 @@ use crate::time::format_time;
 const CSV_HEADER: &str = "executed_at,record_index,sequence,id,counterparty_account,\
     counterparty_bank_id,amount,currency,balance,reference\n";
 
-/// Why a statement cannot be opened.
+/// Why a statement cannot be opened or exported.
 #[derive(Debug, thiserror::Error)]
 pub enum StatementError {
     /// The period starts at records that the replicas lack.
     #[error("too_old: the replicas no longer hold the start of the period; set `from` to {} or later", format_time(*.0))]
     StartUnavailable(Timestamp),
+    /// An amount does not fit the schema of camt.053.
+    #[error("{0}; export the statement as CSV")]
+    AmountTooLarge(io::Error),
     /// The query failed for another reason.
     #[error(transparent)]
     Query(#[from] QueryError),
@@ -89,7 +92,7 @@ impl StatementExport {
 
     /// Returns the next part of the file, or `None` after its end. A file whose export ends with an
     /// error is incomplete.
-    pub async fn read_chunk(&mut self) -> Result<Option<Vec<u8>>, QueryError> {
+    pub async fn read_chunk(&mut self) -> Result<Option<Vec<u8>>, StatementError> {
         if self.is_finished {
             return Ok(None);
         }
@@ -100,7 +103,8 @@ impl StatementExport {
             StatementFormat::Camt053 => self.format_camt053(&entries),
         };
         self.is_started = true;
-        Ok(Some(chunk.expect("writing to memory succeeds")))
+        // Writing to memory fails for no other reason.
+        chunk.map(Some).map_err(StatementError::AmountTooLarge)
     }
 
     fn format_camt053(&mut self, entries: &[StatementEntry]) -> io::Result<Vec<u8>> {

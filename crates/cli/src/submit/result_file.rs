@@ -106,3 +106,33 @@ fn choose_path(path: &Path, unknown_ids: &HashSet<String>, read: ResultReader) -
         .find(is_replaceable)
         .expect("a missing file is replaceable")
 }
+
+#[cfg(test)]
+mod tests {
+    use heronfield_interchange::transfer_file::read_results;
+
+    use super::*;
+
+    #[test]
+    fn replace_only_a_readable_file_without_the_result() {
+        const ID: &str = "083f3618-cb13-8850-9ed3-a8de3936ed72";
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("results.csv");
+        let text = format!("row,source_id,id,status,result,sequence\n2,a,{ID},applied,ok,1\n");
+        for (content, is_replaceable) in [
+            (text.replace("applied", "unknown"), true),
+            (text.replace("083f", "083e"), true),
+            (text.replace(',', ";"), false),
+            (
+                text.replace("row", "note,row").replace("2,a", "x,2,a"),
+                false,
+            ),
+            (text.replace(ID, &ID.to_uppercase()), false),
+            (text, false),
+        ] {
+            std::fs::write(&path, &content).unwrap();
+            let actual = choose_path(&path, &HashSet::from([ID.into()]), read_results);
+            assert_eq!(actual == path, is_replaceable, "{content}");
+        }
+    }
+}

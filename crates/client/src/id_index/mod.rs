@@ -225,6 +225,26 @@ impl IdIndex {
         }
     }
 
+    /// Returns the earliest `created_at` for which the index lacks no write, so that an id which it does
+    /// not have is unused. Returns `None` if the replicas do not answer, or keep no archive.
+    pub async fn find_min_created_at(&self) -> Option<Timestamp> {
+        // A write may execute before its `created_at`, and the caller needs time to act.
+        const MARGIN: Duration = Duration::from_secs(3600);
+        let range = self.client.find_range(None, None, None).await.ok()?;
+        let has_archive = !self
+            .updater
+            .lock()
+            .await
+            .updater
+            .is_archive_discarded()
+            .await;
+        has_archive.then(|| {
+            range
+                .timestamp
+                .saturating_sub(updater::REQUIRED_PERIOD - MARGIN)
+        })
+    }
+
     /// Handles `index_behind` for a request that stated `end_index`. Returns whether to send it again.
     pub async fn advance_index(&self, end_index: u64, timeout: Duration) -> bool {
         self.has_expired_records.store(true, Ordering::Relaxed);

@@ -16,7 +16,7 @@ use crate::background::run_blocking;
 use crate::{Client, PageReader, QueryError};
 
 /// The index holds every write of this much block time, or else answers for no new id.
-const REQUIRED_PERIOD: Duration = Duration::from_secs(7 * 24 * 3600);
+pub(super) const REQUIRED_PERIOD: Duration = Duration::from_secs(7 * 24 * 3600);
 /// It also covers this many of the ledger's expired records, whatever their age, if they are archived.
 const KEPT_RECORD_COUNT: u64 = 100_000_000;
 /// How often the index is pruned.

@@ -23,6 +23,9 @@ impl From<StatementError> for Problem {
     fn from(error: StatementError) -> Self {
         match error {
             StatementError::StartUnavailable(_) => Self::new(StatusCode::GONE, "too_old", error),
+            StatementError::AmountTooLarge(_) => {
+                Self::new(StatusCode::UNPROCESSABLE_ENTITY, "invalid_request", error)
+            }
             StatementError::Query(error) => error.into(),
         }
     }
@@ -290,7 +293,7 @@ async fn stream_statement(
         format,
     );
     let chunks = futures_util::stream::try_unfold((export, permit), |(mut export, permit)| async {
-        Ok::<_, QueryError>(
+        Ok::<_, StatementError>(
             export
                 .read_chunk()
                 .await?

@@ -3,6 +3,8 @@
 //! A *rejection* is final, and is recorded under the payment's id. A *refusal* records nothing, so
 //! a later or corrected message with the same id can settle.
 
+use std::time::Duration;
+
 use heronfield_protocol::{
     AccountId, BankId, BankName, DirectoryEntry, Reference, ResultCode, Timestamp, Transfer,
 };
@@ -14,6 +16,9 @@ use super::time_zone::Day;
 use super::{Party, Payment, TransactionStatus};
 use crate::execution::WriteStatus;
 use crate::time::format_time;
+
+/// A message that waits longer may be older than the id index reaches when it is due.
+const MAX_UNCHANGED_DELAY: Duration = Duration::from_secs(4 * 24 * 3600);
 
 /// Why a payment is not sent to the ledger.
 #[derive(Debug)]
@@ -62,13 +67,19 @@ fn check_conditions(payment: &Payment, now: Timestamp) -> Result<(), Transaction
         return Err(refuse_payment("NARR", reason));
     }
     let check_start = |name, start| {
+        let is_distant = start > now.saturating_add(MAX_UNCHANGED_DELAY);
         (now < start).then(|| {
+            let (time, advice) = (
+                format_time(start),
+                if is_distant {
+                    " with a new CreDtTm"
+                } else {
+                    ""
+                },
+            );
             refuse_payment(
                 "DT01",
-                &format!(
-                    "{name} is in the future; send it again from {} with a new CreDtTm",
-                    format_time(start)
-                ),
+                &format!("{name} is in the future; send it again from {time}{advice}"),
             )
         })
     };

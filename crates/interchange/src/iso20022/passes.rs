@@ -6,12 +6,13 @@
 use std::time::{Duration, Instant};
 
 use heronfield_client::CallResult;
-use heronfield_protocol::{Command, Operation, Timestamp};
+use heronfield_protocol::{Command, Operation, ResultCode, Timestamp};
 
 use super::Transaction;
 use super::decision::Denial;
 use super::directory::BankDirectory;
 use super::processing::{build_lookup, build_operation};
+use crate::execution::get_result_code;
 use crate::id_index::IndexedClient;
 
 /// The time that the second pass has at least. It doubles after each pass without an answer.
@@ -30,13 +31,53 @@ struct Step<'a> {
     deadline: Option<Timestamp>,
 }
 
-/// Returns the answer to each transaction, and why it was no transfer, if it was denied.
+/// The answer to each transaction, and why it was no transfer, if it was denied.
+type Answers<'a> = (Vec<CallResult>, Vec<Option<Box<Denial<'a>>>>);
+
+/// Executes `transactions` under the dates of their messages.
+///
+/// The message of a future-dated payment may be older than the ledger's retention when the payment is
+/// due. If the id index shows that its id is unused, it is sent under the current date.
 pub(super) async fn execute_transactions<'a>(
     client: &IndexedClient,
     directory: &BankDirectory,
     transactions: &'a [Transaction],
     report_progress: impl Fn(usize),
-) -> (Vec<CallResult>, Vec<Option<Box<Denial<'a>>>>) {
+) -> Answers<'a> {
+    let all = Vec::from_iter(transactions);
+    let (mut answers, mut denials) =
+        execute_passes(client, directory, &all, None, report_progress).await;
+    let mut indexes = Vec::from_iter((0..all.len()).filter(|&index| {
+        get_result_code(&answers[index]) == Some(ResultCode::TooOld)
+            && denials[index].is_none()
+            && (all[index].get_payment())
+                .is_some_and(|payment| payment.starts_after(all[index].created_at))
+    }));
+    if !indexes.is_empty()
+        && let Some(min_created_at) = client.get_index().find_min_created_at().await
+    {
+        indexes.retain(|&index| all[index].created_at >= min_created_at);
+        let due = Vec::from_iter(indexes.iter().map(|&index| all[index]));
+        let now = Some(Timestamp::read_clock());
+        let (new_answers, new_denials) = execute_passes(client, directory, &due, now, |_| {}).await;
+        for (index, result) in indexes
+            .into_iter()
+            .zip(new_answers.into_iter().zip(new_denials))
+        {
+            (answers[index], denials[index]) = result;
+        }
+    }
+    (answers, denials)
+}
+
+/// `created_at` replaces the dates of the transfers.
+async fn execute_passes<'a>(
+    client: &IndexedClient,
+    directory: &BankDirectory,
+    transactions: &[&'a Transaction],
+    created_at: Option<Timestamp>,
+    report_progress: impl Fn(usize),
+) -> Answers<'a> {
     let (mut answers, mut denials) = (Vec::<CallResult>::new(), Vec::new());
     let (mut pass_duration, mut progressed_at) = (Duration::ZERO, Instant::now());
     loop {
@@ -45,6 +86,13 @@ pub(super) async fn execute_transactions<'a>(
             .filter(|&(index, _)| answers.get(index).is_none_or(Result::is_err))
             .map(|(index, transaction)| decide_step(index, transaction, directory, now));
         let mut steps = Vec::from_iter(steps);
+        for step in &mut steps {
+            if let (Operation::Write(write), Some(created_at), None) =
+                (&mut step.operation, created_at, &step.denial)
+            {
+                write.created_at = created_at;
+            }
+        }
         let answered_count = transactions.len() - steps.len();
         let min_deadline = Timestamp::read_clock().saturating_add(pass_duration);
         let is_due = |step: &Step| {

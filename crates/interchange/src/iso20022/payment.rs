@@ -54,6 +54,12 @@ impl Payment {
         deadlines.min()
     }
 
+    /// Returns whether the payment must not settle yet at `time`.
+    pub(super) fn starts_after(&self, time: Timestamp) -> bool {
+        (self.conditions.iter())
+            .any(|condition| matches!(*condition, Condition::NotBefore(_, start) if start > time))
+    }
+
     /// Returns why this message never settles, whatever the time and the directory are.
     pub fn get_refusal(&self) -> Option<&str> {
         self.conditions

@@ -9,10 +9,13 @@ use uuid::Uuid;
 
 use super::SCHEME_NAME;
 use super::xml_writer::XmlWriter;
+use crate::table::remove_trailing_zeros;
 use crate::time::format_time;
 
 /// The length of one `Ustrd`. A longer reference continues in a second one.
 const MAX_REMITTANCE_LENGTH: usize = 140;
+/// The schema's `totalDigits`, which does not count trailing zeros of the fraction.
+const MAX_AMOUNT_DIGIT_COUNT: usize = 18;
 
 /// Writes one statement into a buffer that the caller drains.
 pub(crate) struct StatementWriter {
@@ -131,6 +134,15 @@ impl StatementWriter {
 
     fn write_signed_amount(&mut self, amount: Amount) -> io::Result<()> {
         let magnitude = format_minor_units(amount.0.unsigned_abs().into(), self.currency);
+        let digits = remove_trailing_zeros(&magnitude)
+            .bytes()
+            .filter(u8::is_ascii_digit);
+        if digits.count() > MAX_AMOUNT_DIGIT_COUNT {
+            return Err(io::Error::other(format!(
+                "the amount {magnitude} {} has more than the {MAX_AMOUNT_DIGIT_COUNT} digits that camt.053 allows",
+                self.currency
+            )));
+        }
         self.writer.write_amount("Amt", self.currency, &magnitude)?;
         self.writer
             .write_value("CdtDbtInd", if amount.0 < 0 { "DBIT" } else { "CRDT" })

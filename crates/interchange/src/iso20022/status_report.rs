@@ -2,8 +2,8 @@
 
 use std::io::{self, BufRead, Write};
 
+use heronfield_protocol::OperationId;
 use quick_xml::events::Event;
-use uuid::Uuid;
 
 use super::document::References;
 use super::xml_writer::{MAX_IDENTIFIER_LENGTH, XmlWriter, is_valid_uetr};
@@ -13,6 +13,7 @@ use crate::identity::{derive_end_to_end_id, derive_id};
 use crate::time::format_time;
 
 const MAX_ADDITIONAL_INFORMATION_LENGTH: usize = 105;
+const SUPPLEMENT_PATH: &str = "SplmtryData/Envlp/OrgnlIds";
 
 /// Writes the report that gives each transaction of `document` its entry of `statuses`.
 pub fn write_status_report(
@@ -25,18 +26,14 @@ pub fn write_status_report(
     writer.write_group_header()?;
     for (transaction, status) in document.transactions.iter().zip(statuses) {
         writer.open_path("TxInfAndSts")?;
-        write_references(&mut writer, &transaction.references)?;
+        let unfit_identifiers = write_references(&mut writer, &transaction.references)?;
         write_status(&mut writer, status)?;
-        // The schema does not allow this UETR in `OrgnlUETR`.
-        if let Some(uetr) = transaction
-            .references
-            .uetr
-            .filter(|&uetr| !is_valid_uetr(uetr))
-        {
-            writer.write_value("AcctSvcrRef", Uuid::from(uetr).simple())?;
-        }
-        if let Some(sequence) = status.sequence {
-            writer.write_value("ClrSysRef", sequence)?;
+        if !unfit_identifiers.is_empty() {
+            writer.open_path(SUPPLEMENT_PATH)?;
+            for (name, text) in unfit_identifiers {
+                writer.write_text(name, &text, usize::MAX)?;
+            }
+            writer.close_path(SUPPLEMENT_PATH)?;
         }
         writer.close_path("TxInfAndSts")?;
     }
@@ -44,30 +41,43 @@ pub fn write_status_report(
     writer.finish_document()
 }
 
-fn write_references(writer: &mut XmlWriter<impl Write>, references: &References) -> io::Result<()> {
-    if let Some(message) = &references.message {
-        writer.open_path("OrgnlGrpInf")?;
-        writer.write_text("OrgnlMsgId", &message.id, MAX_IDENTIFIER_LENGTH)?;
-        writer.write_text("OrgnlMsgNmId", &message.name, MAX_IDENTIFIER_LENGTH)?;
-        if let Some(created_at) = message.created_at {
-            writer.write_value("OrgnlCreDtTm", format_time(created_at))?;
+/// Returns the identifiers that the schema does not allow. Shortened, they would name other payments.
+fn write_references(
+    writer: &mut XmlWriter<impl Write>,
+    references: &References,
+) -> io::Result<Vec<(&'static str, String)>> {
+    let is_too_long = |text: &str| text.chars().count() > MAX_IDENTIFIER_LENGTH;
+    let mut unfit_identifiers = Vec::new();
+    match &references.message {
+        Some(message) if is_too_long(&message.id) => {
+            unfit_identifiers.push(("OrgnlMsgId", message.id.to_string()))
         }
-        writer.close_path("OrgnlGrpInf")?;
+        Some(message) => {
+            writer.open_path("OrgnlGrpInf")?;
+            writer.write_text("OrgnlMsgId", &message.id, MAX_IDENTIFIER_LENGTH)?;
+            writer.write_text("OrgnlMsgNmId", &message.name, MAX_IDENTIFIER_LENGTH)?;
+            if let Some(created_at) = message.created_at {
+                writer.write_value("OrgnlCreDtTm", format_time(created_at))?;
+            }
+            writer.close_path("OrgnlGrpInf")?;
+        }
+        None => {}
     }
     for (name, text) in [
         ("OrgnlInstrId", &references.instruction_id),
         ("OrgnlEndToEndId", &references.end_to_end_id),
         ("OrgnlTxId", &references.transaction_id),
     ] {
-        writer.write_text(
-            name,
-            text.as_deref().unwrap_or_default(),
-            MAX_IDENTIFIER_LENGTH,
-        )?;
+        match text.as_deref().unwrap_or_default() {
+            text if is_too_long(text) => unfit_identifiers.push((name, text.to_owned())),
+            text => writer.write_text(name, text, MAX_IDENTIFIER_LENGTH)?,
+        }
     }
-    references
-        .uetr
-        .map_or(Ok(()), |uetr| writer.write_uetr("OrgnlUETR", uetr))
+    match references.uetr {
+        Some(uetr) if is_valid_uetr(uetr) => writer.write_value("OrgnlUETR", uetr)?,
+        uetr => unfit_identifiers.extend(uetr.map(|uetr| ("OrgnlUETR", uetr.to_string()))),
+    }
+    Ok(unfit_identifiers)
 }
 
 fn write_status(writer: &mut XmlWriter<impl Write>, status: &TransactionStatus) -> io::Result<()> {
@@ -94,7 +104,7 @@ fn write_status(writer: &mut XmlWriter<impl Write>, status: &TransactionStatus) 
         );
         writer.write_value("StsRsnInf/AddtlInf", note)?;
     }
-    Ok(())
+    (status.sequence).map_or(Ok(()), |sequence| writer.write_value("ClrSysRef", sequence))
 }
 
 /// Reads a report of [`write_status_report`]. Passes the id of each transaction to `visit`,
@@ -103,8 +113,7 @@ pub fn read_status_report(
     input: &mut dyn BufRead,
     visit: &mut dyn FnMut(&str, bool),
 ) -> io::Result<()> {
-    const NAMES: [&str; 6] = [
-        "AcctSvcrRef",
+    const NAMES: [&str; 5] = [
         "OrgnlUETR",
         "OrgnlTxId",
         "OrgnlMsgId",
@@ -132,20 +141,18 @@ pub fn read_status_report(
                 }
             }
             Event::End(end) if end.name().into_inner() == "TxInfAndSts" => {
-                let [
-                    other_uetr,
-                    uetr,
-                    transaction_id,
-                    message_id,
-                    end_to_end_id,
-                    status,
-                ] = std::mem::take(&mut values);
-                // Reports of earlier releases lack `AcctSvcrRef`, so it is a second key.
-                let id = ([uetr, transaction_id].iter().find(|text| !text.is_empty())).map_or_else(
-                    || derive_end_to_end_id(&message_id, &end_to_end_id),
-                    |text| derive_id(text),
-                );
-                for id in [Some(id), other_uetr.parse().ok()].into_iter().flatten() {
+                let [uetr, transaction_id, message_id, end_to_end_id, status] =
+                    std::mem::take(&mut values);
+                // Earlier releases shortened long identifiers and omitted an invalid UETR.
+                let shorten =
+                    |text: &str| String::from_iter(text.chars().take(MAX_IDENTIFIER_LENGTH));
+                let uetr = uetr.parse::<OperationId>().ok();
+                let shortened_id =
+                    (!uetr.is_some_and(is_valid_uetr)).then(|| match transaction_id.as_str() {
+                        "" => derive_end_to_end_id(&shorten(&message_id), &shorten(&end_to_end_id)),
+                        text => derive_id(&shorten(text)),
+                    });
+                for id in uetr.into_iter().chain(shortened_id) {
                     visit(&id.to_string(), status != "PDNG");
                 }
             }

@@ -146,6 +146,16 @@ impl OriginalTerms {
         let is_unknown = |fingerprint| !known.contains(&fingerprint);
         let identifier =
             hash_references(references).find(|element| !is_identified && is_unknown(element.1));
+        // Nothing else shows where the `EndToEndId` in such a reference ends, unless the id is its hash.
+        let has_hashed_id = references.uetr.is_none() && references.transaction_id.is_none();
+        let is_whole_reference = (write.transfer.as_ref().zip(self.reference_prefix.as_ref()))
+            .is_some_and(|(transfer, prefix)| transfer.reference == *prefix);
+        if stored.is_empty()
+            && !(has_hashed_id || is_whole_reference)
+            && (references.end_to_end_id.as_ref()).is_some_and(|id| id.contains(' '))
+        {
+            return Some("OrgnlEndToEndId");
+        }
         let is_message = |&(fingerprint, created_at): &ListedMessage| match stored {
             [] => {
                 created_at.is_some()

@@ -244,6 +244,14 @@ impl<R: Read, const N: usize> TableReader<R, N> {
                     cell.may_be_truncated && !self.records.has_terminator() && !has_known_notation;
             }
         }
+        let misquoted_indexes = self.records.list_misquoted_fields(self.header.separator);
+        let misquoted = (cells.iter().zip(self.header.field_indexes))
+            .find(|(_, index)| index.is_some_and(|index| misquoted_indexes.contains(&index)));
+        let check = check.and(misquoted.map_or(Ok(()), |(cell, _)| {
+            Err(cell.create_error(
+                "has text after its closing quote; remove the stray quote, or double it and quote the value",
+            ))
+        }));
         let (mut currency, mut title_check) = (None, Ok(()));
         if let Some(cell) = cells.iter_mut().find(|cell| cell.column_name == "currency") {
             if let ("", Some(currency)) = (cell.text, &self.header_currency) {

@@ -155,6 +155,31 @@ impl<R: BufRead> RecordReader<R> {
         })
     }
 
+    /// Returns the indexes of the fields in which text follows the closing quote, as in `"12"50`. The
+    /// parser joins both parts.
+    pub(super) fn list_misquoted_fields(&self, separator: u8) -> Vec<usize> {
+        let mut indexes = Vec::new();
+        if !self.source_bytes.contains(&b'"') {
+            return indexes;
+        }
+        let mut rest = self.source_bytes.as_slice();
+        for index in 0..self.field_count {
+            let is_quoted = rest.starts_with(b"\"");
+            // A doubled quote ends one quoted part and starts the next.
+            while let [b'"', content @ ..] = rest {
+                let length = content.iter().position(|&byte| byte == b'"');
+                rest = length.map_or(&[], |length| &content[length + 1..]);
+            }
+            let length = rest.iter().position(|&byte| byte == separator);
+            let (text, next) = rest.split_at(length.unwrap_or(rest.len()));
+            if is_quoted && !text.trim_ascii().is_empty() {
+                indexes.push(index);
+            }
+            rest = next.get(1..).unwrap_or_default();
+        }
+        indexes
+    }
+
     /// Whether a line break follows the record.
     pub(super) fn has_terminator(&self) -> bool {
         self.has_terminator

@@ -143,11 +143,16 @@ pub fn write_results(
 
 /// Reads a file of [`write_results`]. Passes the id of each row to `visit`, and whether its status is final.
 pub fn read_results(input: &mut dyn BufRead, visit: &mut dyn FnMut(&str, bool)) -> io::Result<()> {
-    for record in csv::Reader::from_reader(input).records() {
+    let mut reader = csv::Reader::from_reader(input);
+    if !(reader.headers()?.iter().take(4)).eq(["row", "source_id", "id", "status"]) {
+        return Err(io::Error::other("the header is not that of a result file"));
+    }
+    for record in reader.records() {
         let record = record?;
-        if let (Some(id), Some(status)) = (record.get(2), record.get(3)) {
-            visit(id, status != "unknown");
-        }
+        let id: OperationId = record[2]
+            .parse()
+            .map_err(|_| io::Error::other("an id is no UUID"))?;
+        visit(&id.to_string(), &record[3] != "unknown");
     }
     Ok(())
 }

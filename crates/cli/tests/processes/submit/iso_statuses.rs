@@ -6,7 +6,9 @@ use heronfield_interchange::time::format_time;
 use heronfield_protocol::Timestamp;
 
 use super::{format_balance, list_values, write_file};
-use crate::support::{IsoPayment, TestCluster};
+use crate::exactly_once::expired_ids::{expire_records, start_cluster};
+use crate::membership::enact_action;
+use crate::support::{CSV_HEADER, IsoPayment, TestCluster};
 
 const UETR: (&str, &str) = ("UETR", "3f1c2a9e-7b4d-4e6a-9c1f-5d8e2b7a4c60");
 
@@ -230,4 +232,79 @@ fn settle_a_document_with_staggered_deadlines() {
         cluster.read_balance(2),
         format_balance(850 * settled_count as i64)
     );
+}
+
+#[test]
+fn report_long_identifier_whole() {
+    let cluster = TestCluster::start_cluster("");
+    let id = "PAYROLL-2027-01-08-BATCH-0001-ITEM-01";
+    let payment = IsoPayment {
+        identifier: ("TxId", id),
+        ..IsoPayment::FIRST
+    };
+    cluster.expect_status_report(&payment.format_payment(), 0, &["<SplmtryData>"]);
+    let report = cluster.read_file("message.xml.pacs.002.xml");
+    assert_eq!(list_values(&report, "OrgnlTxId"), [id]);
+}
+
+#[test]
+fn confirm_no_leading_words_of_a_reference_as_its_end_to_end_id() {
+    let cluster = TestCluster::start_cluster("");
+    let (id, created_at) = (UETR.1, IsoPayment::FIRST.created_at);
+    let rows = format!("{CSV_HEADER}{id},{created_at},1,2,1.00,INV 2291 B\n");
+    cluster.submit_content("rows.csv", &rows).expect_success();
+    for (end_to_end_id, exit_code, status) in [("INV 2291", 3, "PDNG"), ("INV 2291 B", 0, "ACSC")] {
+        let transaction = format!(
+            "<OrgnlEndToEndId>{end_to_end_id}</OrgnlEndToEndId><OrgnlUETR>{id}</OrgnlUETR>"
+        );
+        cluster.expect_status_report(&format_request("", &transaction), exit_code, &[status]);
+    }
+}
+
+#[test]
+fn settle_a_future_dated_payment_once_after_the_retention() {
+    const DAY: Duration = Duration::from_secs(86_400);
+    let (cluster, now) = (start_cluster("keep"), Timestamp::read_clock());
+    let [yesterday, last_week, two_days_ago] =
+        [1, 8, 2].map(|count| format_time(now.saturating_sub(DAY * count)).to_string());
+    let format_payment = |id, created_at: &str| {
+        let payment = IsoPayment {
+            identifier: ("TxId", id),
+            ..IsoPayment::FIRST
+        };
+        (postpone_payment(payment).replace("2999-01-01", &yesterday[..10]))
+            .replace(payment.created_at, created_at)
+    };
+    let paid = format_payment("T-1", &two_days_ago);
+    cluster.expect_status_report(&paid, 0, &["ACSC"]);
+    let due = format_payment("T-2", &two_days_ago);
+    for _ in 0..2 {
+        expire_records(&cluster);
+        for text in [&paid, &due, &due] {
+            cluster.expect_status_report(text, 0, &["ACSC"]);
+        }
+    }
+    // The index need not reach back to this message.
+    cluster.expect_status_report(&format_payment("T-3", &last_week), 3, &["too_old"]);
+    assert_eq!(cluster.read_balance(2), format_balance(2 * 850));
+}
+
+#[test]
+fn export_no_camt053_with_an_amount_of_19_digits() {
+    let cluster = TestCluster::start_cluster("");
+    let export_statement = || {
+        cluster.run_command("statement 2 --format camt053 --output s.xml --config bank-2/bank.toml")
+    };
+    enact_action(
+        &cluster,
+        "round",
+        "fund --account 2 --amount 20000000000000000 --currency EUR",
+    );
+    export_statement().expect_success();
+    enact_action(
+        &cluster,
+        "cent",
+        "fund --account 2 --amount 0.01 --currency EUR",
+    );
+    export_statement().expect_failure("20000001000000000.01 EUR has more than the 18 digits");
 }

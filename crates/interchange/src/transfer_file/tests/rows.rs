@@ -203,3 +203,27 @@ fn keep_lists_of_numbers_in_multi_line_reference() {
         "contains another row",
     );
 }
+
+#[test]
+fn refuse_text_after_closing_quote() {
+    for (row, column_name) in [
+        ("a,2026-12-15,1,2,\"12\"50,EUR,", "amount"),
+        ("a,2026-12-15,1,2,\"\"2.50,EUR,", "amount"),
+        (
+            "\"a,\"\"b\",2026-12-15,1,\"2\" 400,5,EUR,",
+            "credit_account",
+        ),
+        ("\"a\"b,2026-12-15,1,2,5,EUR,", "id"),
+    ] {
+        let message = read_text(&format!("{row}\n")).unwrap_err();
+        assert!(
+            message.contains(&format!("column {column_name}")) && message.contains("closing quote"),
+            "{message}"
+        );
+    }
+    assert_amount(
+        &format!("{HEADER}a,2026-12-15,1,2,\"12.50\" ,\"EUR\",\"\"\r\n"),
+        1250,
+        "EUR",
+    );
+}

@@ -307,7 +307,11 @@ fn pay_new_file_once_on_network_without_archive() {
             "state/segment-{:010}.v1",
             range.start_index / genesis.parameters.segment_record_count - 1
         );
+        let client = cluster.connect_bank(3);
         wait_until("the expired segments are deleted", || {
+            // A segment stays until the older base image is past it, and only new records cause images.
+            let markers = (0..64).map(|_| WriteId::generate_unique().build_write(Command::Marker));
+            block_on(client.execute_batch(&Vec::from_iter(markers)));
             (0..7).all(|index| {
                 !cluster
                     .directory

@@ -7,7 +7,7 @@
 **Cause.** hyper's header timeout covers only HTTP/1.1, and no timeout covered a blocked write.
 
 **Fix.** One timer below both protocols and TLS (`http/idle.rs`). A connection makes progress while an authenticated request is
-in its handler, or when it is written to after such a request. Counting all traffic was rejected: pings would keep a
+in its handler, or when it accepts a frame of such a request's response. Counting all traffic was rejected: pings would keep a
 connection without a token open. Closing after a 401 was rejected too: it leaves unread responses unbounded.
 
 **Test.** `close_idle_http2_connection`, which failed before the fix.

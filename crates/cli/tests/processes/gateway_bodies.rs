@@ -1,22 +1,20 @@
-//! Chunked, concurrent, oversized and slow request bodies, and idle connections.
+//! Chunked, concurrent and oversized request bodies.
 
 use std::io::{Read, Write};
 use std::net::{Ipv4Addr, TcpStream};
-use std::time::Duration;
 
 use heronfield_client::WriteId;
-use heronfield_setup::cluster::Signal;
 use serde_json::json;
 
 use crate::support::{BackgroundCommand, TIMEOUT, TestCluster};
 
-const CHUNKED: &str = "Transfer-Encoding: chunked";
+pub const CHUNKED: &str = "Transfer-Encoding: chunked";
 
 /// A gateway of bank 1, to which the test writes HTTP/1.1 itself.
 pub struct RawGateway {
     pub command: BackgroundCommand,
-    port: u16,
-    token: String,
+    pub port: u16,
+    pub token: String,
 }
 
 impl RawGateway {
@@ -35,7 +33,7 @@ impl RawGateway {
     }
 
     /// Sends the headers of a transfer, with `framing_header` among them.
-    fn start_request(&self, framing_header: &str) -> TcpStream {
+    pub fn start_request(&self, framing_header: &str) -> TcpStream {
         let mut stream = TcpStream::connect((Ipv4Addr::LOCALHOST, self.port)).unwrap();
         stream.set_read_timeout(Some(TIMEOUT)).unwrap();
         stream.set_write_timeout(Some(TIMEOUT)).unwrap();
@@ -45,24 +43,6 @@ impl RawGateway {
             self.token
         );
         stream.write_all(headers.as_bytes()).unwrap();
-        stream
-    }
-
-    /// Sends `GET /` over HTTP/2 without a token, and waits for the refusal.
-    fn open_refused_connection(&self) -> TcpStream {
-        const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
-        const SETTINGS: &[u8] = &[0, 0, 0, 4, 0, 0, 0, 0, 0];
-        const HEADERS: &[u8] = &[0, 0, 6, 1, 5, 0, 0, 0, 1, 0x82, 0x86, 0x84, 1, 1, b'a'];
-        let mut stream = TcpStream::connect((Ipv4Addr::LOCALHOST, self.port)).unwrap();
-        stream.set_read_timeout(Some(TIMEOUT)).unwrap();
-        stream
-            .write_all(&[PREFACE, SETTINGS, HEADERS].concat())
-            .unwrap();
-        let (mut received, mut byte) = (Vec::new(), [0]);
-        while !received.ends_with(b"invalid_token") {
-            stream.read_exact(&mut byte).unwrap();
-            received.extend(byte);
-        }
         stream
     }
 
@@ -85,7 +65,7 @@ impl RawGateway {
     }
 }
 
-fn write_chunk(stream: &mut TcpStream, data: &[u8]) {
+pub fn write_chunk(stream: &mut TcpStream, data: &[u8]) {
     let header = format!("{:x}\r\n", data.len());
     stream
         .write_all(&[header.as_bytes(), data, b"\r\n"].concat())
@@ -143,38 +123,4 @@ fn answer_bodies_beyond_limits_and_release_their_memory() {
     codes.dedup();
     assert_eq!(codes, [200, 503]);
     assert_eq!(gateway.post_chunked_transfers(33, 8_000_000), [200; 33]);
-}
-
-#[test]
-fn close_idle_http2_connection() {
-    let cluster = TestCluster::init_cluster("");
-    let gateway = RawGateway::start_gateway(&cluster);
-    let mut stream = gateway.open_refused_connection();
-    // The permit for a cluster is not needed during the wait.
-    drop(cluster);
-    stream
-        .set_read_timeout(Some(Duration::from_secs(120) + TIMEOUT))
-        .unwrap();
-    stream.read_to_end(&mut Vec::new()).unwrap();
-}
-
-#[test]
-fn finish_slow_request_after_sigterm_and_wait_for_no_idle_connection() {
-    let cluster = TestCluster::start_cluster("");
-    let gateway = RawGateway::start_gateway(&cluster);
-    let mut idle_stream = gateway.open_refused_connection();
-    let mut stream = gateway.start_request(&format!("{CHUNKED}\r\nExpect: 100-continue"));
-    stream
-        .read_exact(&mut [0; "HTTP/1.1 100 Continue\r\n\r\n".len()])
-        .unwrap();
-    gateway.command.send_signal(Signal::TERM);
-    idle_stream.read_to_end(&mut Vec::new()).unwrap();
-    std::thread::sleep(Duration::from_secs(2));
-    let id = WriteId::generate_unique().id;
-    let body = json!({ "id": id, "debit_account": "1", "credit_account": "2", "amount": "1.00", "currency": "EUR" });
-    write_chunk(&mut stream, body.to_string().as_bytes());
-    write_chunk(&mut stream, b"");
-    let response = std::io::read_to_string(stream).unwrap();
-    assert!(response.starts_with("HTTP/1.1 200"), "response={response}");
-    assert_eq!(gateway.command.wait_for_exit().exit_code, Some(0));
 }

@@ -14,6 +14,7 @@ mod file_limit;
 mod formats;
 mod gateway;
 mod gateway_bodies;
+mod gateway_connections;
 mod genesis_time;
 mod lifecycle;
 mod membership;

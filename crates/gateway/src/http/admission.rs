@@ -114,7 +114,8 @@ pub(super) async fn admit_request(
             detail,
         ));
     }
-    let _guard = (parts.extensions.remove()).map(ConnectionActivity::start_request);
+    let activity: Arc<ConnectionActivity> = parts.extensions.remove().unwrap_or_default();
+    let guard = activity.start_request();
     let has_query = parts.uri.query().is_some_and(|query| !query.is_empty());
     let router = match parts.method == Method::POST && has_query {
         true => &admission.read_only_router,
@@ -131,5 +132,5 @@ pub(super) async fn admit_request(
     let mut request = Request::from_parts(parts, Body::from(contents));
     DefaultBodyLimit::disable().apply(&mut request);
     let Ok(response) = router.clone().call(request).await;
-    Ok(convert_to_problem(response).await)
+    Ok((convert_to_problem(response).await).map(|body| guard.track_body(body)))
 }

@@ -1,7 +1,7 @@
 //! Closes connections that make no progress, whatever their HTTP version.
 //!
-//! Progress is an authenticated request in its handler, or a write to a connection that has had one.
-//! So neither an unread response nor anything that a caller without the token sends keeps a connection.
+//! Progress is an authenticated request in its handler, or a part of its response that the connection
+//! accepts. So neither pings nor anything that a caller without the token sends keep a connection.
 
 use std::future::{Ready, ready};
 use std::io::{self, IoSlice};
@@ -12,8 +12,11 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use axum::Extension;
+use axum::body::{Body, Bytes};
 use axum::middleware::AddExtension;
 use axum_server::accept::Accept;
+use http_body::{Frame, SizeHint};
+use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::sync::watch;
@@ -21,18 +24,20 @@ use tokio::time::{Instant, Interval, MissedTickBehavior, interval};
 use tower_layer::Layer;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// The size of a response's frames, and of what the kernel and HTTP/2 may each hold unsent. Larger
+/// buffers would hide the progress of a slow reader.
+pub(super) const MAX_UNSENT_BYTES: usize = 32 << 10;
 
 /// What the requests of one connection are doing. Each has it as an extension.
 #[derive(Default)]
 pub(super) struct ConnectionActivity {
-    is_authenticated: AtomicBool,
+    has_progressed: AtomicBool,
     handler_count: AtomicUsize,
 }
 
 impl ConnectionActivity {
     /// Counts an authenticated request as in progress until the guard is dropped.
     pub fn start_request(self: Arc<Self>) -> RequestGuard {
-        self.is_authenticated.store(true, Ordering::Relaxed);
         self.handler_count.fetch_add(1, Ordering::Relaxed);
         RequestGuard(self)
     }
@@ -40,9 +45,59 @@ impl ConnectionActivity {
 
 pub(super) struct RequestGuard(Arc<ConnectionActivity>);
 
+impl RequestGuard {
+    /// Ends the handler. Each frame of its response `body` then counts as progress.
+    pub fn track_body(self, body: Body) -> Body {
+        Body::new(TrackedBody {
+            body,
+            remaining_data: Bytes::new(),
+            activity: self.0.clone(),
+        })
+    }
+}
+
 impl Drop for RequestGuard {
     fn drop(&mut self) {
+        self.0.has_progressed.store(true, Ordering::Relaxed);
         self.0.handler_count.fetch_sub(1, Ordering::Relaxed);
+    }
+}
+
+/// The server asks for a frame only when it has room for it.
+struct TrackedBody {
+    body: Body,
+    remaining_data: Bytes,
+    activity: Arc<ConnectionActivity>,
+}
+
+impl http_body::Body for TrackedBody {
+    type Data = Bytes;
+    type Error = axum::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
+        if self.remaining_data.is_empty() {
+            match std::task::ready!(Pin::new(&mut self.body).poll_frame(context)?)
+                .map(Frame::into_data)
+            {
+                Some(Ok(data)) => self.remaining_data = data,
+                Some(Err(trailers)) => return Poll::Ready(Some(Ok(trailers))),
+                None => return Poll::Ready(None),
+            }
+        }
+        self.activity.has_progressed.store(true, Ordering::Relaxed);
+        let length = self.remaining_data.len().min(MAX_UNSENT_BYTES);
+        Poll::Ready(Some(Ok(Frame::data(self.remaining_data.split_to(length)))))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.remaining_data.is_empty() && self.body.is_end_stream()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.body.size_hint() + SizeHint::with_exact(self.remaining_data.len() as u64)
     }
 }
 
@@ -60,7 +115,8 @@ impl<S> Accept<TcpStream, S> for IdleAcceptor {
         let service = Extension(activity.clone()).layer(service);
         let mut checks = interval(CHECK_INTERVAL);
         checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let result = stream.set_nodelay(true).map(|()| IdleStream {
+        let result = SockRef::from(&stream).set_tcp_notsent_lowat(MAX_UNSENT_BYTES as u32);
+        let result = result.and(stream.set_nodelay(true)).map(|()| IdleStream {
             stream,
             activity,
             timeout: self.0.clone(),
@@ -83,7 +139,9 @@ pub(super) struct IdleStream {
 impl IdleStream {
     fn check_progress(&mut self, context: &mut Context<'_>) -> io::Result<()> {
         while self.checks.poll_tick(context).is_ready() {
-            if self.activity.handler_count.load(Ordering::Relaxed) > 0 {
+            if self.activity.handler_count.load(Ordering::Relaxed) > 0
+                || self.activity.has_progressed.swap(false, Ordering::Relaxed)
+            {
                 self.progressed_at = Instant::now();
             } else if self.progressed_at.elapsed() >= *self.timeout.borrow() {
                 return Err(io::ErrorKind::TimedOut.into());
@@ -120,9 +178,6 @@ impl AsyncWrite for IdleStream {
         buffers: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
         let result = Pin::new(&mut self.stream).poll_write_vectored(context, buffers);
-        if result.is_ready() && self.activity.is_authenticated.load(Ordering::Relaxed) {
-            self.progressed_at = Instant::now();
-        }
         self.check_progress(context)?;
         result
     }

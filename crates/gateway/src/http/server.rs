@@ -15,7 +15,7 @@ use tokio::net::TcpSocket;
 use tokio::sync::watch;
 
 use super::admission::{Admission, admit_request};
-use super::idle::IdleAcceptor;
+use super::idle::{IdleAcceptor, MAX_UNSENT_BYTES};
 use super::parse_errors::ProblemAcceptor;
 use super::{Token, build_router};
 
@@ -133,7 +133,9 @@ impl Server {
             .timer(TokioTimer::new())
             .header_read_timeout(HEADER_TIMEOUT)
             .max_buf_size(MAX_HEADER_BYTES);
-        (server.http_builder().http2()).max_concurrent_streams(MAX_CONCURRENT_STREAMS);
+        (server.http_builder().http2())
+            .max_concurrent_streams(MAX_CONCURRENT_STREAMS)
+            .max_send_buf_size(MAX_UNSENT_BYTES);
         let (stop_sender, is_stopping) = watch::channel(false);
         tokio::spawn(async move {
             shutdown.await;

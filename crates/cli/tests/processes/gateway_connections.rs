@@ -1,0 +1,148 @@
+//! The gateway closes connections without progress, and finishes the others after SIGTERM.
+
+use std::io::{Read, Write};
+use std::net::{Ipv4Addr, TcpStream};
+use std::time::Duration;
+
+use heronfield_client::WriteId;
+use heronfield_interchange::time::format_time;
+use heronfield_protocol::Timestamp;
+use heronfield_setup::cluster::Signal;
+use serde_json::json;
+
+use crate::gateway_bodies::{CHUNKED, RawGateway, write_chunk};
+use crate::support::{CSV_HEADER, TIMEOUT, TestCluster, wait_until};
+
+/// The types of HTTP/2 frames.
+const HEADERS: u8 = 1;
+const SETTINGS: u8 = 4;
+const PING: u8 = 6;
+
+fn encode_frame(frame_type: u8, flags: u8, stream_id: u8, payload: &[u8]) -> Vec<u8> {
+    let length = u8::try_from(payload.len()).unwrap();
+    [
+        &[0, 0, length, frame_type, flags, 0, 0, 0, stream_id],
+        payload,
+    ]
+    .concat()
+}
+
+/// Requests `/openapi.json` over HTTP/2 with a window of 0, and waits for the headers of the response.
+fn open_stalled_stream(gateway: &RawGateway, token: &str) -> TcpStream {
+    // Indexed `GET` and `http`, then literals under the indexes of `:path`, `:authority` and `authorization`.
+    let mut headers = vec![0x82, 0x86];
+    for (index, value) in [
+        (4, "/openapi.json"),
+        (1, "localhost"),
+        (23, &format!("Bearer {token}")),
+    ] {
+        headers.extend(
+            [0x40 | index, value.len() as u8]
+                .iter()
+                .chain(value.as_bytes()),
+        );
+    }
+    let mut stream = TcpStream::connect((Ipv4Addr::LOCALHOST, gateway.port)).unwrap();
+    stream.set_read_timeout(Some(TIMEOUT)).unwrap();
+    let request = [
+        b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".to_vec(),
+        encode_frame(SETTINGS, 0, 0, &[0, 4, 0, 0, 0, 0]),
+        encode_frame(HEADERS, 5, 1, &headers),
+    ];
+    stream.write_all(&request.concat()).unwrap();
+    let mut header = [0; 9];
+    while header[3] != HEADERS {
+        stream.read_exact(&mut header).unwrap();
+        stream
+            .read_exact(&mut vec![
+                0;
+                u16::from_be_bytes([header[1], header[2]]).into()
+            ])
+            .unwrap();
+    }
+    stream
+}
+
+#[test]
+fn close_idle_http2_connection() {
+    let cluster = TestCluster::init_cluster("");
+    let gateway = RawGateway::start_gateway(&cluster);
+    let mut stream = open_stalled_stream(&gateway, "wrong");
+    // The permit for a cluster is not needed during the wait.
+    drop(cluster);
+    stream
+        .set_read_timeout(Some(Duration::from_secs(120) + TIMEOUT))
+        .unwrap();
+    stream.read_to_end(&mut Vec::new()).unwrap();
+}
+
+#[test]
+fn finish_slow_request_after_sigterm_and_wait_for_no_idle_connection() {
+    let cluster = TestCluster::start_cluster("");
+    let gateway = RawGateway::start_gateway(&cluster);
+    let mut idle_stream = open_stalled_stream(&gateway, "wrong");
+    let mut stream = gateway.start_request(&format!("{CHUNKED}\r\nExpect: 100-continue"));
+    stream
+        .read_exact(&mut [0; "HTTP/1.1 100 Continue\r\n\r\n".len()])
+        .unwrap();
+    gateway.command.send_signal(Signal::TERM);
+    idle_stream.read_to_end(&mut Vec::new()).unwrap();
+    std::thread::sleep(Duration::from_secs(2));
+    let id = WriteId::generate_unique().id;
+    let body = json!({ "id": id, "debit_account": "1", "credit_account": "2", "amount": "1.00", "currency": "EUR" });
+    write_chunk(&mut stream, body.to_string().as_bytes());
+    write_chunk(&mut stream, b"");
+    let response = std::io::read_to_string(stream).unwrap();
+    assert!(response.starts_with("HTTP/1.1 200"), "response={response}");
+    assert_eq!(gateway.command.wait_for_exit().exit_code, Some(0));
+}
+
+#[test]
+fn exit_after_sigterm_despite_pings_beside_unread_response() {
+    let cluster = TestCluster::init_cluster("");
+    let gateway = RawGateway::start_gateway(&cluster);
+    let mut stream = open_stalled_stream(&gateway, &gateway.token);
+    gateway.command.send_signal(Signal::TERM);
+    wait_until("the connection is closed", || {
+        std::thread::sleep(Duration::from_secs(1));
+        stream
+            .write_all(&encode_frame(PING, 0, 0, &[0; 8]))
+            .is_err()
+    });
+    assert_eq!(gateway.command.wait_for_exit().exit_code, Some(0));
+}
+
+#[test]
+fn finish_slowly_read_export_after_sigterm() {
+    const ROW_COUNT: usize = 40_000;
+    let cluster = TestCluster::start_cluster("");
+    let (now, reference) = (format_time(Timestamp::read_clock()), "a".repeat(175));
+    let rows = (0..ROW_COUNT).map(|index| format!("row-{index},{now},1,2,1,{reference}\n"));
+    let text = format!("{CSV_HEADER}{}", String::from_iter(rows));
+    cluster.submit_content("rows.csv", &text).expect_success();
+    let gateway = RawGateway::start_gateway(&cluster);
+    let agent = ureq::Agent::from(ureq::Agent::config_builder().proxy(None).build());
+    let url = format!(
+        "http://127.0.0.1:{}/v1/accounts/1/statement.csv",
+        gateway.port
+    );
+    let request = agent
+        .get(url)
+        .header("Authorization", format!("Bearer {}", gateway.token));
+    let mut reader = request.call().unwrap().into_body().into_reader();
+    gateway.command.send_signal(Signal::TERM);
+    // 50 kB/s for longer than the idle timeout of a shutdown.
+    let mut content = vec![0; 1_000_000];
+    for chunk in content.chunks_mut(5000) {
+        reader.read_exact(chunk).unwrap();
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    reader.read_to_end(&mut content).unwrap();
+    assert_eq!(
+        str::from_utf8(&content)
+            .unwrap()
+            .matches(&reference)
+            .count(),
+        ROW_COUNT
+    );
+}

@@ -30,7 +30,7 @@ puts a keyed hash into the last 32 bits of its UUIDv7. An id with that hash, sen
 | A set of ids in memory | Every start of a program would read seven days of history before its first payment |
 | The index for every id | A program that only generates its ids would need 140 bytes of disk per write, and a rebuild, for nothing |
 
-**Cost.** The SDK links SQLite and starts threads on first use. A program with ids of its own needs a writable directory, and on a network that has expired records its first calls are
+**Cost.** The SDK links SQLite and starts threads on first use. A program with ids of its own needs a writable directory [or memory](bug-sdk-read-only-stops-paying.md), and on a network that has expired records its first calls are
 `index_behind` until the index is built. Each such submission has one more operation, a search and a change of thread; a full one also waits for an update. None of this was measured.
 
 ## What remains

@@ -14,7 +14,7 @@ use heronfield_transport::{
 };
 use parking_lot::Mutex;
 
-use crate::id_index::list_default_directories;
+use crate::id_index::{MEMORY_DIRECTORY, list_default_directories};
 use crate::network_thread::{Command, NetworkThread, SharedSession};
 use crate::query::QueryTable;
 use crate::session::ClusterParameters;
@@ -114,8 +114,9 @@ impl ClientPool {
             },
         );
         let client = Client::new(self.clone(), client_index, shared, config, limits, replicas);
-        let (directories, policy_client) =
+        let (mut directories, policy_client) =
             (list_default_directories(&config.key_file), client.clone());
+        directories.push(MEMORY_DIRECTORY.into());
         Ok(client.with_id_index(directories, move || policy_client.is_archive_discarded()))
     }
 

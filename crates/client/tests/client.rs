@@ -8,13 +8,13 @@ use std::time::{Duration, Instant};
 
 use futures_executor::block_on;
 use heronfield_client::{
-    Client, ClientError, ConfigError, Limits, OutcomeUnknown, QueryError, WriteId,
+    BankConfig, Client, ClientError, ConfigError, Limits, OutcomeUnknown, QueryError, WriteId,
 };
 use heronfield_protocol::{
-    AccountId, Amount, Command, Operation, Outcome, Reference, ResultCode, Transfer,
+    AccountId, Amount, Command, Operation, Outcome, Reference, ResultCode, Timestamp, Transfer,
 };
 use mock_cluster::Behavior::*;
-use mock_cluster::MockCluster;
+use mock_cluster::{ARCHIVED_ID, MockCluster};
 
 const READ: Operation<'static> = Operation::GetAccount(AccountId(1));
 
@@ -308,7 +308,39 @@ fn build_an_id_index_while_only_records_older_than_seven_days_are_unavailable() 
     let directory = tempfile::tempdir().unwrap();
     let client = Client::connect_bank(&cluster.config).unwrap();
     let client = client.with_id_index(vec![directory.path().join("index")], || false);
+    assert_index_is_complete(&client);
+}
+
+#[test]
+fn keep_the_id_index_in_memory_without_a_writable_directory() {
+    if let Some(config_path) = std::env::var_os("READ_ONLY_BANK_CONFIG") {
+        let client = Client::connect_bank(&BankConfig::load_file(config_path).unwrap()).unwrap();
+        return assert_index_is_complete(&client);
+    }
+    let cluster = MockCluster::start_replicas([KeepsRecordsFrom(0); 7]);
+    // Regular files take the place of every default directory, which not even root can then create.
+    let config_path = cluster.config.key_file.with_file_name("bank.toml");
+    cluster.config.write_file(&config_path).unwrap();
+    std::fs::write(config_path.with_file_name("id-index"), "").unwrap();
+    let mut command = std::process::Command::new(std::env::current_exe().unwrap());
+    command.args([
+        "--exact",
+        "keep_the_id_index_in_memory_without_a_writable_directory",
+    ]);
+    command.envs(
+        ["READ_ONLY_BANK_CONFIG", "XDG_CACHE_HOME", "TMPDIR"].map(|name| (name, &config_path)),
+    );
+    let output = command.output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+}
+
+fn assert_index_is_complete(client: &Client) {
     let index = client.get_id_index().unwrap();
     assert!(block_on(index.advance_index(0, Duration::MAX)));
-    assert_eq!(block_on(index.search_index(&[READ])).end_index, 30);
+    let lookup = Operation::GetTransfer {
+        id: ARCHIVED_ID,
+        created_at: Timestamp(0),
+    };
+    let search = block_on(index.search_index(&[lookup]));
+    assert!(search.end_index == 30 && search.entries[0].is_some());
 }

@@ -5,9 +5,13 @@
 //! state covers the rest. That statement is true because every search is checked against one root
 //! (`hash_tree`), and the root against the ledger's history (`verifier`).
 
+mod connections;
 mod directories;
 mod guard;
 mod hash_tree;
+#[cfg(test)]
+mod history_tests;
+mod open_limit;
 mod rows;
 mod store;
 mod tables;
@@ -27,8 +31,10 @@ use futures_timer::Delay;
 use heronfield_protocol::{Operation, OperationId, Parameters, Timestamp};
 use rusqlite::ErrorCode;
 
+use self::connections::READER_COUNT;
 pub use self::directories::list_default_directories;
-use self::store::{READER_COUNT, Store};
+pub(crate) use self::store::MEMORY_DIRECTORY;
+use self::store::Store;
 pub use self::tables::IndexEntry;
 use self::updater::Updater;
 use self::verifier::Verifier;

@@ -1,33 +1,25 @@
-//! The SQLite files of an index, which the processes of one machine share, and their replacement
-//! after damage.
+//! The database of an index, which the processes of one machine share, and its replacement after damage.
 
-use std::fs::{self, File, TryLockError};
 use std::io;
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
-use rusqlite::{Connection, OpenFlags};
-use tempfile::NamedTempFile;
+use rusqlite::Connection;
 
 use super::IndexError;
+use super::connections::{
+    Connections, LOCK_TIMEOUT, lock_directory, read_inodes, remove_files, report_damage,
+};
+use super::open_limit::{ConnectionSlot, register_slot};
 use super::tables::{self, Coverage, Update};
 
-pub(super) const READER_COUNT: usize = 4;
-/// A process that holds a lock for this long counts as suspended.
-const LOCK_TIMEOUT: Duration = Duration::from_secs(20);
+/// As the last of the directories, it keeps the index in memory if no other is writable.
+pub(crate) const MEMORY_DIRECTORY: &str = ":memory:";
 /// Ends the search on a file system whose locks always fail.
 const MAX_FALLBACK_COUNT: u64 = 8;
-const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(5);
-/// More than any process has mapped of a `-shm` file. It indexes a write-ahead log of 32 GB.
-const MAX_SHARED_MEMORY_BYTES: u64 = 64 << 20;
-/// A power loss may undo the last updates, which are then read from the history again.
-const SETTINGS: &str = "PRAGMA synchronous = NORMAL; PRAGMA cell_size_check = ON; \
-    PRAGMA cache_size = -131072; \
-    PRAGMA wal_autocheckpoint = 16384; PRAGMA journal_size_limit = 268435456";
 
 /// Opens the database on first use. Every call may block.
 pub(super) struct Store {
@@ -83,7 +75,7 @@ impl Store {
         if let Some(database) = (self.database.lock()).take_if(|database| database.is_unlinked()) {
             database.remove_files()?;
         }
-        self.access_database(|database| tables::apply_update(&mut database.writer.lock(), update))?;
+        self.access_database(|database| database.apply_update(update))?;
         self.read_snapshot(|_, coverage| Ok(coverage.end))
     }
 
@@ -92,13 +84,8 @@ impl Store {
         &self,
         access: impl Fn(&Arc<Database>) -> Result<T, IndexError>,
     ) -> Result<T, IndexError> {
-        let access_checked = |database: &Arc<Database>| {
-            database.check_shared_memory()?;
-            let value = access(database)?;
-            database.check_shared_memory().map(|()| value)
-        };
         let database = self.get_database()?;
-        match access_checked(&database) {
+        match access(&database) {
             Err(error) if error.is_damage() => {
                 report_damage(&database.path, &error);
                 self.discard_database(&database)?;
@@ -114,7 +101,7 @@ impl Store {
             }
             result => return result,
         }
-        access_checked(&self.get_database()?)
+        access(&self.get_database()?)
     }
 
     fn select_fallback(&self, locked_path: &Path) {
@@ -126,6 +113,16 @@ impl Store {
     }
 
     fn open_in_directory(&self, directory: &Path) -> Result<Database, IndexError> {
+        if directory == Path::new(MEMORY_DIRECTORY) {
+            tracing::warn!(
+                "no directory is writable, so the id index is in memory and is rebuilt at every start"
+            );
+            let path = directory.join(&self.file_name);
+            return Ok(Database::new(
+                path.clone(),
+                Connections::create_in_memory(&path)?,
+            ));
+        }
         loop {
             let fallback_count = self.fallback_count.load(Ordering::Relaxed);
             let path = match fallback_count {
@@ -134,11 +131,11 @@ impl Store {
                     .join(format!("fallback-{number}"))
                     .join(&self.file_name),
             };
-            match Database::open_or_create(&path) {
+            match Connections::open_or_create(&path) {
                 Err(error) if error.is_locked() && fallback_count < MAX_FALLBACK_COUNT => {
                     self.select_fallback(&path)
                 }
-                result => return result,
+                result => return Ok(Database::new(path, result?)),
             }
         }
     }
@@ -166,203 +163,100 @@ impl Store {
     }
 }
 
-pub(super) fn report_damage(path: &Path, error: &IndexError) {
-    tracing::warn!(path = %path.display(), %error, "rebuilding the id index");
-}
-
-/// Connections that were opened together, and so to the same files.
+/// One database. Its files may be closed while it is idle, and are then opened again on use.
 pub(super) struct Database {
     pub path: PathBuf,
-    inodes: [Option<u64>; 3],
-    /// The largest size that the `-shm` file has had. SQLite may have mapped all of it.
-    mapped_bytes: AtomicU64,
-    writer: Mutex<Connection>,
-    readers: Vec<Mutex<Connection>>,
+    /// That of the main file, or `None` in memory.
+    inode: Option<u64>,
+    connections: Arc<ConnectionSlot>,
     last_coverage: Mutex<Coverage>,
     /// By the wall clock, which also runs while the machine is suspended.
     verified_at: Mutex<Option<SystemTime>>,
 }
 
 impl Database {
+    fn new(path: PathBuf, connections: Connections) -> Self {
+        let database = Self {
+            path,
+            inode: connections.inodes[0],
+            connections: Arc::new(Mutex::new(Some(Arc::new(connections)))),
+            last_coverage: Mutex::default(),
+            verified_at: Mutex::default(),
+        };
+        if database.inode.is_some() {
+            register_slot(&database.connections);
+        }
+        database
+    }
+
     /// Notes that the database was just compared with the history.
     pub fn mark_verified(&self) {
         *self.verified_at.lock() = Some(SystemTime::now());
+    }
+
+    fn access_connections<T>(
+        &self,
+        access: impl FnOnce(&Connections) -> Result<T, IndexError>,
+    ) -> Result<T, IndexError> {
+        let connections = self.get_connections()?;
+        connections.check_shared_memory()?;
+        let value = access(&connections)?;
+        connections.check_shared_memory().map(|()| value)
+    }
+
+    fn get_connections(&self) -> Result<Arc<Connections>, IndexError> {
+        let mut slot = self.connections.lock();
+        if let Some(connections) = &*slot {
+            return Ok(connections.clone());
+        }
+        let connections = Connections::open_or_create(&self.path)?;
+        if connections.inodes[0] != self.inode {
+            return Err(IndexError::Damaged("the file was replaced"));
+        }
+        // A new file may have the inode of a deleted one.
+        let anchor = connections.read_snapshot(|_, coverage| Ok(coverage.anchor))?;
+        if anchor != self.last_coverage.lock().anchor {
+            *self.verified_at.lock() = None;
+        }
+        register_slot(&self.connections);
+        Ok(slot.insert(Arc::new(connections)).clone())
     }
 
     fn read_snapshot<T>(
         &self,
         read: impl Fn(&Connection, Coverage) -> Result<T, IndexError>,
     ) -> Result<T, IndexError> {
-        let idle_reader = self.readers.iter().find_map(Mutex::try_lock);
-        let reader = idle_reader.unwrap_or_else(|| self.readers[0].lock());
-        // `Connection::transaction` would compile both statements for every request.
-        reader.prepare_cached("BEGIN")?.execute([])?;
-        let result = tables::read_coverage(&reader).and_then(|coverage| {
-            *self.last_coverage.lock() = coverage;
-            read(&reader, coverage)
-        });
-        let ended = reader
-            .prepare_cached("ROLLBACK")
-            .and_then(|mut statement| statement.execute([]));
-        result.and_then(|value| Ok(ended.map(|_| value)?))
+        self.access_connections(|connections| {
+            connections.read_snapshot(|reader, coverage| {
+                *self.last_coverage.lock() = coverage;
+                read(reader, coverage)
+            })
+        })
     }
 
-    fn open_or_create(path: &Path) -> Result<Self, IndexError> {
-        let _lock = lock_directory(path)?;
-        // The file has mode 600, which SQLite copies. Creating it proves that the directory is writable.
-        let new_path = NamedTempFile::new_in(path.with_file_name(""))?.into_temp_path();
-        // The owner of the directory could forge outcomes.
-        let directory = fs::metadata(path.with_file_name(""))?;
-        if ![0, fs::metadata(&new_path)?.uid()].contains(&directory.uid()) {
-            return Err(io::Error::other("the directory belongs to another user").into());
-        }
-        if path.try_exists()? {
-            match Self::open_connections(path) {
-                Err(error) if error.is_damage() => report_damage(path, &error),
-                result => return result,
-            }
-        }
-        remove_files(path)?;
-        let connection = Connection::open(&new_path)?;
-        connection.execute_batch("PRAGMA synchronous = OFF; PRAGMA journal_mode = WAL")?;
-        tables::create_tables(&connection, get_owner(path))?;
-        connection.close().map_err(|(_, error)| error)?;
-        new_path.persist(path).map_err(io::Error::from)?;
-        Self::open_connections(path)
-    }
-
-    fn open_connections(path: &Path) -> Result<Self, IndexError> {
-        let open_locked = || {
-            let connection = open_connection(path)?;
-            tables::read_coverage(&connection).map(|_| Mutex::new(connection))
-        };
-        let database = Self {
-            writer: open_locked()?,
-            readers: (0..READER_COUNT)
-                .map(|_| open_locked())
-                .collect::<Result<_, _>>()?,
-            inodes: read_inodes(path),
-            path: path.to_owned(),
-            last_coverage: Mutex::default(),
-            verified_at: Mutex::default(),
-            mapped_bytes: AtomicU64::new(0),
-        };
-        database.check_shared_memory().map(|()| database)
-    }
-
-    /// Fails if the `-shm` file has shrunk, since any use of a connection would then raise SIGBUS.
-    fn check_shared_memory(&self) -> Result<(), IndexError> {
-        let ([.., path], mapped_bytes) = (
-            list_files(&self.path),
-            self.mapped_bytes.load(Ordering::Acquire),
-        );
-        match fs::metadata(path)
-            .ok()
-            .filter(|file| Some(file.ino()) == self.inodes[2])
-        {
-            Some(file) if file.len() < mapped_bytes => {
-                Err(IndexError::Damaged("a file was truncated"))
-            }
-            file => {
-                self.mapped_bytes
-                    .fetch_max(file.map_or(0, |file| file.len()), Ordering::Release);
-                Ok(())
-            }
-        }
+    fn apply_update(&self, update: &Update) -> Result<(), IndexError> {
+        self.access_connections(|connections| {
+            let mut writer = connections.writer.lock();
+            tables::apply_update(&mut writer, update)?;
+            *self.last_coverage.lock() = tables::read_coverage(&writer)?;
+            Ok(())
+        })
     }
 
     fn is_unlinked(&self) -> bool {
-        read_inodes(&self.path) != self.inodes
+        let connections = self.connections.try_lock().and_then(|slot| slot.clone());
+        connections.is_some_and(|connections| read_inodes(&self.path) != connections.inodes)
     }
 
     /// Does nothing if another process has replaced the database.
     fn remove_files(&self) -> io::Result<()> {
+        if self.inode.is_none() {
+            return Ok(());
+        }
         let _lock = lock_directory(&self.path)?;
-        match read_inodes(&self.path)[0] == self.inodes[0] {
+        match read_inodes(&self.path)[0] == self.inode {
             true => remove_files(&self.path),
             false => Ok(()),
         }
     }
-}
-
-impl Drop for Database {
-    /// Closing a connection uses the mapping too.
-    fn drop(&mut self) {
-        if self.check_shared_memory().is_err() {
-            extend_shared_memory(&self.path);
-        }
-    }
-}
-
-/// Makes every process's mapping of a truncated `-shm` file valid again. The file stays sparse.
-fn extend_shared_memory(path: &Path) {
-    let ([.., path], mut options) = (list_files(path), File::options());
-    let flags = rustix::fs::OFlags::NOFOLLOW | rustix::fs::OFlags::NONBLOCK;
-    if let Ok(file) = options
-        .write(true)
-        .custom_flags(flags.bits() as i32)
-        .open(path)
-        && (file.metadata()).is_ok_and(|file| file.len() < MAX_SHARED_MEMORY_BYTES)
-    {
-        // A failure must not prevent the removal of the files.
-        let _ = file.set_len(MAX_SHARED_MEMORY_BYTES);
-    }
-}
-
-/// Opens an existing database, and checks that it has its original file name.
-pub(super) fn open_connection(path: &Path) -> Result<Connection, IndexError> {
-    // SQLite would silently open a file that is not writable as read-only.
-    rustix::fs::access(path, rustix::fs::Access::WRITE_OK).map_err(io::Error::from)?;
-    let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
-    let connection = Connection::open_with_flags(path, flags)?;
-    connection.busy_timeout(LOCK_TIMEOUT)?;
-    connection.execute_batch(SETTINGS)?;
-    tables::check_owner(&connection, get_owner(path))?;
-    match connection.is_readonly(rusqlite::MAIN_DB)? {
-        true => Err(IndexError::Damaged("the header has an unknown version")),
-        false => Ok(connection),
-    }
-}
-
-/// Returns the file name, which identifies the network and the bank.
-fn get_owner(path: &Path) -> &[u8] {
-    path.file_name().unwrap_or_default().as_encoded_bytes()
-}
-
-/// Creates the directory of `path`, and keeps other processes from opening or removing its databases.
-fn lock_directory(path: &Path) -> io::Result<File> {
-    let directory = path.with_file_name("");
-    heronfield_files::create_private_directories(&directory)?;
-    let (file, started_at) = (File::open(directory)?, Instant::now());
-    loop {
-        match file.try_lock() {
-            Err(TryLockError::WouldBlock) if started_at.elapsed() < LOCK_TIMEOUT => {
-                std::thread::sleep(LOCK_POLL_INTERVAL)
-            }
-            result => return result.map(|()| file).map_err(io::Error::from),
-        }
-    }
-}
-
-/// Returns the paths of the database, its write-ahead log and its shared memory.
-fn list_files(path: &Path) -> [PathBuf; 3] {
-    ["", "-wal", "-shm"].map(|suffix| {
-        let mut path = path.to_owned();
-        path.as_mut_os_string().push(suffix);
-        path
-    })
-}
-
-fn read_inodes(path: &Path) -> [Option<u64>; 3] {
-    list_files(path).map(|path| Some(fs::metadata(path).ok()?.ino()))
-}
-
-/// Removes the database `path` with its log.
-pub(super) fn remove_files(path: &Path) -> io::Result<()> {
-    // Other processes cannot notice a truncation once the file has no name.
-    extend_shared_memory(path);
-    (list_files(path).iter()).try_for_each(|path| match fs::remove_file(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-        result => result,
-    })
 }

@@ -15,13 +15,13 @@ fn open_store(directory: &Path) -> Store {
 }
 
 /// Returns a UUIDv7. Two records share each millisecond.
-fn build_id(record_index: u64) -> OperationId {
+pub(super) fn build_id(record_index: u64) -> OperationId {
     uuid::Builder::from_unix_timestamp_millis(record_index / 2, &[record_index as u8; 10])
         .into_uuid()
         .into()
 }
 
-fn build_entry(record_index: u64) -> IndexEntry {
+pub(super) fn build_entry(record_index: u64) -> IndexEntry {
     let write = RecordedWrite {
         record_index,
         sequence: record_index + 1,
@@ -333,4 +333,44 @@ fn leave_the_index_directory_to_the_owner_of_its_parent() {
     append_entries(&Store::new(directories.clone(), FILE_NAME.into()), 0..1, 0);
     let get_owner_id = |path: &Path| path.metadata().unwrap().uid();
     assert_eq!(get_owner_id(&directories[0]), get_owner_id(&bank_directory));
+}
+
+#[test]
+fn use_more_indexes_than_the_limit_on_open_files_allows_at_once() {
+    use rustix::process::{Resource, Rlimit, setrlimit};
+
+    const NAME: &str =
+        "id_index::tests::use_more_indexes_than_the_limit_on_open_files_allows_at_once";
+    // The limit applies to a whole process.
+    if std::env::var_os("HAS_OWN_PROCESS").is_none() {
+        let mut command = std::process::Command::new(std::env::current_exe().unwrap());
+        let output = command
+            .args(["--exact", NAME])
+            .env("HAS_OWN_PROCESS", "1")
+            .output()
+            .unwrap();
+        let has_passed = String::from_utf8_lossy(&output.stdout).contains("1 passed");
+        return assert!(has_passed, "{output:?}");
+    }
+    let limit = Rlimit {
+        current: Some(128),
+        maximum: Some(128),
+    };
+    setrlimit(Resource::Nofile, limit).unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    let stores = Vec::from_iter(
+        (0..40).map(|number| open_store(&directory.path().join(number.to_string()))),
+    );
+    std::thread::scope(|scope| {
+        for store in &stores {
+            scope.spawn(|| {
+                assert_eq!(append_entries(store, 0..10, 0), 10);
+                store.read_coverage().unwrap().0.mark_verified();
+            });
+        }
+    });
+    for store in &stores {
+        assert_eq!(verify_entries(store, 0, 20), 10);
+        assert!(store.is_verified(Duration::MAX));
+    }
 }

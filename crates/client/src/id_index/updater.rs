@@ -58,7 +58,7 @@ impl Updater {
         // This precedes the verification, so a reset at any time invalidates the new anchor or the old one.
         let range = self.client.find_range(None, None, to).await?;
         self.select_kept_records(&range).await?;
-        let mut first_read_index = self.first_kept_index;
+        let (mut first_read_index, mut predecessor) = (self.first_kept_index, None);
         loop {
             let Verification {
                 coverage,
@@ -96,7 +96,9 @@ impl Updater {
             {
                 Err(IndexError::Query(error)) if is_history_lacking(&error) => {
                     let lacking_index = cursor.end_index.max(start_index);
-                    first_read_index = self.bridge_gap(&mut cursor, lacking_index, &range).await?;
+                    first_read_index = self
+                        .bridge_gap(&mut cursor, lacking_index, &range, &mut predecessor)
+                        .await?;
                 }
                 result => result?,
             }
@@ -118,30 +120,45 @@ impl Updater {
     }
 
     /// Handles archives that lack `lacking_index`. Returns the record index from which to read on.
+    ///
+    /// `predecessor` keeps the index of version 1 open between calls.
     async fn bridge_gap(
         &mut self,
         cursor: &mut Cursor,
         lacking_index: u64,
         range: &HistoryRange,
+        predecessor: &mut Option<Arc<Version1Index>>,
     ) -> Result<u64, IndexError> {
-        if let Some(predecessor) = self.access_path(Version1Index::open_predecessor).await?
+        let is_archive_discarded = self.is_archive_discarded().await;
+        let next_index = match is_archive_discarded {
+            true => self.client.find_range(None, None, None).await?.start_index,
+            false => self.find_required_index(range).await?,
+        };
+        if predecessor.is_none() {
+            *predecessor = (self.access_path(Version1Index::open_predecessor).await?).map(Arc::new);
+        }
+        if let Some(predecessor) = predecessor
             && (lacking_index + 1..=range.record_count).contains(&predecessor.record_indexes.end)
             && !self
                 .differs_from_history(predecessor.last_entry.as_ref())
                 .await?
         {
-            cursor.copy_predecessor(Arc::new(predecessor)).await?;
+            // It may be from before a reset, so it replaces no required segment that the archives hold.
+            let segment_record_count = self.client.get_genesis().parameters.segment_record_count;
+            let end_index = match next_index > lacking_index {
+                true => next_index,
+                false => (lacking_index + 1).next_multiple_of(segment_record_count),
+            };
+            cursor
+                .copy_predecessor(predecessor.clone(), end_index)
+                .await?;
             return Ok(lacking_index);
         }
-        let next_index = if self.is_archive_discarded().await {
-            let start_index = self.client.find_range(None, None, None).await?.start_index;
+        if is_archive_discarded {
             tracing::warn!(
-                "the replicas keep no archive, so the id index omits records {lacking_index}..{start_index}"
+                "the replicas keep no archive, so the id index omits records {lacking_index}..{next_index}"
             );
-            start_index
-        } else {
-            self.find_required_index(range).await?
-        };
+        }
         (next_index > lacking_index)
             .then_some(next_index)
             .ok_or(IndexError::Gap(lacking_index))
@@ -241,16 +258,19 @@ impl Cursor {
         Ok(self.end_index == next_index)
     }
 
-    /// Appends the rest of `predecessor`. Stops early like [`Updater::copy_writes`].
+    /// Appends `predecessor` up to `end_index`. Stops early like [`Updater::copy_writes`].
     async fn copy_predecessor(
         &mut self,
         predecessor: Arc<Version1Index>,
+        end_index: u64,
     ) -> Result<(), IndexError> {
-        while self.end_index < predecessor.record_indexes.end {
+        let end_index = end_index.min(predecessor.record_indexes.end);
+        while self.end_index < end_index {
             let (source, start_index) = (predecessor.clone(), self.end_index);
-            let (entries, next_index) =
-                run_blocking(move || source.read_entries(start_index, ENTRIES_PER_TRANSACTION))
-                    .await?;
+            let (entries, next_index) = run_blocking(move || {
+                source.read_entries(start_index..end_index, ENTRIES_PER_TRANSACTION)
+            })
+            .await?;
             if !self.append_entries(entries, next_index).await? {
                 break;
             }

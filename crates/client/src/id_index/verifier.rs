@@ -9,6 +9,7 @@ use heronfield_protocol::{ResultCode, Timestamp};
 use super::IndexError;
 use super::store::Store;
 use super::tables::{Anchor, Coverage};
+use super::updater::REQUIRED_PERIOD;
 use crate::background::run_blocking;
 use crate::{Client, QueryError};
 
@@ -70,7 +71,9 @@ impl Verifier {
                     is_anchor_lacking: has_anchor.is_none(),
                 });
             }
-            tracing::warn!("rebuilding the id index, which is from another history");
+            tracing::warn!(
+                "rebuilding the id index, which is from another history or older than the archives"
+            );
             let store = self.store.clone();
             run_blocking(move || store.discard_database(&database)).await?;
         }
@@ -93,7 +96,9 @@ impl Verifier {
         let Some(next_block) = next_block else {
             // The records of that block time have expired. If the anchor's have not, they are others.
             let retained = self.client.find_range(None, None, None).await?;
-            return Ok((record_count > retained.start_index).then_some(false));
+            // An index from before the required period may have dropped writes, and has no required one.
+            let is_obsolete = timestamp < retained.timestamp.saturating_sub(REQUIRED_PERIOD);
+            return Ok((is_obsolete || record_count > retained.start_index).then_some(false));
         };
         let first_index = block.map_or(0, |block| block.start_index);
         Ok(Some(

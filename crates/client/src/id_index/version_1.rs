@@ -9,9 +9,9 @@ use parking_lot::Mutex;
 use rusqlite::Connection;
 
 use super::IndexError;
+use super::connections;
 use super::hash_tree::Slot;
 use super::rows::{BUCKETS, COVERAGE, KEY_END, WRITES, decode_numbers};
-use super::store;
 use super::tables::IndexEntry;
 
 /// One snapshot of a database whose buckets and writes agree. Every call may block.
@@ -43,10 +43,10 @@ fn read_predecessor<T>(
     if !path.try_exists()? {
         return Ok(None);
     }
-    match store::open_connection(&path).and_then(read) {
+    match connections::open_connection(&path).and_then(read) {
         Err(error) if error.is_damage() => {
-            store::report_damage(&path, &error);
-            store::remove_files(&path)?;
+            connections::report_damage(&path, &error);
+            connections::remove_files(&path)?;
             Ok(None)
         }
         result => result.map(Some),
@@ -73,22 +73,22 @@ impl Version1Index {
     pub fn remove_predecessor(path: &Path, end_index: u64) -> Result<(), IndexError> {
         let record_indexes = read_predecessor(path, |connection| read_record_indexes(&connection))?;
         if record_indexes.is_some_and(|indexes| indexes.end <= end_index) {
-            store::remove_files(&locate_file(path))?;
+            connections::remove_files(&locate_file(path))?;
         }
         Ok(())
     }
 
-    /// Returns up to `max_count` entries from `start_index`, and the record index after those that they cover.
+    /// Returns up to `max_count` entries of `record_indexes`, and the record index after those that they cover.
     pub fn read_entries(
         &self,
-        start_index: u64,
+        record_indexes: Range<u64>,
         max_count: usize,
     ) -> Result<(Vec<IndexEntry>, u64), IndexError> {
-        let (mut entries, mut next_index) = (Vec::new(), self.record_indexes.end);
-        let start_index = start_index.max(self.record_indexes.start);
+        let (mut entries, mut next_index) = (Vec::new(), record_indexes.end);
+        let start_index = record_indexes.start.max(self.record_indexes.start);
         WRITES.visit_rows(&self.connection.lock(), start_index, |row| {
-            if entries.len() == max_count {
-                next_index = row.key;
+            if entries.len() == max_count || row.key >= record_indexes.end {
+                next_index = row.key.min(record_indexes.end);
                 return Ok(false);
             }
             entries.push(IndexEntry::from_row(row)?);

@@ -11,9 +11,9 @@ use heronfield_protocol::operation::decode_operations;
 use heronfield_protocol::outcome::encode_outcomes;
 use heronfield_protocol::request::{BANK_WINDOW_BYTES, MAX_REQUEST_BYTES};
 use heronfield_protocol::{
-    AccountId, ActivityQuery, BankId, BankMessage, Detail, Digest, Genesis, GenesisReplica,
-    Operation, Outcome, Parameters, Reply, Request, ResultCode, SigningKey, Timestamp,
-    encode_value,
+    AccountId, ActivityQuery, BankId, BankMessage, Command, Compact, Detail, Digest, Event,
+    Genesis, GenesisReplica, Operation, OperationId, Outcome, Parameters, Record, Reply, Request,
+    ResultCode, SigningKey, Timestamp, WriteEvent, encode_value,
 };
 use heronfield_transport::{
     Admission, Authorizer, CloseReason, ConnectionId, ConnectionLimits, Connections, Dialer,
@@ -53,6 +53,8 @@ pub enum Behavior {
     /// Answers `throttled` for this long after its first request, and then nothing.
     ThrottlesFor(Duration),
 }
+
+pub const ARCHIVED_ID: OperationId = OperationId::from_u128(25);
 
 type DigestSet = Arc<Mutex<HashSet<Digest>>>;
 
@@ -115,7 +117,8 @@ impl MockReplica {
     }
 }
 
-/// The history has 30 records, one per day, of which the last is retained. None is the bank's.
+/// The history has 30 records, one per day, of which the last is retained. The bank's only write is
+/// [`ARCHIVED_ID`], on day 25.
 fn answer_archive_query(query: ActivityQuery, first_kept_index: u64) -> Outcome {
     const DAY_US: u64 = 24 * 3600 * 1_000_000;
     let (start_index, detail) = match query {
@@ -135,10 +138,26 @@ fn answer_archive_query(query: ActivityQuery, first_kept_index: u64) -> Outcome 
             end_index,
             ..
         } => {
-            let page = Page {
+            let mut page = Page {
                 end_index,
                 ..Page::build_empty(start_index)
             };
+            if (start_index..end_index).contains(&25) {
+                let record = Record {
+                    sequence: 1,
+                    timestamp: Timestamp(25 * DAY_US),
+                    event: Event::Write(WriteEvent {
+                        bank_id: BankId(1),
+                        id: ARCHIVED_ID,
+                        age_us: 0,
+                        result: ResultCode::Ok,
+                        counterparty_id: None,
+                        terms_digest: None,
+                        command: Command::Marker,
+                    }),
+                };
+                page.entries.push_record(25, &record.encode_to_vec());
+            }
             (start_index, Detail::Page(Box::new(page)))
         }
         query => panic!("query={query:?}"),

@@ -7,6 +7,8 @@ use crate::text::{Token, is_currency_sign};
 
 /// Currency codes that are more likely to be a word or a name in free text.
 const HOMOGRAPH_CODES: [&str; 5] = ["ALL", "BOB", "CUP", "SOS", "TOP"];
+/// Codes that are also the name of a company or a department.
+const NAME_CODES: [&str; 2] = ["AMD", "CAD"];
 /// Further codes and symbols that are words or names unless they are in upper case.
 const LOWER_CASE_HOMOGRAPHS: &str = "che cop gel ils mad mop pen php ron rub try ved le ar br db";
 /// The words before a unit, as in `Amounts in EUR`.
@@ -44,7 +46,7 @@ const CURRENCY_WORDS: [(&str, &str); 18] = [
 pub(crate) struct CurrencyMention {
     pub(crate) label: String,
     pub(crate) currencies: Vec<Currency>,
-    /// Whether it stands where a unit does, and so is not part of a name such as `Euro Parts`.
+    /// Whether it is a plain code or stands where a unit does, and so is not part of a name such as `Euro Parts`.
     pub(super) is_unit: bool,
 }
 
@@ -72,11 +74,11 @@ impl CurrencyMention {
         let word = token.text.to_lowercase();
         let is_code =
             token.text.len() == 3 && token.text.bytes().all(|byte| byte.is_ascii_uppercase());
+        let is_lower_case_homograph = LOWER_CASE_HOMOGRAPHS
+            .split(' ')
+            .any(|homograph| homograph == word);
         let is_homograph = HOMOGRAPH_CODES.contains(&word.to_uppercase().as_str())
-            || (!is_code
-                && LOWER_CASE_HOMOGRAPHS
-                    .split(' ')
-                    .any(|homograph| homograph == word));
+            || (!is_code && is_lower_case_homograph);
         // Symbols such as `R` and `RM` are too often initials.
         let is_symbol = token.text.chars().count() > 1 && token.text.contains(char::is_lowercase);
         let mut currencies = if is_sign {
@@ -106,8 +108,9 @@ impl CurrencyMention {
                 currencies.retain(|currency| qualified.contains(currency));
             }
         }
+        let is_name = NAME_CODES.contains(&token.text) || is_lower_case_homograph;
         Some(Self {
-            is_unit,
+            is_unit: is_unit || (is_code && !is_name),
             ..Self::new(token.text, currencies)
         })
     }

@@ -10,7 +10,7 @@ use super::vocabulary::{TermIndex, Words};
 pub(super) const STATUS_TOPIC: &str = "whether the row is in effect";
 /// Words that say that a payment must not be made.
 pub(super) const STATUS_TERMS: &str = "cancel cancelled canceled void voided withdrawn revoked recalled \
-    retracted rescinded rejected declined denied refused deleted suspended blocked frozen stopped \
+    retracted rescinded rejected declined denied refused deleted suspended blocked stopped \
     reversed superseded obsolete unapproved onhold storno storniert* zurückgezogen* widerrufen* \
     abgelehnt* gesperrt* *sperre gelöscht* ungültig* annul* anulad* anulat anulowan* cancelad* \
     cancellato cancellata cancellati geannuleerd* ingetrokken retiré* retirad* ritirat* rejeté* \
@@ -19,12 +19,12 @@ pub(super) const STATUS_TERMS: &str = "cancel cancelled canceled void voided wit
     отклон* аннулир* скасован* ακυρ* ملغ* 取消 取り消 キャンセル 中止 無効 保留 撤销 撤回 作废 作廢 취소 보류 ยกเลิก";
 /// Instructions that count anywhere in a text.
 const PROHIBITIONS: &str = "donotpay dontpay donotsend donotprocess donotexecute donotrelease \
-    donotsubmit donotuse notapproved notauthorized notauthorised notforpayment nottobepaid alreadypaid \
+    donotsubmit donotuse notapproved notauthorized notauthorised notforpayment notforprocessing nottobepaid alreadypaid alreadysent \
     awaitingapproval pendingapproval nichtzahlen nichtbezahlen nichtausführen nichtüberweisen \
     nichtfreigegeben bereitsbezahlt nepaspayer déjàpayé nopagar nãopagar nonpagare nietbetalen \
     niepłacić неплатить неоплачивать 支払済 已支付";
 /// Words that are a status only as a whole value.
-const WHOLE_STATUSES: &str = "draft pending hold held stop skip ignore paid unpaid settled executed failed \
+const WHOLE_STATUSES: &str = "draft frozen pending hold held stop skip ignore paid unpaid settled executed failed \
     expired inactive disabled duplicate removed postponed deferred entwurf bezahlt erledigt brouillon \
     enattente payé borrador pendiente pagado bozza pagato betaald черновик оплачено debit credit dr cr \
     dbit crdt soll haben";
@@ -88,9 +88,10 @@ pub(super) fn is_status(words: &Words) -> bool {
 /// Returns whether a title gives all rows a status.
 pub(super) fn is_status_title(words: &Words) -> bool {
     const TITLE_TERMS: &str = "draft entwurf brouillon borrador bozza черновик 下書き 草稿 testfile testrun \
-        testonly testdata dryrun simulation specimen forinformation";
+        testonly testlauf testdata dryrun simulation specimen forinformation";
     is_status(words)
         || words.equals_any("test copy sample")
         || words.contains_any(STATUS_TERMS)
         || words.contains_any(TITLE_TERMS)
+        || (words.contains_any("*status") && words.ends_with_any(WHOLE_STATUSES))
 }

@@ -202,7 +202,7 @@ impl OtherColumn {
         is_flag || (may_be_status && is_status(&Words::split_text(value)))
     }
 
-    /// A number with a currency or a percent sign is an amount under any name. Under an unknown name,
+    /// A negative fraction, or a number with a currency or a percent sign, is an amount under any name. Under an unknown name,
     /// so is one with decimals, groups or a minus sign.
     fn is_amount(&self, value: &str) -> bool {
         let is_digit = |character: char| character.is_ascii_digit();
@@ -219,7 +219,8 @@ impl OtherColumn {
             ["", "" | ",-" | "." | ","] => {
                 // Data frame libraries write the integer 7 as `7.0`.
                 let has_marks = digits.trim_end_matches(".0").contains(['.', ',']);
-                is_unknown && (has_marks || split_sign(value).0)
+                let is_negative = split_sign(value).0;
+                (has_marks && is_negative) || (is_unknown && (has_marks || is_negative))
             }
             ["", affix] | [affix, ""] if affix.chars().count() <= 4 => {
                 let is_code = find_amount_label(value).is_some_and(|(label, _)| label.len() > 1);

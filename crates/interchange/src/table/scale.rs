@@ -4,9 +4,9 @@ use super::currency_mentions::{CurrencyMention, is_preposition};
 use super::vocabulary::Words;
 use crate::text::{Token, is_currency_sign};
 
-const SCALE_TERMS: &str = "cent cents pence pennies minorunit* unitsof multiplesof hundreds thousand* \
+const SCALE_TERMS: &str = "cent cents pence pennies minorunit* unitsof factor faktor multiplesof hundreds thousand* \
     million* billion* lakh* crore* tsd mio mrd mln mld tausend* milliers milliard* centimes migliaia \
-    milioni centesimi miles millares millones milhares milhões centavos céntimos duizend* miljoen* \
+    milioni centesimi enmiles milesde millares millones milhares milhões centavos céntimos duizend* miljoen* \
     centen tusen* tusind* tuhat* tys tysiąc* tis tisíc* ezer öre øre rappen тыс* тис млн млрд копе* \
     千円 万円 億円 千元 万元 萬元 仟元 亿元 千美元 万美元 千ドル 万ドル 천원 만원 억원";
 /// Abbreviations that multiply a currency beside them, as in `k€`, `TEUR` and `USD bn`.
@@ -27,7 +27,7 @@ pub(super) fn states_scale(tokens: &[Token], words: &Words) -> bool {
 /// Recognizes `'000` and `000s`, which are no group of a longer number.
 fn is_bare_zeros(tokens: &[Token], index: usize) -> bool {
     let is_group = index > 0 && continues_number(&tokens[index - 1], &tokens[index]);
-    matches!(tokens[index].text, "000" | "000000") && !is_group
+    matches!(tokens[index].text, "000" | "000000") && !is_group && tokens[index].gap != "-"
 }
 
 fn continues_number(previous: &Token, next: &Token) -> bool {
@@ -71,7 +71,9 @@ fn is_multiplier(tokens: &[Token], index: usize) -> bool {
     let precedes_currency =
         || next.is_some_and(|next| is_attached(next.gap)) && is_currency(tokens, index + 1);
     if is_abbreviation {
-        return precedes_currency()
+        let is_bracketed = token.gap.ends_with(['(', '[']) && next.is_none() && token.text != "b";
+        return is_bracketed
+            || precedes_currency()
             || (is_attached(token.gap) && is_currency(tokens, index.wrapping_sub(1)));
     }
     let is_label = |next: &Token| next.text.starts_with(is_currency_sign) || next.text.len() <= 3;

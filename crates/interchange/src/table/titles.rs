@@ -16,7 +16,7 @@ use crate::time::shapes::{DateContext, FutureDateFinder};
 
 const UNIT_TOPIC: &str = "the unit of the amounts";
 const DATE_TERMS: &str = "valuedate executiondate settlementdate paymentdate paydate notbefore duedate \
-    payon tomorrow nextweek nextmonth";
+    payon paynext tomorrow nextweek nextmonth";
 const DIRECTION_TERMS: &str = "directdebit* reversal* *lastschrift* prélèvement*";
 const DEDUCTION_TERMS: &str = "netof lessfee* feesdeducted deduct abzüglich";
 /// A unit follows these, whether or not it is a known currency.

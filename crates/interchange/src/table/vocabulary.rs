@@ -23,9 +23,9 @@ const DESCRIPTIVE_SUFFIXES: &str = "accountname accountholder accountowner accou
     maritalstatus accountdescription accountlabel";
 /// The last words of columns that name a person or an organization.
 const NAME_SUFFIXES: &str = "name by initials customer client supplier vendor company payee \
-    beneficiary department dept team project";
+    beneficiary recipient payer sender receiver empfänger kunde lieferant department dept team project";
 /// The last words of columns of free text.
-const TEXT_SUFFIXES: &str = "note notes comment comments remark remarks description memo text details \
+const TEXT_SUFFIXES: &str = "note notes comment comments remark remarks description memo info text details \
     narrative category designation purpose subject title address city country contact other *bemerkung \
     kommentar notiz *zweck land libellé commentaire pays concepto descripción país descrizione \
     omschrijving opis uwagi примечание комментарий 備考 摘要 备注 비고";
@@ -97,7 +97,7 @@ const TOPICS: [Topic; 9] = [
         names: "value sum total net gross rate unit units",
         terms: "amount amt betrag montant importe fee fees charge charges commission discount \
             *gebühr* frais comisión commissione комиссия 手数料 手续费 수수료 deduction surcharge \
-            withholding cents pence minorunits thousands millions scale multiplier exponent \
+            withholding cents pence minorunits thousands millions scale factor faktor multiplier exponent \
             decimals decimalplaces exchangerate fxrate",
         term_pairs: ["", ""],
     },

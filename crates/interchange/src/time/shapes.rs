@@ -106,7 +106,11 @@ impl FutureDateFinder {
                 continue;
             };
             let is_period_end = index < period_end_limit && !tokens[index].gap.contains([':', ',']);
-            if !is_period_end && is_future(&dates) {
+            // A title such as `Export of 08/01/2027` has the day on which the file was made.
+            let is_today =
+                |&date: &Date| (0..=24).contains(&date.duration_until(self.max_date).as_hours());
+            let is_creation_date = context == DateContext::Title && dates.iter().any(is_today);
+            if !is_period_end && !is_creation_date && is_future(&dates) {
                 return true;
             }
             if dates.contains(&self.max_date)

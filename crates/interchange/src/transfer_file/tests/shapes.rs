@@ -151,7 +151,7 @@ fn refuse_flag_status_or_amount_under_any_name() {
         "may state whether the row is in effect",
     );
     assert_refusals(
-        "Skonto=2,50|Tax=1.90|Rabatt=5%|Retenue=€3|Abzug=3 EUR|Abzug (EUR)=3|Korrektur=-3|Note=$4.20|源泉=300円",
+        "Skonto=2,50|Tax=1.90|Rabatt=5%|Retenue=€3|Abzug=3 EUR|Abzug (EUR)=3|Korrektur=-3|Credit note=-1.50|Note=$4.20|源泉=300円",
         read_column,
         "may state an amount",
     );
@@ -162,7 +162,7 @@ fn refuse_flag_status_or_amount_under_any_name() {
     );
     assert_cases(
         "Abteilung=Einkauf|Kostenstelle=4711|Konto=4711.0|Row=1|Lfd. Nr.=1|Rang=1^2^3|Country=NO|Kraj=NO^DE|\
-         Note=Refund for a cancelled order|Payee=Void Ltd|Version=1.2|Invoice=2026.001|Telefon=+49 30 1234|\
+         Note=Refund for a cancelled order|Payee=Void Ltd|Description=Frozen goods|Version=1.2|Invoice=2026.001|Telefon=+49 30 1234|\
          Beleg=CAD-123|Konto in=EUR|顧客名=山田商事|Description=Rent for February 2999|Email=a@example.com|\
          Description=Cover 01.01.2020 - 31.12.2999|Beleg=INV-2999-02-01|Назначение=Оплата по счету 15",
         read_column,
@@ -194,6 +194,13 @@ fn find_future_date_in_any_notation() {
         true,
     );
     check("46380|20261215|1700000000", None, DateContext::Date, false);
+    check(
+        "Export of 08/01/2027|Export of 1/8/27",
+        None,
+        DateContext::Title,
+        false,
+    );
+    check("Run of 01/02/2027", None, DateContext::Title, true);
     check("20270201|20-11-30", None, DateContext::Identifier, false);
     check(
         "01/02/2027|02/15/2027",
@@ -237,13 +244,13 @@ fn refuse_future_date_in_column_or_title() {
 fn refuse_title_by_its_shape() {
     assert_refusals(
         "Amounts in €'000|€000|EUR (000s)|in k€|€m|T€|kEUR|EUR bn|x 1,000|×1000|Beträge in 1.000 EUR|\
-         en milliers d'euros|в тыс. руб.|単位:千円|w tūkst. EUR|Amounts in gold coins|Beträge in Cent|Payments 2020 '000",
+         en milliers d'euros|в тыс. руб.|単位:千円|w tūkst. EUR|Amounts in gold coins|Beträge in Cent|Payments 2020 '000|Amounts (k)",
         read_title,
         "may state the unit",
     );
     assert_refusals(
         "Status: CANCELLED|Status,final|STORNIERT|Payments (draft)|Statut : annulé|Freigegeben: nein|\
-         Do not pay|Payments - on hold|ОТМЕНЕНО|Estado: en revisión|TEST",
+         Do not pay|Payments - on hold|ОТМЕНЕНО|Estado: en revisión|TEST|Status pending",
         read_title,
         "may state whether the row",
     );
@@ -259,7 +266,7 @@ fn refuse_title_by_its_shape() {
         "the title names",
     );
     assert_cases(
-        "Payments|Payment run January 2020|Supplier payments, week 2|Zahlungsliste Januar|支払一覧|\
+        "Payments|Reference: PAY-000|Miles Travel Ltd|Payment run January 2020|Supplier payments, week 2|Zahlungsliste Januar|支払一覧|\
          Amounts in €|Beträge in Euro (EUR)|Currency: EUR|Exported on: 2020-12-15 09:30|Date:,15.12.2020|\
          Prepared by: Ron|Approved by: A. Smith|Approved payments|Total amount: 1,000.00 EUR|Total: 1000 EUR|Account: 1|\
          Page 1 of 100|Period: 2020-01-01 to 2999-12-31|Payroll February 2999|Refund list: January|\
@@ -273,6 +280,7 @@ fn refuse_title_by_its_shape() {
         [b"Amounts in \xa3\n", file.as_bytes()].concat(),
         "contradicts the title",
     );
+    assert_refusal(format!("Amounts are USD\n{file}"), "contradicts the title");
     assert_amount(&format!("AMD supplier payments\n{file}"), 500, "EUR");
 }
 

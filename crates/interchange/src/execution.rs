@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use heronfield_client::session::discard_reordered_reads;
 use heronfield_client::{CallResult, Client, ClientError, NotSent, OutcomeUnknown};
-use heronfield_protocol::{Detail, Operation, Outcome, ResultCode, Timestamp};
+use heronfield_protocol::{Detail, Operation, Outcome, ResultCode, StoredWrite, Timestamp};
 use serde::Serialize;
 
 use self::batch::PendingBatch;
@@ -68,6 +68,14 @@ pub fn get_sequence(answer: &CallResult) -> Option<u64> {
         // The outcome of a look-up has the position of the read.
         Detail::StoredWrite(write) => Some(write.sequence),
         _ => (outcome.result != ResultCode::NotFound).then_some(outcome.sequence),
+    }
+}
+
+/// Returns the write that the look-up `answer` has found.
+pub(crate) fn get_stored_write(answer: &CallResult) -> Option<&StoredWrite> {
+    match &answer.as_ref().ok()?.detail {
+        Detail::StoredWrite(write) => Some(write),
+        _ => None,
     }
 }
 

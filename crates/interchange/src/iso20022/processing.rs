@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use heronfield_client::CallResult;
 use heronfield_protocol::{
-    Command, Detail, Operation, Outcome, ResultCode, StoredWrite, Timestamp, Transfer, WriteKind,
+    Command, Operation, Outcome, ResultCode, StoredWrite, Timestamp, Transfer, WriteKind,
 };
 
 use super::decision::{Denial, decide_payment};
@@ -13,7 +13,9 @@ use super::passes::execute_transactions;
 use super::refused_ids::record_refusals;
 use super::reused_ids::{record_reused_ids, verify_status_requests};
 use super::{DirectoryCache, Document, IsoError, Payment, Transaction};
-use crate::execution::{WriteStatus, get_first_created_at, get_result_code, get_sequence};
+use crate::execution::{
+    WriteStatus, get_first_created_at, get_result_code, get_sequence, get_stored_write,
+};
 use crate::id_index::IndexedClient;
 use crate::time::check_not_in_future;
 
@@ -126,14 +128,6 @@ pub async fn process_document(
     .await;
     verify_status_requests(client, &document.transactions, &answers, &mut statuses).await;
     Ok(statuses)
-}
-
-/// Returns the write that the look-up `answer` has found.
-pub(super) fn get_stored_write(answer: &CallResult) -> Option<&StoredWrite> {
-    match &answer.as_ref().ok()?.detail {
-        Detail::StoredWrite(write) => Some(write),
-        _ => None,
-    }
 }
 
 /// Returns the transfer of `write`, unless its digest shows that it is not for `payment`.

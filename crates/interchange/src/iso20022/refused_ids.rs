@@ -10,9 +10,8 @@ use heronfield_protocol::{
 };
 
 use super::fingerprints::hash_amount;
-use super::processing::get_stored_write;
 use super::{OriginalTerms, Payment, Transaction, TransactionStatus};
-use crate::execution::get_result_code;
+use crate::execution::{get_result_code, get_stored_write};
 use crate::id_index::IndexedClient;
 use crate::identity::convert_to_id;
 

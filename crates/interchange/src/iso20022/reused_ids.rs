@@ -11,10 +11,9 @@ use heronfield_protocol::{
     Timestamp,
 };
 
-use super::processing::get_stored_write;
 use super::refused_ids::{SLOT_COUNT, derive_refusal_id, matches_other_refusal};
 use super::{Instruction, OriginalTerms, Transaction, TransactionStatus};
-use crate::execution::{WriteStatus, get_result_code};
+use crate::execution::{WriteStatus, get_result_code, get_stored_write};
 use crate::id_index::IndexedClient;
 use crate::identity::convert_to_id;
 

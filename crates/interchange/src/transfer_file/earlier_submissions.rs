@@ -7,10 +7,10 @@ use std::collections::HashSet;
 use std::fmt;
 
 use heronfield_client::{CallResult, ClientError};
-use heronfield_protocol::{Detail, Operation, OperationId, ResultCode, StoredWrite, Timestamp};
+use heronfield_protocol::{Operation, OperationId, ResultCode, Timestamp};
 
 use super::{RowId, TransferFile, submit_rows};
-use crate::execution::get_result_code;
+use crate::execution::{get_result_code, get_stored_write};
 use crate::id_index::IndexedClient;
 use crate::identity::derive_id;
 use crate::table::TableError;
@@ -180,12 +180,5 @@ async fn look_up_ids(
     match errors.find(|error| error.get_result_code() != Some(ResultCode::TooOld)) {
         Some(error) => Err(*error),
         None => Ok(answers),
-    }
-}
-
-fn get_stored_write(answer: &CallResult) -> Option<&StoredWrite> {
-    match &answer.as_ref().ok()?.detail {
-        Detail::StoredWrite(write) => Some(write),
-        _ => None,
     }
 }

@@ -94,6 +94,11 @@ impl ImageLayout {
         self.offsets.len() - 1
     }
 
+    /// Returns the length of the file.
+    pub fn get_file_length(&self) -> usize {
+        self.offsets[self.get_chunk_count()]
+    }
+
     /// Returns where chunk `index` lies in the file.
     pub fn get_chunk_range(&self, index: usize) -> Range<usize> {
         self.offsets[index]..self.offsets[index + 1]

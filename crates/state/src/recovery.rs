@@ -20,6 +20,7 @@ mod roots_download;
 mod scrubber;
 mod segment_download;
 mod segment_task;
+mod stall_alarm;
 
 pub use checkpoint_poll::POLL_REQUEST_ID;
 pub use downloads::Downloads;
@@ -28,6 +29,7 @@ pub use maintenance::Maintenance;
 
 use std::sync::Arc;
 
+use heronfield_protocol::StateSummary;
 use heronfield_storage::IoError;
 
 use crate::certified::{CertifiedState, CheckpointWriter};
@@ -43,6 +45,8 @@ pub struct Resources {
     /// The segments that awaited repair when a load began. It may not read them.
     pub damaged_segments: Vec<StateFile>,
     checkpoint_writer: CheckpointWriter,
+    /// The state that the checkpoint file names.
+    stored_summary: Option<StateSummary>,
     /// The segments below this number are known to be synced.
     synced_segment_count: u64,
 }
@@ -54,6 +58,7 @@ impl Resources {
             archive_downloads: Downloads::new(Arc::clone(&context), 1 << 63),
             damaged_segments: Vec::new(),
             checkpoint_writer: CheckpointWriter::default(),
+            stored_summary: None,
             synced_segment_count: 0,
             context,
         }
@@ -68,7 +73,23 @@ impl Resources {
             roots.expect("certified states only move forward")
         };
         (self.checkpoint_writer).write_state(&context.directory, &state.to_claim(), get_roots)?;
+        self.stored_summary = Some(state.summary);
         self.synced_segment_count = sealed_count;
+        Ok(())
+    }
+
+    /// Removes the checkpoint file if its state needs one of `files`, which are about to be removed.
+    /// The next start would otherwise fetch them again.
+    fn invalidate_stored_state(&mut self, files: &[StateFile]) -> Result<(), IoError> {
+        let context = &self.context;
+        let needs_files = |summary: &mut StateSummary| {
+            (files.iter()).any(|&file| !expiry::is_expired(context, summary, file))
+        };
+        if self.stored_summary.take_if(needs_files).is_some() {
+            tracing::warn!("free space is short; the stored state is removed during the transfer");
+            context.directory.remove_file(StateFile::Checkpoint)?;
+            context.directory.sync_entries()?;
+        }
         Ok(())
     }
 }

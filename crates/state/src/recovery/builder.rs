@@ -8,13 +8,16 @@
 //!    are interleaved with those before it.
 //! 4. Compare the root of the tables, and store the certificate.
 //!
-//! Until step 4 the files of the previously stored state stay valid, because history only grows.
+//! Until step 4 the files of the previously stored state stay valid, because history only grows,
+//! unless the volume has no room for both states.
 
 mod segments;
+mod space;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use heronfield_ledger::Tables;
 use heronfield_protocol::{ImageRef, StateSummary};
@@ -50,6 +53,8 @@ pub struct StateBuilder {
     pub target: Arc<CertifiedState>,
     pub replay: Option<Replay>,
     has_roots: bool,
+    /// When to try next to remove files that `target` does not need.
+    next_release: Duration,
     /// Whether a replay from a verified image has already given a wrong root.
     has_failed_replay: bool,
     /// Each time that peers lack an image, the other one is tried.
@@ -77,6 +82,7 @@ impl StateBuilder {
             target: Arc::clone(&target),
             replay,
             has_roots: false,
+            next_release: Duration::ZERO,
             has_failed_replay: false,
             unavailable_image_count: 0,
             fetched_image: None,
@@ -115,6 +121,7 @@ impl StateBuilder {
             downloads.cancel_image();
         }
         self.target = target;
+        self.next_release = Duration::ZERO;
         self.start_roots(resources)
     }
 
@@ -128,10 +135,14 @@ impl StateBuilder {
     pub fn advance_build(
         &mut self,
         resources: &mut Resources,
+        now: Duration,
         actions: &mut Vec<StateAction>,
     ) -> Result<Step, StateError> {
         if !self.has_roots {
             return Ok(self.finish_roots(resources, actions));
+        }
+        if self.release_space(resources, now, actions)? {
+            return Ok(Step::Advanced);
         }
         let images = self.list_useful_images(&resources.context);
         if !images.is_empty() {

@@ -19,12 +19,18 @@ const POLLS_PER_TIMEOUT: u32 = 5;
 pub struct CheckpointPoll {
     next_poll: Duration,
     awaited_peers: BTreeSet<ReplicaIndex>,
+    answered_peers: BTreeSet<ReplicaIndex>,
 }
 
 impl CheckpointPoll {
     /// Returns when the next poll is due.
     pub fn get_deadline(&self) -> Duration {
         self.next_poll
+    }
+
+    /// Returns whether more than f peers have shown a checkpoint, so that an honest one has.
+    pub fn has_honest_answer(&self, context: &Context) -> bool {
+        self.answered_peers.len() > context.committee.get_fault_limit()
     }
 
     /// Polls if that is due.
@@ -52,6 +58,7 @@ impl CheckpointPoll {
         min_number: u64,
     ) -> Option<CertifiedState> {
         self.awaited_peers.take(&sender)?;
+        self.answered_peers.insert(sender);
         let claim: ClaimedState = decode_value(payload).ok()?;
         let certificate = claim.certificate.as_ref();
         if certificate.map_or(0, |certificate| certificate.statement.number) < min_number {

@@ -22,6 +22,11 @@ const MAX_OUTSTANDING_REQUESTS: usize = 192;
 /// Beyond this many bytes of pages in memory, only the oldest segment gets new requests.
 const MAX_BUFFERED_BYTES: usize = 192 << 20;
 
+/// The fixed part of [`Downloads::get_stall_timeout`], in request timeouts.
+const STALL_TIMEOUT_FACTOR: u32 = 8;
+/// Its part per peer, in round trips: two sequential requests may each ask every peer, with a margin.
+const STALL_ROUND_TRIP_COUNT: u32 = 4;
+
 /// With a rate limit, requests run this far ahead of it, which covers a step and a round trip.
 const PACING_LEAD: Duration = Duration::from_millis(60);
 
@@ -182,8 +187,20 @@ impl Downloads {
     }
 
     /// See [`Fetcher::take_unavailable_request`].
-    pub(super) fn take_unavailable_request(&mut self, now: Duration) -> Option<TransferRequest> {
-        self.fetcher.take_unavailable_request(now)
+    pub(super) fn take_unavailable_request(&mut self) -> Option<TransferRequest> {
+        self.fetcher.take_unavailable_request()
+    }
+
+    /// See [`Fetcher::get_round_trip`].
+    pub(super) fn get_round_trip(&self) -> Duration {
+        self.fetcher.get_round_trip()
+    }
+
+    /// Returns the time in which a download makes progress if any peer can supply it.
+    pub(super) fn get_stall_timeout(&self) -> Duration {
+        let peer_count = self.context.list_peers().len() as u32;
+        self.context.config.request_timeout * STALL_TIMEOUT_FACTOR
+            + self.get_round_trip() * peer_count * STALL_ROUND_TRIP_COUNT
     }
 
     /// Queues a peer's response for [`Self::verify_answers`].

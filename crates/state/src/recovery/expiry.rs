@@ -46,43 +46,78 @@ impl Expiry {
         let Some(&(_, summary)) = self.schedule.front().filter(|&&(time, _)| time <= now) else {
             return Ok(());
         };
-        let (first_segment, first_image) = get_bounds(context, &summary);
-        let mut files = context.directory.list_files()?;
-        files.retain(|file| match *file {
-            StateFile::Segment(number) => number < first_segment,
-            StateFile::Index(span) => span.get_segment_numbers().end <= first_segment,
-            StateFile::Image(count) | StateFile::PartialImage(count) => count < first_image,
-            _ => false,
-        });
-        let is_last_batch = files.len() <= BATCH_FILE_COUNT;
-        files.truncate(BATCH_FILE_COUNT);
-        if let Some(archive) = context.archive.as_ref().filter(|_| !files.is_empty()) {
-            let result = archive_files(context, archive, &summary, &files);
-            if context.tolerate_archive_removal(result)?.is_none() {
-                self.schedule[0].0 = now + context.config.removal_delay;
-                return Ok(());
-            }
-        }
-        if is_last_batch {
-            self.schedule.pop_front();
-        }
-        (context.images.write()).retain(|image, _| image.record_count >= first_image);
-        for file in files {
-            if let StateFile::Segment(number) = file {
-                context.history.remove_segments(|stored| stored <= number);
-                actions.push(StateAction::Count(StateCounter::SegmentExpired));
-            }
-            let directory = &context.directory;
-            match file {
-                StateFile::Segment(_) if context.archive.is_none() => {
-                    context.history.spare_files.remove_file(directory, file)?
-                }
-                StateFile::Image(_) => context.spare_images.remove_file(directory, file)?,
-                _ => directory.remove_file(file)?,
-            }
+        let files = list_expired_files(context, &summary)?;
+        match remove_expired_files(context, &summary, &files, FileReuse::AsSpares, actions)? {
+            removed_count if removed_count == files.len() => _ = self.schedule.pop_front(),
+            0 => self.schedule[0].0 = now + context.config.removal_delay,
+            _ => {}
         }
         Ok(())
     }
+}
+
+/// Whether removed files may keep their space, to be overwritten.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FileReuse {
+    AsSpares,
+    Never,
+}
+
+/// Returns whether the state with `summary` has left `file` behind.
+pub fn is_expired(context: &Context, summary: &StateSummary, file: StateFile) -> bool {
+    let (first_segment, first_image) = get_bounds(context, summary);
+    match file {
+        StateFile::Segment(number) => number < first_segment,
+        StateFile::Index(span) => span.get_segment_numbers().end <= first_segment,
+        StateFile::Image(count) | StateFile::PartialImage(count) => count < first_image,
+        _ => false,
+    }
+}
+
+/// Returns the files in the state directory that the state with `summary` has left behind.
+pub fn list_expired_files(
+    context: &Context,
+    summary: &StateSummary,
+) -> Result<Vec<StateFile>, IoError> {
+    let mut files = context.directory.list_files()?;
+    files.retain(|&file| is_expired(context, summary, file));
+    Ok(files)
+}
+
+/// Archives and removes the first few of `files`, and returns their count: 0 while the archive is
+/// unavailable. The sealed roots of `summary` must be known.
+pub fn remove_expired_files(
+    context: &Context,
+    summary: &StateSummary,
+    files: &[StateFile],
+    reuse: FileReuse,
+    actions: &mut Vec<StateAction>,
+) -> Result<usize, IoError> {
+    let files = &files[..files.len().min(BATCH_FILE_COUNT)];
+    if let Some(archive) = context.archive.as_ref().filter(|_| !files.is_empty()) {
+        let result = archive_files(context, archive, summary, files);
+        if context.tolerate_archive_removal(result)?.is_none() {
+            return Ok(0);
+        }
+    }
+    let (_, first_image) = get_bounds(context, summary);
+    (context.images.write()).retain(|image, _| image.record_count >= first_image);
+    for &file in files {
+        if let StateFile::Segment(number) = file {
+            context.history.remove_segments(|stored| stored <= number);
+            actions.push(StateAction::Count(StateCounter::SegmentExpired));
+        }
+        let directory = &context.directory;
+        match file {
+            _ if reuse == FileReuse::Never => directory.remove_file(file)?,
+            StateFile::Segment(_) if context.archive.is_none() => {
+                context.history.spare_files.remove_file(directory, file)?
+            }
+            StateFile::Image(_) => context.spare_images.remove_file(directory, file)?,
+            _ => directory.remove_file(file)?,
+        }
+    }
+    Ok(files.len())
 }
 
 fn archive_files(

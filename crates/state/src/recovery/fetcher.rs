@@ -6,6 +6,8 @@
 //! still counts. A peer that sends an invalid answer is excluded for a while, and afterwards
 //! asked only for what no other peer can supply. The fetcher does not read payloads: its caller
 //! verifies them and reports the verdict.
+//!
+//! Every time limit is counted on top of a measured round trip, so distance alone makes no peer late.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -22,6 +24,8 @@ const EXCLUSION_FACTOR: u32 = 10;
 const MIN_OVERDUE_DIVISOR: u32 = 5;
 const RETRY_DIVISOR: u32 = 5;
 const QUEUEING_DIVISOR: u32 = 2;
+/// The most expired requests whose answers still count.
+const MAX_EXPIRED_COUNT: usize = 256;
 
 #[derive(Debug)]
 struct Peer {
@@ -29,6 +33,10 @@ struct Peer {
     in_flight_count: usize,
     overdue_count: usize,
     response_time: Duration,
+    /// The shortest response time since the fetcher was last idle, or `None` before the first.
+    round_trip: Option<Duration>,
+    /// Whether `round_trip` predates that. The route may have changed, so the next sample replaces it.
+    is_round_trip_stale: bool,
     excluded_until: Duration,
     has_lied: bool,
 }
@@ -50,10 +58,12 @@ struct InFlight {
 /// A request without a valid answer.
 #[derive(Debug, Default)]
 struct Need {
-    /// The peers that have answered, since the last retry, that they lack the piece.
+    /// The peers that were asked in this round. A round ends when no usable peer is left to ask.
+    asked_peers: BTreeSet<ReplicaIndex>,
+    /// The peers that have refused the piece, in any round since it was last found unavailable.
     lacking_peers: BTreeSet<ReplicaIndex>,
-    /// Since when more than f peers have lacked it.
-    unavailable_since: Option<Duration>,
+    /// Whether a round has ended with more than f `lacking_peers`.
+    is_unavailable: bool,
 }
 
 /// An answer that the caller must verify and pass to [`Fetcher::report_verdict`].
@@ -75,6 +85,8 @@ pub struct Fetcher {
     /// The needed requests that wait for a peer. The lowest goes first.
     queued: BTreeSet<TransferRequest>,
     in_flight: BTreeMap<u64, InFlight>,
+    /// The newest requests that no longer occupy a window.
+    expired: BTreeMap<u64, InFlight>,
     next_request_id: u64,
     response_time: Duration,
     /// When peers that lacked a piece are asked for it again.
@@ -94,6 +106,8 @@ impl Fetcher {
             in_flight_count: 0,
             overdue_count: 0,
             response_time: Duration::from_millis(1),
+            round_trip: None,
+            is_round_trip_stale: false,
             excluded_until: Duration::ZERO,
             has_lied: false,
         };
@@ -104,6 +118,7 @@ impl Fetcher {
             needed: BTreeMap::new(),
             queued: BTreeSet::new(),
             in_flight: BTreeMap::new(),
+            expired: BTreeMap::new(),
             next_request_id: first_request_id,
             // The first requests are sequential, so each that a peer withholds delays everything.
             response_time: Duration::ZERO,
@@ -113,6 +128,9 @@ impl Fetcher {
 
     /// Fetches `request` until it has a valid answer or is cancelled.
     pub fn add_request(&mut self, request: TransferRequest) {
+        if self.needed.is_empty() {
+            (self.peers.values_mut()).for_each(|peer| peer.is_round_trip_stale = true);
+        }
         self.needed.entry(request).or_insert_with(|| {
             self.queued.insert(request);
             Need::default()
@@ -135,14 +153,23 @@ impl Fetcher {
         self.needed.len()
     }
 
-    /// Returns a request whose piece at least one honest peer lacked, and that nobody has answered
-    /// for a retry interval since. Each such refusal is reported once.
-    pub fn take_unavailable_request(&mut self, now: Duration) -> Option<TransferRequest> {
-        let interval = self.timeout / RETRY_DIVISOR;
-        self.needed.iter_mut().find_map(|(&request, need)| {
-            let since = &mut need.unavailable_since;
-            since.take_if(|since| *since + interval <= now)?;
-            Some(request)
+    /// Returns the longest round trip that f peers cannot have inflated.
+    pub fn get_round_trip(&self) -> Duration {
+        self.select_honest_maximum(|peer| peer.round_trip)
+    }
+
+    /// Returns the (f+1)th longest of the peers' durations.
+    fn select_honest_maximum(&self, get_duration: impl Fn(&Peer) -> Option<Duration>) -> Duration {
+        let mut durations = Vec::from_iter(self.peers.values().filter_map(get_duration));
+        durations.sort_unstable();
+        (durations.into_iter().nth_back(self.fault_limit)).unwrap_or_default()
+    }
+
+    /// Returns a request whose piece at least one honest peer lacked, and that no usable peer has
+    /// supplied in time. It is returned again only after more than f new refusals.
+    pub fn take_unavailable_request(&mut self) -> Option<TransferRequest> {
+        (self.needed.iter_mut()).find_map(|(&request, need)| {
+            std::mem::take(&mut need.is_unavailable).then_some(request)
         })
     }
 
@@ -154,23 +181,17 @@ impl Fetcher {
         has_payload: bool,
         now: Duration,
     ) -> Option<Answer> {
-        if self.in_flight.get(&request_id)?.peer != sender {
+        let entry = (self.in_flight.get(&request_id)).or_else(|| self.expired.get(&request_id))?;
+        if entry.peer != sender {
             return None;
         }
-        let entry = self.remove_in_flight(request_id);
+        let entry =
+            (self.expired.remove(&request_id)).unwrap_or_else(|| self.remove_in_flight(request_id));
         let request = entry.request;
-        if has_payload {
-            let sample = now.saturating_sub(entry.sent_at);
-            let peer = self.get_peer(sender);
-            peer.response_time = (peer.response_time * 3 + sample) / 4;
-            self.response_time = (self.response_time * 7 + sample) / 8;
-        }
+        self.record_response_time(&entry, has_payload, now);
         let need = self.needed.get_mut(&request)?;
         if !has_payload {
             need.lacking_peers.insert(sender);
-            if need.lacking_peers.len() > self.fault_limit {
-                need.unavailable_since.get_or_insert(now);
-            }
             self.queued.insert(request);
         }
         has_payload.then_some(Answer {
@@ -179,16 +200,38 @@ impl Fetcher {
         })
     }
 
+    fn record_response_time(&mut self, entry: &InFlight, has_payload: bool, now: Duration) {
+        // A caller that has missed `next_retry` was blocked, as by a sync, while the response waited.
+        if now > self.next_retry + self.timeout / RETRY_DIVISOR {
+            return;
+        }
+        let sample = now.saturating_sub(entry.sent_at);
+        let peer = self.get_peer(entry.peer);
+        let is_stale = std::mem::take(&mut peer.is_round_trip_stale);
+        let previous = peer.round_trip.filter(|_| !is_stale);
+        peer.round_trip = Some(previous.map_or(sample, |round_trip| round_trip.min(sample)));
+        if has_payload {
+            peer.response_time = (peer.response_time * 3 + sample) / 4;
+            self.response_time = (self.response_time * 7 + sample) / 8;
+        }
+    }
+
     /// Completes the request of `answer` if `is_valid`; otherwise asks another peer.
     pub fn report_verdict(&mut self, answer: Answer, is_valid: bool, now: Duration) {
         let Answer { peer, request } = answer;
         if is_valid {
             self.needed.remove(&request);
             self.queued.remove(&request);
-            let max_response_time = self.timeout / QUEUEING_DIVISOR;
+            let max_queueing_time = self.timeout / QUEUEING_DIVISOR;
             let peer = self.get_peer(peer);
+            let max_response_time = peer.round_trip.unwrap_or_default() + max_queueing_time;
+            // A prompt answer with hashes does not show that the link can carry more data.
             let step = if peer.response_time < max_response_time {
-                1
+                matches!(
+                    request,
+                    TransferRequest::Records { .. } | TransferRequest::ImageChunk(..)
+                )
+                .into()
             } else {
                 -1
             };
@@ -209,7 +252,7 @@ impl Fetcher {
     pub fn send_requests(&mut self, now: Duration, actions: &mut Vec<StateAction>) {
         self.handle_timeouts(now);
         if self.next_retry <= now {
-            self.forget_refusals(now);
+            self.end_rounds(now);
             self.next_retry = now + self.timeout / RETRY_DIVISOR;
         }
         for request in std::mem::take(&mut self.queued) {
@@ -225,22 +268,32 @@ impl Fetcher {
         (!self.needed.is_empty()).then_some(self.next_retry)
     }
 
-    /// Starts over with each queued request that every responsive peer has refused.
-    fn forget_refusals(&mut self, now: Duration) {
-        for request in &self.queued {
+    /// Starts over with each request for which every usable peer was asked and no answer is awaited.
+    fn end_rounds(&mut self, now: Duration) {
+        let awaited = self.in_flight.values().filter(|entry| !entry.is_overdue);
+        let awaited_requests = BTreeSet::from_iter(awaited.map(|entry| entry.request));
+        for request in self.queued.difference(&awaited_requests) {
             let need = self.needed.get_mut(request).expect("queued implies needed");
-            let mut responsive_peers = self.peers.iter().filter(|(_, peer)| peer.is_usable(now));
-            if responsive_peers.all(|(index, _)| need.lacking_peers.contains(index)) {
-                need.lacking_peers.clear();
+            let mut usable_peers = self.peers.iter().filter(|(_, peer)| peer.is_usable(now));
+            if usable_peers.all(|(index, _)| need.asked_peers.contains(index)) {
+                need.asked_peers.clear();
+                if need.lacking_peers.len() > self.fault_limit {
+                    need.lacking_peers.clear();
+                    need.is_unavailable = true;
+                }
             }
         }
     }
 
     fn handle_timeouts(&mut self, now: Duration) {
-        let overdue_age =
-            (self.response_time * 4).clamp(self.timeout / MIN_OVERDUE_DIVISOR, self.timeout);
+        let round_trip = self.get_round_trip();
+        // If this replica's own link delays every peer, repeating requests only lengthens its queue.
+        let common_time = self.select_honest_maximum(|peer| Some(peer.response_time));
+        let max_delay = self.timeout.max(common_time.saturating_sub(round_trip) * 2);
+        let overdue_age = round_trip
+            + (self.response_time * 4).clamp(self.timeout / MIN_OVERDUE_DIVISOR, max_delay);
         // On a slow link an honest answer may take longer than any fixed limit.
-        let expiry_age = self.timeout.max(self.response_time) * EXPIRY_FACTOR;
+        let expiry_age = round_trip + self.timeout.max(self.response_time) * EXPIRY_FACTOR;
         let mut expired_ids = Vec::new();
         for (&request_id, entry) in &mut self.in_flight {
             let age = now.saturating_sub(entry.sent_at);
@@ -259,14 +312,18 @@ impl Fetcher {
             }
         }
         for request_id in expired_ids {
-            self.remove_in_flight(request_id);
+            let entry = self.remove_in_flight(request_id);
+            self.expired.insert(request_id, entry);
+            if self.expired.len() > MAX_EXPIRED_COUNT {
+                self.expired.pop_first();
+            }
         }
     }
 
     fn choose_peer(&self, request: TransferRequest, now: Duration) -> Option<ReplicaIndex> {
-        let lacking_peers = &self.needed[&request].lacking_peers;
+        let asked_peers = &self.needed[&request].asked_peers;
         let sources = (self.peers.iter())
-            .filter(|(index, peer)| peer.is_usable(now) && !lacking_peers.contains(index));
+            .filter(|(index, peer)| peer.is_usable(now) && !asked_peers.contains(index));
         let has_only_liars = sources.clone().all(|(_, peer)| peer.has_lied);
         sources
             .filter(|(_, peer)| {
@@ -284,6 +341,11 @@ impl Fetcher {
     ) -> StateAction {
         let request_id = self.next_request_id;
         self.next_request_id += 1;
+        let need = self
+            .needed
+            .get_mut(&request)
+            .expect("queued implies needed");
+        need.asked_peers.insert(peer);
         self.get_peer(peer).in_flight_count += 1;
         let entry = InFlight {
             peer,

@@ -1,8 +1,8 @@
 //! Chooses the targets of a load or a state transfer, and decides when it has caught up.
 //!
 //! Targets come only from certificates and never move backwards. The loader stays on one until it
-//! is complete or peers no longer have a piece of it. A target that took longer than a request
-//! timeout is followed by the newest one, so the load ends within the peers' log.
+//! is complete or peers no longer have a piece of it. The first complete target ends the load: only
+//! ordering knows whether it holds the next block, and it starts another transfer if it does not.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,6 +16,7 @@ use super::builder::{StateBuilder, Step};
 use super::checkpoint_poll::CheckpointPoll;
 use super::progress::ProgressMeter;
 use super::replay::Replay;
+use super::stall_alarm::StallAlarm;
 use crate::certified::{CertifiedState, read_certified_state};
 use crate::context::Context;
 use crate::history::HistoryWriter;
@@ -23,23 +24,25 @@ use crate::image::NewImage;
 use crate::internal::{LoadedState, Suspension};
 use crate::{StateAction, StateCounter, StateError};
 
-/// After this many request timeouts without a checkpoint at the required height, the newest known
-/// one is loaded: the others may need this replica in order to form the next.
-const MIN_HEIGHT_TIMEOUT_FACTOR: u32 = 6;
+/// After this many request timeouts without an honest peer's checkpoint at the required height, the
+/// newest known one is loaded: the others may need this replica in order to form the next.
+const FIRST_TARGET_TIMEOUT_FACTOR: u32 = 6;
 
 /// See the module documentation.
 #[derive(Default)]
 pub struct Loader {
     /// The newest certified state known.
     candidate: Option<Arc<CertifiedState>>,
-    /// The height that the first target should have, and until when to wait for it.
-    min_height: Option<(Height, Duration)>,
+    /// The height that the first target should have.
+    min_height: Height,
+    /// Until when to wait for a suitable first target.
+    first_target_deadline: Option<Duration>,
     /// The state from execution, until there is a target.
     replay: Option<Replay>,
     builder: Option<StateBuilder>,
-    target_started_at: Duration,
     poll: CheckpointPoll,
     progress: ProgressMeter,
+    stall_alarm: StallAlarm,
     /// Whether local files have proved insufficient.
     needs_peers: bool,
     is_blocked: bool,
@@ -62,6 +65,7 @@ impl Loader {
         };
         let record_count = stored.summary.record_count;
         resources.synced_segment_count = context.geometry.get_segment_number(record_count);
+        resources.stored_summary = Some(stored.summary);
         Ok(Self {
             candidate: Some(Arc::new(stored)),
             ..Self::default()
@@ -69,12 +73,11 @@ impl Loader {
     }
 
     /// Starts from what the other stages have handed back.
-    pub fn from_suspension(context: &Context, suspension: Suspension, now: Duration) -> Self {
-        let deadline = now + context.config.request_timeout * MIN_HEIGHT_TIMEOUT_FACTOR;
+    pub fn from_suspension(context: &Context, suspension: Suspension) -> Self {
         let parts = suspension.tables.zip(suspension.index);
         Self {
             candidate: context.get_certified(),
-            min_height: Some((suspension.min_height, deadline)),
+            min_height: suspension.min_height,
             replay: parts.map(|(tables, index)| Replay::from_execution(context, tables, index)),
             ..Self::default()
         }
@@ -118,6 +121,10 @@ impl Loader {
         self.needs_peers |= self.builder.is_none() || resources.downloads.is_active();
         if self.needs_peers {
             self.poll.send_poll(&resources.context, now, actions);
+            let builder = (self.builder.as_ref()).filter(|builder| builder.replay.is_some());
+            let counts = builder.map(|builder| builder.count_records(&resources.context));
+            let remaining_count = counts.map(|(completed, total)| total - completed);
+            (self.stall_alarm).update_alarm(resources, remaining_count, now, actions);
         }
         self.report_progress(&resources.context, now, actions);
         // Requests leave only when this call returns, so they never share one with disk work.
@@ -127,17 +134,14 @@ impl Loader {
         }
         resources.downloads.verify_answers(now, actions)?;
         let step = match &mut self.builder {
-            Some(builder) => builder.advance_build(resources, actions)?,
+            Some(builder) => builder.advance_build(resources, now, actions)?,
             None => Step::Blocked,
         };
         self.is_blocked = matches!(step, Step::Blocked) && self.needs_peers;
         let Step::Finished(writer) = step else {
             return Ok(None);
         };
-        let was_slow = now - self.target_started_at > resources.context.config.request_timeout;
-        if was_slow && self.move_to_candidate(resources, now)? {
-            return Ok(None);
-        }
+        self.stall_alarm.clear_alarm(actions);
         Ok(Some(self.finish_load(*writer, generation, actions)))
     }
 
@@ -148,23 +152,20 @@ impl Loader {
         actions: &mut Vec<StateAction>,
     ) -> Result<(), StateError> {
         let Some(builder) = &mut self.builder else {
-            self.min_height
-                .take_if(|&mut (_, deadline)| deadline <= now);
-            let min_height = self.min_height.map_or(Height(0), |(height, _)| height);
-            let candidate = self.candidate.clone();
-            if let Some(target) =
-                candidate.filter(|state| state.checkpoint.block.height >= min_height)
-            {
+            if let Some(target) = self.choose_first_target(&resources.context, now) {
                 self.builder = Some(StateBuilder::new(resources, target, self.replay.take())?);
-                self.target_started_at = now;
             }
             return Ok(());
         };
-        if let Some(request) = resources.downloads.take_unavailable_request(now) {
+        if let Some(request) = resources.downloads.take_unavailable_request() {
             if request.is_for_image() {
                 builder.switch_image(resources);
             }
-            if self.move_to_candidate(resources, now)? {
+            if let Some(candidate) = &self.candidate
+                && candidate.checkpoint.number > builder.target.checkpoint.number
+            {
+                builder.set_target(resources, Arc::clone(candidate))?;
+                self.stall_alarm.record_retarget();
                 actions.push(StateAction::Count(StateCounter::Retargeted));
             }
             self.is_blocked = false;
@@ -172,21 +173,18 @@ impl Loader {
         Ok(())
     }
 
-    /// Moves to the candidate if it is newer than the target, and returns whether it was.
-    fn move_to_candidate(
+    /// A faulty peer that answers first could otherwise supply an outdated target to every transfer.
+    fn choose_first_target(
         &mut self,
-        resources: &mut Resources,
+        context: &Context,
         now: Duration,
-    ) -> Result<bool, StateError> {
-        let (Some(builder), Some(candidate)) = (&mut self.builder, &self.candidate) else {
-            return Ok(false);
-        };
-        let is_newer = candidate.checkpoint.number > builder.target.checkpoint.number;
-        if is_newer {
-            builder.set_target(resources, Arc::clone(candidate))?;
-            self.target_started_at = now;
-        }
-        Ok(is_newer)
+    ) -> Option<Arc<CertifiedState>> {
+        let timeout = context.config.request_timeout * FIRST_TARGET_TIMEOUT_FACTOR;
+        let deadline = *self.first_target_deadline.get_or_insert(now + timeout);
+        let is_trusted = !self.needs_peers || self.poll.has_honest_answer(context);
+        self.candidate.clone().filter(|state| {
+            (is_trusted && state.checkpoint.block.height >= self.min_height) || deadline <= now
+        })
     }
 
     fn report_progress(

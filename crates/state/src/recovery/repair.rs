@@ -14,9 +14,6 @@ use crate::directory::StateFile;
 use crate::history::Segment;
 use crate::{StateAction, StateCounter};
 
-/// A download gives way to the next file after this many request timeouts without a valid answer.
-const STALL_TIMEOUT_FACTOR: u32 = 8;
-
 /// Repairs one file at a time, in rotation. The open segment waits until it is sealed and certified.
 #[derive(Debug, Default)]
 pub struct Repair {
@@ -100,7 +97,7 @@ impl Repair {
         if self.current.is_none() || self.progress.0 != downloads.valid_answer_count {
             self.progress = (downloads.valid_answer_count, now);
         }
-        let deadline = self.progress.1 + context.config.request_timeout * STALL_TIMEOUT_FACTOR;
+        let deadline = self.progress.1 + downloads.get_stall_timeout();
         let Some(file) = self.current.filter(|_| now >= deadline) else {
             return Ok(());
         };

@@ -58,7 +58,7 @@ impl RecoveryStage {
         Ok(())
     }
 
-    fn handle_message(&mut self, message: Message, now: Duration, actions: &mut Vec<StateAction>) {
+    fn handle_message(&mut self, message: Message, actions: &mut Vec<StateAction>) {
         // Only a report of damage can arrive during a load. The next read repeats it if it still holds.
         let Mode::Maintaining(maintenance) = &mut self.mode else {
             return;
@@ -73,7 +73,7 @@ impl RecoveryStage {
                 self.resources.damaged_segments = maintenance.list_damaged_segments();
                 self.resources.downloads.cancel_all();
                 self.resources.archive_downloads.cancel_all();
-                let loader = Loader::from_suspension(&self.resources.context, suspension, now);
+                let loader = Loader::from_suspension(&self.resources.context, suspension);
                 self.mode = Mode::Loading(Box::new(loader));
             }
             _ => unreachable!("the message is not for the recovery stage"),
@@ -113,7 +113,7 @@ impl StateStage for RecoveryStage {
         let now = now.monotonic;
         match input {
             StateInput::Timer => self.advance_recovery(now, actions)?,
-            StateInput::Internal(message) => self.handle_message(*message.0, now, actions),
+            StateInput::Internal(message) => self.handle_message(*message.0, actions),
             StateInput::Peer {
                 sender,
                 message:

@@ -16,7 +16,6 @@ use crate::replica::{Behavior, Replica};
 use crate::workload::{Chain, build_key, build_parameters, write_opening_state};
 
 const STEP: Duration = Duration::from_micros(500);
-const NETWORK_DELAY: Duration = Duration::from_millis(2);
 /// The id of the periodic [`TransferRequest::StoredSegments`], which transfers no state.
 const INVENTORY_REQUEST_ID: u64 = u64::MAX;
 const STEPS_PER_BLOCK: u64 = 20;
@@ -88,7 +87,12 @@ impl Cluster {
 
     #[track_caller]
     pub fn run_until(&mut self, is_done: impl Fn(&Self) -> bool) {
-        let deadline = self.now.monotonic + TIMEOUT;
+        self.run_with_timeout(TIMEOUT, is_done);
+    }
+
+    #[track_caller]
+    pub fn run_with_timeout(&mut self, timeout: Duration, is_done: impl Fn(&Self) -> bool) {
+        let deadline = self.now.monotonic + timeout;
         while !is_done(self) {
             let errors = self.replicas.iter().map(|replica| &replica.error);
             assert!(
@@ -254,7 +258,8 @@ impl Cluster {
     }
 
     fn send_message(&mut self, index: usize, receiver: ReplicaIndex, mut message: TransferMessage) {
-        let mut delay = NETWORK_DELAY;
+        let receiver_delay = self.replicas[usize::from(receiver)].network_delay;
+        let mut delay = self.replicas[index].network_delay.max(receiver_delay);
         if let TransferMessage::Request {
             request_id,
             request: TransferRequest::Records { .. },
@@ -274,6 +279,10 @@ impl Cluster {
                     *payload = (*request_id == u64::MAX)
                         .then(|| encode_value(&vec![(0_u64, u64::MAX)]).into())
                 }
+                Behavior::Outdated if *request_id == 0 => {
+                    *payload = Some(self.replayed_payload.get_or_insert(bytes).clone())
+                }
+                Behavior::Outdated => {}
                 Behavior::Silent => return,
                 Behavior::Slow => delay = Duration::from_millis(400),
                 Behavior::Refusing => *payload = None,
@@ -293,6 +302,12 @@ impl Cluster {
         self.message_count += 1;
         let frame = encode_value(&message);
         assert!(frame.len() <= MAX_TRANSFER_MESSAGE_BYTES);
+        let replica = &mut self.replicas[usize::from(receiver)];
+        if let Some(rate) = replica.downlink_bytes_per_second {
+            let start = replica.downlink_busy_until.max(self.now.monotonic);
+            replica.downlink_busy_until = start + Duration::from_secs(frame.len() as u64) / rate;
+            delay += replica.downlink_busy_until - self.now.monotonic;
+        }
         let key = (self.now.monotonic + delay, self.message_count);
         self.network
             .insert(key, (ReplicaIndex(index as u16), receiver, frame));

@@ -25,6 +25,8 @@ pub enum Behavior {
     Truncating,
     /// Repeats its first payload whatever the request.
     Replaying,
+    /// Repeats its first answer to a checkpoint poll.
+    Outdated,
     /// Claims to have nothing.
     Refusing,
     /// Claims to store every segment, and serves none.
@@ -33,12 +35,27 @@ pub enum Behavior {
     Slow,
 }
 
+struct StageThread {
+    stage: Box<dyn StateStage>,
+    inputs: VecDeque<StateInput>,
+    /// The actions of the last step, which ends at `busy_until`.
+    actions: Vec<StateAction>,
+    busy_until: Duration,
+}
+
 pub struct Replica {
     pub config: StateConfig,
     pub disk: SimulatedDisk,
     pub behavior: Behavior,
+    /// A message takes the larger of the delays of its sender and its receiver.
+    pub network_delay: Duration,
+    /// The rate of the link that all incoming messages share, if it is limited.
+    pub downlink_bytes_per_second: Option<u32>,
+    pub downlink_busy_until: Duration,
+    /// How long each sync blocks the stage that calls it.
+    pub sync_duration: Duration,
     /// Empty while the replica is down.
-    stages: Vec<(Box<dyn StateStage>, VecDeque<StateInput>)>,
+    stages: Vec<StageThread>,
     /// The open generation and the next height to execute.
     pub feed: Option<(u64, u64)>,
     /// Whether committed blocks and certificates reach the replica.
@@ -74,6 +91,10 @@ impl Replica {
             },
             disk,
             behavior: Behavior::Honest,
+            network_delay: Duration::from_millis(2),
+            downlink_bytes_per_second: None,
+            downlink_busy_until: Duration::ZERO,
+            sync_duration: Duration::ZERO,
             stages: Vec::new(),
             feed: None,
             is_connected: true,
@@ -100,7 +121,12 @@ impl Replica {
         );
         self.stages = stages
             .into_iter()
-            .map(|stage| (stage, VecDeque::new()))
+            .map(|stage| StageThread {
+                stage,
+                inputs: VecDeque::new(),
+                actions: Vec::new(),
+                busy_until: Duration::ZERO,
+            })
             .collect();
         self.last_stable_number = None;
         (self.received_bytes, self.error) = (0, None);
@@ -119,25 +145,44 @@ impl Replica {
         self.disk.kill_process();
     }
 
+    /// Kills the process and empties its disk.
+    pub fn replace_disk(&mut self) {
+        self.kill_process();
+        self.disk.wipe_contents();
+        self.durable_number = None;
+    }
+
     pub fn is_running(&self) -> bool {
         !self.stages.is_empty()
     }
 
     pub fn queue_input(&mut self, (stage_id, input): (StageId, StateInput)) {
-        if let Some((_, queue)) = self.stages.get_mut(stage_id as usize) {
-            queue.push_back(input);
+        if let Some(thread) = self.stages.get_mut(stage_id as usize) {
+            thread.inputs.push_back(input);
         }
     }
 
     /// Gives each stage its queued inputs and a timer if it is due. A fatal error stops the replica.
     pub fn run_stages(&mut self, now: Now, actions: &mut Vec<StateAction>) {
-        let result = self.stages.iter_mut().try_for_each(|(stage, queue)| {
-            (queue.drain(..)).try_for_each(|input| stage.handle_input(input, now, actions))?;
+        let result = self.stages.iter_mut().try_for_each(|thread| {
+            if now.monotonic < thread.busy_until {
+                return Ok(());
+            }
+            actions.append(&mut thread.actions);
+            let (stage, start) = (&mut thread.stage, actions.len());
+            let sync_count = self.disk.get_statistics().sync_count;
+            (thread.inputs.drain(..))
+                .try_for_each(|input| stage.handle_input(input, now, actions))?;
             if stage
                 .get_deadline()
                 .is_some_and(|time| time <= now.monotonic)
             {
                 stage.handle_input(StateInput::Timer, now, actions)?;
+            }
+            let sync_count = self.disk.get_statistics().sync_count - sync_count;
+            thread.busy_until = now.monotonic + self.sync_duration * sync_count as u32;
+            if now.monotonic < thread.busy_until {
+                thread.actions = actions.split_off(start);
             }
             Ok(())
         });

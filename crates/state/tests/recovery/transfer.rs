@@ -10,10 +10,7 @@ use crate::replica::{Behavior, read_synced_file};
 use crate::workload::{ARCHIVE_PATH, STATE_PATH, build_parameters};
 
 fn restart_with_empty_disk(cluster: &mut Cluster, index: usize) {
-    let replica = &mut cluster.replicas[index];
-    replica.kill_process();
-    replica.disk.wipe_contents();
-    replica.durable_number = None;
+    cluster.replicas[index].replace_disk();
     cluster.start_replica(index);
 }
 

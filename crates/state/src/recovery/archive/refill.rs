@@ -27,9 +27,7 @@ const POLL_REQUEST_ID: u64 = u64::MAX;
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_POLL_ANSWER_BYTES: usize =
     size_of::<u32>() + ArchiveStatus::MAX_RANGE_COUNT * size_of::<Range<u64>>();
-/// A download is abandoned after this many request timeouts without a valid page.
-const STALL_TIMEOUT_FACTOR: u32 = 8;
-/// The peer that selected it then has no turn for this many request timeouts.
+/// The peer that selected a stalled download has no turn for this many request timeouts.
 const EXCLUSION_FACTOR: u32 = 40;
 
 struct Source {
@@ -176,7 +174,7 @@ impl Refill {
         // An inactive download waits for the rate limit.
         if byte_count > current.byte_count || !downloads.is_active() {
             (current.byte_count, current.last_progress_at) = (byte_count, now);
-        } else if now >= current.last_progress_at + timeout * STALL_TIMEOUT_FACTOR {
+        } else if now >= current.last_progress_at + downloads.get_stall_timeout() {
             source.stored_segments.clear();
             source.excluded_until = now + timeout * EXCLUSION_FACTOR;
             self.current = None;

@@ -3,7 +3,9 @@
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
+use heronfield_protocol::Parameters;
 use heronfield_storage::AlignedBuffer;
 
 use super::{StateBuilder, Step, get_mean_record_size};
@@ -18,8 +20,11 @@ use crate::{StateAction, StateCounter, StateError};
 /// The most segments that one step reads, that it verifies, and that it replays. A disk reads this
 /// many in about the time that one core verifies one.
 const BATCH_SEGMENT_COUNT: usize = 6;
-/// The segments after the replayed ones that may be in memory.
+/// The segments after the replayed ones that may be in memory, per [`WINDOW_ROUND_TRIP`].
 const WINDOW_SEGMENT_COUNT: usize = 2 * BATCH_SEGMENT_COUNT;
+const WINDOW_ROUND_TRIP: Duration = Duration::from_millis(20);
+/// More segments would have more requests than the peers accept at once.
+const MAX_WINDOW_SEGMENT_COUNT: usize = 16 * WINDOW_SEGMENT_COUNT;
 /// The part of the window for segments after the base image, while earlier ones remain.
 const INTERLEAVED_WINDOW_SEGMENT_COUNT: u64 = 2;
 /// Small reads lengthen the load of this much history by about two seconds.
@@ -46,7 +51,7 @@ impl StateBuilder {
             1
         };
         let mut batch = self.take_batch(&mut next_numbers, batch_size);
-        let window = self.list_window(&context, deferred_numbers, next_numbers.start);
+        let window = self.list_window(resources, deferred_numbers, next_numbers.start);
         let mut reads = self.plan_reads(resources, window);
         let tasks = self.plan_tasks(resources, actions);
         if deferred_batch.is_empty() && batch.is_empty() && tasks.is_empty() && reads.is_empty() {
@@ -135,11 +140,11 @@ impl StateBuilder {
     /// Returns the segments to work on. The open one comes last, because a new target discards it.
     fn list_window(
         &self,
-        context: &Context,
+        resources: &Resources,
         deferred_numbers: Range<u64>,
         next_number: u64,
     ) -> Vec<SegmentTarget> {
-        let summary = &self.target.summary;
+        let (context, summary) = (&resources.context, &self.target.summary);
         let open_number = context.geometry.get_segment_number(summary.record_count);
         let interleaved_end = open_number.min(next_number + INTERLEAVED_WINDOW_SEGMENT_COUNT);
         let needs_open_segment = next_number <= open_number && self.open_segment.is_none();
@@ -148,7 +153,7 @@ impl StateBuilder {
             .chain(interleaved_end..open_number)
             .chain(needs_open_segment.then_some(open_number))
             .map_while(|number| context.find_segment_target(summary, number))
-            .take(WINDOW_SEGMENT_COUNT)
+            .take(get_window_size(resources))
             .collect()
     }
 
@@ -186,4 +191,15 @@ impl StateBuilder {
         tasks.extend(unverified.map(|(target, bytes)| SegmentTask::Verify(target, bytes)));
         tasks
     }
+}
+
+/// Returns the number of segments in the window. A segment takes two round trips whatever its size,
+/// so the window grows with the round trip, up to the memory that it has with the default size.
+pub(super) fn get_window_size(resources: &Resources) -> usize {
+    let round_trip = resources.downloads.get_round_trip();
+    let time_factor = round_trip.div_duration_f64(WINDOW_ROUND_TRIP) as usize;
+    let size_factor =
+        Parameters::default().segment_record_count / resources.context.geometry.get_segment_size();
+    (WINDOW_SEGMENT_COUNT * time_factor.min(size_factor as usize))
+        .clamp(WINDOW_SEGMENT_COUNT, MAX_WINDOW_SEGMENT_COUNT)
 }

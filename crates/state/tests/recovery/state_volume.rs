@@ -1,0 +1,101 @@
+//! State transfer onto a volume that cannot hold the old state and the new one.
+
+use std::path::Path;
+
+use heronfield_protocol::Parameters;
+use heronfield_state::StateCounter;
+
+use crate::cluster::Cluster;
+use crate::replica::read_synced_file;
+use crate::workload::{ARCHIVE_PATH, STATE_PATH, build_parameters};
+
+/// Returns an idle cluster whose replica 1 has stopped before the retained history.
+fn start_cluster_after_outage() -> Cluster {
+    let parameters = Parameters {
+        retention_bytes: 100_000,
+        ..build_parameters()
+    };
+    let mut cluster = Cluster::start_with(4, parameters, 100_000);
+    cluster.run_blocks(50);
+    cluster.replicas[1].kill_process();
+    cluster.run_blocks(400);
+    cluster.has_load = false;
+    cluster.run_blocks(20);
+    cluster
+}
+
+/// Leaves replica 1 no archive, and free space for half of its state.
+fn limit_volume(cluster: &mut Cluster) {
+    let replica = &mut cluster.replicas[1];
+    replica.config.archive_directory = None;
+    let files = replica.list_files(STATE_PATH, "");
+    let state_bytes: u64 = files.iter().map(|(_, length)| length).sum();
+    (replica.disk).set_capacity(Some(replica.disk.get_used_space() + state_bytes / 2));
+}
+
+#[test]
+fn replace_an_expired_state_within_its_volume_despite_power_losses() {
+    let mut cluster = start_cluster_after_outage();
+    limit_volume(&mut cluster);
+    let snapshot = cluster.replicas[1].disk.take_snapshot();
+    cluster.start_replica(1);
+    cluster.wait_until_caught_up(1);
+
+    let newest_number = Some(cluster.stable.statement.number);
+    for operation_count in (0..).step_by(13) {
+        let replica = &mut cluster.replicas[1];
+        replica.replace_disk();
+        replica.disk.restore_snapshot(&snapshot);
+        replica.disk.crash_after_operations(operation_count);
+        cluster.start_replica(1);
+        cluster.run_until(|cluster| {
+            let replica = &cluster.replicas[1];
+            replica.disk.has_crashed() || replica.durable_number == newest_number
+        });
+        if !cluster.replicas[1].disk.has_crashed() {
+            assert!(operation_count > 400, "{operation_count}");
+            break;
+        }
+        cluster.replicas[1].lose_power();
+        cluster.start_replica(1);
+        cluster.wait_until_caught_up(1);
+    }
+}
+
+#[test]
+fn archive_the_expired_state_during_a_transfer_only_if_space_is_short() {
+    for free_bytes in [0, 1 << 40] {
+        let mut cluster = start_cluster_after_outage();
+        let replica = &cluster.replicas[1];
+        replica
+            .disk
+            .set_free_space(Path::new(STATE_PATH), free_bytes);
+        let mut old_segments = replica.list_files(STATE_PATH, "segment-0");
+        // The last two may be unsealed or uncertified.
+        old_segments.truncate(old_segments.len() - 2);
+        let old_segments = &old_segments[2..];
+        cluster.start_replica(1);
+        cluster
+            .run_until(|cluster| cluster.replicas[1].get_count(StateCounter::SegmentFetched) > 30);
+
+        let replica = &cluster.replicas[1];
+        assert!(replica.feed.is_none());
+        let has_checkpoint = !replica.list_files(STATE_PATH, "checkpoint").is_empty();
+        assert_eq!(has_checkpoint, free_bytes > 0);
+        for (path, _) in old_segments {
+            let name = path.file_name().unwrap().to_str().unwrap();
+            assert_eq!(
+                replica.list_files(STATE_PATH, name).is_empty(),
+                !has_checkpoint
+            );
+            let archive_path = Path::new(ARCHIVE_PATH).join(name);
+            let path = if has_checkpoint { path } else { &archive_path };
+            let expected = read_synced_file(&cluster.replicas[0].disk, &archive_path);
+            assert!(
+                read_synced_file(&replica.disk, path) == expected,
+                "{path:?}"
+            );
+        }
+        cluster.wait_until_caught_up(1);
+    }
+}

@@ -10,6 +10,6 @@ Found by an independent model tester of the operator's tools.
 
 **Rejected.** A stage for the archive would leave the server, the queries, the indexer and the metrics blocked. A fixed timeout would never let a slow device finish a sync, so it doubles.
 
-**Cost.** A thread switch and a copy per call on the archive. The data directory is opened before the timeout applies, so a start still waits for a hung mount.
+**Cost.** A thread switch and a copy per call on the archive.
 
 **Tests.** `store_checkpoints_and_raise_an_alarm_while_the_archive_hangs`.

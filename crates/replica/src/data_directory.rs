@@ -1,8 +1,9 @@
 //! Creates and opens the data directory that a replica's configuration names.
 
 use std::io;
-use std::path::Path;
-use std::sync::Arc;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
 
 use heronfield_files::{create_private_directories, restrict_directory, transfer_empty_directory};
 use heronfield_ordering::create_voting_record;
@@ -10,6 +11,10 @@ use heronfield_protocol::Committee;
 use heronfield_storage::{DataDirectory, FileSystem, Identity, OsFileSystem};
 
 use crate::{ReplicaConfig, ReplicaError};
+
+/// The first limit on a call to the archive, which may be a network mount. The threads that use it
+/// also store certificates and serve peers.
+pub(crate) const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Creates the data directory of a new replica, with the empty voting record that nothing else
 /// creates. The directory stays locked until the result is dropped.
@@ -41,14 +46,19 @@ pub fn open_data_directory(
     let identity = build_identity(config, committee);
     prepare_top_directory(config);
     let directory = DataDirectory::open_for_replica(file_system, &config.data_directory, identity)?;
-    for path in [
-        directory.get_wal_path(),
-        directory.get_state_path(),
-        directory.get_archive_path(),
-    ] {
+    for path in [directory.get_wal_path(), directory.get_state_path()] {
         warn_on_error(&path, restrict_directory(&path));
     }
+    let path = directory.get_archive_path();
+    warn_on_error(&path, restrict_archive(path.clone()));
     Ok(directory)
+}
+
+/// Makes the archive private. After [`ARCHIVE_TIMEOUT`] that goes on in the background.
+fn restrict_archive(path: PathBuf) -> io::Result<()> {
+    let (sender, receiver) = mpsc::channel();
+    std::thread::Builder::new().spawn(move || sender.send(restrict_directory(&path)))?;
+    (receiver.recv_timeout(ARCHIVE_TIMEOUT)).map_err(|_| io::ErrorKind::TimedOut)?
 }
 
 /// Makes the data directory private. If root creates it, it belongs to the owner of the replica's key.

@@ -110,6 +110,12 @@ impl Context {
         }
     }
 
+    /// Prepares the archive's directory, if there is one and its file system is available.
+    pub fn prepare_archive(&self) -> Result<(), IoError> {
+        let result = (self.archive.as_ref()).map_or(Ok(()), Directory::prepare_directory);
+        self.tolerate_archive_removal(result).map(drop)
+    }
+
     /// Returns the newest certified state that the replica can describe to peers.
     pub fn get_certified(&self) -> Option<Arc<CertifiedState>> {
         self.certified.read().clone()

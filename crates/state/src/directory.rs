@@ -144,9 +144,13 @@ impl Directory {
     }
 
     /// Returns whether `error` reports that this directory, or a file in it, does not exist or does
-    /// not respond.
+    /// not respond, or arose while the directory's file system is unavailable.
     pub fn is_removal(&self, error: &IoError) -> bool {
-        (error.is_not_found() || error.is_timeout()) && error.path.starts_with(&self.path)
+        // A link to a missing mount makes the creation of the directory fail.
+        let is_link = error.path == self.path && error.cause.kind() == ErrorKind::AlreadyExists;
+        let is_unavailable = || self.file_system.get_free_space(&self.path).is_err();
+        error.path.starts_with(&self.path)
+            && (error.is_not_found() || error.is_timeout() || is_link || is_unavailable())
     }
 
     /// Refuses a segment or image whose name has another format version. A missing directory passes.

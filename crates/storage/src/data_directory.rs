@@ -194,8 +194,13 @@ impl DataDirectory {
 
     /// Also syncs an identity file that a killed process renamed but did not sync.
     fn create_subdirectories(&self, file_system: &dyn FileSystem) -> Result<(), IoError> {
-        for name in [WAL_NAME, STATE_NAME, ARCHIVE_NAME] {
+        for name in [WAL_NAME, STATE_NAME] {
             file_system.create_directory(&self.path.join(name))?;
+        }
+        // An existing entry may be a mount that is missing or hangs, which a replica can run without.
+        let entry_names = file_system.list_directory(&self.path)?;
+        if !entry_names.iter().any(|name| name == ARCHIVE_NAME) {
+            file_system.create_directory(&self.get_archive_path())?;
         }
         file_system.sync_directory(&self.path)
     }

@@ -2,7 +2,7 @@
 
 use std::num::NonZeroUsize;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use crossbeam_channel::{Receiver, bounded, unbounded};
 use heronfield_ordering::{ConsensusSetup, OrderingStage, WalCommand, WalStage};
@@ -27,6 +27,7 @@ use super::worker::{
     MAX_FEED_BLOCK_COUNT, Worker, WorkerMessage, run_feed_stage, run_state_stage, run_wal_stage,
 };
 use super::{Environment, Replica};
+use crate::data_directory::ARCHIVE_TIMEOUT;
 use crate::monitoring::{Metrics, MonitoringServer, MonitoringSources, SharedStatus};
 use crate::policy::{KeyDirectory, compute_bank_loop_count};
 use crate::{ArchivePolicy, ReplicaConfig, ReplicaError, open_data_directory};
@@ -37,10 +38,6 @@ const RESERVED_FILE_COUNT: u64 = 512;
 const EXCLUSIVE_FILE_COUNT: u64 = 256;
 /// The most unauthenticated connections. Reconnecting banks beyond it back off and retry.
 const MAX_HANDSHAKE_COUNT: usize = 2048;
-
-/// The first limit on a call to the archive, which may be a network mount. The threads that use it
-/// also store certificates and serve peers.
-const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(super) fn start_replica(
     config: &ReplicaConfig,

@@ -36,7 +36,7 @@ pub struct ArchiveMaintenance {
     /// The expiring segments that may turn out to be incomplete.
     unverified: Vec<u64>,
     next_listing: Duration,
-    /// Set while the directory does not respond.
+    /// Set while the directory is unavailable.
     next_probe: Option<Duration>,
     /// Whether a segment was fetched since the last listing.
     has_refilled: bool,
@@ -87,21 +87,25 @@ impl ArchiveMaintenance {
             .fold(self.next_listing, Duration::min)
     }
 
-    /// Creates the directory again if it was deleted. That fails for a link to a missing mount.
+    /// Creates the directory again if it was deleted.
     ///
-    /// If the directory does not respond, it withdraws the status and pauses the jobs.
+    /// If it does not respond or links to a missing mount, this withdraws the status and pauses the jobs.
     pub fn restore_directory(
         &mut self,
         now: Duration,
         actions: &mut Vec<StateAction>,
     ) -> Result<(), IoError> {
-        let result = match self.archive.file_system.get_free_space(&self.archive.path) {
-            Err(error) if error.is_not_found() => self.archive.prepare_directory(),
-            result => result.map(drop),
+        let archive = &self.archive;
+        let failure = match archive.file_system.get_free_space(&archive.path) {
+            Err(error) if error.is_not_found() => match archive.prepare_directory() {
+                Err(cause) if archive.is_removal(&cause) => Some(error),
+                result => result.map(|()| None)?,
+            },
+            result => result.err(),
         };
         let was_paused = self.next_probe.take().is_some();
-        let Some(error) = result.as_ref().err().filter(|error| error.is_timeout()) else {
-            return result;
+        let Some(error) = failure else {
+            return Ok(());
         };
         self.next_probe = Some(now + MIN_LISTING_INTERVAL);
         if !was_paused {

@@ -72,7 +72,7 @@ impl DiskMonitor {
         let archive_text = match &context.archive {
             Some(archive) => match describe_shortage(context, &archive.path, reserve + growth) {
                 // That has an alarm of its own.
-                Err(error) if error.is_timeout() => None,
+                Err(error) if archive.is_removal(&error) => None,
                 result => result?,
             },
             None => None,

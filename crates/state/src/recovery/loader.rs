@@ -54,9 +54,7 @@ impl Loader {
     pub fn from_disk(resources: &mut Resources) -> Result<Self, StateError> {
         let context = &resources.context;
         context.directory.prepare_directory()?;
-        if let Some(archive) = &context.archive {
-            archive.prepare_directory()?;
-        }
+        context.prepare_archive()?;
         let Some(stored) =
             read_certified_state(&context.directory, &context.committee, &context.opening)?
         else {

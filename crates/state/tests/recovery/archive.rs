@@ -306,6 +306,16 @@ fn restore_an_archive_that_is_removed_at_each_operation_of_a_refill() {
 }
 
 #[test]
+fn restore_an_archive_that_is_removed_during_a_load() {
+    let mut cluster = start_archiving_cluster(4);
+    for operation in [IoOperation::ListDirectory, IoOperation::GetFreeSpace] {
+        restart_replica(&mut cluster, 1);
+        remove_archive_before(&mut cluster, operation, 0);
+        wait_for_complete_archive(&mut cluster);
+    }
+}
+
+#[test]
 fn withdraw_the_status_during_a_state_transfer() {
     let mut cluster = start_archiving_cluster(4);
     wait_for_missing_count(&mut cluster, 1, 0);

@@ -227,3 +227,36 @@ fn store_checkpoints_and_raise_an_alarm_while_the_archive_hangs() {
     hang_archive(&mut cluster);
     cluster.stop_replica(0);
 }
+
+#[test]
+fn keep_running_and_restart_while_the_archive_links_to_a_missing_mount() {
+    let (mut cluster, expected_statement) = start_idle_cluster();
+    let root = cluster.directory.get_root().to_owned();
+    let (link, mount) = (root.join("replica-0/data/archive"), root.join("mount"));
+    cluster.stop_replica(0);
+    fs::rename(&link, &mount).unwrap();
+    std::os::unix::fs::symlink(&mount, &link).unwrap();
+    cluster.restart_replicas([0]);
+    let wait_for_alarm = |cluster: &mut TestCluster| {
+        cluster.wait_for_status("the alarm is raised", |report| {
+            let alarm = report.replicas[0].alarms.get("archive_incomplete");
+            alarm.is_some_and(|text| text.contains("stay in the state directory"))
+                && report.replicas[0].archive.is_none()
+        });
+    };
+
+    fs::rename(&mount, root.join("unmounted")).unwrap();
+    wait_for_alarm(&mut cluster);
+    cluster.stop_replica(0);
+    cluster.restart_replicas([0]);
+    wait_for_alarm(&mut cluster);
+    assert!(link.is_symlink() && !mount.exists());
+
+    fs::rename(root.join("unmounted"), &mount).unwrap();
+    run_on_replica(&cluster, 0, "archive status --wait 50");
+    assert!(has_first_segment(&cluster, 0));
+    assert_eq!(
+        cluster.run_command(STATEMENT).expect_success(),
+        expected_statement
+    );
+}

@@ -33,6 +33,9 @@ impl StateBuilder {
         let removed_count =
             remove_expired_files(context, summary, &files, FileReuse::Never, actions)?;
         if removed_count == 0 {
+            if !files.is_empty() {
+                context.prepare_archive()?;
+            }
             self.next_release = now + context.config.removal_delay;
         }
         Ok(removed_count > 0)

@@ -42,8 +42,8 @@ pub struct Resources {
     pub downloads: Downloads,
     /// Separate, so that a gap in the archive never delays a repair of the state.
     pub archive_downloads: Downloads,
-    /// The segments that awaited repair when a load began. It may not read them.
-    pub damaged_segments: Vec<StateFile>,
+    /// The files that awaited repair when a load began. It may not read them.
+    pub damaged_files: Vec<StateFile>,
     checkpoint_writer: CheckpointWriter,
     /// The state that the checkpoint file names.
     stored_summary: Option<StateSummary>,
@@ -56,7 +56,7 @@ impl Resources {
         Self {
             downloads: Downloads::new(Arc::clone(&context), 0),
             archive_downloads: Downloads::new(Arc::clone(&context), 1 << 63),
-            damaged_segments: Vec::new(),
+            damaged_files: Vec::new(),
             checkpoint_writer: CheckpointWriter::default(),
             stored_summary: None,
             synced_segment_count: 0,

@@ -53,8 +53,11 @@ impl Maintenance {
         expiry.schedule_removal(&context, stored.summary, now);
         let mut repair = Repair::default();
         actions.push(repair.build_alarm());
-        for file in std::mem::take(&mut resources.damaged_segments) {
-            repair.add_file(&context, file, actions);
+        let mut damaged_files = std::mem::take(&mut resources.damaged_files);
+        let mut intact_images = Vec::from_iter(context.images.read().keys().copied());
+        intact_images.extend(next_image.as_ref().map(|next| next.image));
+        for image in intact_images {
+            damaged_files.retain(|&file| file != StateFile::Image(image.record_count));
         }
         let mut scrubber = Scrubber::new(&context, stored.summary, now);
         let older_image = stored.summary.images[1];
@@ -63,6 +66,9 @@ impl Maintenance {
             .is_none_or(|next| next.image != older_image)
         {
             scrubber.adopt_image(&context, older_image)?;
+        }
+        for file in damaged_files {
+            repair.add_file(&context, file, actions);
         }
         Ok(Self {
             is_stored: true,
@@ -80,9 +86,9 @@ impl Maintenance {
         })
     }
 
-    /// Returns the segments that await repair.
-    pub fn list_damaged_segments(&self) -> Vec<StateFile> {
-        self.repair.list_segments()
+    /// Returns the files that await repair.
+    pub fn list_damaged_files(&self) -> Vec<StateFile> {
+        self.repair.list_files()
     }
 
     /// Queues `image` for writing.

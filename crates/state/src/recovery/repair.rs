@@ -79,12 +79,9 @@ impl Repair {
         Ok(())
     }
 
-    /// Returns the segments that await repair.
-    pub fn list_segments(&self) -> Vec<StateFile> {
-        let files = self.damaged.iter().copied();
-        files
-            .filter(|file| matches!(file, StateFile::Segment(_)))
-            .collect()
+    /// Returns the files that await repair.
+    pub fn list_files(&self) -> Vec<StateFile> {
+        self.damaged.iter().copied().collect()
     }
 
     fn abandon_if_stalled(

@@ -70,7 +70,7 @@ impl RecoveryStage {
             Message::Suspend(suspension) => {
                 // The load may pass the retention, which leaves gaps that the listing does not have.
                 actions.push(StateAction::Archive(None));
-                self.resources.damaged_segments = maintenance.list_damaged_segments();
+                self.resources.damaged_files = maintenance.list_damaged_files();
                 self.resources.downloads.cancel_all();
                 self.resources.archive_downloads.cancel_all();
                 let loader = Loader::from_suspension(&self.resources.context, suspension);

@@ -7,7 +7,7 @@ use heronfield_state::StateCounter;
 use heronfield_storage::OpenMode;
 
 use crate::cluster::Cluster;
-use crate::replica::read_synced_file;
+use crate::replica::{Behavior, read_synced_file};
 use crate::workload::STATE_PATH;
 
 #[derive(Clone, Copy, Debug)]
@@ -310,4 +310,49 @@ fn reach_the_end_of_a_scrub_cycle_while_the_history_grows_faster() {
         read_synced_file(&disk, &path).starts_with(&expected_prefix)
     });
     assert!(is_repaired);
+}
+
+#[test]
+fn keep_pending_repairs_across_a_state_transfer() {
+    for prefix in ["segment-0", "image-"] {
+        let mut cluster = Cluster::start_replicas(4);
+        cluster.run_blocks(200);
+        let image_count = cluster.replicas[1].get_count(StateCounter::ImageWritten);
+        cluster.run_until(|cluster| {
+            cluster.replicas[1].get_count(StateCounter::ImageWritten) > image_count
+        });
+        cluster.run_blocks(4);
+        cluster.has_load = false;
+        cluster.run_blocks(10);
+        let disk = cluster.replicas[1].disk.clone();
+        let mut files = cluster.replicas[1].list_files(STATE_PATH, prefix);
+        let (path, length) = files.remove(if prefix == "image-" { 1 } else { 12 });
+        let expected_contents = read_synced_file(&disk, &path);
+        damage_file(&disk, &path, length, Damage::FlipMiddleBit);
+
+        // A peer's request finds the damage, and no scrubber would find it again.
+        cluster.replicas[0].behavior = Behavior::Refusing;
+        cluster.replicas[3].behavior = Behavior::Refusing;
+        cluster.replicas[2].replace_disk();
+        cluster.replicas[2].behavior = Behavior::Refusing;
+        cluster.start_replica(2);
+        cluster.run_until(|cluster| cluster.replicas[1].alarms.contains_key("state_damaged"));
+        cluster.replicas[2].kill_process();
+
+        cluster.replicas[1].is_connected = false;
+        (cluster.log_length, cluster.has_load) = (3, true);
+        cluster.run_blocks(5);
+        (cluster.replicas[1].is_connected, cluster.has_load) = (true, false);
+        cluster.run_until(|cluster| cluster.replicas[1].feed.is_none());
+        cluster.run_blocks(1);
+        cluster.replicas[0].behavior = Behavior::Honest;
+        cluster.replicas[3].behavior = Behavior::Honest;
+        cluster.wait_until_caught_up(1);
+        cluster.run_blocks(100);
+        assert!(cluster.replicas[1].alarms.is_empty());
+        assert!(
+            read_synced_file(&disk, &path) == expected_contents,
+            "{path:?}"
+        );
+    }
 }

@@ -39,6 +39,8 @@ struct Peer {
     is_round_trip_stale: bool,
     excluded_until: Duration,
     has_lied: bool,
+    /// Whether a request has expired since the peer's last response.
+    is_silent: bool,
 }
 
 impl Peer {
@@ -62,8 +64,8 @@ struct Need {
     asked_peers: BTreeSet<ReplicaIndex>,
     /// The peers that have refused the piece, in any round since it was last found unavailable.
     lacking_peers: BTreeSet<ReplicaIndex>,
-    /// Whether a round has ended with more than f `lacking_peers`.
-    is_unavailable: bool,
+    /// The peers at which the request has expired in that time.
+    silent_peers: BTreeSet<ReplicaIndex>,
 }
 
 /// An answer that the caller must verify and pass to [`Fetcher::report_verdict`].
@@ -110,6 +112,7 @@ impl Fetcher {
             is_round_trip_stale: false,
             excluded_until: Duration::ZERO,
             has_lied: false,
+            is_silent: false,
         };
         Self {
             timeout,
@@ -165,11 +168,24 @@ impl Fetcher {
         (durations.into_iter().nth_back(self.fault_limit)).unwrap_or_default()
     }
 
-    /// Returns a request whose piece at least one honest peer lacked, and that no usable peer has
-    /// supplied in time. It is returned again only after more than f new refusals.
+    /// Returns a request whose piece at least one honest peer lacked, and that every other peer has
+    /// refused or failed to answer. A slow peer may be its only holder, so an overdue one is awaited.
+    /// The request is returned again only after new refusals.
     pub fn take_unavailable_request(&mut self) -> Option<TransferRequest> {
         (self.needed.iter_mut()).find_map(|(&request, need)| {
-            std::mem::take(&mut need.is_unavailable).then_some(request)
+            let has_failed = |(index, peer): (&ReplicaIndex, &Peer)| {
+                need.lacking_peers.contains(index)
+                    || need.silent_peers.contains(index)
+                    || peer.is_silent
+                    || peer.has_lied
+            };
+            let is_unavailable =
+                need.lacking_peers.len() > self.fault_limit && self.peers.iter().all(has_failed);
+            is_unavailable.then(|| {
+                need.lacking_peers.clear();
+                need.silent_peers.clear();
+                request
+            })
         })
     }
 
@@ -188,6 +204,7 @@ impl Fetcher {
         let entry =
             (self.expired.remove(&request_id)).unwrap_or_else(|| self.remove_in_flight(request_id));
         let request = entry.request;
+        self.get_peer(sender).is_silent = false;
         self.record_response_time(&entry, has_payload, now);
         let need = self.needed.get_mut(&request)?;
         if !has_payload {
@@ -255,8 +272,19 @@ impl Fetcher {
             self.end_rounds(now);
             self.next_retry = now + self.timeout / RETRY_DIVISOR;
         }
+        // Requests that a peer has refused must not fill its window before it has seen the others.
+        self.send_queued_requests(false, now, actions);
+        self.send_queued_requests(true, now, actions);
+    }
+
+    fn send_queued_requests(
+        &mut self,
+        may_repeat: bool,
+        now: Duration,
+        actions: &mut Vec<StateAction>,
+    ) {
         for request in std::mem::take(&mut self.queued) {
-            match self.choose_peer(request, now) {
+            match self.choose_peer(request, may_repeat, now) {
                 Some(peer) => actions.push(self.start_request(peer, request, now)),
                 None => _ = self.queued.insert(request),
             }
@@ -277,10 +305,6 @@ impl Fetcher {
             let mut usable_peers = self.peers.iter().filter(|(_, peer)| peer.is_usable(now));
             if usable_peers.all(|(index, _)| need.asked_peers.contains(index)) {
                 need.asked_peers.clear();
-                if need.lacking_peers.len() > self.fault_limit {
-                    need.lacking_peers.clear();
-                    need.is_unavailable = true;
-                }
             }
         }
     }
@@ -313,6 +337,10 @@ impl Fetcher {
         }
         for request_id in expired_ids {
             let entry = self.remove_in_flight(request_id);
+            self.get_peer(entry.peer).is_silent = true;
+            if let Some(need) = self.needed.get_mut(&entry.request) {
+                need.silent_peers.insert(entry.peer);
+            }
             self.expired.insert(request_id, entry);
             if self.expired.len() > MAX_EXPIRED_COUNT {
                 self.expired.pop_first();
@@ -320,12 +348,22 @@ impl Fetcher {
         }
     }
 
-    fn choose_peer(&self, request: TransferRequest, now: Duration) -> Option<ReplicaIndex> {
-        let asked_peers = &self.needed[&request].asked_peers;
+    fn choose_peer(
+        &self,
+        request: TransferRequest,
+        may_repeat: bool,
+        now: Duration,
+    ) -> Option<ReplicaIndex> {
+        let Need {
+            asked_peers,
+            lacking_peers,
+            ..
+        } = &self.needed[&request];
         let sources = (self.peers.iter())
             .filter(|(index, peer)| peer.is_usable(now) && !asked_peers.contains(index));
         let has_only_liars = sources.clone().all(|(_, peer)| peer.has_lied);
         sources
+            .filter(|(index, _)| may_repeat || !lacking_peers.contains(index))
             .filter(|(_, peer)| {
                 peer.in_flight_count < peer.window && (has_only_liars || !peer.has_lied)
             })
@@ -399,9 +437,9 @@ mod tests {
         );
 
         let now = timeout * EXCLUSION_FACTOR;
-        assert_eq!(fetcher.choose_peer(request, now), Some(peers[1]));
+        assert_eq!(fetcher.choose_peer(request, false, now), Some(peers[1]));
         fetcher.send_requests(now, &mut Vec::new());
         fetcher.accept_response(peers[1], 1, false, now);
-        assert_eq!(fetcher.choose_peer(request, now), Some(peers[0]));
+        assert_eq!(fetcher.choose_peer(request, false, now), Some(peers[0]));
     }
 }

@@ -156,6 +156,7 @@ impl Loader {
             return Ok(());
         };
         if let Some(request) = resources.downloads.take_unavailable_request() {
+            self.stall_alarm.record_retarget();
             if request.is_for_image() {
                 builder.switch_image(resources);
             }
@@ -163,7 +164,6 @@ impl Loader {
                 && candidate.checkpoint.number > builder.target.checkpoint.number
             {
                 builder.set_target(resources, Arc::clone(candidate))?;
-                self.stall_alarm.record_retarget();
                 actions.push(StateAction::Count(StateCounter::Retargeted));
             }
             self.is_blocked = false;

@@ -27,7 +27,7 @@ pub struct StallAlarm {
 }
 
 impl StallAlarm {
-    /// Notes that the transfer has abandoned a target.
+    /// Notes that the transfer has found a piece unavailable, and tries another target or image.
     pub fn record_retarget(&mut self) {
         self.retarget_count += 1;
     }

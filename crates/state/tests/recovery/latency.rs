@@ -208,3 +208,21 @@ fn raise_an_alarm_while_a_transfer_makes_no_progress() {
         assert!(!has_alarm(&cluster));
     }
 }
+
+#[test]
+fn load_six_empty_disks_from_one_slow_holder() {
+    for (round_trip_ms, sync_ms) in [(20, 0), (380, 0), (380, 300), (1_200, 0), (1_200, 300)] {
+        let mut cluster = start_retaining_cluster(1024, 0);
+        cluster.has_load = false;
+        cluster.run_blocks(10);
+        set_round_trips(&mut cluster, [2, 2, round_trip_ms, 2, 2, 2]);
+        for index in [0, 1, 3, 4, 5, 6] {
+            cluster.replicas[index].sync_duration = Duration::from_millis(sync_ms);
+            cluster.replicas[index].replace_disk();
+            cluster.start_replica(index);
+        }
+        cluster.run_with_timeout(Duration::from_secs(30), |cluster| {
+            (cluster.replicas.iter()).all(|replica| replica.feed.is_some())
+        });
+    }
+}

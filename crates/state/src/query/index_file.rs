@@ -164,10 +164,11 @@ impl IndexFiles {
         }
     }
 
-    /// An operator may remove an index or its temporary file at any time.
+    /// An operator may remove an index or its temporary file at any time, and the archive may be unavailable.
     fn store_error(&self, result: Result<(), IoError>) {
         if let Err(error) = result
             && !error.is_not_found()
+            && !self.is_archive_removal(&error)
         {
             *self.fatal_error.lock() = Some(error);
         }

@@ -5,7 +5,7 @@ use std::fs;
 use serde_json::{Value, json};
 
 use super::{CONFIG, FIRST_SEGMENT_NAME, start_expiring_cluster};
-use crate::support::{TestCluster, wait_until};
+use crate::support::{Load, TestCluster, list_entries, wait_until};
 
 const STATEMENT: &str = "statement 1 --from 2020-01-01T00:00:00Z --config bank-1/bank.toml";
 const RECEIPT: &str = "receipt get --record-index 0 --config bank-1/bank.toml";
@@ -190,22 +190,29 @@ fn refill_a_segment_that_was_pruned_and_fetched_back() {
 }
 
 /// Opening a named pipe blocks, as every call on a hung network mount does.
+#[cfg(target_os = "linux")]
+fn hang_archive(cluster: &mut TestCluster) -> heronfield::status::StatusReport {
+    let root = cluster.directory.get_root();
+    let pipe_path = root.join("pipe");
+    rustix::fs::mkfifoat(rustix::fs::CWD, &pipe_path, 0o600.into()).unwrap();
+    fs::rename(
+        pipe_path,
+        root.join("replica-0/data/archive").join(FIRST_SEGMENT_NAME),
+    )
+    .unwrap();
+    cluster.wait_for_status("the alarm is raised", |report| {
+        let alarm = report.replicas[0].alarms.get("archive_incomplete");
+        alarm.is_some_and(|text| text.contains("does not respond"))
+            && report.replicas[0].archive.is_none()
+    })
+}
+
 #[test]
 #[cfg(target_os = "linux")]
 fn store_checkpoints_and_raise_an_alarm_while_the_archive_hangs() {
     let (mut cluster, _) = start_idle_cluster();
     let root = cluster.directory.get_root().to_owned();
     let path = root.join("replica-0/data/archive").join(FIRST_SEGMENT_NAME);
-    let hang_archive = |cluster: &mut TestCluster| {
-        let pipe_path = root.join("pipe");
-        rustix::fs::mkfifoat(rustix::fs::CWD, &pipe_path, 0o600.into()).unwrap();
-        fs::rename(pipe_path, &path).unwrap();
-        cluster.wait_for_status("the alarm is raised", |report| {
-            let alarm = report.replicas[0].alarms.get("archive_incomplete");
-            alarm.is_some_and(|text| text.contains("does not respond"))
-                && report.replicas[0].archive.is_none()
-        })
-    };
     let stable_number = hang_archive(&mut cluster).replicas[0].stable_checkpoint;
     cluster
         .run_command(&format!("archive status {CONFIG}"))
@@ -259,4 +266,29 @@ fn keep_running_and_restart_while_the_archive_links_to_a_missing_mount() {
         cluster.run_command(STATEMENT).expect_success(),
         expected_statement
     );
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn index_new_segments_while_the_archive_hangs() {
+    let (mut cluster, _) = start_idle_cluster();
+    let data_directory = cluster.directory.get_data_directory(0);
+    hang_archive(&mut cluster);
+    let list_indexes = || {
+        let mut paths = list_entries(&data_directory.join("state"));
+        paths.retain(|path| {
+            path.file_name()
+                .unwrap()
+                .to_string_lossy()
+                .starts_with("index-")
+        });
+        paths
+    };
+    let index_count = list_indexes().len();
+    let load = Load::start_load(&cluster);
+    cluster.wait_for_status("eight more segments are indexed", |_| {
+        list_indexes().len() >= index_count + 8
+    });
+    drop(load);
+    cluster.stop_replica(0);
 }

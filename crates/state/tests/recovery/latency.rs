@@ -56,7 +56,7 @@ fn end_a_transfer_under_load_at_any_round_trip_and_sync_duration() {
             cluster.replicas[6].replace_disk();
             cluster.start_replica(6);
             cluster.wait_until_caught_up(6);
-            assert!(cluster.replicas[6].alarms.get(ALARM_KIND).is_none());
+            assert!(!cluster.replicas[6].alarms.contains_key(ALARM_KIND));
         }
     }
 }

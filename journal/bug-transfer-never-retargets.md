@@ -15,3 +15,5 @@ Found by an independent model tester of the state.
 **Cost.** The first retarget waits about 2 s for peers that are down. A request that a peer withholds is repeated one round trip later than before.
 
 **Tests.** `retarget_while_two_peers_are_down_at_any_round_trip`. `load_six_empty_disks_from_one_slow_holder` covers a slow single source, and `refill_the_archive_from_the_only_holder_at_any_round_trip` guards the longer timeout.
+
+Fresher targets made retargets rare in the simulator: 2 in 1,000 seeds, which must reach every path. An interrupted transfer now sometimes stays cut off until the peers have deleted its target, which gives 7.

@@ -93,11 +93,7 @@ impl FaultSchedule {
                 simulation.isolate_machine(machine);
                 simulation.run_for(self.random.draw_duration(Duration::from_secs(3)));
                 simulation.resume_replica(machine);
-                let count = simulation.coverage.get_count("segment_fetched");
-                simulation.run_until(Duration::from_millis(1_500), |simulation| {
-                    simulation.coverage.get_count("segment_fetched") > count
-                });
-                simulation.isolate_machine(machine);
+                self.interrupt_transfer(simulation, machine);
                 Some(Undo::Resume(machine))
             }
             Fault::CutDirections => {
@@ -130,6 +126,30 @@ impl FaultSchedule {
                 Some(Undo::RestoreJitter)
             }
             _ => None,
+        }
+    }
+
+    /// Isolates `machine` at its first fetched segment. If peers keep no archive, it may instead isolate
+    /// it once it has a target, for long enough that they delete the target's files.
+    fn interrupt_transfer(&mut self, simulation: &mut Simulation, machine: NodeId) {
+        let should_outlast = !simulation.settings.has_archive && self.random.draw_bool(0.7);
+        let path = match should_outlast {
+            true => "state_synchronization",
+            false => "segment_fetched",
+        };
+        let count = simulation.coverage.get_count(path);
+        let has_started = |simulation: &Simulation| simulation.coverage.get_count(path) > count;
+        simulation.run_until(Duration::from_millis(1_500), has_started);
+        if should_outlast && has_started(simulation) {
+            let settings = &simulation.settings;
+            let outage = settings.removal_delay + Duration::from_secs(3);
+            // The target is known after one round trip, and complete after at least three.
+            let delay = settings.max_link_delay + settings.jitter / 2 + settings.max_stage_latency;
+            simulation.run_for(2 * delay + self.random.draw_duration(2 * delay));
+            simulation.isolate_machine(machine);
+            simulation.run_for(outage);
+        } else {
+            simulation.isolate_machine(machine);
         }
     }
 

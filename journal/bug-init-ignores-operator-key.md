@@ -8,6 +8,6 @@ Found by an independent model tester of the operator's tools.
 
 **Fix.** Before they write, both commands compare the member's whole entry with its key files and its descriptor. `replica init` also checks that every settlement account belongs to its bank. An operator key that is already on another machine is compared through the descriptor.
 
-**Not done.** `bank init --bank-id` still accepts a key that the genesis file lacks, because a rotated key looks the same offline. Without the option, the error now says that the file gives this bank another key. Editing the operator key in the finished file, as the first test did, shows nothing: the state root covers it.
+**Tried.** Editing the operator key in the finished file, as the first test did, shows nothing: the state root covers it.
 
 **Tests.** `refuse_genesis_file_that_alters_the_entry_of_the_member`.

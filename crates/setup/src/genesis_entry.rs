@@ -8,8 +8,11 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use heronfield_console::json_file::read_json_file;
 use heronfield_protocol::{BankId, Genesis, GenesisBank, PublicKey, SigningKey};
+use serde_json::json;
 
 use crate::Descriptor;
+use crate::accounts_file::OpeningAccount;
+use crate::genesis::assign_settlement_accounts;
 use crate::keys::{
     BANK_KEY_NAME, CONSENSUS_KEY_NAME, DESCRIPTOR_NAME, OPERATOR_KEY_NAME, TLS_KEY_NAME,
 };
@@ -45,32 +48,30 @@ pub(super) fn verify_replica_entry(directory: &Path, genesis: &Genesis) -> Resul
 }
 
 /// Returns the id of the bank whose key is in `directory`. A key that `genesis` does not list needs
-/// `requested_id`.
+/// `requested_id`, and also `is_key_rotated` if `genesis` gives the bank another key.
 pub(super) fn verify_bank_entry(
     directory: &Path,
     genesis: &Genesis,
     requested_id: Option<BankId>,
+    is_key_rotated: bool,
 ) -> Result<BankId> {
     let public_key = read_public_key(directory, BANK_KEY_NAME)?;
-    let descriptor = match read_descriptor(directory)? {
-        Some(Descriptor::Bank(descriptor)) => Some(descriptor),
-        _ => None,
-    };
+    let descriptor = read_bank_descriptor(directory)?;
+    let own_ids = [requested_id, descriptor.as_ref().map(|bank| bank.bank_id)];
     let Some(entry) = (genesis.banks.iter()).find(|bank| bank.public_key == public_key) else {
-        let own_id = descriptor.map(|descriptor| descriptor.bank_id);
-        let entry = (genesis.banks.iter()).find(|bank| Some(bank.bank_id) == own_id);
-        return requested_id.with_context(|| match entry {
-            Some(entry) => format!(
+        let entry = (genesis.banks.iter()).find(|bank| own_ids.contains(&Some(bank.bank_id)));
+        if let Some(entry) = entry.filter(|_| !is_key_rotated) {
+            bail!(
                 "the genesis file gives bank {} the public_key {}, but this bank's is {public_key}; \
-                 unless the bank has rotated its key, another party controls its accounts",
-                entry.bank_id, entry.public_key
-            ),
-            None => format!(
-                "the genesis file has no bank with key {public_key}; a bank admitted later needs --bank-id"
-            ),
+                 another party controls its accounts, unless the bank has rotated its key (--rotated-key)",
+                entry.bank_id,
+                entry.public_key
+            );
+        }
+        return requested_id.with_context(|| {
+            format!("the genesis file has no bank with key {public_key}; a bank admitted later needs --bank-id")
         });
     };
-    let own_ids = [requested_id, descriptor.as_ref().map(|bank| bank.bank_id)];
     if let Some(own_id) = own_ids
         .into_iter()
         .flatten()
@@ -102,6 +103,42 @@ fn compare_directory_entry(entry: &GenesisBank, descriptor: &GenesisBank) -> Res
         );
     }
     Ok(())
+}
+
+/// Refuses `genesis` unless its settlement accounts are those that `genesis create` assigns from
+/// `accounts`. Without a bank's `descriptor`, each listed account of that bank counts as declared.
+pub(super) fn verify_settlement_accounts(
+    genesis: &Genesis,
+    accounts: &[OpeningAccount],
+    descriptor: Option<&GenesisBank>,
+) -> Result<()> {
+    let mut expected_banks = Vec::from_iter(genesis.banks.iter().map(|bank| {
+        (descriptor.filter(|own| own.bank_id == bank.bank_id))
+            .unwrap_or(bank)
+            .clone()
+    }));
+    assign_settlement_accounts(&mut expected_banks, accounts)
+        .context("the genesis file was assembled from other accounts, or altered")?;
+    for entry in &genesis.banks {
+        let index = expected_banks.partition_point(|bank| bank.bank_id < entry.bank_id);
+        let expected = &expected_banks[index];
+        ensure!(
+            entry.settlement_accounts == expected.settlement_accounts,
+            "the genesis file gives bank {} the settlement_accounts {}, expected {}",
+            entry.bank_id,
+            json!(entry.settlement_accounts),
+            json!(expected.settlement_accounts)
+        );
+    }
+    Ok(())
+}
+
+/// Returns `None` if `directory` has no descriptor of a bank.
+pub(super) fn read_bank_descriptor(directory: &Path) -> Result<Option<GenesisBank>> {
+    Ok(match read_descriptor(directory)? {
+        Some(Descriptor::Bank(descriptor)) => Some(descriptor),
+        _ => None,
+    })
 }
 
 fn read_public_key(directory: &Path, file_name: &str) -> Result<PublicKey> {

@@ -12,13 +12,16 @@ use heronfield_protocol::{BankId, Genesis, ReplicaIndex};
 use heronfield_replica::{ReplicaAddress, ReplicaConfig, initialize_data_directory};
 use serde_json::json;
 
-use super::genesis::{assign_settlement_accounts, refuse_existing_file};
-use super::genesis_entry::{verify_bank_entry, verify_replica_entry};
+use super::genesis::refuse_existing_file;
+use super::genesis_entry::{
+    read_bank_descriptor, verify_bank_entry, verify_replica_entry, verify_settlement_accounts,
+};
 use super::keys::{BANK_KEY_NAME, OPERATOR_KEY_NAME};
-use super::opening_state::write_opening_state;
-use crate::accounts_file::read_accounts;
+use super::opening_state::{OpeningState, write_opening_state};
+use crate::accounts_file::{OpeningAccount, read_accounts};
 
 const GENESIS_NAME: &str = "genesis.json";
+const ACCOUNTS_NAME: &str = "accounts.csv";
 const REPLICA_CONFIG_NAME: &str = "replica.toml";
 const OPERATOR_CONFIG_NAME: &str = "operator.toml";
 const BANK_CONFIG_NAME: &str = "bank.toml";
@@ -66,6 +69,14 @@ pub struct BankInitArguments {
     /// The id of a bank admitted after genesis [default: the founding bank with this key]
     #[arg(long, value_name = "ID", value_parser = parse_bank_id)]
     bank_id: Option<BankId>,
+    /// The founding bank --bank-id has since replaced the key that the genesis file gives it
+    #[arg(long, requires = "bank_id")]
+    rotated_key: bool,
+    /// The opening accounts, to check a founding bank's settlement accounts [default: accounts.csv beside the genesis file]
+    #[arg(long, value_name = "FILE")]
+    accounts_file: Option<PathBuf>,
+    #[command(flatten)]
+    accounts_format: TextFormat,
 }
 
 impl JoinOptions {
@@ -123,21 +134,10 @@ pub fn run_replica_init(arguments: &ReplicaInitArguments, output: &Output) -> Re
     );
     config.monitoring_address.clone_from(&arguments.monitoring);
 
-    // The state is built apart, so that a wrong accounts file leaves nothing to clean up.
-    let accounts = read_accounts(
-        &arguments.accounts_file,
-        arguments.accounts_format.to_table_options(),
-    )?;
-    assign_settlement_accounts(&mut genesis.banks.clone(), &accounts)
-        .context("the genesis file was assembled from other accounts, or altered")?;
-    let opening_state = write_opening_state(directory, &genesis, accounts, 0)?;
-    ensure!(
-        opening_state.root == genesis.state_root,
-        "{} gives state root {}, but the genesis file has {}: it was assembled from other accounts",
-        arguments.accounts_file.display(),
-        opening_state.root,
-        genesis.state_root
-    );
+    let accounts_path = &arguments.accounts_file;
+    let accounts = read_accounts(accounts_path, arguments.accounts_format.to_table_options())?;
+    verify_settlement_accounts(&genesis, &accounts, None)?;
+    let opening_state = build_verified_state(directory, &genesis, accounts, accounts_path)?;
     genesis.write_file(&directory.join(GENESIS_NAME))?;
     let resolved_config = write_replica_configs(directory, &config, &genesis)?;
     opening_state.link_into(
@@ -152,13 +152,70 @@ pub fn run_replica_init(arguments: &ReplicaInitArguments, output: &Output) -> Re
     )
 }
 
+/// Returns the opening state of `genesis`, if `accounts` give its state root. The state is
+/// built apart, so that a wrong accounts file leaves nothing to clean up.
+fn build_verified_state(
+    directory: &Path,
+    genesis: &Genesis,
+    accounts: Vec<OpeningAccount>,
+    accounts_path: &Path,
+) -> Result<OpeningState> {
+    let opening_state = write_opening_state(directory, genesis, accounts, 0)?;
+    ensure!(
+        opening_state.root == genesis.state_root,
+        "{} gives state root {}, but the genesis file has {}: it was assembled from other accounts",
+        accounts_path.display(),
+        opening_state.root,
+        genesis.state_root
+    );
+    Ok(opening_state)
+}
+
+/// Checks the settlement accounts that a founding bank has not declared. Only the bank knows which
+/// those are, and only the opening accounts show their default.
+fn verify_default_accounts(
+    arguments: &BankInitArguments,
+    genesis: &Genesis,
+    output: &Output,
+) -> Result<()> {
+    let directory = &arguments.join.directory;
+    let Some(descriptor) = read_bank_descriptor(directory)? else {
+        return Ok(());
+    };
+    let Some(entry) = (genesis.banks.iter()).find(|bank| bank.public_key == descriptor.public_key)
+    else {
+        return Ok(());
+    };
+    let default_path = arguments.join.genesis.with_file_name(ACCOUNTS_NAME);
+    let path = arguments.accounts_file.as_ref().unwrap_or(&default_path);
+    let result = read_accounts(path, arguments.accounts_format.to_table_options())
+        .and_then(|accounts| build_verified_state(directory, genesis, accounts, path));
+    match result {
+        Err(error) if arguments.accounts_file.is_none() => {
+            output.print_message(format!(
+                "Confirm that this bank's settlement accounts are {}. They were not checked against \
+                 the opening accounts (--accounts-file): {error:#}",
+                json!(entry.settlement_accounts)
+            ));
+            Ok(())
+        }
+        result => verify_settlement_accounts(genesis, &result?.accounts, Some(&descriptor)),
+    }
+}
+
 /// Writes a bank's configuration.
 pub fn run_bank_init(arguments: &BankInitArguments, output: &Output) -> Result<()> {
     let directory = &arguments.join.directory;
     let config_path = directory.join(BANK_CONFIG_NAME);
     refuse_existing_file(&config_path)?;
     let genesis = arguments.join.read_genesis()?;
-    let bank_id = verify_bank_entry(directory, &genesis, arguments.bank_id)?;
+    let bank_id = verify_bank_entry(
+        directory,
+        &genesis,
+        arguments.bank_id,
+        arguments.rotated_key,
+    )?;
+    verify_default_accounts(arguments, &genesis, output)?;
     genesis.write_file(&directory.join(GENESIS_NAME))?;
     write_bank_config(
         directory,

@@ -8,8 +8,7 @@ use serde_json::{Value, json};
 
 use crate::support::{TestCluster, list_entries, run_command};
 
-const ACCOUNTS: &str =
-    "account_id,bank_id,currency,balance,credit_limit\n1,1,EUR,100.00,0\n2,2,EUR,0,0\n";
+const ACCOUNTS: &str = "account_id,bank_id,currency,balance,credit_limit\n1,1,EUR,100.00,0\n2,2,EUR,0,0\n3,1,EUR,0,0\n";
 const MEMBERS: [&str; 6] = [
     "replica-0",
     "replica-1",
@@ -192,36 +191,49 @@ fn refuse_genesis_file_that_alters_the_entry_of_the_member() {
         false => format!("replica init {member} {options} --accounts-file public/accounts.csv"),
     };
 
-    let assert_refused = |member: &str, genesis_name: &str, field: &str| {
+    let build_options = |genesis_name: &str| {
         let summary = run_command(root, &format!("genesis show {genesis_name}")).expect_success();
-        let options = format!(
+        format!(
             "--genesis {genesis_name} --fingerprint {} --addresses {addresses}",
             summary["fingerprint"].as_str().unwrap()
-        );
-        let expected_entries = list_entries(&root.join(member));
-        run_command(root, &build_command(member, &options)).expect_failure(field);
-        assert_eq!(list_entries(&root.join(member)), expected_entries);
+        )
+    };
+    // `member` may be followed by options.
+    let assert_refused = |member: &str, genesis_name: &str, field: &str| {
+        let directory = root.join(member.split(' ').next().unwrap());
+        let expected_entries = list_entries(&directory);
+        run_command(root, &build_command(member, &build_options(genesis_name)))
+            .expect_failure(field);
+        assert_eq!(list_entries(&directory), expected_entries);
     };
 
-    // The state root covers the operator keys, so this file is assembled from an altered descriptor.
+    // The state root covers the operator keys and the settlement accounts, so this file is assembled
+    // from altered descriptors.
+    let mut descriptor = read_json("public/bank-1");
+    descriptor["content"]["bank"]["settlement_accounts"] = json!({ "EUR": 3 });
+    fs::write(root.join("public/bank-1"), descriptor.to_string()).unwrap();
     let mut descriptor = read_json("public/replica-0");
     descriptor["content"]["replica"]["operator_key"] = other_key.clone();
     fs::write(root.join("public/replica-0"), descriptor.to_string()).unwrap();
     let create = format!(
-        "genesis create --accounts-file accounts.csv --output ../swapped.json {}",
+        "genesis create --accounts-file accounts.csv --output swapped.json {}",
         MEMBERS.join(" ")
     );
     run_command(&root.join("public"), &create).expect_success();
-    assert_refused("replica-0", "swapped.json", "operator_key");
+    assert_refused("replica-0", "public/swapped.json", "operator_key");
+    assert_refused("bank-1", "public/swapped.json", "settlement_accounts");
     fs::rename(
         root.join("replica-0/operator.key"),
         root.join("offline.key"),
     )
     .unwrap();
-    assert_refused("replica-0", "swapped.json", "operator_key");
+    assert_refused("replica-0", "public/swapped.json", "operator_key");
 
     let (bic, accounts) = (json!("OTHRDEFFXXX"), json!({ "EUR": 1 }));
     for (member, entry, field, value) in [
+        ("bank-2 --bank-id 2", "/banks/1", "public_key", other_key),
+        ("bank-2 --bank-id 9", "/banks/1", "public_key", other_key),
+        ("replica-0", "/banks/0", "settlement_accounts", &json!({})),
         ("replica-0", "/replicas/0", "tls_key", other_key),
         ("replica-0", "/banks/1", "settlement_accounts", &accounts),
         ("bank-2", "/banks/1", "public_key", other_key),
@@ -231,11 +243,17 @@ fn refuse_genesis_file_that_alters_the_entry_of_the_member() {
     ] {
         let mut genesis = read_json("public/genesis.json");
         genesis.pointer_mut(entry).unwrap()[field] = value.clone();
-        fs::write(root.join("altered.json"), genesis.to_string()).unwrap();
-        assert_refused(member, "altered.json", field);
+        fs::write(root.join("public/altered.json"), genesis.to_string()).unwrap();
+        assert_refused(member, "public/altered.json", field);
     }
     run_command(root, &format!("bank init bank-2 --bank-id 1 {options}")).expect_failure("bank_id");
-    for member in ["replica-0", "bank-2"] {
+    run_command(root, "keys bank bank-next --bank-id 2").expect_success();
+    for member in [
+        "replica-0",
+        "bank-1",
+        "bank-2",
+        "bank-next --bank-id 2 --rotated-key",
+    ] {
         run_command(root, &build_command(member, &options)).expect_success();
     }
 }

@@ -1,8 +1,9 @@
-//! Paths that name an open descriptor of this process, such as `/dev/stdout` and `/dev/fd/3`.
+//! Paths that name an open descriptor, such as `/dev/stdout`, `/dev/fd/3` and `/proc/1234/fd/1`.
 
 use std::fs::File;
 use std::io;
 use std::os::fd::AsFd;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use crate::get_parent;
@@ -25,17 +26,17 @@ pub(crate) fn open_descriptor(path: &Path) -> io::Result<Option<File>> {
         return Ok(None);
     };
     // A duplicate shares its offset with whatever else the process prints.
-    Ok(Some(
-        match descriptor_path.file_name().and_then(|name| name.to_str()) {
-            Some("1") => io::stdout().as_fd().try_clone_to_owned()?.into(),
-            Some("2") => io::stderr().as_fd().try_clone_to_owned()?.into(),
-            _ => File::options().append(true).open(path)?,
-        },
-    ))
+    let duplicate: File = match descriptor_path.file_name().and_then(|name| name.to_str()) {
+        Some("2") => io::stderr().as_fd().try_clone_to_owned()?.into(),
+        _ => io::stdout().as_fd().try_clone_to_owned()?.into(),
+    };
+    let [actual, expected] = [duplicate.metadata()?, path.metadata()?];
+    match (actual.dev(), actual.ino()) == (expected.dev(), expected.ino()) {
+        true => Ok(Some(duplicate)),
+        false => File::options().append(true).open(path).map(Some),
+    }
 }
 
 fn is_descriptor_directory(path: &Path) -> bool {
-    let process_path = Path::new("/proc/self").canonicalize();
-    path == Path::new("/dev/fd")
-        || (path.ends_with("fd") && process_path.is_ok_and(|prefix| path.starts_with(prefix)))
+    path == Path::new("/dev/fd") || (path.starts_with("/proc") && path.ends_with("fd"))
 }

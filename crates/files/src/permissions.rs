@@ -85,13 +85,23 @@ pub fn restrict_files(path: &Path, is_selected: impl Fn(&str) -> bool) -> io::Re
     }
 }
 
+/// Skips a file that is private already, because a change of mode also changes its `ctime`. For the
+/// same reason it fails at the first file whose mode the file system does not change.
 fn set_private_file_modes(path: &Path, is_selected: impl Fn(&str) -> bool) -> io::Result<()> {
+    let is_private =
+        |file: &File| io::Result::Ok(file.metadata()?.mode() & GROUP_AND_OTHER_BITS == 0);
     for entry in fs::read_dir(path)? {
         let entry = entry?;
         if entry.file_type()?.is_file() && is_selected(&entry.file_name().to_string_lossy()) {
-            match open_entry(&entry.path()) {
-                Err(error) if error.kind() == ErrorKind::NotFound => {}
-                result => result?.set_permissions(Permissions::from_mode(PRIVATE_FILE_MODE))?,
+            let file = match open_entry(&entry.path()) {
+                Err(error) if error.kind() == ErrorKind::NotFound => continue,
+                result => result?,
+            };
+            if !is_private(&file)? {
+                file.set_permissions(Permissions::from_mode(PRIVATE_FILE_MODE))?;
+                if !is_private(&file)? {
+                    return Err(io::Error::other("the file system ignores file modes"));
+                }
             }
         }
     }

@@ -151,8 +151,13 @@ struct Export<'a> {
 
 impl Export<'_> {
     /// Gives the store an intact and durable copy of its own of segment `number`. Returns false, and
-    /// reports the segment, if there is no source.
+    /// reports the segment, if there is no source or the copy fails.
     fn copy_segment(&mut self, number: u64) -> Result<bool> {
+        self.try_copy_segment(number)
+            .or_else(|error| (self.summary.record_error(number, error, self.store)).map(|()| false))
+    }
+
+    fn try_copy_segment(&mut self, number: u64) -> Result<bool> {
         let name = format_segment_name(number);
         let version = self.versions.get(&number).copied();
         let stored_contents = match version {

@@ -98,8 +98,11 @@ pub struct FetchArguments {
 struct Summary {
     copied_count: u64,
     pruned_count: u64,
-    /// The segments of which the source has no intact copy. They do not stop the others.
+    /// The segments that have no intact source or whose copy has failed. They do not stop the others.
     failed_segments: Vec<u64>,
+    /// The error of the first failed copy.
+    #[serde(skip)]
+    first_error: Option<anyhow::Error>,
 }
 
 impl ArchiveCommand {
@@ -122,6 +125,17 @@ impl Summary {
         }
     }
 
+    /// Records that the copy of segment `number` has failed with `error`. Fails instead if `store`
+    /// does not respond at all, because each further segment would then cost a timeout.
+    fn record_error(&mut self, number: u64, error: anyhow::Error, store: &dyn Store) -> Result<()> {
+        if store.open_object(CLUSTER_ID_NAME).is_err() {
+            return Err(error);
+        }
+        self.failed_segments.push(number);
+        self.first_error.get_or_insert(error);
+        Ok(())
+    }
+
     fn print_summary(&self, source: &str, output: &Output) -> Result<()> {
         output.print_result(self, self.format_counts())?;
         if let [first_number, ..] = self.failed_segments[..] {
@@ -129,6 +143,11 @@ impl Summary {
                 self.failed_segments.len(),
                 format_segment_name(first_number),
             );
+            if let Some(error) = &self.first_error {
+                anyhow::bail!(
+                    "{failed_count} segments were not copied, of which the first is {name}: {error:#}"
+                );
+            }
             anyhow::bail!(
                 "{failed_count} segments are missing or damaged in {source}, of which the first is {name}"
             );
@@ -144,26 +163,31 @@ fn run_fetch(arguments: &FetchArguments, output: &Output) -> Result<()> {
     let Some(options) = &arguments.store else {
         let config = ReplicaConfig::read_file(&arguments.config)?;
         let mut peers = PeerSources::connect_peers(&config, &files.genesis, &files.committee)?;
-        let summary = fetch_segments(&files, numbers, |number| {
+        let summary = fetch_segments(&files, numbers, None, |number| {
             Ok(peers.read_intact_segment(&state, number))
         })?;
         return summary.print_summary("every reachable peer's archive", output);
     };
     let store = options.open_store()?;
     let stored_numbers = store.list_segments_in(numbers.clone())?;
-    let summary = fetch_segments(&files, numbers, |number| {
-        match stored_numbers.contains(&number) {
+    let summary = fetch_segments(
+        &files,
+        numbers,
+        Some(&*store),
+        |number| match stored_numbers.contains(&number) {
             true => read_intact_segment(&state, &*store, number),
             false => Ok(None),
-        }
-    })?;
+        },
+    )?;
     summary.print_summary(&options.location, output)
 }
 
-/// Fills the gaps in the archive among `numbers`. `read_source` returns verified segments.
+/// Fills the gaps in the archive among `numbers`. `read_source` returns verified segments, from
+/// `store` if there is one.
 fn fetch_segments(
     files: &ReplicaFiles,
     numbers: Range<u64>,
+    store: Option<&dyn Store>,
     mut read_source: impl FnMut(u64) -> Result<Option<Vec<u8>>>,
 ) -> Result<Summary> {
     let archive = DirectoryStore(files.get_archive_path());
@@ -174,15 +198,17 @@ fn fetch_segments(
     let progress = start_item_progress("Fetching segments", numbers.clone().count() as u64);
     let mut summary = Summary::default();
     for number in progress.wrap_iter(numbers) {
-        match read_source(number)? {
-            Some(contents) => {
+        match (read_source(number), store) {
+            (Err(error), Some(store)) => summary.record_error(number, error, store)?,
+            (Err(error), None) => return Err(error),
+            (Ok(Some(contents)), _) => {
                 // The next fetch would skip a file that has failed its read-back.
                 write_segment(&archive, number, &contents).inspect_err(|_| {
                     _ = archive.remove_object(&format_segment_name(number));
                 })?;
                 summary.copied_count += 1;
             }
-            None => summary.failed_segments.push(number),
+            (Ok(None), _) => summary.failed_segments.push(number),
         }
     }
     // A running replica may have expired more segments, and an export may have pruned them.

@@ -199,7 +199,7 @@ impl Store for DirectoryStore {
         let stored =
             (path.symlink_metadata()).with_context(|| format!("cannot read {}", path.display()))?;
         let local = match local_path.metadata() {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(false),
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(stored.is_symlink()),
             result => result.with_context(|| format!("cannot read {}", local_path.display()))?,
         };
         Ok(stored.is_symlink() || get_file_id(&stored) == get_file_id(&local))

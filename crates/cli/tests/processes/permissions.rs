@@ -240,10 +240,13 @@ fn append_output_to_a_redirected_descriptor() {
         ("/dev/stderr", "2>>"),
         ("/dev/fd/3", "3>>"),
         ("/proc/self/fd/1", ">>"),
+        ("/proc/$$/fd/1", ">>"),
+        ("/proc/$$/task/$$/fd/3", "3>>"),
     ] {
         fs::write(root.join("all.csv"), "earlier content\n").unwrap();
-        let script =
-            format!("exec \"$0\" statement 1 {BANK} --output {path} {redirection} all.csv");
+        let script = format!(
+            "exec {redirection} all.csv; \"$0\" statement 1 {BANK} --output {path}; exit $?"
+        );
         let mut command = Command::new("sh");
         command.current_dir(root).args(["-c", &script, PROGRAM]);
         let result = BackgroundCommand::start_command(&mut command).wait_for_exit();

@@ -1,6 +1,7 @@
 //! The audit, the export and the restore on files that are damaged, outdated or not yet archived.
 
 use std::fs;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 
 use heronfield_state::{format_segment_name, parse_segment_name};
@@ -203,4 +204,69 @@ fn sync_a_copy_that_the_store_already_has_before_pruning() {
         let is_sync = |call: &str| call.contains("sync(") && call.contains(&descriptor);
         assert!(earlier_calls.lines().any(is_sync), "{descriptor}: {trace}");
     }
+}
+
+#[test]
+fn keep_the_versions_of_objects_in_a_shared_directory() {
+    let cluster = build_backup_and_store();
+    let store = cluster.directory.get_root().join("store");
+    fs::create_dir(store.join(".snapshot")).unwrap();
+    fs::set_permissions(&store, fs::Permissions::from_mode(0o755)).unwrap();
+    let read_change_time = || {
+        let metadata = store.join(FIRST_SEGMENT_NAME).metadata().unwrap();
+        (metadata.ctime(), metadata.ctime_nsec())
+    };
+    let expected_time = read_change_time();
+    for command in ["archive export", "archive fetch", "audit --archive"] {
+        cluster
+            .run_command(&format!("{command} store {CONFIG}"))
+            .expect_success();
+        assert_eq!(read_change_time(), expected_time, "command={command}");
+    }
+}
+
+#[test]
+fn replace_links_to_an_old_disk_before_recording_gaps_as_pruned() {
+    let cluster = build_backup_and_store();
+    let root = cluster.directory.get_root();
+    let (archive, old_disk) = (root.join("replica-0/data/archive"), root.join("old-disk"));
+    fs::rename(&archive, &old_disk).unwrap();
+    fs::create_dir(&archive).unwrap();
+    for name in (list_segment_numbers(&old_disk).into_iter()).map(format_segment_name) {
+        remove_file(&root.join("store").join(&name));
+        symlink(old_disk.join(&name), root.join("store").join(&name)).unwrap();
+    }
+    cluster
+        .run_command(&format!("archive export store {CONFIG} --prune-above 0"))
+        .expect_success();
+    fs::remove_dir_all(old_disk).unwrap();
+    cluster
+        .run_command(&format!(
+            "audit {CONFIG} --archive store --accounts-file accounts.csv"
+        ))
+        .expect_success();
+}
+
+#[test]
+fn export_and_fetch_the_other_segments_if_one_object_fails() {
+    let cluster = build_backup_and_store();
+    let archive = cluster.directory.get_data_directory(0).join("archive");
+    let store = cluster.directory.get_root().join("store");
+    let numbers = list_segment_numbers(&archive);
+    for &number in &numbers {
+        remove_file(&store.join(format_segment_name(number)));
+    }
+    // The read of one object fails, and the write of another.
+    fs::create_dir(store.join(FIRST_SEGMENT_NAME)).unwrap();
+    fs::create_dir(store.join(format_segment_name(1) + ".tmp.tmp")).unwrap();
+    let result = cluster.run_command(&format!("archive export store {CONFIG} --prune-above 0"));
+    let summary = result.expect_failure("Is a directory").parse_json();
+    assert_eq!(summary["failed_segments"], json!([0, 1]));
+    assert_eq!(list_segment_numbers(&archive), [0, 1]);
+
+    remove_file(&archive.join(FIRST_SEGMENT_NAME));
+    let result = cluster.run_command(&format!("archive fetch store {CONFIG}"));
+    let summary = result.expect_failure("Is a directory").parse_json();
+    assert_eq!(summary["failed_segments"], json!([0]));
+    assert_eq!(list_segment_numbers(&archive), numbers[1..]);
 }

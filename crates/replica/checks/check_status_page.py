@@ -9,15 +9,20 @@ import shutil
 import signal
 import subprocess
 import sys
+import time
+from collections.abc import Callable
 from contextlib import ExitStack
 from pathlib import Path
+from urllib.parse import urlsplit
+from urllib.request import urlopen
 
-from playwright.sync_api import Page, expect, sync_playwright
+from playwright.sync_api import Browser, Page, expect, sync_playwright
 
 TIMEOUT_MS = 60_000
 LOAD_RATE = 500
 OUTAGE_MS = int(os.environ.get("STATUS_PAGE_OUTAGE_MS", 15_000))
 PAUSE_MS = 10_000
+SHORT_PAUSE_MS = 2000
 # Keeps the largest figures that the page has shown in `window.maxima`.
 MAXIMA_SCRIPT = """() => {
   window.maxima = { leaderCount: 0, rate: 0, p99: 0 };
@@ -47,6 +52,24 @@ def start_replica(cluster_directory: Path, index: int, stack: ExitStack) -> None
     stack.callback(stack.enter_context(process).kill)
 
 
+def open_page(browser: Browser, url: str, errors: list[str]) -> Page:
+    page = browser.new_page()
+    page.on("pageerror", lambda error: errors.append(str(error)))
+    page.goto(url)
+    page.evaluate(MAXIMA_SCRIPT)
+    return page
+
+
+def build_page_url(first_url: str, index: int) -> str:
+    """The monitoring ports of a test network are consecutive."""
+    return f"http://127.0.0.1:{(urlsplit(first_url).port or 0) + index}/"
+
+
+def find_leader_index(page: Page) -> int:
+    cell = page.locator("#replicas td", has_text="leader")
+    return int(cell.inner_text().split()[0])
+
+
 def save_screenshot(page: Page, name: str) -> None:
     if output_directory := os.environ.get("STATUS_PAGE_SCREENSHOTS"):
         page.screenshot(path=Path(output_directory) / f"{name}.png", full_page=True)
@@ -57,14 +80,35 @@ def check_healthy_cluster(page: Page) -> None:
     expect(page.locator("#replicas tr")).to_have_count(7)
     expect(page.locator("#replicas").get_by_text("leader")).to_have_count(1)
     expect(page.locator("#rate")).to_have_text(re.compile(r"^[1-9]"))
-    expect(page.locator("#p99")).to_have_text(re.compile(r"^p99 \d"))
-    for plot in ["#rate-plot", "#latency-plot"]:
-        line = page.locator(f"{plot} path").first
-        expect(line).to_have_attribute("d", re.compile(r"(L[\d.]+,[\d.]+){3}"))
+    expect_plotted_line(page, "#rate-plot")
     save_screenshot(page, "healthy")
 
 
-def check_lost_quorum(page: Page, cluster_directory: Path, stack: ExitStack) -> None:
+def expect_plotted_line(page: Page, plot: str) -> None:
+    line = page.locator(f"{plot} path").first
+    expect(line).to_have_attribute("d", re.compile(r"(L[\d.]+,[\d.]+){3}"))
+
+
+def check_latency(leader_page: Page, follower_page: Page) -> None:
+    """A sample that no reply ends would grow with the age of the load."""
+    leader_page.wait_for_timeout(PAUSE_MS)
+    expect(leader_page.locator("#p99")).to_have_text(
+        re.compile(r"^p99 \d{1,3}(\.\d)?$")
+    )
+    expect_plotted_line(leader_page, "#latency-plot")
+    max_latency_ms = leader_page.evaluate("maxima.p99")
+    assert max_latency_ms < PAUSE_MS / 2, f"{max_latency_ms=}"
+    # Only the banks' occasional broadcasts reach a follower.
+    for percentile in ["p50", "p99"]:
+        expect(follower_page.locator(f"#{percentile}")).to_have_text(f"{percentile} –")
+
+
+def check_lost_quorum(
+    page: Page,
+    open_replica_page: Callable[[int], Page],
+    cluster_directory: Path,
+    stack: ExitStack,
+) -> None:
     summary, rows = page.get_by_role("status"), page.locator("#replicas tr")
     for index in [5, 6]:
         send_signal(cluster_directory, index, signal.SIGTERM)
@@ -81,7 +125,13 @@ def check_lost_quorum(page: Page, cluster_directory: Path, stack: ExitStack) -> 
     save_screenshot(page, "no-quorum")
     for index in [4, 5, 6]:
         start_replica(cluster_directory, index, stack)
+    # Neither this page nor that of a restarted replica has seen the stall.
+    expect(rows.nth(4)).not_to_contain_text("unreachable")
+    new_pages = [open_replica_page(index) for index in [1, 4]]
     check_catch_up(page)
+    for new_page in new_pages:
+        check_plotted_rate(new_page)
+        new_page.close()
     max_latency_ms = page.evaluate("maxima.p99")
     # A histogram bucket spans a factor of 1.19.
     assert max_latency_ms > OUTAGE_MS / 1.2, f"{max_latency_ms=}"
@@ -98,6 +148,10 @@ def check_stale_page(page: Page) -> None:
 def check_catch_up(page: Page) -> None:
     """Checks the plot of the rate while an outage ends."""
     page.evaluate("maxima.rate = 0")
+    check_plotted_rate(page)
+
+
+def check_plotted_rate(page: Page) -> None:
     check_healthy_cluster(page)
     page.wait_for_timeout(2000)
     max_rate = page.evaluate("maxima.rate")
@@ -108,7 +162,73 @@ def check_catch_up(page: Page) -> None:
         assert seconds < 4, f"a line joins samples {seconds} s apart"
 
 
+def check_resumed_replica(page_url: str, cluster_directory: Path) -> None:
+    """Reads the metrics, because the page may miss a state that lasts under a second."""
+
+    def read_metrics(index: int) -> dict[str, float]:
+        with urlopen(f"{build_page_url(page_url, index)}metrics") as response:
+            pairs = re.findall(
+                r"^heronfield_(\S+) (\S+)$", response.read().decode(), re.M
+            )
+        return {name: float(value) for name, value in pairs}
+
+    send_signal(cluster_directory, 6, signal.SIGSTOP)
+    time.sleep(OUTAGE_MS / 1000 - 5)
+    min_height = read_metrics(0)["committed_height"]
+    time.sleep(5)
+    send_signal(cluster_directory, 6, signal.SIGCONT)
+    deadline = time.monotonic() + TIMEOUT_MS / 1000
+    while True:
+        metrics = read_metrics(6)
+        assert 'alarm{kind="clock_offset"}' not in metrics, metrics[
+            "clock_offset_seconds"
+        ]
+        if metrics["ready"]:
+            break
+        assert time.monotonic() < deadline, "the resumed replica is not ready"
+    height = metrics["committed_height"]
+    assert height >= min_height, f"ready at {height=}, but {min_height=}"
+
+
+def check_cut_off_replica(page: Page, cluster_directory: Path) -> None:
+    """To replica 0, paused peers look the same as a cut link."""
+    for index in range(1, 7):
+        send_signal(cluster_directory, index, signal.SIGSTOP)
+    expect(page.get_by_role("status")).to_have_text(
+        "This replica reaches 0 of its 6 peers. "
+        "It is cut off or they are down, so the cluster's state is unknown."
+    )
+    for index in range(1, 7):
+        send_signal(cluster_directory, index, signal.SIGCONT)
+    check_catch_up(page)
+
+
+def check_cold_start(page: Page, cluster_directory: Path, stack: ExitStack) -> None:
+    summary = page.get_by_role("status")
+    for index in range(7):
+        send_signal(cluster_directory, index, signal.SIGKILL)
+    check_stale_page(page)
+    for index in range(4):
+        start_replica(cluster_directory, index, stack)
+    expect(summary).to_have_text(
+        "4 of 7 replicas are reachable and can vote. Commits need 5. "
+        "The quorum returns with 1 more."
+    )
+    for index in range(4, 7):
+        shutil.rmtree(cluster_directory / f"replica-{index}" / "data")
+        start_replica(cluster_directory, index, stack)
+    expect(summary).to_have_text(
+        "3 of 7 replicas have lost their voting records. "
+        "Commits need an original disk or a view reset."
+    )
+
+
 def check_local_outages(page: Page, cluster_directory: Path, stack: ExitStack) -> None:
+    send_signal(cluster_directory, 0, signal.SIGSTOP)
+    page.wait_for_timeout(SHORT_PAUSE_MS)
+    send_signal(cluster_directory, 0, signal.SIGCONT)
+    check_catch_up(page)
+
     send_signal(cluster_directory, 0, signal.SIGSTOP)
     page.wait_for_timeout(PAUSE_MS)
     check_stale_page(page)
@@ -128,14 +248,23 @@ def main() -> None:
     errors: list[str] = []
     with sync_playwright() as playwright, ExitStack() as stack:
         browser = playwright.chromium.launch(executable_path=shutil.which("chromium"))
-        page = browser.new_page()
-        page.on("pageerror", lambda error: errors.append(str(error)))
-        page.goto(page_url)
-        page.evaluate(MAXIMA_SCRIPT)
+
+        def open_replica_page(index: int) -> Page:
+            return open_page(browser, build_page_url(page_url, index), errors)
+
+        page = open_replica_page(0)
         check_healthy_cluster(page)
-        check_lost_quorum(page, cluster_directory, stack)
+        leader_index = find_leader_index(page)
+        pages = [open_replica_page((leader_index + step) % 7) for step in [0, 1]]
+        check_latency(*pages)
+        for other_page in pages:
+            other_page.close()
+        check_lost_quorum(page, open_replica_page, cluster_directory, stack)
         check_local_outages(page, cluster_directory, stack)
+        check_resumed_replica(page_url, cluster_directory)
+        check_cut_off_replica(page, cluster_directory)
         assert page.evaluate("maxima.leaderCount") == 1
+        check_cold_start(page, cluster_directory, stack)
     assert not errors, f"script errors: {errors}"
 
 

@@ -26,7 +26,7 @@ impl OrderingStage {
             .alarms
             .extend(alarms.map(|(&kind, text)| (kind.to_owned(), text.clone())));
         if self.consensus.get_record().is_fenced() {
-            let text = "the voting record was lost; the replica votes again after a view change";
+            let text = "the voting record was lost; the replica votes again once the others reach a new view without it";
             status
                 .alarms
                 .insert("voting_record_lost".to_owned(), text.to_owned());

@@ -1,11 +1,13 @@
 //! What operators see: Prometheus metrics, health endpoints and the status page.
 
 mod cluster_view;
+mod free_space;
 mod latency_sampler;
 mod metrics;
 mod server;
 mod shared_status;
 mod status_metrics;
+mod timeline;
 
 pub(crate) use latency_sampler::LatencySampler;
 pub(crate) use metrics::Metrics;

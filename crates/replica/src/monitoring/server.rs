@@ -18,11 +18,13 @@ use heronfield_storage::FileSystem;
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 use tokio::net::TcpListener;
 use tokio::sync::{Semaphore, oneshot};
 
 use super::cluster_view::ClusterPoller;
+use super::free_space::FreeSpaceMeter;
 use super::status_metrics::register_status;
 use super::{Metrics, SharedStatus};
 use crate::{ReplicaConfig, ReplicaError};
@@ -54,6 +56,7 @@ pub(crate) struct MonitoringSources {
 struct ServerState {
     sources: MonitoringSources,
     cluster_poller: ClusterPoller,
+    free_space_meters: [(&'static str, FreeSpaceMeter); 3],
 }
 
 /// Dropping it closes the socket and stops the thread.
@@ -134,6 +137,8 @@ async fn serve_connections(listener: TcpListener, routes: Router) {
 
 fn build_routes(sources: MonitoringSources) -> io::Result<Router> {
     let cluster_poller = ClusterPoller::new(&sources).map_err(io::Error::other)?;
+    let free_space_meters = (sources.directories.clone())
+        .map(|(name, path)| (name, FreeSpaceMeter::new(sources.file_system.clone(), path)));
     Ok(Router::new()
         .route(
             "/",
@@ -154,6 +159,7 @@ fn build_routes(sources: MonitoringSources) -> io::Result<Router> {
         .with_state(Arc::new(ServerState {
             sources,
             cluster_poller,
+            free_space_meters,
         })))
 }
 
@@ -194,21 +200,20 @@ async fn get_readiness(State(state): State<Arc<ServerState>>) -> (StatusCode, St
 }
 
 async fn get_metrics(State(state): State<Arc<ServerState>>) -> Result<Response, StatusCode> {
+    let mut free_space = Vec::new();
+    for (name, meter) in &state.free_space_meters {
+        free_space.extend(meter.measure_free_space().await.map(|bytes| (*name, bytes)));
+    }
     let MonitoringSources {
-        metrics,
-        status,
-        file_system,
-        directories,
-        ..
+        metrics, status, ..
     } = &state.sources;
-    let get_free_space =
-        |(name, path): &(_, PathBuf)| Some((*name, file_system.get_free_space(path).ok()?));
     let mut registry = Registry::with_prefix("heronfield");
     metrics.register_all(&mut registry);
-    register_status(
-        &mut registry,
-        &status.get_status(),
-        &Vec::from_iter(directories.iter().filter_map(get_free_space)),
+    register_status(&mut registry, &status.get_status(), &free_space);
+    registry.register(
+        "steady_seconds",
+        "Time since the replica was last not ready or committed nothing for a second",
+        ConstGauge::new(status.get_steady_duration().as_secs_f64()),
     );
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &registry).map_err(report_error)?;

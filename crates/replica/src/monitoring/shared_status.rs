@@ -7,11 +7,12 @@ use heronfield_protocol::status::{ArchiveStatus, Phase};
 use heronfield_protocol::{ReplicaIndex, ReplicaStatus};
 use parking_lot::Mutex;
 
-/// The ordering loop publishes at least ten times a second, and does not vote while it is stuck.
-const READY_LIFETIME: Duration = Duration::from_secs(3);
+use super::timeline::{MIN_PAUSE_DURATION, Timeline};
 
 pub(crate) struct SharedStatus {
-    published: Mutex<(Arc<ReplicaStatus>, Instant)>,
+    published: Mutex<(Arc<ReplicaStatus>, Timeline)>,
+    /// Why the configuration file cannot be used.
+    config_error: Mutex<Option<String>>,
     archive: Mutex<Option<ArchiveStatus>>,
     pub is_archive_discarded: bool,
 }
@@ -24,7 +25,8 @@ impl SharedStatus {
             ..ReplicaStatus::default()
         };
         Self {
-            published: Mutex::new((Arc::new(status), Instant::now())),
+            published: Mutex::new((Arc::new(status), Timeline::new(Instant::now()))),
+            config_error: Mutex::default(),
             archive: Mutex::default(),
             is_archive_discarded: false,
         }
@@ -38,10 +40,26 @@ impl SharedStatus {
         if status.progress.phase == Phase::Ready && 3 * connected_count < 2 * status.peers.len() {
             status.progress.phase = Phase::NoQuorum;
         }
+        let mut published = self.published.lock();
+        published.1.record_status(&mut status, Instant::now());
+        if let Some(text) = self.config_error.lock().clone() {
+            status.alarms.insert("config_invalid".into(), text);
+        }
         status.is_ready &= status.progress.phase == Phase::Ready;
         status.archive = self.archive.lock().clone();
         status.is_archive_discarded = self.is_archive_discarded;
-        *self.published.lock() = (Arc::new(status), Instant::now());
+        published.0 = Arc::new(status);
+    }
+
+    /// Raises or clears the `config_invalid` alarm in later publications. Returns whether it changed.
+    pub fn set_config_error(&self, text: Option<String>) -> bool {
+        std::mem::replace(&mut *self.config_error.lock(), text.clone()) != text
+    }
+
+    /// Returns how long the replica has been ready and has committed without a stall.
+    pub fn get_steady_duration(&self) -> Duration {
+        let published = self.published.lock();
+        published.1.get_steady_duration(Instant::now())
     }
 
     /// Sets the `archive` of later publications.
@@ -49,10 +67,12 @@ impl SharedStatus {
         *self.archive.lock() = archive;
     }
 
-    /// Returns the last publication, as not ready if it is older than [`READY_LIFETIME`].
+    /// Returns the last publication, as not ready if it is older than [`MIN_PAUSE_DURATION`].
     pub fn get_status(&self) -> Arc<ReplicaStatus> {
-        let (mut status, published_at) = self.published.lock().clone();
-        if status.is_ready && published_at.elapsed() >= READY_LIFETIME {
+        let published = self.published.lock();
+        let (mut status, published_at) = (published.0.clone(), published.1.published_at);
+        drop(published);
+        if status.is_ready && published_at.elapsed() >= MIN_PAUSE_DURATION {
             let status = Arc::make_mut(&mut status);
             (status.is_ready, status.progress.phase) = (false, Phase::NotVoting);
         }
@@ -61,7 +81,7 @@ impl SharedStatus {
 
     /// Returns the time since the last publication.
     pub fn get_age(&self) -> Duration {
-        self.published.lock().1.elapsed()
+        self.published.lock().1.published_at.elapsed()
     }
 }
 
@@ -85,7 +105,7 @@ mod tests {
         (status.is_ready, status.progress.phase) = (true, Phase::Ready);
         shared.publish_status(status);
         assert!(shared.get_status().is_ready);
-        shared.published.lock().1 -= READY_LIFETIME;
+        shared.published.lock().1.published_at -= MIN_PAUSE_DURATION;
         assert!(!shared.get_status().is_ready);
     }
 }

@@ -42,7 +42,10 @@ impl BankLoop {
             input_interval: InputInterval::new(config.max_input_interval_us, Instant::now()),
             io: FilteredIo::new(router.traffic_filter.clone()),
             frame: Vec::new(),
-            latency_sampler: LatencySampler::new(router.metrics.request_seconds.clone()),
+            latency_sampler: LatencySampler::new(
+                router.metrics.request_seconds.clone(),
+                router.index,
+            ),
             batch_seconds: router.metrics.get_stage_histogram("admission"),
             router,
         }

@@ -6,16 +6,20 @@ const FETCH_TIMEOUT_MS = 10_000;
 const MAX_AGE_SECONDS = 3.5;
 // An idle leader commits empty blocks, and a change of leader takes less time.
 const MAX_COMMIT_GAP_SECONDS = 5;
+// The blocks of this time after a stall hold its backlog and every retry of it.
+const BACKLOG_SECONDS = 5;
+// Latency percentiles cover this time, and need this many measured calls in it.
+const LATENCY_WINDOW_SECONDS = 10;
+const MIN_CALL_COUNT = 100;
 const PLOT_SECONDS = 120;
 const PLOT_AREA = { left: 62, right: 492, top: 12, bottom: 168 };
 
 const samples = [];
-let previousCounters;
+// The consecutive counters of the latency window, oldest first.
+let recentCounters = [];
 // The last cluster.json, with its time, the network's height and the time at which that last changed.
 let cluster;
 let fetchError;
-// The last counters whose height had not risen.
-let stalledCounters;
 
 const readClock = () => Date.now() / 1000;
 const sleepFor = (durationMs) => new Promise((resolve) => setTimeout(resolve, durationMs));
@@ -69,16 +73,32 @@ function listAlarms(replica, index) {
   return texts.map((text) => createElement("li", {}, `Replica ${index}, ${text}`));
 }
 
+function describeMissingQuorum({ quorum_size, local_index, replicas }) {
+  const reachable = replicas.filter((replica) => replica.error === undefined);
+  const unreachablePeerCount = replicas.filter((replica, index) => replica.error !== undefined && index !== local_index).length;
+  // The replicas that do not answer could commit by themselves.
+  if (unreachablePeerCount >= quorum_size) {
+    const peerCount = replicas.length - 1;
+    return `This replica reaches ${peerCount - unreachablePeerCount} of its ${peerCount} peers. It is cut off or they are down, so the cluster's state is unknown.`;
+  }
+  const lostCount = reachable.filter((replica) => "voting_record_lost" in replica.alarms).length;
+  if (replicas.length - lostCount < quorum_size) {
+    return `${lostCount} of ${replicas.length} replicas have lost their voting records. Commits need an original disk or a view reset.`;
+  }
+  // One that is starting needs only a quorum to become ready.
+  const isVoter = ({ alarms, progress }) => !("voting_record_lost" in alarms) && !["stopping", "clock_skewed"].includes(progress.phase);
+  const voterCount = reachable.filter(isVoter).length;
+  const missingCount = quorum_size - voterCount;
+  const remedy = missingCount > 0 ? `The quorum returns with ${missingCount} more.` : "They are recovering, or do not all reach each other.";
+  return `${voterCount} of ${replicas.length} replicas are reachable and can vote. Commits need ${quorum_size}. ${remedy}`;
+}
+
 // Returns the summary's class and text.
-function summarizeCluster({ quorum_size, replicas, seconds, heightChangedAt }) {
+function summarizeCluster(view) {
+  const { quorum_size, replicas, seconds, heightChangedAt } = view;
   const readyCount = replicas.filter((replica) => replica.is_ready).length;
   const spareCount = readyCount - quorum_size;
-  if (spareCount < 0) {
-    const voterCount = readyCount + replicas.filter((replica) => replica.progress?.phase === "no_quorum").length;
-    const missingCount = quorum_size - voterCount;
-    const remedy = missingCount > 0 ? `The quorum returns with ${missingCount} more.` : "They do not all reach each other.";
-    return ["error", `${voterCount} of ${replicas.length} replicas are reachable and can vote. Commits need ${quorum_size}. ${remedy}`];
-  }
+  if (spareCount < 0) return ["error", describeMissingQuorum(view)];
   const count = `${readyCount} of ${replicas.length} replicas are ready`;
   const gapSeconds = Math.floor(seconds - heightChangedAt);
   if (gapSeconds >= MAX_COMMIT_GAP_SECONDS) return ["error", `${count}, but no block has committed for ${gapSeconds} s.`];
@@ -133,6 +153,7 @@ function parseCounters(text) {
     // What a replica commits while it catches up is earlier load. A resumed one calls itself ready meanwhile.
     isCurrent: hasRecovered && isRecent(cluster) && readMetric("committed_height") >= cluster.height,
     height: readMetric("committed_height"),
+    steadySeconds: readMetric("steady_seconds"),
     operationCount: readMetric("committed_operations_total"),
     buckets: buckets.map(([, bound, count]) => ({ boundMs: bound === "+Inf" ? Infinity : 1000 * bound, count: Number(count) })),
   };
@@ -140,8 +161,8 @@ function parseCounters(text) {
 
 // Interpolates within the histogram bucket, as Prometheus's histogram_quantile does.
 function computeQuantile(buckets, quantile) {
+  if (buckets.at(-1).count < MIN_CALL_COUNT) return undefined;
   const rank = quantile * buckets.at(-1).count;
-  if (rank <= 0) return undefined;
   const index = buckets.findIndex(({ count }) => count >= rank);
   const [lower, upper] = [buckets[index - 1] ?? { boundMs: 0, count: 0 }, buckets[index]];
   if (upper.boundMs === Infinity) return lower.boundMs;
@@ -149,13 +170,13 @@ function computeQuantile(buckets, quantile) {
 }
 
 function recordSample(counters) {
-  const previous = previousCounters;
-  previousCounters = counters;
-  if (!isRecent(previous) || counters.startTime !== previous.startTime) return;
-  const buckets = counters.buckets.map(({ boundMs, count }, index) => ({ boundMs, count: count - previous.buckets[index].count }));
-  if (counters.height === previous.height) stalledCounters = counters;
-  // The first blocks after a stall hold the backlog and every retry of it.
-  const hasBacklog = stalledCounters !== counters && isRecent(stalledCounters);
+  const previous = recentCounters.at(-1);
+  const isConsecutive = isRecent(previous) && counters.startTime === previous.startTime;
+  const isInWindow = ({ seconds }) => isConsecutive && counters.seconds - seconds <= LATENCY_WINDOW_SECONDS;
+  recentCounters = [...recentCounters.filter(isInWindow), counters];
+  if (!isConsecutive) return;
+  const buckets = counters.buckets.map(({ boundMs, count }, index) => ({ boundMs, count: count - recentCounters[0].buckets[index].count }));
+  const hasBacklog = counters.height !== previous.height && counters.steadySeconds < BACKLOG_SECONDS + counters.seconds - previous.seconds;
   const isLoad = previous.isCurrent && counters.isCurrent && !hasBacklog;
   const rate = isLoad ? (counters.operationCount - previous.operationCount) / (counters.seconds - previous.seconds) : undefined;
   const [p50, p99] = [0.5, 0.99].map((quantile) => computeQuantile(buckets, quantile));
@@ -215,7 +236,7 @@ async function refreshPage() {
     await sleepFor(POLL_INTERVAL_MS / 2);
     recordSample(parseCounters(await (await fetchPath("metrics")).text()));
   } catch (error) {
-    [fetchError, previousCounters] = [error, undefined];
+    [fetchError, recentCounters] = [error, []];
   }
   intervalEnd.then(refreshPage);
 }

@@ -1,0 +1,146 @@
+//! What only the succession of a replica's statuses shows: stalls of the commits, and its own pauses.
+
+use std::time::{Duration, Instant};
+
+use heronfield_protocol::status::Phase;
+use heronfield_protocol::{Height, ReplicaStatus};
+
+/// An idle leader commits ten empty blocks in this time.
+const MIN_STALL_DURATION: Duration = Duration::from_secs(1);
+/// The ordering loop publishes at least ten times a second, and does not vote while it is stuck.
+pub(super) const MIN_PAUSE_DURATION: Duration = Duration::from_secs(3);
+/// A clock offset that lasts this long after a pause is not the age of queued heartbeats.
+const MAX_RESUMPTION_DURATION: Duration = Duration::from_secs(10);
+/// Heartbeats are current again once the clock offset is within this of its earlier value.
+const MAX_OFFSET_CHANGE_US: i64 = 1_000_000;
+
+pub(super) struct Timeline {
+    pub published_at: Instant,
+    height: Height,
+    committed_at: Instant,
+    steady_since: Instant,
+    /// The clock offset of the last status that was ready, unless a later one has another cause.
+    ready_offset_us: Option<i64>,
+    /// Set while the replica reads the messages that were queued during its pause.
+    resumed_at: Option<Instant>,
+}
+
+impl Timeline {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            published_at: now,
+            height: Height::default(),
+            committed_at: now,
+            steady_since: now,
+            ready_offset_us: None,
+            resumed_at: None,
+        }
+    }
+
+    /// Records `status`, and corrects it if it describes the time of a pause.
+    pub fn record_status(&mut self, status: &mut ReplicaStatus, now: Instant) {
+        if now - std::mem::replace(&mut self.published_at, now) >= MIN_PAUSE_DURATION {
+            self.resumed_at = Some(now);
+        }
+        self.correct_resumption(status, now);
+        if status.progress.phase != Phase::Ready || now - self.committed_at >= MIN_STALL_DURATION {
+            self.steady_since = now;
+        }
+        if std::mem::replace(&mut self.height, status.height) != status.height {
+            self.committed_at = now;
+        }
+    }
+
+    /// Returns how long the replica has been ready and has committed without a stall.
+    pub fn get_steady_duration(&self, now: Instant) -> Duration {
+        match now - self.committed_at < MIN_STALL_DURATION {
+            true => now - self.steady_since,
+            false => Duration::ZERO,
+        }
+    }
+
+    /// Queued heartbeats carry old heights and clocks, so a resumed replica seems current and its
+    /// clock seems ahead by their age.
+    fn correct_resumption(&mut self, status: &mut ReplicaStatus, now: Instant) {
+        let phase = &mut status.progress.phase;
+        if let (Some(resumed_at), Some(offset_us)) = (self.resumed_at, self.ready_offset_us)
+            && now - resumed_at < MAX_RESUMPTION_DURATION
+            && (*phase != Phase::Ready
+                || status.clock_offset_us.saturating_sub(offset_us) > MAX_OFFSET_CHANGE_US)
+        {
+            if matches!(phase, Phase::Ready | Phase::ClockSkewed) {
+                *phase = Phase::CatchingUp;
+            }
+            status.clock_offset_us = offset_us;
+            status.alarms.remove("clock_offset");
+        } else {
+            self.resumed_at = None;
+            self.ready_offset_us = (*phase == Phase::Ready).then_some(status.clock_offset_us);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Records a ready status for every 100 ms of `times_ms`, and returns the last as corrected.
+    fn record_statuses(
+        timeline: &mut Timeline,
+        origin: Instant,
+        times_ms: std::ops::RangeInclusive<u64>,
+        offset_seconds: i64,
+    ) -> ReplicaStatus {
+        let statuses = times_ms.step_by(100).map(|time_ms| {
+            let mut status = ReplicaStatus {
+                height: Height(time_ms),
+                clock_offset_us: offset_seconds * 1_000_000,
+                ..ReplicaStatus::default()
+            };
+            status.progress.phase = Phase::Ready;
+            if offset_seconds > 5 {
+                status.alarms.insert("clock_offset".into(), String::new());
+            }
+            timeline.record_status(&mut status, origin + Duration::from_millis(time_ms));
+            status
+        });
+        Vec::from_iter(statuses).pop().unwrap()
+    }
+
+    #[test]
+    fn report_queued_heartbeats_as_catch_up_but_a_lasting_offset_as_an_alarm() {
+        let origin = Instant::now();
+        let mut timeline = Timeline::new(origin);
+        for (times_ms, offset_seconds, expected) in [
+            (0..=1000, 0, (Phase::Ready, 0, 0)),
+            (26_000..=27_000, 24, (Phase::CatchingUp, 0, 0)),
+            (27_100..=27_100, 0, (Phase::Ready, 0, 0)),
+            (27_200..=27_200, 8, (Phase::Ready, 8, 1)),
+            (27_300..=27_300, 0, (Phase::Ready, 0, 0)),
+            (40_000..=50_000, 8, (Phase::Ready, 8, 1)),
+        ] {
+            let status = record_statuses(&mut timeline, origin, times_ms, offset_seconds);
+            let actual_seconds = status.clock_offset_us / 1_000_000;
+            assert_eq!(
+                (status.progress.phase, actual_seconds, status.alarms.len()),
+                expected
+            );
+        }
+    }
+
+    #[test]
+    fn restart_the_steady_duration_after_a_stall() {
+        let origin = Instant::now();
+        let mut timeline = Timeline::new(origin);
+        let get_seconds = |timeline: &Timeline, seconds| {
+            (timeline.get_steady_duration(origin + Duration::from_secs(seconds))).as_secs()
+        };
+        record_statuses(&mut timeline, origin, 0..=8000, 0);
+        assert_eq!(
+            [8, 10].map(|seconds| get_seconds(&timeline, seconds)),
+            [8, 0]
+        );
+        record_statuses(&mut timeline, origin, 10_000..=11_000, 0);
+        assert_eq!(get_seconds(&timeline, 11), 1);
+    }
+}

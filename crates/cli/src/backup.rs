@@ -12,7 +12,7 @@ use heronfield_console::progress::start_item_progress;
 use heronfield_files::restrict_directory;
 use heronfield_interchange::time::format_time;
 use heronfield_protocol::Checkpoint;
-use heronfield_replica::{ReplicaConfig, open_data_directory};
+use heronfield_replica::{ArchivePolicy, ReplicaConfig, open_data_directory};
 use heronfield_state::{OfflineError, StoredState};
 use heronfield_storage::{FileSystem, OsFileSystem, create_directory_durably};
 use serde_json::json;
@@ -124,13 +124,15 @@ fn restore_backup(
     backup.read_state(&[], |_| Ok(()))?;
     ensure_separate_backup(backup, replica)?;
     restrict_backup(backup);
-    let _lock = open_data_directory(
-        &OsFileSystem,
-        &ReplicaConfig::read_file(config_path)?,
-        &replica.committee,
-    )?;
+    let config = ReplicaConfig::read_file(config_path)?;
+    let _lock = open_data_directory(&OsFileSystem, &config, &replica.committee)?;
+    let archive_path = (config.archive == ArchivePolicy::Keep).then(|| replica.get_archive_path());
     copy_state(backup, |state, report_progress| {
-        state.restore_state(&replica.get_state_path(), report_progress)
+        state.restore_state(
+            &replica.get_state_path(),
+            archive_path.as_deref(),
+            report_progress,
+        )
     })
 }
 

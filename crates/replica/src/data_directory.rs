@@ -12,9 +12,8 @@ use heronfield_storage::{DataDirectory, FileSystem, Identity, OsFileSystem};
 
 use crate::{ReplicaConfig, ReplicaError};
 
-/// The first limit on a call to the archive, which may be a network mount. The threads that use it
-/// also store certificates and serve peers.
-pub(crate) const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(5);
+/// The longest that a start waits for the archive, which may be a network mount.
+const RESTRICTION_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Creates the data directory of a new replica, with the empty voting record that nothing else
 /// creates. The directory stays locked until the result is dropped.
@@ -54,11 +53,11 @@ pub fn open_data_directory(
     Ok(directory)
 }
 
-/// Makes the archive private. After [`ARCHIVE_TIMEOUT`] that goes on in the background.
+/// Makes the archive private. After [`RESTRICTION_TIMEOUT`] that goes on in the background.
 fn restrict_archive(path: PathBuf) -> io::Result<()> {
     let (sender, receiver) = mpsc::channel();
     std::thread::Builder::new().spawn(move || sender.send(restrict_directory(&path)))?;
-    (receiver.recv_timeout(ARCHIVE_TIMEOUT)).map_err(|_| io::ErrorKind::TimedOut)?
+    (receiver.recv_timeout(RESTRICTION_TIMEOUT)).map_err(|_| io::ErrorKind::TimedOut)?
 }
 
 /// Makes the data directory private. If root creates it, it belongs to the owner of the replica's key.

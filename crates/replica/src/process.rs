@@ -32,11 +32,16 @@ pub fn run_replica(config: &ReplicaConfig, environment: Environment) -> Result<(
     let replica = Replica::start_threads(config, environment)?;
     let _pid_file = PidFile::create_file(&config.pid_file)?;
     let mut reported_phase = None;
-    let mut reloaded_at = Instant::now();
+    let (mut reloaded_at, mut has_reload_failed) = (Instant::now(), false);
     while !is_stop_requested.load(Ordering::Relaxed) {
         replica.check_for_failure(SUPERVISION_INTERVAL)?;
         if reloaded_at.elapsed() >= RELOAD_INTERVAL {
-            reload_addresses(config, &replica);
+            let error = reload_addresses(config, &replica).err();
+            // One failure may be that of a file that is being written.
+            let is_repeated = std::mem::replace(&mut has_reload_failed, error.is_some());
+            replica.set_config_error(error.filter(|_| is_repeated).map(|error| {
+                format!("the peers' addresses are not reloaded, and a restart would fail: {error}")
+            }));
             reloaded_at = Instant::now();
         }
         let status = replica.get_status();
@@ -49,14 +54,21 @@ pub fn run_replica(config: &ReplicaConfig, environment: Environment) -> Result<(
     replica.hand_over()
 }
 
-/// Ignores a file that is being edited or lists another number of replicas. A wrong address costs
-/// only the connection, because each peer proves its key.
-fn reload_addresses(config: &ReplicaConfig, replica: &Replica) {
-    if let Some(Ok(current)) = config.file_path.as_deref().map(ReplicaConfig::read_file)
-        && current.replicas.len() == config.replicas.len()
-    {
-        replica.set_addresses(current.replicas);
+/// A wrong address costs only the connection, because each peer proves its key.
+fn reload_addresses(config: &ReplicaConfig, replica: &Replica) -> Result<(), String> {
+    let Some(path) = &config.file_path else {
+        return Ok(());
+    };
+    let current = ReplicaConfig::read_file(path).map_err(|error| error.to_string())?;
+    let (actual_count, expected_count) = (current.replicas.len(), config.replicas.len());
+    if actual_count != expected_count {
+        let path = path.display();
+        return Err(format!(
+            "{path} lists {actual_count} replicas, expected {expected_count}"
+        ));
     }
+    replica.set_addresses(current.replicas);
+    Ok(())
 }
 
 /// Limits the threads that verify and hash state in parallel to a share of the cores, at a lower

@@ -73,6 +73,17 @@ impl StateFile {
         }
     }
 
+    /// Returns whether a state that starts at `first_segment`, and whose older image has `first_image`
+    /// records, has left this file behind.
+    pub fn is_before(self, first_segment: u64, first_image: u64) -> bool {
+        match self {
+            Self::Segment(number) => number < first_segment,
+            Self::Index(span) => span.get_segment_numbers().end <= first_segment,
+            Self::Image(count) | Self::PartialImage(count) => count < first_image,
+            _ => false,
+        }
+    }
+
     /// Returns the file that has `name`.
     pub fn parse_name(name: &str) -> Option<Self> {
         let digits = name.split(['-', '.']).nth(1);
@@ -150,7 +161,7 @@ impl Directory {
         let is_link = error.path == self.path && error.cause.kind() == ErrorKind::AlreadyExists;
         let is_unavailable = || self.file_system.get_free_space(&self.path).is_err();
         error.path.starts_with(&self.path)
-            && (error.is_not_found() || error.is_timeout() || is_link || is_unavailable())
+            && (error.is_not_found() || error.is_unreachable() || is_link || is_unavailable())
     }
 
     /// Refuses a segment or image whose name has another format version. A missing directory passes.
@@ -216,7 +227,7 @@ impl Directory {
                 self.read_aligned(&*handle, 0, buffer)
             });
             if let Err(error) = result {
-                if error.is_timeout() {
+                if error.is_unreachable() {
                     return Err(error);
                 }
                 tracing::warn!(%error, "treating an unreadable file as damaged");
@@ -332,4 +343,21 @@ pub fn read_buffered_range(file: &dyn File, range: Range<usize>) -> Result<Bytes
     let mut bytes = vec![0; range.len()];
     file.read_at(range.start as u64, &mut bytes)?;
     Ok(bytes.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use heronfield_storage::OsFileSystem;
+
+    use super::*;
+
+    #[test]
+    fn remove_temporary_files_but_skip_a_directory_of_such_a_name() {
+        let root = tempfile::tempdir().unwrap();
+        std::fs::create_dir(root.path().join("a.tmp")).unwrap();
+        std::fs::write(root.path().join("b.tmp"), "").unwrap();
+        let directory = Directory::new(Arc::new(OsFileSystem), root.path());
+        directory.prepare_directory().unwrap();
+        assert_eq!(OsFileSystem.list_directory(root.path()).unwrap(), ["a.tmp"]);
+    }
 }

@@ -5,6 +5,7 @@
 
 mod audit;
 mod backup;
+mod restore_space;
 mod segment_stream;
 mod verification;
 
@@ -36,6 +37,18 @@ pub enum OfflineError {
     /// The destination holds a state that this one does not continue.
     #[error("{0} already holds a newer state or one of another cluster")]
     UnrelatedBackup(PathBuf),
+    /// A restore would fill the volume, even without the expired state.
+    #[error(
+        "the restore needs {required_bytes} bytes in {path}, but can have only {available_bytes}"
+    )]
+    InsufficientSpace {
+        /// The state directory.
+        path: PathBuf,
+        /// What the copy would add.
+        required_bytes: u64,
+        /// The free space, with that of the expired files.
+        available_bytes: u64,
+    },
     /// The replayed tables are not the certified ones.
     #[error("replaying the history gives tables_root {actual}, but {expected} is certified")]
     TablesRoot {

@@ -160,9 +160,16 @@ impl IoError {
         matches!(self.operation, Open | Read | GetLength) && is_media_error(&self.cause)
     }
 
-    /// Returns whether the file system did not respond in time. That says nothing about the data.
-    pub fn is_timeout(&self) -> bool {
-        self.cause.kind() == ErrorKind::TimedOut
+    /// Returns whether the file system did not respond in time or has lost its server. That says
+    /// nothing about the data.
+    pub fn is_unreachable(&self) -> bool {
+        use ErrorKind::{
+            ConnectionAborted, HostUnreachable, NotConnected, StaleNetworkFileHandle, TimedOut,
+        };
+        matches!(
+            self.cause.kind(),
+            TimedOut | NotConnected | ConnectionAborted | HostUnreachable | StaleNetworkFileHandle
+        )
     }
 
     /// Returns whether a read went past the end of the file.

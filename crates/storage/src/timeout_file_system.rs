@@ -3,20 +3,16 @@
 //! Each call below the directory runs on another thread. While one is overdue, all others fail at
 //! once, so a late call never overtakes one that was made after its failure.
 
-use std::io::{self, ErrorKind};
-use std::path::{Path, PathBuf};
-use std::sync::mpsc::{self, RecvTimeoutError, Sender};
-use std::sync::{Arc, Mutex, MutexGuard, Weak};
-use std::time::Duration;
+mod call_pool;
 
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use self::call_pool::CallPool;
 use crate::{AlignedBuffer, File, FileLock, FileSystem, IoError, IoOperation, OpenMode};
 
-/// The timeout doubles up to this whenever a call exceeds it, so that a slow device makes progress.
-const MAX_TIMEOUT: Duration = Duration::from_secs(300);
-
-type Job = Box<dyn FnOnce() + Send>;
-
-/// A file system whose calls below one directory fail with [`ErrorKind::TimedOut`] instead of
+/// A file system whose calls below one directory fail with [`std::io::ErrorKind::TimedOut`] instead of
 /// blocking. Such a call may still take effect.
 #[derive(Debug)]
 pub struct TimeoutFileSystem {
@@ -25,88 +21,21 @@ pub struct TimeoutFileSystem {
     pool: Arc<CallPool>,
 }
 
-#[derive(Debug)]
-struct CallPool(Mutex<PoolState>);
-
-#[derive(Debug)]
-struct PoolState {
-    timeout: Duration,
-    idle_threads: Vec<Sender<Job>>,
-    /// Each holds its token until it returns.
-    overdue_calls: Vec<Weak<()>>,
-}
-
-impl CallPool {
-    fn lock_state(&self) -> MutexGuard<'_, PoolState> {
-        self.0.lock().expect("no holder of the lock panics")
-    }
-
-    fn run_call<T: Send + 'static>(
-        &self,
-        operation: IoOperation,
-        path: &Path,
-        call: impl FnOnce(&Path) -> Result<T, IoError> + Send + 'static,
-    ) -> Result<T, IoError> {
-        let build_error = |cause| IoError::new(operation, path, cause);
-        let build_timeout_error = || {
-            build_error(io::Error::new(
-                ErrorKind::TimedOut,
-                "the file system does not respond",
-            ))
-        };
-        let mut state = self.lock_state();
-        state.overdue_calls.retain(|token| token.strong_count() > 0);
-        if !state.overdue_calls.is_empty() {
-            return Err(build_timeout_error());
-        }
-        let (timeout, idle_thread) = (state.timeout, state.idle_threads.pop());
-        drop(state);
-        let thread = idle_thread
-            .map_or_else(spawn_thread, Ok)
-            .map_err(build_error)?;
-        let ((sender, receiver), token, path) = (mpsc::channel(), Arc::new(()), path.to_owned());
-        let weak_token = Arc::downgrade(&token);
-        let _ = thread.send(Box::new(move || {
-            let _token = token;
-            let _ = sender.send(call(&path));
-        }));
-        match receiver.recv_timeout(timeout) {
-            Ok(result) => {
-                self.lock_state().idle_threads.push(thread);
-                result
-            }
-            Err(RecvTimeoutError::Timeout) => {
-                let mut state = self.lock_state();
-                state.overdue_calls.push(weak_token);
-                state.timeout = state.timeout.max(MAX_TIMEOUT.min(timeout * 2));
-                Err(build_timeout_error())
-            }
-            Err(RecvTimeoutError::Disconnected) => panic!("a file-system call has panicked"),
-        }
-    }
-}
-
-/// The thread ends when the result is dropped and its last job has returned.
-fn spawn_thread() -> io::Result<Sender<Job>> {
-    let (sender, jobs) = mpsc::channel::<Job>();
-    let builder = std::thread::Builder::new().name("timed_io".into());
-    builder.spawn(|| jobs.into_iter().for_each(|job| job()))?;
-    Ok(sender)
-}
-
 impl TimeoutFileSystem {
-    /// Applies `initial_timeout` to the calls on `directory` and on the paths below it.
-    pub fn new(inner: Arc<dyn FileSystem>, directory: PathBuf, initial_timeout: Duration) -> Self {
-        let state = PoolState {
-            timeout: initial_timeout,
-            idle_threads: Vec::new(),
-            overdue_calls: Vec::new(),
-        };
+    /// Applies `timeout` to the calls on `directory` and on the paths below it. Only the repetition
+    /// of a call that has exceeded it, with the same operation and path, gets a longer one.
+    pub fn new(inner: Arc<dyn FileSystem>, directory: PathBuf, timeout: Duration) -> Self {
         Self {
             inner,
             directory,
-            pool: Arc::new(CallPool(Mutex::new(state))),
+            pool: Arc::new(CallPool::new(timeout)),
         }
+    }
+
+    /// Makes every call below the directory fail from `deadline` on, also those in progress. Only the
+    /// first deadline counts.
+    pub fn set_deadline(&self, deadline: Instant) {
+        self.pool.set_deadline(deadline);
     }
 
     fn run_call<T: Send + 'static>(
@@ -132,7 +61,7 @@ impl FileSystem for TimeoutFileSystem {
             return Ok(file);
         }
         Ok(Arc::new(TimeoutFile {
-            inner: file,
+            inner: Some(file),
             path: path.to_owned(),
             pool: Arc::clone(&self.pool),
         }))
@@ -192,7 +121,8 @@ impl FileSystem for TimeoutFileSystem {
 /// Copies the data of each call, because an overdue call outlives its caller's buffer.
 #[derive(Debug)]
 struct TimeoutFile {
-    inner: Arc<dyn File>,
+    /// `None` only during `drop`.
+    inner: Option<Arc<dyn File>>,
     path: PathBuf,
     pool: Arc<CallPool>,
 }
@@ -203,7 +133,7 @@ impl TimeoutFile {
         operation: IoOperation,
         call: impl FnOnce(&dyn File) -> Result<T, IoError> + Send + 'static,
     ) -> Result<T, IoError> {
-        let inner = Arc::clone(&self.inner);
+        let inner = self.inner.clone().expect("the file is open");
         (self.pool).run_call(operation, &self.path, move |_| call(&*inner))
     }
 
@@ -228,6 +158,13 @@ impl TimeoutFile {
         let mut copy = AlignedBuffer::default();
         copy.extend_from_slice(data);
         self.run_call(IoOperation::Write, move |file| write(file, &copy))
+    }
+}
+
+impl Drop for TimeoutFile {
+    /// Closing a file on a network mount waits for the server too.
+    fn drop(&mut self) {
+        self.pool.drop_value(self.inner.take());
     }
 }
 

@@ -6,7 +6,7 @@ use std::path::Path;
 use heronfield_setup::cluster::ClusterDirectory;
 use serde_json::{Value, json};
 
-use crate::support::{TestCluster, list_entries, run_command};
+use crate::support::{TestCluster, list_entries, run_command, wait_until};
 
 const ACCOUNTS: &str = "account_id,bank_id,currency,balance,credit_limit\n1,1,EUR,100.00,0\n2,2,EUR,0,0\n3,1,EUR,0,0\n";
 const MEMBERS: [&str; 6] = [
@@ -273,4 +273,37 @@ fn follow_a_moved_replica_without_restarting_the_others() {
     cluster
         .run_command("replica can-stop --config replica-0/replica.toml --wait 50")
         .expect_success();
+}
+
+#[test]
+fn raise_an_alarm_while_the_configuration_is_invalid() {
+    let cluster = TestCluster::start_cluster("");
+    let path = cluster.directory.get_replica_config_path(0);
+    let valid_text = fs::read_to_string(&path).unwrap();
+    for (text, is_invalid) in [
+        (format!("unknown_key = 1\n{valid_text}"), true),
+        (valid_text, false),
+    ] {
+        fs::write(&path, text).unwrap();
+        wait_until("the alarm follows the file", || {
+            (cluster.fetch_monitoring_path(1, "/cluster.json")).contains("config_invalid")
+                == is_invalid
+        });
+    }
+}
+
+#[test]
+fn query_a_peer_at_its_new_address_for_the_status_page() {
+    let cluster = TestCluster::start_cluster("");
+    let path = cluster.directory.get_replica_config_path(0);
+    let text = fs::read_to_string(&path).unwrap();
+    // Replica 5 cannot prove the key of replica 6.
+    let [old_port, new_port] = [6, 5].map(|index| format!(":{}\"", cluster.base_port + index));
+    for (text, expected_count) in [(text.replace(&old_port, &new_port), 1), (text, 0)] {
+        fs::write(&path, text).unwrap();
+        wait_until("the page's source follows the file", || {
+            let response = cluster.fetch_monitoring_path(0, "/cluster.json");
+            response.matches("\"error\":").count() == expected_count
+        });
+    }
 }

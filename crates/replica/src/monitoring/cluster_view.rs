@@ -9,12 +9,13 @@ use heronfield_protocol::{
     ClusterId, Committee, Digest, Height, ReplicaIndex, ReplicaStatus, View,
 };
 use heronfield_transport::{DialOptions, TransportError};
+use parking_lot::RwLock;
 use serde::Serialize;
 use tokio::sync::{Mutex, watch};
 
 use super::MonitoringSources;
 use crate::status_query::{list_status_targets, query_targets};
-use crate::{STATUS_TIMEOUT, find_leader_index};
+use crate::{ReplicaAddress, STATUS_TIMEOUT, find_leader_index};
 
 /// All viewers share one answer of a replica within this time.
 const ANSWER_LIFETIME: Duration = Duration::from_millis(500);
@@ -78,11 +79,12 @@ struct ReplicaPoller {
 }
 
 impl ReplicaPoller {
-    fn start_query(&self) {
+    fn start_query(&self, address: &str) {
         let is_fresh = (self.last_answer.borrow().as_ref())
             .is_some_and(|(received_at, _)| received_at.elapsed() < ANSWER_LIFETIME);
         if !is_fresh && let Ok(guard) = self.query_lock.clone().try_lock_owned() {
-            let (target, last_answer) = (self.target.clone(), self.last_answer.clone());
+            let (mut target, last_answer) = (self.target.clone(), self.last_answer.clone());
+            target.address = address.to_owned();
             tokio::task::spawn_blocking(move || {
                 let answer = match query_targets(vec![target], STATUS_TIMEOUT) {
                     Ok(mut answers) => answers.remove(0).map_err(|error| error.to_string()),
@@ -113,6 +115,7 @@ pub(super) struct ClusterPoller {
     committee: Committee,
     local_index: ReplicaIndex,
     replicas: Vec<ReplicaPoller>,
+    addresses: Arc<RwLock<Vec<ReplicaAddress>>>,
 }
 
 impl ClusterPoller {
@@ -128,6 +131,7 @@ impl ClusterPoller {
         Ok(Self {
             committee: committee.clone(),
             local_index: config.index,
+            addresses: sources.replica_addresses.clone(),
             replicas: Vec::from_iter(targets.into_iter().map(|target| ReplicaPoller {
                 target,
                 query_lock: Arc::default(),
@@ -138,7 +142,9 @@ impl ClusterPoller {
 
     pub(super) async fn fetch_view(&self) -> ClusterView {
         let requested_at = Instant::now();
-        self.replicas.iter().for_each(ReplicaPoller::start_query);
+        for (replica, entry) in self.replicas.iter().zip(self.addresses.read().iter()) {
+            replica.start_query(&entry.address);
+        }
         let collect_answers = async |max_age| {
             let mut answers = Vec::new();
             for replica in &self.replicas {

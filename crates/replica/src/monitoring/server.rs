@@ -18,6 +18,7 @@ use heronfield_storage::FileSystem;
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use parking_lot::RwLock;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 use tokio::net::TcpListener;
@@ -27,7 +28,7 @@ use super::cluster_view::ClusterPoller;
 use super::free_space::FreeSpaceMeter;
 use super::status_metrics::register_status;
 use super::{Metrics, SharedStatus};
-use crate::{ReplicaConfig, ReplicaError};
+use crate::{ReplicaAddress, ReplicaConfig, ReplicaError};
 
 /// Keeps HTTP clients from using up the replica's file descriptors.
 const MAX_CONNECTION_COUNT: usize = 64;
@@ -44,6 +45,7 @@ const OPEN_METRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; ch
 pub(crate) struct MonitoringSources {
     pub metrics: Arc<Metrics>,
     pub status: Arc<SharedStatus>,
+    pub replica_addresses: Arc<RwLock<Vec<ReplicaAddress>>>,
     pub file_system: Arc<dyn FileSystem>,
     /// The subdirectories of the data directory, by name. Each may have its own file system.
     pub directories: [(&'static str, PathBuf); 3],

@@ -17,11 +17,11 @@ mod worker;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crossbeam_channel::Receiver;
 use heronfield_protocol::{ReplicaStatus, Timestamp};
-use heronfield_storage::{DataDirectory, FileSystem, OsFileSystem};
+use heronfield_storage::{DataDirectory, FileSystem, OsFileSystem, TimeoutFileSystem};
 use heronfield_transport::{Listener, ThreadGuard};
 use ordering_loop::OrderingCommand;
 use router::Router;
@@ -33,6 +33,8 @@ use crate::{ReplicaAddress, ReplicaConfig, ReplicaError, TrafficFilter};
 
 /// The longest wait for a handover. Stopping without one is safe; it costs the peers a view change.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a stopping replica still waits for calls on its archive. Their jobs survive a crash.
+const ARCHIVE_STOP_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// What a replica runs on. The default is the operating system, with unfiltered traffic.
 #[derive(Clone)]
@@ -66,6 +68,7 @@ pub struct Replica {
     monitoring_server: Option<MonitoringServer>,
     workers: Vec<Worker>,
     data_directory: DataDirectory,
+    file_system: Arc<TimeoutFileSystem>,
     router: Arc<Router>,
     outcome_queue: Receiver<Result<(), ReplicaError>>,
 }
@@ -97,6 +100,15 @@ impl Replica {
         self.router.status.get_status()
     }
 
+    /// Raises the `config_invalid` alarm with `text`, or clears it.
+    pub(crate) fn set_config_error(&self, text: Option<String>) {
+        if self.router.status.set_config_error(text.clone())
+            && let Some(text) = text
+        {
+            tracing::warn!("{text}");
+        }
+    }
+
     /// Sets the addresses at which the peers are dialled after their next failed connection attempt.
     pub(crate) fn set_addresses(&self, replicas: Vec<ReplicaAddress>) {
         *self.router.replica_addresses.write() = replicas;
@@ -126,6 +138,7 @@ impl Replica {
 
 impl Drop for Replica {
     fn drop(&mut self) {
+        (self.file_system).set_deadline(Instant::now() + ARCHIVE_STOP_TIMEOUT);
         // All loops close their connections in parallel, so banks turn to the next leader at once.
         self.event_loops
             .iter_mut()

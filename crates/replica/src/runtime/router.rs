@@ -29,7 +29,7 @@ pub(super) struct Router {
     /// The TLS keys of all replicas, in index order.
     pub replica_keys: Vec<PublicKey>,
     /// The addresses of all replicas, as the configuration file lists them now.
-    pub replica_addresses: RwLock<Vec<ReplicaAddress>>,
+    pub replica_addresses: Arc<RwLock<Vec<ReplicaAddress>>>,
     pub bank_keys: RwLock<KeyDirectory>,
     /// Published by the ordering loop.
     pub status: Arc<SharedStatus>,

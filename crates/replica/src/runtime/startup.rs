@@ -2,7 +2,7 @@
 
 use std::num::NonZeroUsize;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, bounded, unbounded};
 use heronfield_ordering::{ConsensusSetup, OrderingStage, WalCommand, WalStage};
@@ -27,7 +27,6 @@ use super::worker::{
     MAX_FEED_BLOCK_COUNT, Worker, WorkerMessage, run_feed_stage, run_state_stage, run_wal_stage,
 };
 use super::{Environment, Replica};
-use crate::data_directory::ARCHIVE_TIMEOUT;
 use crate::monitoring::{Metrics, MonitoringServer, MonitoringSources, SharedStatus};
 use crate::policy::{KeyDirectory, compute_bank_loop_count};
 use crate::{ArchivePolicy, ReplicaConfig, ReplicaError, open_data_directory};
@@ -38,6 +37,10 @@ const RESERVED_FILE_COUNT: u64 = 512;
 const EXCLUSIVE_FILE_COUNT: u64 = 256;
 /// The most unauthenticated connections. Reconnecting banks beyond it back off and retry.
 const MAX_HANDSHAKE_COUNT: usize = 2048;
+
+/// The limit on a call to the archive, which may be a network mount. The threads that use it also
+/// store certificates and serve peers.
+const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(super) fn start_replica(
     config: &ReplicaConfig,
@@ -50,7 +53,7 @@ pub(super) fn start_replica(
     let file_limit = raise_file_limit(genesis.banks.len() as u64 + RESERVED_FILE_COUNT)?;
     let (router, inputs) = build_router(config, &genesis, &committee, &environment)?;
     let directory = open_data_directory(&*environment.file_system, config, &committee)?;
-    let file_system: Arc<dyn FileSystem> = Arc::new(TimeoutFileSystem::new(
+    let file_system = Arc::new(TimeoutFileSystem::new(
         environment.file_system,
         directory.get_archive_path(),
         ARCHIVE_TIMEOUT,
@@ -59,6 +62,7 @@ pub(super) fn start_replica(
     let monitoring_server = MonitoringServer::start_server(MonitoringSources {
         metrics: router.metrics.clone(),
         status: router.status.clone(),
+        replica_addresses: router.replica_addresses.clone(),
         file_system: file_system.clone(),
         directories: [
             ("wal", directory.get_wal_path()),
@@ -85,6 +89,7 @@ pub(super) fn start_replica(
         monitoring_server,
         workers: Vec::new(),
         data_directory: directory,
+        file_system: file_system.clone(),
         router: router.clone(),
         outcome_queue: inputs.outcome_queue,
     };
@@ -182,7 +187,7 @@ fn build_router(
             .iter()
             .map(|replica| replica.tls_key)
             .collect(),
-        replica_addresses: RwLock::new(config.replicas.clone()),
+        replica_addresses: Arc::new(RwLock::new(config.replicas.clone())),
         bank_keys: RwLock::new(KeyDirectory::from_genesis(genesis)),
         status: Arc::new(status),
         metrics: Arc::new(Metrics::default()),

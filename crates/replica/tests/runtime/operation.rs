@@ -7,7 +7,7 @@ use heronfield_state::format_segment_name;
 
 use crate::support::{SingleReplica, TIMEOUT, build_bank_key, build_tls_key};
 
-fn fetch_path(single: &SingleReplica, method: &str, path: &str) -> String {
+pub fn fetch_path(single: &SingleReplica, method: &str, path: &str) -> String {
     let mut stream = TcpStream::connect(single.replica.get_monitoring_address().unwrap()).unwrap();
     stream.set_read_timeout(Some(TIMEOUT)).unwrap();
     write!(

@@ -65,6 +65,13 @@ impl SingleReplica {
     }
 
     pub fn start_with_config(edit_config: impl FnOnce(&mut ReplicaConfig)) -> Self {
+        Self::start_in_environment(Environment::default(), edit_config)
+    }
+
+    pub fn start_in_environment(
+        environment: Environment,
+        edit_config: impl FnOnce(&mut ReplicaConfig),
+    ) -> Self {
         let (directory, genesis) = (tempfile::tempdir().unwrap(), build_genesis());
         // Port 0 binds a free port, and no connection to it can succeed.
         let address = "127.0.0.1:0".to_owned();
@@ -96,7 +103,7 @@ impl SingleReplica {
             .write_file(&config.tls_key_file)
             .unwrap();
         initialize_data_directory(&config, &genesis.build_committee()).unwrap();
-        let replica = Replica::start_threads(&config, Environment::default()).unwrap();
+        let replica = Replica::start_threads(&config, environment).unwrap();
         Self {
             replica,
             config,

@@ -24,6 +24,7 @@ impl StoredState {
         report_progress: impl FnMut(u64, u64),
     ) -> Result<(), OfflineError> {
         let destination = Directory::new(Arc::clone(&self.directory.file_system), path);
+        self.prepare_destination(&destination)?;
         let image_file = self.copy_checkpoint(&destination, report_progress)?;
         let numbers = self.get_first_stored_segment()..self.get_segment_count();
         for file in destination.list_files()? {
@@ -39,16 +40,31 @@ impl StoredState {
         Ok(destination.sync_entries()?)
     }
 
-    /// Like [`Self::write_backup`], into a replica's state directory. It removes no file: the
-    /// replica moves the expired segments to its archive.
+    /// Like [`Self::write_backup`], into a replica's state directory. The replica moves the expired
+    /// segments to its archive. If space is short, this does so first; without `archive_path` it
+    /// discards them.
     pub fn restore_state(
         &self,
         path: &Path,
+        archive_path: Option<&Path>,
         report_progress: impl FnMut(u64, u64),
     ) -> Result<(), OfflineError> {
-        let destination = Directory::new(Arc::clone(&self.directory.file_system), path);
+        let open_directory = |path| Directory::new(Arc::clone(&self.directory.file_system), path);
+        let destination = open_directory(path);
+        self.prepare_destination(&destination)?;
+        self.release_space(&destination, archive_path.map(open_directory).as_ref())?;
         self.copy_checkpoint(&destination, report_progress)
             .map(drop)
+    }
+
+    fn prepare_destination(&self, destination: &Directory) -> Result<(), OfflineError> {
+        destination.prepare_directory()?;
+        match read_certified_state(destination, &self.committee, &self.opening)? {
+            Some(earlier) if !self.is_extension_of(&earlier)? => {
+                Err(OfflineError::UnrelatedBackup(destination.path.clone()))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Returns the name of the image that it has copied.
@@ -57,12 +73,6 @@ impl StoredState {
         destination: &Directory,
         mut report_progress: impl FnMut(u64, u64),
     ) -> Result<StateFile, OfflineError> {
-        destination.prepare_directory()?;
-        if let Some(earlier) = read_certified_state(destination, &self.committee, &self.opening)?
-            && !self.is_extension_of(&earlier)?
-        {
-            return Err(OfflineError::UnrelatedBackup(destination.path.clone()));
-        }
         let image_file = self.copy_image(destination)?;
         let numbers = self.get_first_stored_segment()..self.get_segment_count();
         for number in numbers.clone() {

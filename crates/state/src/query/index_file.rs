@@ -186,16 +186,19 @@ impl IndexFiles {
         table
     }
 
-    /// Returns the part of `range` that the file has. An unreadable file reads as empty.
+    /// Returns the part of `range` that the file has. An unreadable file reads as empty, and one on
+    /// an unreachable file system as missing, so that it is not discarded.
     fn read_bytes(&self, span: Span, range: Range<usize>) -> Option<Bytes> {
         let open_file = |directory: &Directory| directory.open_file(StateFile::Index(span)).ok()?;
         let file = self.directories.iter().find_map(open_file)?;
-        let end = range.end.min(file.get_length().unwrap_or(0) as usize);
-        Some(
-            self.directories[0]
-                .read_open_range(&*file, range.start.min(end)..end)
-                .unwrap_or_default(),
-        )
+        let result = file.get_length().and_then(|length| {
+            let end = range.end.min(length as usize);
+            self.directories[0].read_open_range(&*file, range.start.min(end)..end)
+        });
+        match result {
+            Err(error) if error.is_unreachable() => None,
+            result => Some(result.unwrap_or_default()),
+        }
     }
 }
 

@@ -105,6 +105,10 @@ impl ArchiveMaintenance {
         };
         let was_paused = self.next_probe.take().is_some();
         let Some(error) = failure else {
+            // The spans that reach into the archive could not be indexed meanwhile.
+            if was_paused {
+                self.context.index_files.report_missing_index();
+            }
             return Ok(());
         };
         self.next_probe = Some(now + MIN_LISTING_INTERVAL);

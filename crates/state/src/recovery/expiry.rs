@@ -66,12 +66,7 @@ pub enum FileReuse {
 /// Returns whether the state with `summary` has left `file` behind.
 pub fn is_expired(context: &Context, summary: &StateSummary, file: StateFile) -> bool {
     let (first_segment, first_image) = get_bounds(context, summary);
-    match file {
-        StateFile::Segment(number) => number < first_segment,
-        StateFile::Index(span) => span.get_segment_numbers().end <= first_segment,
-        StateFile::Image(count) | StateFile::PartialImage(count) => count < first_image,
-        _ => false,
-    }
+    file.is_before(first_segment, first_image)
 }
 
 /// Returns the files in the state directory that the state with `summary` has left behind.

@@ -15,7 +15,7 @@ use crate::workload::{ARCHIVE_PATH, STATE_PATH, build_opening_tables};
 
 const SEED: HashSeed = HashSeed([1; 16]);
 
-fn open_state(cluster: &Cluster, path: &str, archive_paths: &[&Path]) -> StoredState {
+pub fn open_state(cluster: &Cluster, path: &str, archive_paths: &[&Path]) -> StoredState {
     let file_system = cluster.replicas[1].disk.mount_file_system();
     StoredState::open_directory(
         &file_system,

@@ -3,9 +3,10 @@
 use std::path::Path;
 
 use heronfield_protocol::Parameters;
-use heronfield_state::StateCounter;
+use heronfield_state::{OfflineError, StateCounter};
 
 use crate::cluster::Cluster;
+use crate::offline::open_state;
 use crate::replica::read_synced_file;
 use crate::workload::{ARCHIVE_PATH, STATE_PATH, build_parameters};
 
@@ -98,4 +99,47 @@ fn archive_the_expired_state_during_a_transfer_only_if_space_is_short() {
         }
         cluster.wait_until_caught_up(1);
     }
+}
+
+#[test]
+fn restore_a_backup_within_the_volume_of_an_expired_state() {
+    let mut cluster = start_cluster_after_outage();
+    let file_system = cluster.replicas[1].disk.mount_file_system();
+    let (backup_path, state_path) = (Path::new("/backup"), Path::new(STATE_PATH));
+    file_system.create_directory(backup_path).unwrap();
+    for (path, _) in cluster.replicas[0].list_files(STATE_PATH, "") {
+        let contents = read_synced_file(&cluster.replicas[0].disk, &path);
+        let copy_path = backup_path.join(path.file_name().unwrap());
+        heronfield_storage::replace_file(&*file_system, &copy_path, &contents).unwrap();
+    }
+    let backup = open_state(&cluster, "/backup", &[]);
+    let archive_path = Some(Path::new(ARCHIVE_PATH));
+    limit_volume(&mut cluster);
+    let old_files = cluster.replicas[1].list_files(STATE_PATH, "");
+
+    // Moving files to an archive on the same volume frees nothing.
+    let result = backup.restore_state(state_path, archive_path, |_, _| {});
+    assert!(
+        matches!(result, Err(OfflineError::InsufficientSpace { .. })),
+        "{result:?}"
+    );
+    let replica = &cluster.replicas[1];
+    assert_eq!(replica.list_files(STATE_PATH, ""), old_files);
+    let old_segments = replica.list_files(STATE_PATH, "segment-0");
+    let name = old_segments[old_segments.len() / 2].0.file_name().unwrap();
+    let [actual, expected] = [1, 0].map(|index| {
+        read_synced_file(
+            &cluster.replicas[index].disk,
+            &Path::new(ARCHIVE_PATH).join(name),
+        )
+    });
+    assert!(actual == expected);
+
+    for (path, _) in replica.list_files(ARCHIVE_PATH, "segment-") {
+        file_system.remove_file(&path).unwrap();
+    }
+    limit_volume(&mut cluster);
+    backup.restore_state(state_path, None, |_, _| {}).unwrap();
+    cluster.start_replica(1);
+    cluster.wait_until_caught_up(1);
 }

@@ -1,0 +1,96 @@
+//! Makes room for a restore on a volume that cannot hold the expired state too.
+
+use heronfield_storage::IoError;
+
+use super::{OfflineError, StoredState};
+use crate::directory::{Directory, StateFile};
+use crate::history::Segment;
+
+impl StoredState {
+    /// Moves the files that this state has left behind out of `destination`, if the copy would take
+    /// over half of its free space. Removes nothing if the copy would fail anyway.
+    pub(super) fn release_space(
+        &self,
+        destination: &Directory,
+        archive: Option<&Directory>,
+    ) -> Result<(), OfflineError> {
+        let get_free_space = || destination.file_system.get_free_space(&destination.path);
+        let required_bytes = self.compute_required_space(destination)?;
+        if get_free_space()? / 2 >= required_bytes {
+            return Ok(());
+        }
+        self.verify_loadable()?;
+        let mut files = destination.list_files()?;
+        files.retain(|&file| self.is_expired(file));
+        if let Some(archive) = archive {
+            archive.prepare_directory()?;
+            for &file in &files {
+                self.archive_segment(destination, archive, file)?;
+            }
+            archive.sync_entries()?;
+        }
+        let mut available_bytes = get_free_space()?;
+        for &file in &files {
+            // An archive on the same volume holds another link.
+            if let Some(handle) = destination.open_file(file)?
+                && !handle.has_several_links()?
+            {
+                available_bytes += handle.get_length()?;
+            }
+        }
+        if available_bytes < required_bytes {
+            return Err(OfflineError::InsufficientSpace {
+                path: destination.path.clone(),
+                required_bytes,
+                available_bytes,
+            });
+        }
+        (files.into_iter()).try_for_each(|file| destination.remove_file(file))?;
+        Ok(destination.sync_entries()?)
+    }
+
+    /// Returns the bytes that the copy adds, with the temporary file of a replacement.
+    fn compute_required_space(&self, destination: &Directory) -> Result<u64, IoError> {
+        let (mut added_bytes, mut max_replaced_bytes) = (0, 0);
+        for file in self.directory.list_files()? {
+            if !self.is_expired(file) && !matches!(file, StateFile::Index(_)) {
+                let length = get_file_length(&self.directory, file)?;
+                let replaced_bytes = get_file_length(destination, file)?.min(length);
+                added_bytes += length - replaced_bytes;
+                max_replaced_bytes = replaced_bytes.max(max_replaced_bytes);
+            }
+        }
+        Ok(added_bytes + max_replaced_bytes)
+    }
+
+    fn is_expired(&self, file: StateFile) -> bool {
+        let first_image = self.get_summary().images[1].record_count;
+        file.is_before(self.get_first_stored_segment(), first_image)
+    }
+
+    /// Gives `archive` a copy of `file` if that is a segment, under another name if it is incomplete.
+    fn archive_segment(
+        &self,
+        source: &Directory,
+        archive: &Directory,
+        file: StateFile,
+    ) -> Result<(), IoError> {
+        let StateFile::Segment(number) = file else {
+            return Ok(());
+        };
+        let target = self.get_segment_target(number);
+        let name = match Segment::read_file(source, self.geometry, target)?.matches_target(target) {
+            true => file,
+            false => StateFile::PartialSegment(number),
+        };
+        match source.share_file(file, archive, name) {
+            // The replica fetches it as a gap.
+            Err(error) if error.is_damage() && error.path == source.get_path(file) => Ok(()),
+            result => result,
+        }
+    }
+}
+
+fn get_file_length(directory: &Directory, file: StateFile) -> Result<u64, IoError> {
+    (directory.open_file(file)?).map_or(Ok(0), |handle| handle.get_length())
+}

@@ -180,7 +180,10 @@ fn read_loadable_state(files: &ReplicaFiles) -> Result<Option<StoredState>> {
     let _spinner = start_spinner("Verifying the state");
     match files.read_state(&[], |state| state.verify_loadable().map(|()| state)) {
         Err(error) if matches!(error.downcast_ref(), Some(OfflineError::BadFile(_))) => {
-            tracing::warn!("the reset cannot start from this replica's {error:#}");
+            tracing::warn!(
+                "the reset cannot start from this replica's {error:#}; to keep that state, run the \
+                 replica together with the others that have data until it has repaired the file, and report again"
+            );
             Ok(None)
         }
         result => result.map(Some),

@@ -299,3 +299,48 @@ fn refuse_a_reset_whose_state_no_approver_holds() {
     cluster.restart_replicas(0..7);
     assert_eq!(cluster.read_balance(2), "1000000010.00");
 }
+
+/// Returns a stopped cluster in which only replicas 5 and 6 have data, each with another damaged segment.
+fn build_damaged_survivors() -> TestCluster {
+    let mut cluster = TestCluster::start_cluster("");
+    let load = Load::start_load(&cluster);
+    for index in [5, 6] {
+        wait_until("the stored checkpoint covers two segments", || {
+            run_audit(&cluster, index).expect_success()["record_count"].as_u64() >= Some(8192)
+        });
+    }
+    drop(load);
+    cluster.processes.kill_all_replicas();
+    remove_data(&cluster, 0..5);
+    for (index, number) in [(5, 0), (6, 1)] {
+        let state = cluster.directory.get_data_directory(index).join("state");
+        flip_bit(&state.join(heronfield_state::format_segment_name(number)));
+    }
+    cluster
+}
+
+fn run_audit(cluster: &TestCluster, index: usize) -> CommandResult {
+    cluster.run_command(&format!("audit --config replica-{index}/replica.toml"))
+}
+
+#[test]
+fn keep_states_that_the_survivors_repair_before_their_reports() {
+    let mut cluster = build_damaged_survivors();
+    cluster.start_replicas([5, 6]);
+    wait_until("the survivors have repaired each other", || {
+        (5..7).all(|index| run_audit(&cluster, index).exit_code == Some(0))
+    });
+    cluster.kill_replicas([5, 6]);
+    let reports = write_reports(&cluster);
+    let plan = run_step(&cluster, 0, &format!("plan {reports}")).expect_success();
+    assert_ne!(plan["checkpoint_holders"], json!([]));
+}
+
+/// A known issue: a report claims a state whole or not at all.
+#[test]
+#[should_panic(expected = "no replica has a certified state")]
+fn plan_from_states_that_are_intact_only_together() {
+    let cluster = build_damaged_survivors();
+    let reports = write_reports(&cluster);
+    run_step(&cluster, 0, &format!("plan {reports}")).expect_success();
+}

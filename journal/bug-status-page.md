@@ -10,7 +10,7 @@ Found by an independent model tester of the status page, in a browser.
 | A cut-off replica named a missing quorum | It took its own view for the cluster's | If the unreachable peers could be a quorum, the state is unknown |
 | With three empty disks, "1 more" | Lost voting records were ignored | The summary names an original disk or a view reset, and the alarm no longer promises a view change |
 | A resumed replica was ready while far behind, and raised `clock_offset` | Queued heartbeats carry old heights and clocks | After a pause it reports `catching_up` until the offset is back, for 10 s at most |
-| A follower showed percentiles of two requests a second | Any sample counted | Percentiles cover 10 s and need 100 calls |
+| A follower showed percentiles of two requests a second | Any sample counted | Percentiles cover 10 s and need 100 calls, or one that has stalled |
 
 **Rejected.** Filtering old heartbeats in the block clock would change which blocks a replica votes for, to correct a display.
 

@@ -163,7 +163,7 @@ def check_plotted_rate(page: Page) -> None:
 
 
 def check_resumed_replica(page_url: str, cluster_directory: Path) -> None:
-    """Reads the metrics, because the page may miss a state that lasts under a second."""
+    """Reads the metrics, because the page may miss a brief state."""
 
     def read_metrics(index: int) -> dict[str, float]:
         with urlopen(f"{build_page_url(page_url, index)}metrics") as response:

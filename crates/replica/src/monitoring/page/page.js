@@ -8,9 +8,10 @@ const MAX_AGE_SECONDS = 3.5;
 const MAX_COMMIT_GAP_SECONDS = 5;
 // The blocks of this time after a stall hold its backlog and every retry of it.
 const BACKLOG_SECONDS = 5;
-// Latency percentiles cover this time, and need this many measured calls in it.
+// Latency percentiles cover this time. Fewer calls would understate the tail, so they are shown only if one has stalled.
 const LATENCY_WINDOW_SECONDS = 10;
 const MIN_CALL_COUNT = 100;
+const MIN_STALL_MS = 3000;
 const PLOT_SECONDS = 120;
 const PLOT_AREA = { left: 62, right: 492, top: 12, bottom: 168 };
 
@@ -161,8 +162,10 @@ function parseCounters(text) {
 
 // Interpolates within the histogram bucket, as Prometheus's histogram_quantile does.
 function computeQuantile(buckets, quantile) {
-  if (buckets.at(-1).count < MIN_CALL_COUNT) return undefined;
-  const rank = quantile * buckets.at(-1).count;
+  const callCount = buckets.at(-1).count;
+  const hasStall = buckets.find(({ boundMs }) => boundMs >= MIN_STALL_MS).count < callCount;
+  if (callCount < MIN_CALL_COUNT && !hasStall) return undefined;
+  const rank = quantile * callCount;
   const index = buckets.findIndex(({ count }) => count >= rank);
   const [lower, upper] = [buckets[index - 1] ?? { boundMs: 0, count: 0 }, buckets[index]];
   if (upper.boundMs === Infinity) return lower.boundMs;

@@ -37,7 +37,7 @@ puts a keyed hash into the last 32 bits of its UUIDv7. An id with that hash, sen
 
 | Case | Why |
 |---|---|
-| No archive has the record, and no index read it in time | The id is then stored nowhere, so a history with that write and one with another id give every client the same information. A client can pay both or neither. It pays neither (`index_behind`) unless 2f+1 replicas declare that they discard archives, where that would refuse every id for good |
+| No archive has the record, and no index read it in time | The id is then stored nowhere, so a history with that write and one with another id give every client the same information. A client can pay both or neither. It pays neither (`index_behind`) unless 2f+1 replicas declare that they discard archives, where that would refuse every id for good. There it refuses [a UUIDv7 from before the horizon](bug-sdk-discard-pays-uuid7-twice.md) |
 | After seven days and 100 million further records | The same argument, for any bounded index. Never pruning would cost a bank unbounded space. The write is still `too_old` if its date is unchanged |
 | `Session`, `without_id_index` and programs that speak the protocol | They send what their caller wrote. `Session` has no I/O by definition, so it cannot hold an index; its caller can use `RequireIndex` |
 | A test network with a minimum retention under a minute | The two time limits above are 30 s there, although records can expire sooner. A generated id that this process dated back is excluded separately; one that another process dated back within those 30 s is not. Without that floor, every client of such a network would need an index |
@@ -46,3 +46,4 @@ A record that wrong clocks dated in the past, and a repeat that release 0.1 answ
 
 **Tests.** In `crates/cli/tests/processes/exactly_once/redated_writes.rs`, `pay_no_expired_id_of_any_kind_under_any_date` failed before.
 `record_the_later_date_of_an_indexed_id_that_is_still_retained` and `pay_new_ids_and_no_indexed_one_on_a_network_without_archive` cover step 3 and discarded archives.
+`pay_each_redated_id_once_while_replicas_are_killed` runs two clients under faults.

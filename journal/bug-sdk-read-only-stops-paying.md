@@ -6,7 +6,7 @@
 
 **Cause.** [`Client` now needs the id index](bug-sdk-pays-redated-id-twice.md), which needed a directory.
 
-**Fix.** After the default directories, `Client` falls back to a database in memory of at most 1 GiB. Failing at `connect_bank` would have stopped programs that never
+**Fix.** After its directories, chosen or default, the index falls back to a database in memory of at most 1 GiB, which never skips discarded records. Failing at `connect_bank` would have stopped programs that never
 need the index. Cost: a rebuild at every start, and `index_behind` beyond about seven million writes in seven days.
 
 **Test.** `keep_the_id_index_in_memory_without_a_writable_directory` in `crates/client/tests/client.rs`.

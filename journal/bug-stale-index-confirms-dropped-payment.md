@@ -6,9 +6,9 @@
 
 **Cause.** An index whose anchor the archives lack cannot be compared with the history, and its entries still served as answers.
 
-**Fix.** Such an index is discarded if its anchor is older than seven days, so that it holds no required id. Cost: its older ids are forgotten.
+**Fix.** The anchor also has the reset number that f+1 replicas state in their replies. An index that cannot be compared is discarded if that number has risen,
+or if its anchor is older than seven days, which also covers a restart from the genesis file. Age alone, the first attempt, left a gap within the seven days open.
+Cost: in such a gap after any reset, lossless too, known ids are `index_behind`. A view is not part of the payload on which replies must match, so while the
+other honest replicas' replies are late, two liars can hide the new number.
 
-**Still open.** If the archives lack an anchor within the last seven days, the index still answers its known ids, as the bank guide promises for a gap. Nothing
-that the replicas still hold tells whether a lossy reset in that gap dropped them.
-
-**Test.** `answer_nothing_from_an_unverifiable_index_older_than_seven_days` in `crates/client/src/id_index/history_tests.rs`.
+**Test.** `answer_from_an_unverifiable_index_only_within_seven_days_and_without_a_reset` in `crates/client/src/id_index/history_tests.rs`.

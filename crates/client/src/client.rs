@@ -93,7 +93,7 @@ impl Client {
             .connect_bank(config, limits)
     }
 
-    /// Returns a handle whose id index is in the first of `directories` that is writable.
+    /// Returns a handle whose id index is in the first of `directories` that is writable, or else in memory.
     ///
     /// `is_archive_discarded`, which may block, tells whether the replicas declare that they keep no
     /// archive. The index then skips the records that they lack; otherwise those are a gap.
@@ -248,6 +248,14 @@ impl Client {
 
     pub(crate) fn get_min_retention(&self) -> Duration {
         Duration::from_micros(self.get_genesis().parameters.min_retention_us)
+    }
+
+    /// Returns the highest number of a view reset that f+1 replicas have stated in their last replies.
+    pub(crate) fn get_reset_number(&self) -> u64 {
+        let numbers = self.state.shared.reset_numbers.iter();
+        let mut numbers = Vec::from_iter(numbers.map(|number| number.load(Ordering::Relaxed)));
+        numbers.sort_unstable_by(|first, second| second.cmp(first));
+        numbers[self.get_committee().get_fault_limit()]
     }
 
     /// Returns the highest sequence of any outcome so far.

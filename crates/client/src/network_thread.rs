@@ -39,6 +39,8 @@ pub(crate) struct SharedSession {
     pub request_count: AtomicU64,
     /// The highest sequence of any outcome that a caller has received.
     pub max_sequence: AtomicU64,
+    /// The reset number in each replica's last reply.
+    pub reset_numbers: Vec<AtomicU64>,
     /// Why each replica is not connected.
     pub connection_errors: Mutex<Vec<Option<String>>>,
 }
@@ -292,7 +294,14 @@ impl Handler for NetworkThread {
 
     fn handle_frame(&mut self, connections: &mut Connections, id: ConnectionId, frame: &[u8]) {
         let (client_index, replica) = split_tag(id);
-        match decode_value(frame) {
+        let message = decode_value(frame);
+        if let (Ok(BankMessage::Reply(reply)), Some(client)) =
+            (&message, self.clients.get(&client_index))
+        {
+            client.shared.reset_numbers[usize::from(replica)]
+                .store(reply.view.get_reset_number(), Ordering::Relaxed);
+        }
+        match message {
             Ok(BankMessage::Reply(reply))
                 if self.update_queries(connections, client_index, |queries, now| {
                     queries.handle_reply(replica, &reply, now)

@@ -14,7 +14,7 @@ use heronfield_transport::{
 };
 use parking_lot::Mutex;
 
-use crate::id_index::{MEMORY_DIRECTORY, list_default_directories};
+use crate::id_index::list_default_directories;
 use crate::network_thread::{Command, NetworkThread, SharedSession};
 use crate::query::QueryTable;
 use crate::session::ClusterParameters;
@@ -94,6 +94,7 @@ impl ClientPool {
             queue: session.share_queue(),
             request_count: 0.into(),
             max_sequence: 0.into(),
+            reset_numbers: replicas.iter().map(|_| 0.into()).collect(),
             connection_errors: Mutex::new(vec![
                 Some("not connected yet".to_owned());
                 replicas.len()
@@ -114,9 +115,8 @@ impl ClientPool {
             },
         );
         let client = Client::new(self.clone(), client_index, shared, config, limits, replicas);
-        let (mut directories, policy_client) =
+        let (directories, policy_client) =
             (list_default_directories(&config.key_file), client.clone());
-        directories.push(MEMORY_DIRECTORY.into());
         Ok(client.with_id_index(directories, move || policy_client.is_archive_discarded()))
     }
 

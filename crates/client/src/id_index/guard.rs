@@ -14,7 +14,8 @@ use heronfield_protocol::request::{
 };
 use heronfield_protocol::{Command, Operation, ResultCode, Timestamp};
 
-use super::{IdIndex, IndexEntry, IndexSearch};
+use super::updater::REQUIRED_PERIOD;
+use super::{IdIndex, IndexSearch};
 use crate::background::run_in_background;
 use crate::network_thread::Callback;
 use crate::session::REQUEST_LIFETIME;
@@ -111,7 +112,7 @@ impl<'a> GuardedSubmission<'a> {
                 end_index: search.end_index,
                 dependent_count: self.operations.len() as u32,
             }];
-            request.extend(self.restore_dates(&search));
+            request.extend(self.restore_dates(&search).await);
             let mut results = self
                 .client
                 .execute_submission(&request, self.deadline)
@@ -153,7 +154,7 @@ impl<'a> GuardedSubmission<'a> {
         loop {
             let search = self.search_index().await;
             if search.end_index >= range.record_count {
-                let request = self.restore_dates(&search);
+                let request = self.restore_dates(&search).await;
                 let results = self
                     .client
                     .execute_submission(&request, Some(deadline))
@@ -191,23 +192,40 @@ impl<'a> GuardedSubmission<'a> {
     }
 
     /// Returns the operations, none of them dated after the first use of its id.
-    fn restore_dates(&self, search: &IndexSearch) -> Vec<Operation<'a>> {
-        let restore_date = |(mut operation, entry): (Operation<'a>, &Option<IndexEntry>)| {
-            let created_at = match &mut operation {
+    async fn restore_dates(&self, search: &IndexSearch) -> Vec<Operation<'a>> {
+        let mut operations = self.operations.clone();
+        let (mut lookups, mut unconfirmed_dates) = (Vec::new(), Vec::new());
+        for (operation, entry) in operations.iter_mut().zip(&search.entries) {
+            let (id, created_at) = match operation {
                 Operation::Write(write)
                     if !matches!(write.command, Command::Tombstone | Command::Govern(_)) =>
                 {
-                    &mut write.created_at
+                    (write.id, &mut write.created_at)
                 }
-                Operation::GetTransfer { created_at, .. } => created_at,
-                _ => return operation,
+                Operation::GetTransfer { id, created_at } => (*id, created_at),
+                _ => continue,
             };
             if let Some(entry) = entry {
                 *created_at = entry.decode_write().get_created_at().min(*created_at);
+            } else if search.has_omissions
+                && let Ok(identity) = WriteId::from_parts(id, None)
+                && (created_at.saturating_sub(REQUIRED_PERIOD)..*created_at)
+                    .contains(&identity.created_at)
+            {
+                // The time inside a UUIDv7 is all that is left of a discarded first use.
+                lookups.push(identity.build_lookup());
+                unconfirmed_dates.push((created_at, identity.created_at));
             }
-            operation
-        };
-        Vec::from_iter((self.operations.iter().cloned().zip(&search.entries)).map(restore_date))
+        }
+        if !lookups.is_empty() {
+            let results = self.client.execute_submission(&lookups, None).await;
+            for ((created_at, id_time), result) in unconfirmed_dates.into_iter().zip(results) {
+                if result.is_err() {
+                    *created_at = id_time;
+                }
+            }
+        }
+        operations
     }
 
     /// A write of `request` that has an outcome under a restored date is still retained. The outcome is

@@ -8,13 +8,12 @@ use futures_executor::block_on;
 
 use self::mock_cluster::{ARCHIVED_ID, Behavior, MockCluster};
 use super::rows::{BUCKETS, COVERAGE, encode_numbers};
-use super::tables::{Anchor, Update};
-use super::tests::{build_entry, build_id};
+use super::tests::{build_entry, build_id, build_update};
 use super::*;
 
-/// Runs `test` on an index in a new directory. The archives hold the last nine days.
-fn check_index(test: impl FnOnce(&IdIndex)) {
-    let cluster = MockCluster::start_replicas([Behavior::KeepsRecordsFrom(21); 7]);
+/// Runs `test` on an index in a new directory, against replicas with `behavior`.
+fn check_index(behavior: Behavior, test: impl FnOnce(&IdIndex)) {
+    let cluster = MockCluster::start_replicas([behavior; 7]);
     let client = Client::connect_bank(&cluster.config).unwrap();
     let client = client.with_id_index(
         vec![cluster.config.key_file.with_file_name("index")],
@@ -23,44 +22,64 @@ fn check_index(test: impl FnOnce(&IdIndex)) {
     test(client.get_id_index().unwrap());
 }
 
+/// Tries to update `index`, and returns the entry that it would answer `id` from.
 fn find_entry(index: &IdIndex, id: OperationId) -> Option<IndexEntry> {
-    assert!(block_on(index.advance_index(0, Duration::MAX)));
+    block_on(index.advance_index(0, Duration::MAX));
     let lookup = Operation::GetTransfer {
         id,
         created_at: Timestamp(0),
     };
-    block_on(index.find_current_entries(&[lookup])).remove(0)
+    block_on(index.find_current_entries(&[lookup], Duration::MAX)).remove(0)
 }
 
 #[test]
-fn answer_nothing_from_an_unverifiable_index_older_than_seven_days() {
-    check_index(|index| {
-        let update = Update {
-            record_indexes: 0..5,
-            entries: vec![build_entry(4)],
-            first_kept_index: 0,
-            verified_anchor: Anchor::default(),
-            anchor: Anchor {
-                timestamp: Timestamp(1),
-                record_count: 5,
-            },
-        };
-        assert_eq!(index.store.apply_update(&update).unwrap(), 5);
-        assert_eq!(find_entry(index, build_id(4)), None);
-    });
+fn answer_from_an_unverifiable_index_only_within_seven_days_and_without_a_reset() {
+    for (behavior, day_count, is_answered) in [
+        (Behavior::KeepsRecordsFrom(21), 5, false),
+        (Behavior::KeepsRecordsFrom(28), 25, true),
+        (Behavior::KeepsRecordsAfterReset(28), 25, false),
+    ] {
+        check_index(behavior, |index| {
+            let mut update = build_update(0..day_count, vec![build_entry(4)], 0);
+            update.anchor.timestamp = Timestamp(day_count * 24 * 3600 * 1_000_000);
+            update.anchor.record_count = day_count;
+            assert_eq!(index.store.apply_update(&update).unwrap(), day_count);
+            assert_eq!(
+                find_entry(index, build_id(4)).is_some(),
+                is_answered,
+                "day_count={day_count}"
+            );
+        });
+    }
 }
 
-/// The file of version 1 covers record indexes that a reset has since reused.
+/// Writes an index of version 1 beside `index`, by which the bank has no write in the first 28 records.
+fn write_version_1_index(index: &IdIndex) {
+    let path = index.store.read_coverage().unwrap().0.path.clone();
+    let path = path.with_extension("").with_extension("v1.sqlite");
+    let connection = rusqlite::Connection::open(&path).unwrap();
+    tables::create_tables(&connection, path.file_name().unwrap().as_encoded_bytes()).unwrap();
+    (COVERAGE.write_row(&connection, 0, &encode_numbers(&[0, 28, 0, 0]))).unwrap();
+    (BUCKETS.write_row(&connection, 0, &encode_numbers(&[0, rows::KEY_END]))).unwrap();
+}
+
 #[test]
 fn take_no_range_from_version_1_that_the_archives_hold() {
-    check_index(|index| {
-        let path = index.store.read_coverage().unwrap().0.path.clone();
-        let path = path.with_extension("").with_extension("v1.sqlite");
-        let connection = rusqlite::Connection::open(&path).unwrap();
-        tables::create_tables(&connection, path.file_name().unwrap().as_encoded_bytes()).unwrap();
-        (COVERAGE.write_row(&connection, 0, &encode_numbers(&[0, 28, 0, 0]))).unwrap();
-        (BUCKETS.write_row(&connection, 0, &encode_numbers(&[0, rows::KEY_END]))).unwrap();
-        drop(connection);
+    check_index(Behavior::KeepsRecordsFrom(21), |index| {
+        write_version_1_index(index);
         assert!(find_entry(index, ARCHIVED_ID).is_some());
     });
+}
+
+#[test]
+fn bridge_a_gap_with_version_1_only_without_a_reset() {
+    for (behavior, is_complete) in [
+        (Behavior::KeepsRecordsFrom(28), true),
+        (Behavior::KeepsRecordsAfterReset(28), false),
+    ] {
+        check_index(behavior, |index| {
+            write_version_1_index(index);
+            assert_eq!(block_on(index.advance_index(0, Duration::MAX)), is_complete);
+        });
+    }
 }

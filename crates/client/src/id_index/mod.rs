@@ -33,8 +33,7 @@ use rusqlite::ErrorCode;
 
 use self::connections::READER_COUNT;
 pub use self::directories::list_default_directories;
-pub(crate) use self::store::MEMORY_DIRECTORY;
-use self::store::Store;
+use self::store::{MEMORY_DIRECTORY, Store};
 pub use self::tables::IndexEntry;
 use self::updater::Updater;
 use self::verifier::Verifier;
@@ -111,6 +110,8 @@ pub struct IndexSearch {
     pub end_index: u64,
     /// One per operation.
     pub entries: Vec<Option<IndexEntry>>,
+    /// Whether it has skipped records that the replicas had discarded, and so may lack a used id.
+    pub has_omissions: bool,
 }
 
 /// The id index of one bank. [`Client::get_id_index`] returns that of a client.
@@ -152,11 +153,12 @@ impl IdIndex {
     /// See [`Client::with_id_index`]. `client` must have no index itself.
     pub(crate) fn new(
         client: Client,
-        directories: Vec<PathBuf>,
+        mut directories: Vec<PathBuf>,
         is_archive_discarded: impl Fn() -> bool + Send + Sync + 'static,
     ) -> Self {
         let cluster_id = client.get_committee().get_cluster_id();
         let file_name = format!("{cluster_id}-bank-{}.v2.sqlite", client.get_bank_id());
+        directories.push(MEMORY_DIRECTORY.into());
         let store = Arc::new(Store::new(directories, file_name));
         let verifier = Arc::new(Verifier::new(client.clone(), store.clone()));
         let retention = client.get_min_retention();
@@ -298,8 +300,9 @@ impl IdIndex {
     pub async fn find_current_entries(
         &self,
         operations: &[Operation<'_>],
+        timeout: Duration,
     ) -> Vec<Option<IndexEntry>> {
-        match self.verify_recently().await {
+        match run_with_timeout(timeout, self.verify_recently()).await == Some(true) {
             true => self.search_index(operations).await.entries,
             false => vec![None; operations.len()],
         }
@@ -328,6 +331,7 @@ impl IdIndex {
         }
         IndexSearch {
             end_index: 0,
+            has_omissions: false,
             entries: vec![None; operations.len()],
         }
     }
@@ -346,6 +350,7 @@ fn search_store(store: &Store, ids: &[Option<OperationId>]) -> Result<IndexSearc
     if ids.iter().flatten().all(|&id| coverage.excludes_id(id)) {
         return Ok(IndexSearch {
             end_index: coverage.end,
+            has_omissions: coverage.has_omissions,
             entries: vec![None; ids.len()],
         });
     }
@@ -354,6 +359,7 @@ fn search_store(store: &Store, ids: &[Option<OperationId>]) -> Result<IndexSearc
         let entries = ids.iter().map(|id| id.map_or(Ok(None), find_entry));
         Ok(IndexSearch {
             end_index: coverage.end,
+            has_omissions: coverage.has_omissions,
             entries: entries.collect::<Result<_, _>>()?,
         })
     })

@@ -17,7 +17,7 @@ use super::open_limit::{ConnectionSlot, register_slot};
 use super::tables::{self, Coverage, Update};
 
 /// As the last of the directories, it keeps the index in memory if no other is writable.
-pub(crate) const MEMORY_DIRECTORY: &str = ":memory:";
+pub(super) const MEMORY_DIRECTORY: &str = ":memory:";
 /// Ends the search on a file system whose locks always fail.
 const MAX_FALLBACK_COUNT: u64 = 8;
 
@@ -52,6 +52,11 @@ impl Store {
         let verified_at =
             (self.database.lock().as_ref()).and_then(|database| *database.verified_at.lock());
         verified_at.is_some_and(|time| time.elapsed().is_ok_and(|age| age < max_age))
+    }
+
+    /// Returns whether no directory was usable when the database was opened.
+    pub fn is_in_memory(&self) -> bool {
+        (self.database.lock().as_ref()).is_some_and(|database| database.inode.is_none())
     }
 
     /// Runs `read` on one snapshot.

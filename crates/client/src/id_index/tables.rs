@@ -79,6 +79,8 @@ pub(super) fn create_tables(connection: &Connection, owner: &[u8]) -> Result<(),
 pub(super) struct Anchor {
     pub timestamp: Timestamp,
     pub record_count: u64,
+    /// That of the replicas' view at the time. Only a reset drops records.
+    pub reset_number: u64,
 }
 
 /// The range of record indexes that the index covers.
@@ -88,6 +90,8 @@ pub(super) struct Coverage {
     pub end: u64,
     /// Identifies the history that was read. Its `record_count` is at least `end`.
     pub anchor: Anchor,
+    /// Whether it has skipped records that the replicas had discarded.
+    pub has_omissions: bool,
     /// The latest time inside a UUIDv7 of that range.
     max_id_time: Timestamp,
     root: Link,
@@ -102,16 +106,26 @@ impl Coverage {
 
 pub(super) fn read_coverage(connection: &Connection) -> Result<Coverage, IndexError> {
     let row = COVERAGE.find_row(connection, 0)?.unwrap_or_default();
-    let [start, end, timestamp, record_count, max_id_time, root] = (decode_numbers(&row.value)
-        .next())
-    .ok_or(IndexError::Damaged("the coverage is missing"))?;
+    let [
+        start,
+        end,
+        timestamp,
+        record_count,
+        reset_number,
+        has_omissions,
+        max_id_time,
+        root,
+    ] = (decode_numbers(&row.value).next())
+        .ok_or(IndexError::Damaged("the coverage is missing"))?;
     Ok(Coverage {
         start,
         end,
         anchor: Anchor {
             timestamp: Timestamp(timestamp),
             record_count,
+            reset_number,
         },
+        has_omissions: has_omissions != 0,
         max_id_time: Timestamp(max_id_time),
         root: Link(root),
     })
@@ -122,6 +136,7 @@ fn write_coverage(connection: &Connection, coverage: Coverage) -> Result<(), Ind
         start,
         end,
         anchor,
+        has_omissions,
         max_id_time,
         root,
     } = coverage;
@@ -130,6 +145,8 @@ fn write_coverage(connection: &Connection, coverage: Coverage) -> Result<(), Ind
         end,
         anchor.timestamp.0,
         anchor.record_count,
+        anchor.reset_number,
+        has_omissions.into(),
         max_id_time.0,
         root.0,
     ];
@@ -165,6 +182,8 @@ pub(super) struct Update {
     pub record_indexes: Range<u64>,
     /// In the order of their record indexes.
     pub entries: Vec<IndexEntry>,
+    /// Whether `entries` lack those of records that the replicas have discarded.
+    pub has_omissions: bool,
     /// The entries below this record index are pruned.
     pub first_kept_index: u64,
     /// The anchor of the index, which the history of `entries` was found to have.
@@ -183,6 +202,7 @@ pub(super) fn apply_update(connection: &mut Connection, update: &Update) -> Resu
     {
         return Ok(());
     }
+    coverage.has_omissions |= update.has_omissions;
     coverage.start = coverage.start.max(update.first_kept_index);
     let mut slots = Vec::new();
     for entry in (update.entries.iter()).filter(|entry| entry.record_index >= coverage.end) {

@@ -39,7 +39,7 @@ pub(super) fn build_entry(record_index: u64) -> IndexEntry {
     IndexEntry::new(record_index, &write)
 }
 
-fn build_update(
+pub(super) fn build_update(
     record_indexes: Range<u64>,
     entries: Vec<IndexEntry>,
     first_kept_index: u64,
@@ -47,6 +47,7 @@ fn build_update(
     Update {
         record_indexes,
         entries,
+        has_omissions: false,
         first_kept_index,
         verified_anchor: Anchor::default(),
         anchor: Anchor::default(),
@@ -64,7 +65,9 @@ fn append_entries(store: &Store, record_indexes: Range<u64>, first_kept_index: u
 #[track_caller]
 fn verify_entries(store: &Store, start_index: u64, id_count: u64) -> u64 {
     let ids = Vec::from_iter((0..id_count).map(build_id).map(Some));
-    let IndexSearch { end_index, entries } = search_store(store, &ids).unwrap();
+    let IndexSearch {
+        end_index, entries, ..
+    } = search_store(store, &ids).unwrap();
     for (record_index, entry) in (0..).zip(entries) {
         let is_expected = (start_index..end_index).contains(&record_index);
         assert_eq!(entry, is_expected.then(|| build_entry(record_index)));
@@ -264,6 +267,7 @@ fn append_nothing_to_index_with_unverified_anchor() {
     let store = open_store(directory.path());
     let append_with_anchor = |record_indexes: Range<u64>, timestamp| {
         let anchor = Anchor {
+            reset_number: 0,
             timestamp: Timestamp(timestamp),
             record_count: 100,
         };

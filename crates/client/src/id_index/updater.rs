@@ -57,6 +57,7 @@ impl Updater {
     pub async fn read_history(&mut self, to: Option<Timestamp>) -> Result<(), IndexError> {
         // This precedes the verification, so a reset at any time invalidates the new anchor or the old one.
         let range = self.client.find_range(None, None, to).await?;
+        let reset_number = self.client.get_reset_number();
         self.select_kept_records(&range).await?;
         let (mut first_read_index, mut predecessor) = (self.first_kept_index, None);
         loop {
@@ -81,10 +82,12 @@ impl Updater {
             let anchor = Anchor {
                 timestamp: range.timestamp,
                 record_count: range.record_count,
+                reset_number,
             };
             let mut cursor = Cursor {
                 store: self.store.clone(),
                 end_index: coverage.end,
+                has_omissions: self.is_archive_discarded && first_read_index > coverage.end,
                 first_kept_index: self.first_kept_index,
                 verified_anchor: coverage.anchor,
                 anchor: anchor.max(coverage.anchor),
@@ -129,12 +132,14 @@ impl Updater {
         range: &HistoryRange,
         predecessor: &mut Option<Arc<Version1Index>>,
     ) -> Result<u64, IndexError> {
-        let is_archive_discarded = self.is_archive_discarded().await;
+        // An index in memory skips nothing, because the files that it could not open may have those ids.
+        let is_archive_discarded = !self.store.is_in_memory() && self.is_archive_discarded().await;
         let next_index = match is_archive_discarded {
             true => self.client.find_range(None, None, None).await?.start_index,
             false => self.find_required_index(range).await?,
         };
-        if predecessor.is_none() {
+        // It has no anchor, so after any reset nothing tells whether it has seen dropped records.
+        if predecessor.is_none() && self.client.get_reset_number() == 0 {
             *predecessor = (self.access_path(Version1Index::open_predecessor).await?).map(Arc::new);
         }
         if let Some(predecessor) = predecessor
@@ -143,7 +148,7 @@ impl Updater {
                 .differs_from_history(predecessor.last_entry.as_ref())
                 .await?
         {
-            // It may be from before a reset, so it replaces no required segment that the archives hold.
+            // It is less reliable, so it replaces no required segment that the archives hold.
             let segment_record_count = self.client.get_genesis().parameters.segment_record_count;
             let end_index = match next_index > lacking_index {
                 true => next_index,
@@ -234,6 +239,7 @@ impl Updater {
 struct Cursor {
     store: Arc<Store>,
     end_index: u64,
+    has_omissions: bool,
     first_kept_index: u64,
     verified_anchor: Anchor,
     anchor: Anchor,
@@ -249,6 +255,7 @@ impl Cursor {
         let update = Update {
             record_indexes: self.end_index..next_index,
             entries,
+            has_omissions: self.has_omissions,
             first_kept_index: self.first_kept_index,
             verified_anchor: self.verified_anchor,
             anchor: self.anchor,

@@ -84,6 +84,7 @@ impl Verifier {
         let Anchor {
             timestamp,
             record_count,
+            reset_number,
         } = anchor;
         let find_start = async |time| match self.client.find_range(None, Some(time), None).await {
             Err(error) if is_history_lacking(&error) => Ok(None),
@@ -96,8 +97,9 @@ impl Verifier {
         let Some(next_block) = next_block else {
             // The records of that block time have expired. If the anchor's have not, they are others.
             let retained = self.client.find_range(None, None, None).await?;
-            // An index from before the required period may have dropped writes, and has no required one.
-            let is_obsolete = timestamp < retained.timestamp.saturating_sub(REQUIRED_PERIOD);
+            // Otherwise the index is kept only if it is needed and no reset can have dropped its writes.
+            let is_obsolete = timestamp < retained.timestamp.saturating_sub(REQUIRED_PERIOD)
+                || self.client.get_reset_number() > reset_number;
             return Ok((is_obsolete || record_count > retained.start_index).then_some(false));
         };
         let first_index = block.map_or(0, |block| block.start_index);

@@ -48,6 +48,8 @@ pub enum Behavior {
     SendsPagesSlowly(Duration),
     /// Has the records from this index on of the history of [`answer_archive_query`].
     KeepsRecordsFrom(u64),
+    /// Like [`Self::KeepsRecordsFrom`], in the first view after a reset.
+    KeepsRecordsAfterReset(u64),
     /// Counts queries and answers none.
     IgnoresQueries,
     /// Answers `throttled` for this long after its first request, and then nothing.
@@ -76,8 +78,10 @@ impl MockReplica {
         {
             return Outcome::new(ResultCode::TooOld, 0);
         }
-        if let (Behavior::KeepsRecordsFrom(first_index), Operation::Query(query)) =
-            (self.behavior, operation)
+        if let (
+            Behavior::KeepsRecordsFrom(first_index) | Behavior::KeepsRecordsAfterReset(first_index),
+            Operation::Query(query),
+        ) = (self.behavior, operation)
         {
             return answer_archive_query(*query, first_index);
         }
@@ -231,7 +235,9 @@ impl Handler for MockReplica {
                 .map(|operation| self.decide_outcome(operation)),
         );
         let reply = Reply {
-            view: heronfield_protocol::View(0),
+            view: heronfield_protocol::View::for_reset(
+                matches!(self.behavior, Behavior::KeepsRecordsAfterReset(_)).into(),
+            ),
             request_digest: request.get_digest(),
             payload: encode_outcomes(&outcomes).into(),
         };

@@ -170,7 +170,7 @@ impl<'a> PendingBatch<'a> {
         {
             let entries = index
                 .get_index()
-                .find_current_entries(self.operations)
+                .find_current_entries(self.operations, client.get_remaining_time())
                 .await;
             answer_expired_ids(client, self.operations, &entries, &mut answers).await;
         }

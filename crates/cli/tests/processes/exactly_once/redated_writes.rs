@@ -1,5 +1,6 @@
 //! Expired ids under a later `created_at`, through the SDK's `Client`.
 
+use std::collections::HashSet;
 use std::time::Duration;
 
 use heronfield_client::{CallResult, Client, WriteId};
@@ -14,7 +15,7 @@ use pollster::block_on;
 
 use super::expired_ids::{expire_records, start_cluster};
 use crate::sdk_calls::submit_operations;
-use crate::support::{TIMEOUT, TestCluster};
+use crate::support::{TIMEOUT, TestCluster, wait_until};
 
 pub fn build_transfer(id: OperationId, created_at: Timestamp, amount: i64) -> Operation<'static> {
     WriteId { id, created_at }.build_write(Command::Transfer(Transfer {
@@ -202,4 +203,74 @@ fn pay_new_ids_and_no_indexed_one_on_a_network_without_archive() {
         assert_eq!(execute_transfer(&cluster, number), expected);
     }
     assert_eq!(cluster.read_balance(2), "1000000000.02");
+}
+
+#[test]
+fn pay_no_expired_uuid_v7_that_neither_archive_nor_index_has() {
+    let mut cluster = start_cluster("discard");
+    let execute_transfer = |cluster: &TestCluster, id, created_at| {
+        let write = build_transfer(id, created_at, 1);
+        get_result_code(&block_on(cluster.connect_bank(1).execute_operation(write))).unwrap()
+    };
+    let WriteId { id, created_at } = WriteId::generate_unique();
+    assert_eq!(execute_transfer(&cluster, id, created_at), ResultCode::Ok);
+    wait_until("no replica has the record", || {
+        expire_records(&cluster);
+        // A running replica may still read a discarded segment from memory.
+        std::thread::sleep(Duration::from_secs(3));
+        cluster.kill_replicas(0..7);
+        cluster.restart_replicas(0..7);
+        block_on(cluster.connect_bank(1).read_writes(0..1, 1)).is_err()
+    });
+    let new_id = WriteId::generate_unique().id;
+    for (id, expected) in [(id, ResultCode::TooOld), (new_id, ResultCode::Ok)] {
+        assert_eq!(
+            execute_transfer(&cluster, id, Timestamp::read_clock()),
+            expected
+        );
+    }
+    assert_eq!(cluster.read_balance(2), "1000000000.02");
+}
+
+#[test]
+fn pay_each_redated_id_once_while_replicas_are_killed() {
+    const ROUND_ID_COUNT: u128 = 500;
+    let mut cluster = start_cluster("keep");
+    let clients = [(); 2].map(|()| cluster.connect_bank(1));
+    // Each round sends new ids, and all earlier ones again. Their records expire within two rounds.
+    let send_rounds = |client: &Client| {
+        for round in 1..=6 {
+            let mut ids = Vec::from_iter((0..round * ROUND_ID_COUNT).map(OperationId::from_u128));
+            wait_until("every id is paid or too_old", || {
+                let writes = (ids.iter()).map(|&id| build_transfer(id, Timestamp::read_clock(), 1));
+                let mut results =
+                    block_on(client.execute_batch(&Vec::from_iter(writes))).into_iter();
+                ids.retain(|_| {
+                    let result = get_result_code(&results.next().unwrap());
+                    !matches!(result, Some(ResultCode::Ok | ResultCode::TooOld))
+                });
+                ids.is_empty()
+            });
+        }
+    };
+    std::thread::scope(|scope| {
+        let senders = (clients.each_ref()).map(|client| scope.spawn(|| send_rounds(client)));
+        for first_index in (0..6).cycle() {
+            cluster.kill_replicas([first_index, first_index + 1]);
+            cluster.restart_replicas([first_index, first_index + 1]);
+            if senders.iter().all(|sender| sender.is_finished()) {
+                break;
+            }
+        }
+    });
+    // A new id is `too_old` too if a later write of the other client has expired first.
+    let range = block_on(clients[0].find_feed_range(Some(0))).unwrap();
+    let (mut reader, mut paid_ids) = (clients[0].open_page_reader(None, range), HashSet::new());
+    while let Some(page) = block_on(reader.read_page()).unwrap() {
+        for (_, record) in page.entries.iterate_records() {
+            let id = record.get_movement().unwrap().id;
+            assert!(paid_ids.insert(id), "id={id} was paid twice");
+        }
+    }
+    assert!(!paid_ids.is_empty());
 }

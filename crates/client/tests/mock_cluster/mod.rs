@@ -49,6 +49,7 @@ pub enum Behavior {
     /// Has the records from this index on of the history of [`answer_archive_query`].
     KeepsRecordsFrom(u64),
     /// Like [`Self::KeepsRecordsFrom`], in the first view after a reset.
+    #[allow(dead_code, reason = "only the unit tests of the id index use it")]
     KeepsRecordsAfterReset(u64),
     /// Counts queries and answers none.
     IgnoresQueries,

@@ -38,6 +38,17 @@ pub fn expire_records(cluster: &TestCluster) {
     });
 }
 
+/// Writes as bank 3 until `is_removed` holds. An expired segment is archived or deleted only once the
+/// older base image is past it, and only new records cause images.
+pub fn wait_for_segment_removal(cluster: &TestCluster, is_removed: impl Fn() -> bool) {
+    let client = cluster.connect_bank(3);
+    wait_until("the expired segment has left the state directory", || {
+        let markers = (0..64).map(|_| WriteId::generate_unique().build_write(Command::Marker));
+        block_on(client.execute_batch(&Vec::from_iter(markers)));
+        is_removed()
+    });
+}
+
 pub(super) fn format_transfer(id: &str, created_at: &str) -> String {
     format!("transfer --from 1 --to 2 --amount 1 --id {id} --created-at {created_at} {CONFIG}")
 }
@@ -255,7 +266,7 @@ fn execute_no_given_id_while_archives_have_gap() {
     let archives = Vec::from_iter(
         (0..7).map(|index| cluster.directory.get_data_directory(index).join("archive")),
     );
-    wait_until("the first segment is archived", || {
+    wait_for_segment_removal(&cluster, || {
         archives
             .iter()
             .all(|archive| archive.join("segment-0000000000.v1").exists())
@@ -307,11 +318,7 @@ fn pay_new_file_once_on_network_without_archive() {
             "state/segment-{:010}.v1",
             range.start_index / genesis.parameters.segment_record_count - 1
         );
-        let client = cluster.connect_bank(3);
-        wait_until("the expired segments are deleted", || {
-            // A segment stays until the older base image is past it, and only new records cause images.
-            let markers = (0..64).map(|_| WriteId::generate_unique().build_write(Command::Marker));
-            block_on(client.execute_batch(&Vec::from_iter(markers)));
+        wait_for_segment_removal(&cluster, || {
             (0..7).all(|index| {
                 !cluster
                     .directory

@@ -10,6 +10,7 @@ use heronfield_protocol::{Command, OperationId, Timestamp};
 
 use super::expired_ids::{
     FIRST_DATE, ID, LATER_DATE, OTHER_ID, expire_records, format_transfer, start_cluster,
+    wait_for_segment_removal,
 };
 use crate::support::{TestCluster, wait_until};
 
@@ -91,13 +92,18 @@ fn pay_with_complete_index_while_archive_is_unavailable() {
     let transfer = format_transfer(ID, FIRST_DATE);
     cluster.run_command(&transfer).expect_success();
     expire_records(&cluster);
+    wait_for_segment_removal(&cluster, || {
+        (0..4).all(|index| {
+            Path::exists(
+                &cluster
+                    .directory
+                    .get_data_directory(index)
+                    .join(SEGMENT_PATH),
+            )
+        })
+    });
     cluster.run_command(&transfer).expect_success();
     for index in 0..4 {
-        let path = cluster
-            .directory
-            .get_data_directory(index)
-            .join(SEGMENT_PATH);
-        wait_until("the segment is archived", || Path::exists(&path));
         let export = format!(
             "archive export store-{index} --prune-above 0 --config replica-{index}/replica.toml"
         );

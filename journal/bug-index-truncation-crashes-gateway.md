@@ -11,5 +11,6 @@ extended again, which makes the mappings of all processes valid. Cost: two `stat
 
 **Still open.** A truncation in the middle of an access still raises SIGBUS. Only a journal mode without a mapping would exclude it, but in a rollback journal
 every update blocks all searches, and exclusive locking ends the sharing between processes. Nothing is lost: the next start rebuilds the index.
+`survive_a_truncation_during_an_update` shows it, and is expected to fail.
 
 **Test.** `rebuild_an_open_index_whose_files_are_truncated` in `crates/client/src/id_index/tests.rs`.

@@ -286,12 +286,7 @@ fn rebuild_an_open_index_whose_files_are_truncated() {
     for store in [&first, &second, &closed] {
         append_entries(store, 0..10, 0);
     }
-    // Another process truncates them: closing a file here would release this process's locks.
-    let paths = fs::read_dir(directory.path())
-        .unwrap()
-        .map(|entry| entry.unwrap().path());
-    let mut command = std::process::Command::new("truncate");
-    assert!(command.arg("-s0").args(paths).status().unwrap().success());
+    truncate_files(directory.path());
     assert_eq!(verify_entries(&first, 0, 10), 0);
     drop(closed);
     for store in [&first, &second] {
@@ -343,18 +338,8 @@ fn leave_the_index_directory_to_the_owner_of_its_parent() {
 fn use_more_indexes_than_the_limit_on_open_files_allows_at_once() {
     use rustix::process::{Resource, Rlimit, setrlimit};
 
-    const NAME: &str =
-        "id_index::tests::use_more_indexes_than_the_limit_on_open_files_allows_at_once";
-    // The limit applies to a whole process.
-    if std::env::var_os("HAS_OWN_PROCESS").is_none() {
-        let mut command = std::process::Command::new(std::env::current_exe().unwrap());
-        let output = command
-            .args(["--exact", NAME])
-            .env("HAS_OWN_PROCESS", "1")
-            .output()
-            .unwrap();
-        let has_passed = String::from_utf8_lossy(&output.stdout).contains("1 passed");
-        return assert!(has_passed, "{output:?}");
+    if !enter_own_process("use_more_indexes_than_the_limit_on_open_files_allows_at_once") {
+        return;
     }
     let limit = Rlimit {
         current: Some(128),
@@ -377,4 +362,53 @@ fn use_more_indexes_than_the_limit_on_open_files_allows_at_once() {
         assert_eq!(verify_entries(store, 0, 20), 10);
         assert!(store.is_verified(Duration::MAX));
     }
+}
+
+/// Returns `true` in a process that runs only the test `name`. Elsewhere it runs that process, and asserts
+/// that the test passes there.
+fn enter_own_process(name: &str) -> bool {
+    if std::env::var_os("HAS_OWN_PROCESS").is_some() {
+        return true;
+    }
+    let mut command = std::process::Command::new(std::env::current_exe().unwrap());
+    command.args(["--exact", &format!("id_index::tests::{name}")]);
+    let output = command.env("HAS_OWN_PROCESS", "1").output().unwrap();
+    let stdout = String::from_utf8_lossy(&output.stdout);
+    assert!(stdout.contains("1 passed"), "{}: {stdout}", output.status);
+    false
+}
+
+/// Uses another process, because closing a file here would release this process's locks.
+fn truncate_files(directory: &Path) {
+    let paths = fs::read_dir(directory)
+        .unwrap()
+        .map(|entry| entry.unwrap().path());
+    let mut command = std::process::Command::new("truncate");
+    assert!(command.arg("-s0").args(paths).status().unwrap().success());
+}
+
+/// Known issue: SQLite maps the `-shm` file, and its size is checked only between accesses.
+#[test]
+#[should_panic(expected = "SIGBUS")]
+fn survive_a_truncation_during_an_update() {
+    if !enter_own_process("survive_a_truncation_during_an_update") {
+        return;
+    }
+    rustix::process::setrlimit(
+        rustix::process::Resource::Core,
+        rustix::process::Rlimit {
+            current: Some(0),
+            maximum: Some(0),
+        },
+    )
+    .unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    let store = open_store(directory.path());
+    append_entries(&store, 0..10, 0);
+    let _ = store.read_snapshot(|connection, _| {
+        truncate_files(directory.path());
+        // The mapping outlives the files, and the crash would leave them behind.
+        fs::remove_dir_all(directory.path())?;
+        Ok(connection.execute_batch("DELETE FROM writes")?)
+    });
 }

@@ -19,6 +19,7 @@ pub fn require_condition(condition: bool, rejection: ResultCode) -> Verdict {
 #[derive(Clone, Default)]
 pub struct Bank {
     pub keys: Vec<Key>,
+    pub has_revoked_key: bool,
     pub is_suspended: bool,
     pub account_quota: usize,
     pub hold_quota: usize,

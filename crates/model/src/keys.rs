@@ -4,7 +4,7 @@ use heronfield_protocol::ResultCode::{KeyInUse, LastKey, QuotaExceeded, UnknownK
 use heronfield_protocol::operation::MAX_BANK_KEYS;
 use heronfield_protocol::{BankId, PublicKey, RulesVersion, Timestamp};
 
-use crate::books::{Books, Verdict, require_condition};
+use crate::books::{Bank, Books, Verdict, require_condition};
 
 #[derive(Clone, Copy)]
 pub struct Key {
@@ -48,6 +48,7 @@ impl Books {
         let mut all_keys = self.banks.values().flat_map(|bank| &bank.keys);
         require_condition(all_keys.all(|key| key.public_key != public_key), KeyInUse)?;
         require_condition(!self.revoked_keys.contains(&public_key), KeyInUse)?;
+        self.revoke_first_ended_keys(bank_id);
         let keys = &mut self.get_bank_mut(bank_id).keys;
         if keys.len() < MAX_BANK_KEYS {
             keys.push(Key::new(public_key));
@@ -78,18 +79,39 @@ impl Books {
     }
 
     pub fn revoke_key(&mut self, public_key: PublicKey) -> Verdict {
-        let members = self
-            .banks
-            .iter_mut()
-            .filter(|entry| *entry.0 != BankId::OPERATORS);
-        find_key(members.flat_map(|(_, bank)| &mut bank.keys), public_key)?.is_ended = true;
-        if self.rules >= RulesVersion::V3 {
+        let has_key = |bank: &Bank| {
+            bank.keys
+                .iter()
+                .any(|key| key.public_key == public_key && !key.is_ended)
+        };
+        let (&bank_id, _) = (self.banks.iter())
+            .find(|(id, bank)| **id != BankId::OPERATORS && has_key(bank))
+            .ok_or(UnknownKey)?;
+        self.revoke_first_ended_keys(bank_id);
+        let is_permanent = self.rules >= RulesVersion::V3;
+        let bank = self.get_bank_mut(bank_id);
+        find_key(bank.keys.iter_mut(), public_key)?.is_ended = true;
+        if is_permanent {
+            bank.has_revoked_key = true;
+            bank.keys.retain(|key| key.public_key != public_key);
             self.revoked_keys.insert(public_key);
-            for bank in self.banks.values_mut() {
-                bank.keys.retain(|key| key.public_key != public_key);
-            }
         }
         Ok(())
+    }
+
+    /// Earlier rules did not tell revoked keys from retired ones, so a bank's first ended keys count as revoked.
+    fn revoke_first_ended_keys(&mut self, bank_id: BankId) {
+        if self.rules >= RulesVersion::V3
+            && let Some(bank) = self
+                .banks
+                .get_mut(&bank_id)
+                .filter(|bank| !bank.has_revoked_key)
+        {
+            for key in bank.keys.extract_if(.., |key| key.is_ended) {
+                self.revoked_keys.insert(key.public_key);
+                bank.has_revoked_key = true;
+            }
+        }
     }
 }
 

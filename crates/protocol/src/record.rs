@@ -86,7 +86,8 @@ pub enum Event<'a> {
     /// The request whose digest starts with these bytes has used much of its sender's read budget.
     /// Copies of it leave the rest to other requests.
     RequestCharged(DigestPrefix),
-    /// The next write ends this key by governance, so it can never be added again.
+    /// This key can never be added again. The next write revokes it, or it may have been revoked under
+    /// earlier rules.
     KeyRevoked(PublicKey),
 }
 

@@ -145,17 +145,18 @@ impl WriteReport {
     }
 }
 
-/// Executes a write whose `created_at` cannot change between attempts, and so needs the id index only
-/// for the outcome that the ledger has forgotten.
+/// Executes a write whose `created_at` cannot change between attempts. The ledger alone executes it at
+/// most once, so an id index that is behind does not stop it.
 pub fn execute_write(
     connection: &BankConnection,
     write_id: WriteId,
     command: Command<'_>,
     output: &Output,
 ) -> Result<()> {
-    let execute = |operation: Operation<'_>| match connection.execute_operation(operation.clone()) {
-        Err(error) if find_result_code(&error) == Some(ResultCode::TooOld) => {
-            connection.execute_with_index(operation)
+    let execute = |operation: Operation<'_>| match connection.execute_with_index(operation.clone())
+    {
+        Err(error) if find_result_code(&error) == Some(ResultCode::IndexBehind) => {
+            connection.execute_operation(operation)
         }
         answer => answer,
     };

@@ -79,12 +79,15 @@ pub(super) async fn submit_proposal(
         id: write.id,
         created_at: write.created_at,
     };
-    // The approvals sign `created_at`, so the ledger alone prevents a second execution. An index that is
-    // behind must not stop a new proposal, so it is asked only for a forgotten outcome.
+    // The ledger alone enacts these approvals at most once, so an index that is behind must not stop them.
     let operation = write_id.build_write(write.command);
-    let answer = match client.execute_operation(operation.clone()).await {
-        Err(error) if error.get_result_code() == Some(ResultCode::TooOld) => {
-            gateway.indexed_client.execute_operation(operation).await
+    let answer = match gateway
+        .indexed_client
+        .execute_operation(operation.clone())
+        .await
+    {
+        Err(error) if error.get_result_code() == Some(ResultCode::IndexBehind) => {
+            client.execute_operation(operation).await
         }
         answer => answer,
     };

@@ -27,6 +27,9 @@ const MAX_REPLACED_DIGESTS: usize = 256;
 /// Well below the number of pages that the SDK remembers of each replica.
 const MAX_BATCH_PAGE_COUNT: usize = 32;
 const MAX_BATCH_BYTES: usize = 64 << 10;
+/// A subscription ends with the page that brings one block's entries to this size. The legs of groups
+/// can be ten times the size of their block, which would fill the send queue of the payee's connection.
+const MAX_BLOCK_ENTRY_BYTES: usize = 4 << 20;
 /// Above the size of the outcome of an empty page.
 const MAX_PAGE_HEADER_BYTES: usize = 40;
 
@@ -57,6 +60,8 @@ pub(crate) struct Subscription {
     /// The entries since the last page.
     page: Page,
     batch: Batch,
+    /// The first record index of the last block with an entry, and the size of that block's entries.
+    block_entry_bytes: (u64, usize),
 }
 
 impl Subscription {
@@ -77,6 +82,7 @@ impl Subscription {
             timer_at: now,
             page: Page::build_empty(record_count),
             batch: Batch::default(),
+            block_entry_bytes: (record_count, 0),
         }
     }
 
@@ -211,7 +217,7 @@ impl Subscriptions {
             (position.record_count, position.sequence) =
                 (position.record_count + 1, record.sequence);
             for bank_id in record.list_parties() {
-                self.add_entry(bank_id, encoded, position);
+                self.add_entry(bank_id, encoded, block.start.record_count, position);
             }
         }
         self.finish_due_pages(position);
@@ -243,18 +249,40 @@ impl Subscriptions {
         subscriptions.push(subscription);
     }
 
-    /// Adds the record before `position` to the pages of `bank_id`.
-    fn add_entry(&mut self, bank_id: BankId, encoded: &[u8], position: FeedPosition) {
-        for subscription in self.banks.get_mut(&bank_id).into_iter().flatten() {
+    /// Adds the record before `position`, of the block from `block_start`, to the pages of `bank_id`.
+    fn add_entry(
+        &mut self,
+        bank_id: BankId,
+        encoded: &[u8],
+        block_start: u64,
+        position: FeedPosition,
+    ) {
+        let Some(subscriptions) = self.banks.get_mut(&bank_id) else {
+            return;
+        };
+        subscriptions.retain_mut(|subscription| {
+            let (last_start, last_bytes) = subscription.block_entry_bytes;
+            let byte_count = encoded.len()
+                + if last_start == block_start {
+                    last_bytes
+                } else {
+                    0
+                };
+            subscription.block_entry_bytes = (block_start, byte_count);
             let entries = &mut subscription.page.entries;
             let is_first_entry = entries.is_empty();
             entries.push_record(position.record_count - 1, encoded);
+            let is_live = !entries.is_full() || byte_count < MAX_BLOCK_ENTRY_BYTES;
+            if !is_live {
+                subscription.ends_at = position.timestamp;
+            }
             if entries.is_full() {
                 subscription.finish_page(position, &mut self.replies);
             } else if is_first_entry {
                 (self.page_timers).push(subscription.build_timer(subscription.get_due_time()));
             }
-        }
+            is_live
+        });
     }
 
     fn finish_due_pages(&mut self, position: FeedPosition) {

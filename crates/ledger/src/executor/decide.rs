@@ -143,7 +143,13 @@ impl<'a> Decider<'a> {
             Command::TransferGroup(group) => self.decide_group(id, group)?.into(),
             Command::Marker | Command::Tombstone => ().into(),
             Command::CancelId => return Err(ResultCode::Cancelled),
-            Command::AddKey(new_key) => self.decide_new_key(new_key)?.into(),
+            Command::AddKey(new_key) => {
+                self.decide_new_key(new_key)?;
+                Acceptance {
+                    revoked_keys: self.list_revoked_keys(self.sender.bank_index, []),
+                    ..Acceptance::default()
+                }
+            }
             Command::RetireKey { public_key, .. } => self.decide_retirement(*public_key)?.into(),
             Command::Govern(governance) => {
                 self.decide_proposal(&self.check_approvals(id, created_at, governance)?)?

@@ -53,6 +53,17 @@ impl Tables {
             .filter(|key| key.is_valid())
     }
 
+    /// Returns the bank's ended keys, unless one of its rows is marked as revoked. Before the first
+    /// mark, those include any that were revoked under rules without marks.
+    pub(crate) fn list_unmarked_keys(&self, bank_index: u32) -> Vec<PublicKey> {
+        let row_indexes = self.lookups.bank_key_indexes[bank_index as usize].iter();
+        let rows = row_indexes.map(|&index| self.keys.get_row(index));
+        let has_mark = rows.clone().any(|key| key.is_revoked != 0);
+        (rows.filter(|key| !has_mark && !key.is_valid()))
+            .map(|key| PublicKey(key.public_key))
+            .collect()
+    }
+
     /// Returns the retired key that expires first, if it has expired at `timestamp`.
     pub(crate) fn find_expired_key(&self, timestamp: Timestamp) -> Option<PublicKey> {
         let &(expires_at, public_key) = self.lookups.key_expiries.first()?;

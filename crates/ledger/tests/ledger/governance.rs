@@ -367,12 +367,16 @@ fn never_accept_a_revoked_key_again() {
         public_key: get_bank_key(60),
     };
     for (action, signer) in [(RevokeKey(get_bank_key(50)), 1), (replacement, 60)] {
-        for (rules, expected) in [(RulesVersion::V2, Ok), (RulesVersion::V3, KeyInUse)] {
+        use RulesVersion::{V2, V3};
+        for (revocation_rules, rules, expected) in
+            [(V2, V2, Ok), (V2, V3, KeyInUse), (V3, V3, KeyInUse)]
+        {
             let mut ledger = TestLedger::default();
-            ledger.rules = rules;
+            ledger.rules = revocation_rules;
             ledger.expect_results([(1, build_addition(CLUSTER_ID, 50), Ok)]);
             ledger.expect_governance([(action, Ok)]);
             ledger.restart_executor(1);
+            ledger.rules = rules;
             let mut submit_command = |command| {
                 let write = ledger.build_write(command);
                 let mut request = ledger.build_request(1, &[Operation::Write(write)]);

@@ -176,3 +176,50 @@ fn send_a_page_per_second_while_block_time_runs_at_half_speed() {
     }
     assert_eq!(page_count, 10);
 }
+
+/// A replica closes a bank's connection, which also carries its payments, at 16 MiB of unsent replies.
+#[test]
+fn bound_the_pages_that_one_block_of_groups_sends_to_the_payee() {
+    let mut ledger = TestLedger::new(Parameters::default());
+    let build_leg = |debit_account, credit_account| GroupLeg {
+        debit_account: AccountId(debit_account),
+        credit_account: AccountId(credit_account),
+        amount: Amount(1),
+        currency: Currency::EUR,
+        hold_id: None,
+    };
+    ledger.expect_governance([(
+        GovernanceAction::Fund(AccountAmount {
+            account_id: AccountId(1),
+            amount: Amount(1_000_000),
+            currency: Currency::EUR,
+        }),
+        ResultCode::Ok,
+    )]);
+    let group = Command::TransferGroup(Group {
+        legs: vec![build_leg(1, 2); 16].try_into().unwrap(),
+        reference: Reference::new("r".repeat(175)).unwrap(),
+    });
+    let mut requests = vec![build_subscription(&ledger, 0, 60_000_000)];
+    for _ in 0..4 {
+        let writes = (0..1400).map(|_| Operation::Write(ledger.build_write(group.clone())));
+        let writes = Vec::from_iter(writes);
+        requests.push(ledger.build_request(1, &writes));
+    }
+    let block_bytes: usize = requests.iter().map(|request| request.payload.len()).sum();
+    assert!(block_bytes < block::MAX_BLOCK_BYTES);
+    let pages = collect_live_pages(&mut ledger, &requests);
+    let page_bytes: usize = pages.iter().map(|page| page.entries.get_byte_count()).sum();
+    assert!(
+        (1..8 << 20).contains(&page_bytes),
+        "page_bytes={page_bytes}"
+    );
+    assert!(
+        pages
+            .windows(2)
+            .all(|pair| pair[0].end_index == pair[1].start_index)
+    );
+    // The subscription has ended, so no later page leaves a gap.
+    ledger.now.0 += 2_000_000;
+    assert_eq!(collect_live_pages(&mut ledger, &[]), []);
+}

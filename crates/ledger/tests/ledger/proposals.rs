@@ -97,3 +97,20 @@ fn never_enact_a_proposal_again_that_left_the_retention_under_version_2() {
         assert_eq!(submit_proposal(&mut ledger, &proposal).result, TooOld);
     }
 }
+
+/// Known issue: only the id index recognizes the id, so a client without one is not protected.
+#[test]
+#[should_panic(expected = "the proposal was enacted twice")]
+fn enact_no_forgotten_proposal_again_that_is_approved_with_a_later_expiry() {
+    let mut ledger = build_ledger();
+    let mut proposal = build_funding(&mut ledger, 5, 1000);
+    assert_eq!(submit_proposal(&mut ledger, &proposal).result, Ok);
+    expire_all_records(&mut ledger);
+    proposal.expires_at.0 += DAY_US;
+    submit_proposal(&mut ledger, &proposal);
+    assert_eq!(
+        ledger.get_balance(1),
+        OPENING_BALANCE + 5,
+        "the proposal was enacted twice"
+    );
+}

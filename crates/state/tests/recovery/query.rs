@@ -156,3 +156,22 @@ fn read_equal_pages_with_intact_damaged_and_missing_index_files() {
         assert_eq!(repeated[1].detail, outcomes[0].detail, "bit {bit_index}");
     }
 }
+
+/// Known issue: a replica answers for a gap that it is about to refill as for pruned records.
+#[test]
+#[should_panic(expected = "a replica answered too_old for records that a peer holds")]
+fn answer_no_too_old_for_a_gap_that_can_be_refilled() {
+    let mut cluster = Cluster::start_replicas(4);
+    cluster.run_blocks(400);
+    let replica = &cluster.replicas[1];
+    for (path, _) in replica.list_files(ARCHIVE_PATH, "segment-") {
+        (replica.disk.mount_file_system().remove_file(&path)).unwrap();
+    }
+    let outcomes = read_statement(&mut cluster, u64::MAX);
+    assert_eq!(outcomes[0].result, ResultCode::Ok);
+    assert_ne!(
+        outcomes[1].result,
+        ResultCode::TooOld,
+        "a replica answered too_old for records that a peer holds"
+    );
+}

@@ -23,3 +23,40 @@ fn answer_an_expired_proposal_with_its_first_outcome() {
     assert_eq!(write["result"], first_result["result"]);
     assert_eq!(write["sequence"], 1);
 }
+
+#[test]
+fn enact_no_expired_proposal_again_that_is_approved_with_a_later_expiry() {
+    let cluster = start_cluster("keep");
+    let submit_file = |name: &str| {
+        let mut command = format!("governance submit --config replica-6/operator.toml {name}.json");
+        for index in 0..5 {
+            let options = format!("--config replica-{index}/operator.toml --output {name}.{index}");
+            (cluster.run_command(&format!("governance approve {name}.json {options}")))
+                .expect_success();
+            command += &format!(" {name}.{index}");
+        }
+        cluster.run_command(&command).parse_json()
+    };
+    (cluster.run_command(&format!(
+        "governance propose first.json --valid-for 0 {FUNDING}"
+    )))
+    .expect_success();
+    let first_result = submit_file("first");
+    assert_eq!(first_result["sequence"], 1);
+    expire_records(&cluster);
+    let mut proposal: serde_json::Value =
+        serde_json::from_str(&cluster.read_file("first.json")).unwrap();
+    proposal["content"]["expires_at"] = "2100-01-01T00:00:00Z".into();
+    let root = cluster.directory.get_root();
+    std::fs::write(root.join("second.json"), proposal.to_string()).unwrap();
+    assert_eq!(submit_file("second"), first_result);
+
+    let read_json = |name: String| {
+        serde_json::from_str::<serde_json::Value>(&cluster.read_file(&name)).unwrap()
+    };
+    let approvals = Vec::from_iter((0..5).map(|index| read_json(format!("second.{index}"))));
+    let request = serde_json::json!({ "proposal": proposal, "approvals": approvals });
+    let gateway = Gateway::start_with_config(&cluster, "replica-5/operator.toml", "");
+    let (_, response) = gateway.post_json("/v1/governance", &request);
+    assert_eq!(response.get("write").unwrap_or(&response)["sequence"], 1);
+}

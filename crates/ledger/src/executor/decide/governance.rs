@@ -3,7 +3,7 @@
 use heronfield_protocol::operation::compute_approval_quorum;
 use heronfield_protocol::{
     AccountAmount, Approval, BankId, DirectoryEntry, Governance, GovernanceAction, OperationId,
-    Proposal, PublicKey, ResultCode, RulesVersion, Timestamp,
+    Proposal, PublicKey, ResultCode, Timestamp,
 };
 
 use super::{Acceptance, Decider, Verdict, require_condition};
@@ -82,24 +82,20 @@ impl<'a> Decider<'a> {
             }
             GovernanceAction::SetDirectoryEntry(entry) => self.decide_directory_entry(entry)?,
         };
-        Ok(Acceptance {
-            revoked_keys: self.list_revoked_keys(proposal.action),
-            ..bank_id.into()
-        })
-    }
-
-    fn list_revoked_keys(&self, action: GovernanceAction) -> Vec<PublicKey> {
-        match action {
-            _ if self.rules < RulesVersion::V3 => Vec::new(),
-            GovernanceAction::RevokeKey(public_key) => vec![public_key],
-            GovernanceAction::ReplaceKeys { bank_id, .. } => {
-                (self.tables.find_bank(bank_id).into_iter())
-                    .flat_map(|(bank_index, _)| self.tables.iterate_valid_keys(bank_index))
-                    .map(|key| PublicKey(key.public_key))
-                    .collect()
+        let revoked_keys = match (proposal.action, self.tables.find_bank(bank_id)) {
+            (GovernanceAction::RevokeKey(public_key), Some((bank_index, _))) => {
+                self.list_revoked_keys(bank_index, [public_key])
+            }
+            (GovernanceAction::ReplaceKeys { .. }, Some((bank_index, _))) => {
+                let keys = self.tables.iterate_valid_keys(bank_index);
+                self.list_revoked_keys(bank_index, keys.map(|key| PublicKey(key.public_key)))
             }
             _ => Vec::new(),
-        }
+        };
+        Ok(Acceptance {
+            revoked_keys,
+            ..bank_id.into()
+        })
     }
 
     fn decide_directory_entry(&self, entry: DirectoryEntry) -> Verdict<BankId> {

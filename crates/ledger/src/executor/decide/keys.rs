@@ -1,7 +1,7 @@
 //! A bank's rotation of its own keys.
 
 use heronfield_protocol::operation::MAX_BANK_KEYS;
-use heronfield_protocol::{NewKey, PublicKey, ResultCode};
+use heronfield_protocol::{NewKey, PublicKey, ResultCode, RulesVersion};
 
 use super::{Decider, Verdict, require_condition};
 
@@ -15,6 +15,20 @@ impl Decider<'_> {
             .iterate_valid_keys(self.sender.bank_index)
             .count();
         require_condition(key_count < MAX_BANK_KEYS, ResultCode::QuotaExceeded)
+    }
+
+    /// Returns the keys to mark when a write changes the keys of a bank and revokes `public_keys`.
+    pub(super) fn list_revoked_keys(
+        &self,
+        bank_index: u32,
+        public_keys: impl IntoIterator<Item = PublicKey>,
+    ) -> Vec<PublicKey> {
+        if self.rules < RulesVersion::V3 {
+            return Vec::new();
+        }
+        let mut keys = self.tables.list_unmarked_keys(bank_index);
+        keys.extend(public_keys);
+        keys
     }
 
     pub(super) fn decide_retirement(&self, public_key: PublicKey) -> Verdict<()> {

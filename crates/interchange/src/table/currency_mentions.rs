@@ -3,6 +3,7 @@
 use heronfield_protocol::Currency;
 
 use super::currency_labels::{find_label_currencies, list_currencies};
+use super::flags::is_listed;
 use crate::text::{Token, is_currency_sign};
 
 /// Currency codes that are more likely to be a word or a name in free text.
@@ -92,6 +93,8 @@ impl CurrencyMention {
         } else {
             (find_label_currencies(token.text).filter(|_| is_symbol))?.to_vec()
         };
+        // A name such as `Li Yuan` is capitalized and has no country.
+        let mut is_currency_word = token.text.starts_with(char::is_lowercase);
         if let Some(qualifier) = index.checked_sub(1).map(|index| tokens[index].text) {
             // As in `US$`, `R$` and `Swiss francs`.
             let symbol = format!("{qualifier}{}", token.text);
@@ -106,14 +109,23 @@ impl CurrencyMention {
                 .any(|currency| qualified.contains(currency))
             {
                 currencies.retain(|currency| qualified.contains(currency));
+                is_currency_word = true;
             }
         }
         let is_name = NAME_CODES.contains(&token.text) || is_lower_case_homograph;
         Some(Self {
-            is_unit: is_unit || (is_code && !is_name),
+            is_unit: is_unit || is_currency_word || (is_code && !is_name),
             ..Self::new(token.text, currencies)
         })
     }
+}
+
+/// Returns whether `text` has the form of a currency code that is no word or name.
+pub(super) fn is_plain_code(text: &str) -> bool {
+    text.len() == 3
+        && text.bytes().all(|byte| byte.is_ascii_uppercase())
+        && !NAME_CODES.contains(&text)
+        && !is_listed(LOWER_CASE_HOMOGRAPHS, &text.to_lowercase())
 }
 
 pub(super) fn is_preposition(word: &str) -> bool {

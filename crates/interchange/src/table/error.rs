@@ -2,6 +2,8 @@
 
 use std::io;
 
+use super::vocabulary::DATE_TOPIC;
+
 /// Why a table, or one of its rows, was refused.
 #[derive(Debug, thiserror::Error)]
 #[allow(
@@ -39,7 +41,8 @@ pub enum TableError {
     UndecodableText { row_number: u64, value: String },
     #[error(
         "row {row_number}, column {name}: {value} may state {topic}, but this column is not \
-         supported; remove it if the rows are valid without it"
+         supported; remove it if the rows are valid without it{}",
+        suggest_option(topic)
     )]
     UnsupportedColumn {
         row_number: u64,
@@ -49,7 +52,8 @@ pub enum TableError {
     },
     #[error(
         "row {row_number}: the title {title} may state {topic}, which is not supported; \
-         remove it if the rows are valid without it"
+         remove it if the rows are valid without it{}",
+        suggest_option(topic)
     )]
     UnsupportedTitle {
         row_number: u64,
@@ -110,5 +114,12 @@ impl TableError {
     /// Whether the rows after this error can still be read.
     pub fn is_confined_to_row(&self) -> bool {
         matches!(self, Self::TooManyFields { .. } | Self::InvalidCell { .. })
+    }
+}
+
+fn suggest_option(topic: &str) -> &'static str {
+    match topic {
+        DATE_TOPIC => ". A past date whose day and month are ambiguous needs --date-order",
+        _ => "",
     }
 }

@@ -6,6 +6,7 @@ use std::sync::LazyLock;
 use icu_properties::props::{EnumeratedProperty, GeneralCategory};
 
 use super::vocabulary::{TermIndex, Words};
+use crate::text::split_tokens;
 
 pub(super) const STATUS_TOPIC: &str = "whether the row is in effect";
 /// Words that say that a payment must not be made.
@@ -26,8 +27,19 @@ const PROHIBITIONS: &str = "donotpay dontpay donotsend donotprocess donotexecute
 /// Words that are a status only as a whole value.
 const WHOLE_STATUSES: &str = "draft frozen pending hold held stop skip ignore paid unpaid settled executed failed \
     expired inactive disabled duplicate removed postponed deferred entwurf bezahlt erledigt brouillon \
-    enattente payé borrador pendiente pagado bozza pagato betaald черновик оплачено debit credit dr cr \
-    dbit crdt soll haben";
+    enattente payé borrador pendiente pagado bozza pagato betaald черновик оплачено";
+/// The sides of a ledger entry.
+const SIDES: &str = "debit credit dr cr dbit crdt soll haben";
+/// Flags and sides that are also codes, titles or departments.
+const HOMOGRAPHS: [&str; 5] = ["on", "ja", "ya", "dr", "cr"];
+/// After these words a status describes the payment, as in `paid by cheque`. Before any other it is an
+/// adjective, as in `Paid leave`.
+const COMPLEMENTS: &str = "by on of in via per until till since as at with already yesterday today am durch bis \
+    par le por el op door payment payments transfer transfers transactions file batch run";
+const NEGATIONS: &str = "not never nicht niet не";
+/// A template prohibits these, which says nothing about its payments.
+const EDITING_TERMS: &str =
+    "edit modify change alter delete remove rename reorder ändern bearbeiten löschen";
 /// Yes and no. `NO` and `SI` are absent because they are also country codes.
 const BOOLEAN_WORDS: &str = "yes true false on off ja nein wahr falsch oui non vrai faux sí sì verdadero \
     falso vero sim não verdadeiro nee waar onwaar nej nei sant falskt kyllä tosi epätosi tak nie prawda \
@@ -70,26 +82,73 @@ pub(super) fn classify_flag(value: &str) -> Option<FlagShape> {
     (SHAPES.get(value.as_str()).copied()).or(is_symbolic.then_some(FlagShape::Boolean))
 }
 
+/// Returns whether only the rest of its column can tell that `value` is a flag or a side.
+pub(super) fn is_homograph(value: &str) -> bool {
+    (HOMOGRAPHS.iter()).any(|word| value.trim_end_matches('.').eq_ignore_ascii_case(word))
+}
+
 /// Returns whether a value is a status. `Refund for a cancelled order` only mentions one.
 pub(super) fn is_status(words: &Words) -> bool {
-    static TERMS: LazyLock<(HashSet<&str>, TermIndex, TermIndex)> = LazyLock::new(|| {
-        (
-            WHOLE_STATUSES.split_whitespace().collect(),
-            TermIndex::new(STATUS_TERMS),
-            TermIndex::new(PROHIBITIONS),
-        )
+    static STATUSES: LazyLock<HashSet<&str>> = LazyLock::new(|| {
+        [WHOLE_STATUSES, SIDES]
+            .into_iter()
+            .flat_map(str::split_whitespace)
+            .collect()
     });
-    let (whole_statuses, status_terms, prohibitions) = &*TERMS;
-    whole_statuses.contains(words.as_joined())
-        || words.contains_indexed(status_terms, true)
-        || words.contains_indexed(prohibitions, false)
+    STATUSES.contains(words.as_joined()) || has_status_term(words)
+}
+
+/// Like [`is_status`], without the words that are also names.
+pub(super) fn has_status_term(words: &Words) -> bool {
+    static TERMS: LazyLock<[TermIndex; 2]> =
+        LazyLock::new(|| [STATUS_TERMS, PROHIBITIONS].map(TermIndex::new));
+    words.contains_indexed(&TERMS[0], true) || words.contains_indexed(&TERMS[1], false)
+}
+
+/// Returns whether a clause of `text` is a status, as in `hold - disputed` and `PAID 05.01.`, or a
+/// prohibition.
+pub(super) fn has_status_clause(text: &str) -> bool {
+    static STATUSES: LazyLock<HashSet<&str>> =
+        LazyLock::new(|| WHOLE_STATUSES.split_whitespace().collect());
+    let text = text.to_lowercase();
+    let tokens = Vec::from_iter(split_tokens(&text));
+    let starts_clause =
+        |index: usize| index == 0 || !matches!(tokens[index].gap, "" | " " | "-" | "_");
+    (0..tokens.len()).any(|index| match tokens[index..] {
+        [first, second, verb, ..]
+            if matches!(
+                (first.text, second.text),
+                ("do", "not") | ("don", "t") | ("ne", "pas")
+            ) =>
+        {
+            !is_listed(EDITING_TERMS, verb.text)
+        }
+        [first, ref rest @ ..] => {
+            starts_clause(index)
+                && STATUSES.contains(first.text)
+                && rest.first().is_none_or(|next| {
+                    starts_clause(index + 1)
+                        || (next.gap == " "
+                            && (next.is_number() || is_listed(COMPLEMENTS, next.text)))
+                })
+        }
+        [] => false,
+    })
+}
+
+pub(super) fn is_listed(terms: &str, word: &str) -> bool {
+    terms.split_whitespace().any(|term| term == word)
 }
 
 /// Returns whether a title gives all rows a status.
-pub(super) fn is_status_title(words: &Words) -> bool {
+pub(super) fn is_status_title(title: &str, words: &Words) -> bool {
     const TITLE_TERMS: &str = "draft entwurf brouillon borrador bozza черновик 下書き 草稿 testfile testrun \
         testonly testlauf testdata dryrun simulation specimen forinformation";
+    let is_negated =
+        split_tokens(title).any(|token| is_listed(NEGATIONS, &token.text.to_lowercase()));
     is_status(words)
+        || has_status_clause(title)
+        || (is_negated && !words.contains_any(EDITING_TERMS))
         || words.equals_any("test copy sample")
         || words.contains_any(STATUS_TERMS)
         || words.contains_any(TITLE_TERMS)

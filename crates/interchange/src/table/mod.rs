@@ -21,6 +21,7 @@
 
 mod amount_notation;
 mod cell;
+mod column_profile;
 mod currency_labels;
 mod currency_mentions;
 mod error;

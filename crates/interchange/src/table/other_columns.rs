@@ -7,14 +7,22 @@ use std::io::BufRead;
 
 use heronfield_protocol::Currency;
 
+use super::column_profile::ColumnProfile;
 use super::currency_labels::{find_amount_label, split_affixes};
-use super::currency_mentions::CurrencyMention;
-use super::flags::{FlagShape, STATUS_TOPIC, classify_flag, is_status};
+use super::currency_mentions::{CurrencyMention, is_plain_code};
+use super::flags::{
+    FlagShape, STATUS_TOPIC, classify_flag, has_status_clause, has_status_term, is_homograph,
+    is_status,
+};
 use super::header::Header;
 use super::ignored_text::decode_ignored_value;
 use super::number::{NumberError, normalize_decimal, split_sign};
 use super::record::RecordReader;
-use super::vocabulary::{AMOUNT_TOPIC, CURRENCY_TOPIC, DATE_TOPIC, Words, has_amounts};
+use super::scale::states_scale;
+use super::vocabulary::{
+    AMOUNT_TOPIC, CURRENCY_TOPIC, DATE_TOPIC, DIRECTION_TERMS, DIRECTION_TOPIC, PARTY_TOPIC, Words,
+    has_amounts,
+};
 use super::{Column, TableError};
 use crate::text::{Quoted, is_currency_sign, split_tokens};
 use crate::time::shapes::{DateContext, FutureDateFinder};
@@ -24,7 +32,7 @@ pub(super) struct OtherColumns(Vec<OtherColumn>);
 /// What the name of a column says about its values.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum ColumnKind {
-    /// People or organizations, whose names may equal a currency code, as `AMD` does.
+    /// People, organizations, places or their attributes, which may equal any term, as `AMD` and `Held` do.
     Name,
     Text,
     Identifier,
@@ -44,9 +52,8 @@ struct OtherColumn {
     may_hold_overflow: bool,
     /// Absent if the dates of this column cannot state when to pay.
     date_finder: Option<FutureDateFinder>,
-    /// The row number and the text of the first value, while all values are short flags.
-    first_flag: Option<(u64, String)>,
-    has_other_values: bool,
+    has_payments: bool,
+    profile: ColumnProfile,
     /// The last value that passed, with its row's currency. Most columns repeat their values.
     last_value: (Vec<u8>, Option<Currency>),
 }
@@ -78,8 +85,8 @@ impl OtherColumns {
                     && header.separator == b','
                     && field_index.checked_sub(1).is_some_and(is_requested),
                 date_finder: date_finder.filter(|_| !words.is_period_column()),
-                first_flag: None,
-                has_other_values: false,
+                has_payments: date_finder.is_some(),
+                profile: ColumnProfile::default(),
                 last_value: (Vec::new(), None),
             }
         };
@@ -110,23 +117,19 @@ impl OtherColumns {
             if let Some(topic) = column.find_topic(&value, currency) {
                 return Err(column.create_error(row_number, &value, topic));
             }
-            column.record_flag(row_number, &value);
+            column.record_value(row_number, &value);
             column.last_value = (bytes.to_vec(), currency);
         }
         Ok(())
     }
 
-    /// Refuses a column whose values are all flags such as `0` and `1`. Among other values they are
-    /// counts or codes.
+    /// Refuses a value such as `1` or `N`, unless its column shows that it is a count or a code.
     pub(super) fn check_flag_columns(&self) -> Result<(), TableError> {
-        self.0
-            .iter()
-            .try_for_each(|column| match &column.first_flag {
-                Some((row_number, value)) => {
-                    Err(column.create_error(*row_number, value, STATUS_TOPIC))
-                }
-                None => Ok(()),
+        self.0.iter().try_for_each(|column| {
+            (column.profile.find_unexplained_value()).map_or(Ok(()), |value| {
+                Err(column.create_error(value.row_number, &value.text, value.topic))
             })
+        })
     }
 }
 
@@ -169,8 +172,35 @@ impl OtherColumn {
             Some(DATE_TOPIC)
         } else if self.is_flag_or_status(value) {
             Some(STATUS_TOPIC)
+        } else if self.is_amount(value) {
+            Some(AMOUNT_TOPIC)
+        } else if self.has_payments && is_iban(value) {
+            Some(PARTY_TOPIC)
         } else {
-            self.is_amount(value).then_some(AMOUNT_TOPIC)
+            self.find_term_topic(value)
+        }
+    }
+
+    /// Recognizes a short value that would be a scale or a direction in a title.
+    fn find_term_topic(&self, value: &str) -> Option<&'static str> {
+        const MAX_TOKEN_COUNT: usize = 3;
+        let is_checked = matches!(self.kind, ColumnKind::Unknown | ColumnKind::Identifier);
+        if !is_checked || !value.contains(|next: char| !next.is_ascii_digit()) {
+            return None;
+        }
+        let tokens = Vec::from_iter(split_tokens(value).take(MAX_TOKEN_COUNT + 1));
+        // Codes such as `INV-000` are the most common values.
+        let is_code = tokens.iter().any(|token| {
+            token.is_number() && (token.gap == "-" || token.text.contains(|digit| digit > '1'))
+        });
+        if tokens.len() > MAX_TOKEN_COUNT || is_code {
+            return None;
+        }
+        let words = Words::split_text(value);
+        if self.kind == ColumnKind::Unknown && states_scale(&tokens, &words) {
+            Some(AMOUNT_TOPIC)
+        } else {
+            (self.has_payments && words.contains_any(DIRECTION_TERMS)).then_some(DIRECTION_TOPIC)
         }
     }
 
@@ -178,15 +208,17 @@ impl OtherColumn {
         // As in `US$` and `Swiss francs`.
         const MAX_TOKEN_COUNT: usize = 2;
         let tokens = Vec::from_iter(split_tokens(value).take(MAX_TOKEN_COUNT + 1));
-        let is_checked = match currency {
-            Some(_) => self.kind == ColumnKind::Unknown,
-            None => self.kind != ColumnKind::Name,
+        let is_checked = match self.kind {
+            ColumnKind::Name => false,
+            ColumnKind::Unknown => true,
+            _ => currency.is_none() || is_plain_code(value),
         };
         is_checked
             && (1..=MAX_TOKEN_COUNT).contains(&tokens.len())
             && !tokens.iter().any(|token| token.is_number())
             && CurrencyMention::parse_token(&tokens, tokens.len() - 1).is_some_and(|mention| {
-                currency.is_none_or(|currency| !mention.currencies.contains(&currency))
+                mention.is_unit
+                    && currency.is_none_or(|currency| !mention.currencies.contains(&currency))
             })
     }
 
@@ -196,10 +228,17 @@ impl OtherColumn {
             Some(FlagShape::Mark) => self.kind == ColumnKind::Unknown,
             _ => false,
         };
-        // `Void Ltd` is a name.
-        let may_be_status = value.contains(char::is_alphabetic)
-            && (self.kind != ColumnKind::Name || !value.contains(' '));
-        is_flag || (may_be_status && is_status(&Words::split_text(value)))
+        if is_homograph(value) || !value.contains(char::is_alphabetic) {
+            return is_flag && !is_homograph(value);
+        }
+        is_flag
+            || match self.kind {
+                // `Void Ltd` and `Held` are names.
+                ColumnKind::Name => {
+                    !value.contains(' ') && has_status_term(&Words::split_text(value))
+                }
+                _ => is_status(&Words::split_text(value)) || has_status_clause(value),
+            }
     }
 
     /// A negative fraction, or a number with a currency or a percent sign, is an amount under any name. Under an unknown name,
@@ -232,15 +271,26 @@ impl OtherColumn {
         }
     }
 
-    fn record_flag(&mut self, row_number: u64, value: &str) {
-        self.has_other_values |=
-            self.kind != ColumnKind::Unknown || !self.has_amounts || classify_flag(value).is_none();
-        if self.has_other_values {
-            self.first_flag = None;
-        } else {
-            self.first_flag
-                .get_or_insert_with(|| (row_number, value.to_owned()));
+    fn record_value(&mut self, row_number: u64, value: &str) {
+        /// A serial number further ahead is more likely to be any number.
+        const MAX_FUTURE_DAYS: i32 = 180;
+        const MAX_PAST_DAYS: i32 = 800;
+        if !self.has_amounts || self.kind == ColumnKind::Name {
+            return;
         }
+        let is_unknown = self.kind == ColumnKind::Unknown;
+        let day_count = (self.date_finder.filter(|_| is_unknown))
+            .and_then(|finder| finder.count_days_to_serial_number(value));
+        let topic = match day_count {
+            Some(1..=MAX_FUTURE_DAYS) => Some(DATE_TOPIC),
+            Some(day_count) if (-MAX_PAST_DAYS..=0).contains(&day_count) => return,
+            _ => match classify_flag(value) {
+                Some(_) if is_unknown => Some(STATUS_TOPIC),
+                Some(_) if self.kind == ColumnKind::Text => None,
+                _ => is_homograph(value).then_some(STATUS_TOPIC),
+            },
+        };
+        self.profile.add_value(row_number, value, topic);
     }
 
     fn create_error(&self, row_number: u64, value: &str, topic: &'static str) -> TableError {
@@ -259,4 +309,18 @@ fn has_unit(name: &str) -> bool {
     name.contains('%')
         || (tokens.len().checked_sub(1))
             .is_some_and(|index| CurrencyMention::parse_token(&tokens, index).is_some())
+}
+
+/// Recognizes an IBAN by its check digits. A creditor reference, which starts with `RF`, has the same.
+fn is_iban(value: &str) -> bool {
+    let [b'A'..=b'Z', b'A'..=b'Z', b'0'..=b'9', b'0'..=b'9', ..] = value.as_bytes() else {
+        return false;
+    };
+    let text = value.replace(' ', "");
+    let (prefix, account) = text.split_at(4);
+    let remainder = (account.chars().chain(prefix.chars())).try_fold(0, |remainder, next| {
+        let digit = next.to_digit(36)?;
+        Some((remainder * if digit < 10 { 10 } else { 100 } + digit) % 97)
+    });
+    (15..=34).contains(&text.len()) && !text.starts_with("RF") && remainder == Some(1)
 }

@@ -1,27 +1,96 @@
 //! Recognizes a title that states the amounts in thousands, millions or minor units.
 
 use super::currency_mentions::{CurrencyMention, is_preposition};
+use super::flags::is_listed;
 use super::vocabulary::Words;
 use crate::text::{Token, is_currency_sign};
 
-const SCALE_TERMS: &str = "cent cents pence pennies minorunit* unitsof factor faktor multiplesof hundreds thousand* \
+const SCALE_TERMS: &str = "cent cents pence pennies minorunit* implied unitsof factor faktor multiplesof hundreds thousand* \
     million* billion* lakh* crore* tsd mio mrd mln mld tausend* milliers milliard* centimes migliaia \
     milioni centesimi enmiles milesde millares millones milhares milhões centavos céntimos duizend* miljoen* \
     centen tusen* tusind* tuhat* tys tysiąc* tis tisíc* ezer öre øre rappen тыс* тис млн млрд копе* \
     千円 万円 億円 千元 万元 萬元 仟元 亿元 千美元 万美元 千ドル 万ドル 천원 만원 억원";
 /// Abbreviations that multiply a currency beside them, as in `k€`, `TEUR` and `USD bn`.
 const MULTIPLIERS: [&str; 8] = ["k", "m", "t", "b", "mm", "mn", "bn", "md"];
+/// The numerals for 100 and above in Chinese, Japanese and Korean.
+const CJK_MULTIPLIERS: &str = "百千仟万萬億亿백천만억";
+/// Words beside a currency that are known to be no scale.
+const PLAIN_QUALIFIERS: &str = "only run list file acct all are is nur amount amounts currency payments transfers \
+    account total";
 
 /// `tokens` and `words` are those of the same title.
 pub(super) fn states_scale(tokens: &[Token], words: &Words) -> bool {
     let has_total = words.contains_any("total* *sum* 合計 合计");
     words.contains_any(SCALE_TERMS)
         || (0..tokens.len()).any(|index| {
-            is_bare_zeros(tokens, index)
-                || is_factor(tokens, index, has_total)
+            let is_number = is_bare_zeros(tokens, index) || is_factor(tokens, index, has_total);
+            (is_number && !follows_identifier(tokens, index))
+                || is_exponentiation(tokens, index)
+                || is_unknown_qualifier(tokens, index)
+                || is_cjk_multiplier(tokens, index)
                 || is_multiplier(tokens, index)
                 || is_multiplied_currency(tokens[index].text)
         })
+}
+
+/// Recognizes the number in `Cost centre 000`.
+fn follows_identifier(tokens: &[Token], index: usize) -> bool {
+    index > 0
+        && matches!(tokens[index].gap, " " | ": " | ", ")
+        && Words::split_text(tokens[index - 1].text).is_identifier_column()
+        && !tokens[index - 1].text.starts_with(is_currency_sign)
+        && !matches!(tokens.get(index + 1), Some(Token { text: "s", .. }))
+}
+
+/// Recognizes `×10^3` and `×10³`, which is normalized to `×103`.
+fn is_exponentiation(tokens: &[Token], index: usize) -> bool {
+    let token = tokens[index];
+    let has_operator = token.gap.contains('×') || (index > 0 && tokens[index - 1].text == "x");
+    has_operator && token.text.starts_with("10") && token.text.len() <= 3
+}
+
+/// Recognizes a word of any language that forms a unit with a currency, as in `(mil EUR)`, `tūkst. EUR`
+/// and `EUR ct`.
+fn is_unknown_qualifier(tokens: &[Token], index: usize) -> bool {
+    let (token, next) = (tokens[index], tokens.get(index + 1));
+    let is_abbreviation = index == 0 && tokens.len() == 2 && tokens[1].gap == ". ";
+    if !(token.text.chars().all(char::is_lowercase) || is_abbreviation)
+        || token.is_number()
+        || is_preposition(token.text)
+        || is_listed(PLAIN_QUALIFIERS, token.text)
+        || is_currency(tokens, index)
+    {
+        return false;
+    }
+    let is_phrase_boundary = |index| {
+        (tokens.get(index))
+            .is_none_or(|token: &Token| token.gap.contains(['(', ')', '[', ']', ',', ':']))
+    };
+    let starts_phrase =
+        index == 0 || is_phrase_boundary(index) || is_preposition(tokens[index - 1].text);
+    let precedes_currency = starts_phrase
+        && next.is_some_and(|next| matches!(next.gap, " " | ". "))
+        && is_phrase_boundary(index + 2)
+        && is_currency(tokens, index + 1);
+    precedes_currency
+        || (token.text.chars().count() <= 4
+            && token.gap == " "
+            && is_phrase_boundary(index + 1)
+            && is_currency(tokens, index.wrapping_sub(1)))
+}
+
+/// Recognizes `千ユーロ` and `백만 유로`.
+fn is_cjk_multiplier(tokens: &[Token], index: usize) -> bool {
+    match tokens[index]
+        .text
+        .rsplit_once(|next| CJK_MULTIPLIERS.contains(next))
+    {
+        Some((_, "")) => {
+            is_currency(tokens, index + 1) || is_currency(tokens, index.wrapping_sub(1))
+        }
+        Some((_, text)) => is_currency(&[Token { gap: "", text }], 0),
+        None => false,
+    }
 }
 
 /// Recognizes `'000` and `000s`, which are no group of a longer number.
@@ -66,7 +135,8 @@ fn is_factor(tokens: &[Token], index: usize, has_total: bool) -> bool {
 /// Recognizes the `k` in `€k` or `k EUR`, and a word of any language in `in tūkst. EUR`.
 fn is_multiplier(tokens: &[Token], index: usize) -> bool {
     let (token, next) = (tokens[index], tokens.get(index + 1));
-    let is_abbreviation = MULTIPLIERS.contains(&token.text.to_lowercase().as_str());
+    let is_abbreviation =
+        MULTIPLIERS.contains(&token.text.to_lowercase().as_str()) && token.gap != "&";
     let is_attached = |gap: &str| gap.is_empty() || !matches!(token.text, "T" | "B");
     let precedes_currency =
         || next.is_some_and(|next| is_attached(next.gap)) && is_currency(tokens, index + 1);

@@ -7,11 +7,12 @@ use std::io::BufRead;
 
 use heronfield_protocol::Currency;
 
-use super::currency_labels::{CurrencyLabels, find_amount_label};
-use super::number::{NumberError, normalize_decimal, remove_trailing_zeros};
+use super::number::{DecimalSeparator, NumberError, normalize_decimal, remove_trailing_zeros};
 use super::record::RecordReader;
-use super::vocabulary::AMOUNT_COLUMNS;
-use super::{Cell, TableError};
+use super::scale::states_scale;
+use super::vocabulary::{AMOUNT_COLUMNS, Words};
+use super::{Cell, CurrencyMention, TableError};
+use crate::text::split_tokens;
 
 /// The Indian grouping of the largest amount has this many commas.
 const MAX_COMMA_COUNT: usize = 8;
@@ -28,19 +29,15 @@ pub(super) fn check_amounts(
     let fields =
         (cells.iter().zip(field_indexes)).filter_map(|(cell, &index)| Some((cell, index?)));
     for (cell, index) in fields.clone() {
-        if cell.separator != b',' || !AMOUNT_COLUMNS.contains(&cell.column_name) {
+        let is_amount = AMOUNT_COLUMNS.contains(&cell.column_name);
+        if cell.separator != b',' || !(is_amount || cell.column_name.ends_with("_account")) {
             continue;
         }
         let parts = (index + 1..=index + MAX_COMMA_COUNT)
             .map(|index| record.get_field(index))
-            .take_while(|part| part.first().is_some_and(u8::is_ascii_digit));
+            .take_while(|part| part.trim_ascii().first().is_some_and(u8::is_ascii_digit));
         let mut text = String::new();
         for (comma_count, part) in (1..).zip(parts) {
-            if text.is_empty() {
-                text.push_str(cell.text);
-            }
-            text.push(',');
-            text.push_str(String::from_utf8_lossy(part).trim_end());
             // Each later column must still have a value of its kind.
             let mut later_fields = fields
                 .clone()
@@ -51,7 +48,28 @@ pub(super) fn check_amounts(
                     record.get_field(later_index + comma_count).trim_ascii(),
                 )
             });
-            if can_shift && is_amount(cell, &text, currency) && record.contains_unquoted(&text) {
+            if !can_shift {
+                continue;
+            }
+            text.clear();
+            text.push_str(cell.text);
+            for index in index + 1..=index + comma_count {
+                text.push(',');
+                text.push_str(String::from_utf8_lossy(record.get_field(index)).trim_end());
+            }
+            let is_split = if is_amount {
+                has_amount_shape(cell, &text.replace(", ", ","), currency)
+            } else {
+                // `2,400,50.00` is an account and an amount, or has a reference that looks like money.
+                let mut amounts = fields.clone().filter(|&(later, later_index)| {
+                    later_index > index && later.column_name == "amount"
+                });
+                part.len() == 3
+                    && normalize_decimal(&text, Some(DecimalSeparator::Point)).is_ok()
+                    && amounts
+                        .any(|(_, index)| has_two_decimals(record.get_field(index + comma_count)))
+            };
+            if is_split && record.contains_unquoted(&text) {
                 return Err(cell.create_error(format_args!(
                     "may continue after the comma, as {text}; quote the amount, or write it with a \
                      decimal point and no comma"
@@ -60,6 +78,11 @@ pub(super) fn check_amounts(
         }
     }
     Ok(())
+}
+
+fn has_two_decimals(value: &[u8]) -> bool {
+    matches!(value.trim_ascii(), [integer @ .., b'.', b'0'..=b'9', b'0'..=b'9']
+        if integer.iter().all(u8::is_ascii_digit))
 }
 
 /// Returns whether `value` could stand in the column of `cell`.
@@ -73,16 +96,45 @@ fn can_replace(cell: &Cell, value: &[u8]) -> bool {
     }
 }
 
-fn is_amount(cell: &Cell, text: &str, currency: Option<Currency>) -> bool {
-    let label_currency = find_amount_label(text).map(|(_, currencies)| currencies[0]);
-    let labels = CurrencyLabels(label_currency.or(currency));
-    let Ok((_, magnitude)) = labels.extract_magnitude(text) else {
-        return false;
-    };
+/// Returns whether a person may have meant `text` as one amount, even if the reader would refuse it.
+fn has_amount_shape(cell: &Cell, text: &str, currency: Option<Currency>) -> bool {
+    let text = text.trim_start_matches(|next: char| !next.is_ascii_digit());
+    let last_comma_index = text.rfind(',').unwrap_or(0);
+    let rest =
+        text[last_comma_index..].trim_start_matches(|next| matches!(next, '0'..='9' | '.' | ','));
+    let number = text[..text.len() - rest.len()].trim_end_matches('.');
+    let last_part = &number[last_comma_index..];
     let decimal_places = currency.map_or(MAX_DECIMAL_PLACES, Currency::get_decimal_places);
-    match normalize_decimal(magnitude, cell.options.decimal_separator) {
+    let is_number = match normalize_decimal(number, cell.options.decimal_separator) {
         Ok(decimal) => (remove_trailing_zeros(&decimal).split_once('.'))
-            .is_none_or(|(_, fraction)| fraction.len() <= decimal_places),
+            .is_none_or(|(_, fraction)| fraction.len() <= decimal_places || is_unrounded(fraction)),
         Err(error) => matches!(error, NumberError::Ambiguous(_)),
+    };
+    // No reference starts with `250.50` or `000`.
+    is_number
+        && (last_part.contains('.') || last_part == ",000" || is_unit(rest, last_part.len() > 2))
+}
+
+/// Recognizes the decimals of a quotient or a binary float, such as `666667`, among reference numbers.
+fn is_unrounded(fraction: &str) -> bool {
+    let digits = &fraction.as_bytes()[..fraction.len() - 1];
+    let run = digits.chunk_by(u8::eq).next_back().unwrap_or_default();
+    run.len() >= 6 || (run.len() >= 3 && matches!(run[0], b'3' | b'6'))
+}
+
+/// Returns whether `suffix` may be the unit of the number before it: punctuation, a currency, a scale,
+/// or one word in any language. After a single digit, as in `3 chairs`, that word must be short.
+fn is_unit(suffix: &str, has_several_digits: bool) -> bool {
+    let tokens = Vec::from_iter(split_tokens(suffix));
+    match &tokens[..] {
+        [] => true,
+        [first, ..] if first.is_number() || ["st", "nd", "rd", "th"].contains(&first.text) => false,
+        [word] if has_several_digits || word.text.chars().count() <= 3 => true,
+        _ => {
+            let unit = &tokens[..tokens.len().min(2)];
+            CurrencyMention::parse_token(&tokens[..1], 0).is_some()
+                || CurrencyMention::parse_token(&tokens, unit.len() - 1).is_some()
+                || states_scale(&tokens[..1], &Words::split_text(tokens[0].text))
+        }
     }
 }

@@ -4,20 +4,21 @@ use std::io::BufRead;
 
 use heronfield_protocol::Currency;
 
-use super::currency_mentions::CurrencyMention;
+use super::currency_mentions::{CurrencyMention, is_preposition};
 use super::flags::{FlagShape, STATUS_TOPIC, classify_flag, is_status, is_status_title};
 use super::ignored_text::decode_ignored_value;
 use super::record::RecordReader;
 use super::scale::states_scale;
-use super::vocabulary::{AMOUNT_TOPIC, CURRENCY_TOPIC, DATE_TOPIC, Words, has_amounts};
+use super::vocabulary::{
+    AMOUNT_TOPIC, CURRENCY_TOPIC, DATE_TOPIC, DIRECTION_TERMS, DIRECTION_TOPIC, Words, has_amounts,
+};
 use super::{Cell, Column, TableError};
-use crate::text::{Quoted, split_tokens};
-use crate::time::shapes::{DateContext, FutureDateFinder};
+use crate::text::{Quoted, Token, split_tokens};
+use crate::time::shapes::{DateContext, FutureDateFinder, is_period_text};
 
 const UNIT_TOPIC: &str = "the unit of the amounts";
 const DATE_TERMS: &str = "valuedate executiondate settlementdate paymentdate paydate notbefore duedate \
     payon paynext tomorrow nextweek nextmonth";
-const DIRECTION_TERMS: &str = "directdebit* reversal* *lastschrift* prélèvement*";
 const DEDUCTION_TERMS: &str = "netof lessfee* feesdeducted deduct abzüglich";
 /// A unit follows these, whether or not it is a known currency.
 const UNIT_PREFIXES: &str = "amountsin amountin valuesin figuresin amountsarein statedin expressedin \
@@ -58,8 +59,14 @@ impl Titles {
         let title = cells.join(", ");
         let labels = list_labeled_values(&cells);
         let currency_count = self.currencies.len();
-        let texts = labels.iter().map(|&(_, value)| value);
-        for text in [title.as_str()].into_iter().chain(texts) {
+        let mut unnamed_title = title.clone();
+        let mut texts = Vec::new();
+        for &(label, value) in &labels {
+            let name = find_leading_name(label, value).filter(|_| title.contains(':'));
+            unnamed_title = unnamed_title.replacen(name.unwrap_or(""), "", 1);
+            texts.push(&value[name.map_or(0, str::len)..]);
+        }
+        for text in [unnamed_title.as_str()].into_iter().chain(texts) {
             let tokens = Vec::from_iter(split_tokens(text));
             let mentions =
                 (0..tokens.len()).filter_map(|index| CurrencyMention::parse_token(&tokens, index));
@@ -68,8 +75,21 @@ impl Titles {
         let has_currency = self.currencies.len() > currency_count;
         let find_label_topic = |&(label, value): &(&str, &str)| {
             let is_flag = classify_flag(value).is_some_and(|shape| shape != FlagShape::Short)
-                || value.eq_ignore_ascii_case("no");
-            match Words::split_text(label).find_label_topic(columns) {
+                || ["no", "n"]
+                    .iter()
+                    .any(|flag| value.eq_ignore_ascii_case(flag));
+            let words = Words::split_text(label);
+            let is_power =
+                ["1000", "1000000"].contains(&value.replace(['.', ',', ' '], "").as_str());
+            match words.find_label_topic(columns) {
+                None if words.is_name_column() => None,
+                None if is_power && words.is_unit_label() => Some(UNIT_TOPIC),
+                // As in `Service charges: January`.
+                Some(AMOUNT_TOPIC)
+                    if value.starts_with(char::is_alphabetic) && is_period_text(value) =>
+                {
+                    None
+                }
                 // `Valuta` is a currency or a value date.
                 Some(CURRENCY_TOPIC | DATE_TOPIC)
                     if has_currency && !value.contains(char::is_numeric) =>
@@ -80,7 +100,9 @@ impl Titles {
                 topic => topic,
             }
         };
-        let is_period = |&(label, _): &(&str, &str)| Words::split_text(label).is_period_column();
+        let is_period = |&(label, value): &(&str, &str)| {
+            Words::split_text(label).is_period_column() && is_period_text(value)
+        };
         let is_period = !labels.is_empty() && labels.iter().all(is_period) && title.contains(':');
         let topic = (self.find_text_topic(&title, has_currency, is_period))
             .or_else(|| labels.iter().find_map(find_label_topic));
@@ -111,10 +133,10 @@ impl Titles {
             Some(UNIT_TOPIC)
         } else if has_future_date || (has_payments && words.contains_any(DATE_TERMS)) {
             Some(DATE_TOPIC)
-        } else if is_status_title(&words) {
+        } else if is_status_title(title, &words) {
             Some(STATUS_TOPIC)
         } else if has_payments && words.contains_any(DIRECTION_TERMS) {
-            Some("the direction of an amount")
+            Some(DIRECTION_TOPIC)
         } else {
             (title.contains('%') || words.contains_any(DEDUCTION_TERMS)).then_some(AMOUNT_TOPIC)
         }
@@ -132,6 +154,25 @@ impl Titles {
             _ => Ok(()),
         }
     }
+}
+
+/// Returns the capitalized words that start `value`, if `label` introduces a name: `Company: Dollar Tree`
+/// states no currency.
+fn find_leading_name<'a>(label: &str, value: &'a str) -> Option<&'a str> {
+    const MAX_WORD_COUNT: usize = 3;
+    let is_capitalized = |token: &Token| {
+        matches!(token.gap, "" | " ")
+            && token.text.starts_with(char::is_uppercase)
+            && token.text.ends_with(char::is_lowercase)
+            && !is_preposition(token.text)
+    };
+    let tokens = split_tokens(value)
+        .take(MAX_WORD_COUNT)
+        .take_while(is_capitalized);
+    let length = tokens.map(|token| token.gap.len() + token.text.len()).sum();
+    Words::split_text(label)
+        .is_name_column()
+        .then(|| &value[..length])
 }
 
 /// Lists the pairs in `Status: final` and in the cells `Status` and `final`.

@@ -24,16 +24,23 @@ const DESCRIPTIVE_SUFFIXES: &str = "accountname accountholder accountowner accou
 /// The last words of columns that name a person or an organization.
 const NAME_SUFFIXES: &str = "name by initials customer client supplier vendor company payee \
     beneficiary recipient payer sender receiver empfänger kunde lieferant department dept team project";
+/// The last words of columns that describe a person or a place.
+const ATTRIBUTE_SUFFIXES: &str = "employee author owner manager staff mitarbeiter firma branch office filiale \
+    division abteilung site location region province county city town ort stadt ville ciudad country land \
+    pays país nationality language sprache langue gender sex geschlecht title titel salutation anrede";
+/// The last words of columns that name the period that is paid for.
+const PERIOD_SUFFIXES: &str = "period month quarter week year *zeitraum periode période *monat quartal woche \
+    *jahr mois mes";
 /// The last words of columns of free text.
 const TEXT_SUFFIXES: &str = "note notes comment comments remark remarks description memo info text details \
-    narrative category designation purpose subject title address city country contact other *bemerkung \
-    kommentar notiz *zweck land libellé commentaire pays concepto descripción país descrizione \
+    narrative category designation purpose subject address contact other hinweis *bemerkung \
+    kommentar notiz *zweck libellé commentaire concepto descripción descrizione \
     omschrijving opis uwagi примечание комментарий 備考 摘要 备注 비고";
 /// The last words of columns that number, count or identify something.
-const IDENTIFIER_SUFFIXES: &str = "id no nr num number *nummer numéro número n nº ref reference code \
+const IDENTIFIER_SUFFIXES: &str = "id no *nr num number *nummer numéro número n nº ref reference code \
     iban bic type index idx row line pos position seq sequence batch run page item quantity qty count \
     hours priority level version centre center invoice order po zip postcode phone account zeile \
-    menge *stelle rechnung ligne facture factura fattura lp номер 番号 编号 序号 번호";
+    menge *stelle mandant buchungskreis plz rechnung ligne facture factura fattura lp номер 番号 编号 序号 번호";
 const DATE_TERMS: &str = "date* *datum *termin *tag *dag *dato day dt time timestamp fecha data \
     tarih* *päivä *pvm дата ημερομηνία 日 일 วันที่ تاريخ";
 /// The labels in a title that describe the file and not its payments.
@@ -44,6 +51,9 @@ const ADDRESS_TERMS: &str = "city zip zipcode postcode postalcode street";
 
 pub(super) const DATE_TOPIC: &str = "when to pay";
 pub(super) const CURRENCY_TOPIC: &str = "a currency";
+pub(super) const PARTY_TOPIC: &str = "who pays or is paid";
+pub(super) const DIRECTION_TOPIC: &str = "the direction of an amount";
+pub(super) const DIRECTION_TERMS: &str = "directdebit* reversal* *lastschrift* prélèvement*";
 pub(super) const AMOUNT_TOPIC: &str = "an amount or its unit";
 
 /// A kind of column that would change the meaning of a row, and so must not be ignored.
@@ -84,7 +94,7 @@ const TOPICS: [Topic; 9] = [
         term_pairs: ["curr cur crncy", "code cd id"],
     },
     Topic {
-        description: "the direction of an amount",
+        description: DIRECTION_TOPIC,
         scope: &["amount", "balance"],
         names: "debit credit dr cr dc cd sh side",
         terms: "debitcredit creditdebit debitorcredit creditordebit drcr crdr dbcr cdtdbt cdtdbtind \
@@ -119,7 +129,7 @@ const TOPICS: [Topic; 9] = [
         term_pairs: ["payment transfer transaction txn tx entry", "type"],
     },
     Topic {
-        description: "who pays or is paid",
+        description: PARTY_TOPIC,
         scope: &["amount"],
         names: "account accountid accountnumber accountno from to",
         terms: "iban bic",
@@ -249,13 +259,19 @@ impl<'a> Words<'a> {
         self.contains_any(ADDRESS_TERMS)
     }
 
-    /// Returns whether a date under this name describes the period that is paid for.
+    /// Returns whether a date under this name describes the period that is paid for, or a birth.
+    /// `Month-end run` is a day of payment.
     pub(super) fn is_period_column(&self) -> bool {
-        self.contains_any("period month end through")
+        self.ends_with_any(PERIOD_SUFFIXES)
+            || self.ends_with_any("end ending through")
+            || self.contains_any("birth* geburt* dob")
+            || (self.contains_any("period enddate") && !self.contains_any("run month"))
     }
 
     pub(super) fn is_name_column(&self) -> bool {
         (NAME_SUFFIXES.split_whitespace()).any(|suffix| self.joined.ends_with(suffix))
+            || self.ends_with_any(ATTRIBUTE_SUFFIXES)
+            || (self.ends_with_any("code") && self.contains_any(ATTRIBUTE_SUFFIXES))
     }
 
     /// Returns whether the values under this name are free text, or the names of things.
@@ -269,6 +285,15 @@ impl<'a> Words<'a> {
         self.joined.is_empty()
             || self.joined.starts_with("unnamed")
             || self.ends_with_any(IDENTIFIER_SUFFIXES)
+            || self.ends_with_any(PERIOD_SUFFIXES)
+    }
+
+    /// Returns whether a power of ten after this label in a title may be the unit of the amounts.
+    pub(super) fn is_unit_label(&self) -> bool {
+        !(self.is_identifier_column()
+            || self.is_text_column()
+            || self.ends_with_any(FILE_LABEL_SUFFIXES)
+            || self.contains_any("total number count anzahl rows records payments transfers konto"))
     }
 
     pub(super) fn is_date_column(&self) -> bool {

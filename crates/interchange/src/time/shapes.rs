@@ -20,6 +20,8 @@ const MAX_UTC_OFFSET: Duration = Duration::from_secs(14 * 3600);
 const MAX_SHORT_YEAR_DISTANCE: i16 = 10;
 /// Digits that spell a date further ahead are more likely to be a number.
 const MAX_NUMERIC_YEAR_DISTANCE: i16 = 2;
+/// The date whose serial number is zero in a spreadsheet.
+const SERIAL_NUMBER_EPOCH: Date = jiff::civil::date(1899, 12, 30);
 /// The year before the first of the Japanese era Reiwa.
 const REIWA_BASE_YEAR: i16 = 2018;
 /// Words inside a date, as in `1st of May`, `1 de mayo` and `5月1日`.
@@ -96,7 +98,10 @@ impl FutureDateFinder {
         let text = normalize_digits(text);
         let tokens = split_date_tokens(&text);
         let is_future = |dates: &[Date]| dates.iter().any(|&date| date > self.max_date);
-        if is_future(&self.read_bare_number(&tokens, context)) {
+        if is_future(&self.read_bare_number(&tokens, context))
+            || (0..tokens.len())
+                .any(|index| is_future(&self.read_short_date(&text, &tokens, index, context)))
+        {
             return true;
         }
         let (mut index, mut period_end_limit) = (0, 0);
@@ -105,7 +110,9 @@ impl FutureDateFinder {
                 index += 1;
                 continue;
             };
-            let is_period_end = index < period_end_limit && !tokens[index].gap.contains([':', ',']);
+            let is_period_end = (index < period_end_limit
+                && !tokens[index].gap.contains([':', ',']))
+                || follows_period_start(&tokens, index);
             // A title such as `Export of 08/01/2027` has the day on which the file was made.
             let is_today =
                 |&date: &Date| (0..=24).contains(&date.duration_until(self.max_date).as_hours());
@@ -126,6 +133,41 @@ impl FutureDateFinder {
         false
     }
 
+    /// Returns how many days ahead `text` is, if it may be a spreadsheet's serial number of a date.
+    pub(crate) fn count_days_to_serial_number(&self, text: &str) -> Option<i32> {
+        let number = text.parse::<i32>().ok().filter(|_| text.len() == 5)?;
+        Some(number - (self.max_date - SERIAL_NUMBER_EPOCH).get_days())
+    }
+
+    /// Reads `20270201` in a title, and `15/02` or `15.02.` in a title or as a whole value. In `01/27` the
+    /// current year is no day.
+    fn read_short_date(
+        &self,
+        text: &str,
+        tokens: &[Token],
+        index: usize,
+        context: DateContext,
+    ) -> Vec<Date> {
+        let is_title = context == DateContext::Title;
+        let is_part = |token: &Token| token.is_number() && token.text.len() == 2;
+        let is_year = |token: &Token| token.text.parse() == Ok(self.max_date.year() % 100);
+        let follows_number = index > 0 && tokens[index - 1].is_number();
+        match &tokens[index..] {
+            [token, ..] if is_title && token.text.len() == 8 => {
+                self.read_bare_number(&[Token { gap: "", ..*token }], DateContext::Value)
+            }
+            [first, second] if is_part(first) && is_part(second) && !follows_number => {
+                let is_date = (is_title || (context == DateContext::Value && index == 0))
+                    && ((second.gap == "/" && !is_year(second))
+                        || (second.gap == "." && text.ends_with('.')));
+                let dates =
+                    is_date.then(|| self.read_day_and_month(&tokens[index..], DateContext::Date));
+                dates.unwrap_or_default()
+            }
+            _ => Vec::new(),
+        }
+    }
+
     /// Returns the token count and the readings of the date that starts at `index`.
     fn read_date(
         &self,
@@ -138,6 +180,7 @@ impl FutureDateFinder {
         let is_inside_code = previous.is_some_and(|previous| {
             matches!(tokens[index].gap, "-" | "." | "/" | "_")
                 && !previous.text.contains(char::is_lowercase)
+                && (context != DateContext::Title || previous.is_number())
         });
         if is_inside_code {
             return None;
@@ -219,7 +262,8 @@ impl FutureDateFinder {
         if !is_date_gap(second.gap)
             || second.gap.contains(',')
             || (is_numeric && !is_named && (context != DateContext::Date || tokens.len() > 2))
-            || (context == DateContext::Title && (is_word(first) || is_word(second)))
+            || (context == DateContext::Title
+                && (is_word(first) || (is_word(second) && tokens.len() > 2)))
         {
             return Vec::new();
         }
@@ -265,7 +309,7 @@ impl FutureDateFinder {
                 dates
             }
             5 if is_named => Vec::from_iter(
-                (jiff::civil::date(1899, 12, 30).checked_add(jiff::Span::new().days(number))).ok(),
+                (SERIAL_NUMBER_EPOCH.checked_add(jiff::Span::new().days(number))).ok(),
             ),
             length @ (10 | 13) if is_named => {
                 let seconds = if length == 13 { number / 1000 } else { number };
@@ -306,6 +350,32 @@ pub(crate) fn is_spreadsheet_date(text: &str) -> bool {
                 || is_time_of_day(&tokens)
         }
         _ => is_time_of_day(&tokens),
+    }
+}
+
+/// Returns whether `text` names dates or months and nothing else, as `January to March 2027` does.
+pub(crate) fn is_period_text(text: &str) -> bool {
+    let tokens = split_date_tokens(text);
+    (tokens.iter().enumerate()).all(|(index, token)| {
+        token.is_number()
+            || parse_month(token.text).is_some()
+            || (index + 1 < tokens.len() && (token.text.len() == 1 || is_conjunction(token.text)))
+    })
+}
+
+/// Recognizes the end of a period in `1.-31. Januar` and `period ending 31 January`.
+fn follows_period_start(tokens: &[Token], index: usize) -> bool {
+    match &tokens[..index] {
+        [.., _, last] if last.text.eq_ignore_ascii_case("ending") => true,
+        [.., last] => {
+            tokens[index].gap.contains(['-', '\u{2013}'])
+                && matches!(last.gap, "" | " " | ": ")
+                && parse_day(last.text)
+                    .zip(parse_day(tokens[index].text))
+                    .is_some_and(|(start, end)| start < end)
+                && tokens[index].gap != " - "
+        }
+        [] => false,
     }
 }
 

@@ -78,7 +78,7 @@ fn refuse_amount_that_an_unquoted_comma_may_split() {
         "may continue after the comma",
     );
     assert_cases(
-        "EUR,12.00,50,|EUR,\"12\",50,|EUR,12,\"50\",|EUR,12,1001,|JPY,500,12,|EUR,1250,123,|EUR,12,50 chairs,",
+        "EUR,12.00,50,|EUR,\"12\",50,|EUR,12,\"50\",|EUR,12,1001,|JPY,500,12,|EUR,1250,123,|EUR,12,5 chairs,",
         read,
         Result::is_ok,
     );
@@ -345,4 +345,84 @@ fn escape_formula_after_any_separator() {
     ] {
         assert_eq!(escape_formula(text), expected);
     }
+}
+
+#[test]
+fn refuse_split_number_with_any_suffix() {
+    let read = |values: &str| read_file(build_file("amount,reference", values)).map(|_| ());
+    assert_refusals(
+        "12,50 Euro|1, 250.50|1,250/-|1,250.-|33,333333|16,66667|0,30000000000000004|1,250.50 euros|1,250円|\
+         12,50 korun|12,5 eur|1,5k|1,5 million|1,250.50 for the rent|12,50 € net of tax|400,50.00|1,000 in total",
+        read,
+        "may continue after the comma",
+    );
+    assert_cases(
+        "100,2nd instalment|100,12 Main Street|100,01/2027|100,20270115|100,100001|100,3 chairs|100,15th|\
+         100,2027-01|100,12-345|100.00,50 chairs|100,4711 Miete",
+        read,
+        Result::is_ok,
+    );
+}
+
+#[test]
+fn refuse_money_shape_among_other_values() {
+    assert_refusals(
+        "Release=Y^N^n/a|Freigabe=J^N^offen|Release=no^tbc|Release=1^0^n/a|Release=Y^N^P|Seite=DR^CR^n/a|\
+         Einheit=TEUR|Einheit=Tsd|Unité=k€|Eenheid=x1000|ISO code=USD|Note=USD|Month-end run=2999-01-29|\
+         Month-end date=2999-01-29|Art=Lastschrift|Method=Direct debit|Kind=Reversal|\
+         Rekening=DE89370400440532013000|Konto=GB82 WEST 1234 5698 7654 32|Note=paid by cheque|\
+         Note=PAID 05.01.2020|Note=hold - disputed|Note=duplicate of a0|Note=Invoice 7 (paid)|Note=do not upload",
+        read_column,
+        "may state",
+    );
+    assert_refusals(
+        "千ユーロ|千欧元|백만 유로|(mil EUR)|Em mil euros|tūkst. EUR|Tūkst. EUR|χιλιάδες €|EUR mill.|EUR ×10³|\
+         Einheit: 1000|Amounts in EUR ct|EUR, 2 implied decimals|Paid on 5 Jan 2020|DO NOT UPLOAD|NOT FINAL|\
+         Failed payments|Pending payments|Freigabe: N|Month-end run: 29.01.2999|\
+         Month: January - pay 15.02.2999|PAYRUN-2999-01-29",
+        read_title,
+        "may state",
+    );
+    let file = build_file("amount,currency", "5,EUR");
+    assert_refusals(
+        "Amounts are US dollars|Amounts are dollars|Company: Acme (Dollars)|Company: Acme USD",
+        |title| read_file(format!("{title}\n{file}")),
+        "contradicts the title",
+    );
+    let date = jiff::tz::Offset::UTC
+        .to_datetime(jiff::Timestamp::now())
+        .date()
+        + 40.days();
+    let titles = date.strftime("Payrun %Y%m%d|Zahllauf %d.%m.|betaling %d %b");
+    assert_refusals(
+        &titles.to_string().to_lowercase(),
+        read_title,
+        "when to pay",
+    );
+    let serial_number = (date - jiff::civil::date(1899, 12, 30)).get_days();
+    let columns = format!("Fällig={serial_number}|Pay by={}", date.strftime("%d/%m"));
+    assert_refusals(&columns, read_column, "when to pay");
+    assert!(read_column(&format!("Kunto={serial_number}^10115")).is_ok());
+}
+
+#[test]
+fn ignore_name_or_code_that_equals_a_money_term() {
+    assert_cases(
+        "Last name=Held|Anrede=Dr.|Aanhef=Dr.^Dhr.|Initials=DR|Country code=CR|Department=Credit|City=Soll|\
+         Province=ON|Provincie=ON^QC|Language=ja|Taal=ja^en|Month=1|Period=1|Quarter=1|Branch=1|Mandant=1|\
+         Gender=F|Geslacht=F^M|Hinweis=-|Opmerking=-^Huur|Employee=Li Yuan|Werknemer=Raheem Sterling|Office=MAD|\
+         Monat=Jan 27|Belegnr=20270115|Date of birth=3/4/31|Description=Paid leave|Description=Credit for March|\
+         Beleg=RF18539007547034|Note=Not applicable|End date=2999-01-01|Werk=000",
+        read_column,
+        Result::is_ok,
+    );
+    assert_cases(
+        "Prepared by: Franc Novak|Author: Yuan Li|Company: Dollar Tree|Branch: Sterling|Prepared by: Miles Davis|\
+         Buchungskreis 1000 EUR|Cost centre 000|H&M EUR payments|Country: NO|Service charges: January|\
+         Salaries for period ending 31 January 2999|Gehalt 1.-31. Januar 2999|Company code: 1000|\
+         Do not edit the header|EUR payments|EUR only|Supplier payments EUR|amounts in EUR|Paid leave|\
+         Number of payments: 1000|Total 15.02|Zahlungen EUR|Acme Ltd. EUR|payments EUR",
+        read_title,
+        |result| *result == Ok(Amount(500)),
+    );
 }

@@ -12,6 +12,6 @@ sent under the current date. The index then answers for an id that was used. Net
 **Rejected.** Dating the write by its start time would pay again what an earlier release paid under `CreDtTm` and the index has
 pruned.
 
-**Cost.** An older message stays `too_old`. A later copy of a re-dated payment is reported as a duplicate.
+**Cost.** An older message stays `too_old`.
 
 **Test.** `settle_a_future_dated_payment_once_after_the_retention`.

@@ -9,6 +9,7 @@ pub mod governance;
 pub mod id_index;
 pub mod identity;
 pub mod iso20022;
+mod reencoded_ids;
 pub mod statement_export;
 pub mod table;
 pub mod text;

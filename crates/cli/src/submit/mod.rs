@@ -122,7 +122,9 @@ fn read_content(arguments: &SubmitArguments, time_zone: &BusinessTimeZone) -> Re
         .map_or(prefix.len() == READ_BUFFER_BYTES, |&byte| byte == b'<');
     let text = BufReader::with_capacity(READ_BUFFER_BYTES, prefix.as_slice().chain(decoder));
     if is_xml {
-        return Ok(Content::Iso20022(iso20022::read_document(text, time_zone)?));
+        let mut document = iso20022::read_document(text, time_zone)?;
+        document.encoding = arguments.format.encoding;
+        return Ok(Content::Iso20022(document));
     }
     let options = TableOptions {
         encoding: None,

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use heronfield_protocol::Timestamp;
+use jiff::tz::Offset;
 
 use super::block::Block;
 use super::envelope::get_message_type;
@@ -17,6 +18,23 @@ use crate::time::TimeOfDay;
 const ADVICE_CODES: [&str; 4] = ["PHOA", "TELA", "PHOB", "TELB"];
 /// The elements that can name the debited or the credited side.
 const SETTLING_ELEMENTS: [&str; 5] = ["InstgAgt", "InstdAgt", "IntrmyAgt1", "Dbtr", "Cdtr"];
+
+/// How a refusal names a time that has one reading, and one that has two.
+const START_NAMES: [&str; 2] = ["FrTm", "in 1 of 2 readings, FrTm"];
+const DEADLINE_ELEMENTS: [(&str, [&str; 2]); 3] = [
+    (
+        "SttlmTmReq/RjctTm",
+        ["RjctTm", "in 1 of 2 readings of its offset, RjctTm"],
+    ),
+    (
+        "SttlmTmReq/TillTm",
+        ["TillTm", "in 1 of 2 readings of its offset, TillTm"],
+    ),
+    (
+        "SttlmTmReq/CLSTm",
+        ["CLSTm", "in 1 of 2 readings of its offset, CLSTm"],
+    ),
+];
 
 /// A restriction on the settlement of a payment. Each `&str` is the name of an element.
 #[derive(Clone, Debug)]
@@ -87,27 +105,7 @@ pub(super) fn read_payment_conditions(
         ));
     }
     let day = settlement_date.map_or(Day::Containing(created_at), Day::Stated);
-    let resolve_deadlines = |time| {
-        (time_zone.list_readings(time, day)).map(|reading| time_zone.resolve_earliest(reading))
-    };
-    if let Some(time) = fields.find_time_of_day("SttlmTmReq/FrTm")? {
-        let start = time_zone.resolve_start(time_zone.list_readings(time, day));
-        conditions.push(Condition::NotBefore("FrTm", start));
-        if settlement_date.is_none() {
-            conditions.push(Condition::NotBeforeTimeOfDay(Box::new((
-                time,
-                time_zone.clone(),
-            ))));
-        }
-    }
-    if let Some(time) = fields.find_time_of_day("SttlmTmReq/RjctTm")? {
-        // A rejection is final, so it waits for the later reading.
-        let [within_day, literal] = resolve_deadlines(time);
-        if within_day < literal {
-            conditions.push(Condition::NotAfter("RjctTm", within_day));
-        }
-        conditions.push(Condition::RejectAfter("RjctTm", within_day.max(literal)));
-    }
+    read_time_request(fields, day, conditions)?;
     for path in ["XpryDtTm", "AddtlDtTm/XpryDtTm"] {
         if let Some(time) = fields.find_time(path)? {
             conditions.push(Condition::RejectAfter(
@@ -116,12 +114,59 @@ pub(super) fn read_payment_conditions(
             ));
         }
     }
-    for (name, path) in [
-        ("TillTm", "SttlmTmReq/TillTm"),
-        ("CLSTm", "SttlmTmReq/CLSTm"),
-    ] {
-        if let Some(time) = fields.find_time_of_day(path)? {
-            conditions.push(Condition::NotAfter(name, resolve_deadlines(time)[0]));
+    Ok(())
+}
+
+/// Appends the conditions of `SttlmTmReq`. A time with an offset has two readings, and the payment
+/// settles only when both permit it, unless the one within the business day leaves no time to settle.
+fn read_time_request(
+    fields: Fields,
+    day: Day,
+    conditions: &mut Vec<Condition>,
+) -> Result<(), IsoError> {
+    let time_zone = fields.time_zone;
+    let start_time = fields.find_time_of_day("SttlmTmReq/FrTm")?;
+    let mut starts = start_time.map(|time| {
+        (time_zone.list_readings(time, day)).map(|reading| time_zone.resolve_latest(reading))
+    });
+    let (mut deadlines, mut is_literal) = (Vec::new(), false);
+    for (path, names) in DEADLINE_ELEMENTS {
+        let Some(time) = fields.find_time_of_day(path)? else {
+            continue;
+        };
+        let [within_day, literal] =
+            (time_zone.list_readings(time, day)).map(|reading| time_zone.resolve_earliest(reading));
+        let day_start = match day {
+            Day::Stated(date) => time_zone.resolve_earliest(date),
+            // `Z` says nothing about the sender's day.
+            Day::Containing(_) if time.offset == Some(Offset::UTC) => Timestamp(0),
+            Day::Containing(created_at) => created_at,
+        };
+        let [first_start, literal_start] = starts.unwrap_or_default();
+        is_literal |=
+            within_day <= day_start.max(first_start) && literal > day_start.max(literal_start);
+        deadlines.push((names, [within_day, literal]));
+    }
+    if is_literal {
+        let all_readings = deadlines.iter_mut().map(|(_, readings)| readings);
+        (all_readings.chain(&mut starts)).for_each(|readings| readings[0] = readings[1]);
+    }
+    if let Some([first, second]) = starts {
+        let name = START_NAMES[usize::from(first != second)];
+        conditions.push(Condition::NotBefore(name, first.max(second)));
+    }
+    if let (Some(time), Day::Containing(_), false) = (start_time, day, is_literal) {
+        conditions.push(Condition::NotBeforeTimeOfDay(Box::new((
+            time,
+            time_zone.clone(),
+        ))));
+    }
+    for (names, [first, second]) in deadlines {
+        let name = names[usize::from(first != second)];
+        conditions.push(Condition::NotAfter(name, first.min(second)));
+        // A rejection is final, so it waits for the later reading.
+        if names[0] == "RjctTm" {
+            conditions.push(Condition::RejectAfter(names[0], first.max(second)));
         }
     }
     Ok(())

@@ -54,7 +54,7 @@ pub(super) fn decide_payment<'a>(
     Err(Box::new(Denial { status, transfer }))
 }
 
-fn refuse_payment(reason_code: &'static str, reason: &str) -> TransactionStatus {
+pub(super) fn refuse_payment(reason_code: &'static str, reason: &str) -> TransactionStatus {
     TransactionStatus {
         status: WriteStatus::Unknown,
         is_refused: true,

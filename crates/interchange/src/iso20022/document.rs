@@ -14,7 +14,7 @@ use super::{BusinessTimeZone, IsoError, OriginalTerms, Payment};
 use crate::identity::{
     check_id_characters, derive_end_to_end_id, derive_id, is_placeholder, is_placeholder_uuid,
 };
-use crate::text::Quoted;
+use crate::text::{Encoding, Quoted};
 use crate::transfer_file::MAX_TRANSFER_COUNT;
 
 /// The transactions of all messages in a document, in order.
@@ -24,6 +24,8 @@ pub struct Document {
     pub transactions: Vec<Transaction>,
     /// Group totals that differ from their transactions. Such a document is never executed.
     pub inconsistencies: Vec<String>,
+    /// The encoding from which the caller has converted the text. `None` is UTF-8.
+    pub encoding: Option<&'static Encoding>,
 }
 
 /// One `CdtTrfTxInf` or `TxInf`.
@@ -118,6 +120,11 @@ fn check_unique_ids(transactions: &[Transaction]) -> Result<(), IsoError> {
 }
 
 impl Transaction {
+    /// Returns whether this is a payment that was not due when its message was created.
+    pub(super) fn is_future_dated(&self) -> bool {
+        (self.get_payment()).is_some_and(|payment| payment.starts_after(self.created_at))
+    }
+
     /// Returns the terms, unless this is a status request.
     pub fn get_payment(&self) -> Option<&Payment> {
         match &self.instruction {
@@ -137,6 +144,18 @@ impl References {
                     self.end_to_end_id.as_ref()?,
                 ))
             })
+    }
+
+    /// Returns the `MsgId`, if it is a source of [`Self::derive_id`], and the `TxId` or `EndToEndId`.
+    pub(super) fn get_id_texts(&self) -> Option<(Option<&str>, &str)> {
+        match (self.uetr, &self.transaction_id) {
+            (Some(_), _) => None,
+            (None, Some(text)) => Some((None, text)),
+            (None, None) => Some((
+                Some(&self.message.as_ref()?.id),
+                self.end_to_end_id.as_ref()?,
+            )),
+        }
     }
 
     /// Returns the name of the source of [`Self::derive_id`] if it stands for a missing value. Its id

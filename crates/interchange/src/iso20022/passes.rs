@@ -3,17 +3,21 @@
 //! A *pass* sends the unanswered transactions in requests that expire at their earliest deadline. If
 //! that stops it, the next pass postpones the payments whose deadlines are too near to be met.
 
+use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use heronfield_client::CallResult;
-use heronfield_protocol::{Command, Operation, ResultCode, Timestamp};
+use heronfield_protocol::{Command, Operation, OperationId, ResultCode, Timestamp};
 
 use super::Transaction;
-use super::decision::Denial;
+use super::decision::{Denial, decide_payment, refuse_payment};
 use super::directory::BankDirectory;
+use super::fingerprints::{add_fingerprint, hash_creation_time};
 use super::processing::{build_lookup, build_operation};
 use crate::execution::get_result_code;
 use crate::id_index::IndexedClient;
+use crate::reencoded_ids::Spelling;
+use crate::text::Quoted;
 
 /// The time that the second pass has at least. It doubles after each pass without an answer.
 const MIN_PASS_DURATION: Duration = Duration::from_millis(250);
@@ -21,6 +25,9 @@ const MIN_PASS_DURATION: Duration = Duration::from_millis(250);
 const MAX_PASS_DURATION: Duration = Duration::from_secs(4);
 /// A request may time out this long before the wall clock shows its deadline.
 const CLOCK_TOLERANCE: Duration = Duration::from_millis(50);
+
+/// The payments that are settled under another decoding of their ids, by their present ids.
+pub(super) type Spellings = HashMap<OperationId, Spelling>;
 
 /// One transaction as it is decided at the start of a pass.
 struct Step<'a> {
@@ -37,21 +44,20 @@ type Answers<'a> = (Vec<CallResult>, Vec<Option<Box<Denial<'a>>>>);
 /// Executes `transactions` under the dates of their messages.
 ///
 /// The message of a future-dated payment may be older than the ledger's retention when the payment is
-/// due. If the id index shows that its id is unused, it is sent under the current date.
+/// due. If the id index shows that its id is unused, it is sent, cancelled or looked up under the current date.
 pub(super) async fn execute_transactions<'a>(
     client: &IndexedClient,
     directory: &BankDirectory,
+    spellings: &Spellings,
     transactions: &'a [Transaction],
     report_progress: impl Fn(usize),
 ) -> Answers<'a> {
     let all = Vec::from_iter(transactions);
     let (mut answers, mut denials) =
-        execute_passes(client, directory, &all, None, report_progress).await;
+        execute_passes(client, directory, spellings, &all, None, report_progress).await;
     let mut indexes = Vec::from_iter((0..all.len()).filter(|&index| {
         get_result_code(&answers[index]) == Some(ResultCode::TooOld)
-            && denials[index].is_none()
-            && (all[index].get_payment())
-                .is_some_and(|payment| payment.starts_after(all[index].created_at))
+            && (all[index].is_future_dated() || all[index].get_payment().is_none())
     }));
     if !indexes.is_empty()
         && let Some(min_created_at) = client.get_index().find_min_created_at().await
@@ -59,7 +65,8 @@ pub(super) async fn execute_transactions<'a>(
         indexes.retain(|&index| all[index].created_at >= min_created_at);
         let due = Vec::from_iter(indexes.iter().map(|&index| all[index]));
         let now = Some(Timestamp::read_clock());
-        let (new_answers, new_denials) = execute_passes(client, directory, &due, now, |_| {}).await;
+        let (new_answers, new_denials) =
+            execute_passes(client, directory, spellings, &due, now, |_| {}).await;
         for (index, result) in indexes
             .into_iter()
             .zip(new_answers.into_iter().zip(new_denials))
@@ -70,10 +77,11 @@ pub(super) async fn execute_transactions<'a>(
     (answers, denials)
 }
 
-/// `created_at` replaces the dates of the transfers.
+/// `created_at` replaces the dates of the operations.
 async fn execute_passes<'a>(
     client: &IndexedClient,
     directory: &BankDirectory,
+    spellings: &Spellings,
     transactions: &[&'a Transaction],
     created_at: Option<Timestamp>,
     report_progress: impl Fn(usize),
@@ -84,14 +92,10 @@ async fn execute_passes<'a>(
         let now = Timestamp::read_clock();
         let steps = (transactions.iter().enumerate())
             .filter(|&(index, _)| answers.get(index).is_none_or(Result::is_err))
-            .map(|(index, transaction)| decide_step(index, transaction, directory, now));
+            .map(|(index, transaction)| decide_step(index, transaction, directory, spellings, now));
         let mut steps = Vec::from_iter(steps);
-        for step in &mut steps {
-            if let (Operation::Write(write), Some(created_at), None) =
-                (&mut step.operation, created_at, &step.denial)
-            {
-                write.created_at = created_at;
-            }
+        if let Some(created_at) = created_at {
+            (steps.iter_mut()).for_each(|step| redate_operation(&mut step.operation, created_at));
         }
         let answered_count = transactions.len() - steps.len();
         let min_deadline = Timestamp::read_clock().saturating_add(pass_duration);
@@ -147,14 +151,44 @@ async fn execute_passes<'a>(
     }
 }
 
+/// A transfer keeps its first date as a fingerprint, with which a pacs.028 is compared.
+fn redate_operation(operation: &mut Operation<'_>, new_date: Timestamp) {
+    match operation {
+        Operation::Write(write) => {
+            let fingerprint = hash_creation_time(write.created_at);
+            write.terms_digest = (write.terms_digest.as_ref())
+                .map(|digest| add_fingerprint(digest.clone(), digest, fingerprint));
+            write.created_at = new_date;
+        }
+        Operation::GetTransfer { created_at, .. } => *created_at = new_date,
+        _ => {}
+    }
+}
+
 fn decide_step<'a>(
     index: usize,
     transaction: &'a Transaction,
     directory: &BankDirectory,
+    spellings: &Spellings,
     now: Timestamp,
 ) -> Step<'a> {
     let &Transaction { id, created_at, .. } = transaction;
-    let (operation, denial) = match build_operation(transaction, directory, now) {
+    let decision = match (transaction.get_payment(), spellings.get(&id)) {
+        (Some(payment), Some((text, encoding))) => {
+            let reason = format!(
+                "settled with the id {} under {}",
+                Quoted(text),
+                encoding.name()
+            );
+            Err(Box::new(Denial {
+                status: refuse_payment("AM05", &reason),
+                transfer: decide_payment(payment, directory, now)
+                    .map_or_else(|denial| denial.transfer, Some),
+            }))
+        }
+        _ => build_operation(transaction, directory, now),
+    };
+    let (operation, denial) = match decision {
         Ok(operation) => (operation, None),
         Err(denial) if !denial.is_final() => (build_lookup(transaction), Some(denial)),
         // A rejection by the gateway cancels the payment's id on the ledger. Otherwise an attempt with

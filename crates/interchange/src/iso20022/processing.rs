@@ -2,14 +2,15 @@
 
 use std::borrow::Cow;
 
-use heronfield_client::CallResult;
+use heronfield_client::{CallResult, ClientError};
 use heronfield_protocol::{
     Command, Operation, Outcome, ResultCode, StoredWrite, Timestamp, Transfer, WriteKind,
 };
 
 use super::decision::{Denial, decide_payment};
 use super::directory::BankDirectory;
-use super::passes::execute_transactions;
+use super::fingerprints::is_redated;
+use super::passes::{Spellings, execute_transactions};
 use super::refused_ids::record_refusals;
 use super::reused_ids::{record_reused_ids, verify_status_requests};
 use super::{DirectoryCache, Document, IsoError, Payment, Transaction};
@@ -17,6 +18,7 @@ use crate::execution::{
     WriteStatus, get_first_created_at, get_result_code, get_sequence, get_stored_write,
 };
 use crate::id_index::IndexedClient;
+use crate::reencoded_ids::{TextId, find_reencoded_ids};
 use crate::time::check_not_in_future;
 
 /// The content of one `TxInfAndSts`.
@@ -97,15 +99,26 @@ pub async fn process_document(
     report_progress: impl Fn(usize),
 ) -> Result<Vec<TransactionStatus>, IsoError> {
     check_document(document, Timestamp::read_clock())?;
-    let directory = match cache.read_directory(client.get_client(), document).await {
-        Ok(directory) => directory,
+    let prepare_payments = async {
+        let directory = cache.read_directory(client.get_client(), document).await?;
+        let spellings = find_reencoded_payments(client, &directory, document).await?;
+        Ok((directory, spellings))
+    };
+    let (directory, spellings) = match prepare_payments.await {
+        Ok(result) => result,
         Err(error) => {
             let status = TransactionStatus::from_answer(&Err(error));
             return Ok(vec![status; document.transactions.len()]);
         }
     };
-    let (mut answers, denials) =
-        execute_transactions(client, &directory, &document.transactions, report_progress).await;
+    let (mut answers, denials) = execute_transactions(
+        client,
+        &directory,
+        &spellings,
+        &document.transactions,
+        report_progress,
+    )
+    .await;
     look_up_conflicts(client, &document.transactions, &mut answers).await;
     let mut statuses = Vec::from_iter(
         (document.transactions.iter().zip(&answers).zip(denials)).map(
@@ -117,6 +130,10 @@ pub async fn process_document(
             },
         ),
     );
+    for (transaction, status) in document.transactions.iter().zip(&mut statuses) {
+        // The payment is settled, although not under this id.
+        status.is_refused &= !spellings.contains_key(&transaction.id);
+    }
     let unrecorded = record_refusals(client, &document.transactions, &answers, &mut statuses).await;
     record_reused_ids(
         client,
@@ -126,8 +143,67 @@ pub async fn process_document(
         &mut statuses,
     )
     .await;
+    clear_redated_repeats(client, &document.transactions, &mut statuses).await;
     verify_status_requests(client, &document.transactions, &answers, &mut statuses).await;
     Ok(statuses)
+}
+
+/// Returns, by its present id, the text under which each payment has been applied in another encoding.
+async fn find_reencoded_payments(
+    client: &IndexedClient,
+    directory: &BankDirectory,
+    document: &Document,
+) -> Result<Spellings, ClientError> {
+    let (transactions, now) = (&document.transactions, Timestamp::read_clock());
+    let payments = (transactions.iter().enumerate()).filter_map(|(index, transaction)| {
+        let (message_id, text) =
+            (transaction.references.get_id_texts()).filter(|(message_id, text)| {
+                !(text.is_ascii() && message_id.is_none_or(str::is_ascii))
+            })?;
+        let payment = transaction.get_payment()?;
+        let transfer =
+            decide_payment(payment, directory, now).map_or_else(|denial| denial.transfer, Some);
+        Some(TextId {
+            index,
+            message_id,
+            text,
+            created_at: transaction.created_at,
+            accounts: transfer.map(|transfer| (transfer.debit_account, transfer.credit_account)),
+            amount: Some(payment.amount),
+        })
+    });
+    let (payments, file_ids) = (
+        Vec::from_iter(payments),
+        Vec::from_iter(transactions.iter().map(|transaction| transaction.id)),
+    );
+    let spellings =
+        find_reencoded_ids(client, document.encoding, payments, file_ids.into_iter()).await?;
+    Ok(Spellings::from_iter((spellings.into_iter()).map(
+        |(index, spelling)| (transactions[index].id, spelling),
+    )))
+}
+
+/// The message that settled a payment under a later date is no repeat of another one.
+async fn clear_redated_repeats(
+    client: &IndexedClient,
+    transactions: &[Transaction],
+    statuses: &mut [TransactionStatus],
+) {
+    let (repeats, lookups): (Vec<_>, Vec<_>) = (transactions.iter().zip(statuses))
+        .filter(|(transaction, status)| {
+            status
+                .repeat_of
+                .is_some_and(|time| time > transaction.created_at)
+                && transaction.is_future_dated()
+        })
+        .map(|(transaction, status)| ((transaction, status), build_lookup(transaction)))
+        .unzip();
+    let answers = client.execute_in_order(&lookups, |_| {}).await;
+    for ((transaction, status), answer) in repeats.into_iter().zip(&answers) {
+        if get_stored_write(answer).is_some_and(|write| is_redated(write, transaction.created_at)) {
+            status.repeat_of = None;
+        }
+    }
 }
 
 /// Returns the transfer of `write`, unless its digest shows that it is not for `payment`.

@@ -9,7 +9,7 @@ use heronfield_protocol::{
     TermsDigest, Timestamp,
 };
 
-use super::fingerprints::hash_amount;
+use super::fingerprints::{add_fingerprint, hash_amount};
 use super::{OriginalTerms, Payment, Transaction, TransactionStatus};
 use crate::execution::{get_result_code, get_stored_write};
 use crate::id_index::IndexedClient;
@@ -33,14 +33,11 @@ fn hash_terms(digest: &TermsDigest, amount: Amount, currency: Currency) -> Terms
 }
 
 fn build_marker(id: OperationId, payment: &Payment, now: Timestamp) -> Operation<'static> {
-    let mut fingerprints = payment.terms_digest.get_fingerprints().to_vec();
-    fingerprints.push(hash_amount(payment.amount, payment.currency));
-    let digest = hash_terms(&payment.terms_digest, payment.amount, payment.currency)
-        .with_fingerprints(
-            fingerprints
-                .try_into()
-                .expect("a payment has at most 20 elements"),
-        );
+    let digest = add_fingerprint(
+        hash_terms(&payment.terms_digest, payment.amount, payment.currency),
+        &payment.terms_digest,
+        hash_amount(payment.amount, payment.currency),
+    );
     Operation::build_write(id, now, Command::Marker).with_terms_digest(Some(digest))
 }
 

@@ -3,21 +3,18 @@
 //!
 //! An earlier release may have accepted the file. Its refusal must not suggest that those rows are unpaid.
 
-use std::collections::HashSet;
 use std::fmt;
 
 use heronfield_client::{CallResult, ClientError};
-use heronfield_protocol::{Operation, OperationId, ResultCode, Timestamp};
+use heronfield_protocol::ResultCode;
 
-use super::{RowId, TransferFile, submit_rows};
+use super::{RowAmount, RowId, TransferFile, submit_rows};
 use crate::execution::{get_result_code, get_stored_write};
 use crate::id_index::IndexedClient;
-use crate::identity::derive_id;
+use crate::reencoded_ids::{TextId, find_reencoded_ids, look_up_ids};
 use crate::table::TableError;
-use crate::text::{CODE_PAGES, Encoding, Quoted};
+use crate::text::{Encoding, Quoted};
 
-/// Rows execute in order and share one encoding, so the first ids that depend on it stand for all.
-const MAX_REENCODED_ID_COUNT: usize = 16;
 const MAX_LISTED_ROW_COUNT: usize = 20;
 
 /// The outcomes of the ids in a refused file.
@@ -81,48 +78,33 @@ impl TransferFile {
         client: &IndexedClient,
         encoding: Option<&'static Encoding>,
     ) -> Result<(), ClientError> {
-        let rows =
-            (self.rows.iter().filter(|row| !row.source_id.is_ascii())).take(MAX_REENCODED_ID_COUNT);
-        let mut spellings = Vec::new();
-        for row in rows {
-            let (bytes, ..) = encoding
-                .unwrap_or(encoding_rs::UTF_8)
-                .encode(&row.source_id);
-            for other_encoding in CODE_PAGES.into_iter().chain([encoding_rs::UTF_8]) {
-                let text = other_encoding
-                    .decode_without_bom_handling(&bytes)
-                    .0
-                    .into_owned();
-                spellings.push((row, derive_id(&text), text, other_encoding));
-            }
-        }
-        if spellings.is_empty() {
-            return Ok(());
-        }
-        let mut checked_ids: HashSet<_> = self.rows.iter().map(|row| row.id).collect();
-        spellings.retain(|&(_, id, ..)| checked_ids.insert(id));
-        let ids = spellings.iter().map(|&(row, id, ..)| (id, row.created_at));
-        let answers = look_up_ids(client, ids).await?;
-        for ((row, _, text, other_encoding), answer) in spellings.iter().zip(&answers) {
-            let is_same_payment = get_stored_write(answer).is_some_and(|write| {
-                (write.transfer.as_ref()).map_or(write.created_at == row.created_at, |transfer| {
-                    (transfer.debit_account, transfer.credit_account)
-                        == (row.debit_account, row.credit_account)
-                })
+        let rows = (self.rows.iter().enumerate()).filter(|(_, row)| !row.source_id.is_ascii());
+        let payments = Vec::from_iter(rows.map(|(index, row)| TextId {
+            index,
+            message_id: None,
+            text: &row.source_id,
+            created_at: row.created_at,
+            accounts: Some((row.debit_account, row.credit_account)),
+            amount: match row.amount {
+                RowAmount::Resolved(amount, _) => Some(amount),
+                RowAmount::Unresolved(_) => None,
+            },
+        }));
+        let file_ids = self.rows.iter().map(|row| row.id);
+        let spellings = find_reencoded_ids(client, encoding, payments, file_ids).await?;
+        for (index, (text, other_encoding)) in spellings {
+            let row = &self.rows[index];
+            self.reencoded_row_numbers.push(row.row_number);
+            self.errors.push_error(TableError::InvalidCell {
+                row_number: row.row_number,
+                column_name: "id",
+                reason: format!(
+                    "{} was applied as {}; submit the original file with --encoding {} to get its results",
+                    Quoted(&row.source_id),
+                    Quoted(&text),
+                    other_encoding.name()
+                ),
             });
-            if is_same_payment && get_result_code(answer) == Some(ResultCode::Ok) {
-                self.reencoded_row_numbers.push(row.row_number);
-                self.errors.push_error(TableError::InvalidCell {
-                    row_number: row.row_number,
-                    column_name: "id",
-                    reason: format!(
-                        "{} was applied as {}; submit the file with --encoding {} to get its results",
-                        Quoted(&row.source_id),
-                        Quoted(text),
-                        other_encoding.name()
-                    ),
-                });
-            }
         }
         Ok(())
     }
@@ -165,20 +147,5 @@ impl TransferFile {
         used_ids.applied_row_numbers.sort_unstable();
         used_ids.applied_row_numbers.dedup();
         Ok(EarlierOutcomes::Partial(used_ids))
-    }
-}
-
-/// Fails unless each answer is an outcome, `not_found` or `too_old`.
-async fn look_up_ids(
-    client: &IndexedClient,
-    ids: impl Iterator<Item = (OperationId, Timestamp)>,
-) -> Result<Vec<CallResult>, ClientError> {
-    let lookups =
-        Vec::from_iter(ids.map(|(id, created_at)| Operation::GetTransfer { id, created_at }));
-    let answers = client.execute_in_order(&lookups, |_| {}).await;
-    let mut errors = answers.iter().filter_map(|answer| answer.as_ref().err());
-    match errors.find(|error| error.get_result_code() != Some(ResultCode::TooOld)) {
-        Some(error) => Err(*error),
-        None => Ok(answers),
     }
 }

@@ -100,3 +100,27 @@ fn pay_file_once_under_any_encoding() {
     submit_file("windows-1250").expect_success();
     assert_eq!(cluster.read_balance(2), format_balance(500));
 }
+
+#[test]
+fn pay_no_id_again_under_another_decoding() {
+    let cluster = TestCluster::start_cluster("");
+    let submit_file = |ids: &[Vec<u8>], encoding: &str| {
+        let terms = format!(",{TERMS},5.00\n");
+        let rows = ids.iter().flat_map(|id| [id, terms.as_bytes()].concat());
+        let bytes = Vec::from_iter(format!("{HEADER}\n").bytes().chain(rows));
+        std::fs::write(cluster.directory.get_root().join("legacy.csv"), bytes).unwrap();
+        cluster.run_command(&format!(
+            "submit legacy.csv --encoding {encoding} --config bank-1/bank.toml"
+        ))
+    };
+    let mut ids =
+        Vec::from_iter((b'a'..=b'z').map(|letter| [b"n\xe1jem-", &[letter][..]].concat()));
+    ids.push(b"Dvo\xf8\xe1k-1".into());
+    submit_file(&ids, "windows-1252").expect_success();
+    submit_file(&ids, "windows-1250").expect_failure("was applied as \"Dvoøák-1\"");
+    submit_file(&["Dvořák-1".into()], "utf-8").expect_failure("was applied as \"Dvoøák-1\"");
+    // The last byte is a no-break space in windows-1252.
+    submit_file(&["7-città".into()], "utf-8").expect_success();
+    submit_file(&["7-città".into()], "windows-1252").expect_failure("was applied as \"7-città\"");
+    assert_eq!(cluster.read_balance(2), format_balance(28 * 500));
+}

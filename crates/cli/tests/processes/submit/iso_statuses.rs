@@ -308,3 +308,53 @@ fn export_no_camt053_with_an_amount_of_19_digits() {
     );
     export_statement().expect_failure("20000001000000000.01 EUR has more than the 18 digits");
 }
+
+#[test]
+fn settle_a_document_once_under_any_encoding() {
+    let cluster = TestCluster::start_cluster("");
+    let text = IsoPayment::FIRST.format_payment();
+    let (start, end) = text.split_once("TILL01").unwrap();
+    let bytes = [start.as_bytes(), b"Dvo\xf8\xe1k-1", end.as_bytes()].concat();
+    std::fs::write(cluster.directory.get_root().join("legacy.xml"), bytes).unwrap();
+    let submit_file = |encoding| {
+        cluster.run_command(&format!(
+            "submit legacy.xml --encoding {encoding} --config bank-1/bank.toml"
+        ))
+    };
+    submit_file("windows-1252").expect_success();
+    submit_file("windows-1250").expect_failure("unknown");
+    let converted = text.replace("TILL01", "Dvořák-1");
+    cluster.expect_status_report(&converted, 3, &["PDNG", "Dvoøák-1"]);
+    submit_file("windows-1252").expect_success();
+    assert_eq!(cluster.read_balance(2), format_balance(850));
+}
+
+#[test]
+fn report_a_redated_payment_under_the_date_of_its_message() {
+    const DAY: Duration = Duration::from_secs(86_400);
+    let (cluster, now) = (start_cluster("keep"), Timestamp::read_clock());
+    let [yesterday, created_at, other_date] =
+        [1, 2, 3].map(|count| format_time(now.saturating_sub(DAY * count)).to_string());
+    let payment = IsoPayment::FIRST;
+    let due = (postpone_payment(payment).replace("2999-01-01", &yesterday[..10]))
+        .replace(payment.created_at, &created_at);
+    let format_dated_request = |date: &str| {
+        let date = format!("<OrgnlCreDtTm>{date}</OrgnlCreDtTm></OrgnlGrpInf>");
+        let group = format_group("M-1").replace("</OrgnlGrpInf>", &date);
+        format_request(&group, "<OrgnlTxId>TILL01</OrgnlTxId>")
+    };
+    // Its expiry moves the bank's horizon to `created_at`.
+    cluster.expect_status_report(&due.replace("TILL01", "TILL00"), 0, &["ACSC"]);
+    expire_records(&cluster);
+    cluster.expect_status_report(&format_dated_request(&created_at), 3, &["AG09"]);
+    for text in [&due, &format_dated_request(&created_at), &due] {
+        cluster.expect_status_report(text, 0, &["ACSC"]);
+        let report = cluster.read_file("message.xml.pacs.002.xml");
+        assert!(!report.contains("duplicate"), "{report}");
+    }
+    cluster.expect_status_report(&format_dated_request(&other_date), 3, &["AM05"]);
+    let expiry = format!("<XpryDtTm>{yesterday}</XpryDtTm><ChrgBr>");
+    let expired = due.replace("TILL01", "TILL02").replace("<ChrgBr>", &expiry);
+    cluster.expect_status_report(&expired, 1, &["RJCT", "TM01"]);
+    assert_eq!(cluster.read_balance(2), format_balance(2 * 850));
+}

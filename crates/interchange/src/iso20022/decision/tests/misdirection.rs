@@ -128,7 +128,7 @@ fn place_a_time_with_an_offset_on_the_business_day() {
             "Pacific/Pago_Pago",
             "2026-12-01",
             "<RjctTm>04:00:00Z</RjctTm>",
-            SETTLED,
+            "refused: RjctTm 2026-12-01T04:00",
         ),
         (
             "Pacific/Pago_Pago",
@@ -140,7 +140,7 @@ fn place_a_time_with_an_offset_on_the_business_day() {
             "Pacific/Pago_Pago",
             "",
             "<RjctTm>04:00:00Z</RjctTm>",
-            SETTLED,
+            "refused: RjctTm 2026-12-01T04:00",
         ),
     ] {
         let content =
@@ -253,4 +253,52 @@ fn limit_the_length_of_a_reason() {
         "length={}",
         decision.len()
     );
+}
+
+#[test]
+fn settle_only_within_each_possible_window() {
+    for (date, request, expected) in [
+        (
+            "2026-12-01",
+            "<RjctTm>08:00:00+09:00</RjctTm>",
+            "refused: readings",
+        ),
+        (
+            "2026-12-01",
+            "<TillTm>08:00:00+09:00</TillTm>",
+            "refused: readings",
+        ),
+        (
+            "2026-12-01",
+            "<CLSTm>08:00:00+09:00</CLSTm>",
+            "refused: readings",
+        ),
+        (
+            "2026-12-01",
+            "<TillTm>20:00:00-05:00</TillTm>",
+            "refused: readings",
+        ),
+        (
+            "2026-12-01",
+            "<FrTm>00:00:00+01:00</FrTm>",
+            "refused: readings",
+        ),
+        ("2026-12-01", "<RjctTm>19:00:00-05:00</RjctTm>", SETTLED),
+        (
+            "2026-12-01",
+            "<FrTm>03:00:00-08:00</FrTm><TillTm>17:00:00-08:00</TillTm>",
+            SETTLED,
+        ),
+        (
+            "2026-12-01",
+            "<FrTm>08:00:00+09:00</FrTm><TillTm>22:00:00+09:00</TillTm>",
+            SETTLED,
+        ),
+        ("", "<TillTm>17:00:00-08:00</TillTm>", SETTLED),
+    ] {
+        let content =
+            format!("<IntrBkSttlmDt>{date}</IntrBkSttlmDt><SttlmTmReq>{request}</SttlmTmReq>");
+        let text = append_to_element("CdtTrfTxInf", &content);
+        assert_decision_in_zone(&text, &BusinessTimeZone::UTC, expected);
+    }
 }

@@ -9,3 +9,6 @@
 **Fix.** That path is cut to 200 characters, as the others are.
 
 **Test.** `limit_the_length_of_a_reason`.
+
+**Open.** A parsed pacs.028 is several times larger than its text, by which the gateway counts it
+(`hold_status_requests_in_the_memory_of_their_text`). Its marker look-ups are made in chunks.

@@ -14,3 +14,7 @@ request is `PDNG` if it fits a marker whose terms differ from the settled ones. 
 **Cost.** One write for each refusal, and three reads for each confirmed request. Refusals by earlier releases have no marker.
 
 **Test.** `confirm_no_request_that_also_fits_an_earlier_refusal`.
+
+**Impossible.** An earlier release stored nothing for a refusal under an unused id, so the ledger is the same with and without it.
+Likewise, release 0.1 stored the `EndToEndId` `A` with the text `B` exactly as the `EndToEndId` `A B`. Withholding both answers
+would report the payments of that release as unconfirmed.

@@ -37,7 +37,8 @@ pub fn run_transfer_group(arguments: &GroupArguments, output: &Output) -> Result
     let group = read_group(
         &arguments.group_file,
         arguments.reference.parse_reference()?,
-    )?;
+    )
+    .map_err(|error| arguments.options.explain_refusal(error))?;
     arguments
         .options
         .execute_command(Command::TransferGroup(group), output)

@@ -89,7 +89,8 @@ impl HoldCommand {
             } => {
                 let group_digest = group_file
                     .map(|path| read_group(&path, Reference::default()))
-                    .transpose()?
+                    .transpose()
+                    .map_err(|error| transfer.options.explain_refusal(error))?
                     .map(|group| group.compute_digest());
                 let timeout_us = convert_to_microseconds(expires_in);
                 transfer.execute_command(

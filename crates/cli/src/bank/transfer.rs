@@ -26,7 +26,7 @@ pub struct TransferArguments {
     #[command(flatten)]
     reference: ReferenceOption,
     #[command(flatten)]
-    options: WriteOptions,
+    pub(super) options: WriteOptions,
 }
 
 /// Sends one transfer and prints its outcome.

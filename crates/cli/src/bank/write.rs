@@ -67,6 +67,25 @@ impl WriteOptions {
         run_write(write_id, command, execute, output)
     }
 
+    /// Adds to the refusal of an input file what the ledger knows about `--id`. An earlier release may
+    /// have accepted the file.
+    pub(super) fn explain_refusal(&self, error: anyhow::Error) -> anyhow::Error {
+        let Some(Ok(write_id)) = self.id.map(|id| WriteId::from_parts(id, self.created_at)) else {
+            return error;
+        };
+        let WriteId { id, created_at } = write_id;
+        let answer = (self.connection.open_connection()).and_then(|connection| {
+            connection.execute_with_index(Operation::GetTransfer { id, created_at })
+        });
+        match answer.map(|outcome| outcome.result) {
+            Ok(ResultCode::NotFound) => error,
+            Ok(result) => error.context(format!(
+                "nothing was sent, but an earlier write with this id has the result {result}"
+            )),
+            Err(_) => error.context(describe_retry(write_id)),
+        }
+    }
+
     /// Executes a command that needs no earlier read.
     pub fn execute_command(&self, command: Command<'_>, output: &Output) -> Result<()> {
         self.execute_after_reads(|_| Ok(command), output)

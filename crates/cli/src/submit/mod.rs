@@ -146,6 +146,7 @@ async fn submit_csv(
     let find_outcomes = async {
         file.prepare_rows(client.get_client()).await?;
         (file.check_other_encodings(client, arguments.format.encoding)).await?;
+        file.check_ignored_currencies(client).await?;
         match file.get_errors() {
             Some(_) => file.find_earlier_outcomes(client).await.map(Some),
             None => Ok(None),

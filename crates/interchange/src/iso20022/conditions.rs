@@ -225,7 +225,7 @@ fn find_unsupported_element(block: &Block) -> Option<String> {
     (block.violation.clone()).or_else(|| block.list_leaves().find_map(describe_leaf))
 }
 
-fn is_advice(code: &str) -> bool {
+pub(super) fn is_advice(code: &str) -> bool {
     code.eq_ignore_ascii_case("ADV")
 }
 

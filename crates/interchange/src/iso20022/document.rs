@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use heronfield_protocol::{OperationId, Timestamp};
 
+use super::conditions::Condition;
 use super::envelope::MessageReader;
 use super::fields::Fields;
 use super::payment::read_payments;
@@ -82,6 +83,16 @@ pub fn read_document(
     }
     if document.transactions.is_empty() {
         return Err(IsoError::NoMessage);
+    }
+    // Unlike a refusal of the document, that of a payment reports an earlier settlement.
+    if let Some(condition) = reader.describe_trailing_term().map(Condition::from) {
+        for transaction in &mut document.transactions {
+            if let Instruction::Payment(payment) = &mut transaction.instruction {
+                payment.conditions = [&payment.conditions[..], std::slice::from_ref(&condition)]
+                    .concat()
+                    .into();
+            }
+        }
     }
     check_unique_ids(&document.transactions)?;
     Ok(document)
@@ -170,6 +181,15 @@ impl References {
                 && is_missing(self.end_to_end_id.as_ref()?))
             .then_some("MsgId"),
         }
+    }
+
+    /// Returns whether the id comes from a bare word such as `KEINE`, and no other identifier has a
+    /// number. Equal terms in another message may then be another payment.
+    pub(super) fn has_only_words(&self) -> bool {
+        let is_word = |text: &str| !text.contains(char::is_numeric);
+        self.uetr.is_none()
+            && self.transaction_id.as_deref().is_some_and(is_word)
+            && self.end_to_end_id.as_deref().is_none_or(is_word)
     }
 
     /// Describes why the source of [`Self::derive_id`] may be another payment's, or may stand for

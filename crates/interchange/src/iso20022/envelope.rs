@@ -5,6 +5,7 @@
 use std::io::BufRead;
 
 use super::block::Block;
+use super::conditions::is_advice;
 use super::schema::{
     APPLICATION_HEADER, Children, Content, MESSAGE_ROOTS, is_header_term, is_message_part,
 };
@@ -80,15 +81,12 @@ impl<R: BufRead> MessageReader<R> {
                     }
                     self.header_terms
                         .retain_mut(|term| term.update_scope(self.reader.depth));
-                    self.read_header_term(leaf_name.as_deref().unwrap_or_default())?;
+                    self.read_header_term(leaf_name.as_deref())?;
                     continue;
                 }
                 Token::EndOfDocument => {
                     self.check_header_has_message(&self.application_header)?;
-                    let mut terms = self.header_terms.iter();
-                    return terms
-                        .try_for_each(|term| self.check_header_has_message(term))
-                        .map(|()| None);
+                    return Ok(None);
                 }
             }
             let name = self.reader.tag.name.clone();
@@ -107,6 +105,9 @@ impl<R: BufRead> MessageReader<R> {
                 }
                 _ => {
                     self.check_envelope_element()?;
+                    for (term, value) in std::mem::take(&mut self.reader.tag.header_attributes) {
+                        self.add_header_term(Block::from_value("header", &term, &value))?;
+                    }
                     parent_name = Some(name);
                 }
             }
@@ -256,21 +257,31 @@ impl<R: BufRead> MessageReader<R> {
     }
 
     /// Records the element `leaf_name`, which has just ended, if it belongs to an application header.
-    fn read_header_term(&mut self, leaf_name: &str) -> Result<(), IsoError> {
+    fn read_header_term(&mut self, leaf_name: Option<&str>) -> Result<(), IsoError> {
         let value = self.reader.text.trim();
-        // An envelope's own `MsgName` may be any title.
-        let is_title =
-            leaf_name == "MsgName" && !PAYMENT_AREAS.iter().any(|area| value.starts_with(area));
-        if !is_header_term(leaf_name) || is_title {
-            return Ok(());
+        match leaf_name.and_then(|name| find_header_term(name, value)) {
+            Some(name) => self.add_header_term(Block::from_value("header", name, value)),
+            None => Ok(()),
         }
+    }
+
+    /// Describes a header term that no message follows. It may belong to any of them, or to a lost one.
+    pub(super) fn describe_trailing_term(&self) -> Option<String> {
+        let term = (self.header_terms.iter()).find(|term| term.is_awaiting_message)?;
+        let (name, _) = term.block.list_leaves().next()?;
+        Some(format!(
+            "the header element {name} is not followed by its message"
+        ))
+    }
+
+    fn add_header_term(&mut self, block: Block) -> Result<(), IsoError> {
         if self.header_terms.len() == MAX_HEADER_TERM_COUNT {
             return Err((self.reader).create_error(format_args!(
                 "the envelope has more than {MAX_HEADER_TERM_COUNT} elements of an application header"
             )));
         }
         self.header_terms.push(ScopedHeader {
-            block: Block::from_value("header", leaf_name, value),
+            block,
             depth: self.reader.depth,
             is_awaiting_message: true,
         });
@@ -286,6 +297,17 @@ impl<R: BufRead> MessageReader<R> {
             false => Ok(()),
         }
     }
+}
+
+/// Returns the element of an application header that the envelope's element or attribute `name` states.
+/// A service such as `swift.cbprplus.adv.02` marks an advice under any name.
+pub(super) fn find_header_term<'a>(name: &'a str, value: &str) -> Option<&'a str> {
+    // An envelope's own `MsgName` may be any title.
+    let is_title = name == "MsgName" && !PAYMENT_AREAS.iter().any(|area| value.starts_with(area));
+    if is_header_term(name) && !is_title {
+        return Some(name);
+    }
+    (!value.contains(char::is_whitespace) && value.split('.').any(is_advice)).then_some("BizSvc")
 }
 
 /// Returns `pacs.008` for `pacs.008.001.08`.

@@ -145,7 +145,24 @@ pub async fn process_document(
     .await;
     clear_redated_repeats(client, &document.transactions, &mut statuses).await;
     verify_status_requests(client, &document.transactions, &answers, &mut statuses).await;
+    withhold_ambiguous_repeats(&document.transactions, &mut statuses);
     Ok(statuses)
+}
+
+/// No list has every placeholder, so a repeat under a bare word is not confirmed.
+fn withhold_ambiguous_repeats(transactions: &[Transaction], statuses: &mut [TransactionStatus]) {
+    for (transaction, status) in transactions.iter().zip(statuses) {
+        if status.status == WriteStatus::Applied
+            && status.repeat_of.is_some()
+            && transaction.references.has_only_words()
+        {
+            *status = TransactionStatus {
+                status: WriteStatus::Unknown,
+                description: "an earlier message settled this TxId, which may be a placeholder; another payment needs its own".into(),
+                ..TransactionStatus::from_conflict(status.sequence.unwrap_or_default())
+            };
+        }
+    }
 }
 
 /// Returns, by its present id, the text under which each payment has been applied in another encoding.

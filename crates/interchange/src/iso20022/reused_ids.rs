@@ -119,6 +119,22 @@ pub(super) async fn verify_status_requests(
     answers: &[CallResult],
     statuses: &mut [TransactionStatus],
 ) {
+    /// Bounds the memory of the look-ups.
+    const CHUNK_LENGTH: usize = 16_384;
+    let chunks = transactions
+        .chunks(CHUNK_LENGTH)
+        .zip(answers.chunks(CHUNK_LENGTH));
+    for ((transactions, answers), statuses) in chunks.zip(statuses.chunks_mut(CHUNK_LENGTH)) {
+        verify_chunk(client, transactions, answers, statuses).await;
+    }
+}
+
+async fn verify_chunk(
+    client: &IndexedClient,
+    transactions: &[Transaction],
+    answers: &[CallResult],
+    statuses: &mut [TransactionStatus],
+) {
     let (mut requests, mut lookups) = (Vec::new(), Vec::new());
     for ((transaction, answer), status) in transactions.iter().zip(answers).zip(statuses) {
         let (Instruction::StatusRequest(terms), Some(write)) =

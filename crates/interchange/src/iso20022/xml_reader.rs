@@ -10,6 +10,7 @@ use quick_xml::name::{NamespaceResolver, ResolveResult};
 use quick_xml::{NsReader, XmlVersion};
 
 use super::IsoError;
+use super::envelope::find_header_term;
 use crate::text::Quoted;
 
 const MAX_DEPTH: usize = 64;
@@ -54,6 +55,8 @@ pub(super) struct StartTag {
     pub(super) is_nil: bool,
     /// The name of any other attribute that is not neutral.
     pub(super) unknown_attribute: Option<String>,
+    /// The attributes that state a term of an application header, as its name and value.
+    pub(super) header_attributes: Vec<(String, String)>,
 }
 
 impl<R: BufRead> XmlReader<R> {
@@ -141,6 +144,7 @@ impl StartTag {
             ResolveResult::Unbound => {}
         }
         (self.currency, self.is_nil, self.unknown_attribute) = (None, false, None);
+        self.header_attributes.clear();
         for attribute in tag.attributes() {
             let attribute = attribute.map_err(|error| format!("{error} in {}", Quoted(tag)))?;
             let value = attribute.normalized_value(XmlVersion::Implicit1_0)?;
@@ -150,7 +154,12 @@ impl StartTag {
                 ("Ccy", _) => self.currency = Some(value.trim().to_owned()),
                 (_, "nil") => self.is_nil = !matches!(value.trim(), "false" | "0"),
                 (_, local_name) if NEUTRAL_ATTRIBUTES.contains(&local_name) => {}
-                (name, _) => self.unknown_attribute = Some(name.to_owned()),
+                (name, local_name) => {
+                    self.unknown_attribute = Some(name.to_owned());
+                    let term = find_header_term(local_name, value.trim());
+                    (self.header_attributes)
+                        .extend(term.map(|term| (term.into(), value.trim().into())));
+                }
             }
         }
         Ok(())

@@ -190,6 +190,16 @@ impl<R: Read, const N: usize> TableReader<R, N> {
         self.titles.get_currencies()
     }
 
+    /// Returns whether the currency is read from a column such as `Ccy`, which release 0.1 ignored.
+    pub(crate) fn has_currency_synonym(&self) -> bool {
+        (self.columns.iter().zip(self.header.field_indexes)).any(|(column, index)| {
+            column.name == "currency"
+                && index.is_some_and(|index| {
+                    !self.header.names[index].eq_ignore_ascii_case(column.name)
+                })
+        })
+    }
+
     /// Returns the cells of the next non-empty row in the order of the requested columns, or
     /// `None` at the end. Reading may continue after an error for which
     /// [`TableError::is_confined_to_row`] holds.

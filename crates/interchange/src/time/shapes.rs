@@ -341,7 +341,16 @@ pub(crate) fn is_spreadsheet_date(text: &str) -> bool {
         [first, ..] if !first.gap.is_empty() => false,
         [first, second] if second.gap == "月" => first.is_number() && second.is_number(),
         [first, second] if has_date_gaps(&tokens) && !second.gap.is_empty() => {
-            (is_month_name(first) && second.is_number() && second.text.len() == 2)
+            // Some locales write `led.27`, in a language that has no entry in `MONTH_NAMES`.
+            let is_abbreviation = second.gap == "."
+                && first.text.chars().all(char::is_lowercase)
+                && (3..=4).contains(&first.text.chars().count());
+            let has_long_year =
+                second.gap == " " && second.text.len() == 4 && second.text.starts_with("20");
+            ((is_month_name(first) || is_abbreviation)
+                && second.is_number()
+                && second.text.len() == 2)
+                || (is_month_name(first) && has_long_year)
                 || (parse_day(first.text).is_some() && is_month_name(second))
         }
         [_, _, _, time @ ..] if time.is_empty() || is_time_of_day(time) => {

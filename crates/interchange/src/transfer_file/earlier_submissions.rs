@@ -109,6 +109,32 @@ impl TransferFile {
         Ok(())
     }
 
+    /// Refuses the file if a row was applied while its currency column was ignored. The ledger would
+    /// answer `id_conflict`, which suggests that the row is unpaid.
+    pub async fn check_ignored_currencies(
+        &mut self,
+        client: &IndexedClient,
+    ) -> Result<(), ClientError> {
+        let rows = Vec::from_iter(
+            self.foreign_currency_indexes
+                .iter()
+                .map(|&index| &self.rows[index]),
+        );
+        let ids = Vec::from_iter(rows.iter().map(|row| (row.id, row.created_at)));
+        for (row, answer) in rows.into_iter().zip(look_up_ids(client, ids).await?) {
+            if get_result_code(&answer) == Some(ResultCode::Ok) {
+                self.errors.push_error(TableError::InvalidCell {
+                    row_number: row.row_number,
+                    column_name: "currency",
+                    reason:
+                        "the id was applied in another currency; release 0.1 ignored this column"
+                            .into(),
+                });
+            }
+        }
+        Ok(())
+    }
+
     /// Looks up every id of a refused file. Executes nothing new.
     pub async fn find_earlier_outcomes(
         &self,

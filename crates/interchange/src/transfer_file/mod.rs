@@ -111,6 +111,9 @@ pub struct TransferFile {
     has_unreadable_text: bool,
     /// The rows that have been applied under the id that another encoding gives.
     reencoded_row_numbers: Vec<u64>,
+    has_currency_synonym: bool,
+    /// The indexes of the rows in which such a column differs from the currency of the debit account.
+    foreign_currency_indexes: Vec<usize>,
     errors: FileErrors,
 }
 
@@ -120,6 +123,7 @@ impl TransferFile {
         let (mut reader, check) = TableReader::open_leniently(input, COLUMNS, options)?;
         let title_currency = combine_mentions(reader.get_title_currencies());
         let (mut file, mut row_numbers) = (Self::default(), HashMap::new());
+        file.has_currency_synonym = reader.has_currency_synonym();
         file.errors.add_check(check);
         loop {
             let result = match reader.advance_to_row() {

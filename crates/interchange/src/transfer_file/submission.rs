@@ -39,7 +39,11 @@ impl TransferFile {
             }
         }
         let now = Timestamp::read_clock();
-        for row in &mut self.rows {
+        for (index, row) in self.rows.iter_mut().enumerate() {
+            let pair = (row.amount.get_currency()).zip(currencies.get(&row.debit_account));
+            if self.has_currency_synonym && pair.is_some_and(|(stated, &actual)| stated != actual) {
+                self.foreign_currency_indexes.push(index);
+            }
             if let Err((column_name, reason)) = prepare_row(row, &currencies, now) {
                 self.errors.push_error(TableError::InvalidCell {
                     row_number: row.row_number,

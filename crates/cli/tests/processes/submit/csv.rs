@@ -124,3 +124,31 @@ fn pay_no_id_again_under_another_decoding() {
     submit_file(&["7-città".into()], "windows-1252").expect_failure("was applied as \"7-città\"");
     assert_eq!(cluster.read_balance(2), format_balance(28 * 500));
 }
+
+#[test]
+fn report_row_that_was_paid_without_its_currency_column() {
+    let cluster = TestCluster::start_cluster("");
+    // Release 0.1 ignored the column `Ccy`.
+    (cluster.submit_content("rows.csv", &format!("{HEADER}\na-1,{TERMS},5.00\n"))).expect_success();
+    (cluster.submit_content("rows.csv", &format!("{HEADER},Ccy\na-1,{TERMS},5.00,USD\n")))
+        .expect_failure("has already applied the ids of 1 of its rows (row 2)");
+    assert_eq!(cluster.read_balance(2), format_balance(500));
+}
+
+#[test]
+fn report_earlier_outcome_of_refused_group_file() {
+    let cluster = TestCluster::start_cluster("");
+    let legs = "debit_account,credit_account,amount,currency\n1,2,5.00,EUR\n";
+    let send_group = |title: &str, id: &str| {
+        write_file(&cluster, "legs.csv", &format!("{title}{legs}"));
+        let options = format!("--id {} --created-at 2026-12-15", derive_id(id));
+        cluster.run_command(&format!(
+            "transfer-group legs.csv {options} --config bank-1/bank.toml"
+        ))
+    };
+    send_group("", "g-1").expect_success();
+    send_group("NOT FINAL\n", "g-1")
+        .expect_failure("an earlier write with this id has the result ok");
+    send_group("NOT FINAL\n", "g-2").expect_failure("error: group file");
+    assert_eq!(cluster.read_balance(2), format_balance(500));
+}

@@ -358,3 +358,24 @@ fn report_a_redated_payment_under_the_date_of_its_message() {
     cluster.expect_status_report(&expired, 1, &["RJCT", "TM01"]);
     assert_eq!(cluster.read_balance(2), format_balance(2 * 850));
 }
+
+#[test]
+fn confirm_no_repeat_whose_identifiers_may_be_placeholders() {
+    let cluster = TestCluster::start_cluster("");
+    let [first, second] = [IsoPayment::FIRST, IsoPayment::REGENERATED].map(|payment| {
+        let (identifier, end_to_end_id) = (("TxId", "KEINE"), "NOTPROVIDED");
+        IsoPayment {
+            identifier,
+            end_to_end_id,
+            ..payment
+        }
+        .format_payment()
+    });
+    cluster.expect_status_report(&first, 0, &["ACSC"]);
+    cluster.expect_status_report(&second, 3, &["PDNG", "placeholder"]);
+    cluster.expect_status_report(&first, 0, &["ACSC"]);
+    // An earlier release ignored this trailer.
+    let text = format!("<E>{first}<T><MsgDefIdr>pacs.008.001.08</MsgDefIdr></T></E>");
+    cluster.expect_status_report(&text, 0, &["ACSC"]);
+    assert_eq!(cluster.read_balance(2), format_balance(850));
+}

@@ -426,3 +426,27 @@ fn ignore_name_or_code_that_equals_a_money_term() {
         |result| *result == Ok(Amount(500)),
     );
 }
+
+#[test]
+fn refuse_id_that_is_a_month_of_any_language() {
+    assert_refusals(
+        "Feb 2027|February 2027|led.27|úno.27",
+        read_id,
+        "is a date or time",
+    );
+}
+
+/// A whole amount before a numeric reference is written alike.
+#[test]
+#[should_panic(expected = "(\"33,1415\", Ok(")]
+fn refuse_split_amount_with_arbitrary_excess_decimals() {
+    let read = |values: &str| read_file(build_file("amount,reference", values)).map(|_| ());
+    assert_refusals("33,1415", read, "may continue after the comma");
+}
+
+/// `Cancelled see email` has the same shape.
+#[test]
+#[should_panic(expected = "may state whether the row is in effect")]
+fn ignore_status_word_that_describes_a_noun() {
+    read_column("Description=Cancelled flight refund").unwrap();
+}

@@ -182,7 +182,7 @@ fn apply_a_header_under_any_name() {
     let header = "<H><BizSvc>TEST</BizSvc></H>";
     assert_decision(
         &format!("<E>{MESSAGE}{header}</E>"),
-        "invalid: is not followed",
+        "refused: is not followed",
     );
     let text = format!(
         "<F><E>{header}{MESSAGE}</E>{}</F>",
@@ -300,5 +300,23 @@ fn settle_only_within_each_possible_window() {
             format!("<IntrBkSttlmDt>{date}</IntrBkSttlmDt><SttlmTmReq>{request}</SttlmTmReq>");
         let text = append_to_element("CdtTrfTxInf", &content);
         assert_decision_in_zone(&text, &BusinessTimeZone::UTC, expected);
+    }
+}
+
+#[test]
+fn refuse_an_advice_marked_anywhere_in_the_envelope() {
+    for (start, expected) in [
+        (
+            "<E><H><RequestSubtype>swift.cbprplus.adv.02</RequestSubtype></H>",
+            "refused: advice",
+        ),
+        ("<E service='swift.cbprplus.adv.02'>", "refused: advice"),
+        ("<E><H BizSvc='TEST'/>", "refused: test"),
+        (
+            "<E service='swift.cbprplus.02'><Note>adv. payment</Note>",
+            SETTLED,
+        ),
+    ] {
+        assert_decision(&format!("{start}{MESSAGE}</E>"), expected);
     }
 }

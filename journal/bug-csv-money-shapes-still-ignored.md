@@ -11,3 +11,5 @@ An unknown word that forms a unit with a currency is a scale, an IBAN is known b
 negated title is a status.
 
 **Test.** `refuse_money_shape_among_other_values`.
+
+**Limit.** A status or a direction in unknown words, such as `Incasso`, has the shape of any description and still passes.

@@ -11,6 +11,6 @@ windows-1252 for every id, and from every encoding for each id that is the first
 
 **Rejected.** Every pair of encodings for every id would be an estimated 200 reads for a Cyrillic id.
 
-**Cost.** An estimated 20 to 40 reads for each non-ASCII id.
+**Cost.** 50,000 rows took 1.3 s with ASCII ids, 5.3 s with `Müller-N` and 10.3 s with `Заказ-N` (one run each, dev profile, loaded machine).
 
 **Tests.** `pay_no_id_again_under_another_decoding`, `settle_a_document_once_under_any_encoding`.

@@ -4,6 +4,7 @@ use heronfield_protocol::Currency;
 
 use super::currency_labels::{find_label_currencies, list_currencies};
 use super::flags::is_listed;
+use super::vocabulary::CURRENCY_NAMES;
 use crate::text::{Token, is_currency_sign};
 
 /// Currency codes that are more likely to be a word or a name in free text.
@@ -94,8 +95,10 @@ impl CurrencyMention {
             (find_label_currencies(token.text).filter(|_| is_symbol))?.to_vec()
         };
         // A name such as `Li Yuan` is capitalized and has no country.
-        let mut is_currency_word = token.text.starts_with(char::is_lowercase);
+        let mut is_currency_word = token.text.starts_with(char::is_lowercase)
+            && (tokens.get(index + 1)).is_none_or(|next| next.gap != " ");
         if let Some(qualifier) = index.checked_sub(1).map(|index| tokens[index].text) {
+            is_currency_word |= is_listed(CURRENCY_NAMES, &qualifier.to_lowercase());
             // As in `US$`, `R$` and `Swiss francs`.
             let symbol = format!("{qualifier}{}", token.text);
             let qualified = select_currencies(|entry| {

@@ -38,8 +38,7 @@ const COMPLEMENTS: &str = "by on of in via per until till since as at with alrea
     par le por el op door payment payments transfer transfers transactions file batch run";
 const NEGATIONS: &str = "not never nicht niet не";
 /// A template prohibits these, which says nothing about its payments.
-const EDITING_TERMS: &str =
-    "edit modify change alter delete remove rename reorder ändern bearbeiten löschen";
+const EDITING_TERMS: &str = "edit modify change alter delete remove rename reorder distribute forward share copy ändern bearbeiten löschen";
 /// Yes and no. `NO` and `SI` are absent because they are also country codes.
 const BOOLEAN_WORDS: &str = "yes true false on off ja nein wahr falsch oui non vrai faux sí sì verdadero \
     falso vero sim não verdadeiro nee waar onwaar nej nei sant falskt kyllä tosi epätosi tak nie prawda \
@@ -144,8 +143,12 @@ pub(super) fn is_listed(terms: &str, word: &str) -> bool {
 pub(super) fn is_status_title(title: &str, words: &Words) -> bool {
     const TITLE_TERMS: &str = "draft entwurf brouillon borrador bozza черновик 下書き 草稿 testfile testrun \
         testonly testlauf testdata dryrun simulation specimen forinformation";
-    let is_negated =
-        split_tokens(title).any(|token| is_listed(NEGATIONS, &token.text.to_lowercase()));
+    let is_negated = (title.split_whitespace()).any(|word| {
+        is_listed(
+            NEGATIONS,
+            word.to_lowercase().trim_start_matches(['(', '[', '*']),
+        )
+    });
     is_status(words)
         || has_status_clause(title)
         || (is_negated && !words.contains_any(EDITING_TERMS))

@@ -287,7 +287,7 @@ impl OtherColumn {
             _ => match classify_flag(value) {
                 Some(_) if is_unknown => Some(STATUS_TOPIC),
                 Some(_) if self.kind == ColumnKind::Text => None,
-                _ => is_homograph(value).then_some(STATUS_TOPIC),
+                _ => (is_homograph(value) || ["Y", "N"].contains(&value)).then_some(STATUS_TOPIC),
             },
         };
         self.profile.add_value(row_number, value, topic);

@@ -15,7 +15,7 @@ const MULTIPLIERS: [&str; 8] = ["k", "m", "t", "b", "mm", "mn", "bn", "md"];
 /// The numerals for 100 and above in Chinese, Japanese and Korean.
 const CJK_MULTIPLIERS: &str = "百千仟万萬億亿백천만억";
 /// Words beside a currency that are known to be no scale.
-const PLAIN_QUALIFIERS: &str = "only run list file acct all are is nur amount amounts currency payments transfers \
+const PLAIN_QUALIFIERS: &str = "only wire compte run list file acct all are is nur amount amounts currency payments transfers \
     account total";
 
 /// `tokens` and `words` are those of the same title.
@@ -46,18 +46,22 @@ fn follows_identifier(tokens: &[Token], index: usize) -> bool {
 fn is_exponentiation(tokens: &[Token], index: usize) -> bool {
     let token = tokens[index];
     let has_operator = token.gap.contains('×') || (index > 0 && tokens[index - 1].text == "x");
-    has_operator && token.text.starts_with("10") && token.text.len() <= 3
+    let has_exponent = tokens.get(index + 1).is_some_and(|next| next.gap == "^");
+    (has_operator || has_exponent) && token.text.starts_with("10") && token.text.len() <= 3
 }
 
 /// Recognizes a word of any language that forms a unit with a currency, as in `(mil EUR)`, `tūkst. EUR`
 /// and `EUR ct`.
 fn is_unknown_qualifier(tokens: &[Token], index: usize) -> bool {
     let (token, next) = (tokens[index], tokens.get(index + 1));
-    let is_abbreviation = index == 0 && tokens.len() == 2 && tokens[1].gap == ". ";
+    let is_abbreviation = index == 0
+        && tokens.len() == 2
+        && (tokens[1].gap == ". "
+            || (token.text.len() == 3 && token.text.ends_with(char::is_lowercase)));
     if !(token.text.chars().all(char::is_lowercase) || is_abbreviation)
         || token.is_number()
         || is_preposition(token.text)
-        || is_listed(PLAIN_QUALIFIERS, token.text)
+        || is_listed(PLAIN_QUALIFIERS, &token.text.to_lowercase())
         || is_currency(tokens, index)
     {
         return false;

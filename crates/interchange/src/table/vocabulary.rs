@@ -15,7 +15,7 @@ use crate::text::is_invisible;
 /// The columns whose name may carry a unit, as in `amount (EUR)`.
 pub(super) const AMOUNT_COLUMNS: [&str; 3] = ["amount", "balance", "credit_limit"];
 /// The names that are read as `currency`. `Valuta` is absent because it is also a value date.
-const CURRENCY_NAMES: &str = "currency currencycode currencyiso isocurrency isocurrencycode ccy \
+pub(super) const CURRENCY_NAMES: &str = "currency currencycode currencyiso isocurrency isocurrencycode ccy \
     ccycode curr cur crncy währung waehrung wahrung devise monnaie moneda divisa moeda waluta";
 /// The ends of column names that are descriptive, whatever terms they contain.
 const DESCRIPTIVE_SUFFIXES: &str = "accountname accountholder accountowner accountmanager approvedby \
@@ -40,7 +40,7 @@ const TEXT_SUFFIXES: &str = "note notes comment comments remark remarks descript
 const IDENTIFIER_SUFFIXES: &str = "id no *nr num number *nummer numéro número n nº ref reference code \
     iban bic type index idx row line pos position seq sequence batch run page item quantity qty count \
     hours priority level version centre center invoice order po zip postcode phone account zeile \
-    menge *stelle mandant buchungskreis plz rechnung ligne facture factura fattura lp номер 番号 编号 序号 번호";
+    menge *stelle mandant buchungskreis plz postleitzahl rechnung ligne facture factura fattura lp номер 番号 编号 序号 번호";
 const DATE_TERMS: &str = "date* *datum *termin *tag *dag *dato day dt time timestamp fecha data \
     tarih* *päivä *pvm дата ημερομηνία 日 일 วันที่ تاريخ";
 /// The labels in a title that describe the file and not its payments.
@@ -271,7 +271,8 @@ impl<'a> Words<'a> {
     pub(super) fn is_name_column(&self) -> bool {
         (NAME_SUFFIXES.split_whitespace()).any(|suffix| self.joined.ends_with(suffix))
             || self.ends_with_any(ATTRIBUTE_SUFFIXES)
-            || (self.ends_with_any("code") && self.contains_any(ATTRIBUTE_SUFFIXES))
+            || (self.ends_with_any("code")
+                && (self.contains_any(ATTRIBUTE_SUFFIXES) || self.contains_any(NAME_SUFFIXES)))
     }
 
     /// Returns whether the values under this name are free text, or the names of things.
@@ -293,7 +294,9 @@ impl<'a> Words<'a> {
         !(self.is_identifier_column()
             || self.is_text_column()
             || self.ends_with_any(FILE_LABEL_SUFFIXES)
-            || self.contains_any("total number count anzahl rows records payments transfers konto"))
+            || self.contains_any(
+                "total number count anzahl rows records payments transfers konto bank",
+            ))
     }
 
     pub(super) fn is_date_column(&self) -> bool {

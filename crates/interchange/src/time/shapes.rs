@@ -151,7 +151,10 @@ impl FutureDateFinder {
         let is_title = context == DateContext::Title;
         let is_part = |token: &Token| token.is_number() && token.text.len() == 2;
         let is_year = |token: &Token| token.text.parse() == Ok(self.max_date.year() % 100);
-        let follows_number = index > 0 && tokens[index - 1].is_number();
+        // As in `31/12/26` and `Page 01/02`.
+        let follows_number = index > 0
+            && (tokens[index - 1].is_number()
+                || tokens[index - 1].text.eq_ignore_ascii_case("page"));
         match &tokens[index..] {
             [token, ..] if is_title && token.text.len() == 8 => {
                 self.read_bare_number(&[Token { gap: "", ..*token }], DateContext::Value)

@@ -371,7 +371,8 @@ fn refuse_money_shape_among_other_values() {
          Einheit=TEUR|Einheit=Tsd|Unité=k€|Eenheid=x1000|ISO code=USD|Note=USD|Month-end run=2999-01-29|\
          Month-end date=2999-01-29|Art=Lastschrift|Method=Direct debit|Kind=Reversal|\
          Rekening=DE89370400440532013000|Konto=GB82 WEST 1234 5698 7654 32|Note=paid by cheque|\
-         Note=PAID 05.01.2020|Note=hold - disputed|Note=duplicate of a0|Note=Invoice 7 (paid)|Note=do not upload",
+         Note=PAID 05.01.2020|Note=hold - disputed|Note=duplicate of a0|Note=Invoice 7 (paid)|Note=do not upload|\
+         Release code=N^Y",
         read_column,
         "may state",
     );
@@ -379,13 +380,13 @@ fn refuse_money_shape_among_other_values() {
         "千ユーロ|千欧元|백만 유로|(mil EUR)|Em mil euros|tūkst. EUR|Tūkst. EUR|χιλιάδες €|EUR mill.|EUR ×10³|\
          Einheit: 1000|Amounts in EUR ct|EUR, 2 implied decimals|Paid on 5 Jan 2020|DO NOT UPLOAD|NOT FINAL|\
          Failed payments|Pending payments|Freigabe: N|Month-end run: 29.01.2999|\
-         Month: January - pay 15.02.2999|PAYRUN-2999-01-29",
+         Month: January - pay 15.02.2999|PAYRUN-2999-01-29|Mil EUR|EUR 10^3",
         read_title,
         "may state",
     );
     let file = build_file("amount,currency", "5,EUR");
     assert_refusals(
-        "Amounts are US dollars|Amounts are dollars|Company: Acme (Dollars)|Company: Acme USD",
+        "Amounts are US dollars|Amounts are dollars|Company: Acme (Dollars)|Company: Acme USD|Währung Dollar",
         |title| read_file(format!("{title}\n{file}")),
         "contradicts the title",
     );
@@ -412,7 +413,8 @@ fn ignore_name_or_code_that_equals_a_money_term() {
          Province=ON|Provincie=ON^QC|Language=ja|Taal=ja^en|Month=1|Period=1|Quarter=1|Branch=1|Mandant=1|\
          Gender=F|Geslacht=F^M|Hinweis=-|Opmerking=-^Huur|Employee=Li Yuan|Werknemer=Raheem Sterling|Office=MAD|\
          Monat=Jan 27|Belegnr=20270115|Date of birth=3/4/31|Description=Paid leave|Description=Credit for March|\
-         Beleg=RF18539007547034|Note=Not applicable|End date=2999-01-01|Werk=000",
+         Beleg=RF18539007547034|Note=Not applicable|End date=2999-01-01|Werk=000|\
+         Vendor code=ON",
         read_column,
         Result::is_ok,
     );
@@ -421,7 +423,8 @@ fn ignore_name_or_code_that_equals_a_money_term() {
          Buchungskreis 1000 EUR|Cost centre 000|H&M EUR payments|Country: NO|Service charges: January|\
          Salaries for period ending 31 January 2999|Gehalt 1.-31. Januar 2999|Company code: 1000|\
          Do not edit the header|EUR payments|EUR only|Supplier payments EUR|amounts in EUR|Paid leave|\
-         Number of payments: 1000|Total 15.02|Zahlungen EUR|Acme Ltd. EUR|payments EUR",
+         Number of payments: 1000|Total 15.02|Zahlungen EUR|Acme Ltd. EUR|payments EUR|Page 01/02|\
+         Not-for-profit grants|Confidential - do not distribute|Bank: 1000|EUR wire|All EUR",
         read_title,
         |result| *result == Ok(Amount(500)),
     );

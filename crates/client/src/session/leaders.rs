@@ -7,6 +7,9 @@ use std::time::Duration;
 
 use heronfield_protocol::{Committee, ReplicaIndex, ReplicaSet, View};
 
+/// How long direct requests go to a successor whose view has not begun. A failed leader is replaced sooner.
+const SUCCESSOR_TIMEOUT: Duration = Duration::from_millis(300);
+
 #[derive(Debug)]
 pub(super) struct LeaderTracker {
     committee: Committee,
@@ -69,6 +72,13 @@ impl LeaderTracker {
 
     pub(super) fn get_leader(&self) -> Option<ReplicaIndex> {
         self.leader
+    }
+
+    /// Returns whether the confirmed leader keeps its view although this session cannot use it. Only
+    /// broadcasts then show enough followers that it delays the bank.
+    pub(super) fn is_successor_overdue(&self, now: Duration) -> bool {
+        self.leader != Some(self.get_confirmed_leader())
+            && now >= self.leader_changed_at + SUCCESSOR_TIMEOUT
     }
 
     pub(super) fn has_changed_since(&self, time: Duration) -> bool {

@@ -468,6 +468,9 @@ impl<Token> Session<Token> {
             let (payload, count) = (batch.payload.as_bytes(), batch.operation_count);
             let replica_count = self.cluster.committee.get_replica_count();
             let backlog_bytes = payload.len() + self.queue.lock().get_queued_bytes();
+            if self.leaders.is_successor_overdue(now.monotonic) {
+                self.router.forget_route();
+            }
             let route = self.router.choose_route(backlog_bytes, replica_count);
             let attempt =
                 self.send_request(payload, count, batch.max_expires_at, route, now, actions);

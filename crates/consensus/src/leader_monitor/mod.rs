@@ -187,12 +187,14 @@ impl LeaderMonitor {
                 self.time
                     .saturating_sub(since.unwrap_or(self.time) + commit_delay)
             });
-        // As for replicas, a third of the banks are assumed not to collude.
-        let delays_banks = !lane_excess.is_zero()
-            || 3 * self.slowness.count_delayed_banks(self.time) > observation.bank_count;
+        let delays_banks = (self.slowness).update_delayed_banks(observation.bank_count, self.time);
         for &(peer, is_slow) in &observation.slow_round_trips {
-            let is_slow = is_slow || peer == self.slowness.leader && delays_banks;
-            self.slowness.record_sample(peer, is_slow, elapsed);
+            let is_leader = peer == self.slowness.leader;
+            let is_slow = is_slow || is_leader && !lane_excess.is_zero();
+            match is_leader && delays_banks && !is_slow {
+                true => self.slowness.record_unconfirmed_sample(elapsed),
+                false => self.slowness.record_sample(peer, is_slow, elapsed),
+            }
         }
         self.slowness
             .update_loads(observation.is_lane_full, elapsed);

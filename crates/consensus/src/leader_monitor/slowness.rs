@@ -25,6 +25,11 @@ pub(super) struct SlownessDetector {
     trial_time: Duration,
     /// When each bank last had an overdue request that no block named.
     delayed_banks: HashMap<BankId, Duration>,
+    /// The latest time since which over a third of the banks have had such a request.
+    banks_delayed_at: Duration,
+    /// The part of the leader's slow time that rests only on earlier overdue requests. The leader may have
+    /// recovered since, so it is no reason to complain until further ones confirm it.
+    unconfirmed_time: Duration,
     committed_weight: usize,
     load: f64,
     /// The load while the leader was last fast and the lane not full, up to what the lanes may demand.
@@ -39,6 +44,7 @@ impl SlownessDetector {
         self.leader = leader;
         self.was_slow_as_follower = self.is_slow_for(SLOW_DURATION / 2);
         self.delayed_banks.clear();
+        self.unconfirmed_time = Duration::ZERO;
     }
 
     pub(super) fn record_block(&mut self, payload_weight: usize) {
@@ -49,10 +55,25 @@ impl SlownessDetector {
         self.delayed_banks.insert(bank_id, time);
     }
 
-    /// Counts over so short a time that one stall cannot make the leader slow.
-    pub(super) fn count_delayed_banks(&mut self, time: Duration) -> usize {
+    /// Returns whether over a third of `bank_count` banks have recently been delayed. As for replicas, a third
+    /// are assumed not to collude.
+    pub(super) fn update_delayed_banks(&mut self, bank_count: usize, time: Duration) -> bool {
         (self.delayed_banks).retain(|_, delayed_at| time < *delayed_at + SLOW_DURATION / 2);
-        self.delayed_banks.len()
+        let Some(index) = self.delayed_banks.len().checked_sub(bank_count / 3 + 1) else {
+            return false;
+        };
+        let mut times = Vec::from_iter(self.delayed_banks.values().copied());
+        let delayed_at = *times.select_nth_unstable(index).1;
+        let previous = std::mem::replace(&mut self.banks_delayed_at, delayed_at);
+        let confirmed_time = delayed_at.saturating_sub(previous);
+        self.unconfirmed_time = self.unconfirmed_time.saturating_sub(confirmed_time);
+        true
+    }
+
+    /// Records that only recently delayed banks have made the leader look slow for the last `elapsed`.
+    pub(super) fn record_unconfirmed_sample(&mut self, elapsed: Duration) {
+        self.record_sample(self.leader, true, elapsed);
+        self.unconfirmed_time += elapsed;
     }
 
     /// Records whether `peer` has looked slow for the last `elapsed`.
@@ -62,6 +83,9 @@ impl SlownessDetector {
             true => (*slow_time + elapsed).min(2 * SLOW_DURATION),
             false => slow_time.saturating_sub(elapsed / 2),
         };
+        if peer == self.leader {
+            self.unconfirmed_time = self.unconfirmed_time.min(*slow_time);
+        }
     }
 
     /// Averages the blocks of the last `elapsed` into the loads.
@@ -85,7 +109,7 @@ impl SlownessDetector {
     }
 
     pub(super) fn is_leader_slow(&self) -> bool {
-        self.is_slow_for(SLOW_DURATION)
+        self.is_slow_for(SLOW_DURATION + self.unconfirmed_time)
             && (self.was_slow_as_follower || self.trial_time.is_zero() && !self.may_be_overloaded())
     }
 

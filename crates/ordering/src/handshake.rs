@@ -103,3 +103,36 @@ impl Handshake {
         answer.is_some_and(|is_peer_record_lost| !(self.is_own_record_lost && is_peer_record_lost))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use heronfield_protocol::{ClusterId, SigningKey};
+
+    use super::*;
+
+    const NONCE: u64 = 7;
+
+    /// Returns the progress of replica 0 of seven after each (sender, nonce, is_record_lost).
+    fn compute_progress(is_own_record_lost: bool, answers: &[(u16, u64, bool)]) -> (usize, usize) {
+        let keys = (0..7).map(|seed| SigningKey::from_seed([seed; 32]).get_public_key());
+        let committee = Committee::new(ClusterId::default(), keys.collect());
+        let mut handshake = Handshake::new(ReplicaIndex(0), &committee, NONCE, is_own_record_lost);
+        for &(sender, nonce, is_record_lost) in answers {
+            handshake.record_answer(ReplicaIndex(sender), nonce, is_record_lost);
+        }
+        handshake.get_progress()
+    }
+
+    #[test]
+    fn require_a_quorum_of_intact_peers_only_for_a_lost_record() {
+        let answers = [1, 2, 3, 4, 5, 6].map(|sender| (sender, NONCE, sender > 4));
+        assert_eq!(compute_progress(true, &answers), (4, 5));
+        assert_eq!(compute_progress(false, &answers), (6, 4));
+    }
+
+    #[test]
+    fn count_no_repeated_answer_and_none_to_another_nonce() {
+        let answers = [(1, NONCE, false), (1, NONCE, false), (2, NONCE + 1, false)];
+        assert_eq!(compute_progress(true, &answers), (1, 5));
+    }
+}

@@ -91,6 +91,19 @@ impl Simulation {
         })
     }
 
+    /// Counts the separate periods in which calls of `bank_index` waited for longer than `max_latency`.
+    pub fn count_delay_periods(&self, bank_index: usize, max_latency: Duration) -> usize {
+        let (mut period_count, mut period_end_us) = (0, 0);
+        for wait in list_waits(&self.banks[bank_index]) {
+            let end_us = wait.end_us.min(self.now.as_micros() as u64);
+            if Duration::from_micros(end_us - wait.start_us) > max_latency {
+                period_count += usize::from(wait.start_us >= period_end_us);
+                period_end_us = period_end_us.max(end_us);
+            }
+        }
+        period_count
+    }
+
     /// Measures `period`. Run on for a while after it first, so that its last calls are answered.
     pub fn measure_load(&self, period: &Range<CounterSnapshot>) -> LoadReport {
         let Range { start, end } = period;

@@ -3,19 +3,23 @@
 use std::time::Duration;
 
 use heronfield_testkit::lies::Lie;
-use heronfield_testkit::simulation::{LinkConditions, LoadReport, Settings};
+use heronfield_testkit::simulation::{LinkConditions, LoadReport, Settings, Simulation};
 
 use crate::SECOND;
 use crate::monitor_lies::{build_load_settings, build_ring_settings, measure_lie, start_load};
 
-/// Measures `lie` on two of seven replicas. Asserts that the view stays and that banks keep their rates.
-#[track_caller]
-fn measure_followers(lie: Lie, duration: Duration) -> LoadReport {
+fn start_twenty_banks() -> Simulation {
     let settings = Settings {
         bank_count: 20,
         ..build_load_settings(7)
     };
-    let report = measure_lie(&mut start_load(settings, 1_000.0), lie, 2, duration);
+    start_load(settings, 1_000.0)
+}
+
+/// Measures `lie` on two of seven replicas. Asserts that the view stays and that banks keep their rates.
+#[track_caller]
+fn measure_followers(lie: Lie, duration: Duration) -> LoadReport {
+    let report = measure_lie(&mut start_twenty_banks(), lie, 2, duration);
     assert!(
         report.view_changes == 0 && report.min_bank_share >= 0.9,
         "{lie:?}: {report}"
@@ -69,11 +73,7 @@ fn keep_the_latency_while_followers_replay_requests() {
 #[test]
 fn stop_relying_on_repliers_that_are_late_or_silent() {
     for lie in [Lie::WithholdDirectReplies, Lie::RepeatFetches] {
-        let settings = Settings {
-            bank_count: 20,
-            ..build_load_settings(7)
-        };
-        let mut simulation = start_load(settings, 1_000.0);
+        let mut simulation = start_twenty_banks();
         // The liars answer first, so that every bank soon names both as repliers.
         let liars = [2, 3].map(|distance| simulation.get_follower(distance));
         let first_bank = simulation.get_bank_node(0);
@@ -89,6 +89,21 @@ fn stop_relying_on_repliers_that_are_late_or_silent() {
         simulation.run_for(SECOND);
         let report = simulation.measure_load(&period);
         assert!(report.p99_ms < 100.0, "{lie:?}: {report}");
+    }
+}
+
+/// All links are equal, so each bank first names the liars as repliers at a random time.
+#[test]
+fn delay_each_bank_at_most_once_while_followers_withhold_replies() {
+    for (lie, duration_s) in [(Lie::WithholdDirectReplies, 10), (Lie::RepeatFetches, 4)] {
+        let mut simulation = start_twenty_banks();
+        let report = measure_lie(&mut simulation, lie, 2, duration_s * SECOND);
+        let count_delays = |bank_index| simulation.count_delay_periods(bank_index, SECOND / 10);
+        let delay_counts = Vec::from_iter((0..20).map(count_delays));
+        assert!(
+            delay_counts.iter().all(|&count| count <= 1) && report.max_ms < 300.0,
+            "{lie:?}: delay_counts={delay_counts:?}, {report}"
+        );
     }
 }
 

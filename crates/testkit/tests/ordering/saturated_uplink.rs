@@ -9,7 +9,7 @@ use heronfield_protocol::{InlineRequests, PeerMessage, ReplicaIndex, Route};
 use heronfield_testkit::simulation::{Hardware, Settings};
 
 use crate::cluster::{Cluster, build_settings};
-use crate::{ALL, SECOND, assert_max_latency, list_all_except};
+use crate::{ALL, SECOND, assert_max_latency, get_follower, list_all_except};
 
 /// Leaves 150 ms of the 500 ms goal during a flood to processing, which takes no virtual time.
 const MAX_FLOOD_LATENCY_MS: u64 = 350;
@@ -176,7 +176,8 @@ fn relay_no_direct_request_that_the_followers_have_reported() {
     assert_eq!(body_count.get(), 0);
 }
 
-/// Heartbeats do not show this delay, so the view may change. A request waits for three votes at most.
+/// Heartbeats do not show this delay, so the view changes twice before the back-off, and once when that ends.
+/// A request waits for three votes at most.
 #[test]
 fn serve_banks_while_only_prepare_votes_are_slow() {
     let mut cluster = Cluster::start_with_window(4);
@@ -184,9 +185,11 @@ fn serve_banks_while_only_prepare_votes_are_slow() {
         let is_prepare = matches!(message, PeerMessage::Prepare(_));
         Some(Duration::from_millis(450) * u32::from(is_prepare))
     });
-    let mut submissions = Vec::new();
+    let (view, mut submissions) = (cluster.get_view(), Vec::new());
     let (leader, mut height) = (cluster.get_leader(), None);
+    let mut change_times = Vec::new();
     for _ in 0..2000 {
+        change_times.resize((cluster.get_view().0 - view.0) as usize, cluster.time);
         cluster.submit_request(2, &[leader]);
         submissions.push((cluster.submit_request(3, &ALL), cluster.time));
         // The window has just been refilled, so this request waits for a whole commit.
@@ -201,4 +204,55 @@ fn serve_banks_while_only_prepare_votes_are_slow() {
     }
     cluster.run_for(4 * SECOND);
     assert_max_latency(&cluster.list_latencies(&submissions), 3 * 450);
+    change_times.resize((cluster.get_view().0 - view.0) as usize, cluster.time);
+    let has_backed_off = match change_times[..] {
+        [_, second, third] => third - second > Duration::from_millis(1_350),
+        _ => change_times.len() <= 2,
+    };
+    assert!(has_backed_off, "change_times={change_times:?}");
+}
+
+#[test]
+fn serve_at_most_125_mb_per_second_to_a_peer_that_repeats_a_fetch() {
+    let mut cluster = Cluster::start_replicas();
+    cluster.restart_with_run_ahead(256 << 20);
+    let (leader, follower) = (cluster.get_leader(), get_follower(&cluster, 1));
+    let (block_digest, served_bytes) = (Rc::new(Cell::new(None)), Rc::new(Cell::new(0)));
+    let (captured_digest, counter) = (block_digest.clone(), served_bytes.clone());
+    cluster.set_link_filter(move |_, receiver, message| {
+        match message {
+            PeerMessage::Proposal(proposal) if !proposal.block.request_digests.is_empty() => {
+                captured_digest.set(Some(proposal.block.get_digest()));
+            }
+            PeerMessage::Bodies { requests, .. } if receiver == follower => {
+                let sizes = requests.iter().map(|request| request.as_bytes().len());
+                counter.set(counter.get() + sizes.sum::<usize>());
+                return None;
+            }
+            // The block stays uncommitted, so that the leader keeps it in memory.
+            PeerMessage::Commit(_) | PeerMessage::FastVote(_) => return None,
+            _ => {}
+        }
+        Some(Duration::ZERO)
+    });
+    cluster.submit_sized(2, 1, 450 << 10, &ALL);
+    cluster.run_for(SECOND / 20);
+    // The peer asks for 460 MB/s.
+    for delay_ms in 0..200 {
+        let input = OrderingInput::Peer {
+            sender: ReplicaIndex(follower as u16),
+            message: PeerMessage::GetBodies {
+                block_digest: block_digest.get().unwrap(),
+                indexes: vec![0],
+            },
+        };
+        cluster.schedule_input(Duration::from_millis(delay_ms), leader, input);
+    }
+    cluster.run_for(SECOND / 5);
+    // 25 MB in 200 ms, a burst of 8 MB, and the answer that exhausts the budget.
+    let served_bytes = served_bytes.get();
+    assert!(
+        (450 << 10..33_500_000).contains(&served_bytes),
+        "served_bytes={served_bytes}"
+    );
 }

@@ -165,6 +165,22 @@ fn certify_and_prune_nothing_when_three_replicas_diverge() {
     );
 }
 
+/// The load goes on, so each replica alters another block, and a checkpoint lies between two of them.
+#[test]
+fn repair_three_replicas_that_diverge_in_turn_under_load() {
+    let mut cluster = start_cluster(1);
+    for machine in 0..3 {
+        cluster.diverge_state(machine);
+        cluster.wait_until(|cluster| !cluster.is_ready(machine));
+    }
+    cluster.verify_promises();
+    assert_eq!(count_state_path(&cluster, StateCounter::Diverged), 3);
+    let number = get_checkpoint_number(&cluster, 6);
+    cluster.wait_until(|cluster| {
+        (0..7).all(|machine| get_checkpoint_number(cluster, machine) > number)
+    });
+}
+
 #[test]
 fn keep_the_log_and_the_view_while_no_checkpoint_has_a_quorum() {
     let mut cluster = start_cluster(1);

@@ -12,6 +12,8 @@ use super::{Event, NodeId, Simulation};
 
 /// A bank submits nothing while this many submissions of the largest size are unanswered.
 const MAX_PENDING_SUBMISSION_COUNT: u64 = 8;
+/// The mean time between two bursts of the lying bank.
+const BURST_INTERVAL: Duration = Duration::from_secs(3);
 /// The nodes after those of the honest banks: the lying bank, the settlement bank, the session in which
 /// the lying bank is its partner, and the operators.
 pub const EXTRA_BANK_NODE_COUNT: usize = 4;
@@ -144,11 +146,18 @@ impl Simulation {
         if !self.is_load_enabled {
             return;
         }
-        let request = self.lying_bank.draw_request(self.now, &mut self.random);
+        let burst_probability = self.settings.call_interval.div_duration_f64(BURST_INTERVAL);
+        let requests =
+            match self.settings.has_full_blocks && self.random.draw_bool(burst_probability) {
+                true => self.lying_bank.draw_burst(self.now, &mut self.random),
+                false => vec![self.lying_bank.draw_request(self.now, &mut self.random)],
+            };
         let probability = self.random.draw_item(&[0.2, 0.5, 0.8, 1.0]);
         for replica in self.keys.committee.list_replicas() {
             if self.random.draw_bool(probability) {
-                self.send_request(self.get_bank_node(self.banks.len()), replica, &request);
+                for request in &requests {
+                    self.send_request(self.get_bank_node(self.banks.len()), replica, request);
+                }
             }
         }
     }

@@ -8,7 +8,7 @@ use rand::seq::SliceRandom;
 
 use super::random::Random;
 use super::schedule::FaultSchedule;
-use super::{Coverage, Settings, Simulation};
+use super::{Coverage, Profile, Settings, Simulation};
 use crate::check::Violations;
 use crate::lies::Lie;
 
@@ -29,10 +29,10 @@ pub struct SeedReport {
     pub trace_hash: u64,
 }
 
-/// Runs the simulation that `seed` determines.
-pub fn run_seed(seed: u64) -> SeedReport {
+/// Runs the simulation that `profile` and `seed` determine, up to the end of its faults.
+pub fn run_faults_of_seed(profile: Profile, seed: u64) -> Simulation {
     let mut random = Random::new(seed);
-    let mut settings = Settings::draw_settings(&mut random);
+    let mut settings = Settings::draw_settings(profile, &mut random);
     let liars = draw_byzantine_replicas(&mut settings, &mut random);
     tracing::info!(?settings, ?liars);
     let mut simulation = Simulation::start_cluster(settings, random.draw_seed());
@@ -41,6 +41,12 @@ pub fn run_seed(seed: u64) -> SeedReport {
     }
     let duration = Duration::from_secs(random.draw_item(&[2, 5, 10]));
     FaultSchedule::new(random.draw_seed(), &simulation).run_faults(&mut simulation, duration);
+    simulation
+}
+
+/// Runs the simulation that `profile` and `seed` determine.
+pub fn run_seed(profile: Profile, seed: u64) -> SeedReport {
+    let mut simulation = run_faults_of_seed(profile, seed);
     let resume_time = simulation.check_commits_resume();
     simulation.check_replicas_recover();
     simulation.check_leader_keeps_view();
@@ -71,7 +77,10 @@ fn draw_byzantine_replicas(
         replicas.shuffle(&mut random.0);
     }
     replicas.truncate(random.draw_index(settings.get_fault_limit() + 1));
-    let common_lie = random.draw_item(Lie::value_variants());
+    let common_lie = match settings.has_full_blocks && random.draw_bool(0.2) {
+        true => Lie::PrivateChains,
+        false => random.draw_item(Lie::value_variants()),
+    };
     let mut liars = Vec::new();
     for replica in replicas {
         match random.draw_index(8) {

@@ -13,7 +13,7 @@ use serde::Serialize;
 
 use super::cases::{Case, CaseOptions, CaseSummary};
 use super::parallel::{catch_panic, get_core_count, install_panic_hook, run_jobs};
-use super::{Coverage, SeedReport, run_seed};
+use super::{Coverage, Profile, SeedReport, run_seed};
 
 /// A run of at least this many seeds must reach every recovery path.
 pub const MIN_COVERAGE_SEED_COUNT: u64 = 1_000;
@@ -31,9 +31,12 @@ pub struct SimulateOptions {
     #[arg(long)]
     seed: u64,
     /// The number of consecutive seeds. From 1000 on, a recovery path that no seed
-    /// reaches fails the run.
+    /// of small-limits reaches fails the run.
     #[arg(long, default_value_t = 1)]
     count: u64,
+    /// The ranges from which each seed draws its settings.
+    #[arg(long, value_enum, default_value_t, conflicts_with = "cases")]
+    profile: Profile,
     /// How many runs proceed at one time [default: one per core; 2 with --cases]
     #[arg(long)]
     jobs: Option<NonZeroUsize>,
@@ -71,11 +74,24 @@ pub struct Summary {
 
 impl Summary {
     /// Runs the `count` seeds from `first_seed` on all cores, and calls `report_progress` after each.
-    pub fn run_seeds(first_seed: u64, count: u64, report_progress: impl Fn() + Sync) -> Self {
-        Self::run_on_threads(first_seed, count, get_core_count(), report_progress)
+    pub fn run_seeds(
+        profile: Profile,
+        first_seed: u64,
+        count: u64,
+        report_progress: impl Fn() + Sync,
+    ) -> Self {
+        Self::run_on_threads(
+            profile,
+            first_seed,
+            count,
+            get_core_count(),
+            report_progress,
+        )
     }
 
-    fn run_on_threads(
+    /// Like [`Self::run_seeds`], on `thread_count` threads.
+    pub fn run_on_threads(
+        profile: Profile,
         first_seed: u64,
         count: u64,
         thread_count: usize,
@@ -83,20 +99,20 @@ impl Summary {
     ) -> Self {
         let shared_summary = Mutex::new(Self::default());
         run_jobs(count, thread_count, |offset| {
-            let summary = Self::run_one_seed(first_seed.wrapping_add(offset));
+            let summary = Self::run_one_seed(profile, first_seed.wrapping_add(offset));
             shared_summary.lock().add_summary(summary);
             report_progress();
         });
         let mut summary = shared_summary.into_inner();
         summary.failed_seeds.sort_by_key(|failed| failed.seed);
-        if count >= MIN_COVERAGE_SEED_COUNT {
+        if profile == Profile::SmallLimits && count >= MIN_COVERAGE_SEED_COUNT {
             summary.missing_paths = summary.coverage.list_missing_paths();
         }
         summary
     }
 
-    fn run_one_seed(seed: u64) -> Self {
-        let (mut summary, message) = match catch_panic(seed, || run_seed(seed)) {
+    fn run_one_seed(profile: Profile, seed: u64) -> Self {
+        let (mut summary, message) = match catch_panic(seed, || run_seed(profile, seed)) {
             Some(report) if report.violations.is_empty() => (Self::from(&report), None),
             Some(report) => (Self::from(&report), Some(report.violations.to_string())),
             None => (Self::default(), Some("panicked".to_owned())),
@@ -198,7 +214,9 @@ impl SimulateOptions {
         let start_time = Instant::now();
         let progress_bar = start_item_progress("Simulating", self.count);
         let summary =
-            Summary::run_on_threads(self.seed, self.count, thread_count, || progress_bar.inc(1));
+            Summary::run_on_threads(self.profile, self.seed, self.count, thread_count, || {
+                progress_bar.inc(1)
+            });
         progress_bar.finish_and_clear();
         let elapsed = Duration::from_millis(start_time.elapsed().as_millis() as u64);
         output.print_result(&summary, format_args!("{summary}, in {elapsed:?}"))?;

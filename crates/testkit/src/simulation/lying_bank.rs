@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use heronfield_protocol::authenticator::{SessionCredential, SessionKey};
+use heronfield_protocol::block::{MAX_BLOCK_BYTES, MAX_BLOCK_OPERATIONS};
 use heronfield_protocol::operation::encode_operations;
+use heronfield_protocol::request::{MAX_REQUEST_BYTES, MAX_REQUEST_OPERATIONS};
 use heronfield_protocol::{
     BankId, ClusterId, ReplicaIndex, Request, RequestHeader, Route, SigningKey,
 };
@@ -84,15 +86,35 @@ impl LyingBank {
         request
     }
 
-    fn sign_request(
-        &self,
-        kind: usize,
-        operation: CallOperation,
-        now: Duration,
-        random: &mut Random,
-    ) -> Request {
-        let clock = read_bank_clocks(now).wall;
-        let mut header = RequestHeader {
+    /// Returns malformed requests that together fill three blocks, by their size or by their operations.
+    pub fn draw_burst(&self, now: Duration, random: &mut Random) -> Vec<Request> {
+        let (payload_bytes, operation_count, requests_per_block) = random.draw_item(&[
+            (
+                MAX_REQUEST_BYTES - 1_024,
+                1,
+                MAX_BLOCK_BYTES / MAX_REQUEST_BYTES,
+            ),
+            (
+                64 << 10,
+                MAX_REQUEST_OPERATIONS,
+                MAX_BLOCK_OPERATIONS / MAX_REQUEST_OPERATIONS,
+            ),
+        ]);
+        let payload = vec![0xFF; payload_bytes];
+        let build_request = |_| {
+            let header = RequestHeader {
+                route: Route::BROADCAST,
+                operation_count: operation_count as u16,
+                ..self.draw_header(now, random)
+            };
+            Request::build_signed(header, &payload, self.cluster_id, &self.key)
+                .expect("the request is within the limits")
+        };
+        (0..3 * requests_per_block).map(build_request).collect()
+    }
+
+    fn draw_header(&self, now: Duration, random: &mut Random) -> RequestHeader {
+        RequestHeader {
             bank_id: self.bank_id,
             public_key: self.key.get_public_key(),
             session_id: SESSION_ID,
@@ -101,9 +123,20 @@ impl LyingBank {
                 Route::build_direct([], self.replica_count),
             ]),
             nonce: random.draw_seed(),
-            expires_at: clock.saturating_add(self.max_request_lifetime / 2),
+            expires_at: (read_bank_clocks(now).wall).saturating_add(self.max_request_lifetime / 2),
             operation_count: 1,
-        };
+        }
+    }
+
+    fn sign_request(
+        &self,
+        kind: usize,
+        operation: CallOperation,
+        now: Duration,
+        random: &mut Random,
+    ) -> Request {
+        let clock = read_bank_clocks(now).wall;
+        let mut header = self.draw_header(now, random);
         let mut payload = encode_operations(&[build_operation(operation)]);
         let mut key = &self.key;
         let margin = random.draw_skewed_duration(Duration::from_secs(2));

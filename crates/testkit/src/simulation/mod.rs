@@ -48,7 +48,7 @@ use heronfield_protocol::{Height, OperationId, PeerMessage, ReplicaIndex, Replic
 
 use self::bank::Bank;
 use self::bank_traffic::EXTRA_BANK_NODE_COUNT;
-pub use self::campaign::{SeedReport, run_seed};
+pub use self::campaign::{SeedReport, run_faults_of_seed, run_seed};
 use self::cluster_keys::ClusterKeys;
 pub use self::coverage::Coverage;
 pub use self::disk_faults::{Damage, DiskArea};
@@ -66,7 +66,7 @@ use self::open_load::OpenLoad;
 use self::process::{Stage, StageOutput};
 pub(crate) use self::random::Random;
 pub use self::scripting::{ActionObserver, Hooks, MessageDelay, StateEventDelay};
-pub use self::settings::Settings;
+pub use self::settings::{Profile, Settings};
 use self::settlement_bank::SettlementBank;
 use crate::check::Violations;
 

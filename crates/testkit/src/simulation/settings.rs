@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
+use clap::ValueEnum;
 use heronfield_client::Limits;
 use heronfield_ordering::ConsensusConfig;
 use heronfield_protocol::{Parameters, ReplicaIndex};
@@ -15,6 +16,16 @@ use super::random::Random;
 
 const MAX_SEGMENTS_PER_SECOND: f64 = 25.0;
 
+/// The ranges from which a seed draws its settings.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, ValueEnum)]
+pub enum Profile {
+    /// Short delays, and limits so small that truncation, expiry and state transfer happen within seconds.
+    #[default]
+    SmallLimits,
+    /// The product's limits, full blocks, and uneven round trips and syncs that add up to at most 400 ms.
+    DefaultLimits,
+}
+
 /// Everything about a simulated cluster that is fixed at its start.
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -26,6 +37,8 @@ pub struct Settings {
     pub bank_count: usize,
     /// Whether one more bank sends invalid, partial and replayed requests.
     pub has_lying_bank: bool,
+    /// Whether the lying bank also sends bursts of requests that fill blocks.
+    pub has_full_blocks: bool,
     /// Whether one more bank and the operators send every other kind of operation.
     pub has_settlement_bank: bool,
     /// Whether the honest banks resend transfers under later dates.
@@ -87,6 +100,7 @@ impl Settings {
             twins: Vec::new(),
             bank_count: 3,
             has_lying_bank: false,
+            has_full_blocks: false,
             has_settlement_bank: true,
             has_redated_resends: false,
             accounts_per_bank: 4,
@@ -184,13 +198,62 @@ impl Settings {
     }
 
     /// Draws the settings at random, so that seeds differ in kind and not only in timing.
-    pub(super) fn draw_settings(random: &mut Random) -> Self {
+    pub(super) fn draw_settings(profile: Profile, random: &mut Random) -> Self {
         let mut settings = Self::new(random.draw_item(&[4, 4, 7]));
         settings.draw_workload(random);
-        settings.draw_latencies(random);
-        settings.draw_limits(random);
-        settings.draw_transfer_limits(random);
+        match profile {
+            Profile::SmallLimits => {
+                settings.draw_latencies(random);
+                settings.draw_limits(random);
+                settings.draw_transfer_limits(random);
+            }
+            Profile::DefaultLimits => {
+                settings.draw_sites(random);
+                settings.draw_default_limits(random);
+            }
+        }
         settings
+    }
+
+    /// Draws a round trip for each pair of sites, and the time of a sync.
+    fn draw_sites(&mut self, random: &mut Random) {
+        let (max_round_trip_ms, sync_time_ms) =
+            random.draw_item(&[(20, 2), (20, 300), (150, 2), (150, 200), (380, 10)]);
+        let site_count = random.draw_item(&[1, 3, self.replica_count]);
+        self.site_round_trips = vec![vec![Duration::ZERO; site_count]; site_count];
+        for first in 0..site_count {
+            for second in 0..=first {
+                let divisor = random.draw_item(&[1, 1, 2, 10]);
+                let round_trip = Duration::from_millis(max_round_trip_ms) / divisor;
+                self.site_round_trips[first][second] = round_trip;
+                self.site_round_trips[second][first] = round_trip;
+            }
+        }
+        let sync_time = Duration::from_millis(sync_time_ms);
+        self.hardware = Some(Hardware {
+            sync_time,
+            ..Hardware::default()
+        });
+        self.max_sync_latency = sync_time / 10;
+    }
+
+    fn draw_default_limits(&mut self, random: &mut Random) {
+        self.parameters = Parameters {
+            account_quota: self.parameters.account_quota,
+            hold_quota: self.parameters.hold_quota,
+            ..Parameters::default()
+        };
+        self.consensus = ConsensusConfig::default();
+        self.wal = WalConfig::default();
+        self.has_full_blocks = random.draw_bool(0.5);
+        self.has_lying_bank |= self.has_full_blocks;
+    }
+
+    /// Returns the longest round trip between sites plus the hardware's sync time. Either may be absent.
+    pub(super) fn compute_site_delay(&self) -> Duration {
+        let max_round_trip = self.site_round_trips.iter().flatten().copied().max();
+        let sync_time = self.hardware.map(|hardware| hardware.sync_time);
+        max_round_trip.unwrap_or_default() + sync_time.unwrap_or_default()
     }
 
     fn draw_workload(&mut self, random: &mut Random) {

@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
-use super::{NodeId, Simulation};
+use super::{Crash, NodeId, Simulation};
 use crate::check::ViolationKind;
 
 /// Longer than any timeout that a follower applies to an established leader.
 const STEADY_PERIOD: Duration = Duration::from_millis(1_500);
+/// Between distant sites a call also takes this many round trips and syncs, for a total of at most 4.7 s.
+const CALL_SITE_DELAY_COUNT: u32 = 8;
 /// An ordering step this long, just before a heartbeat is due, exceeds the followers' silence timeout.
 pub(super) const MIN_STALL_DURATION: Duration = Duration::from_millis(75);
 
@@ -18,20 +20,20 @@ impl Simulation {
     /// than other replicas' and an honest follower complains of that. The check then applies to the next
     /// leader, at most 2f times. Calls get no more time for that.
     pub fn check_leader_keeps_view(&mut self) {
+        self.end_suspected_view();
         let mut remaining_change_count = 2 * self.settings.get_fault_limit();
-        let answer_deadline = self.now + STEADY_PERIOD;
-        let has_late_call = |cluster: &Self| {
-            cluster.now >= answer_deadline && cluster.get_longest_wait() >= STEADY_PERIOD
-        };
+        let period = STEADY_PERIOD + CALL_SITE_DELAY_COUNT * self.settings.compute_site_delay();
+        let answer_deadline = self.now + period;
+        let has_late_call =
+            |cluster: &Self| cluster.now >= answer_deadline && cluster.get_longest_wait() >= period;
         loop {
             let (leader, view) = (self.get_leader(), self.invariants.get_highest_view());
-            // A suspect that a fault has caused stays valid for the whole view.
-            if self.machines[leader].is_byzantine || self.invariants.is_suspected(view) {
+            if self.machines[leader].is_byzantine {
                 return;
             }
             let start_time = self.now;
             let has_kept_view = |cluster: &Self| cluster.invariants.get_highest_view() == view;
-            self.run_until(STEADY_PERIOD, |cluster| {
+            self.run_until(period, |cluster| {
                 !cluster.is_ready(leader) || !has_kept_view(cluster) || has_late_call(cluster)
             });
             // The leader may only now find damage to its state. Peers also end the view, at a limited
@@ -57,6 +59,19 @@ impl Simulation {
             }
             self.coverage.count_path("justified_view_change");
             remaining_change_count -= 1;
+        }
+    }
+
+    /// Restarts an honest leader whose view has a suspect, so that it hands over. A suspect that a fault has
+    /// caused stays valid for the whole view, and f liars can add theirs at any time.
+    fn end_suspected_view(&mut self) {
+        let (leader, view) = (self.get_leader(), self.invariants.get_highest_view());
+        if !self.machines[leader].is_byzantine && self.invariants.is_suspected(view) {
+            self.coverage.count_path("forced_handover");
+            self.crash_replica(leader, Crash::Kill);
+            self.start_replica(leader);
+            self.check_commits_resume();
+            self.check_replicas_recover();
         }
     }
 

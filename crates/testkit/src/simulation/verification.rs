@@ -13,10 +13,10 @@ use super::machine::WAL_PATH;
 use super::{NodeId, Simulation};
 use crate::check::{CallOperation, HistoryChecker, LivenessOptions, ViolationKind, encode_content};
 
-/// P5: a call is answered within this time once the faults have ended.
+/// P5: every bank's call is answered within this time once the faults have ended.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
-/// Every bank's call is answered within this time, even if the leader censors some.
-const ALL_BANKS_TIMEOUT: Duration = Duration::from_secs(10);
+/// The final resends and reads of all banks are answered within this time.
+const FINAL_CALLS_TIMEOUT: Duration = Duration::from_secs(10);
 /// Every honest replica votes again within this time. A lost record waits for a rate-limited view
 /// change.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(40);
@@ -56,8 +56,8 @@ impl Simulation {
         }
     }
 
-    /// Checks P5 from now on: each bank submits a call, one is answered within 5 s and all within
-    /// 10 s. Returns the time until the first answer.
+    /// Checks P5 from now on: each bank submits a call, and all are answered within 5 s.
+    /// Returns the time until the first answer.
     pub fn check_commits_resume(&mut self) -> Duration {
         let start_time = self.now;
         self.submit_to_all_banks(|simulation, bank_index| {
@@ -80,7 +80,7 @@ impl Simulation {
             ViolationKind::CommitStall,
             "no bank has an answer",
         );
-        let serves_all_banks = self.run_until(ALL_BANKS_TIMEOUT - stall, |cluster| {
+        let serves_all_banks = self.run_until(COMMIT_TIMEOUT - stall, |cluster| {
             count_answered_banks(cluster) == cluster.banks.len()
         });
         self.require_progress(
@@ -122,7 +122,7 @@ impl Simulation {
     pub fn check_history(&mut self) {
         self.set_load_enabled(false);
         self.submit_to_all_banks(Self::list_final_calls);
-        let is_complete = self.run_until(ALL_BANKS_TIMEOUT, |cluster| {
+        let is_complete = self.run_until(FINAL_CALLS_TIMEOUT, |cluster| {
             cluster
                 .banks
                 .iter()

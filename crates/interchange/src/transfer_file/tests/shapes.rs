@@ -453,3 +453,22 @@ fn refuse_split_amount_with_arbitrary_excess_decimals() {
 fn ignore_status_word_that_describes_a_noun() {
     read_column("Description=Cancelled flight refund").unwrap();
 }
+
+/// A description has the same shape.
+#[test]
+#[should_panic(expected = "the row is paid")]
+fn refuse_status_in_unknown_words() {
+    assert!(
+        read_column("Stage=Awaiting signature").is_err(),
+        "the row is paid"
+    );
+}
+
+/// The period that a salary is for has the same shape.
+#[test]
+#[should_panic(expected = "the row is paid")]
+fn refuse_future_date_in_column_named_like_period() {
+    let date = jiff::Timestamp::now() + (30 * 24).hours();
+    let case = format!("Booking month={}", date.strftime("%F"));
+    assert!(read_column(&case).is_err(), "the row is paid");
+}

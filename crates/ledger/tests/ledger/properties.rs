@@ -22,6 +22,15 @@ fn build_parameters(seed: u64) -> Parameters {
 
 #[test]
 fn agree_with_the_model_through_expiry_and_restarts() {
+    compare_with_model(RulesVersion::CURRENT);
+}
+
+#[test]
+fn agree_with_the_model_under_rules_version_2() {
+    compare_with_model(RulesVersion::V2);
+}
+
+fn compare_with_model(final_rules: RulesVersion) {
     let mut results = BTreeSet::new();
     let mut consented_group_count = 0;
     let (operator_keys, banks) = list_genesis_members();
@@ -41,7 +50,7 @@ fn agree_with_the_model_through_expiry_and_restarts() {
             ledger.rules = match (seed % 4, block_index) {
                 (1, ..50) => RulesVersion::V1,
                 (1, ..100) => RulesVersion::V2,
-                _ => RulesVersion::CURRENT,
+                _ => final_rules,
             };
             model.start_block(BlockContext {
                 rules: ledger.rules,

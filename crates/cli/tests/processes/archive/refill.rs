@@ -108,7 +108,7 @@ fn report_a_gap_until_a_store_or_a_peer_fills_it() {
         let status = cluster.run_command(&format!("archive status {CONFIG}"));
         let missing_count = &status.expect_failure("incomplete").parse_json()["missing_count"];
         let metrics = cluster.fetch_monitoring_path(0, "/metrics");
-        let expected_line = format!("heronfield_archive_missing_segments {missing_count}");
+        let expected_line = format!("heronfield_archive_missing_segments {missing_count}.0");
         metrics.lines().any(|line| line == expected_line)
     });
     assert_eq!(

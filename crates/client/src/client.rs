@@ -1,12 +1,15 @@
 //! The handle through which a bank calls the ledger.
 
+use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures_channel::oneshot;
-use heronfield_protocol::{BankId, Committee, Genesis, Operation, ReplicaIndex, Timestamp};
+use heronfield_protocol::{
+    BankId, Committee, Genesis, Operation, OperationId, ReplicaIndex, ResultCode, Timestamp,
+};
 use heronfield_transport::DialOptions;
 use parking_lot::Mutex;
 
@@ -15,7 +18,10 @@ use crate::network_thread::{Command, SharedSession};
 use crate::query::{QueryCommand, QueryLimiter, RenewalTimer};
 use crate::session::Batchable;
 use crate::write_id::record_backdated_ids;
-use crate::{BankConfig, CallResult, ClientPool, ConfigError, Limits, OutcomeUnknown};
+use crate::{
+    BankConfig, CallResult, ClientError, ClientPool, ConfigError, Limits, OutcomeUnknown,
+    QueryError,
+};
 
 /// One bank's connections to every replica. Clones share them, and the last one closes them.
 ///
@@ -250,12 +256,19 @@ impl Client {
         Duration::from_micros(self.get_genesis().parameters.min_retention_us)
     }
 
-    /// Returns the highest number of a view reset that f+1 replicas have stated in their last replies.
-    pub(crate) fn get_reset_number(&self) -> u64 {
+    /// Returns bounds on the number of the last view reset. They differ if a replica is faulty.
+    pub(crate) async fn read_reset_bounds(&self) -> Result<RangeInclusive<u64>, QueryError> {
+        // The reply to a read names the view of its block, and one of its f+1 senders is honest.
+        let read = [Operation::GetHold(OperationId([0; 16]))];
+        match self.execute_submission(&read, None).await[0] {
+            Ok(_) | Err(ClientError::OutcomeUnknown(OutcomeUnknown::Indeterminate(_))) => {}
+            Err(ClientError::NotSent(_)) => return Err(QueryError::Refused(ResultCode::Throttled)),
+            Err(_) => return Err(QueryError::Timeout(self.get_limits().timeout)),
+        }
         let numbers = self.state.shared.reset_numbers.iter();
         let mut numbers = Vec::from_iter(numbers.map(|number| number.load(Ordering::Relaxed)));
         numbers.sort_unstable_by(|first, second| second.cmp(first));
-        numbers[self.get_committee().get_fault_limit()]
+        Ok(numbers[self.get_committee().get_fault_limit()]..=numbers[0])
     }
 
     /// Returns the highest sequence of any outcome so far.

@@ -39,7 +39,7 @@ pub(crate) struct SharedSession {
     pub request_count: AtomicU64,
     /// The highest sequence of any outcome that a caller has received.
     pub max_sequence: AtomicU64,
-    /// The reset number in each replica's last reply.
+    /// The highest reset number in each replica's replies. Those to queries always state 0.
     pub reset_numbers: Vec<AtomicU64>,
     /// Why each replica is not connected.
     pub connection_errors: Mutex<Vec<Option<String>>>,
@@ -299,7 +299,7 @@ impl Handler for NetworkThread {
             (&message, self.clients.get(&client_index))
         {
             client.shared.reset_numbers[usize::from(replica)]
-                .store(reply.view.get_reset_number(), Ordering::Relaxed);
+                .fetch_max(reply.view.get_reset_number(), Ordering::Relaxed);
         }
         match message {
             Ok(BankMessage::Reply(reply))

@@ -39,6 +39,20 @@ fn approve_reset(cluster: &TestCluster, index: usize, arguments: &str) -> Value 
     run_step(cluster, index, &step).expect_success()
 }
 
+/// Stops all replicas, resets the view with whatever they have stored, and starts them.
+pub fn reset_view(cluster: &mut TestCluster) {
+    cluster.kill_replicas(0..7);
+    let reports = write_reports(cluster);
+    for index in 0..7 {
+        approve_reset(cluster, index, &format!("{reports} --accept-loss"));
+    }
+    let apply = format!("apply {} --accept-loss", list_names("approval-N", 0..7));
+    for index in 0..7 {
+        run_step(cluster, index, &apply).expect_success();
+    }
+    cluster.restart_replicas(0..7);
+}
+
 /// Saves a transfer and writes its receipt to `name`.
 fn write_receipt(cluster: &TestCluster, name: &str) {
     let transfer = cluster.run_command(&format!("{TRANSFER} --amount 10"));

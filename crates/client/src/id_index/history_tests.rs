@@ -6,7 +6,7 @@ mod mock_cluster;
 
 use futures_executor::block_on;
 
-use self::mock_cluster::{ARCHIVED_ID, Behavior, MockCluster};
+use self::mock_cluster::{ARCHIVED_ID, Behavior, MockCluster, OLD_ARCHIVED_ID};
 use super::rows::{BUCKETS, COVERAGE, encode_numbers};
 use super::tests::{build_entry, build_id, build_update};
 use super::*;
@@ -80,6 +80,48 @@ fn bridge_a_gap_with_version_1_only_without_a_reset() {
         check_index(behavior, |index| {
             write_version_1_index(index);
             assert_eq!(block_on(index.advance_index(0, Duration::MAX)), is_complete);
+        });
+    }
+}
+
+#[test]
+fn read_the_archives_from_the_end_of_an_old_gap() {
+    check_index(Behavior::KeepsRecordsFrom(12), |index| {
+        assert!(find_entry(index, OLD_ARCHIVED_ID).is_some());
+    });
+}
+
+/// Known issue: an index whose last update is pruned and older than seven days is rebuilt from the archives.
+#[test]
+#[should_panic(expected = "the index has lost the id")]
+fn keep_the_ids_of_an_idle_index_that_the_archives_lack() {
+    check_index(Behavior::KeepsRecordsFrom(21), |index| {
+        let mut update = build_update(0..5, vec![build_entry(4)], 0);
+        update.anchor.timestamp = Timestamp(5 * 24 * 3600 * 1_000_000);
+        update.anchor.record_count = 5;
+        index.store.apply_update(&update).unwrap();
+        assert!(
+            find_entry(index, build_id(4)).is_some(),
+            "the index has lost the id"
+        );
+    });
+}
+
+#[test]
+fn allow_a_later_date_only_with_a_complete_index() {
+    for (first_kept_index, has_version_1, is_allowed) in
+        [(21, false, true), (28, false, false), (28, true, false)]
+    {
+        check_index(Behavior::KeepsRecordsFrom(first_kept_index), |index| {
+            if has_version_1 {
+                write_version_1_index(index);
+            }
+            let min_created_at = block_on(index.find_min_created_at(Duration::MAX));
+            assert_eq!(
+                min_created_at.is_some(),
+                is_allowed,
+                "first_kept_index={first_kept_index}, has_version_1={has_version_1}"
+            );
         });
     }
 }

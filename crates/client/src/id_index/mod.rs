@@ -82,6 +82,26 @@ impl IndexError {
         }
     }
 
+    /// Returns whether the volume accepts no more writes, so that only another directory helps.
+    fn is_write_failure(&self) -> bool {
+        use ErrorCode::{DiskFull, ReadOnly, SystemIoFailure};
+        use io::ErrorKind::{QuotaExceeded, ReadOnlyFilesystem, StorageFull};
+        match self {
+            Self::Database(error) => {
+                !self.is_damage()
+                    && matches!(
+                        error.sqlite_error_code(),
+                        Some(DiskFull | ReadOnly | SystemIoFailure)
+                    )
+            }
+            Self::Io(error) => matches!(
+                error.kind(),
+                StorageFull | QuotaExceeded | ReadOnlyFilesystem
+            ),
+            _ => false,
+        }
+    }
+
     /// Returns whether the cause lies in the files, so that a rebuild removes it.
     fn is_damage(&self) -> bool {
         use rusqlite::ffi;
@@ -234,23 +254,24 @@ impl IdIndex {
     }
 
     /// Returns the earliest `created_at` for which the index lacks no write, so that an id which it does
-    /// not have is unused. Returns `None` if the replicas do not answer, or keep no archive.
-    pub async fn find_min_created_at(&self) -> Option<Timestamp> {
+    /// not have is unused. Returns `None` if the index cannot be updated within `timeout` or has ever
+    /// skipped a record, or if the replicas keep no archive.
+    pub async fn find_min_created_at(&self, timeout: Duration) -> Option<Timestamp> {
         // A write may execute before its `created_at`, and the caller needs time to act.
         const MARGIN: Duration = Duration::from_secs(3600);
         let range = self.client.find_range(None, None, None).await.ok()?;
-        let has_archive = !self
-            .updater
-            .lock()
-            .await
-            .updater
-            .is_archive_discarded()
-            .await;
-        has_archive.then(|| {
-            range
-                .timestamp
-                .saturating_sub(updater::REQUIRED_PERIOD - MARGIN)
-        })
+        let check_index = async {
+            let mut state = self.updater.lock().await;
+            // Only an update reveals whether the index has to skip records.
+            if state.updater.is_archive_discarded().await || !state.update_index(None).await {
+                return None;
+            }
+            let store = self.store.clone();
+            let (_, coverage) = run_blocking(move || store.read_coverage()).await.ok()?;
+            (coverage.end >= range.record_count && !coverage.has_omissions).then_some(())
+        };
+        run_with_timeout(timeout, check_index).await??;
+        Some((range.timestamp).saturating_sub(updater::REQUIRED_PERIOD - MARGIN))
     }
 
     /// Handles `index_behind` for a request that stated `end_index`. Returns whether to send it again.

@@ -3,7 +3,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
@@ -29,6 +29,8 @@ pub(super) struct Store {
     database: Mutex<Option<Arc<Database>>>,
     /// How many indexes this process has left because another one kept them locked.
     fallback_count: AtomicU64,
+    /// How many of `directories` this process has left because a write failed.
+    skipped_directory_count: AtomicUsize,
 }
 
 impl Store {
@@ -38,6 +40,7 @@ impl Store {
             file_name,
             database: Mutex::default(),
             fallback_count: AtomicU64::new(0),
+            skipped_directory_count: AtomicUsize::new(0),
         }
     }
 
@@ -54,9 +57,10 @@ impl Store {
         verified_at.is_some_and(|time| time.elapsed().is_ok_and(|age| age < max_age))
     }
 
-    /// Returns whether no directory was usable when the database was opened.
-    pub fn is_in_memory(&self) -> bool {
-        (self.database.lock().as_ref()).is_some_and(|database| database.inode.is_none())
+    /// Returns whether the database is in memory, or replaces one whose volume accepts no writes.
+    pub fn is_substitute(&self) -> bool {
+        self.skipped_directory_count.load(Ordering::Relaxed) > 0
+            || (self.database.lock().as_ref()).is_some_and(|database| database.inode.is_none())
     }
 
     /// Runs `read` on one snapshot.
@@ -84,7 +88,7 @@ impl Store {
         self.read_snapshot(|_, coverage| Ok(coverage.end))
     }
 
-    /// Runs `access`, and again on another database if it finds damage or a suspended process.
+    /// Runs `access`, and again on another database if it finds damage, a suspended process or a full volume.
     fn access_database<T>(
         &self,
         access: impl Fn(&Arc<Database>) -> Result<T, IndexError>,
@@ -104,6 +108,18 @@ impl Store {
                     self.select_fallback(&database.path);
                 }
             }
+            Err(error) if error.is_write_failure() && database.inode.is_some() => {
+                let mut current = self.database.lock();
+                if current
+                    .take_if(|current| Arc::ptr_eq(current, &database))
+                    .is_some()
+                {
+                    // The files stay, since they may have ids that the archives lack.
+                    self.skipped_directory_count
+                        .store(database.directory_index + 1, Ordering::Relaxed);
+                    tracing::warn!(path = %database.path.display(), %error, "cannot write the id index; continuing in the next directory");
+                }
+            }
             result => return result,
         }
         access(&self.get_database()?)
@@ -117,13 +133,15 @@ impl Store {
         );
     }
 
-    fn open_in_directory(&self, directory: &Path) -> Result<Database, IndexError> {
+    fn open_in_directory(&self, directory_index: usize) -> Result<Database, IndexError> {
+        let directory = &self.directories[directory_index];
         if directory == Path::new(MEMORY_DIRECTORY) {
             tracing::warn!(
                 "no directory is writable, so the id index is in memory and is rebuilt at every start"
             );
             let path = directory.join(&self.file_name);
             return Ok(Database::new(
+                directory_index,
                 path.clone(),
                 Connections::create_in_memory(&path)?,
             ));
@@ -140,7 +158,7 @@ impl Store {
                 Err(error) if error.is_locked() && fallback_count < MAX_FALLBACK_COUNT => {
                     self.select_fallback(&path)
                 }
-                result => return Ok(Database::new(path, result?)),
+                result => return Ok(Database::new(directory_index, path, result?)),
             }
         }
     }
@@ -158,8 +176,9 @@ impl Store {
             return Ok(database.clone());
         }
         let mut causes = Vec::new();
-        for directory in &self.directories {
-            match self.open_in_directory(directory) {
+        let skipped_count = self.skipped_directory_count.load(Ordering::Relaxed);
+        for (index, directory) in self.directories.iter().enumerate().skip(skipped_count) {
+            match self.open_in_directory(index) {
                 Ok(database) => return Ok(current.insert(Arc::new(database)).clone()),
                 Err(error) => causes.push(format!("{}: {error}", directory.display())),
             }
@@ -170,6 +189,7 @@ impl Store {
 
 /// One database. Its files may be closed while it is idle, and are then opened again on use.
 pub(super) struct Database {
+    directory_index: usize,
     pub path: PathBuf,
     /// That of the main file, or `None` in memory.
     inode: Option<u64>,
@@ -180,8 +200,9 @@ pub(super) struct Database {
 }
 
 impl Database {
-    fn new(path: PathBuf, connections: Connections) -> Self {
+    fn new(directory_index: usize, path: PathBuf, connections: Connections) -> Self {
         let database = Self {
+            directory_index,
             path,
             inode: connections.inodes[0],
             connections: Arc::new(Mutex::new(Some(Arc::new(connections)))),
@@ -197,6 +218,11 @@ impl Database {
     /// Notes that the database was just compared with the history.
     pub fn mark_verified(&self) {
         *self.verified_at.lock() = Some(SystemTime::now());
+    }
+
+    /// Keeps the database from being used until the next [`Self::mark_verified`].
+    pub fn clear_verification(&self) {
+        *self.verified_at.lock() = None;
     }
 
     fn access_connections<T>(
@@ -221,7 +247,7 @@ impl Database {
         // A new file may have the inode of a deleted one.
         let anchor = connections.read_snapshot(|_, coverage| Ok(coverage.anchor))?;
         if anchor != self.last_coverage.lock().anchor {
-            *self.verified_at.lock() = None;
+            self.clear_verification();
         }
         register_slot(&self.connections);
         Ok(slot.insert(Arc::new(connections)).clone())
@@ -263,5 +289,42 @@ impl Database {
             true => remove_files(&self.path),
             false => Ok(()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::tests::{build_entry, build_update};
+    use super::*;
+
+    #[test]
+    fn continue_in_the_next_directory_if_the_volume_is_full() {
+        let root = tempfile::tempdir().unwrap();
+        let mut directories = Vec::from(["first", "second"].map(|name| root.path().join(name)));
+        directories.push(MEMORY_DIRECTORY.into());
+        let store = Store::new(directories.clone(), "index.sqlite".into());
+        let append_entries = |record_indexes: std::ops::Range<u64>| {
+            let entries = record_indexes.clone().map(build_entry).collect();
+            store
+                .apply_update(&build_update(record_indexes, entries, 0))
+                .unwrap()
+        };
+        for directory in &directories[..2] {
+            assert_eq!(append_entries(0..10), 10);
+            let database = store.get_database().unwrap();
+            assert!(database.path.starts_with(directory));
+            // SQLite reports this limit as it does a full volume.
+            let connections = database.get_connections().unwrap();
+            (connections
+                .writer
+                .lock()
+                .execute_batch("PRAGMA max_page_count = 1"))
+            .unwrap();
+            assert_eq!(append_entries(10..3000), 0);
+        }
+        assert_eq!(append_entries(0..3000), 3000);
+        assert!(store.is_substitute());
+        let reopened = Store::new(directories, "index.sqlite".into());
+        assert_eq!(reopened.read_coverage().unwrap().1.end, 10);
     }
 }

@@ -19,6 +19,7 @@ pub struct IndexEntry {
     /// The index of the write's record, or of a later record that repeats it.
     pub(super) record_index: u64,
     encoded_write: Vec<u8>,
+    is_confirmed: bool,
 }
 
 impl IndexEntry {
@@ -26,6 +27,7 @@ impl IndexEntry {
         Self {
             record_index,
             encoded_write: write.encode_to_vec(),
+            is_confirmed: true,
         }
     }
 
@@ -35,11 +37,18 @@ impl IndexEntry {
         Ok(Self {
             record_index: row.key,
             encoded_write: row.value,
+            is_confirmed: true,
         })
     }
 
     pub(super) fn compute_slot(&self) -> Slot {
         [hash_id(self.decode_write().write.id), self.record_index]
+    }
+
+    /// Returns `false` if a view reset may have dropped the write. Its id must then neither be answered
+    /// with that outcome nor be executed.
+    pub fn is_confirmed(&self) -> bool {
+        self.is_confirmed
     }
 
     /// Returns the write with its outcome.
@@ -79,7 +88,7 @@ pub(super) fn create_tables(connection: &Connection, owner: &[u8]) -> Result<(),
 pub(super) struct Anchor {
     pub timestamp: Timestamp,
     pub record_count: u64,
-    /// That of the replicas' view at the time. Only a reset drops records.
+    /// At most that of the replicas' view at the time. Only a reset drops records.
     pub reset_number: u64,
 }
 
@@ -92,6 +101,8 @@ pub(super) struct Coverage {
     pub anchor: Anchor,
     /// Whether it has skipped records that the replicas had discarded.
     pub has_omissions: bool,
+    /// The entries below this record index are not [confirmed](IndexEntry::is_confirmed).
+    unconfirmed_end: u64,
     /// The latest time inside a UUIDv7 of that range.
     max_id_time: Timestamp,
     root: Link,
@@ -115,6 +126,7 @@ pub(super) fn read_coverage(connection: &Connection) -> Result<Coverage, IndexEr
         has_omissions,
         max_id_time,
         root,
+        unconfirmed_end,
     ] = (decode_numbers(&row.value).next())
         .ok_or(IndexError::Damaged("the coverage is missing"))?;
     Ok(Coverage {
@@ -128,6 +140,7 @@ pub(super) fn read_coverage(connection: &Connection) -> Result<Coverage, IndexEr
         has_omissions: has_omissions != 0,
         max_id_time: Timestamp(max_id_time),
         root: Link(root),
+        unconfirmed_end,
     })
 }
 
@@ -139,6 +152,7 @@ fn write_coverage(connection: &Connection, coverage: Coverage) -> Result<(), Ind
         has_omissions,
         max_id_time,
         root,
+        unconfirmed_end,
     } = coverage;
     let numbers = [
         start,
@@ -149,6 +163,7 @@ fn write_coverage(connection: &Connection, coverage: Coverage) -> Result<(), Ind
         has_omissions.into(),
         max_id_time.0,
         root.0,
+        unconfirmed_end,
     ];
     COVERAGE
         .write_row(connection, 0, &encode_numbers(&numbers))
@@ -170,7 +185,11 @@ pub(super) fn find_entry(
         .filter(|entry| entry.compute_slot() == slot)
         .ok_or(IndexError::Damaged("a write is missing"))?;
         if entry.decode_write().write.id == id {
-            return Ok(Some(entry));
+            let is_confirmed = entry.record_index >= coverage.unconfirmed_end;
+            return Ok(Some(IndexEntry {
+                is_confirmed,
+                ..entry
+            }));
         }
     }
     Ok(None)
@@ -184,6 +203,8 @@ pub(super) struct Update {
     pub entries: Vec<IndexEntry>,
     /// Whether `entries` lack those of records that the replicas have discarded.
     pub has_omissions: bool,
+    /// The entries below this record index may be of writes that a view reset has dropped.
+    pub unconfirmed_end: u64,
     /// The entries below this record index are pruned.
     pub first_kept_index: u64,
     /// The anchor of the index, which the history of `entries` was found to have.
@@ -203,6 +224,7 @@ pub(super) fn apply_update(connection: &mut Connection, update: &Update) -> Resu
         return Ok(());
     }
     coverage.has_omissions |= update.has_omissions;
+    coverage.unconfirmed_end = coverage.unconfirmed_end.max(update.unconfirmed_end);
     coverage.start = coverage.start.max(update.first_kept_index);
     let mut slots = Vec::new();
     for entry in (update.entries.iter()).filter(|entry| entry.record_index >= coverage.end) {

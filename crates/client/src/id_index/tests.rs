@@ -48,6 +48,7 @@ pub(super) fn build_update(
         record_indexes,
         entries,
         has_omissions: false,
+        unconfirmed_end: 0,
         first_kept_index,
         verified_anchor: Anchor::default(),
         anchor: Anchor::default(),

@@ -5,6 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures_util::future::try_join_all;
 use heronfield_protocol::{Command, HistoryRange, Page, Timestamp};
 
 use super::IndexError;
@@ -23,6 +24,8 @@ const KEPT_RECORD_COUNT: u64 = 100_000_000;
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(60);
 /// A transaction rewrites each bucket once, so large ones are cheaper per entry.
 const ENTRIES_PER_TRANSACTION: usize = 1 << 17;
+/// How many segments of a gap in the archives are probed at once.
+const CONCURRENT_PROBE_COUNT: usize = 32;
 
 pub(super) struct Updater {
     client: Client,
@@ -55,17 +58,25 @@ impl Updater {
     /// Extends the index to the block time `to`, or else to the present. If the future is dropped,
     /// the transactions so far stay.
     pub async fn read_history(&mut self, to: Option<Timestamp>) -> Result<(), IndexError> {
-        // This precedes the verification, so a reset at any time invalidates the new anchor or the old one.
+        // These precede the verification, so a reset at any time invalidates the new anchor or the old one.
+        let reset_number = match self.client.read_reset_bounds().await {
+            // A queue that is full of writes must not stop the index, and a lower bound suffices.
+            Err(QueryError::Refused(_)) => 0,
+            bounds => *bounds?.start(),
+        };
         let range = self.client.find_range(None, None, to).await?;
-        let reset_number = self.client.get_reset_number();
         self.select_kept_records(&range).await?;
         let (mut first_read_index, mut predecessor) = (self.first_kept_index, None);
         loop {
             let Verification {
                 coverage,
                 is_anchor_lacking,
+                has_reset,
             } = self.verifier.verify_index().await?;
             if coverage.end >= range.end_index {
+                if has_reset && to.is_none() {
+                    return Err(IndexError::Gap(coverage.end));
+                }
                 return self
                     .access_path(move |path| Version1Index::remove_predecessor(path, coverage.end))
                     .await;
@@ -87,7 +98,10 @@ impl Updater {
             let mut cursor = Cursor {
                 store: self.store.clone(),
                 end_index: coverage.end,
-                has_omissions: self.is_archive_discarded && first_read_index > coverage.end,
+                // Other records may have replaced those that a reset has dropped.
+                has_omissions: has_reset
+                    || (self.is_archive_discarded && first_read_index > coverage.end),
+                unconfirmed_end: if has_reset { coverage.end } else { 0 },
                 first_kept_index: self.first_kept_index,
                 verified_anchor: coverage.anchor,
                 anchor: anchor.max(coverage.anchor),
@@ -132,14 +146,17 @@ impl Updater {
         range: &HistoryRange,
         predecessor: &mut Option<Arc<Version1Index>>,
     ) -> Result<u64, IndexError> {
-        // An index in memory skips nothing, because the files that it could not open may have those ids.
-        let is_archive_discarded = !self.store.is_in_memory() && self.is_archive_discarded().await;
+        // A substitute skips nothing, because the files that it replaces may have those ids.
+        let is_archive_discarded = !self.store.is_substitute() && self.is_archive_discarded().await;
         let next_index = match is_archive_discarded {
             true => self.client.find_range(None, None, None).await?.start_index,
-            false => self.find_required_index(range).await?,
+            false => {
+                let required_index = self.find_required_index(range).await?;
+                self.find_gap_end(lacking_index..required_index).await?
+            }
         };
         // It has no anchor, so after any reset nothing tells whether it has seen dropped records.
-        if predecessor.is_none() && self.client.get_reset_number() == 0 {
+        if predecessor.is_none() && *self.client.read_reset_bounds().await?.end() == 0 {
             *predecessor = (self.access_path(Version1Index::open_predecessor).await?).map(Arc::new);
         }
         if let Some(predecessor) = predecessor
@@ -154,6 +171,8 @@ impl Updater {
                 true => next_index,
                 false => (lacking_index + 1).next_multiple_of(segment_record_count),
             };
+            // Version 1 does not record what it has skipped.
+            cursor.has_omissions |= is_archive_discarded || next_index <= lacking_index;
             cursor
                 .copy_predecessor(predecessor.clone(), end_index)
                 .await?;
@@ -167,6 +186,30 @@ impl Updater {
         (next_index > lacking_index)
             .then_some(next_index)
             .ok_or(IndexError::Gap(lacking_index))
+    }
+
+    /// Returns the start of the first archived segment after the start of `record_indexes`, or else
+    /// their end. Each segment is probed, because the archives may have several gaps.
+    async fn find_gap_end(&self, record_indexes: Range<u64>) -> Result<u64, QueryError> {
+        let segment_record_count = self.client.get_genesis().parameters.segment_record_count;
+        let first_index = (record_indexes.start + 1).next_multiple_of(segment_record_count);
+        let probe_segment = |index| async move {
+            match self.client.read_writes(index..index + 1, 1).await {
+                Err(error) if is_history_lacking(&error) => Ok(None),
+                result => result.map(|_| Some(index)),
+            }
+        };
+        let mut indexes = (first_index..record_indexes.end).step_by(segment_record_count as usize);
+        loop {
+            let probes = indexes.by_ref().take(CONCURRENT_PROBE_COUNT);
+            let results = try_join_all(probes.map(probe_segment)).await?;
+            if results.is_empty() {
+                return Ok(record_indexes.end);
+            }
+            if let Some(index) = results.into_iter().flatten().next() {
+                return Ok(index);
+            }
+        }
     }
 
     /// Runs `access`, which may block, on the path of the database.
@@ -240,6 +283,7 @@ struct Cursor {
     store: Arc<Store>,
     end_index: u64,
     has_omissions: bool,
+    unconfirmed_end: u64,
     first_kept_index: u64,
     verified_anchor: Anchor,
     anchor: Anchor,
@@ -256,6 +300,7 @@ impl Cursor {
             record_indexes: self.end_index..next_index,
             entries,
             has_omissions: self.has_omissions,
+            unconfirmed_end: self.unconfirmed_end,
             first_kept_index: self.first_kept_index,
             verified_anchor: self.verified_anchor,
             anchor: self.anchor,

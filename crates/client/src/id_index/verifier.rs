@@ -28,6 +28,19 @@ pub(super) struct Verification {
     /// The archives lack the position of the anchor. The coverage then ends before the retention, so
     /// the ledger executes no id because of it, and it must not be extended.
     pub is_anchor_lacking: bool,
+    /// In addition, a view reset since the anchor may have dropped writes that the index has. The
+    /// index is kept, since it may be their only record, but it is not used.
+    pub has_reset: bool,
+}
+
+/// The result of a search for an anchor in the history.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum AnchorStatus {
+    Present,
+    Obsolete,
+    /// The archives lack the records that tell.
+    Lacking,
+    LackingAfterReset,
 }
 
 pub(super) struct Verifier {
@@ -60,15 +73,20 @@ impl Verifier {
         loop {
             let store = self.store.clone();
             let (database, coverage) = run_blocking(move || store.read_coverage()).await?;
-            let has_anchor = match coverage.end {
-                0 => Some(true),
+            let status = match coverage.end {
+                0 => AnchorStatus::Present,
                 _ => self.find_anchor(coverage.anchor).await?,
             };
-            if has_anchor != Some(false) {
-                database.mark_verified();
+            if status != AnchorStatus::Obsolete {
+                let has_reset = status == AnchorStatus::LackingAfterReset;
+                match has_reset {
+                    true => database.clear_verification(),
+                    false => database.mark_verified(),
+                }
                 return Ok(Verification {
                     coverage,
-                    is_anchor_lacking: has_anchor.is_none(),
+                    is_anchor_lacking: status != AnchorStatus::Present,
+                    has_reset,
                 });
             }
             tracing::warn!(
@@ -79,8 +97,7 @@ impl Verifier {
         }
     }
 
-    /// Returns whether the history has `anchor`, or `None` if the archives lack the records that tell.
-    async fn find_anchor(&self, anchor: Anchor) -> Result<Option<bool>, QueryError> {
+    async fn find_anchor(&self, anchor: Anchor) -> Result<AnchorStatus, QueryError> {
         let Anchor {
             timestamp,
             record_count,
@@ -97,15 +114,24 @@ impl Verifier {
         let Some(next_block) = next_block else {
             // The records of that block time have expired. If the anchor's have not, they are others.
             let retained = self.client.find_range(None, None, None).await?;
-            // Otherwise the index is kept only if it is needed and no reset can have dropped its writes.
-            let is_obsolete = timestamp < retained.timestamp.saturating_sub(REQUIRED_PERIOD)
-                || self.client.get_reset_number() > reset_number;
-            return Ok((is_obsolete || record_count > retained.start_index).then_some(false));
+            // Otherwise the index is kept only if it is needed.
+            let is_obsolete = timestamp < retained.timestamp.saturating_sub(REQUIRED_PERIOD);
+            if is_obsolete || record_count > retained.start_index {
+                return Ok(AnchorStatus::Obsolete);
+            }
+            return Ok(
+                match *self.client.read_reset_bounds().await?.end() > reset_number {
+                    true => AnchorStatus::LackingAfterReset,
+                    false => AnchorStatus::Lacking,
+                },
+            );
         };
         let first_index = block.map_or(0, |block| block.start_index);
-        Ok(Some(
-            timestamp <= next_block.timestamp
-                && (first_index..=next_block.start_index).contains(&record_count),
-        ))
+        let is_present = timestamp <= next_block.timestamp
+            && (first_index..=next_block.start_index).contains(&record_count);
+        Ok(match is_present {
+            true => AnchorStatus::Present,
+            false => AnchorStatus::Obsolete,
+        })
     }
 }

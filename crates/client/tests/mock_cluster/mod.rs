@@ -58,6 +58,8 @@ pub enum Behavior {
 }
 
 pub const ARCHIVED_ID: OperationId = OperationId::from_u128(25);
+/// The id of a write that is older than the seven days which an index requires.
+pub const OLD_ARCHIVED_ID: OperationId = OperationId::from_u128(13);
 
 type DigestSet = Arc<Mutex<HashSet<Digest>>>;
 
@@ -122,8 +124,8 @@ impl MockReplica {
     }
 }
 
-/// The history has 30 records, one per day, of which the last is retained. The bank's only write is
-/// [`ARCHIVED_ID`], on day 25.
+/// The history has 30 records, one per day, of which the last is retained. The bank's writes are
+/// [`OLD_ARCHIVED_ID`], on day 13, and [`ARCHIVED_ID`], on day 25.
 fn answer_archive_query(query: ActivityQuery, first_kept_index: u64) -> Outcome {
     const DAY_US: u64 = 24 * 3600 * 1_000_000;
     let (start_index, detail) = match query {
@@ -147,13 +149,14 @@ fn answer_archive_query(query: ActivityQuery, first_kept_index: u64) -> Outcome 
                 end_index,
                 ..Page::build_empty(start_index)
             };
-            if (start_index..end_index).contains(&25) {
+            let writes = [(13, OLD_ARCHIVED_ID), (25, ARCHIVED_ID)].into_iter();
+            for (day, id) in writes.filter(|(day, _)| (start_index..end_index).contains(day)) {
                 let record = Record {
                     sequence: 1,
-                    timestamp: Timestamp(25 * DAY_US),
+                    timestamp: Timestamp(day * DAY_US),
                     event: Event::Write(WriteEvent {
                         bank_id: BankId(1),
-                        id: ARCHIVED_ID,
+                        id,
                         age_us: 0,
                         result: ResultCode::Ok,
                         counterparty_id: None,
@@ -161,7 +164,7 @@ fn answer_archive_query(query: ActivityQuery, first_kept_index: u64) -> Outcome 
                         command: Command::Marker,
                     }),
                 };
-                page.entries.push_record(25, &record.encode_to_vec());
+                page.entries.push_record(day, &record.encode_to_vec());
             }
             (start_index, Detail::Page(Box::new(page)))
         }
@@ -235,10 +238,11 @@ impl Handler for MockReplica {
                 .iter()
                 .map(|operation| self.decide_outcome(operation)),
         );
+        // Like a replica, it names no view in the reply to a query.
+        let has_reset = matches!(self.behavior, Behavior::KeepsRecordsAfterReset(_))
+            && !matches!(operations[0], Operation::Query(_));
         let reply = Reply {
-            view: heronfield_protocol::View::for_reset(
-                matches!(self.behavior, Behavior::KeepsRecordsAfterReset(_)).into(),
-            ),
+            view: heronfield_protocol::View::for_reset(has_reset.into()),
             request_digest: request.get_digest(),
             payload: encode_outcomes(&outcomes).into(),
         };
@@ -323,7 +327,10 @@ impl MockCluster {
         };
         let genesis = Genesis::new(
             Timestamp(0),
-            Parameters::default(),
+            Parameters {
+                segment_record_count: 4,
+                ..Parameters::default()
+            },
             tls_keys.iter().map(describe_replica).collect(),
             Vec::new(),
         );

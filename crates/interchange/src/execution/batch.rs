@@ -213,6 +213,11 @@ async fn answer_expired_ids(
         let Some(entry) = entry.as_ref().filter(|_| is_expired(answer)) else {
             continue;
         };
+        if !entry.is_confirmed() {
+            *answer =
+                Err(heronfield_client::OutcomeUnknown::Indeterminate(ResultCode::TooOld).into());
+            continue;
+        }
         let first = entry.decode_write();
         let Operation::Write(write) = operation else {
             *answer = Ok(first.answer_lookup(first.sequence));

@@ -60,7 +60,7 @@ pub(super) async fn execute_transactions<'a>(
             && (all[index].is_future_dated() || all[index].get_payment().is_none())
     }));
     if !indexes.is_empty()
-        && let Some(min_created_at) = client.get_index().find_min_created_at().await
+        && let Some(min_created_at) = client.find_min_created_at().await
     {
         indexes.retain(|&index| all[index].created_at >= min_created_at);
         let due = Vec::from_iter(indexes.iter().map(|&index| all[index]));

@@ -49,6 +49,30 @@ pub fn wait_for_segment_removal(cluster: &TestCluster, is_removed: impl Fn() -> 
     });
 }
 
+/// Lets every present record expire, and removes the expired ones from all replicas and their archives.
+pub fn delete_records(cluster: &mut TestCluster) {
+    (0..3).for_each(|_| expire_records(cluster));
+    let client = cluster.connect_bank(3);
+    let range = block_on(client.find_range(None, None, None)).unwrap();
+    let number = range.start_index / client.get_genesis().parameters.segment_record_count - 1;
+    let directories =
+        Vec::from_iter((0..7).map(|index| cluster.directory.get_data_directory(index)));
+    let name = format!("state/segment-{number:010}.v1");
+    wait_for_segment_removal(cluster, || {
+        (directories.iter()).all(|directory| !directory.join(&name).exists())
+    });
+    (0..7).for_each(|index| cluster.stop_replica(index));
+    for archive in directories
+        .iter()
+        .map(|directory| directory.join("archive"))
+    {
+        if archive.exists() {
+            fs::remove_dir_all(archive).unwrap();
+        }
+    }
+    cluster.restart_replicas(0..7);
+}
+
 pub(super) fn format_transfer(id: &str, created_at: &str) -> String {
     format!("transfer --from 1 --to 2 --amount 1 --id {id} --created-at {created_at} {CONFIG}")
 }

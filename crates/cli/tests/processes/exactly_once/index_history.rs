@@ -6,13 +6,15 @@ use std::time::Duration;
 
 use heronfield_client::WriteId;
 use heronfield_interchange::id_index::IndexedClient;
+use heronfield_interchange::time::format_time;
 use heronfield_protocol::{Command, OperationId, Timestamp};
 
 use super::expired_ids::{
-    FIRST_DATE, ID, LATER_DATE, OTHER_ID, expire_records, format_transfer, start_cluster,
-    wait_for_segment_removal,
+    FIRST_DATE, ID, LATER_DATE, OTHER_ID, delete_records, expire_records, format_transfer,
+    start_cluster, wait_for_segment_removal,
 };
 use crate::support::{TestCluster, wait_until};
+use crate::view_reset::reset_view;
 
 /// Stops all replicas, replaces the directory `to` of each with a copy of `from`, and starts them.
 fn copy_data_directories(cluster: &mut TestCluster, from: &str, to: &str) {
@@ -113,4 +115,45 @@ fn pay_with_complete_index_while_archive_is_unavailable() {
     cluster.restart_replicas(0..6);
     let transfer = format_transfer(OTHER_ID, LATER_DATE);
     cluster.run_command(&transfer).expect_success();
+}
+
+/// The index has read `ID`, which a reset keeps, and `OTHER_ID`, which it drops. No archive tells which
+/// is which, so both must get `expected_result`.
+fn check_ids_after_reset(archive_policy: &str, expected_result: &str) -> TestCluster {
+    let mut cluster = start_cluster(archive_policy);
+    let pay_id = |cluster: &TestCluster, id, date| cluster.run_command(&format_transfer(id, date));
+    pay_id(&cluster, ID, FIRST_DATE).expect_success();
+    expire_records(&cluster);
+    copy_data_directories(&mut cluster, "data", "saved");
+    pay_id(&cluster, OTHER_ID, LATER_DATE).expect_success();
+    expire_records(&cluster);
+    pay_id(&cluster, OTHER_ID, LATER_DATE).expect_success();
+    copy_data_directories(&mut cluster, "saved", "data");
+    reset_view(&mut cluster);
+    delete_records(&mut cluster);
+    let now = format_time(Timestamp::read_clock()).to_string();
+    for id in [OTHER_ID, ID] {
+        let result = pay_id(&cluster, id, &now);
+        assert_eq!(result.exit_code, Some(3), "{result:#?}");
+        assert!(
+            format!("{result:?}").contains(expected_result),
+            "{result:#?}"
+        );
+    }
+    assert_eq!(cluster.read_balance(2), "1000000001.00");
+    cluster
+}
+
+#[test]
+fn answer_no_id_from_before_a_reset_while_archives_have_gap() {
+    check_ids_after_reset("keep", "index_behind");
+}
+
+#[test]
+fn execute_only_new_ids_after_a_reset_on_network_without_archive() {
+    let cluster = check_ids_after_reset("discard", "too_old");
+    let now = format_time(Timestamp::read_clock()).to_string();
+    let transfer = format_transfer("5b0c7a52-9d3e-4f61-8a27-c4e19f6d0b83", &now);
+    cluster.run_command(&transfer).expect_success();
+    assert_eq!(cluster.read_balance(2), "1000000002.00");
 }

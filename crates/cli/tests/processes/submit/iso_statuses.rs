@@ -6,7 +6,7 @@ use heronfield_interchange::time::format_time;
 use heronfield_protocol::Timestamp;
 
 use super::{format_balance, list_values, write_file};
-use crate::exactly_once::expired_ids::{expire_records, start_cluster};
+use crate::exactly_once::expired_ids::{delete_records, expire_records, start_cluster};
 use crate::membership::enact_action;
 use crate::support::{CSV_HEADER, IsoPayment, TestCluster};
 
@@ -287,6 +287,30 @@ fn settle_a_future_dated_payment_once_after_the_retention() {
     // The index need not reach back to this message.
     cluster.expect_status_report(&format_payment("T-3", &last_week), 3, &["too_old"]);
     assert_eq!(cluster.read_balance(2), format_balance(2 * 850));
+}
+
+#[test]
+fn redate_no_payment_after_the_index_has_skipped_records() {
+    let (mut cluster, now) = (start_cluster("discard"), Timestamp::read_clock());
+    let [yesterday, two_days_ago] = [1, 2].map(|count| {
+        format_time(now.saturating_sub(Duration::from_secs(86_400 * count))).to_string()
+    });
+    let payment = (postpone_payment(IsoPayment::FIRST).replace("2999-01-01", &yesterday[..10]))
+        .replace(IsoPayment::FIRST.created_at, &two_days_ago);
+    cluster.expect_status_report(&payment, 0, &["ACSC"]);
+    std::fs::remove_dir_all(cluster.directory.get_root().join("bank-1/id-index")).unwrap();
+    delete_records(&mut cluster);
+    cluster.expect_status_report(&payment, 3, &["too_old"]);
+    cluster.kill_replicas(0..7);
+    for index in 0..7 {
+        let path = cluster.directory.get_replica_config_path(index);
+        let config = std::fs::read_to_string(&path).unwrap();
+        assert!(config.contains("\"discard\""), "{config}");
+        std::fs::write(path, config.replace("\"discard\"", "\"keep\"")).unwrap();
+    }
+    cluster.restart_replicas(0..7);
+    cluster.expect_status_report(&payment, 3, &["too_old"]);
+    assert_eq!(cluster.read_balance(2), format_balance(850));
 }
 
 #[test]

@@ -12,7 +12,7 @@ Found by an independent model tester of the state.
 - A request was repeated after 500 ms even if the replica's own link delayed every peer. The limit now follows the delay that more than f peers show, and prompt answers with hashes no longer widen a window.
 - An answer after 2 s was dropped, so no longer round trip could ever be learned. It now counts.
 - Twelve segments per two round trips is slower than the load if segments are small. The window grows with the round trip, within the same memory.
-- The first target came from the first peer to answer. Without the loop, a near liar could have supplied an outdated one to every transfer, so the loader waits for f+1 answers, or 3 s.
+- The first target came from the first peer to answer. Without the loop, a near liar could have supplied an outdated one to every transfer, so the loader waits for f+1 answers, or 3 s. That delayed every view reset from one surviving state by 3 s, which six tests of `view_reset.rs` showed. So 2f answers suffice too, counting those of peers without a state.
 
 A transfer without progress now raises `catch_up_stalled`.
 

@@ -20,6 +20,8 @@ pub struct CheckpointPoll {
     next_poll: Duration,
     awaited_peers: BTreeSet<ReplicaIndex>,
     answered_peers: BTreeSet<ReplicaIndex>,
+    /// The peers that have answered that they have no checkpoint.
+    empty_peers: BTreeSet<ReplicaIndex>,
 }
 
 impl CheckpointPoll {
@@ -28,9 +30,17 @@ impl CheckpointPoll {
         self.next_poll
     }
 
-    /// Returns whether more than f peers have shown a checkpoint, so that an honest one has.
+    /// Returns whether more than f peers have shown a checkpoint, so that an honest one has, or 2f have
+    /// answered at all. The others may be down, so no further answer can be expected.
     pub fn has_honest_answer(&self, context: &Context) -> bool {
-        self.answered_peers.len() > context.committee.get_fault_limit()
+        let fault_limit = context.committee.get_fault_limit();
+        self.answered_peers.len() > fault_limit
+            || self.answered_peers.union(&self.empty_peers).count() >= 2 * fault_limit
+    }
+
+    /// Records that `sender` has no checkpoint.
+    pub fn record_empty_answer(&mut self, sender: ReplicaIndex) {
+        self.empty_peers.insert(sender);
     }
 
     /// Polls if that is due.

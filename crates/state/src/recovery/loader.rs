@@ -82,7 +82,15 @@ impl Loader {
     }
 
     /// Considers a peer's answer to a checkpoint poll.
-    pub fn handle_checkpoint(&mut self, context: &Context, sender: ReplicaIndex, payload: &[u8]) {
+    pub fn handle_checkpoint(
+        &mut self,
+        context: &Context,
+        sender: ReplicaIndex,
+        payload: Option<&[u8]>,
+    ) {
+        let Some(payload) = payload else {
+            return self.poll.record_empty_answer(sender);
+        };
         let min_number = (self.candidate.as_ref()).map_or(0, |state| state.checkpoint.number + 1);
         if let Some(state) = self
             .poll

@@ -89,8 +89,8 @@ impl RecoveryStage {
     ) {
         if let Mode::Loading(loader) = &mut self.mode {
             loader.unblock_downloads();
-            if let (POLL_REQUEST_ID, Some(payload)) = (request_id, &payload) {
-                loader.handle_checkpoint(&self.resources.context, sender, payload);
+            if request_id == POLL_REQUEST_ID {
+                loader.handle_checkpoint(&self.resources.context, sender, payload.as_deref());
             }
         }
         if let (Mode::Maintaining(maintenance), Some(payload)) = (&mut self.mode, &payload) {

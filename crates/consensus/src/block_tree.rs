@@ -278,7 +278,7 @@ impl BlockTree {
         }
     }
 
-    /// Drops the blocks from views before `view` that are neither logged nor decided.
+    /// Drops the blocks from views before `view` that are not logged, certified or decided.
     ///
     /// Logged blocks stay: a certificate that this replica has never seen can make one of them the
     /// parent of a later view, and then its voters must serve it.
@@ -286,6 +286,7 @@ impl BlockTree {
         self.nodes.retain(|key, node| {
             let should_keep = node.block.view >= view
                 || node.is_logged
+                || node.is_certified
                 || self.decided.get(&key.0) == Some(&key.1);
             if !should_keep {
                 self.heights.remove(&key.1);

@@ -136,6 +136,8 @@ pub(crate) enum HeaderPurpose {
     NewestGap,
     /// An ancestor of the block to vote for or to extend.
     Voting,
+    /// An ancestor of the high certificate that has opened the view.
+    ViewProof,
 }
 
 #[derive(Debug)]
@@ -160,18 +162,24 @@ impl Fetcher {
         purpose: HeaderPurpose,
         key: BlockKey,
         min_height: Height,
+        first_server: Option<ReplicaIndex>,
     ) {
         self.headers.entry(purpose).or_insert(HeaderFetch {
             key,
             min_height,
-            fetch: Fetch::new(Duration::ZERO, None),
+            fetch: Fetch::new(Duration::ZERO, first_server),
         });
     }
 
-    pub(crate) fn find_header_fetch(&mut self, digest: Digest) -> Option<&mut HeaderFetch> {
+    /// Returns the fetch of `digest` that was sent to `peer`.
+    pub(crate) fn find_header_fetch(
+        &mut self,
+        digest: Digest,
+        peer: ReplicaIndex,
+    ) -> Option<&mut HeaderFetch> {
         self.headers
             .values_mut()
-            .find(|fetch| fetch.key.1 == digest)
+            .find(|header| header.key.1 == digest && header.fetch.was_sent_to(peer))
     }
 
     /// Returns when the next attempt of any fetch is due.

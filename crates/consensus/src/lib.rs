@@ -15,6 +15,7 @@ mod engine;
 mod fetcher;
 mod flow_control;
 mod inventory;
+mod joining_window;
 mod lag_detector;
 mod lane;
 mod lane_window;

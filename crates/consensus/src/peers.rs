@@ -7,6 +7,7 @@ use heronfield_protocol::status::PeerStatus;
 use heronfield_protocol::{Committee, Height, ReplicaIndex, TokenBucket, View};
 
 use crate::inventory::{Inventories, Inventory};
+use crate::joining_window::JoiningWindow;
 
 /// A peer that sends nothing for this long is treated as down.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(600);
@@ -57,6 +58,7 @@ pub(crate) struct Peer {
     /// The memory of its requests whose signatures are being verified.
     pub(crate) unverified_bytes: usize,
     pub(crate) inventory: Inventory,
+    pub(crate) joining_window: JoiningWindow,
     is_connected: bool,
     pub(crate) last_heard_at: Duration,
     pub(crate) round_trip: Option<Duration>,
@@ -76,6 +78,7 @@ impl Peer {
             lane_budget: TokenBucket::new(SILENCE_TIMEOUT),
             unverified_bytes: 0,
             inventory: Inventory::default(),
+            joining_window: JoiningWindow::default(),
             is_connected: false,
             last_heard_at: Duration::ZERO,
             round_trip: None,
@@ -92,12 +95,17 @@ impl Peer {
         self.last_heard_at = now;
         self.report = None;
         self.inventory = Inventory::default();
+        self.joining_window = JoiningWindow::default();
     }
 
     /// Notes that a message arrived, and returns whether it should be processed.
     pub(crate) fn record_message(&mut self, now: Duration) -> bool {
         self.last_heard_at = now;
-        now >= self.muted_until
+        !self.is_muted(now)
+    }
+
+    pub(crate) fn is_muted(&self, now: Duration) -> bool {
+        now < self.muted_until
     }
 
     pub(crate) fn is_live(&self, now: Duration) -> bool {

@@ -12,6 +12,7 @@ use heronfield_protocol::{BlockRef, Certificate, Committee, Height, Prepare, Rep
 use heronfield_safety::Verified;
 
 use crate::block_tree::{BlockTree, get_key};
+use crate::config::MAX_FAST_CHAIN_BYTES;
 use crate::reported_blocks::{MissingBlocks, ReportedBlocks};
 use crate::verification::verify_until_invalid;
 
@@ -25,8 +26,9 @@ pub(crate) struct StartBuilder {
 }
 
 impl StartBuilder {
-    /// Returns a start of `view`, and moves the blocks that it keeps from `fetched` into `tree`. A report
-    /// whose uncommitted blocks exceed `max_chain_bytes` does not count.
+    /// Returns a start of `view`, and moves the blocks that it keeps from `fetched` into `tree`. Up to
+    /// `spare_count` reports whose uncommitted blocks exceed [`MAX_FAST_CHAIN_BYTES`] do not count. If there
+    /// are more, all count.
     pub(crate) fn build_start(
         &mut self,
         view: View,
@@ -34,7 +36,7 @@ impl StartBuilder {
         tree: &mut BlockTree,
         fetched: &mut ReportedBlocks,
         tip_height: Height,
-        max_chain_bytes: usize,
+        spare_count: usize,
     ) -> Result<ViewStart, MissingBlocks> {
         let quorum_size = committee.get_quorum_size();
         let high_certificate = (self.high_certificate.as_deref())
@@ -48,7 +50,7 @@ impl StartBuilder {
             (fetched.get_block(&block.digest))
                 .or_else(|| tree.get_node(&get_key(block))?.get_full_block())
         };
-        let (mut missing, mut reports) = (Vec::new(), Vec::new());
+        let (mut missing, mut reports, mut oversized) = (Vec::new(), Vec::new(), Vec::new());
         for (&signer, report) in &self.reports {
             let (missing_count, mut chain_bytes) = (missing.len(), 0);
             for block in list_uncommitted(report) {
@@ -57,9 +59,13 @@ impl StartBuilder {
                     None => missing.push((signer, block.digest)),
                 }
             }
-            if missing.len() == missing_count && chain_bytes <= max_chain_bytes {
+            if missing.len() == missing_count {
                 reports.push(report.clone());
             }
+            oversized.extend((chain_bytes > MAX_FAST_CHAIN_BYTES).then_some(signer));
+        }
+        if oversized.len() <= spare_count {
+            reports.retain(|report| !oversized.contains(&report.report.signer));
         }
         let previous_leader = committee.get_leader(highest.view);
         if reports.len() > quorum_size || self.is_previous_leader_faulty {

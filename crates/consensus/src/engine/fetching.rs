@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use heronfield_protocol::{Block, Digest, Now, PeerMessage, ReplicaIndex, Request};
+use heronfield_protocol::{Block, Digest, Now, PeerMessage, ReplicaIndex, Request, View};
 
 use super::Consensus;
 use super::serving::{MAX_HEADER_RESPONSE_BYTES, count_header_bytes};
@@ -27,7 +27,7 @@ impl Consensus {
         {
             return;
         }
-        let proposer = self.committee.get_leader(node.block.view);
+        let (view, proposer) = (node.block.view, self.committee.get_leader(node.block.view));
         let is_decided = self.tree.is_decided(&key);
         let undecided =
             (self.fetcher.bodies.keys().rev()).take_while(|key| !self.tree.is_decided(key));
@@ -40,7 +40,10 @@ impl Consensus {
         }
         let is_sent_ahead =
             self.accepts_requests_from(proposer) && (!is_decided || !self.is_behind());
-        let fetch = if is_sent_ahead {
+        let holder = (view < self.get_view()).then(|| self.choose_start_holder(key, now));
+        let fetch = if let Some(holder) = holder.flatten() {
+            Fetch::new(now.monotonic, Some(holder))
+        } else if is_sent_ahead {
             Fetch::new(
                 now.monotonic + BODY_GRACE_PERIOD + self.round_trip / 2,
                 Some(proposer),
@@ -49,6 +52,61 @@ impl Consensus {
             Fetch::new(now.monotonic, None)
         };
         self.fetcher.bodies.insert(key, fetch);
+    }
+
+    /// Schedules a fetch of the header at `key` and of its uncommitted ancestors.
+    pub(super) fn request_ancestors(&mut self, purpose: HeaderPurpose, key: BlockKey, now: Now) {
+        let min_height = self.tail.get_tip().height.get_next();
+        let holder = self.choose_start_holder(key, now);
+        (self.fetcher).request_headers(purpose, key, min_height, holder);
+    }
+
+    /// Returns whether this replica's vote or proposal may be needed for the first commit of its view.
+    fn is_starting_view(&self) -> bool {
+        self.view.first_commit_at.is_none() && self.is_participating() && !self.is_behind()
+    }
+
+    /// Returns a peer that has logged the chain that a starting view extends: the leader once it has
+    /// proposed, and otherwise a signer of the high certificate that has led none of the last f views.
+    fn choose_start_holder(&self, key: BlockKey, now: Now) -> Option<ReplicaIndex> {
+        let proof = (self.get_record().get_view_proof()).filter(|_| self.is_starting_view())?;
+        let certificate = match &self.view.start {
+            Some(_) if !self.is_leader() => return Some(self.get_leader()),
+            Some((start, _)) => &start.high_certificate,
+            None => &proof.high_certificate,
+        };
+        let has_led = |peer| {
+            let views = (0..=proof.view.0).rev().map(View);
+            (views.take(self.committee.get_fault_limit()))
+                .any(|view| self.committee.get_leader(view) == peer)
+        };
+        let signers = certificate.signatures.iter().map(|&(signer, _)| signer);
+        let holders = Vec::from_iter(signers.filter(|&signer| {
+            self.peers[signer].is_live(now.monotonic)
+                && !has_led(signer)
+                && signer != self.get_leader()
+        }));
+        let index = (key.0.0.wrapping_add(self.index.0.into())).checked_rem(holders.len() as u64)?;
+        Some(holders[index as usize])
+    }
+
+    /// Fetches the chain of the high certificate that has opened the view, before a proposal needs it.
+    fn request_certified_chain(&mut self, now: Now) -> Option<()> {
+        let proof = (self.get_record().get_view_proof()).filter(|_| self.is_starting_view())?;
+        let (mut key, mut path) = (get_key(&proof.high_certificate.statement.0), Vec::new());
+        while key.0 > self.tail.get_tip().height && self.find_accepted_position(&key).is_none() {
+            let Some(node) = self.tree.get_mut(&key) else {
+                self.request_ancestors(HeaderPurpose::ViewProof, key, now);
+                break;
+            };
+            node.is_certified = true;
+            path.push(key);
+            key = get_parent_key(&node.block);
+        }
+        for key in path.into_iter().rev() {
+            self.request_bodies(key, now);
+        }
+        Some(())
     }
 
     /// Returns whether a proposal or a vote of this replica waits for uncommitted blocks.
@@ -61,6 +119,7 @@ impl Consensus {
 
     pub(super) fn cancel_undecided_fetches(&mut self) {
         self.fetcher.headers.remove(&HeaderPurpose::Voting);
+        self.fetcher.headers.remove(&HeaderPurpose::ViewProof);
         self.fetcher
             .bodies
             .retain(|key, _| self.tree.is_decided(key));
@@ -88,6 +147,7 @@ impl Consensus {
     }
 
     pub(super) fn run_fetches(&mut self, now: Now) {
+        self.request_certified_chain(now);
         let decided = self.list_decided_fetches();
         // Proposals that arrived while the limit on fetches was reached would otherwise be fetched one
         // by one, each when its vote is due.
@@ -146,10 +206,14 @@ impl Consensus {
         });
         if let Some((oldest, newest)) = self.tree.get_unlinked_range() {
             self.fetcher
-                .request_headers(HeaderPurpose::OldestGap, oldest, next_height);
+                .request_headers(HeaderPurpose::OldestGap, oldest, next_height, None);
             if newest != oldest {
-                self.fetcher
-                    .request_headers(HeaderPurpose::NewestGap, newest, oldest.0.get_next());
+                self.fetcher.request_headers(
+                    HeaderPurpose::NewestGap,
+                    newest,
+                    oldest.0.get_next(),
+                    None,
+                );
             }
         }
         for header in self.fetcher.headers.values_mut() {
@@ -178,8 +242,7 @@ impl Consensus {
         now: Now,
     ) {
         // An unsolicited header would end the fetch, and the real answer would then be dropped.
-        let header = self.fetcher.find_header_fetch(digest);
-        let Some(header) = header.filter(|header| header.fetch.was_sent_to(sender)) else {
+        let Some(header) = self.fetcher.find_header_fetch(digest, sender) else {
             return;
         };
         let mut expected_key = header.key;

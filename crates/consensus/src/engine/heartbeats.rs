@@ -74,6 +74,7 @@ impl Consensus {
         let sent_at = Duration::from_micros(sent_at_us).min(now.monotonic);
         let sample = now.monotonic - sent_at;
         self.peers[sender].echoed_at = sent_at;
+        (self.peers[sender].joining_window).record_echo(sent_at, now.monotonic);
         self.peers[sender].record_round_trip(sample);
         tracing::trace!(%sender, ?sample, "measured a round trip");
     }

@@ -37,7 +37,7 @@ impl Consensus {
         let arrived_before = now
             .monotonic
             .saturating_sub(TICK_INTERVAL + 2 * self.vote_delay);
-        if (self.view.first_commit_at).is_none_or(|at| at > arrived_before)
+        if self.view.first_commit_at.is_none()
             || !self.peers[self.index].has_lane_budget(now.monotonic)
         {
             return;
@@ -53,7 +53,9 @@ impl Consensus {
             .take_overdue(arrived_before, &mut self.lane.window, &|request| {
                 is_valid_at(request, calendar_time, lifetime)
             });
-        let can_leader_order = !self.is_awaiting_checkpoints(now);
+        // A new leader needs time for the backlog of the view change.
+        let can_leader_order =
+            self.view.first_commit_at <= Some(arrived_before) && !self.is_awaiting_checkpoints(now);
         for request in requests.iter().filter(|_| can_leader_order) {
             let bank_id = request.get_header().bank_id;
             if self.session_keys.has_bank(bank_id)

@@ -149,6 +149,8 @@ struct ViewState {
     /// The highest prepare certificate of this view.
     prepared: Option<Verified<Certificate<Prepare>>>,
     evidence: Option<Verified<Evidence>>,
+    /// Whether this replica suspects the leader only for a peer that has lost its record.
+    is_end_requested: bool,
     /// The valid timeouts, and the highest certificate that came with them.
     timeouts: BTreeMap<ReplicaIndex, Signed<Timeout>>,
     timeout_high_certificate: Option<Verified<Certificate<Prepare>>>,

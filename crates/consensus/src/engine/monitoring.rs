@@ -153,6 +153,7 @@ impl Consensus {
         };
         Observation {
             is_leader_silent: !self.is_leader() && now >= silent_at,
+            is_leader_muted: self.peers[self.get_leader()].is_muted(now),
             has_quorum: voter_count >= 2 * fault_limit,
             is_awaiting_fetches: voters.contains(&(self.get_leader(), true))
                 || fetching_count > 0 && voters.len() - fetching_count <= 2 * fault_limit,

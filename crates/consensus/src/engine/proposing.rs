@@ -185,13 +185,21 @@ impl Consensus {
     }
 
     /// Sends each follower the bodies that it lacks, ahead of the proposal. One that is joining lacks all, and
-    /// gets them within the budget for its fetches.
+    /// gets them within its window and the budget for its fetches.
     fn send_inline_bodies(&mut self, batch: &Batch, now: Now) {
+        // The factor of two lets the window double in each round trip.
+        let target_delay = 2 * self.view.flow_control.get_uplink_delay();
         for receiver in self.committee.list_replicas() {
             let peer = &mut self.peers[receiver];
             let is_joining =
                 peer.is_live(now.monotonic) && peer.report.is_some_and(|report| report.is_joining);
-            let requests = if is_joining && peer.can_be_served(now.monotonic) {
+            let requests = if is_joining
+                && peer.can_be_served(now.monotonic)
+                && (peer.joining_window).reserve_bytes(
+                    batch.byte_count,
+                    target_delay,
+                    now.monotonic,
+                ) {
                 peer.charge_served_bytes(batch.byte_count, now.monotonic);
                 batch.requests.clone()
             } else {

@@ -9,6 +9,7 @@ use heronfield_protocol::{
 use heronfield_safety::Verified;
 
 use super::{Consensus, ViewState};
+use crate::leader_monitor::ViewEnd;
 use crate::peers::VIEW_CHANGE_COST;
 
 /// A replica that has lost its record can end a view only after the view has committed this long.
@@ -115,7 +116,16 @@ impl Consensus {
             return;
         }
         self.charge_complaint(now);
-        self.monitor.enter_view(self.committee.get_leader(view));
+        let view_end = match self.view.evidence.as_deref() {
+            Some(Evidence::Handover(_)) => ViewEnd::Request,
+            _ if self.view.is_end_requested => ViewEnd::Request,
+            _ if !self.is_leader() && self.has_leader_left(self.get_view(), now) => {
+                ViewEnd::Disconnection
+            }
+            _ => ViewEnd::Failure,
+        };
+        self.monitor
+            .enter_view(self.committee.get_leader(view), view_end);
         self.lane.clear_announcements();
         self.signer.enter_view(proof);
         tracing::info!(%view, leader = %self.get_leader(), "entered a view");
@@ -151,6 +161,7 @@ impl Consensus {
                 .has_capacity(now.monotonic)
             && self.signer.suspect_leader().is_ok()
         {
+            self.view.is_end_requested = true;
             tracing::info!(%view, peer = %sender, "ending the view for a peer that lost its record");
             self.peers[sender]
                 .view_change_budget

@@ -9,7 +9,6 @@ use super::Consensus;
 use super::voting::Acceptance;
 use crate::FullBlock;
 use crate::block_tree::{get_key, get_parent_key};
-use crate::config::MAX_FAST_CHAIN_BYTES;
 use crate::validation::{InvalidBlock, has_steady_times};
 
 impl Consensus {
@@ -33,12 +32,7 @@ impl Consensus {
         for (sender, message) in Vec::from_iter(reports) {
             self.verify_report(sender, *message, now);
         }
-        // An honest report exceeds the limit only if its votes date from format version 2, which had none.
-        let max_chain_bytes =
-            match (self.monitor).has_fetch_allowance(self.committee.get_fault_limit()) {
-                true => usize::MAX,
-                false => MAX_FAST_CHAIN_BYTES,
-            };
+        let spare_count = self.count_spare_reports(now);
         let (builder, fetched) = (&mut self.view.start_builder, &mut self.reported_blocks);
         match builder.build_start(
             view,
@@ -46,7 +40,7 @@ impl Consensus {
             &mut self.tree,
             fetched,
             tip_height,
-            max_chain_bytes,
+            spare_count,
         ) {
             Ok(start) => match Verified::new(start, &self.committee) {
                 Ok(start) => self.adopt_view_start(start),
@@ -63,6 +57,24 @@ impl Consensus {
                 }
             }
         }
+    }
+
+    /// Returns how many oversized reports a start can do without: f, less the replicas that are down. One more
+    /// is honest, with votes from format version 2, which had no limit.
+    fn count_spare_reports(&self, now: Now) -> usize {
+        let fault_limit = self.committee.get_fault_limit();
+        if self.monitor.has_fetch_allowance(fault_limit) {
+            return 0;
+        }
+        let is_down = |&index: &ReplicaIndex| {
+            let peer = &self.peers[index];
+            let is_ready =
+                peer.is_live(now.monotonic) && peer.report.is_some_and(|report| report.is_ready);
+            index != self.index
+                && !is_ready
+                && !self.view.start_builder.reports.contains_key(&index)
+        };
+        fault_limit.saturating_sub(self.committee.list_replicas().filter(is_down).count())
     }
 
     fn verify_report(&mut self, sender: ReplicaIndex, message: ReportMessage, now: Now) {

@@ -224,8 +224,7 @@ impl Consensus {
             is_reported |=
                 (self.view.start.iter()).any(|(_, blocks)| get_key(&blocks.parent) == key);
             let Some(node) = self.tree.get_mut(&key) else {
-                self.fetcher
-                    .request_headers(HeaderPurpose::Voting, key, tip_height.get_next());
+                self.request_ancestors(HeaderPurpose::Voting, key, now);
                 return Acceptance::Pending;
             };
             // Its requests would count as proposed in that view, which this replica may lead.

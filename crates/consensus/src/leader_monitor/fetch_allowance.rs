@@ -12,7 +12,7 @@ use super::{BACK_OFF_FACTOR, MAX_BACK_OFF_DOUBLINGS, PROGRESS_MARGIN};
 pub(super) struct FetchAllowance {
     /// How long the current view has waited for fetches.
     fetch_time: Duration,
-    /// The views that ended after such a wait, less those that ended without one.
+    /// The views that ended after such a wait, less those whose leader failed without one.
     fetching_view_count: usize,
 }
 
@@ -21,11 +21,13 @@ impl FetchAllowance {
         self.fetch_time += elapsed;
     }
 
-    pub(super) fn enter_view(&mut self) {
+    pub(super) fn enter_view(&mut self, has_leader_failed: bool) {
         self.fetching_view_count = match std::mem::take(&mut self.fetch_time) > PROGRESS_MARGIN / 2
         {
             true => self.fetching_view_count + 1,
-            false => self.fetching_view_count.saturating_sub(1),
+            false => self
+                .fetching_view_count
+                .saturating_sub(has_leader_failed.into()),
         };
     }
 
@@ -52,9 +54,19 @@ mod tests {
         let mut allowance = FetchAllowance::default();
         for &has_waited in views {
             allowance.record_fetch_time(PROGRESS_MARGIN * u32::from(has_waited));
-            allowance.enter_view();
+            allowance.enter_view(true);
         }
         allowance.compute_limit(2).as_millis()
+    }
+
+    #[test]
+    fn keep_the_count_across_views_of_absent_leaders() {
+        let mut allowance = FetchAllowance::default();
+        for is_present in [true, true, false, false, true] {
+            allowance.record_fetch_time(PROGRESS_MARGIN * u32::from(is_present));
+            allowance.enter_view(is_present);
+        }
+        assert_eq!(allowance.compute_limit(2).as_millis(), 1_350);
     }
 
     #[test]

@@ -39,8 +39,8 @@ pub(crate) fn compute_silence_timeout(vote_delay: Duration) -> Duration {
     SILENCE_MARGIN + vote_delay
 }
 
-/// Returns the longest time without a commit before the back-off. Two such views must fit into five seconds
-/// with their view changes, which take round trips. But a view must be able to commit: that takes a round
+/// Returns the longest time without a commit until f views have failed. Two such views must fit into five seconds
+/// with their view changes and the next view's fetches, which take round trips. But a view must be able to commit: that takes a round
 /// trip and a half, and up to four syncs, because each vote can wait for one in progress.
 fn compute_max_commit_gap(observation: &Observation) -> Duration {
     let Observation {
@@ -50,14 +50,26 @@ fn compute_max_commit_gap(observation: &Observation) -> Duration {
     } = *observation;
     let required_time = 3 * round_trip + 4 * vote_delay.saturating_sub(round_trip);
     ((1 + BACK_OFF_FACTOR) * PROGRESS_MARGIN)
-        .saturating_sub(round_trip)
+        .saturating_sub(2 * round_trip)
         .max(required_time)
+}
+
+/// Why a view has ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum ViewEnd {
+    /// Its leader, or a replica that has lost its record, has asked for it. No limit was missed.
+    Request,
+    /// Its leader is down.
+    Disconnection,
+    Failure,
 }
 
 /// What a replica knows of its leader and its peers at one moment.
 #[derive(Default)]
 pub(crate) struct Observation {
     pub(crate) is_leader_silent: bool,
+    /// Whether the leader is ignored for an invalid signature or proof.
+    pub(crate) is_leader_muted: bool,
     /// Whether 2f peers are ready and not silent.
     pub(crate) has_quorum: bool,
     /// Whether the leader, or a follower that the quorum needs, is fetching uncommitted blocks.
@@ -152,10 +164,11 @@ impl LeaderMonitor {
         (self.progress_at, self.lateness) = (self.time, Duration::ZERO);
     }
 
-    pub(crate) fn enter_view(&mut self, leader: ReplicaIndex) {
+    pub(crate) fn enter_view(&mut self, leader: ReplicaIndex, view_end: ViewEnd) {
         self.slowness.enter_view(leader);
-        self.fetch_allowance.enter_view();
-        self.failed_view_count += 1;
+        self.fetch_allowance
+            .enter_view(view_end == ViewEnd::Failure);
+        self.failed_view_count += usize::from(view_end != ViewEnd::Request);
         (self.entered_at, self.exceeded_at) = (self.time, self.time);
         self.restart_timers();
     }
@@ -214,11 +227,17 @@ impl LeaderMonitor {
             false => self.lateness.saturating_sub(elapsed),
         };
         // Faulty replicas can select the slowest honest vote delay. Their views must still end in time.
+        // After f failed views, the leader is honest or the limits were too short.
         let is_stalled = commit_excess >= factor * PROGRESS_MARGIN
-            || !is_backed_off
+            || self.failed_view_count < fault_limit
                 && self.time >= self.progress_at + compute_max_commit_gap(observation);
         if is_stalled {
             Some((Complaint::Faulty, "nothing commits"))
+        } else if observation.is_leader_muted {
+            Some((
+                Complaint::Faulty,
+                "it has sent an invalid signature or proof",
+            ))
         } else if self.lateness >= MAX_LATENESS {
             Some((Complaint::Faulty, "announced requests commit late"))
         } else if observation.is_leader_silent
@@ -242,7 +261,7 @@ mod tests {
     /// Returns the whole seconds until a leader that commits once a second is found faulty, with f = 2.
     fn measure_slow_leader_s(failed_view_count: usize) -> Option<u64> {
         let mut monitor = LeaderMonitor::default();
-        (0..failed_view_count).for_each(|_| monitor.enter_view(ReplicaIndex(0)));
+        (0..failed_view_count).for_each(|_| monitor.enter_view(ReplicaIndex(0), ViewEnd::Failure));
         (1..10_000).find_map(|tick| {
             monitor.advance_clock(Duration::from_millis(10 * tick));
             if tick % 100 == 0 {

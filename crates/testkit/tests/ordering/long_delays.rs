@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use heronfield_protocol::PeerMessage;
+use heronfield_protocol::{PeerMessage, Suspect, View};
 use heronfield_testkit::simulation::{Hardware, Settings};
 
 use crate::cluster::{Cluster, build_settings};
+use crate::false_ancestors::deliver_message;
 use crate::{ALL, SECOND, assert_max_latency, get_follower};
 
 const STEP: Duration = Duration::from_millis(10);
@@ -42,28 +43,106 @@ fn measure_commit_gap(cluster: &mut Cluster, replica: usize, duration: Duration)
     max_gap
 }
 
+fn withhold_all_but_heartbeats(cluster: &mut Cluster, senders: [usize; 2]) {
+    cluster.set_link_filter(move |sender, _, message| {
+        let is_heartbeat = matches!(
+            message,
+            PeerMessage::Heartbeat(_) | PeerMessage::HeartbeatEcho(_)
+        );
+        (is_heartbeat || !senders.contains(&sender)).then_some(Duration::ZERO)
+    });
+}
+
+/// Returns the commit gap while two faulty leaders in a row get blocks certified that the replicas at
+/// `distances` lack, and serve none of them. Only the first `proposer_count` of the two propose.
+fn measure_withholding_gap(
+    round_trip_ms: u64,
+    distances: [usize; 2],
+    proposer_count: usize,
+) -> Duration {
+    let mut cluster = start_cluster(round_trip_ms);
+    let view = cluster.get_view();
+    let faulty = [0, 1].map(|distance| get_follower(&cluster, distance));
+    let excluded = distances.map(|distance| get_follower(&cluster, distance));
+    cluster.set_link_filter(move |sender, receiver, message| {
+        let is_shown = |block_view: View| {
+            block_view.0 < view.0 + proposer_count as u64 && !excluded.contains(&receiver)
+        };
+        let is_sent = match message {
+            PeerMessage::Heartbeat(_) | PeerMessage::HeartbeatEcho(_) => true,
+            PeerMessage::Proposal(proposal) => is_shown(proposal.block.view),
+            PeerMessage::Prepare(vote) => is_shown(vote.statement.0.view),
+            _ => false,
+        };
+        (is_sent || !faulty.contains(&sender)).then_some(Duration::ZERO)
+    });
+    let receivers = Vec::from_iter(ALL.into_iter().filter(|index| !excluded.contains(index)));
+    for bank_id in 1..=8 {
+        cluster.submit_request(bank_id, &receivers);
+    }
+    let gap = measure_commit_gap(&mut cluster, excluded[0], 8 * SECOND);
+    println!("round_trip_ms={round_trip_ms}, distances={distances:?}, gap={gap:?}");
+    assert_eq!(cluster.get_view().0, view.0 + 2, "gap={gap:?}");
+    gap
+}
+
+#[test]
+fn resume_within_5_s_after_two_leaders_that_withhold_certified_blocks() {
+    for (round_trip_ms, distances) in [(395, [2, 3]), (380, [2, 6]), (350, [4, 5])] {
+        assert_max_latency(
+            &[measure_withholding_gap(round_trip_ms, distances, 1)],
+            5_000,
+        );
+    }
+}
+
+#[test]
+fn resume_within_5_s_after_two_leaders_that_both_add_withheld_blocks() {
+    for (round_trip_ms, distances) in [(395, [2, 3]), (395, [4, 5])] {
+        assert_max_latency(
+            &[measure_withholding_gap(round_trip_ms, distances, 2)],
+            5_000,
+        );
+    }
+}
+
+/// Three handovers precede the faulty ones.
+#[test]
+fn resume_within_5_s_after_handovers_and_two_leaders_that_commit_nothing() {
+    let mut cluster = start_cluster(380);
+    let [first, second, observer] = [3, 4, 6].map(|distance| get_follower(&cluster, distance));
+    for _ in 0..3 {
+        let (view, leader) = (cluster.get_view(), cluster.get_leader());
+        let handover = (cluster.simulation).sign_statement(leader, Suspect(view));
+        for receiver in ALL {
+            deliver_message(
+                &mut cluster,
+                leader,
+                receiver,
+                PeerMessage::Suspect(handover),
+            );
+        }
+        cluster.run_for(SECOND);
+    }
+    assert_eq!(cluster.get_leader(), first);
+    withhold_all_but_heartbeats(&mut cluster, [first, second]);
+    let gap = measure_commit_gap(&mut cluster, observer, 10 * SECOND);
+    assert_max_latency(&[gap], 5_000);
+}
+
 #[test]
 fn resume_within_5_s_after_two_leaders_that_commit_nothing() {
     for round_trip_ms in [20, 150, 310, 380, 400] {
         let mut cluster = start_cluster(round_trip_ms);
         let [first, second, observer] = [0, 1, 3].map(|distance| get_follower(&cluster, distance));
-        cluster.set_link_filter(move |sender, _, message| {
-            let is_heartbeat = matches!(
-                message,
-                PeerMessage::Heartbeat(_) | PeerMessage::HeartbeatEcho(_)
-            );
-            (is_heartbeat || ![first, second].contains(&sender)).then_some(Duration::ZERO)
-        });
+        withhold_all_but_heartbeats(&mut cluster, [first, second]);
         let gap = measure_commit_gap(&mut cluster, observer, 8 * SECOND);
         println!("round_trip_ms={round_trip_ms}, gap={gap:?}");
         assert!(
             gap < 5 * SECOND,
             "round_trip_ms={round_trip_ms}, gap={gap:?}"
         );
-        assert_eq!(
-            cluster.get_view(),
-            heronfield_protocol::View(first as u64 + 2)
-        );
+        assert_eq!(cluster.get_view(), View(first as u64 + 2));
     }
 }
 
@@ -86,13 +165,13 @@ fn keep_the_leader_while_two_replicas_are_down_and_a_third_syncs_slowly() {
     }
 }
 
-/// The view change and the first commit each take up to three syncs of the slow replica.
-#[test]
-fn keep_the_next_leader_while_a_needed_replica_syncs_slowly() {
+/// Returns the commit gap after the leader and a follower fail while a third replica syncs slowly.
+/// Asserts that the next leader stays.
+fn measure_failover_gap(sync_time_ms: u64) -> Duration {
     let mut cluster = start_cluster(20);
     let view = cluster.get_view();
     let [leader, slow, follower] = [0, 3, 5].map(|distance| get_follower(&cluster, distance));
-    set_sync_time(&mut cluster, slow, 1_500);
+    set_sync_time(&mut cluster, slow, sync_time_ms);
     cluster.run_for(4 * SECOND);
     [leader, follower]
         .into_iter()
@@ -100,7 +179,52 @@ fn keep_the_next_leader_while_a_needed_replica_syncs_slowly() {
     let gap = measure_commit_gap(&mut cluster, slow, 30 * SECOND);
     println!("gap={gap:?}");
     assert_eq!(cluster.get_view(), view.get_next(), "gap={gap:?}");
+    gap
+}
+
+/// The view change and the first commit each take up to three syncs of the slow replica.
+#[test]
+fn keep_the_next_leader_while_a_needed_replica_syncs_slowly() {
+    let gap = measure_failover_gap(1_500);
     assert!(gap < 10 * SECOND, "gap={gap:?}");
+}
+
+#[test]
+fn replace_the_leader_within_5_s_while_a_needed_sync_takes_900_ms() {
+    assert_max_latency(&[measure_failover_gap(900)], 5_000);
+}
+
+/// An open bug: the slow replica syncs its timeout, its prepare and its commit vote one after another.
+#[test]
+#[should_panic(expected = "limit_ms=5000")]
+fn replace_the_leader_within_5_s_while_a_needed_sync_takes_1500_ms() {
+    assert_max_latency(&[measure_failover_gap(1_500)], 5_000);
+}
+
+/// An open bug: the vote delay counts the fast disks of the two followers that withhold their votes.
+#[test]
+#[should_panic(expected = "the leader was replaced")]
+fn keep_the_leader_while_withheld_votes_make_the_quorum_need_slow_disks() {
+    let mut cluster = start_cluster(10);
+    let view = cluster.get_view();
+    let followers = [2, 3, 4, 5].map(|distance| get_follower(&cluster, distance));
+    (followers[2..].iter()).for_each(|&index| set_sync_time(&mut cluster, index, 700));
+    cluster.run_for(2 * SECOND);
+    assert_eq!(cluster.get_view(), view);
+    cluster.set_link_filter(move |sender, _, message| {
+        let is_vote = matches!(
+            message,
+            PeerMessage::Prepare(_) | PeerMessage::Commit(_) | PeerMessage::FastVote(_)
+        );
+        (!is_vote || !followers[..2].contains(&sender)).then_some(Duration::ZERO)
+    });
+    let gap = measure_commit_gap(&mut cluster, followers[2], 15 * SECOND);
+    let view_count = cluster.get_view().0 - view.0;
+    assert!(gap < 5 * SECOND, "gap={gap:?}");
+    assert!(
+        view_count == 0,
+        "the leader was replaced: view_count={view_count}, gap={gap:?}"
+    );
 }
 
 #[test]
@@ -136,7 +260,12 @@ fn serve_a_bank_within_5_s_under_two_censors_at_100_ms() {
     assert_max_latency(&[measure_censored_latency(100)], 5_000);
 }
 
-/// An open bug: each censor's view takes about 11 round trips.
+#[test]
+fn serve_a_bank_within_5_s_under_two_censors_at_180_ms() {
+    assert_max_latency(&[measure_censored_latency(180)], 5_000);
+}
+
+/// An open bug: each censor's view takes about 10 round trips.
 #[test]
 #[should_panic(expected = "limit_ms=5000")]
 fn serve_a_bank_within_5_s_under_two_censors_at_380_ms() {

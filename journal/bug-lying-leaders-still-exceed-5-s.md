@@ -15,7 +15,7 @@ only once a proposal needed them. The limit on a view left no room for that. Han
 | A replica fetches the chain of the high certificate when it enters a view, and keeps it across views. It asks the leader once that has proposed, and otherwise a signer that has led none of the last f views | 5.4 s |
 | A follower complains at once about a leader that it ignores for an invalid signature or proof. The limit on a view is 1.8 s less two round trips, instead of one | 2.5 s |
 
-That limit ends after f failed views. A view that ends on request, by a handover or for a lost record, is not a failed one.
+That limit ends after f failed views. A view that ends on request, by a handover or for a lost record, does not count towards those, and the tripled margins no longer lift the limit.
 Leaders that only withhold blocks give no proof. They now cause 4.97 s at 395 ms, against 7.6 s.
 
 **What failed.** Ending the limit only after f views had exceeded it: the liars' views were now short, and the honest third leader was replaced in 14 of 60 runs.

@@ -33,6 +33,8 @@ const MAX_BACK_OFF_DOUBLINGS: usize = 5;
 const LANE_MARGIN: Duration = Duration::from_millis(150);
 /// The limit on the time with a late announcement, less the time without one.
 const MAX_LATENESS: Duration = Duration::from_millis(400);
+/// A complaint about lateness ends this long after the lateness, however long that has lasted.
+const MAX_COMPLAINT_LAG: Duration = Duration::from_millis(100);
 
 /// Returns the time without a message after which a peer is silent.
 pub(crate) fn compute_silence_timeout(vote_delay: Duration) -> Duration {
@@ -103,6 +105,8 @@ pub(crate) struct LeaderMonitor {
     interrupted_at: Duration,
     /// The view changes since a leader last met the limits. Beyond f of them, the cause is not the leader.
     failed_view_count: usize,
+    /// Those of them that were requested, and so have used up none of the f faults.
+    requested_view_count: usize,
     fetch_allowance: FetchAllowance,
     slowness: SlownessDetector,
 }
@@ -168,7 +172,8 @@ impl LeaderMonitor {
         self.slowness.enter_view(leader);
         self.fetch_allowance
             .enter_view(view_end == ViewEnd::Failure);
-        self.failed_view_count += usize::from(view_end != ViewEnd::Request);
+        self.failed_view_count += 1;
+        self.requested_view_count += usize::from(view_end == ViewEnd::Request);
         (self.entered_at, self.exceeded_at) = (self.time, self.time);
         self.restart_timers();
     }
@@ -218,18 +223,18 @@ impl LeaderMonitor {
         {
             self.exceeded_at = self.time;
         } else if self.progress_at > self.exceeded_at + BACK_OFF_FACTOR * PROGRESS_MARGIN {
-            self.failed_view_count = 0;
+            (self.failed_view_count, self.requested_view_count) = (0, 0);
         }
         let is_backed_off = self.is_backed_off(fault_limit);
         let factor = if is_backed_off { BACK_OFF_FACTOR } else { 1 };
         self.lateness = match lane_excess > factor * LANE_MARGIN {
-            true => self.lateness + elapsed,
+            true => (self.lateness + elapsed).min(MAX_LATENESS + MAX_COMPLAINT_LAG),
             false => self.lateness.saturating_sub(elapsed),
         };
         // Faulty replicas can select the slowest honest vote delay. Their views must still end in time.
         // After f failed views, the leader is honest or the limits were too short.
         let is_stalled = commit_excess >= factor * PROGRESS_MARGIN
-            || self.failed_view_count < fault_limit
+            || self.failed_view_count < self.requested_view_count + fault_limit
                 && self.time >= self.progress_at + compute_max_commit_gap(observation);
         if is_stalled {
             Some((Complaint::Faulty, "nothing commits"))
@@ -273,6 +278,22 @@ mod tests {
             };
             monitor.find_complaint(&observation, 2).map(|_| tick / 100)
         })
+    }
+
+    #[test]
+    fn end_the_complaint_soon_after_a_long_lateness() {
+        let mut monitor = LeaderMonitor::default();
+        let complaining_ticks = (1..1_000).filter(|&tick| {
+            monitor.advance_clock(Duration::from_millis(10 * tick));
+            monitor.record_commit();
+            let observation = Observation {
+                has_quorum: true,
+                due_since: (tick <= 500).then_some(Duration::ZERO),
+                ..Observation::default()
+            };
+            monitor.find_complaint(&observation, 2).is_some()
+        });
+        assert_eq!(complaining_ticks.last(), Some(510));
     }
 
     #[test]

@@ -1,13 +1,14 @@
-# A complaint about late requests outlasted its cause by seconds
+# Complaints outlasted their cause by seconds
 
 **Found by** the simulator's random seeds.
 
-**How it showed.** A fault kept one of four replicas from committing for 4.5 s. It still complained about late requests 0.5 s after the fault, a liar joined in, and the honest leader was replaced.
+**How it showed.** In two seeds with four replicas, a fault delayed one follower's announcements for 3 to 5 s. It still complained 0.5 s after the faults had ended,
+once of late requests and once of a slow leader. A liar joined in, and the honest leader was replaced.
 
-**Cause.** The time with a late announcement had no upper limit, and took as long to decay as it had lasted.
+**Cause.** The time with a late announcement had no upper limit, and took as long to decay as it had lasted. The time as a slow leader took up to 1.4 s to fall below its threshold.
 
-**Fix.** It stops at 100 ms above the threshold.
+**Fix.** The first stops at 100 ms above its threshold. The second causes a complaint only within 350 ms of the last symptom.
 
-**Cost.** A leader must be late at f+1 followers within those 100 ms.
+**Cost.** The followers' complaints must coincide more closely.
 
-**Test.** `end_the_complaint_soon_after_a_long_lateness`.
+**Tests.** `end_the_complaint_soon_after_a_long_lateness`, `end_the_complaint_soon_after_a_long_slowness`.

@@ -20,6 +20,8 @@ pub(super) struct SlownessDetector {
     pub(super) leader: ReplicaIndex,
     /// See [`SLOW_DURATION`]. From zero to twice that.
     slow_times: HashMap<ReplicaIndex, Duration>,
+    /// The time since each replica last looked slow.
+    fast_times: HashMap<ReplicaIndex, Duration>,
     was_slow_as_follower: bool,
     /// For how long a slow leader's successors must still be fast, to show that it was the cause.
     trial_time: Duration,
@@ -65,6 +67,8 @@ impl SlownessDetector {
         let mut times = Vec::from_iter(self.delayed_banks.values().copied());
         let delayed_at = *times.select_nth_unstable(index).1;
         let previous = std::mem::replace(&mut self.banks_delayed_at, delayed_at);
+        (self.fast_times.entry(self.leader))
+            .and_modify(|fast_time| *fast_time = (*fast_time).min(time - delayed_at));
         let confirmed_time = delayed_at.saturating_sub(previous);
         self.unconfirmed_time = self.unconfirmed_time.saturating_sub(confirmed_time);
         true
@@ -72,12 +76,16 @@ impl SlownessDetector {
 
     /// Records that only recently delayed banks have made the leader look slow for the last `elapsed`.
     pub(super) fn record_unconfirmed_sample(&mut self, elapsed: Duration) {
+        let fast_time = self.fast_times.get(&self.leader).copied();
         self.record_sample(self.leader, true, elapsed);
+        (self.fast_times).insert(self.leader, fast_time.unwrap_or_default() + elapsed);
         self.unconfirmed_time += elapsed;
     }
 
     /// Records whether `peer` has looked slow for the last `elapsed`.
     pub(super) fn record_sample(&mut self, peer: ReplicaIndex, is_slow: bool, elapsed: Duration) {
+        let fast_time = self.fast_times.entry(peer).or_default();
+        *fast_time = (*fast_time + elapsed) * u32::from(!is_slow);
         let slow_time = self.slow_times.entry(peer).or_default();
         *slow_time = match is_slow {
             true => (*slow_time + elapsed).min(2 * SLOW_DURATION),
@@ -108,8 +116,10 @@ impl SlownessDetector {
         self.load > 1.5 * self.steady_load + MAX_REQUEST_BYTES as f64
     }
 
+    /// The slow time outlasts its cause by seconds, so the leader must also have looked slow recently.
     pub(super) fn is_leader_slow(&self) -> bool {
         self.is_slow_for(SLOW_DURATION + self.unconfirmed_time)
+            && self.fast_times.get(&self.leader) < Some(&(SLOW_DURATION / 2))
             && (self.was_slow_as_follower || self.trial_time.is_zero() && !self.may_be_overloaded())
     }
 
@@ -158,6 +168,13 @@ mod tests {
             ]]));
             assert!(!is_last_leader_slow(&[&[fast, stall, fast, stall]]));
         }
+    }
+
+    #[test]
+    fn end_the_complaint_soon_after_a_long_slowness() {
+        let (fast, slow) = ((FAST, 0, 30), (SLOW, 0, 30));
+        assert!(is_last_leader_slow(&[&[fast, slow, (FAST, 0, 3)]]));
+        assert!(!is_last_leader_slow(&[&[fast, slow, (FAST, 0, 4)]]));
     }
 
     #[test]

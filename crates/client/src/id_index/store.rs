@@ -26,7 +26,10 @@ pub(super) struct Store {
     /// The first that is writable holds the database.
     directories: Vec<PathBuf>,
     file_name: String,
+    /// Async threads take this lock, so it is never held while waiting for another process.
     database: Mutex<Option<Arc<Database>>>,
+    /// Held while a database is opened or removed, and taken before `database`.
+    file_lock: Mutex<()>,
     /// How many indexes this process has left because another one kept them locked.
     fallback_count: AtomicU64,
     /// How many of `directories` this process has left because a write failed.
@@ -39,6 +42,7 @@ impl Store {
             directories,
             file_name,
             database: Mutex::default(),
+            file_lock: Mutex::default(),
             fallback_count: AtomicU64::new(0),
             skipped_directory_count: AtomicUsize::new(0),
         }
@@ -81,8 +85,9 @@ impl Store {
     /// Returns the end of the coverage, which is 0 if damage was found.
     pub fn apply_update(&self, update: &Update) -> Result<u64, IndexError> {
         // Processes that no longer share all files must not write to one of them.
-        if let Some(database) = (self.database.lock()).take_if(|database| database.is_unlinked()) {
-            database.remove_files()?;
+        let current = self.database.lock().clone();
+        if let Some(database) = current.filter(|database| database.is_unlinked()) {
+            self.discard_database(&database)?;
         }
         self.access_database(|database| database.apply_update(update))?;
         self.read_snapshot(|_, coverage| Ok(coverage.end))
@@ -165,21 +170,25 @@ impl Store {
 
     /// Removes `database`, so that the next call opens another.
     pub fn discard_database(&self, database: &Arc<Database>) -> Result<(), IndexError> {
-        let mut current = self.database.lock();
-        current.take_if(|current| Arc::ptr_eq(current, database));
+        let _guard = self.file_lock.lock();
+        (self.database.lock()).take_if(|current| Arc::ptr_eq(current, database));
         Ok(database.remove_files()?)
     }
 
     fn get_database(&self) -> Result<Arc<Database>, IndexError> {
-        let mut current = self.database.lock();
-        if let Some(database) = &*current {
+        if let Some(database) = &*self.database.lock() {
+            return Ok(database.clone());
+        }
+        let _guard = self.file_lock.lock();
+        // Another thread may have opened it meanwhile.
+        if let Some(database) = &*self.database.lock() {
             return Ok(database.clone());
         }
         let mut causes = Vec::new();
         let skipped_count = self.skipped_directory_count.load(Ordering::Relaxed);
         for (index, directory) in self.directories.iter().enumerate().skip(skipped_count) {
             match self.open_in_directory(index) {
-                Ok(database) => return Ok(current.insert(Arc::new(database)).clone()),
+                Ok(database) => return Ok(self.database.lock().insert(Arc::new(database)).clone()),
                 Err(error) => causes.push(format!("{}: {error}", directory.display())),
             }
         }

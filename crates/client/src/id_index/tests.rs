@@ -413,3 +413,21 @@ fn survive_a_truncation_during_an_update() {
         Ok(connection.execute_batch("DELETE FROM writes")?)
     });
 }
+
+#[test]
+fn read_the_verification_without_waiting_for_a_locked_directory() {
+    let directory = tempfile::tempdir().unwrap();
+    let suspended = fs::File::open(directory.path()).unwrap();
+    suspended.lock().unwrap();
+    let store = open_store(directory.path());
+    std::thread::scope(|scope| {
+        scope.spawn(|| append_entries(&store, 0..10, 0));
+        for _ in 0..10 {
+            std::thread::sleep(Duration::from_millis(50));
+            assert!(!store.is_verified(Duration::MAX));
+        }
+        let has_timed_out = directory.path().join("fallback-1").exists();
+        assert!(!has_timed_out, "is_verified has waited for the lock");
+        suspended.unlock().unwrap();
+    });
+}

@@ -44,6 +44,20 @@ impl ReplicaFiles {
         self.directory.join("archive")
     }
 
+    /// Returns a checkpoint that authenticates the archive, also while a transfer replaces the state.
+    pub fn read_archive_state(&self) -> Result<StoredState> {
+        let file_system: Arc<dyn FileSystem> = Arc::new(OsFileSystem);
+        let (state_path, archive_path) = (self.get_state_path(), self.get_archive_path());
+        StoredState::open_for_archive(
+            &file_system,
+            &self.genesis,
+            &self.committee,
+            &state_path,
+            &[&archive_path],
+        )
+        .with_context(|| format!("state in {}", self.directory.display()))
+    }
+
     /// Verifies the stored checkpoint and passes it to `read`, with the archive and `extra_archives`.
     ///
     /// A running replica may remove a file of that checkpoint. `read` is then repeated on a newer one.

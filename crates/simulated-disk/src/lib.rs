@@ -67,6 +67,8 @@ struct DiskState {
     scheduled_removal: Option<ScheduledRemoval>,
     capacity: Option<u64>,
     reported_free_space: BTreeMap<PathBuf, u64>,
+    /// The number of times that a file was opened, by its directory.
+    open_counts: std::collections::BTreeMap<PathBuf, u64>,
     statistics: DiskStatistics,
 }
 
@@ -92,6 +94,7 @@ impl SimulatedDisk {
             scheduled_removal: None,
             capacity: None,
             reported_free_space: BTreeMap::new(),
+            open_counts: Default::default(),
             statistics: DiskStatistics::default(),
         };
         let state = Arc::new(Mutex::new(state));
@@ -176,12 +179,19 @@ impl SimulatedDisk {
         self.state.lock().capacity = capacity;
     }
 
-    /// Makes `directory` report `free_bytes`, as the mount point of another volume does.
+    /// Makes `directory` report `free_bytes`, and refuse hard links from or to other directories,
+    /// as the mount point of another volume does.
     pub fn set_free_space(&self, directory: &Path, free_bytes: u64) {
         let mut state = self.state.lock();
         state
             .reported_free_space
             .insert(directory.to_owned(), free_bytes);
+    }
+
+    /// Returns the number of attempts to open a file in `directory`.
+    pub fn get_open_count(&self, directory: &Path) -> u64 {
+        let state = self.state.lock();
+        state.open_counts.get(directory).copied().unwrap_or(0)
     }
 
     /// Returns the total length of all files.

@@ -122,6 +122,8 @@ impl Mount {
 impl FileSystem for Mount {
     fn open_file(&self, path: &Path, mode: OpenMode) -> Result<Arc<dyn File>, IoError> {
         let file_id = self.access_disk(IoOperation::Open, path, |state| {
+            let directory = path.parent().unwrap_or(path);
+            *state.open_counts.entry(directory.to_owned()).or_default() += 1;
             let file_id = if mode == OpenMode::Create {
                 state.begin_operation()?;
                 state.tree.create_file(path)?
@@ -170,6 +172,12 @@ impl FileSystem for Mount {
 
     fn create_hard_link(&self, source: &Path, destination: &Path) -> Result<(), IoError> {
         self.change_disk(IoOperation::CreateHardLink, destination, |state| {
+            let [source_volume, destination_volume] = [source, destination].map(|path| {
+                (path.parent()).filter(|&parent| state.reported_free_space.contains_key(parent))
+            });
+            if source_volume != destination_volume {
+                return Err(ErrorKind::CrossesDevices.into());
+            }
             state.tree.create_hard_link(source, destination)
         })
     }

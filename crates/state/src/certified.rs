@@ -1,12 +1,14 @@
 //! A state summary with the proof that a quorum agrees on it, and the files that store it.
 
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use heronfield_protocol::merkle::compute_root;
 use heronfield_protocol::{Checkpoint, Committee, Digest, StableCertificate, StateSummary};
 use heronfield_storage::{
-    AlignedBuffer, ChecksummedFile, File, IoError, read_checksummed_file, replace_checksummed_file,
+    AlignedBuffer, ChecksummedFile, File, FileSystem, IoError, read_checksummed_file,
+    replace_checksummed_file,
 };
 
 use crate::StateError;
@@ -56,11 +58,10 @@ impl ClaimedState {
         })
     }
 
-    /// Reads the checkpoint file. Returns `None` if it is missing or damaged, and an error if it
+    /// Reads the checkpoint file `path`. Returns `None` if it is missing or damaged, and an error if it
     /// or a file beside it has another format version.
-    pub fn read_file(directory: &Directory) -> Result<Option<Self>, StateError> {
+    fn read_file(directory: &Directory, path: PathBuf) -> Result<Option<Self>, StateError> {
         directory.check_format_versions()?;
-        let path = directory.get_path(StateFile::Checkpoint);
         match read_checksummed_file(&*directory.file_system, &path, FORMAT_VERSION)? {
             ChecksummedFile::Intact(state) => Ok(Some(state)),
             ChecksummedFile::Missing | ChecksummedFile::Damaged => Ok(None),
@@ -90,13 +91,41 @@ pub fn read_certified_state(
     committee: &Committee,
     opening: &Checkpoint,
 ) -> Result<Option<CertifiedState>, StateError> {
+    let path = directory.get_path(StateFile::Checkpoint);
+    read_certificate_file(directory, &path, committee, opening)
+}
+
+/// Does [`read_certified_state`] for the checkpoint file at `path`.
+pub fn read_certificate_file(
+    directory: &Directory,
+    path: &Path,
+    committee: &Committee,
+    opening: &Checkpoint,
+) -> Result<Option<CertifiedState>, StateError> {
     let verify_claim = |claim: ClaimedState| {
         (claim.verify_certificate(committee, opening))
-            .ok_or_else(|| StateError::ForeignState(directory.get_path(StateFile::Checkpoint)))
+            .ok_or_else(|| StateError::ForeignState(path.to_owned()))
     };
-    ClaimedState::read_file(directory)?
+    ClaimedState::read_file(directory, path.to_owned())?
         .map(verify_claim)
         .transpose()
+}
+
+/// Returns the path that the checkpoint file has after a transfer has removed files of its state.
+/// No start loads it, but it still authenticates the archive.
+pub fn get_expired_checkpoint_path(state_path: &Path) -> PathBuf {
+    (state_path.join(StateFile::Checkpoint.get_name())).with_added_extension("expired")
+}
+
+/// Removes the file at [`get_expired_checkpoint_path`] durably, if there is one.
+pub fn remove_expired_checkpoint(
+    file_system: &dyn FileSystem,
+    state_path: &Path,
+) -> Result<(), IoError> {
+    match file_system.remove_file(&get_expired_checkpoint_path(state_path)) {
+        Err(error) if error.is_not_found() => Ok(()),
+        result => result.and_then(|()| file_system.sync_directory(state_path)),
+    }
 }
 
 /// Reads the first `count` segment roots, if the file has them and their tree has `sealed_root`.

@@ -3,6 +3,7 @@
 //! | Name | Content |
 //! |---|---|
 //! | `checkpoint` | The newest stored certificate and its summary, checksummed |
+//! | `checkpoint.expired` | The same for a state that an unfinished transfer has removed |
 //! | `segment-roots` | The 32-byte root of every sealed segment since genesis |
 //! | `segment-N.v1` | The records of segment N, one after the other |
 //! | `index-N.v1` | Derived from segment N, for statements; rebuilt when needed |

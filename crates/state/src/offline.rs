@@ -21,7 +21,10 @@ pub use audit::AuditReport;
 pub use segment_stream::PageHasher;
 
 use crate::StateError;
-use crate::certified::{CertifiedState, read_certified_state, read_segment_roots};
+use crate::certified::{
+    CertifiedState, get_expired_checkpoint_path, read_certificate_file, read_segment_roots,
+    remove_expired_checkpoint,
+};
 use crate::directory::{Directory, StateFile};
 use crate::history::{Geometry, Segment, SegmentIndex, SegmentTarget};
 
@@ -87,11 +90,58 @@ impl StoredState {
         state_path: &Path,
         archive_paths: &[&Path],
     ) -> Result<Self, OfflineError> {
+        let path = state_path.join(StateFile::Checkpoint.get_name());
+        Self::open_checkpoint(
+            file_system,
+            genesis,
+            committee,
+            state_path,
+            archive_paths,
+            &path,
+        )
+    }
+
+    /// Like [`Self::open_directory`], but also accepts the checkpoint of a state that an unfinished
+    /// transfer has removed. The result is only good for verifying archived segments.
+    pub fn open_for_archive(
+        file_system: &Arc<dyn FileSystem>,
+        genesis: &Genesis,
+        committee: &Committee,
+        state_path: &Path,
+        archive_paths: &[&Path],
+    ) -> Result<Self, OfflineError> {
+        let open_stored =
+            || Self::open_directory(file_system, genesis, committee, state_path, archive_paths);
+        match open_stored() {
+            Err(OfflineError::BadFile(_)) => {}
+            result => return result,
+        }
+        let path = get_expired_checkpoint_path(state_path);
+        // The transfer may have ended meanwhile.
+        Self::open_checkpoint(
+            file_system,
+            genesis,
+            committee,
+            state_path,
+            archive_paths,
+            &path,
+        )
+        .or_else(|_| open_stored())
+    }
+
+    fn open_checkpoint(
+        file_system: &Arc<dyn FileSystem>,
+        genesis: &Genesis,
+        committee: &Committee,
+        state_path: &Path,
+        archive_paths: &[&Path],
+        checkpoint_path: &Path,
+    ) -> Result<Self, OfflineError> {
         let open_directory = |path: &Path| Directory::new(Arc::clone(file_system), path);
         let directory = open_directory(state_path);
         let opening = genesis.build_checkpoint(committee);
-        let certified = read_certified_state(&directory, committee, &opening)?
-            .ok_or_else(|| OfflineError::BadFile(directory.get_path(StateFile::Checkpoint)))?;
+        let certified = read_certificate_file(&directory, checkpoint_path, committee, &opening)?
+            .ok_or_else(|| OfflineError::BadFile(checkpoint_path.to_owned()))?;
         let geometry = Geometry::new(&genesis.parameters);
         let sealed_count = geometry.get_segment_number(certified.summary.record_count);
         let sealed_roots =
@@ -182,6 +232,7 @@ impl StoredState {
 /// Renames the checkpoint file in `state_path`, if there is one, so that the replica neither loads
 /// its certificate nor offers it to peers.
 pub fn withdraw_checkpoint(file_system: &dyn FileSystem, state_path: &Path) -> Result<(), IoError> {
+    remove_expired_checkpoint(file_system, state_path)?;
     let path = state_path.join(StateFile::Checkpoint.get_name());
     match file_system.rename_file(&path, &path.with_added_extension("withdrawn")) {
         Err(error) if error.is_not_found() => Ok(()),

@@ -4,6 +4,7 @@
 //! verify local files against certified hashes and use [`Downloads`] for what is missing or wrong.
 
 mod archive;
+mod archive_schedule;
 mod builder;
 mod checkpoint_poll;
 mod disk_monitor;
@@ -32,7 +33,7 @@ use std::sync::Arc;
 use heronfield_protocol::StateSummary;
 use heronfield_storage::IoError;
 
-use crate::certified::{CertifiedState, CheckpointWriter};
+use crate::certified::{CertifiedState, CheckpointWriter, get_expired_checkpoint_path};
 use crate::context::Context;
 use crate::directory::StateFile;
 
@@ -78,18 +79,31 @@ impl Resources {
         Ok(())
     }
 
-    /// Removes the checkpoint file if its state needs one of `files`, which are about to be removed.
-    /// The next start would otherwise fetch them again.
-    fn invalidate_stored_state(&mut self, files: &[StateFile]) -> Result<(), IoError> {
-        let context = &self.context;
-        let needs_files = |summary: &mut StateSummary| {
-            (files.iter()).any(|&file| !expiry::is_expired(context, summary, file))
-        };
-        if self.stored_summary.take_if(needs_files).is_some() {
-            tracing::warn!("free space is short; the stored state is removed during the transfer");
-            context.directory.remove_file(StateFile::Checkpoint)?;
-            context.directory.sync_entries()?;
-        }
-        Ok(())
+    /// Returns whether the state that the checkpoint file names needs `file`.
+    fn is_stored_file(&self, file: StateFile) -> bool {
+        (self.stored_summary)
+            .is_some_and(|summary| !expiry::is_expired(&self.context, &summary, file))
+    }
+
+    /// Renames the checkpoint file, because files of its state are about to be removed. The next
+    /// start would otherwise fetch them again.
+    fn invalidate_stored_state(&mut self) -> Result<(), IoError> {
+        tracing::warn!("free space is short; the stored state is removed during the transfer");
+        self.stored_summary = None;
+        let directory = &self.context.directory;
+        directory
+            .file_system
+            .rename_file(
+                &directory.get_path(StateFile::Checkpoint),
+                &get_expired_checkpoint_path(&directory.path),
+            )
+            .or_else(|error| {
+                if error.is_not_found() {
+                    Ok(())
+                } else {
+                    Err(error)
+                }
+            })?;
+        directory.sync_entries()
     }
 }

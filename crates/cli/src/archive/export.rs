@@ -56,7 +56,7 @@ fn export_segments(
     if arguments.prune_above.is_some() {
         ensure_separate_storage(store, &archive)?;
     }
-    let state = files.read_state(&[], Ok)?;
+    let state = files.read_archive_state()?;
     let expired_count = state.get_first_stored_segment();
     let inventory = update_inventory(files, expired_count)?;
     claim_store(store, files)?;

@@ -158,7 +158,7 @@ impl Summary {
 
 fn run_fetch(arguments: &FetchArguments, output: &Output) -> Result<()> {
     let files = ReplicaFiles::read_config(&arguments.config)?;
-    let state = files.read_state(&[], Ok)?;
+    let state = files.read_archive_state()?;
     let numbers = arguments.from_segment..state.get_first_stored_segment();
     let Some(options) = &arguments.store else {
         let config = ReplicaConfig::read_file(&arguments.config)?;
@@ -212,7 +212,10 @@ fn fetch_segments(
         }
     }
     // A running replica may have expired more segments, and an export may have pruned them.
-    update_inventory(files, files.read_state(&[], Ok)?.get_first_stored_segment())?;
+    update_inventory(
+        files,
+        files.read_archive_state()?.get_first_stored_segment(),
+    )?;
     Ok(summary)
 }
 

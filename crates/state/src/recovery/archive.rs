@@ -42,6 +42,7 @@ pub struct ArchiveMaintenance {
     has_refilled: bool,
     /// The last status and the text of its alarm, or `None` before the first.
     published: Option<(ArchiveStatus, Option<String>)>,
+    is_expiry_lagging: bool,
     access_check: AccessCheck,
     scrubber: ArchiveScrubber,
     pub refill: Refill,
@@ -59,6 +60,7 @@ impl ArchiveMaintenance {
             next_probe: None,
             has_refilled: false,
             published: None,
+            is_expiry_lagging: false,
             access_check: AccessCheck::default(),
             scrubber: ArchiveScrubber::new(context, count_expired_segments(context, summary)),
             refill: Refill::new(Arc::clone(context), archive.clone()),
@@ -85,6 +87,12 @@ impl ArchiveMaintenance {
             .into_iter()
             .flatten()
             .fold(self.next_listing, Duration::min)
+    }
+
+    /// Notes whether the last step was slow, and whether expired segments are accumulating.
+    pub fn set_speed(&mut self, is_step_slow: bool, is_expiry_lagging: bool) {
+        self.access_check.adapt_batch_size(is_step_slow);
+        self.is_expiry_lagging = is_expiry_lagging;
     }
 
     /// Creates the directory again if it was deleted.
@@ -247,7 +255,12 @@ impl ArchiveMaintenance {
     }
 
     fn publish_status(&mut self, status: ArchiveStatus, actions: &mut Vec<StateAction>) {
-        let text = describe_gaps(&status, self.access_check.failures.values().next());
+        let text =
+            describe_gaps(&status, self.access_check.failures.values().next()).or_else(|| {
+                let text =
+                    "the archive is too slow; expired segments accumulate in the state directory";
+                self.is_expiry_lagging.then(|| text.into())
+            });
         let previous = self.published.replace((status.clone(), text.clone()));
         if previous == self.published {
             return;
@@ -257,7 +270,7 @@ impl ArchiveMaintenance {
         let previous_text = previous.map(|(_, text)| text);
         match (previous_text.as_ref().and_then(Option::as_ref), &text) {
             (None, Some(text)) => tracing::warn!("{text}"),
-            (Some(_), None) => tracing::info!("the archive has no gap any more"),
+            (Some(_), None) => tracing::info!("the archive is complete again"),
             _ => {}
         }
         if previous_text.as_ref() != Some(&text) {

@@ -27,7 +27,7 @@ use super::Resources;
 use super::replay::{Replay, get_first_stored_index};
 use super::roots_download::RootsDownload;
 use crate::bulk_io::IoSize;
-use crate::certified::{CertifiedState, read_segment_roots};
+use crate::certified::{CertifiedState, read_segment_roots, remove_expired_checkpoint};
 use crate::context::Context;
 use crate::counter::report_divergence;
 use crate::directory::read_buffered_range;
@@ -323,6 +323,7 @@ impl StateBuilder {
         let writer = open_writer(&context, &summary, self.open_segment.take())?;
         context.directory.sync_entries()?;
         resources.store_state(&self.target)?;
+        remove_expired_checkpoint(&*context.directory.file_system, &context.directory.path)?;
         Ok(Step::Finished(Box::new(writer)))
     }
 

@@ -13,6 +13,8 @@ use crate::{StateAction, StateCounter};
 
 /// The files that one step removes.
 const BATCH_FILE_COUNT: usize = 8;
+/// A longer backlog raises an alarm.
+const MAX_EXPIRY_LAG: Duration = Duration::from_secs(30);
 
 /// Removes what a stored state no longer needs, a delay after it was stored.
 #[derive(Debug, Default)]
@@ -34,6 +36,12 @@ impl Expiry {
     /// Returns when [`Self::remove_files`] is due.
     pub fn get_deadline(&self) -> Option<Duration> {
         self.schedule.front().map(|&(time, _)| time)
+    }
+
+    /// Returns whether files have been due for [`MAX_EXPIRY_LAG`] or longer.
+    pub fn is_lagging(&self, now: Duration) -> bool {
+        self.get_deadline()
+            .is_some_and(|time| time + MAX_EXPIRY_LAG <= now)
     }
 
     /// Removes a few of the files that are due.
@@ -113,6 +121,30 @@ pub fn remove_expired_files(
         }
     }
     Ok(files.len())
+}
+
+/// Returns whether the expiry of the segments among `files` frees their space, which it does not if
+/// the archive is on the same volume. Gives the archive the first of them to find out.
+pub fn probe_segment_expiry(
+    context: &Context,
+    summary: &StateSummary,
+    files: &[StateFile],
+) -> Result<bool, IoError> {
+    let Some(archive) = &context.archive else {
+        return Ok(true);
+    };
+    for &file in files {
+        let StateFile::Segment(number) = file else {
+            continue;
+        };
+        archive_files(context, archive, summary, &[file])?;
+        for name in [file, StateFile::PartialSegment(number)] {
+            if let Some(handle) = archive.open_file(name)? {
+                return Ok(!handle.has_several_links()?);
+            }
+        }
+    }
+    Ok(false)
 }
 
 fn archive_files(

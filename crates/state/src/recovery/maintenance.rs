@@ -9,6 +9,7 @@ use heronfield_storage::IoError;
 
 use super::Resources;
 use super::archive::ArchiveMaintenance;
+use super::archive_schedule::ArchiveSchedule;
 use super::disk_monitor::DiskMonitor;
 use super::expiry::Expiry;
 use super::repair::Repair;
@@ -37,6 +38,7 @@ pub struct Maintenance {
     disk_monitor: DiskMonitor,
     /// `None` if expired segments are deleted.
     archive: Option<ArchiveMaintenance>,
+    archive_schedule: ArchiveSchedule,
 }
 
 impl Maintenance {
@@ -81,6 +83,7 @@ impl Maintenance {
             repair,
             disk_monitor: DiskMonitor::new(&stored.summary, now),
             archive: ArchiveMaintenance::new(&context, &stored.summary),
+            archive_schedule: ArchiveSchedule::default(),
             matched: stored,
             context,
         })
@@ -116,20 +119,56 @@ impl Maintenance {
 
     /// Returns when [`Self::advance_jobs`] must next run, apart from the downloads' deadline.
     pub fn get_deadline(&self, resources: &Resources) -> Duration {
-        let deadlines = [
+        if self.archive_schedule.is_archive_step_next {
+            return Duration::ZERO;
+        }
+        let archive_deadlines = [
             (self.archive.as_ref())
                 .map(|archive| archive.get_deadline(&resources.archive_downloads)),
+            self.expiry.get_deadline(),
+        ];
+        let archive_deadline = (archive_deadlines.into_iter().flatten())
+            .fold(self.disk_monitor.get_deadline(), Duration::min)
+            .max(self.get_earliest_archive_step());
+        let deadlines = [
             self.get_image_deadline(),
             self.get_store_deadline(),
-            self.expiry.get_deadline(),
             self.scrubber.get_deadline(&self.context),
         ];
-        let deadlines = deadlines.into_iter().flatten();
-        deadlines.fold(self.disk_monitor.get_deadline(), Duration::min)
+        (deadlines.into_iter().flatten()).fold(archive_deadline, Duration::min)
     }
 
-    /// Does one step of each job that is due.
+    /// Does one step of each job that is due, either on the state's files or on the archive.
     pub fn advance_jobs(
+        &mut self,
+        resources: &mut Resources,
+        now: Duration,
+        actions: &mut Vec<StateAction>,
+    ) -> Result<(), IoError> {
+        if self.archive_schedule.is_archive_step_next {
+            self.advance_archive_jobs(resources, now, actions)?;
+            self.archive_schedule.is_archive_step_next = false;
+            let deadline = self.get_deadline(resources);
+            let deadline =
+                (resources.downloads.get_deadline()).map_or(deadline, |time| time.min(deadline));
+            self.archive_schedule.finish_archive_step(deadline.max(now));
+            return Ok(());
+        }
+        self.archive_schedule.start_state_step(now);
+        self.advance_state_jobs(resources, now, actions)?;
+        if self.archive.is_none() {
+            return self.advance_archive_jobs(resources, now, actions);
+        }
+        self.archive_schedule.is_archive_step_next = self.get_earliest_archive_step() <= now;
+        Ok(())
+    }
+
+    /// No checkpoint is stored without a recent image, so a slow archive must not starve its writer.
+    fn get_earliest_archive_step(&self) -> Duration {
+        (self.get_image_deadline()).map_or(Duration::ZERO, |_| self.archive_schedule.deferred_until)
+    }
+
+    fn advance_state_jobs(
         &mut self,
         resources: &mut Resources,
         now: Duration,
@@ -149,10 +188,6 @@ impl Maintenance {
             let event = StateEvent::Durable(self.matched.checkpoint);
             actions.push(StateAction::Event(event));
         }
-        if let Some(archive) = &mut self.archive {
-            archive.restore_directory(now, actions)?;
-        }
-        self.expiry.remove_files(&self.context, now, actions)?;
         match self.scrubber.scrub_next(&self.context, now) {
             // A new writer replaces the file with the roots in memory.
             Some(StateFile::SegmentRoots) => {
@@ -167,9 +202,25 @@ impl Maintenance {
         self.repair
             .advance_repair(resources, &summary, now, actions)?;
         resources.downloads.send_requests(now, actions);
+        Ok(())
+    }
+
+    /// Advances the jobs that touch the archive, if there is one.
+    fn advance_archive_jobs(
+        &mut self,
+        resources: &mut Resources,
+        now: Duration,
+        actions: &mut Vec<StateAction>,
+    ) -> Result<(), IoError> {
+        let summary = self.matched.summary;
+        if let Some(archive) = &mut self.archive {
+            archive.restore_directory(now, actions)?;
+        }
+        self.expiry.remove_files(&self.context, now, actions)?;
         let result = (self.disk_monitor).check_space(&self.context, &summary, now, actions);
         self.context.tolerate_archive_removal(result)?;
         if let Some(archive) = &mut self.archive {
+            archive.set_speed(self.archive_schedule.is_slow, self.expiry.is_lagging(now));
             let (downloads, has_free_space) = (
                 &mut resources.archive_downloads,
                 self.disk_monitor.has_archive_space(),

@@ -12,6 +12,7 @@ mod reads;
 mod replica;
 mod replies;
 mod running;
+mod slow_archive;
 mod state_volume;
 mod transfer;
 mod workload;

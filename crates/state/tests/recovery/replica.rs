@@ -54,6 +54,8 @@ pub struct Replica {
     pub downlink_busy_until: Duration,
     /// How long each sync blocks the stage that calls it.
     pub sync_duration: Duration,
+    /// How long opening a file of the archive blocks the stage that calls it.
+    pub archive_open_duration: Duration,
     /// Empty while the replica is down.
     stages: Vec<StageThread>,
     /// The open generation and the next height to execute.
@@ -95,6 +97,7 @@ impl Replica {
             downlink_bytes_per_second: None,
             downlink_busy_until: Duration::ZERO,
             sync_duration: Duration::ZERO,
+            archive_open_duration: Duration::ZERO,
             stages: Vec::new(),
             feed: None,
             is_connected: true,
@@ -171,6 +174,7 @@ impl Replica {
             actions.append(&mut thread.actions);
             let (stage, start) = (&mut thread.stage, actions.len());
             let sync_count = self.disk.get_statistics().sync_count;
+            let open_count = self.disk.get_open_count(ARCHIVE_PATH.as_ref());
             (thread.inputs.drain(..))
                 .try_for_each(|input| stage.handle_input(input, now, actions))?;
             if stage
@@ -180,7 +184,10 @@ impl Replica {
                 stage.handle_input(StateInput::Timer, now, actions)?;
             }
             let sync_count = self.disk.get_statistics().sync_count - sync_count;
-            thread.busy_until = now.monotonic + self.sync_duration * sync_count as u32;
+            let open_count = self.disk.get_open_count(ARCHIVE_PATH.as_ref()) - open_count;
+            thread.busy_until = now.monotonic
+                + self.sync_duration * sync_count as u32
+                + self.archive_open_duration * open_count as u32;
             if now.monotonic < thread.busy_until {
                 thread.actions = actions.split_off(start);
             }

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use heronfield_protocol::Parameters;
-use heronfield_state::{OfflineError, StateCounter};
+use heronfield_state::{OfflineError, StateCounter, StoredState, format_segment_name};
 
 use crate::cluster::Cluster;
 use crate::offline::open_state;
@@ -81,7 +81,10 @@ fn archive_the_expired_state_during_a_transfer_only_if_space_is_short() {
 
         let replica = &cluster.replicas[1];
         assert!(replica.feed.is_none());
-        let has_checkpoint = !replica.list_files(STATE_PATH, "checkpoint").is_empty();
+        let has_checkpoint = !replica
+            .list_files(STATE_PATH, "checkpoint")
+            .iter()
+            .all(|(path, _)| !path.ends_with("checkpoint"));
         assert_eq!(has_checkpoint, free_bytes > 0);
         for (path, _) in old_segments {
             let name = path.file_name().unwrap().to_str().unwrap();
@@ -99,6 +102,54 @@ fn archive_the_expired_state_during_a_transfer_only_if_space_is_short() {
         }
         cluster.wait_until_caught_up(1);
     }
+}
+
+#[test]
+fn keep_the_stored_state_if_its_expiry_frees_too_little() {
+    let mut cluster = start_cluster_after_outage();
+    limit_volume(&mut cluster);
+    cluster.replicas[1].config.archive_directory = Some(ARCHIVE_PATH.into());
+    let checkpoint = open_state(&cluster, STATE_PATH, &[]).get_checkpoint();
+    cluster.start_replica(1);
+    cluster.run_until(|cluster| cluster.replicas[1].error.is_some());
+    cluster.replicas[1].kill_process();
+
+    let state = open_state(&cluster, STATE_PATH, &[]);
+    assert_eq!(state.get_checkpoint(), checkpoint);
+    state.verify_loadable().unwrap();
+    cluster.replicas[1].disk.set_capacity(None);
+    cluster.start_replica(1);
+    cluster.wait_until_caught_up(1);
+}
+
+#[test]
+fn verify_the_archive_after_a_transfer_has_removed_the_stored_state() {
+    let mut cluster = start_cluster_after_outage();
+    (cluster.replicas[1].disk).set_free_space(Path::new(STATE_PATH), 0);
+    let first_segment = open_state(&cluster, STATE_PATH, &[]).get_first_stored_segment();
+    cluster.start_replica(1);
+    cluster.run_until(|cluster| cluster.replicas[1].get_count(StateCounter::SegmentFetched) > 30);
+    cluster.replicas[1].lose_power();
+
+    let disk = &cluster.replicas[1].disk;
+    let state = StoredState::open_for_archive(
+        &disk.mount_file_system(),
+        &cluster.genesis,
+        &cluster.committee,
+        Path::new(STATE_PATH),
+        &[],
+    )
+    .unwrap();
+    assert!(state.verify_loadable().is_err());
+    assert_eq!(state.get_first_stored_segment(), first_segment);
+    let path = Path::new(ARCHIVE_PATH).join(format_segment_name(first_segment));
+    assert!(state.verify_segment(first_segment, &read_synced_file(disk, &path)));
+    cluster.start_replica(1);
+    cluster.wait_until_caught_up(1);
+    assert_eq!(
+        cluster.replicas[1].list_files(STATE_PATH, "checkpoint.expired"),
+        []
+    );
 }
 
 #[test]

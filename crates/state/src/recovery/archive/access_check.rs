@@ -9,7 +9,7 @@ use rangemap::RangeSet;
 
 use crate::directory::{Directory, StateFile};
 
-/// The files that one step opens, which bounds the delay of the stage's other jobs.
+/// The most files that one step opens, which bounds the delay of the stage's other jobs.
 const BATCH_FILE_COUNT: usize = 64;
 
 /// See the module documentation.
@@ -18,6 +18,8 @@ pub struct AccessCheck {
     /// The segments that the current pass has yet to open.
     remaining_numbers: Range<u64>,
     has_completed_pass: bool,
+    /// The number of files that the next step opens.
+    batch_size: usize,
     /// The files that the first pass has not found. The next listing shows whether they are dangling
     /// links. Later passes do not count them, because an export prunes at any time.
     absent_count: u64,
@@ -33,6 +35,14 @@ impl AccessCheck {
         if !self.is_in_progress() {
             self.remaining_numbers = 0..archived.last().map_or(0, |range| range.end);
         }
+    }
+
+    /// Must precede each step. Doubles the batch, or reduces it to one file if `is_step_slow`.
+    pub fn adapt_batch_size(&mut self, is_step_slow: bool) {
+        self.batch_size = match is_step_slow {
+            true => 1,
+            false => (2 * self.batch_size).clamp(1, BATCH_FILE_COUNT),
+        };
     }
 
     /// Returns whether [`Self::open_next_files`] has work.
@@ -61,9 +71,9 @@ impl AccessCheck {
         let numbers = Vec::from_iter(
             self.list_remaining(archived)
                 .flatten()
-                .take(BATCH_FILE_COUNT),
+                .take(self.batch_size),
         );
-        self.remaining_numbers.start = match numbers.get(BATCH_FILE_COUNT - 1) {
+        self.remaining_numbers.start = match numbers.get(self.batch_size - 1) {
             Some(number) => number + 1,
             None => self.remaining_numbers.end,
         };

@@ -7,8 +7,11 @@ use heronfield_storage::IoError;
 use super::segments::get_window_size;
 use super::{StateBuilder, get_mean_record_size};
 use crate::StateAction;
+use crate::directory::StateFile;
 use crate::recovery::Resources;
-use crate::recovery::expiry::{FileReuse, list_expired_files, remove_expired_files};
+use crate::recovery::expiry::{
+    FileReuse, list_expired_files, probe_segment_expiry, remove_expired_files,
+};
 
 impl StateBuilder {
     /// Expires a few of the files that the target does not need if free space is short, and returns
@@ -27,13 +30,19 @@ impl StateBuilder {
             return Ok(false);
         }
         let summary = &self.target.summary;
-        let files = list_expired_files(&resources.context, summary)?;
-        resources.invalidate_stored_state(&files)?;
+        let mut files = list_expired_files(&resources.context, summary)?;
+        let expired_count = files.len();
+        if files.iter().any(|&file| resources.is_stored_file(file)) {
+            if self.should_remove_stored_state(resources, &files)? {
+                resources.invalidate_stored_state()?;
+            }
+            files.retain(|&file| !resources.is_stored_file(file));
+        }
         let context = &resources.context;
         let removed_count =
             remove_expired_files(context, summary, &files, FileReuse::Never, actions)?;
         if removed_count == 0 {
-            if !files.is_empty() {
+            if expired_count > 0 {
                 context.prepare_archive()?;
             }
             self.next_release = now + context.config.removal_delay;
@@ -41,15 +50,60 @@ impl StateBuilder {
         Ok(removed_count > 0)
     }
 
-    /// Returns `low_disk_bytes` plus twice what one step may write: a window of segments and an image.
+    /// Returns whether the space that the expiry of `files` frees is worth the stored state.
+    fn should_remove_stored_state(
+        &self,
+        resources: &Resources,
+        files: &[StateFile],
+    ) -> Result<bool, IoError> {
+        let (context, summary) = (&resources.context, &self.target.summary);
+        let result = probe_segment_expiry(context, summary, files);
+        match context.tolerate_archive_removal(result)? {
+            None => return Ok(false),
+            Some(true) => return Ok(true),
+            Some(false) => {}
+        }
+        // Only the images free space, so they must be both necessary and sufficient.
+        let directory = &context.directory;
+        let (mut freed_bytes, mut max_image_bytes) = (0, 0);
+        for &file in files {
+            if matches!(file, StateFile::Image(_) | StateFile::PartialImage(_))
+                && let Some(handle) = directory.open_file(file)?
+            {
+                let length = handle.get_length()?;
+                max_image_bytes = length.max(max_image_bytes);
+                freed_bytes += if handle.has_several_links()? {
+                    0
+                } else {
+                    length
+                };
+            }
+        }
+        let (completed_count, record_count) = self.count_records(context);
+        let history_bytes = (record_count - completed_count) * get_mean_record_size(summary);
+        let missing_bytes = history_bytes
+            + if context.has_any_image(&summary.images) {
+                0
+            } else {
+                max_image_bytes
+            };
+        let free_bytes = directory.file_system.get_free_space(&directory.path)?;
+        Ok(free_bytes < missing_bytes + self.get_step_size(resources)
+            && missing_bytes <= free_bytes + freed_bytes)
+    }
+
+    /// Returns `low_disk_bytes` plus twice what one step may write.
     fn get_required_space(&self, resources: &Resources) -> u64 {
+        (resources.context.config.low_disk_bytes).saturating_add(2 * self.get_step_size(resources))
+    }
+
+    /// Returns the bytes that one step may write: a window of segments and an image.
+    fn get_step_size(&self, resources: &Resources) -> u64 {
         let context = &resources.context;
         let record_count = get_window_size(resources) as u64 * context.geometry.get_segment_size();
         let images = context.images.read();
         let image_bytes =
             (images.values().next_back()).map_or(0, |layout| layout.get_file_length());
-        let step_bytes =
-            record_count * get_mean_record_size(&self.target.summary) + image_bytes as u64;
-        context.config.low_disk_bytes.saturating_add(2 * step_bytes)
+        record_count * get_mean_record_size(&self.target.summary) + image_bytes as u64
     }
 }

@@ -255,6 +255,13 @@ fn export_and_fetch_the_other_segments_if_one_object_fails() {
     let numbers = list_segment_numbers(&archive);
     for &number in &numbers {
         remove_file(&store.join(format_segment_name(number)));
+        // The kill may have interrupted the expiry, and a fetch skips what `state` still holds.
+        let state_path = archive
+            .with_file_name("state")
+            .join(format_segment_name(number));
+        if state_path.exists() {
+            remove_file(&state_path);
+        }
     }
     // The read of one object fails, and the write of another.
     fs::create_dir(store.join(FIRST_SEGMENT_NAME)).unwrap();

@@ -1,10 +1,16 @@
-//! Finds the payments that an earlier submission has applied under another decoding of their text ids.
+//! Finds the payments that an earlier submission may have applied under another decoding of their text ids.
+//!
+//! Two ids can be each other's decoding by chance, as `1-Д` and `1-Ф` are. A match therefore needs equal
+//! terms, and is no proof even then.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use encoding_rs::{UTF_8, WINDOWS_1252};
 use heronfield_client::{CallResult, ClientError};
-use heronfield_protocol::{AccountId, Amount, Operation, OperationId, ResultCode, Timestamp};
+use heronfield_protocol::operation::MAX_REFERENCE_BYTES;
+use heronfield_protocol::{
+    AccountId, Amount, Operation, OperationId, ResultCode, TermsDigest, Timestamp,
+};
 
 use crate::execution::{get_result_code, get_stored_write};
 use crate::id_index::IndexedClient;
@@ -13,6 +19,11 @@ use crate::text::{CODE_PAGES, Encoding};
 
 /// Bounds the memory of the look-ups.
 const CHUNK_ID_COUNT: usize = 2048;
+/// This many uses of each character are looked up under every pair of encodings.
+const SAMPLED_USE_COUNT: usize = 8;
+
+/// The encoding of the submitted bytes, and that with which they were decoded.
+type EncodingPair = (&'static Encoding, &'static Encoding);
 
 /// A payment whose id is derived from text.
 pub(crate) struct TextId<'a> {
@@ -25,6 +36,9 @@ pub(crate) struct TextId<'a> {
     /// The debited and the credited account, if they are known.
     pub(crate) accounts: Option<(AccountId, AccountId)>,
     pub(crate) amount: Option<Amount>,
+    pub(crate) reference: &'a str,
+    /// Absent if the payment has none, or if another decoding would change it.
+    pub(crate) terms_digest: Option<&'a TermsDigest>,
 }
 
 /// The text under which a payment was applied, and the encoding that gave it.
@@ -32,13 +46,13 @@ pub(crate) type Spelling = (String, &'static Encoding);
 
 impl TextId<'_> {
     /// Returns the other ids that the text may have had. The file was decoded with `encoding`, and may
-    /// have been converted from another one after its first submission. Without `has_all_pairs`, that
-    /// submission is assumed to have used windows-1252.
+    /// have been converted from another one after its first submission. `is_selected` chooses among
+    /// the pairs of such a conversion.
     fn list_spellings(
         &self,
         encoding: &'static Encoding,
-        has_all_pairs: bool,
-    ) -> BTreeMap<OperationId, Spelling> {
+        is_selected: impl Fn(EncodingPair) -> bool,
+    ) -> BTreeMap<OperationId, (String, Vec<EncodingPair>)> {
         let encodings = || [UTF_8].into_iter().chain(CODE_PAGES);
         // The reader trims the bytes that are white space in `encoding`, such as the last of `à` in UTF-8.
         let spaces = [&b"\xa0"[..], b"\x85"]
@@ -46,32 +60,45 @@ impl TextId<'_> {
             .filter(|bytes| (encoding.decode_without_bom_handling(bytes).0.trim()).is_empty());
         let paddings = spaces.flat_map(|space| [[&b""[..], space], [space, b""]]);
         let paddings = Vec::from_iter([[&b""[..]; 2]].into_iter().chain(paddings));
-        let (mut spellings, mut encoded_texts) = (BTreeMap::new(), HashSet::new());
-        for source in [encoding].into_iter().chain(encodings()) {
+        let mut spellings = BTreeMap::<_, (_, Vec<_>)>::new();
+        for source in [encoding]
+            .into_iter()
+            .chain(encodings().filter(|&source| source != encoding))
+        {
             let (message_bytes, _, is_message_lossy) = source.encode(self.message_id.unwrap_or(""));
             let (bytes, _, is_lossy) = source.encode(self.text);
-            if is_lossy
-                || is_message_lossy
-                || !encoded_texts.insert((message_bytes.clone(), bytes.clone()))
-            {
+            if is_lossy || is_message_lossy {
                 continue;
             }
             let is_present = source == encoding;
-            let targets =
-                encodings().filter(|&target| is_present || has_all_pairs || target == WINDOWS_1252);
-            for target in targets {
+            for target in encodings().filter(|&target| is_present || is_selected((source, target)))
+            {
                 let message_id = target.decode_without_bom_handling(&message_bytes).0;
                 for &[prefix, suffix] in &paddings[..if is_present { paddings.len() } else { 1 }] {
                     let padded = [prefix, &bytes, suffix].concat();
                     let (text, has_errors) = target.decode_without_bom_handling(&padded);
                     if !has_errors || padded.len() == bytes.len() {
                         let id = self.derive_spelled_id(message_id.trim(), text.trim());
-                        (spellings.entry(id)).or_insert_with(|| (text.trim().into(), target));
+                        let (_, pairs) = (spellings.entry(id))
+                            .or_insert_with(|| (text.trim().into(), Vec::new()));
+                        pairs.push((source, target));
                     }
                 }
             }
         }
         spellings
+    }
+
+    /// Adds the non-ASCII characters of the id to `use_counts`, and returns whether one is still sampled.
+    fn count_characters(&self, use_counts: &mut HashMap<char, usize>) -> bool {
+        let text = (self.text.chars()).chain(self.message_id.unwrap_or("").chars());
+        let mut is_sample = false;
+        for character in HashSet::<char>::from_iter(text.filter(|next| !next.is_ascii())) {
+            let use_count = use_counts.entry(character).or_default();
+            *use_count += 1;
+            is_sample |= *use_count <= SAMPLED_USE_COUNT;
+        }
+        is_sample
     }
 
     fn derive_spelled_id(&self, message_id: &str, text: &str) -> OperationId {
@@ -81,21 +108,46 @@ impl TextId<'_> {
         }
     }
 
-    /// Two short ids can be each other's spelling by chance, so the terms must agree too.
-    fn is_applied_as(&self, answer: &CallResult) -> bool {
+    /// Returns whether `answer` is an applied write with the terms that `pair` gives this payment.
+    fn is_applied_as(&self, answer: &CallResult, pair: EncodingPair) -> bool {
         get_result_code(answer) == Some(ResultCode::Ok)
             && get_stored_write(answer).is_some_and(|write| {
+                let has_same_digest = (self.terms_digest.zip(write.terms_digest.as_ref()))
+                    .is_none_or(|(expected, stored)| stored.has_same_terms(expected));
                 let has_same_date = write.created_at == self.created_at;
-                (write.transfer.as_ref()).map_or(has_same_date, |transfer| {
-                    let accounts = (transfer.debit_account, transfer.credit_account);
-                    self.accounts.is_none_or(|expected| expected == accounts)
-                        && (has_same_date || self.amount == Some(transfer.amount))
-                })
+                has_same_digest
+                    && (write.transfer.as_ref()).map_or(has_same_date, |transfer| {
+                        let accounts = (transfer.debit_account, transfer.credit_account);
+                        self.accounts.is_none_or(|expected| expected == accounts)
+                            && self
+                                .amount
+                                .is_none_or(|expected| expected == transfer.amount)
+                            && is_decoded_as(self.reference, transfer.reference.as_str(), pair)
+                    })
             })
     }
 }
 
-/// Returns, by index, those of `payments` that were applied under another spelling. `encoding` is that
+/// Returns whether `reference` may have been stored as `stored` under the encodings `source` and `target`.
+fn is_decoded_as(reference: &str, stored: &str, (source, target): EncodingPair) -> bool {
+    let (bytes, _, is_lossy) = source.encode(reference);
+    let (decoded, has_errors) = target.decode_without_bom_handling(&bytes);
+    // Trimming depends on the encoding. After a lossy conversion only ASCII is comparable.
+    let list_characters = |text: &str| {
+        let is_compared =
+            |next: &char| !next.is_whitespace() && (next.is_ascii() || !(is_lossy || has_errors));
+        String::from_iter(text.chars().filter(is_compared))
+    };
+    let [expected, actual] =
+        [if is_lossy { reference } else { &decoded }, stored].map(list_characters);
+    let may_be_truncated = |text: &str| text.len() + size_of::<char>() > MAX_REFERENCE_BYTES;
+    reference == stored
+        || expected == actual
+        || (may_be_truncated(reference) && actual.starts_with(&expected))
+        || (may_be_truncated(stored) && expected.starts_with(&actual))
+}
+
+/// Returns, by index, those of `payments` whose terms were applied under another spelling. `encoding` is that
 /// of the file, where `None` is UTF-8, and `file_ids` has the ids of all its payments.
 pub(crate) async fn find_reencoded_ids(
     client: &IndexedClient,
@@ -107,25 +159,38 @@ pub(crate) async fn find_reencoded_ids(
     if payments.is_empty() {
         return Ok(applied);
     }
-    let (file_ids, mut characters) = (HashSet::<_>::from_iter(file_ids), HashSet::new());
-    for chunk in payments.chunks(CHUNK_ID_COUNT) {
-        let mut spellings = Vec::new();
-        for payment in chunk {
-            let character_count = characters.len();
-            let text = (payment.text.chars()).chain(payment.message_id.unwrap_or("").chars());
-            characters.extend(text.filter(|character| !character.is_ascii()));
-            let has_new_character = characters.len() > character_count;
-            let ids = payment.list_spellings(encoding.unwrap_or(UTF_8), has_new_character);
-            let other_ids = ids.into_iter().filter(|(id, _)| !file_ids.contains(id));
-            spellings.extend(other_ids.map(|(id, spelling)| (payment, id, spelling)));
-        }
-        let ids = (spellings.iter()).map(|&(payment, id, _)| (id, payment.created_at));
-        let answers = look_up_ids(client, Vec::from_iter(ids)).await?;
-        for ((payment, _, spelling), answer) in spellings.into_iter().zip(&answers) {
-            if payment.is_applied_as(answer) {
-                applied.insert(payment.index, spelling);
+    let file_ids = HashSet::<_>::from_iter(file_ids);
+    let mut pairs = HashSet::from_iter(
+        ([UTF_8].into_iter().chain(CODE_PAGES)).map(|source| (source, WINDOWS_1252)),
+    );
+    let mut use_counts = HashMap::<char, usize>::new();
+    // The first pass samples every pair. A file has one pair, so each that matches is then tried for all ids.
+    for is_first_pass in [true, false] {
+        let mut matching_pairs = HashSet::<EncodingPair>::new();
+        for chunk in payments.chunks(CHUNK_ID_COUNT) {
+            let mut spellings = Vec::new();
+            for payment in chunk {
+                let is_sample = is_first_pass && payment.count_characters(&mut use_counts);
+                let is_selected = |pair| is_sample || pairs.contains(&pair);
+                let ids = payment.list_spellings(encoding.unwrap_or(UTF_8), is_selected);
+                let other_ids = ids.into_iter().filter(|(id, _)| !file_ids.contains(id));
+                spellings.extend(other_ids.map(|(id, spelling)| (payment, id, spelling)));
+            }
+            let ids = (spellings.iter()).map(|&(payment, id, _)| (id, payment.created_at));
+            let answers = look_up_ids(client, Vec::from_iter(ids)).await?;
+            for ((payment, _, (text, mut id_pairs)), answer) in spellings.into_iter().zip(&answers)
+            {
+                id_pairs.retain(|&pair| payment.is_applied_as(answer, pair));
+                if let Some(&(_, target)) = id_pairs.first() {
+                    applied.entry(payment.index).or_insert((text, target));
+                }
+                matching_pairs.extend(id_pairs);
             }
         }
+        if matching_pairs.is_subset(&pairs) {
+            break;
+        }
+        pairs = matching_pairs;
     }
     Ok(applied)
 }

@@ -145,6 +145,15 @@ impl Transaction {
     }
 }
 
+/// Returns whether `text` may be a word or two, as `KEINE` and `notProvided` are. A random identifier has
+/// a digit, or changes its letter case more often.
+pub(super) fn is_word(text: &str) -> bool {
+    let is_case_change =
+        |(first, second): &(char, char)| first.is_lowercase() && second.is_uppercase();
+    let pairs = text.chars().zip(text.chars().skip(1));
+    !text.contains(char::is_numeric) && pairs.filter(is_case_change).count() <= 1
+}
+
 impl References {
     pub(super) fn derive_id(&self) -> Option<OperationId> {
         (self.uetr)
@@ -186,7 +195,6 @@ impl References {
     /// Returns whether the id comes from a bare word such as `KEINE`, and no other identifier has a
     /// number. Equal terms in another message may then be another payment.
     pub(super) fn has_only_words(&self) -> bool {
-        let is_word = |text: &str| !text.contains(char::is_numeric);
         self.uetr.is_none()
             && self.transaction_id.as_deref().is_some_and(is_word)
             && self.end_to_end_id.as_deref().is_none_or(is_word)

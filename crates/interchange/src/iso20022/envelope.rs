@@ -300,14 +300,21 @@ impl<R: BufRead> MessageReader<R> {
 }
 
 /// Returns the element of an application header that the envelope's element or attribute `name` states.
-/// A service such as `swift.cbprplus.adv.02` marks an advice under any name.
+/// A service such as `swift.cbprplus.adv.02` marks an advice under any name, and one without a version
+/// under the name of a service or a type.
 pub(super) fn find_header_term<'a>(name: &'a str, value: &str) -> Option<&'a str> {
     // An envelope's own `MsgName` may be any title.
     let is_title = name == "MsgName" && !PAYMENT_AREAS.iter().any(|area| value.starts_with(area));
     if is_header_term(name) && !is_title {
         return Some(name);
     }
-    (!value.contains(char::is_whitespace) && value.split('.').any(is_advice)).then_some("BizSvc")
+    let name = name.to_ascii_lowercase();
+    let is_service = ["svc", "service", "type", "tp"]
+        .iter()
+        .any(|term| name.contains(term))
+        || (value.rsplit('.').next()).is_some_and(|version| version.parse::<u8>().is_ok());
+    (is_service && !value.contains(char::is_whitespace) && value.split('.').any(is_advice))
+        .then_some("BizSvc")
 }
 
 /// Returns `pacs.008` for `pacs.008.001.08`.

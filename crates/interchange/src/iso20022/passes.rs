@@ -26,7 +26,7 @@ const MAX_PASS_DURATION: Duration = Duration::from_secs(4);
 /// A request may time out this long before the wall clock shows its deadline.
 const CLOCK_TOLERANCE: Duration = Duration::from_millis(50);
 
-/// The payments that are settled under another decoding of their ids, by their present ids.
+/// The payments that may be settled under another decoding of their ids, by their present ids.
 pub(super) type Spellings = HashMap<OperationId, Spelling>;
 
 /// One transaction as it is decided at the start of a pass.
@@ -176,7 +176,7 @@ fn decide_step<'a>(
     let decision = match (transaction.get_payment(), spellings.get(&id)) {
         (Some(payment), Some((text, encoding))) => {
             let reason = format!(
-                "settled with the id {} under {}",
+                "equal terms were settled as {} under {}",
                 Quoted(text),
                 encoding.name()
             );

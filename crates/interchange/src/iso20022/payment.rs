@@ -13,7 +13,7 @@ use super::fields::Fields;
 use super::fingerprints::hash_payment;
 use super::party::{PAYEE_ELEMENTS, PAYER_ELEMENTS, find_foreign_member_id};
 use super::schema::PAYMENT_MESSAGE;
-use super::terms::{build_reference, compute_terms_digest};
+use super::terms::{build_reference, compute_terms_digest, has_ascii_terms};
 use super::{BusinessTimeZone, Document, Instruction, IsoError, Party, Transaction};
 use crate::table::remove_trailing_zeros;
 
@@ -34,6 +34,8 @@ pub struct Payment {
     /// The digest of the end-to-end id, the parties, their accounts and the remittance information,
     /// with the fingerprint of each element that a pacs.028 can state.
     pub terms_digest: TermsDigest,
+    /// Whether `terms_digest` is the same under every encoding.
+    pub(super) has_ascii_terms: bool,
     pub(super) conditions: Box<[Condition]>,
     /// The debited side.
     pub payer: Party,
@@ -141,6 +143,7 @@ fn parse_payment(
         reference: build_reference(fields.block, end_to_end_id, "RmtInf"),
         terms_digest: compute_terms_digest(fields.block, end_to_end_id)
             .with_fingerprints(hash_payment(fields.block, header.block, &references)),
+        has_ascii_terms: has_ascii_terms(fields.block, end_to_end_id),
         payer,
         payee,
         conditions: conditions.as_slice().into(),

@@ -9,7 +9,8 @@ use heronfield_protocol::{
 
 use super::decision::{Denial, decide_payment};
 use super::directory::BankDirectory;
-use super::fingerprints::is_redated;
+use super::document::is_word;
+use super::fingerprints::{hash_message, is_redated};
 use super::passes::{Spellings, execute_transactions};
 use super::refused_ids::record_refusals;
 use super::reused_ids::{record_reused_ids, verify_status_requests};
@@ -131,7 +132,7 @@ pub async fn process_document(
         ),
     );
     for (transaction, status) in document.transactions.iter().zip(&mut statuses) {
-        // The payment is settled, although not under this id.
+        // The payment may be settled, although not under this id.
         status.is_refused &= !spellings.contains_key(&transaction.id);
     }
     let unrecorded = record_refusals(client, &document.transactions, &answers, &mut statuses).await;
@@ -145,17 +146,33 @@ pub async fn process_document(
     .await;
     clear_redated_repeats(client, &document.transactions, &mut statuses).await;
     verify_status_requests(client, &document.transactions, &answers, &mut statuses).await;
-    withhold_ambiguous_repeats(&document.transactions, &mut statuses);
+    withhold_ambiguous_repeats(client, &document.transactions, &mut statuses).await;
     Ok(statuses)
 }
 
-/// No list has every placeholder, so a repeat under a bare word is not confirmed.
-fn withhold_ambiguous_repeats(transactions: &[Transaction], statuses: &mut [TransactionStatus]) {
-    for (transaction, status) in transactions.iter().zip(statuses) {
-        if status.status == WriteStatus::Applied
-            && status.repeat_of.is_some()
-            && transaction.references.has_only_words()
-        {
+/// No list has every placeholder, so a repeat under a bare word is confirmed only by an equal `MsgId`.
+async fn withhold_ambiguous_repeats(
+    client: &IndexedClient,
+    transactions: &[Transaction],
+    statuses: &mut [TransactionStatus],
+) {
+    let (repeats, lookups): (Vec<_>, Vec<_>) = (transactions.iter().zip(statuses))
+        .filter(|(transaction, status)| {
+            status.status == WriteStatus::Applied
+                && status.repeat_of.is_some()
+                && transaction.references.has_only_words()
+        })
+        .map(|(transaction, status)| ((transaction, status), build_lookup(transaction)))
+        .unzip();
+    let answers = client.execute_in_order(&lookups, |_| {}).await;
+    for ((transaction, status), answer) in repeats.into_iter().zip(&answers) {
+        let digest = get_stored_write(answer).and_then(|write| write.terms_digest.as_ref());
+        let message =
+            (transaction.references.message.as_deref()).filter(|message| !is_word(&message.id));
+        let has_same_message = digest.zip(message).is_some_and(|(digest, message)| {
+            digest.get_fingerprints().contains(&hash_message(message).1)
+        });
+        if !has_same_message {
             *status = TransactionStatus {
                 status: WriteStatus::Unknown,
                 description: "an earlier message settled this TxId, which may be a placeholder; another payment needs its own".into(),
@@ -165,7 +182,7 @@ fn withhold_ambiguous_repeats(transactions: &[Transaction], statuses: &mut [Tran
     }
 }
 
-/// Returns, by its present id, the text under which each payment has been applied in another encoding.
+/// Returns, by its present id, the text under which each payment may have been applied in another encoding.
 async fn find_reencoded_payments(
     client: &IndexedClient,
     directory: &BankDirectory,
@@ -187,6 +204,8 @@ async fn find_reencoded_payments(
             created_at: transaction.created_at,
             accounts: transfer.map(|transfer| (transfer.debit_account, transfer.credit_account)),
             amount: Some(payment.amount),
+            reference: payment.reference.as_str(),
+            terms_digest: payment.has_ascii_terms.then_some(&payment.terms_digest),
         })
     });
     let (payments, file_ids) = (

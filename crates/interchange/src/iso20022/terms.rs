@@ -39,19 +39,27 @@ pub(super) fn is_master_data(path: &str) -> bool {
     (path.split('/')).any(|name| matches!(name, "PstlAdr" | "CtctDtls" | "CtryOfRes"))
 }
 
+fn list_digest_leaves(block: &Block) -> impl Iterator<Item = (&str, &str)> {
+    block
+        .list_leaves()
+        .filter(|(path, _)| {
+            path.split('/')
+                .next()
+                .is_some_and(|name| DIGEST_ELEMENTS.contains(&name))
+                && !is_master_data(path)
+        })
+        .map(normalize_leaf)
+}
+
+/// Returns whether [`compute_terms_digest`] hashes only ASCII, which every encoding decodes alike.
+pub(super) fn has_ascii_terms(block: &Block, end_to_end_id: Option<&str>) -> bool {
+    end_to_end_id.is_none_or(str::is_ascii)
+        && list_digest_leaves(block).all(|(_, value)| value.is_ascii())
+}
+
 /// Hashes the end-to-end id, the parties, their accounts and the remittance information.
 pub(super) fn compute_terms_digest(block: &Block, end_to_end_id: Option<&str>) -> TermsDigest {
-    let mut leaves = Vec::from_iter(
-        block
-            .list_leaves()
-            .filter(|(path, _)| {
-                path.split('/')
-                    .next()
-                    .is_some_and(|name| DIGEST_ELEMENTS.contains(&name))
-                    && !is_master_data(path)
-            })
-            .map(normalize_leaf),
-    );
+    let mut leaves = Vec::from_iter(list_digest_leaves(block));
     // The sort is stable, so repeated elements keep their order.
     leaves.sort_by_key(|&(path, _)| path);
     let mut fields = vec![end_to_end_id.unwrap_or_default()];

@@ -47,6 +47,9 @@ const BOOLEAN_WORDS: &str = "yes true false on off ja nein wahr falsch oui non v
 /// Short values that are flags in a column that has no others.
 const SHORT_FLAGS: &str = "0 1 -1 0.0 1.0 + - * ! ? y n j t f o s h d c v no si da ne nu ei ok д н";
 
+static TERM_INDEXES: LazyLock<[TermIndex; 2]> =
+    LazyLock::new(|| [STATUS_TERMS, PROHIBITIONS].map(TermIndex::new));
+
 /// How certainly a value is a flag.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum FlagShape {
@@ -99,9 +102,22 @@ pub(super) fn is_status(words: &Words) -> bool {
 
 /// Like [`is_status`], without the words that are also names.
 pub(super) fn has_status_term(words: &Words) -> bool {
-    static TERMS: LazyLock<[TermIndex; 2]> =
-        LazyLock::new(|| [STATUS_TERMS, PROHIBITIONS].map(TermIndex::new));
-    words.contains_indexed(&TERMS[0], true) || words.contains_indexed(&TERMS[1], false)
+    words.contains_indexed(&TERM_INDEXES[0], true)
+        || words.contains_indexed(&TERM_INDEXES[1], false)
+}
+
+/// Returns whether a value that names a person or a place states a status too, as `Bob (hold)` does.
+/// `Void Ltd` and `Held` are names.
+pub(super) fn has_status_beside_name(value: &str) -> bool {
+    let is_status_word =
+        |clause: &str| !clause.trim().contains(' ') && has_status_term(&Words::split_text(clause));
+    let mut bracketed_texts = value.split(['(', '[']).skip(1);
+    Words::split_text(value).contains_indexed(&TERM_INDEXES[1], false)
+        || value
+            .split(['(', ')', '[', ']', ',', ';', ':', '/', '*', '-', '\u{2013}'])
+            .any(is_status_word)
+        || bracketed_texts
+            .any(|text| is_status(&Words::split_text(text)) || has_status_clause(text))
 }
 
 /// Returns whether a clause of `text` is a status, as in `hold - disputed` and `PAID 05.01.`, or a
@@ -143,15 +159,17 @@ pub(super) fn is_listed(terms: &str, word: &str) -> bool {
 pub(super) fn is_status_title(title: &str, words: &Words) -> bool {
     const TITLE_TERMS: &str = "draft entwurf brouillon borrador bozza черновик 下書き 草稿 testfile testrun \
         testonly testlauf testdata dryrun simulation specimen forinformation";
-    let is_negated = (title.split_whitespace()).any(|word| {
-        is_listed(
-            NEGATIONS,
-            word.to_lowercase().trim_start_matches(['(', '[', '*']),
-        )
+    let lower_case_title = title.to_lowercase();
+    let title_words = Vec::from_iter(lower_case_title.split_whitespace());
+    // An editing term explains only the negation that it follows, as in `do not edit`.
+    let is_negated = (title_words.iter().enumerate()).any(|(index, word)| {
+        let verb = title_words.get(index + 1);
+        is_listed(NEGATIONS, word.trim_start_matches(['(', '[', '*']))
+            && !verb.is_some_and(|verb| Words::split_text(verb).contains_any(EDITING_TERMS))
     });
     is_status(words)
         || has_status_clause(title)
-        || (is_negated && !words.contains_any(EDITING_TERMS))
+        || is_negated
         || words.equals_any("test copy sample")
         || words.contains_any(STATUS_TERMS)
         || words.contains_any(TITLE_TERMS)

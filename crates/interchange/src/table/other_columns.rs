@@ -11,8 +11,8 @@ use super::column_profile::ColumnProfile;
 use super::currency_labels::{find_amount_label, split_affixes};
 use super::currency_mentions::{CurrencyMention, is_plain_code};
 use super::flags::{
-    FlagShape, STATUS_TOPIC, classify_flag, has_status_clause, has_status_term, is_homograph,
-    is_status,
+    FlagShape, STATUS_TOPIC, classify_flag, has_status_beside_name, has_status_clause,
+    is_homograph, is_listed, is_status,
 };
 use super::header::Header;
 use super::ignored_text::decode_ignored_value;
@@ -25,7 +25,7 @@ use super::vocabulary::{
 };
 use super::{Column, TableError};
 use crate::text::{Quoted, is_currency_sign, split_tokens};
-use crate::time::shapes::{DateContext, FutureDateFinder};
+use crate::time::shapes::{DateContext, FutureDateFinder, is_whole_period};
 
 pub(super) struct OtherColumns(Vec<OtherColumn>);
 
@@ -46,6 +46,10 @@ struct OtherColumn {
     /// What the name suggests, if that bears on money.
     topic: Option<&'static str>,
     kind: ColumnKind,
+    /// Whether its name admits periods, such as `1` and `Jan 27`.
+    has_periods: bool,
+    /// Whether its name admits the codes of countries or languages, such as `NO`.
+    has_locales: bool,
     /// Whether the table holds money, so that the shape of a value matters.
     has_amounts: bool,
     /// Whether it has no name and follows a requested column, whose value may overflow into it.
@@ -80,6 +84,8 @@ impl OtherColumns {
                 topic: (words.find_column_topic(columns, has_address))
                     .or(has_unit.then_some(AMOUNT_TOPIC)),
                 kind,
+                has_periods: words.has_period_suffix(),
+                has_locales: words.is_locale_column(),
                 has_amounts: has_amounts(columns),
                 may_hold_overflow: name.is_empty()
                     && header.separator == b','
@@ -141,7 +147,7 @@ impl ColumnKind {
             Self::Name
         } else if words.is_text_column() {
             Self::Text
-        } else if words.is_identifier_column() {
+        } else if words.is_identifier_column() && !words.has_period_suffix() {
             Self::Identifier
         } else if words.is_date_column() {
             Self::Date
@@ -162,7 +168,7 @@ impl OtherColumn {
             self.topic
         } else if self.may_hold_overflow && value.starts_with(|next: char| next.is_ascii_digit()) {
             Some("the digits after an unquoted comma in the previous column")
-        } else if !self.has_amounts {
+        } else if !self.has_amounts || self.is_period(value) {
             None
         } else if self.is_other_currency(value, currency) {
             Some(CURRENCY_TOPIC)
@@ -179,6 +185,10 @@ impl OtherColumn {
         } else {
             self.find_term_topic(value)
         }
+    }
+
+    fn is_period(&self, value: &str) -> bool {
+        self.has_periods && is_whole_period(value)
     }
 
     /// Recognizes a short value that would be a scale or a direction in a title.
@@ -224,7 +234,13 @@ impl OtherColumn {
 
     fn is_flag_or_status(&self, value: &str) -> bool {
         let is_flag = match classify_flag(value) {
-            Some(FlagShape::Boolean) => !matches!(self.kind, ColumnKind::Name | ColumnKind::Text),
+            // The last word of `Released by branch` says little about its values.
+            Some(FlagShape::Boolean | FlagShape::Mark) if self.kind == ColumnKind::Name => {
+                self.name.contains([' ', '_'])
+                    && !self.has_locales
+                    && !Words::split_text(&self.name).ends_with_any("*name by")
+            }
+            Some(FlagShape::Boolean) => self.kind != ColumnKind::Text,
             Some(FlagShape::Mark) => self.kind == ColumnKind::Unknown,
             _ => false,
         };
@@ -233,10 +249,7 @@ impl OtherColumn {
         }
         is_flag
             || match self.kind {
-                // `Void Ltd` and `Held` are names.
-                ColumnKind::Name => {
-                    !value.contains(' ') && has_status_term(&Words::split_text(value))
-                }
+                ColumnKind::Name => has_status_beside_name(value),
                 _ => is_status(&Words::split_text(value)) || has_status_clause(value),
             }
     }
@@ -275,8 +288,21 @@ impl OtherColumn {
         /// A serial number further ahead is more likely to be any number.
         const MAX_FUTURE_DAYS: i32 = 180;
         const MAX_PAST_DAYS: i32 = 800;
-        if !self.has_amounts || self.kind == ColumnKind::Name {
+        if !self.has_amounts || (self.kind == ColumnKind::Name && self.has_locales) {
             return;
+        }
+        if self.is_period(value) {
+            return self.profile.add_value(row_number, value, None);
+        }
+        if self.kind == ColumnKind::Name {
+            // `F` and `1` may be attributes, but they explain no other flag.
+            let topic = match classify_flag(value) {
+                None => None,
+                Some(FlagShape::Short) if !is_listed("0 n no", &value.to_lowercase()) => return,
+                Some(shape) if shape == FlagShape::Mark || is_homograph(value) => return,
+                Some(_) => Some(STATUS_TOPIC),
+            };
+            return self.profile.add_value(row_number, value, topic);
         }
         let is_unknown = self.kind == ColumnKind::Unknown;
         let day_count = (self.date_finder.filter(|_| is_unknown))

@@ -119,7 +119,10 @@ fn has_amount_shape(cell: &Cell, text: &str, currency: Option<Currency>) -> bool
 fn is_unrounded(fraction: &str) -> bool {
     let digits = &fraction.as_bytes()[..fraction.len() - 1];
     let run = digits.chunk_by(u8::eq).next_back().unwrap_or_default();
-    run.len() >= 6 || (run.len() >= 3 && matches!(run[0], b'3' | b'6'))
+    let is_rounded_third = ["3333", "6666", "6667"]
+        .iter()
+        .any(|end| fraction.ends_with(end));
+    run.len() >= 6 || (is_rounded_third && digits.len() - run.len() <= MAX_DECIMAL_PLACES)
 }
 
 /// Returns whether `suffix` may be the unit of the number before it: punctuation, a currency, a scale,

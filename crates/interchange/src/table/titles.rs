@@ -5,7 +5,10 @@ use std::io::BufRead;
 use heronfield_protocol::Currency;
 
 use super::currency_mentions::{CurrencyMention, is_preposition};
-use super::flags::{FlagShape, STATUS_TOPIC, classify_flag, is_status, is_status_title};
+use super::flags::{
+    FlagShape, STATUS_TOPIC, classify_flag, has_status_beside_name, is_homograph, is_status,
+    is_status_title,
+};
 use super::ignored_text::decode_ignored_value;
 use super::record::RecordReader;
 use super::scale::states_scale;
@@ -14,7 +17,7 @@ use super::vocabulary::{
 };
 use super::{Cell, Column, TableError};
 use crate::text::{Quoted, Token, split_tokens};
-use crate::time::shapes::{DateContext, FutureDateFinder, is_period_text};
+use crate::time::shapes::{DateContext, FutureDateFinder, is_period_text, is_whole_period};
 
 const UNIT_TOPIC: &str = "the unit of the amounts";
 const DATE_TERMS: &str = "valuedate executiondate settlementdate paymentdate paydate notbefore duedate \
@@ -82,7 +85,10 @@ impl Titles {
             let is_power =
                 ["1000", "1000000"].contains(&value.replace(['.', ',', ' '], "").as_str());
             match words.find_label_topic(columns) {
-                None if words.is_name_column() => None,
+                None if words.is_name_column() => {
+                    let is_code = words.is_locale_column() || is_homograph(value);
+                    ((is_flag && !is_code) || has_status_beside_name(value)).then_some(STATUS_TOPIC)
+                }
                 None if is_power && words.is_unit_label() => Some(UNIT_TOPIC),
                 // As in `Service charges: January`.
                 Some(AMOUNT_TOPIC)
@@ -101,7 +107,9 @@ impl Titles {
             }
         };
         let is_period = |&(label, value): &(&str, &str)| {
-            Words::split_text(label).is_period_column() && is_period_text(value)
+            let words = Words::split_text(label);
+            (words.is_period_column() && is_period_text(value))
+                || (words.has_period_suffix() && is_whole_period(value))
         };
         let is_period = !labels.is_empty() && labels.iter().all(is_period) && title.contains(':');
         let topic = (self.find_text_topic(&title, has_currency, is_period))

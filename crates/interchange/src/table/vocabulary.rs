@@ -31,6 +31,8 @@ const ATTRIBUTE_SUFFIXES: &str = "employee author owner manager staff mitarbeite
 /// The last words of columns that name the period that is paid for.
 const PERIOD_SUFFIXES: &str = "period month quarter week year *zeitraum periode période *monat quartal woche \
     *jahr mois mes";
+/// The words of names whose values are codes such as `NO` and `ja`.
+const LOCALE_TERMS: &str = "country land pays país nationality language sprache langue";
 /// The last words of columns of free text.
 const TEXT_SUFFIXES: &str = "note notes comment comments remark remarks description memo info text details \
     narrative category designation purpose subject address contact other hinweis *bemerkung \
@@ -259,11 +261,20 @@ impl<'a> Words<'a> {
         self.contains_any(ADDRESS_TERMS)
     }
 
+    /// Returns whether the values under this name may be periods, such as `1` and `Jan 27`.
+    pub(super) fn has_period_suffix(&self) -> bool {
+        self.ends_with_any(PERIOD_SUFFIXES)
+    }
+
+    /// Returns whether the values under this name are the codes of countries or languages.
+    pub(super) fn is_locale_column(&self) -> bool {
+        self.contains_any(LOCALE_TERMS)
+    }
+
     /// Returns whether a date under this name describes the period that is paid for, or a birth.
     /// `Month-end run` is a day of payment.
     pub(super) fn is_period_column(&self) -> bool {
-        self.ends_with_any(PERIOD_SUFFIXES)
-            || self.ends_with_any("end ending through")
+        self.ends_with_any("end ending through *zeitraum periode période")
             || self.contains_any("birth* geburt* dob")
             || (self.contains_any("period enddate") && !self.contains_any("run month"))
     }

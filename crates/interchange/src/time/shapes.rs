@@ -375,6 +375,30 @@ pub(crate) fn is_period_text(text: &str) -> bool {
     })
 }
 
+/// Returns whether `text` is a period and no single day: `7`, `01.2027`, `Jan 27` or a range of dates.
+pub(crate) fn is_whole_period(text: &str) -> bool {
+    let tokens = split_date_tokens(text);
+    let parse_number = |token: &Token| token.text.parse::<u16>().ok();
+    let is_part_of_year =
+        |part: &Token, year: &Token| match (parse_number(part), parse_number(year)) {
+            (Some(1..=53), Some(1900..)) | (Some(1..=12), Some(20..=39)) => true,
+            (None, Some(_)) => !part.is_number(),
+            _ => false,
+        };
+    is_period_text(text)
+        && match &tokens[..] {
+            [only] => parse_number(only).is_some_and(|number| matches!(number, 1..=53)),
+            [first, second] => {
+                is_part_of_year(first, second)
+                    || (first.text.len() == 4 && is_part_of_year(second, first))
+            }
+            _ => {
+                let day_count = tokens.iter().filter(|token| token.is_number()).count();
+                day_count >= 4 && !text.contains(':')
+            }
+        }
+}
+
 /// Recognizes the end of a period in `1.-31. Januar` and `period ending 31 January`.
 fn follows_period_start(tokens: &[Token], index: usize) -> bool {
     match &tokens[..index] {

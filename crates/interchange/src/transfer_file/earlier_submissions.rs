@@ -71,7 +71,7 @@ impl fmt::Display for UsedIds {
 }
 
 impl TransferFile {
-    /// Refuses the file if it has been submitted under another encoding than `encoding`, with which it
+    /// Refuses the file if it may have been submitted under another encoding than `encoding`, with which it
     /// was decoded. `None` is UTF-8.
     pub async fn check_other_encodings(
         &mut self,
@@ -89,17 +89,19 @@ impl TransferFile {
                 RowAmount::Resolved(amount, _) => Some(amount),
                 RowAmount::Unresolved(_) => None,
             },
+            reference: row.reference.as_str(),
+            terms_digest: None,
         }));
         let file_ids = self.rows.iter().map(|row| row.id);
         let spellings = find_reencoded_ids(client, encoding, payments, file_ids).await?;
         for (index, (text, other_encoding)) in spellings {
             let row = &self.rows[index];
-            self.reencoded_row_numbers.push(row.row_number);
             self.errors.push_error(TableError::InvalidCell {
                 row_number: row.row_number,
                 column_name: "id",
                 reason: format!(
-                    "{} was applied as {}; submit the original file with --encoding {} to get its results",
+                    "{} may repeat a payment with equal terms that was applied as {}; if so, submit the original file \
+                     with --encoding {} to get its results; if it is another payment, give it another id",
                     Quoted(&row.source_id),
                     Quoted(&text),
                     other_encoding.name()
@@ -159,10 +161,7 @@ impl TransferFile {
                 return Ok(EarlierOutcomes::Complete(answers));
             }
         }
-        let mut used_ids = UsedIds {
-            applied_row_numbers: self.reencoded_row_numbers.clone(),
-            expired_count: 0,
-        };
+        let mut used_ids = UsedIds::default();
         for (row, answer) in row_ids.iter().zip(&answers) {
             match get_result_code(answer) {
                 Some(ResultCode::Ok) => used_ids.applied_row_numbers.push(row.row_number),

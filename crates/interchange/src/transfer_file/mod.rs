@@ -109,8 +109,6 @@ pub struct TransferFile {
     unreadable_rows: Vec<RowId>,
     /// Whether a part of the file has no id and date of its own.
     has_unreadable_text: bool,
-    /// The rows that have been applied under the id that another encoding gives.
-    reencoded_row_numbers: Vec<u64>,
     has_currency_synonym: bool,
     /// The indexes of the rows in which such a column differs from the currency of the debit account.
     foreign_currency_indexes: Vec<usize>,

@@ -152,3 +152,19 @@ fn report_earlier_outcome_of_refused_group_file() {
     send_group("NOT FINAL\n", "g-2").expect_failure("error: group file");
     assert_eq!(cluster.read_balance(2), format_balance(500));
 }
+
+#[test]
+fn pay_row_whose_id_is_a_decoding_of_another_payment() {
+    let cluster = TestCluster::start_cluster("");
+    let submit_row = |id: &str, values: &str| {
+        let text = format!("{HEADER},reference\n{id},{TERMS},{values}\n");
+        cluster.submit_content(&format!("{id}.csv"), &text)
+    };
+    submit_row("1-Д", "5.00,").expect_success();
+    submit_row("1-Ф", "7.00,").expect_success();
+    submit_row("2-Д", "5.00,Аренда").expect_success();
+    submit_row("2-Ф", "5.00,Зарплата").expect_success();
+    submit_row("3-Д", "5.00,").expect_success();
+    submit_row("3-Ф", "5.00,").expect_failure("may repeat a payment with equal terms");
+    assert_eq!(cluster.read_balance(2), format_balance(2700));
+}

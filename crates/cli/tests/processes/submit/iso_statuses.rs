@@ -403,3 +403,98 @@ fn confirm_no_repeat_whose_identifiers_may_be_placeholders() {
     cluster.expect_status_report(&text, 0, &["ACSC"]);
     assert_eq!(cluster.read_balance(2), format_balance(850));
 }
+
+#[test]
+fn settle_payment_whose_id_is_a_decoding_of_another_payment() {
+    let cluster = TestCluster::start_cluster("");
+    for (id, end_to_end_id, creditor) in [
+        ("1-Д", "E-1", "Shop"),
+        ("1-Ф", "E-2", "Shop"),
+        ("2-Д", "NOTPROVIDED", "Shop"),
+        ("2-Ф", "NOTPROVIDED", "Farm"),
+    ] {
+        let payment = IsoPayment {
+            identifier: ("TxId", id),
+            end_to_end_id,
+            creditor,
+            ..IsoPayment::FIRST
+        };
+        cluster.expect_status_report(&payment.format_payment(), 0, &["ACSC"]);
+    }
+    assert_eq!(cluster.read_balance(2), format_balance(4 * 850));
+}
+
+#[test]
+fn settle_no_payment_of_a_converted_document_again() {
+    const PAYMENT_COUNT: usize = 20;
+    let cluster = TestCluster::start_cluster("");
+    let documents = (0..PAYMENT_COUNT).map(|index| {
+        (IsoPayment::FIRST.format_payment())
+            .replace("TILL01", &format!("Šimůnek-{index}"))
+            .replace("E-1", &format!("Škoda-{index}"))
+            .replace("Shop Two", "Šimon")
+    });
+    let text = format!("<E>{}</E>", String::from_iter(documents));
+    // These are the bytes of ISO-8859-2.
+    let bytes = text.replace('Š', "\u{a9}").replace('ů', "\u{f9}");
+    let bytes = Vec::from_iter(bytes.chars().map(|next| next as u8));
+    std::fs::write(cluster.directory.get_root().join("legacy.xml"), bytes).unwrap();
+    (cluster.run_command("submit legacy.xml --encoding windows-1250 --config bank-1/bank.toml"))
+        .expect_success();
+    let balance = cluster.read_balance(2);
+    cluster.expect_status_report(&text, 3, &["PDNG", "©imůnek-19"]);
+    assert_eq!(cluster.read_balance(2), balance);
+}
+
+#[test]
+fn confirm_repeat_whose_transaction_id_has_only_letters() {
+    let cluster = TestCluster::start_cluster("");
+    for (id, message_id) in [("QZXBTRWM", "M-1"), ("kQzXbTrWmPaLcVnD", "M-2")] {
+        let first = IsoPayment {
+            identifier: ("TxId", id),
+            end_to_end_id: "NOTPROVIDED",
+            ..IsoPayment::FIRST
+        };
+        cluster.expect_status_report(&first.format_payment(), 0, &["ACSC"]);
+        let second = IsoPayment {
+            message_id,
+            created_at: IsoPayment::REGENERATED.created_at,
+            ..first
+        };
+        cluster.expect_status_report(&second.format_payment(), 0, &["ACSC"]);
+    }
+    assert_eq!(cluster.read_balance(2), format_balance(2 * 850));
+}
+
+/// Submits `first` and `second`, and requires that the latter is `ACSC`.
+fn assert_second_is_confirmed(first: IsoPayment, second: IsoPayment) {
+    let cluster = TestCluster::start_cluster("");
+    cluster.expect_status_report(&first.format_payment(), 0, &["ACSC"]);
+    let submit_second = || cluster.expect_status_report(&second.format_payment(), 0, &["ACSC"]);
+    let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(submit_second));
+    assert!(result.is_ok(), "the second payment is not confirmed");
+}
+
+/// Another decoding changes the digest of such a party too.
+#[test]
+#[should_panic(expected = "the second payment is not confirmed")]
+fn settle_payment_that_differs_only_in_a_non_ascii_party() {
+    let [first, second] = [("1-Д", "Иван"), ("1-Ф", "Олег")].map(|(id, creditor)| IsoPayment {
+        identifier: ("TxId", id),
+        creditor,
+        ..IsoPayment::FIRST
+    });
+    assert_second_is_confirmed(first, second);
+}
+
+/// The placeholder `KEINE` has the same shape.
+#[test]
+#[should_panic(expected = "the second payment is not confirmed")]
+fn confirm_upper_case_transaction_id_in_another_message() {
+    let [first, second] = [IsoPayment::FIRST, IsoPayment::REGENERATED].map(|payment| IsoPayment {
+        identifier: ("TxId", "QZXBTRWM"),
+        end_to_end_id: "NOTPROVIDED",
+        ..payment
+    });
+    assert_second_is_confirmed(first, second);
+}

@@ -464,11 +464,48 @@ fn refuse_status_in_unknown_words() {
     );
 }
 
-/// The period that a salary is for has the same shape.
 #[test]
-#[should_panic(expected = "the row is paid")]
 fn refuse_future_date_in_column_named_like_period() {
     let date = jiff::Timestamp::now() + (30 * 24).hours();
     let case = format!("Booking month={}", date.strftime("%F"));
     assert!(read_column(&case).is_err(), "the row is paid");
+}
+
+#[test]
+fn refuse_term_under_name_of_person_or_period() {
+    assert_refusals(
+        "Pay week=2999-03-15|Zahlmonat=15.03.2999|Freigabe Filiale=nein^ja|Freigabe Filiale=nein^ja^offen|\
+         Released by branch=no^yes|Released by branch=NO|Signed off by manager=N^Y|Freigabe Filiale=N^J|\
+         Pay employee=no^yes|Pay supplier=1^0|Hold this week=x|Skip employee=x|Employee=DO NOT PAY|\
+         Recipient=Bob (cancelled)^Al|Recipient=Bob Ng - cancelled|Payee=Bob [hold]|Vorschuss Monat=120.50",
+        read_column,
+        "may state",
+    );
+    assert_refusals(
+        "Approved by manager: no|Released by: no|Released by: NO|NOT FINAL - do not distribute|\
+         Not to be executed - copy",
+        read_title,
+        "may state",
+    );
+    assert_cases(
+        "Pay month=1|Month=01.2020|Monat=2020.01|Pay week=53|Month=January 2999|Month=2999-01|Home country=NO|\
+         Last name=Sim^Tan|Supplier=Void Ltd|Employee=Held, Anna|Region=N^S^E^W|Branch=0^1^2|\
+         Zeitraum=01.01.2999-31.01.2999|Week ending=2999-01-05|Week=01.01.2999 - 07.01.2999",
+        read_column,
+        Result::is_ok,
+    );
+}
+
+#[test]
+fn accept_reference_number_with_repeated_digits() {
+    let read = |values: &str| read_file(build_file("amount,reference", values)).map(|_| ());
+    assert_cases("100,33331|100,13336|100,76496663", read, Result::is_ok);
+}
+
+/// `USD payments January` has the same shape.
+#[test]
+#[should_panic(expected = "contradicts the title")]
+fn ignore_abbreviation_that_equals_a_currency_code() {
+    let file = build_file("amount,currency", "5,EUR");
+    read_file(format!("SSP payments January\n{file}")).unwrap();
 }

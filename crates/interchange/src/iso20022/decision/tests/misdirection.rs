@@ -312,6 +312,9 @@ fn refuse_an_advice_marked_anywhere_in_the_envelope() {
         ),
         ("<E service='swift.cbprplus.adv.02'>", "refused: advice"),
         ("<E><H BizSvc='TEST'/>", "refused: test"),
+        ("<E><MsgType>ADV</MsgType>", "refused: advice"),
+        ("<E><Sender>ADV</Sender>", SETTLED),
+        ("<E host='gw.adv.bank.example'>", SETTLED),
         (
             "<E service='swift.cbprplus.02'><Note>adv. payment</Note>",
             SETTLED,

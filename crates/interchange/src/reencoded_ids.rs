@@ -109,7 +109,8 @@ impl TextId<'_> {
     }
 
     /// Returns whether `answer` is an applied write with the terms that `pair` gives this payment.
-    fn is_applied_as(&self, answer: &CallResult, pair: EncodingPair) -> bool {
+    /// `encoding` is that of the file.
+    fn is_applied_as(&self, answer: &CallResult, pair: EncodingPair, encoding: &Encoding) -> bool {
         get_result_code(answer) == Some(ResultCode::Ok)
             && get_stored_write(answer).is_some_and(|write| {
                 let has_same_digest = (self.terms_digest.zip(write.terms_digest.as_ref()))
@@ -122,20 +123,32 @@ impl TextId<'_> {
                             && self
                                 .amount
                                 .is_none_or(|expected| expected == transfer.amount)
-                            && is_decoded_as(self.reference, transfer.reference.as_str(), pair)
+                            && is_decoded_as(
+                                self.reference,
+                                transfer.reference.as_str(),
+                                pair,
+                                encoding,
+                            )
                     })
             })
     }
 }
 
 /// Returns whether `reference` may have been stored as `stored` under the encodings `source` and `target`.
-fn is_decoded_as(reference: &str, stored: &str, (source, target): EncodingPair) -> bool {
+fn is_decoded_as(
+    reference: &str,
+    stored: &str,
+    (source, target): EncodingPair,
+    encoding: &Encoding,
+) -> bool {
     let (bytes, _, is_lossy) = source.encode(reference);
     let (decoded, has_errors) = target.decode_without_bom_handling(&bytes);
-    // Trimming depends on the encoding. After a lossy conversion only ASCII is comparable.
+    // Only ASCII is comparable after a lossy conversion, and for another reading of the file's own
+    // bytes: `reference` does not show which of them were trimmed or were character references.
+    let is_ascii_only = is_lossy || has_errors || source == encoding;
     let list_characters = |text: &str| {
         let is_compared =
-            |next: &char| !next.is_whitespace() && (next.is_ascii() || !(is_lossy || has_errors));
+            |next: &char| !next.is_whitespace() && (next.is_ascii() || !is_ascii_only);
         String::from_iter(text.chars().filter(is_compared))
     };
     let [expected, actual] =
@@ -180,7 +193,8 @@ pub(crate) async fn find_reencoded_ids(
             let answers = look_up_ids(client, Vec::from_iter(ids)).await?;
             for ((payment, _, (text, mut id_pairs)), answer) in spellings.into_iter().zip(&answers)
             {
-                id_pairs.retain(|&pair| payment.is_applied_as(answer, pair));
+                id_pairs
+                    .retain(|&pair| payment.is_applied_as(answer, pair, encoding.unwrap_or(UTF_8)));
                 if let Some(&(_, target)) = id_pairs.first() {
                     applied.entry(payment.index).or_insert((text, target));
                 }

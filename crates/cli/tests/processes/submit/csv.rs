@@ -168,3 +168,29 @@ fn pay_row_whose_id_is_a_decoding_of_another_payment() {
     submit_row("3-Ф", "5.00,").expect_failure("may repeat a payment with equal terms");
     assert_eq!(cluster.read_balance(2), format_balance(2700));
 }
+
+/// The last byte of the reference is a letter in IBM866 and a no-break space in windows-1251.
+#[test]
+fn pay_no_id_again_whose_reference_another_decoding_trims() {
+    let cluster = TestCluster::start_cluster("");
+    let (header, terms) = (format!("{HEADER},reference\n"), format!(",{TERMS},5.00,"));
+    let parts = [
+        header.as_bytes(),
+        b"\xe1\xe7\xa5\xe2-1",
+        terms.as_bytes(),
+        b"\xe2\xae\xa2\xa0\xe0\xa0\n",
+    ];
+    std::fs::write(
+        cluster.directory.get_root().join("legacy.csv"),
+        parts.concat(),
+    )
+    .unwrap();
+    let submit_file = |encoding: &str| {
+        cluster.run_command(&format!(
+            "submit legacy.csv --encoding {encoding} --config bank-1/bank.toml"
+        ))
+    };
+    submit_file("ibm866").expect_success();
+    submit_file("windows-1251").expect_failure("was applied as");
+    assert_eq!(cluster.read_balance(2), format_balance(500));
+}

@@ -19,7 +19,8 @@ const MAX_ADMITTED_BYTES: usize = 256 << 20;
 const REQUEST_OVERHEAD_BYTES: u32 = 8 << 10;
 const BODY_TIMEOUT: Duration = Duration::from_secs(60);
 /// The rest of a refused body is discarded until its sender is silent for this time.
-const LINGER_TIMEOUT: Duration = Duration::from_millis(500);
+/// Closing earlier would reset the connection of a sender that has paused, and lose the refusal.
+const LINGER_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(super) struct BodyBudget(Semaphore);
 

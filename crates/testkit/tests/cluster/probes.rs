@@ -259,20 +259,35 @@ fn release_no_signature_before_sync_returns() {
     });
 }
 
-/// Three replicas answer the handshake but cannot sign, so the vote stays the replica's last.
+/// Three replicas answer the handshake but cannot sign, so nothing commits. The leader still votes
+/// for an empty block every 100 ms, so its first power loss may leave a stored vote that was never
+/// sent. It proposes nothing after that restart.
 #[test]
 fn resend_same_vote_after_power_loss() {
     check_scenario("", |cluster, _| {
         hold_syncs(cluster, &FOLLOWERS, "sync:wal")?;
         cluster.wait_for(Duration::from_secs(2))?;
-        for index in [cluster.resolve_target(Target::Leader)?[0], 0] {
+        let leader = cluster.resolve_target(Target::Leader)?[0];
+        for (index, is_last_vote_sent) in [(leader, false), (leader, true), (0, true)] {
             cluster.inject_steps(&["power_loss"], &[index])?;
-            let (expected, restarted_at) =
+            let durable = read_last_durable_prepare(cluster, index)?;
+            let is_durable =
+                |vote: &Signed<Prepare>| Some(vote.statement.get_position()) == durable;
+            let (received, restarted_at) =
                 (find_last_prepare(cluster, index)?, Timestamp::read_clock());
+            assert!(Some(received.statement.get_position()) <= durable);
             cluster.inject_steps(&["start"], &[index])?;
-            cluster.wait_for_condition("the same vote again", |cluster| {
-                list_prepares(cluster, index, restarted_at).contains(&expected)
+            cluster.wait_for_condition("the stored vote again", |cluster| {
+                list_prepares(cluster, index, restarted_at)
+                    .iter()
+                    .any(is_durable)
             })?;
+            let expected = match is_last_vote_sent {
+                true => received,
+                false => find_last_prepare(cluster, index)?,
+            };
+            assert!(is_durable(&expected));
+            assert!(list_prepares(cluster, index, restarted_at).contains(&expected));
             assert_eq!(find_last_prepare(cluster, index)?, expected);
         }
         Ok(())

@@ -12,6 +12,8 @@ left under earlier rules, and for a second proposal with a used id, whose expiry
 A table of proposals was not built, because it changes the root and the image of the tables. Ignoring the date alone is wrong: an enacted
 proposal would later be recorded as `proposal_expired`, or be enacted again after the clocks stepped back. So expiry is judged by block time.
 
+The second horizon has since been [removed](bug-proposal-enacted-twice.md).
+
 **Cost.** One record per unexpired proposal and retention. A proposal that the horizon had passed before the upgrade stays `too_old`.
 
 **Tests.** `crates/ledger/tests/ledger/proposals.rs`, and `agree_with_the_model_on_proposals_that_outlast_the_retention`.

@@ -54,8 +54,6 @@ pub struct Model {
     writes: BTreeMap<(BankId, OperationId), FirstWrite>,
     first_retained_index: u64,
     horizons: BTreeMap<BankId, Timestamp>,
-    /// The highest `created_at` of a proposal whose record has left the retention under version 3.
-    proposal_horizon: Option<Timestamp>,
     genesis_time: Timestamp,
 }
 
@@ -80,7 +78,6 @@ impl Model {
             writes: BTreeMap::new(),
             first_retained_index: 0,
             horizons: BTreeMap::new(),
-            proposal_horizon: None,
             genesis_time: Timestamp(0),
         }
     }

@@ -78,7 +78,7 @@ impl Model {
         actual: &Outcome,
     ) -> Result<(), String> {
         let write = match self
-            .find_write(bank_id, id, (created_at.0 > 0).then_some(created_at), None)
+            .find_write(bank_id, id, (created_at.0 > 0).then_some(created_at))
             .and_then(|write| self.require_outcome(write.ok_or(ResultCode::NotFound)?))
         {
             Ok(write) => write,

@@ -22,8 +22,6 @@ pub struct FirstWrite {
     /// The highest `created_at` that got a definite answer. The horizon must reach it before the id
     /// may be forgotten.
     max_created_at: Timestamp,
-    /// Of a proposal.
-    expires_at: Option<Timestamp>,
 }
 
 impl Model {
@@ -40,20 +38,10 @@ impl Model {
 
     /// Notes that the record of `id` with `created_at` has left the retention.
     pub fn expire_id(&mut self, bank_id: BankId, id: OperationId, created_at: Timestamp) {
-        let first = &self.writes[&(bank_id, id)];
-        let max_created_at = first.max_created_at;
-        if let Some(expires_at) = first.expires_at
-            && self.books.rules >= RulesVersion::V3
-            && created_at == first.created_at
-        {
-            self.proposal_horizon = self.proposal_horizon.max(Some(created_at));
-            if created_at == max_created_at
-                && expires_at < self.books.calendar_time.min(self.books.now)
-            {
-                self.writes.remove(&(bank_id, id));
-            }
+        if bank_id == BankId::OPERATORS && self.books.rules >= RulesVersion::V3 {
             return;
         }
+        let max_created_at = self.writes[&(bank_id, id)].max_created_at;
         let horizon = self.horizons.entry(bank_id).or_default();
         *horizon = created_at.min(max_created_at).max(*horizon);
         if created_at >= max_created_at {
@@ -71,13 +59,11 @@ impl Model {
     }
 
     /// Returns the first execution of an id, or an error if it may have been forgotten.
-    /// `expires_at` is that of a proposal.
     pub(crate) fn find_write(
         &self,
         bank_id: BankId,
         id: OperationId,
         created_at: Option<Timestamp>,
-        expires_at: Option<Timestamp>,
     ) -> Verdict<Option<&FirstWrite>> {
         let write = self.writes.get(&(bank_id, id));
         require_condition(
@@ -86,9 +72,6 @@ impl Model {
         )?;
         let is_new = (self.horizons.get(&bank_id))
             .is_none_or(|&horizon| created_at > Some(horizon))
-            && (bank_id != BankId::OPERATORS
-                || expires_at >= Some(self.books.now)
-                || (self.proposal_horizon).is_none_or(|horizon| created_at > Some(horizon)))
             && (self.books.rules == RulesVersion::V1
                 || created_at.is_none_or(|time| time >= self.get_min_created_at()));
         require_condition(write.is_some() || is_new, ResultCode::TooOld).map(|()| write)
@@ -104,12 +87,11 @@ impl Model {
     }
 
     pub(crate) fn execute_write(&mut self, header: &RequestHeader, write: &Write<'_>) -> Outcome {
-        let verdict = match self.find_write(
-            header.bank_id,
-            write.id,
-            Some(write.created_at),
-            get_expiry(write),
-        ) {
+        let mut created_at = write.created_at;
+        if matches!(write.command, Command::Govern(_)) && self.books.rules >= RulesVersion::V3 {
+            created_at = created_at.min(write.id.get_created_at().unwrap_or(created_at));
+        }
+        let verdict = match self.find_write(header.bank_id, write.id, Some(created_at)) {
             Ok(Some(_)) => self.answer_repeat(header, write),
             Ok(None) => Ok(self.execute_first_write(header, write)),
             Err(result) => Err(result),
@@ -122,13 +104,7 @@ impl Model {
             (header.bank_id, write.id),
             self.books.rules >= RulesVersion::V2,
         );
-        let (first, mut created_at) = (&self.writes[&key], write.created_at);
-        if self.books.rules >= RulesVersion::V3
-            && first.expires_at.is_some()
-            && get_expiry(write) > first.expires_at
-        {
-            created_at = created_at.max(Timestamp(first.created_at.0 + 1));
-        }
+        let created_at = write.created_at;
         if has_dates && created_at > self.writes[&key].max_created_at {
             check_sender(header, write)?;
             if let Command::Govern(governance) = &write.command {
@@ -174,7 +150,6 @@ impl Model {
                 sequence: self.sequence,
                 has_moved_money,
                 max_created_at: write.created_at,
-                expires_at: get_expiry(write),
             };
             self.writes.insert((bank_id, write.id), first);
         }
@@ -192,13 +167,6 @@ impl Model {
         books.execute_command(self.cluster_id, bank_id, write)?;
         self.books = books;
         Ok(())
-    }
-}
-
-fn get_expiry(write: &Write<'_>) -> Option<Timestamp> {
-    match &write.command {
-        Command::Govern(governance) => Some(governance.expires_at),
-        _ => None,
     }
 }
 

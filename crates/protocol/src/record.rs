@@ -75,14 +75,11 @@ pub enum Event<'a> {
     },
     /// The overlap of a retired key has ended.
     KeyExpired(PublicKey),
-    /// A used id was answered under a later `created_at`, or a proposal that has not expired stays
-    /// in the state. Nothing took effect.
+    /// A used id was answered under a later `created_at`, or a proposal stays in the state.
+    /// Nothing took effect.
     Repeat(Box<RepeatEvent<'a>>),
     /// The genesis file was dated in the future. Writes may be dated from this time instead.
     GenesisTimeCorrected(Timestamp),
-    /// Records of proposals are about to leave the state, with this highest `created_at`. Unlike
-    /// [`Self::HorizonAdvanced`], it does not stop a proposal that has not expired.
-    ProposalHorizonAdvanced(Timestamp),
     /// The request whose digest starts with these bytes has used much of its sender's read budget.
     /// Copies of it leave the rest to other requests.
     RequestCharged(DigestPrefix),
@@ -101,7 +98,6 @@ implement_compact_enum!(<'a> Event<'a> {
     6 => KeyExpired(public_key),
     7 => Repeat(repeat),
     8 => GenesisTimeCorrected(time),
-    9 => ProposalHorizonAdvanced(horizon),
     10 => RequestCharged(digest_prefix),
     11 => KeyRevoked(public_key),
 });

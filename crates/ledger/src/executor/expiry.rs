@@ -2,7 +2,7 @@
 
 use heronfield_protocol::{BankId, BlockContext, Event, Parameters, ReleaseReason, RulesVersion};
 
-use super::proposals::expire_proposals;
+use super::proposals::copy_proposals;
 use super::recorder::Recorder;
 use crate::ApplyError;
 use crate::history_index::MAX_RETAINED_RECORD_COUNT;
@@ -70,7 +70,7 @@ pub(super) fn expire_segments(
         let first_retained_index = first_retained_index + segment_record_count;
         if context.rules >= RulesVersion::V3 {
             horizons.retain(|horizon| { horizon.bank_id } != BankId::OPERATORS);
-            expire_proposals(recorder, context, first_retained_index)?;
+            copy_proposals(recorder, first_retained_index)?;
         }
         for horizon in horizons {
             let (bank_id, horizon) = (horizon.bank_id, horizon.created_at);

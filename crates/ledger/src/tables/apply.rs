@@ -159,13 +159,6 @@ impl Tables {
                 bank.min_created_at = bank.min_created_at.max(horizon.0.saturating_add(1));
                 Ok(())
             }
-            Event::ProposalHorizonAdvanced(horizon) => {
-                let limit = &mut self
-                    .get_bank_mut(BankId::OPERATORS)?
-                    .min_proposal_created_at;
-                *limit = horizon.0.saturating_add(1).max(*limit);
-                Ok(())
-            }
             Event::GenesisTimeCorrected(time) => {
                 self.get_bank_mut(BankId::OPERATORS)?.corrected_genesis_time = time.0;
                 Ok(())

@@ -78,8 +78,7 @@ pub(crate) struct BankRow {
     pub bic: [u8; 11],
     /// In the operators' row: the time that replaces the genesis timestamp, or 0.
     pub corrected_genesis_time: u64,
-    /// In the operators' row: like `min_created_at`, but it spares proposals that have not expired.
-    pub min_proposal_created_at: u64,
+    pub reserved: [u8; 8],
 }
 
 impl BankRow {

@@ -223,7 +223,12 @@ fn agree_with_the_model_on_proposals_that_outlast_the_retention() {
             }
         }
     }
-    for expected in [["too_old", "ok"], ["too_old", "too_old"], ["ok", "ok"]] {
+    for expected in [
+        ["not_found", "ok"],
+        ["not_found", "proposal_expired"],
+        ["too_old", "too_old"],
+        ["ok", "ok"],
+    ] {
         assert!(results.contains(&expected), "results={results:?}");
     }
 }

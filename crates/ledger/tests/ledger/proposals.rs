@@ -37,7 +37,10 @@ fn enact_a_proposal_after_later_ones_have_left_the_retention() {
     ledger.restart_executor(1);
     ledger.now = waiting.expires_at;
     assert_eq!(submit_proposal(&mut ledger, &waiting).result, Ok);
-    assert_eq!(submit_proposal(&mut ledger, &unused).result, TooOld);
+    assert_eq!(
+        submit_proposal(&mut ledger, &unused).result,
+        ProposalExpired
+    );
     assert_eq!(ledger.get_balance(1), OPENING_BALANCE + 21);
 }
 
@@ -62,9 +65,9 @@ fn answer_an_enacted_proposal_until_it_expires_and_never_enact_it_again() {
     expire_all_records(&mut ledger);
     // The clocks step back to a time at which the proposal was valid.
     ledger.calendar_lag_us = 2 * DAY_US;
-    assert_eq!(submit_proposal(&mut ledger, &proposal).result, TooOld);
+    assert_eq!(submit_proposal(&mut ledger, &proposal), first_outcome);
     let lookup = build_lookup(&approve_proposal(&proposal));
-    assert_eq!(ledger.submit_operations(0, &[lookup])[0].result, TooOld);
+    assert_eq!(ledger.submit_operations(0, &[lookup])[0].result, Ok);
     assert_eq!(ledger.get_balance(1), OPENING_BALANCE + 5);
 }
 
@@ -80,7 +83,7 @@ fn never_enact_an_answered_repeat_that_has_a_later_expiry() {
         submit_proposal(&mut ledger, &first);
         assert_eq!(submit_proposal(&mut ledger, &repeat).result, expected);
         expire_all_records(&mut ledger);
-        assert_eq!(submit_proposal(&mut ledger, &repeat).result, TooOld);
+        assert_eq!(submit_proposal(&mut ledger, &repeat).result, expected);
         assert_eq!(ledger.get_balance(1), OPENING_BALANCE + 5);
     }
 }
@@ -98,19 +101,44 @@ fn never_enact_a_proposal_again_that_left_the_retention_under_version_2() {
     }
 }
 
-/// Known issue: only the id index recognizes the id, so a client without one is not protected.
 #[test]
-#[should_panic(expected = "the proposal was enacted twice")]
 fn enact_no_forgotten_proposal_again_that_is_approved_with_a_later_expiry() {
+    for is_redated in [false, true] {
+        let mut ledger = build_ledger();
+        let mut proposal = build_funding(&mut ledger, 5, 1000);
+        let first_outcome = submit_proposal(&mut ledger, &proposal);
+        assert_eq!(first_outcome.result, Ok);
+        for year in 1..4 {
+            ledger.now.0 += 365 * DAY_US;
+            expire_all_records(&mut ledger);
+            ledger.restart_executor(year);
+            expire_all_records(&mut ledger);
+            proposal.expires_at = Timestamp(ledger.now.0 + DAY_US);
+            if is_redated {
+                proposal.created_at = ledger.now;
+            }
+            let outcome = submit_proposal(&mut ledger, &proposal);
+            assert_eq!(
+                (outcome.result, outcome.sequence, ledger.get_balance(1)),
+                (Ok, first_outcome.sequence, OPENING_BALANCE + 5),
+                "is_redated={is_redated}, year={year}"
+            );
+        }
+    }
+}
+
+#[test]
+fn enact_no_redated_proposal_again_that_left_the_retention_under_version_2() {
     let mut ledger = build_ledger();
-    let mut proposal = build_funding(&mut ledger, 5, 1000);
+    ledger.rules = RulesVersion::V2;
+    let mut proposal = build_funding(&mut ledger, 5, DAY_US);
+    // `governance propose` generates a UUIDv7.
+    let id_time_ms = u128::from(proposal.created_at.0 / 1000);
+    proposal.id = OperationId::from_u128(id_time_ms << 80 | 7 << 76 | 2 << 62);
     assert_eq!(submit_proposal(&mut ledger, &proposal).result, Ok);
     expire_all_records(&mut ledger);
-    proposal.expires_at.0 += DAY_US;
-    submit_proposal(&mut ledger, &proposal);
-    assert_eq!(
-        ledger.get_balance(1),
-        OPENING_BALANCE + 5,
-        "the proposal was enacted twice"
-    );
+    (ledger.rules, proposal.created_at) = (RulesVersion::V3, ledger.now);
+    proposal.expires_at = Timestamp(ledger.now.0 + DAY_US);
+    assert_eq!(submit_proposal(&mut ledger, &proposal).result, TooOld);
+    assert_eq!(ledger.get_balance(1), OPENING_BALANCE + 5);
 }

@@ -204,9 +204,10 @@ fn record_a_repeated_proposal_only_with_a_quorum() {
 
     proposal.created_at = ledger.now;
     let repeat = approve_proposal(&proposal);
-    assert_eq!(ledger.submit_write(0, &repeat).result, Ok);
+    let outcome = ledger.submit_write(0, &repeat);
+    assert_eq!(outcome.result, Ok);
     expire_all_records(&mut ledger);
-    assert_eq!(ledger.submit_write(0, &repeat).result, TooOld);
+    assert_eq!(ledger.submit_write(0, &repeat), outcome);
     assert_eq!(ledger.get_balance(1), OPENING_BALANCE + 5);
 }
 

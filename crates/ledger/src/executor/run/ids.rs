@@ -8,7 +8,7 @@ use super::Runner;
 use crate::ApplyError;
 use crate::executor::decide::Sender;
 use crate::executor::decoded_block::Step;
-use crate::executor::proposals::{get_repeat_date, is_unexpired_proposal};
+use crate::executor::proposals::get_earliest_date;
 use crate::executor::recorder::Recorder;
 use crate::executor::repeats::{IdRecord, needs_record};
 
@@ -23,7 +23,7 @@ impl Runner<'_, '_> {
         let verdict = match find_record(self.recorder, self.found_records, sender, write.id, step) {
             Ok(Some(record)) => {
                 let mut verdict = self.check_not_expired(&record, operation_index);
-                let created_at = get_repeat_date(rules, &record.first, &write);
+                let created_at = write.created_at;
                 if needs_record(rules, created_at, self.repeats.get_max_created_at(&record)) {
                     verdict = (self.build_decider(sender).check_repeat(&write))
                         .map(|()| self.repeats.add_repeat(&record, created_at))
@@ -32,13 +32,8 @@ impl Runner<'_, '_> {
                 verdict.map(|()| record.answer_repeat(rules, &write))
             }
             Ok(None) => {
-                let is_unexpired = is_unexpired_proposal(self.context, &write);
-                match self.check_unused(
-                    sender,
-                    Some(write.created_at),
-                    is_unexpired,
-                    operation_index,
-                ) {
+                let created_at = Some(get_earliest_date(rules, &write));
+                match self.check_unused(sender, created_at, operation_index) {
                     Ok(()) => return self.run_new_write(sender, write),
                     Err(result) => Err(result),
                 }
@@ -95,7 +90,7 @@ impl Runner<'_, '_> {
             },
             Ok(None) => {
                 let created_at = Some(created_at).filter(|time| time.0 != 0);
-                let verdict = self.check_unused(sender, created_at, false, operation_index);
+                let verdict = self.check_unused(sender, created_at, operation_index);
                 self.build_outcome(verdict.err().unwrap_or(ResultCode::NotFound))
             }
             Err(result) => self.build_outcome(result),
@@ -136,15 +131,11 @@ impl Runner<'_, '_> {
         &self,
         sender: Sender<'_>,
         created_at: Option<Timestamp>,
-        is_unexpired_proposal: bool,
         operation_index: usize,
     ) -> Result<(), ResultCode> {
-        let bank = self.recorder.get_tables().get_bank(sender.bank_index);
-        let may_be_expired_proposal = !is_unexpired_proposal
-            && created_at.unwrap_or_default().0 < bank.min_proposal_created_at;
         if operation_index < self.unindexed_end {
             Err(ResultCode::IndexBehind)
-        } else if may_be_expired_proposal || self.is_too_old(sender, created_at) {
+        } else if self.is_too_old(sender, created_at) {
             Err(ResultCode::TooOld)
         } else {
             Ok(())

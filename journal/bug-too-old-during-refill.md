@@ -1,11 +1,15 @@
-# A statement is `too_old` while the archives are refilled (open)
+# A statement was `too_old` while the archives were refilled
 
 **Found by** an independent model tester, once, just after six replicas had lost `state` and kept their archives.
 
-**Probable cause.** Segments that had expired but not yet moved were lost with `state`. A replica answers `too_old` for any expired record that it
-lacks, whether it was pruned or is about to be refilled. One replica's answer reproduces in the harness; the tester's run was not repeated.
+**Cause.** A replica answered `too_old` for any expired record that it lacked, whether it was pruned or about to be refilled.
 
-**No fix was tried.** Silence for every gap would be wrong: the SDK and the id index need that answer to name a gap that no replica can fill. The query stage would have to know
-whether a peer holds the segment. Repeat the query once `archive status` passes.
+**Fix.** The archive's maintenance publishes the segments that are known to be unobtainable: pruned, unreadable, or offered by no peer. A query that lacks any other segment
+waits, and continues where it stopped. At most 1,024 wait.
 
-**Test.** `answer_no_too_old_for_a_gap_that_can_be_refilled`, which is expected to fail.
+**Rejected.** Silence for every gap: the id index needs `too_old` to skip an old one. `throttled`: f+1 of those would outrun the pages of f+1 holders.
+
+**Cost.** `too_old` for a gap comes after the next listing and the peers' answers, or 3 s after the first poll if a peer is down. A peer that falsely offers a segment delays it
+until that download has stalled.
+
+**Tests.** `answer_no_too_old_for_a_gap_that_can_be_refilled` and `answer_too_old_for_a_gap_that_no_peer_can_refill`. The tester's run was not repeated.

@@ -60,6 +60,11 @@ pub trait PageSource: IndexSource + Sync {
     /// replica does not store them.
     fn read_records(&self, record_indexes: Range<u64>) -> Result<Option<Bytes>, Self::Error>;
 
+    /// Returns whether an expired record that this replica does not store may still arrive from a peer.
+    fn is_refill_expected(&self, _record_index: u64) -> bool {
+        false
+    }
+
     /// Returns the activity of `subject` in the segment's [`ActivityCollector`], if it has one, and
     /// the index after the last record that the collector covers.
     fn find_collected_activity(

@@ -12,6 +12,7 @@ use heronfield_protocol::{
 };
 use heronfield_storage::{FileSystem, IoError};
 use parking_lot::RwLock;
+use rangemap::RangeSet;
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
 
 use crate::StateConfig;
@@ -36,6 +37,8 @@ pub struct Context {
     pub archive: Option<Directory>,
     /// What the archive holds, once it has been listed.
     pub archive_status: RwLock<Option<ArchiveStatus>>,
+    /// The expired segments that the archive is known to lack and not to get from a peer.
+    pub unobtainable_segments: RwLock<RangeSet<u64>>,
     pub history: Arc<HistoryStore>,
     pub index_files: IndexFiles,
     /// The activity in the newest certified records, which no index file covers yet.
@@ -83,6 +86,7 @@ impl Context {
             activity_collector: RwLock::default(),
             archive,
             archive_status: RwLock::default(),
+            unobtainable_segments: RwLock::default(),
             history,
             directory,
             images: RwLock::default(),

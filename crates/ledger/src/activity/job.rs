@@ -164,8 +164,13 @@ impl PageJob {
         self.position.record_count
     }
 
+    /// Returns whether the record at `record_index` had left the state when the query was ordered.
+    pub fn is_expired_record(&self, record_index: u64) -> bool {
+        record_index < self.position.first_retained_index
+    }
+
     /// Does a bounded step, and returns the reply once it is complete.
-    /// After the reply or an error, drop the job.
+    /// After the reply, drop the job. After [`PageError::Missing`], the step can be repeated.
     pub fn run_step<S: PageSource>(
         &mut self,
         source: &S,
@@ -179,7 +184,9 @@ impl PageJob {
                 sequence,
                 detail,
             },
-            Err(PageError::Missing(index)) if index < self.position.first_retained_index => {
+            Err(PageError::Missing(index))
+                if self.is_expired_record(index) && !source.is_refill_expected(index) =>
+            {
                 Outcome::new(ResultCode::TooOld, sequence)
             }
             Err(error) => return Err(error),

@@ -168,7 +168,13 @@ impl Pager {
         }
         let subject = self.search.subject;
         // A failed read counts only if the page reaches it.
-        for matches in source.map_all(&reads, |read| find_matches(source, subject, read.clone())) {
+        let results = source.map_all(&reads, |read| find_matches(source, subject, read.clone()));
+        for (read_index, matches) in results.into_iter().enumerate() {
+            if matches.is_err() {
+                for read in reads.drain(read_index..).rev() {
+                    self.candidates.push_front(Candidate::Records(read));
+                }
+            }
             for (record_index, change, encoded) in matches? {
                 self.add_to_net_amount(change);
                 if !self.search.is_sum && !self.add_match(record_index, encoded.as_deref()) {

@@ -86,6 +86,12 @@ impl PageSource for HistorySource {
         }
     }
 
+    fn is_refill_expected(&self, record_index: u64) -> bool {
+        let context = &self.context;
+        let number = context.geometry.get_segment_number(record_index);
+        context.archive.is_some() && !context.unobtainable_segments.read().contains(&number)
+    }
+
     fn find_collected_activity(&self, number: u64, subject: Subject) -> Option<(Activity, u64)> {
         let collector = self.context.activity_collector.read();
         let collector = collector.as_ref()?;

@@ -52,6 +52,7 @@ impl ArchiveMaintenance {
     /// Returns `None` if the replica keeps no archive.
     pub fn new(context: &Arc<Context>, summary: &StateSummary) -> Option<Self> {
         let archive = context.archive.clone()?;
+        context.unobtainable_segments.write().clear();
         Some(Self {
             context: Arc::clone(context),
             inventory: None,
@@ -124,6 +125,7 @@ impl ArchiveMaintenance {
             (self.inventory, self.published) = (None, None);
             self.access_check = AccessCheck::default();
             *self.context.archive_status.write() = None;
+            (self.context.unobtainable_segments.write()).insert(0..u64::MAX);
             let text = format!("{error}; expired segments stay in the state directory");
             tracing::warn!("{text}");
             let (kind, text) = (ALARM_KIND, Some(text));
@@ -174,6 +176,8 @@ impl ArchiveMaintenance {
         }
         downloads.send_requests(now, actions);
         self.publish_status(self.build_status(&inventory, summary), actions);
+        *self.context.unobtainable_segments.write() =
+            self.find_unobtainable_segments(&inventory, now);
         self.inventory = Some(inventory);
         Ok(())
     }
@@ -227,6 +231,18 @@ impl ArchiveMaintenance {
         let damaged = self.context.index_files.damaged_segments.lock();
         missing.extend(damaged.iter().copied().map(build_unit_range));
         missing
+    }
+
+    fn find_unobtainable_segments(
+        &self,
+        inventory: &ArchiveInventory,
+        now: Duration,
+    ) -> RangeSet<u64> {
+        let mut segments = self.find_missing_segments(inventory);
+        self.refill.remove_expected_segments(&mut segments, now);
+        segments.extend(inventory.find_pruned_segments());
+        segments.extend((self.access_check.failures.keys().copied()).map(build_unit_range));
+        segments
     }
 
     fn build_status(&self, inventory: &ArchiveInventory, summary: &StateSummary) -> ArchiveStatus {

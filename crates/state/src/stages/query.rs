@@ -1,14 +1,15 @@
 //! Answers statements, feed pages and receipts off the execution thread.
 //!
 //! Banks take turns, one bounded step each. A query that does not fit or that fails is dropped: the
-//! other replicas answer it, or the bank asks again.
+//! other replicas answer it, or the bank asks again. One that needs an archived segment which a peer can
+//! supply waits for it, because `too_old` would say that the records are gone.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
 
-use heronfield_ledger::{PageError, PageJob};
+use heronfield_ledger::{PageError, PageJob, PageSource};
 use heronfield_protocol::{BankId, Now, View};
 
 use crate::context::Context;
@@ -22,6 +23,9 @@ use crate::{StageId, StateAction, StateError, StateInput, StateStage};
 /// Only the oldest query of a bank holds a partial page, so these are small.
 const MAX_BANK_JOB_COUNT: usize = 256;
 const MAX_WAITING_JOB_COUNT: usize = 16_384;
+/// Beyond this many queries that wait for the archive, the oldest is dropped.
+const MAX_REFILL_JOB_COUNT: usize = 1024;
+const REFILL_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// How often receipts check whether a certificate covers their records.
 const CERTIFICATE_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -35,6 +39,9 @@ pub struct QueryStage {
     /// Receipts for records that no certificate covers yet.
     waiting: Vec<PageJob>,
     next_poll: Duration,
+    /// The jobs that wait for the archive, each with the index of the record that it lacks.
+    refill_jobs: VecDeque<(u64, PageJob)>,
+    next_refill_poll: Duration,
 }
 
 impl QueryStage {
@@ -46,6 +53,8 @@ impl QueryStage {
             last_bank: BankId(0),
             waiting: Vec::new(),
             next_poll: Duration::ZERO,
+            refill_jobs: VecDeque::new(),
+            next_refill_poll: Duration::ZERO,
         }
     }
 
@@ -80,8 +89,9 @@ impl QueryStage {
             .queues
             .get_mut(&bank_id)
             .expect("the key was just found");
-        match queue[0].run_step(&self.source) {
-            Ok(None) => return,
+        let mut job = queue.pop_front().expect("no queue is empty");
+        match job.run_step(&self.source) {
+            Ok(None) => queue.push_front(job),
             // A page belongs to no block, so it gives no hint of the leader.
             Ok(Some(reply)) => actions.push(StateAction::Replies(build_messages(
                 [reply],
@@ -92,12 +102,31 @@ impl QueryStage {
                     Message::Damaged(StateFile::Segment(number)).address_to(StageId::Recovery),
                 );
             }
+            Err(PageError::Missing(record_index)) if job.is_expired_record(record_index) => {
+                if self.refill_jobs.len() == MAX_REFILL_JOB_COUNT {
+                    self.refill_jobs.pop_front();
+                }
+                self.refill_jobs.push_back((record_index, job));
+            }
             Err(error) => tracing::warn!(%bank_id, %error, "cannot answer a query"),
         }
-        queue.pop_front();
         if queue.is_empty() {
             self.queues.remove(&bank_id);
         }
+    }
+
+    /// Runs the jobs again whose segments are not known to be in the queue of the refill.
+    fn resume_refill_jobs(&mut self) {
+        let status = self.context.archive_status.read().clone();
+        let missing_segments = status.map(|status| status.missing_segments);
+        let is_waiting = |&(record_index, _): &(u64, PageJob)| {
+            let number = self.context.geometry.get_segment_number(record_index);
+            (missing_segments.iter().flatten()).any(|range| range.contains(&number))
+                && self.source.is_refill_expected(record_index)
+        };
+        let resumed;
+        (self.refill_jobs, resumed) = self.refill_jobs.drain(..).partition(is_waiting);
+        self.add_jobs(resumed.into_iter().map(|(_, job)| job).collect());
     }
 
     fn advance_queries(
@@ -109,6 +138,10 @@ impl QueryStage {
             self.next_poll = now + CERTIFICATE_POLL_INTERVAL;
             let jobs = std::mem::take(&mut self.waiting);
             self.add_jobs(jobs);
+        }
+        if self.next_refill_poll <= now && !self.refill_jobs.is_empty() {
+            self.next_refill_poll = now + REFILL_POLL_INTERVAL;
+            self.resume_refill_jobs();
         }
         self.run_next_job(actions);
         Ok(self.context.index_files.check_writes()?)
@@ -129,6 +162,7 @@ impl StateStage for QueryStage {
                 Message::SetLoaded(_) => {
                     self.queues.clear();
                     self.waiting.clear();
+                    self.refill_jobs.clear();
                 }
                 _ => unreachable!("the message is not for the query stage"),
             },
@@ -141,6 +175,7 @@ impl StateStage for QueryStage {
         let deadlines = [
             (!self.queues.is_empty()).then_some(Duration::ZERO),
             (!self.waiting.is_empty()).then_some(self.next_poll),
+            (!self.refill_jobs.is_empty()).then_some(self.next_refill_poll),
         ];
         deadlines.into_iter().flatten().min()
     }

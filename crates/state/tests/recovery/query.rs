@@ -157,21 +157,30 @@ fn read_equal_pages_with_intact_damaged_and_missing_index_files() {
     }
 }
 
-/// Known issue: a replica answers for a gap that it is about to refill as for pruned records.
-#[test]
-#[should_panic(expected = "a replica answered too_old for records that a peer holds")]
-fn answer_no_too_old_for_a_gap_that_can_be_refilled() {
+/// Returns a cluster in which the first `count` of four replicas have just lost their archived segments.
+fn start_cluster_with_gaps(count: usize) -> Cluster {
     let mut cluster = Cluster::start_replicas(4);
     cluster.run_blocks(400);
-    let replica = &cluster.replicas[1];
-    for (path, _) in replica.list_files(ARCHIVE_PATH, "segment-") {
-        (replica.disk.mount_file_system().remove_file(&path)).unwrap();
+    for replica in &cluster.replicas[..count] {
+        for (path, _) in replica.list_files(ARCHIVE_PATH, "segment-") {
+            (replica.disk.mount_file_system().remove_file(&path)).unwrap();
+        }
     }
+    cluster
+}
+
+#[test]
+fn answer_no_too_old_for_a_gap_that_can_be_refilled() {
+    let mut cluster = start_cluster_with_gaps(3);
     let outcomes = read_statement(&mut cluster, u64::MAX);
-    assert_eq!(outcomes[0].result, ResultCode::Ok);
-    assert_ne!(
-        outcomes[1].result,
-        ResultCode::TooOld,
-        "a replica answered too_old for records that a peer holds"
-    );
+    assert_eq!(outcomes[3].result, ResultCode::Ok);
+    assert!(outcomes.iter().all(|outcome| *outcome == outcomes[3]));
+}
+
+#[test]
+fn answer_too_old_for_a_gap_that_no_peer_can_refill() {
+    let mut cluster = start_cluster_with_gaps(4);
+    for outcome in read_statement(&mut cluster, u64::MAX) {
+        assert_eq!(outcome.result, ResultCode::TooOld);
+    }
 }

@@ -25,6 +25,8 @@ use crate::{StateAction, TransferMessage, TransferRequest};
 /// The id of every [`TransferRequest::StoredSegments`].
 const POLL_REQUEST_ID: u64 = u64::MAX;
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// A peer that has not answered the first poll after this long counts as having no segment.
+const FIRST_ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_POLL_ANSWER_BYTES: usize =
     size_of::<u32>() + ArchiveStatus::MAX_RANGE_COUNT * size_of::<Range<u64>>();
 /// The peer that selected a stalled download has no turn for this many request timeouts.
@@ -33,6 +35,8 @@ const EXCLUSION_FACTOR: u32 = 40;
 struct Source {
     peer: ReplicaIndex,
     stored_segments: Vec<Range<u64>>,
+    /// Until when its first answer is awaited.
+    awaited_until: Duration,
     /// The peer's last selection. The next is older, so an unobtainable segment blocks no other.
     last_number: u64,
     excluded_until: Duration,
@@ -79,6 +83,7 @@ impl Refill {
         let create_source = |peer| Source {
             peer,
             stored_segments: Vec::new(),
+            awaited_until: Duration::ZERO,
             last_number: u64::MAX,
             excluded_until: Duration::ZERO,
         };
@@ -104,7 +109,20 @@ impl Refill {
             && let Some(source) = self.sources.iter_mut().find(|source| source.peer == sender)
         {
             source.stored_segments = decode_value(payload).unwrap_or_default();
+            source.awaited_until = Duration::ZERO;
             self.has_changed = true;
+        }
+    }
+
+    /// Removes from the missing `segments` those that a peer offers, or may be about to offer.
+    pub fn remove_expected_segments(&self, segments: &mut RangeSet<u64>, now: Duration) {
+        for source in (self.sources.iter()).filter(|source| source.excluded_until <= now) {
+            if self.next_poll.is_some() && now < source.awaited_until {
+                return segments.clear();
+            }
+            for range in (source.stored_segments.iter()).filter(|range| !range.is_empty()) {
+                segments.remove(range.clone());
+            }
         }
     }
 
@@ -152,7 +170,10 @@ impl Refill {
             self.next_poll = None;
             (self.sources.iter_mut()).for_each(|source| source.stored_segments.clear());
         } else if self.next_poll.is_none_or(|time| time <= now) {
-            self.next_poll = Some(now + POLL_INTERVAL);
+            if self.next_poll.replace(now + POLL_INTERVAL).is_none() {
+                (self.sources.iter_mut())
+                    .for_each(|source| source.awaited_until = now + FIRST_ANSWER_TIMEOUT);
+            }
             actions.extend(self.sources.iter().map(|source| StateAction::Peer {
                 receiver: source.peer,
                 message: TransferMessage::Request {

@@ -6,11 +6,14 @@
 
 **Cause.** SQLite maps the `-shm` file, and any use of a connection, even closing it, touches the mapping.
 
-**Fix.** Each access first compares the file's size with the largest seen. A shorter file is damage. Before the files are removed, the `-shm` file is
-extended again, which makes the mappings of all processes valid. Cost: two `stat` calls per access.
+**First fix.** Each access compared the file's size with the largest seen. A truncation in the middle of an access still raised SIGBUS.
 
-**Still open.** A truncation in the middle of an access still raises SIGBUS. Only a journal mode without a mapping would exclude it, but in a rollback journal
-every update blocks all searches, and exclusive locking ends the sharing between processes. Nothing is lost: the next start rebuilds the index.
-`survive_a_truncation_during_an_update` shows it, and is expected to fail.
+**Fix.** A handler for SIGBUS replaces the page with zeros if the thread is inside an access, which then fails as damage. Any other fault goes to the previous handler.
+The size checks are gone.
 
-**Test.** `rebuild_an_open_index_whose_files_are_truncated` in `crates/client/src/id_index/tests.rs`.
+**Rejected.** A rollback journal needs no mapping, but every commit would block all searches, and a suspended reader would block the writer and then all other readers.
+Exclusive locking ends the sharing between processes.
+
+**Cost.** The SDK installs a signal handler when it first opens an index. A program that later replaces it without passing faults on loses this protection.
+
+**Tests.** `rebuild_an_open_index_whose_files_are_truncated` and `survive_a_truncation_during_an_update` in `crates/client/src/id_index/tests.rs`.

@@ -95,15 +95,14 @@ impl Client {
     /// Waits until the ledger's calendar time has reached `time`, after which no request that expires
     /// earlier can execute. Fails with `throttled` if the timeout ends first.
     pub async fn wait_for_ledger_time(&self, time: Timestamp) -> Result<(), ClientError> {
-        let results = self
-            .execute_with_retries(&[Operation::CheckTime(time)])
-            .await;
-        match results
-            .into_iter()
-            .next()
-            .expect("there is one operation")?
-            .result
-        {
+        let operations = [Operation::CheckTime(time)];
+        let result = self.execute_with_retries(&operations).await.remove(0);
+        if needs_retry(&result) {
+            tracing::warn!(
+                "the ledger's time has not reached time={time:?} within the timeout; check this machine's clock"
+            );
+        }
+        match result?.result {
             ResultCode::Ok => Ok(()),
             result => Err(OutcomeUnknown::Indeterminate(result).into()),
         }

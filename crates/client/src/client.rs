@@ -1,6 +1,5 @@
 //! The handle through which a bank calls the ledger.
 
-use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -256,19 +255,24 @@ impl Client {
         Duration::from_micros(self.get_genesis().parameters.min_retention_us)
     }
 
-    /// Returns bounds on the number of the last view reset. They differ if a replica is faulty.
-    pub(crate) async fn read_reset_bounds(&self) -> Result<RangeInclusive<u64>, QueryError> {
-        // The reply to a read names the view of its block, and one of its f+1 senders is honest.
+    /// Returns the number of the last view reset, as f+1 replicas state it in their replies to one read.
+    pub(crate) async fn read_reset_number(&self) -> Result<u64, QueryError> {
+        let ((sender, receiver), shared) = (oneshot::channel(), self.state.shared.clone());
         let read = [Operation::GetHold(OperationId([0; 16]))];
-        match self.execute_submission(&read, None).await[0] {
-            Ok(_) | Err(ClientError::OutcomeUnknown(OutcomeUnknown::Indeterminate(_))) => {}
-            Err(ClientError::NotSent(_)) => return Err(QueryError::Refused(ResultCode::Throttled)),
-            Err(_) => return Err(QueryError::Timeout(self.get_limits().timeout)),
+        self.submit_operations(&read, move |results| {
+            let reset_number = shared.reset_number.load(Ordering::Relaxed);
+            drop(sender.send((results[0].clone(), reset_number)))
+        });
+        match receiver.await {
+            Ok((
+                Ok(_) | Err(ClientError::OutcomeUnknown(OutcomeUnknown::Indeterminate(_))),
+                reset_number,
+            )) => Ok(reset_number),
+            Ok((Err(ClientError::NotSent(_)), _)) => {
+                Err(QueryError::Refused(ResultCode::Throttled))
+            }
+            _ => Err(QueryError::Timeout(self.get_limits().timeout)),
         }
-        let numbers = self.state.shared.reset_numbers.iter();
-        let mut numbers = Vec::from_iter(numbers.map(|number| number.load(Ordering::Relaxed)));
-        numbers.sort_unstable_by(|first, second| second.cmp(first));
-        Ok(numbers[self.get_committee().get_fault_limit()]..=numbers[0])
     }
 
     /// Returns the highest sequence of any outcome so far.

@@ -39,8 +39,8 @@ pub(crate) struct SharedSession {
     pub request_count: AtomicU64,
     /// The highest sequence of any outcome that a caller has received.
     pub max_sequence: AtomicU64,
-    /// The highest reset number in each replica's replies. Those to queries always state 0.
-    pub reset_numbers: Vec<AtomicU64>,
+    /// The reset number in the replies to the batch whose callbacks are running.
+    pub reset_number: AtomicU64,
     /// Why each replica is not connected.
     pub connection_errors: Mutex<Vec<Option<String>>>,
 }
@@ -116,7 +116,17 @@ impl NetworkThread {
             return;
         };
         let session = &mut client.session;
-        session.handle_input(input, Now::read_clocks(self.origin), &mut self.actions);
+        let now = Now::read_clocks(self.origin);
+        let get_id = |replica| client.connection_ids[usize::from(replica)];
+        let count_bytes =
+            |replica| (connections.count_undelivered_bytes(get_id(replica))).unwrap_or(0);
+        for replica in session
+            .discard_backlog(count_bytes, now.monotonic)
+            .list_replicas()
+        {
+            connections.abort_connection(get_id(replica));
+        }
+        session.handle_input(input, now, &mut self.actions);
         let deadline = session.get_next_deadline();
         client
             .shared
@@ -142,6 +152,7 @@ impl NetworkThread {
                 }
                 Action::Complete(completion) => {
                     self.base_latency = client.session.get_base_latency();
+                    (client.shared.reset_number).store(completion.reset_number, Ordering::Relaxed);
                     completion.deliver_results(|callback, results| {
                         let sequences = results.iter().flatten().map(|outcome| outcome.sequence);
                         (client.shared.max_sequence)
@@ -294,14 +305,7 @@ impl Handler for NetworkThread {
 
     fn handle_frame(&mut self, connections: &mut Connections, id: ConnectionId, frame: &[u8]) {
         let (client_index, replica) = split_tag(id);
-        let message = decode_value(frame);
-        if let (Ok(BankMessage::Reply(reply)), Some(client)) =
-            (&message, self.clients.get(&client_index))
-        {
-            client.shared.reset_numbers[usize::from(replica)]
-                .fetch_max(reply.view.get_reset_number(), Ordering::Relaxed);
-        }
-        match message {
+        match decode_value(frame) {
             Ok(BankMessage::Reply(reply))
                 if self.update_queries(connections, client_index, |queries, now| {
                     queries.handle_reply(replica, &reply, now)

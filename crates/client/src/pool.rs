@@ -94,7 +94,7 @@ impl ClientPool {
             queue: session.share_queue(),
             request_count: 0.into(),
             max_sequence: 0.into(),
-            reset_numbers: replicas.iter().map(|_| 0.into()).collect(),
+            reset_number: 0.into(),
             connection_errors: Mutex::new(vec![
                 Some("not connected yet".to_owned());
                 replicas.len()

@@ -341,6 +341,36 @@ fn assert_index_is_complete(client: &Client) {
         id: ARCHIVED_ID,
         created_at: Timestamp(0),
     };
-    let search = block_on(index.search_index(&[lookup]));
+    let search = block_on(index.search_index(&[lookup], Duration::MAX));
     assert!(search.end_index == 30 && search.entries[0].is_some());
+}
+
+#[test]
+fn accept_no_receipt_of_a_record_that_a_reset_has_dropped() {
+    let mut behaviors = [SendsReceiptOfReset(1); 7];
+    behaviors[..2].fill(SendsReceiptOfReset(0));
+    let cluster = MockCluster::start_replicas(behaviors);
+    let client = Client::connect_bank(&cluster.config).unwrap();
+    for _ in 0..50 {
+        let receipt = block_on(client.get_receipt(0)).unwrap();
+        let record = receipt.verify_proof(client.get_committee(), &client.get_genesis().parameters);
+        assert_eq!(record.unwrap().sequence, 1);
+    }
+}
+
+/// Known issue: a request that has expired by the bank's clock can execute for as long as that clock is ahead.
+#[test]
+#[should_panic(expected = "the look-up has no final answer")]
+fn answer_a_lookup_while_the_clock_is_ahead_by_more_than_the_timeout() {
+    let cluster = MockCluster::start_replicas([LagsBy(Duration::from_secs(20)); 7]);
+    let limits = Limits {
+        timeout: Duration::from_secs(1),
+        ..Limits::default()
+    };
+    let client = Client::connect_with_limits(&cluster.config, limits).unwrap();
+    let result = block_on(client.execute_operation(WriteId::generate_unique().build_lookup()));
+    assert!(
+        result.is_ok(),
+        "the look-up has no final answer: {result:?}"
+    );
 }

@@ -2,17 +2,16 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io;
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
 use rusqlite::{Connection, OpenFlags};
 use tempfile::NamedTempFile;
 
 use super::IndexError;
+use super::guarded_connection::GuardedConnection;
 use super::open_limit::OpenPermit;
 use super::tables::{self, Coverage};
 
@@ -22,8 +21,6 @@ pub(super) const READER_COUNT: usize = 4;
 /// A process that holds a lock for this long counts as suspended.
 pub(super) const LOCK_TIMEOUT: Duration = Duration::from_secs(20);
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(5);
-/// More than any process has mapped of a `-shm` file. It indexes a write-ahead log of 32 GB.
-const MAX_SHARED_MEMORY_BYTES: u64 = 64 << 20;
 /// A power loss may undo the last updates, which are then read from the history again.
 const SETTINGS: &str = "PRAGMA synchronous = NORMAL; PRAGMA cell_size_check = ON; \
     PRAGMA cache_size = -131072; \
@@ -35,12 +32,9 @@ pub(super) fn report_damage(path: &Path, error: &IndexError) {
 
 /// Connections that were opened together, and so to the same files.
 pub(super) struct Connections {
-    path: PathBuf,
     pub inodes: [Option<u64>; 3],
-    /// The largest size that the `-shm` file has had. SQLite may have mapped all of it.
-    mapped_bytes: AtomicU64,
-    pub writer: Mutex<Connection>,
-    readers: Vec<Mutex<Connection>>,
+    pub writer: GuardedConnection,
+    readers: Vec<GuardedConnection>,
     /// Released after the connections have closed. A database in memory needs none.
     _permit: Option<Arc<OpenPermit>>,
 }
@@ -51,10 +45,8 @@ impl Connections {
         connection.execute_batch(MEMORY_SETTINGS)?;
         tables::create_tables(&connection, get_owner(path))?;
         Ok(Self {
-            path: path.to_owned(),
             inodes: [None; 3],
-            mapped_bytes: AtomicU64::new(0),
-            writer: Mutex::new(connection),
+            writer: GuardedConnection::new(connection),
             readers: Vec::new(),
             _permit: None,
         })
@@ -65,9 +57,7 @@ impl Connections {
         let _lock = lock_directory(path)?;
         // The file has mode 600, which SQLite copies. Creating it proves that the directory is writable.
         let new_path = NamedTempFile::new_in(path.with_file_name(""))?.into_temp_path();
-        // The owner of the directory could forge outcomes.
-        let directory = fs::metadata(path.with_file_name(""))?;
-        if ![0, fs::metadata(&new_path)?.uid()].contains(&directory.uid()) {
+        if !is_directory_trusted(path, fs::metadata(&new_path)?.uid())? {
             return Err(io::Error::other("the directory belongs to another user").into());
         }
         if path.try_exists()? {
@@ -86,103 +76,86 @@ impl Connections {
     }
 
     fn open_connections(path: &Path, permit: &Arc<OpenPermit>) -> Result<Self, IndexError> {
-        let open_locked = || {
-            let connection = open_connection(path)?;
-            tables::read_coverage(&connection).map(|_| Mutex::new(connection))
+        let open_connection = || {
+            // SQLite would silently open a file that is not writable as read-only.
+            rustix::fs::access(path, rustix::fs::Access::WRITE_OK).map_err(io::Error::from)?;
+            let connection = open_uri(path, "mode=rw")?;
+            connection.run_access(|connection| {
+                match connection.is_readonly(rusqlite::MAIN_DB)? {
+                    true => Err(IndexError::Damaged("the header has an unknown version")),
+                    false => tables::read_coverage(connection),
+                }
+            })?;
+            Ok::<_, IndexError>(connection)
         };
-        let connections = Self {
-            writer: open_locked()?,
+        Ok(Self {
+            writer: open_connection()?,
             readers: (0..READER_COUNT)
-                .map(|_| open_locked())
+                .map(|_| open_connection())
                 .collect::<Result<_, _>>()?,
             inodes: read_inodes(path),
-            path: path.to_owned(),
-            mapped_bytes: AtomicU64::new(0),
             _permit: Some(permit.clone()),
-        };
-        connections.check_shared_memory().map(|()| connections)
+        })
     }
 
     pub fn read_snapshot<T>(
         &self,
         read: impl Fn(&Connection, Coverage) -> Result<T, IndexError>,
     ) -> Result<T, IndexError> {
-        let idle_reader = self.readers.iter().find_map(Mutex::try_lock);
-        let reader =
-            idle_reader.unwrap_or_else(|| self.readers.first().unwrap_or(&self.writer).lock());
-        // `Connection::transaction` would compile both statements for every request.
-        reader.prepare_cached("BEGIN")?.execute([])?;
-        let result = tables::read_coverage(&reader).and_then(|coverage| read(&reader, coverage));
-        let ended = reader
-            .prepare_cached("ROLLBACK")
-            .and_then(|mut statement| statement.execute([]));
-        result.and_then(|value| Ok(ended.map(|_| value)?))
+        let idle_reader = self.readers.iter().find(|reader| reader.is_idle());
+        let reader = (idle_reader.or(self.readers.first())).unwrap_or(&self.writer);
+        reader.run_access(|reader| {
+            // `Connection::transaction` would compile both statements for every request.
+            reader.prepare_cached("BEGIN")?.execute([])?;
+            let result = tables::read_coverage(reader).and_then(|coverage| read(reader, coverage));
+            let ended = reader
+                .prepare_cached("ROLLBACK")
+                .and_then(|mut statement| statement.execute([]));
+            result.and_then(|value| Ok(ended.map(|_| value)?))
+        })
     }
+}
 
-    /// Fails if the `-shm` file has shrunk, since any use of a connection would then raise SIGBUS.
-    pub fn check_shared_memory(&self) -> Result<(), IndexError> {
-        let ([.., path], mapped_bytes) = (
-            list_files(&self.path),
-            self.mapped_bytes.load(Ordering::Acquire),
-        );
-        match fs::metadata(path)
-            .ok()
-            .filter(|file| Some(file.ino()) == self.inodes[2])
-        {
-            Some(file) if file.len() < mapped_bytes => {
-                Err(IndexError::Damaged("a file was truncated"))
-            }
-            file => {
-                self.mapped_bytes
-                    .fetch_max(file.map_or(0, |file| file.len()), Ordering::Release);
-                Ok(())
+/// Opens an existing database with the URI `parameters`, and checks that it has its original file name.
+fn open_uri(path: &Path, parameters: &str) -> Result<GuardedConnection, IndexError> {
+    let path_bytes = path.as_os_str().as_encoded_bytes();
+    let escaped_path = String::from_iter(path_bytes.iter().map(|byte| format!("%{byte:02x}")));
+    let flags = OpenFlags::SQLITE_OPEN_READ_WRITE
+        | OpenFlags::SQLITE_OPEN_NO_MUTEX
+        | OpenFlags::SQLITE_OPEN_URI;
+    let uri = format!("file:{escaped_path}?{parameters}");
+    let connection = GuardedConnection::new(Connection::open_with_flags(uri, flags)?);
+    connection.run_access(|connection| {
+        connection.busy_timeout(LOCK_TIMEOUT)?;
+        connection.execute_batch(SETTINGS)?;
+        tables::check_owner(connection, get_owner(&path.with_extension("sqlite")))
+    })?;
+    Ok(connection)
+}
+
+/// Opens an existing database, even on a volume that is full or read-only.
+pub(super) fn open_read_only(path: &Path) -> Result<GuardedConnection, IndexError> {
+    let [_, log_path, _] = list_files(path);
+    match open_uri(path, "mode=ro") {
+        // The `-shm` file cannot be written, so no other process is using the database either.
+        Err(error) if !error.is_damage() && !error.is_locked() => {
+            match fs::metadata(log_path).is_ok_and(|log| log.len() > 0) {
+                true => open_uri(path, "mode=ro&readonly_shm=1"),
+                false => open_uri(path, "mode=ro&immutable=1"),
             }
         }
-    }
-}
-
-impl Drop for Connections {
-    /// Closing a connection uses the mapping too.
-    fn drop(&mut self) {
-        if self.check_shared_memory().is_err() {
-            extend_shared_memory(&self.path);
-        }
-    }
-}
-
-/// Makes every process's mapping of a truncated `-shm` file valid again. The file stays sparse.
-fn extend_shared_memory(path: &Path) {
-    let ([.., path], mut options) = (list_files(path), File::options());
-    let flags = rustix::fs::OFlags::NOFOLLOW | rustix::fs::OFlags::NONBLOCK;
-    if let Ok(file) = options
-        .write(true)
-        .custom_flags(flags.bits() as i32)
-        .open(path)
-        && (file.metadata()).is_ok_and(|file| file.len() < MAX_SHARED_MEMORY_BYTES)
-    {
-        // A failure must not prevent the removal of the files.
-        let _ = file.set_len(MAX_SHARED_MEMORY_BYTES);
-    }
-}
-
-/// Opens an existing database, and checks that it has its original file name.
-pub(super) fn open_connection(path: &Path) -> Result<Connection, IndexError> {
-    // SQLite would silently open a file that is not writable as read-only.
-    rustix::fs::access(path, rustix::fs::Access::WRITE_OK).map_err(io::Error::from)?;
-    let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
-    let connection = Connection::open_with_flags(path, flags)?;
-    connection.busy_timeout(LOCK_TIMEOUT)?;
-    connection.execute_batch(SETTINGS)?;
-    tables::check_owner(&connection, get_owner(path))?;
-    match connection.is_readonly(rusqlite::MAIN_DB)? {
-        true => Err(IndexError::Damaged("the header has an unknown version")),
-        false => Ok(connection),
+        result => result,
     }
 }
 
 /// Returns the file name, which identifies the network and the bank.
 fn get_owner(path: &Path) -> &[u8] {
     path.file_name().unwrap_or_default().as_encoded_bytes()
+}
+
+/// Returns whether the directory of `path` belongs to `user_id` or root. Its owner could forge outcomes.
+pub(super) fn is_directory_trusted(path: &Path, user_id: u32) -> io::Result<bool> {
+    Ok([0, user_id].contains(&fs::metadata(path.with_file_name(""))?.uid()))
 }
 
 /// Creates the directory of `path`, and keeps other processes from opening or removing its databases.
@@ -213,12 +186,20 @@ pub(super) fn read_inodes(path: &Path) -> [Option<u64>; 3] {
     list_files(path).map(|path| Some(fs::metadata(path).ok()?.ino()))
 }
 
-/// Removes the database `path` with its log.
-pub(super) fn remove_files(path: &Path) -> io::Result<()> {
-    // Other processes cannot notice a truncation once the file has no name.
-    extend_shared_memory(path);
-    (list_files(path).iter()).try_for_each(|path| match fs::remove_file(path) {
+fn ignore_missing_file(result: io::Result<()>) -> io::Result<()> {
+    match result {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         result => result,
-    })
+    }
+}
+
+/// Removes the database `path` with its log.
+pub(super) fn remove_files(path: &Path) -> io::Result<()> {
+    (list_files(path).iter()).try_for_each(|path| ignore_missing_file(fs::remove_file(path)))
+}
+
+/// Renames the database `path` with its log. The database is last, so an interrupted call can be repeated.
+pub(super) fn rename_files(path: &Path, new_path: &Path) -> io::Result<()> {
+    (list_files(path).into_iter().zip(list_files(new_path)).rev())
+        .try_for_each(|(path, new_path)| ignore_missing_file(fs::rename(path, new_path)))
 }

@@ -168,7 +168,8 @@ impl<'a> GuardedSubmission<'a> {
     }
 
     async fn search_index(&self) -> IndexSearch {
-        (self.count_as_waiting(self.index.search_index(&self.operations))).await
+        let timeout = self.client.get_remaining_time();
+        (self.count_as_waiting(self.index.search_index(&self.operations, timeout))).await
     }
 
     /// Returns whether to try again with an index that reaches beyond `end_index`.

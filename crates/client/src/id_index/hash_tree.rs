@@ -58,6 +58,24 @@ impl Link {
         }
     }
 
+    /// Passes every slot below this root to `visit`.
+    pub fn visit_slots(
+        self,
+        connection: &Connection,
+        mut visit: impl FnMut(Slot),
+    ) -> Result<(), IndexError> {
+        let mut pending = vec![(Position::ROOT, self)];
+        while let Some((position, link)) = pending.pop() {
+            match position.read_node(connection, link)? {
+                Node::Branch(links) => pending.extend(
+                    (0..CHILD_COUNT).map(|index| (position.get_child(index), Self(links[index]))),
+                ),
+                Node::Bucket(slots) => slots.into_iter().for_each(&mut visit),
+            }
+        }
+        Ok(())
+    }
+
     /// Adds `slots` below this root, and returns the new root. The buckets that change lose their
     /// slots below the record index `start_index`.
     pub fn insert_slots(

@@ -5,21 +5,40 @@
 mod mock_cluster;
 
 use futures_executor::block_on;
+use heronfield_protocol::Command;
 
 use self::mock_cluster::{ARCHIVED_ID, Behavior, MockCluster, OLD_ARCHIVED_ID};
+use super::connections::LOCK_TIMEOUT;
 use super::rows::{BUCKETS, COVERAGE, encode_numbers};
-use super::tests::{build_entry, build_id, build_update};
+use super::tests::{build_entry, build_id, build_update, enter_own_process};
 use super::*;
 
 /// Runs `test` on an index in a new directory, against replicas with `behavior`.
 fn check_index(behavior: Behavior, test: impl FnOnce(&IdIndex)) {
-    let cluster = MockCluster::start_replicas([behavior; 7]);
+    check_index_with_replicas([behavior; 7], test);
+}
+
+fn check_index_with_replicas(behaviors: [Behavior; 7], test: impl FnOnce(&IdIndex)) {
+    let cluster = MockCluster::start_replicas(behaviors);
     let client = Client::connect_bank(&cluster.config).unwrap();
     let client = client.with_id_index(
         vec![cluster.config.key_file.with_file_name("index")],
         || false,
     );
     test(client.get_id_index().unwrap());
+}
+
+/// Fills `store` as on day `day_count` of the mock's history, with one write on day 4.
+fn fill_store(store: &Store, day_count: u64) {
+    let mut update = build_update(0..day_count, vec![build_entry(4)], 0);
+    update.anchor.timestamp = Timestamp(day_count * 24 * 3600 * 1_000_000);
+    update.anchor.record_count = day_count;
+    assert_eq!(store.apply_update(&update).unwrap(), day_count);
+}
+
+/// Returns whether `index` has the write of [`fill_store`] and may answer with its outcome.
+fn find_confirmation(index: &IdIndex) -> Option<bool> {
+    find_entry(index, build_id(4)).map(|entry| entry.is_confirmed())
 }
 
 /// Tries to update `index`, and returns the entry that it would answer `id` from.
@@ -40,12 +59,9 @@ fn answer_from_an_unverifiable_index_only_within_seven_days_and_without_a_reset(
         (Behavior::KeepsRecordsAfterReset(28), 25, false),
     ] {
         check_index(behavior, |index| {
-            let mut update = build_update(0..day_count, vec![build_entry(4)], 0);
-            update.anchor.timestamp = Timestamp(day_count * 24 * 3600 * 1_000_000);
-            update.anchor.record_count = day_count;
-            assert_eq!(index.store.apply_update(&update).unwrap(), day_count);
+            fill_store(&index.store, day_count);
             assert_eq!(
-                find_entry(index, build_id(4)).is_some(),
+                find_confirmation(index) == Some(true),
                 is_answered,
                 "day_count={day_count}"
             );
@@ -91,20 +107,97 @@ fn read_the_archives_from_the_end_of_an_old_gap() {
     });
 }
 
-/// Known issue: an index whose last update is pruned and older than seven days is rebuilt from the archives.
 #[test]
-#[should_panic(expected = "the index has lost the id")]
 fn keep_the_ids_of_an_idle_index_that_the_archives_lack() {
-    check_index(Behavior::KeepsRecordsFrom(21), |index| {
-        let mut update = build_update(0..5, vec![build_entry(4)], 0);
-        update.anchor.timestamp = Timestamp(5 * 24 * 3600 * 1_000_000);
-        update.anchor.record_count = 5;
-        index.store.apply_update(&update).unwrap();
-        assert!(
-            find_entry(index, build_id(4)).is_some(),
-            "the index has lost the id"
-        );
+    use Behavior::{KeepsRecordsAfterReset, KeepsRecordsFrom};
+    for behavior in [KeepsRecordsFrom(21), KeepsRecordsAfterReset(21)] {
+        check_index(behavior, |index| {
+            fill_store(&index.store, 5);
+            assert_eq!(find_confirmation(index), Some(false));
+            assert!(find_entry(index, ARCHIVED_ID).unwrap().is_confirmed());
+            let path = index.store.read_coverage().unwrap().0.path.clone();
+            assert_eq!(path.with_file_name("").read_dir().unwrap().count(), 3);
+        });
+    }
+}
+
+/// The index is beyond the end of the history. Without a reset, the network has started again from genesis.
+#[test]
+fn keep_the_pruned_ids_of_an_index_that_has_seen_dropped_records() {
+    for (behavior, expected) in [
+        (Behavior::KeepsRecordsAfterReset(21), Some(false)),
+        (Behavior::KeepsRecordsFrom(21), None),
+    ] {
+        check_index(behavior, |index| {
+            fill_store(&index.store, 31);
+            assert_eq!(find_confirmation(index), expected);
+        });
+    }
+}
+
+/// Runs `test` on an index with two directories, of which that at `filled_index` has a closed, current
+/// database. `test` also gets the path of that.
+fn check_two_directories(filled_index: usize, test: impl FnOnce(&IdIndex, &str)) {
+    let cluster = MockCluster::start_replicas([Behavior::KeepsRecordsFrom(21); 7]);
+    let directories = ["first", "second"].map(|name| cluster.config.key_file.with_file_name(name));
+    let client = Client::connect_bank(&cluster.config).unwrap();
+    let filled = client.with_id_index(vec![directories[filled_index].clone()], || false);
+    let store = &filled.get_id_index().unwrap().store;
+    fill_store(store, 28);
+    let path = store.read_coverage().unwrap().0.path.clone();
+    drop(filled);
+    let client = client.with_id_index(directories.to_vec(), || false);
+    test(client.get_id_index().unwrap(), path.to_str().unwrap());
+}
+
+#[test]
+fn take_pruned_ids_from_an_index_that_is_not_writable() {
+    check_two_directories(0, |index, path| {
+        // As on a full volume, SQLite cannot create this file.
+        std::os::unix::fs::symlink("absent/file", format!("{path}-shm")).unwrap();
+        assert_eq!(find_confirmation(index), Some(true));
+        assert_ne!(index.store.read_coverage().unwrap().0.path, *path);
     });
+}
+
+#[test]
+fn take_pruned_ids_from_a_former_substitute() {
+    check_two_directories(1, |index, _| {
+        assert_eq!(find_confirmation(index), Some(true));
+    });
+}
+
+#[test]
+fn skip_no_gap_while_another_index_is_unreadable() {
+    check_two_directories(0, |index, path| {
+        let log_path = format!("{path}-wal");
+        std::fs::create_dir_all(format!("{log_path}/child")).unwrap();
+        assert!(!block_on(index.advance_index(0, Duration::MAX)));
+        std::fs::remove_dir_all(log_path).unwrap();
+        while !block_on(index.advance_index(0, Duration::MAX)) {
+            std::thread::sleep(MIN_UPDATE_INTERVAL);
+        }
+        assert_eq!(find_confirmation(index), Some(true));
+    });
+}
+
+#[test]
+fn ignore_the_reset_number_of_two_liars() {
+    use Behavior::{KeepsRecordsAfterReset, KeepsRecordsFrom};
+    for (honest, liar, expected) in [
+        (KeepsRecordsFrom(28), KeepsRecordsAfterReset(28), Some(true)),
+        (KeepsRecordsAfterReset(28), KeepsRecordsFrom(28), None),
+    ] {
+        let mut behaviors = [honest; 7];
+        behaviors[..2].fill(liar);
+        check_index_with_replicas(behaviors, |index| {
+            fill_store(&index.store, 25);
+            for _ in 0..10 {
+                block_on(index.verifier.verify_index()).unwrap();
+                assert_eq!(find_confirmation(index), expected);
+            }
+        });
+    }
 }
 
 #[test]
@@ -124,4 +217,42 @@ fn allow_a_later_date_only_with_a_complete_index() {
             );
         });
     }
+}
+
+#[test]
+fn end_a_call_by_its_timeout_while_a_closed_index_is_locked() {
+    use rustix::process::{Resource, Rlimit, setrlimit};
+
+    if !enter_own_process("history_tests::end_a_call_by_its_timeout_while_a_closed_index_is_locked")
+    {
+        return;
+    }
+    let cluster = MockCluster::start_replicas([Behavior::KeepsRecordsFrom(0); 7]);
+    let directory = cluster.config.key_file.with_file_name("index");
+    let limits = crate::Limits {
+        timeout: Duration::from_secs(2),
+        ..Default::default()
+    };
+    let client = Client::connect_with_limits(&cluster.config, limits).unwrap();
+    let client = client.with_id_index(vec![directory.clone()], || false);
+    while find_entry(client.get_id_index().unwrap(), ARCHIVED_ID).is_none() {
+        std::thread::sleep(MIN_UPDATE_INTERVAL);
+    }
+    // This allows three open indexes, so three more close the first.
+    let limit = Rlimit {
+        current: Some(255),
+        maximum: Some(255),
+    };
+    setrlimit(Resource::Nofile, limit).unwrap();
+    let stores = ["a.sqlite", "b.sqlite", "c.sqlite"]
+        .map(|name| Store::new(vec![directory.clone()], name.into()));
+    stores.iter().for_each(|store| fill_store(store, 5));
+    let suspended = std::fs::File::open(&directory).unwrap();
+    suspended.lock().unwrap();
+    let started_at = Instant::now();
+    let write = Operation::build_write(ARCHIVED_ID, Timestamp(1), Command::CancelId);
+    let result = block_on(client.execute_operation(write));
+    let duration = started_at.elapsed();
+    assert!(result.is_err(), "result={result:?}");
+    assert!(duration < LOCK_TIMEOUT / 2, "duration={duration:?}");
 }

@@ -8,10 +8,12 @@
 mod connections;
 mod directories;
 mod guard;
+mod guarded_connection;
 mod hash_tree;
 #[cfg(test)]
 mod history_tests;
 mod open_limit;
+mod predecessor;
 mod rows;
 mod store;
 mod tables;
@@ -19,7 +21,6 @@ mod tables;
 mod tests;
 mod updater;
 mod verifier;
-mod version_1;
 
 use std::io;
 use std::path::PathBuf;
@@ -41,8 +42,6 @@ use crate::background::{run_blocking, run_in_background};
 use crate::timeout::run_with_timeout;
 use crate::{Client, QueryError};
 
-/// More ids than this are looked up outside the async worker threads.
-const MAX_INLINE_ID_COUNT: usize = 16;
 /// The shortest time between two background updates, and between a failed update and the next.
 const MIN_UPDATE_INTERVAL: Duration = Duration::from_millis(250);
 /// Background updates per `min_retention_us`: by default, one in 15 s.
@@ -64,6 +63,11 @@ enum IndexError {
     Gap(u64),
     #[error("no usable directory ({0})")]
     NoDirectory(String),
+    #[error(
+        "cannot read {path}, which may have ids that the archives lack ({1}); make it readable, or delete it to forget them",
+        path = .0.display()
+    )]
+    Unreadable(PathBuf, Box<Self>),
     #[error("{0}")]
     Damaged(&'static str),
     #[error(transparent)]
@@ -277,11 +281,8 @@ impl IdIndex {
     /// Handles `index_behind` for a request that stated `end_index`. Returns whether to send it again.
     pub async fn advance_index(&self, end_index: u64, timeout: Duration) -> bool {
         self.has_expired_records.store(true, Ordering::Relaxed);
-        let has_advanced = || {
-            self.is_index_in_use()
-                && (self.store.read_snapshot(|_, coverage| Ok(coverage)))
-                    .is_ok_and(|coverage| coverage.end > end_index)
-        };
+        let has_advanced =
+            || self.is_index_in_use() && self.store.get_last_coverage().end > end_index;
         let update_index = async {
             // Another process or call may have updated the index.
             if self.verify_recently().await && has_advanced() {
@@ -323,31 +324,40 @@ impl IdIndex {
         operations: &[Operation<'_>],
         timeout: Duration,
     ) -> Vec<Option<IndexEntry>> {
-        match run_with_timeout(timeout, self.verify_recently()).await == Some(true) {
-            true => self.search_index(operations).await.entries,
-            false => vec![None; operations.len()],
+        let started_at = Instant::now();
+        if run_with_timeout(timeout, self.verify_recently()).await != Some(true) {
+            return vec![None; operations.len()];
         }
+        let timeout = timeout.saturating_sub(started_at.elapsed());
+        self.search_index(operations, timeout).await.entries
     }
 
-    /// Looks up the id of each write and look-up among `operations`.
-    pub async fn search_index(&self, operations: &[Operation<'_>]) -> IndexSearch {
+    /// Looks up the id of each write and look-up among `operations`. After `timeout`, the result is that of
+    /// an empty index.
+    pub async fn search_index(
+        &self,
+        operations: &[Operation<'_>],
+        timeout: Duration,
+    ) -> IndexSearch {
         if self.is_index_in_use() {
             let (store, ids) = (
                 self.store.clone(),
                 Vec::from_iter(operations.iter().map(get_id)),
             );
-            let result = match ids.len() {
-                ..=MAX_INLINE_ID_COUNT => search_store(&store, &ids),
-                _ => {
-                    let _permit = self.search_permits.acquire().await;
-                    run_blocking(move || search_store(&store, &ids)).await
+            let search = async {
+                if let Some(search) = search_coverage(&store, &ids) {
+                    return Ok(search);
                 }
+                // Any read of the files may wait for another process.
+                let _permit = self.search_permits.acquire().await;
+                run_blocking(move || search_store(&store, &ids)).await
             };
-            match result {
-                Ok(search) if self.is_index_in_use() => return search,
+            match run_with_timeout(timeout, search).await {
+                Some(Ok(search)) if self.is_index_in_use() => return search,
                 // The search has opened another database.
-                Ok(_) => {}
-                Err(error) => tracing::warn!(%error, "cannot read the id index"),
+                Some(Ok(_)) => {}
+                Some(Err(error)) => tracing::warn!(%error, "cannot read the id index"),
+                None => tracing::warn!("cannot read the id index within timeout={timeout:?}"),
             }
         }
         IndexSearch {
@@ -366,15 +376,17 @@ fn get_id(operation: &Operation<'_>) -> Option<OperationId> {
     }
 }
 
-fn search_store(store: &Store, ids: &[Option<OperationId>]) -> Result<IndexSearch, IndexError> {
+/// Returns the result without I/O, if the coverage alone excludes all `ids`.
+fn search_coverage(store: &Store, ids: &[Option<OperationId>]) -> Option<IndexSearch> {
     let coverage = store.get_last_coverage();
-    if ids.iter().flatten().all(|&id| coverage.excludes_id(id)) {
-        return Ok(IndexSearch {
-            end_index: coverage.end,
-            has_omissions: coverage.has_omissions,
-            entries: vec![None; ids.len()],
-        });
-    }
+    (ids.iter().flatten().all(|&id| coverage.excludes_id(id))).then(|| IndexSearch {
+        end_index: coverage.end,
+        has_omissions: coverage.has_omissions,
+        entries: vec![None; ids.len()],
+    })
+}
+
+fn search_store(store: &Store, ids: &[Option<OperationId>]) -> Result<IndexSearch, IndexError> {
     store.read_snapshot(|connection, coverage| {
         let find_entry = |id| tables::find_entry(connection, id, coverage);
         let entries = ids.iter().map(|id| id.map_or(Ok(None), find_entry));

@@ -1,81 +1,129 @@
-//! Reads an index of format version 1, for the writes that the archives no longer hold.
+//! Reads another index of the same bank, for the writes that the archives no longer hold.
 //!
-//! Nothing binds its rows to each other or to the history, so the archives take precedence.
+//! It is one of format version 1, one in another directory, or one that the history could not confirm.
 
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
-use parking_lot::Mutex;
 use rusqlite::Connection;
 
 use super::IndexError;
-use super::connections;
+use super::connections::{self, open_read_only};
+use super::guarded_connection::GuardedConnection;
 use super::hash_tree::Slot;
 use super::rows::{BUCKETS, COVERAGE, KEY_END, WRITES, decode_numbers};
-use super::tables::IndexEntry;
+use super::tables::{self, Coverage, IndexEntry};
 
-/// One snapshot of a database whose buckets and writes agree. Every call may block.
-pub(super) struct Version1Index {
-    connection: Mutex<Connection>,
+/// What binds a predecessor to the history.
+pub(super) enum Format {
+    /// Only its last entry, if it has any.
+    Version1(Option<IndexEntry>),
+    Version2(Coverage),
+}
+
+/// One snapshot of a database. Every call may block.
+pub(super) struct Predecessor {
+    path: PathBuf,
+    connection: GuardedConnection,
     /// The records that it covers.
     pub record_indexes: Range<u64>,
-    pub last_entry: Option<IndexEntry>,
+    pub format: Format,
 }
 
 /// Returns where version 1 has the index that is now at `path`.
-fn locate_file(path: &Path) -> PathBuf {
+pub(super) fn locate_version_1(path: &Path) -> PathBuf {
     path.with_extension("").with_extension("v1.sqlite")
 }
 
-fn read_record_indexes(connection: &Connection) -> Result<Range<u64>, IndexError> {
-    let row = COVERAGE.find_row(connection, 0)?.unwrap_or_default();
-    let [start, end] = (decode_numbers(&row.value).next())
-        .ok_or(IndexError::Damaged("the coverage is missing"))?;
-    Ok(start..end)
+/// Returns where the index `path` is kept during its rebuild.
+pub(super) fn locate_retired(path: &Path) -> PathBuf {
+    path.with_extension("retired")
 }
 
-/// Runs `read` on the predecessor of the index `path`. Returns `None` if that is missing or damaged.
-fn read_predecessor<T>(
-    path: &Path,
-    read: impl FnOnce(Connection) -> Result<T, IndexError>,
-) -> Result<Option<T>, IndexError> {
-    let path = locate_file(path);
-    if !path.try_exists()? {
-        return Ok(None);
-    }
-    match connections::open_connection(&path).and_then(read) {
+/// Returns `None` for damage, which no retry would remove. Any other error names `path`.
+fn ignore_damage<T>(path: &Path, result: Result<T, IndexError>) -> Result<Option<T>, IndexError> {
+    match result {
         Err(error) if error.is_damage() => {
-            connections::report_damage(&path, &error);
-            connections::remove_files(&path)?;
+            tracing::warn!(path = %path.display(), %error, "ignoring a damaged id index");
             Ok(None)
         }
-        result => result.map(Some),
+        Err(error) => Err(IndexError::Unreadable(path.to_owned(), Box::new(error))),
+        Ok(value) => Ok(Some(value)),
     }
 }
 
-impl Version1Index {
-    /// Opens the predecessor of the index `path`, and reads all of it once.
-    pub fn open_predecessor(path: &Path) -> Result<Option<Self>, IndexError> {
-        read_predecessor(path, |connection| {
+impl Predecessor {
+    /// Returns `None` if the file `path` is missing or damaged.
+    pub fn open_file(path: &Path) -> Result<Option<Self>, IndexError> {
+        if !path.exists() {
+            return Ok(None);
+        }
+        let read_header = |connection: &mut Connection| {
             connection.execute_batch("BEGIN")?;
-            let record_indexes = read_record_indexes(&connection)?;
-            verify_slots(&connection, &record_indexes)?;
-            let last_row = WRITES.find_row(&connection, KEY_END - 1)?;
+            if path != locate_version_1(path) {
+                let coverage = tables::read_coverage(connection)?;
+                return Ok((coverage.start..coverage.end, Format::Version2(coverage)));
+            }
+            let row = COVERAGE.find_row(connection, 0)?.unwrap_or_default();
+            let [start, end] = (decode_numbers(&row.value).next())
+                .ok_or(IndexError::Damaged("the coverage is missing"))?;
+            let last_row = WRITES.find_row(connection, KEY_END - 1)?;
+            let last_entry = last_row.map(IndexEntry::from_row).transpose()?;
+            Ok((start..end, Format::Version1(last_entry)))
+        };
+        let result = open_read_only(path).and_then(|connection| {
+            let (record_indexes, format) = connection.run_access(read_header)?;
             Ok(Self {
-                last_entry: last_row.map(IndexEntry::from_row).transpose()?,
+                path: path.to_owned(),
+                connection,
                 record_indexes,
-                connection: Mutex::new(connection),
+                format,
             })
-        })
+        });
+        ignore_damage(path, result)
     }
 
-    /// Removes the predecessor of the index `path` if it covers nothing from `end_index` on.
-    pub fn remove_predecessor(path: &Path, end_index: u64) -> Result<(), IndexError> {
-        let record_indexes = read_predecessor(path, |connection| read_record_indexes(&connection))?;
-        if record_indexes.is_some_and(|indexes| indexes.end <= end_index) {
-            connections::remove_files(&locate_file(path))?;
+    /// Removes the version 1 of the index `path` if it is damaged or covers nothing from `end_index` on.
+    pub fn remove_version_1(path: &Path, end_index: u64) -> Result<(), IndexError> {
+        let path = locate_version_1(path);
+        if path.exists()
+            && Self::open_file(&path)?.is_none_or(|file| file.record_indexes.end <= end_index)
+        {
+            connections::remove_files(&path)?;
         }
         Ok(())
+    }
+
+    /// Reads all rows, and returns whether the buckets and the writes list the same ids.
+    pub fn verify_slots(&self) -> Result<bool, IndexError> {
+        let record_indexes = &self.record_indexes;
+        let result = self.connection.run_access(|connection| {
+            let (mut difference, mut is_covered) = (0, true);
+            let mut toggle_slot = |[hash, record_index]: Slot| {
+                if record_index >= record_indexes.start {
+                    difference ^= hash.wrapping_add(record_index);
+                    is_covered &= record_index < record_indexes.end;
+                }
+            };
+            match self.format {
+                // The first pair of a bucket is its range of hashes.
+                Format::Version1(_) => BUCKETS.visit_rows(connection, 0, |row| {
+                    (decode_numbers(&row.value).skip(1)).for_each(&mut toggle_slot);
+                    Ok(true)
+                }),
+                Format::Version2(coverage) => {
+                    (coverage.root).visit_slots(connection, &mut toggle_slot)
+                }
+            }?;
+            WRITES.visit_rows(connection, record_indexes.start, |row| {
+                toggle_slot(IndexEntry::from_row(row)?.compute_slot());
+                Ok(true)
+            })?;
+            (difference == 0 && is_covered)
+                .then_some(())
+                .ok_or(IndexError::Damaged("the rows are from different updates"))
+        });
+        Ok(ignore_damage(&self.path, result)?.is_some())
     }
 
     /// Returns up to `max_count` entries of `record_indexes`, and the record index after those that they cover.
@@ -86,39 +134,16 @@ impl Version1Index {
     ) -> Result<(Vec<IndexEntry>, u64), IndexError> {
         let (mut entries, mut next_index) = (Vec::new(), record_indexes.end);
         let start_index = record_indexes.start.max(self.record_indexes.start);
-        WRITES.visit_rows(&self.connection.lock(), start_index, |row| {
-            if entries.len() == max_count || row.key >= record_indexes.end {
-                next_index = row.key.min(record_indexes.end);
-                return Ok(false);
-            }
-            entries.push(IndexEntry::from_row(row)?);
-            Ok(true)
+        self.connection.run_access(|connection| {
+            WRITES.visit_rows(connection, start_index, |row| {
+                if entries.len() == max_count || row.key >= record_indexes.end {
+                    next_index = row.key.min(record_indexes.end);
+                    return Ok(false);
+                }
+                entries.push(IndexEntry::from_row(row)?);
+                Ok(true)
+            })
         })?;
         Ok((entries, next_index))
     }
-}
-
-/// Fails unless the buckets and the writes list the same ids.
-fn verify_slots(connection: &Connection, record_indexes: &Range<u64>) -> Result<(), IndexError> {
-    let (mut difference, mut is_covered) = (0, true);
-    let mut toggle_slot = |[hash, record_index]: Slot| {
-        if record_index >= record_indexes.start {
-            difference ^= hash.wrapping_add(record_index);
-            is_covered &= record_index < record_indexes.end;
-        }
-    };
-    // The first pair of a bucket is its range of hashes.
-    BUCKETS.visit_rows(connection, 0, |row| {
-        decode_numbers(&row.value)
-            .skip(1)
-            .for_each(&mut toggle_slot);
-        Ok(true)
-    })?;
-    WRITES.visit_rows(connection, record_indexes.start, |row| {
-        toggle_slot(IndexEntry::from_row(row)?.compute_slot());
-        Ok(true)
-    })?;
-    (difference == 0 && is_covered)
-        .then_some(())
-        .ok_or(IndexError::Damaged("the rows are from different updates"))
 }

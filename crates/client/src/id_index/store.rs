@@ -11,9 +11,11 @@ use rusqlite::Connection;
 
 use super::IndexError;
 use super::connections::{
-    Connections, LOCK_TIMEOUT, lock_directory, read_inodes, remove_files, report_damage,
+    Connections, LOCK_TIMEOUT, is_directory_trusted, lock_directory, read_inodes, remove_files,
+    rename_files, report_damage,
 };
 use super::open_limit::{ConnectionSlot, register_slot};
+use super::predecessor::{Predecessor, locate_retired, locate_version_1};
 use super::tables::{self, Coverage, Update};
 
 /// As the last of the directories, it keeps the index in memory if no other is writable.
@@ -61,10 +63,38 @@ impl Store {
         verified_at.is_some_and(|time| time.elapsed().is_ok_and(|age| age < max_age))
     }
 
-    /// Returns whether the database is in memory, or replaces one whose volume accepts no writes.
-    pub fn is_substitute(&self) -> bool {
-        self.skipped_directory_count.load(Ordering::Relaxed) > 0
-            || (self.database.lock().as_ref()).is_some_and(|database| database.inode.is_none())
+    pub fn is_in_memory(&self) -> bool {
+        (self.database.lock().as_ref()).is_some_and(|database| database.inode.is_none())
+    }
+
+    /// Returns where this user may have other indexes of the bank, the most reliable first.
+    pub fn list_predecessor_paths(&self) -> Result<Vec<PathBuf>, IndexError> {
+        let (database, user_id) = (self.get_database()?, rustix::process::geteuid().as_raw());
+        let list_paths = |directory| {
+            (0..=MAX_FALLBACK_COUNT).map(move |number| self.locate_file(directory, number))
+        };
+        let mut paths = Vec::from_iter(
+            (self.directories.iter().flat_map(|path| list_paths(path)))
+                .filter(|path| is_directory_trusted(path, user_id).unwrap_or(false)),
+        );
+        let older_paths = (paths.iter().map(|path| locate_version_1(path)))
+            .chain(paths.iter().map(|path| locate_retired(path)));
+        paths.extend(Vec::from_iter(older_paths));
+        paths.retain(|path| *path != database.path);
+        Ok(paths)
+    }
+
+    /// Removes the files that the database supersedes, now that it has read up to the retention.
+    pub fn remove_predecessors(&self) -> Result<(), IndexError> {
+        let (database, coverage) = self.read_coverage()?;
+        if coverage.end == 0 {
+            // The database has just been replaced.
+            return Ok(());
+        }
+        if locate_retired(&database.path).exists() {
+            database.change_files(|path| remove_files(&locate_retired(path)))?;
+        }
+        Predecessor::remove_version_1(&database.path, coverage.end)
     }
 
     /// Runs `read` on one snapshot.
@@ -138,6 +168,13 @@ impl Store {
         );
     }
 
+    fn locate_file(&self, directory: &Path, fallback_number: u64) -> PathBuf {
+        match fallback_number {
+            0 => directory.join(&self.file_name),
+            number => (directory.join(format!("fallback-{number}"))).join(&self.file_name),
+        }
+    }
+
     fn open_in_directory(&self, directory_index: usize) -> Result<Database, IndexError> {
         let directory = &self.directories[directory_index];
         if directory == Path::new(MEMORY_DIRECTORY) {
@@ -153,12 +190,7 @@ impl Store {
         }
         loop {
             let fallback_count = self.fallback_count.load(Ordering::Relaxed);
-            let path = match fallback_count {
-                0 => directory.join(&self.file_name),
-                number => directory
-                    .join(format!("fallback-{number}"))
-                    .join(&self.file_name),
-            };
+            let path = self.locate_file(directory, fallback_count);
             match Connections::open_or_create(&path) {
                 Err(error) if error.is_locked() && fallback_count < MAX_FALLBACK_COUNT => {
                     self.select_fallback(&path)
@@ -170,9 +202,26 @@ impl Store {
 
     /// Removes `database`, so that the next call opens another.
     pub fn discard_database(&self, database: &Arc<Database>) -> Result<(), IndexError> {
+        self.close_database(database, remove_files)
+    }
+
+    /// Like [`Self::discard_database`], but the next database takes what the archives lack from this one.
+    pub fn retire_database(&self, database: &Arc<Database>) -> Result<(), IndexError> {
+        self.close_database(database, |path| match locate_retired(path) {
+            // `database` is an unfinished rebuild of that one.
+            retired_path if retired_path.exists() => remove_files(path),
+            retired_path => rename_files(path, &retired_path),
+        })
+    }
+
+    fn close_database(
+        &self,
+        database: &Arc<Database>,
+        change: impl FnOnce(&Path) -> io::Result<()>,
+    ) -> Result<(), IndexError> {
         let _guard = self.file_lock.lock();
         (self.database.lock()).take_if(|current| Arc::ptr_eq(current, database));
-        Ok(database.remove_files()?)
+        Ok(database.change_files(change)?)
     }
 
     fn get_database(&self) -> Result<Arc<Database>, IndexError> {
@@ -234,16 +283,6 @@ impl Database {
         *self.verified_at.lock() = None;
     }
 
-    fn access_connections<T>(
-        &self,
-        access: impl FnOnce(&Connections) -> Result<T, IndexError>,
-    ) -> Result<T, IndexError> {
-        let connections = self.get_connections()?;
-        connections.check_shared_memory()?;
-        let value = access(&connections)?;
-        connections.check_shared_memory().map(|()| value)
-    }
-
     fn get_connections(&self) -> Result<Arc<Connections>, IndexError> {
         let mut slot = self.connections.lock();
         if let Some(connections) = &*slot {
@@ -266,19 +305,16 @@ impl Database {
         &self,
         read: impl Fn(&Connection, Coverage) -> Result<T, IndexError>,
     ) -> Result<T, IndexError> {
-        self.access_connections(|connections| {
-            connections.read_snapshot(|reader, coverage| {
-                *self.last_coverage.lock() = coverage;
-                read(reader, coverage)
-            })
+        self.get_connections()?.read_snapshot(|reader, coverage| {
+            *self.last_coverage.lock() = coverage;
+            read(reader, coverage)
         })
     }
 
     fn apply_update(&self, update: &Update) -> Result<(), IndexError> {
-        self.access_connections(|connections| {
-            let mut writer = connections.writer.lock();
-            tables::apply_update(&mut writer, update)?;
-            *self.last_coverage.lock() = tables::read_coverage(&writer)?;
+        self.get_connections()?.writer.run_access(|writer| {
+            tables::apply_update(writer, update)?;
+            *self.last_coverage.lock() = tables::read_coverage(writer)?;
             Ok(())
         })
     }
@@ -288,14 +324,14 @@ impl Database {
         connections.is_some_and(|connections| read_inodes(&self.path) != connections.inodes)
     }
 
-    /// Does nothing if another process has replaced the database.
-    fn remove_files(&self) -> io::Result<()> {
+    /// Runs `change` on the path, unless another process has replaced the database.
+    fn change_files(&self, change: impl FnOnce(&Path) -> io::Result<()>) -> io::Result<()> {
         if self.inode.is_none() {
             return Ok(());
         }
         let _lock = lock_directory(&self.path)?;
         match read_inodes(&self.path)[0] == self.inode {
-            true => remove_files(&self.path),
+            true => change(&self.path),
             false => Ok(()),
         }
     }
@@ -324,15 +360,13 @@ mod tests {
             assert!(database.path.starts_with(directory));
             // SQLite reports this limit as it does a full volume.
             let connections = database.get_connections().unwrap();
-            (connections
-                .writer
-                .lock()
-                .execute_batch("PRAGMA max_page_count = 1"))
-            .unwrap();
+            (connections.writer)
+                .run_access(|writer| Ok(writer.execute_batch("PRAGMA max_page_count = 1")?))
+                .unwrap();
             assert_eq!(append_entries(10..3000), 0);
         }
         assert_eq!(append_entries(0..3000), 3000);
-        assert!(store.is_substitute());
+        assert!(store.is_in_memory());
         let reopened = Store::new(directories, "index.sqlite".into());
         assert_eq!(reopened.read_coverage().unwrap().1.end, 10);
     }

@@ -45,7 +45,7 @@ impl IndexEntry {
         [hash_id(self.decode_write().write.id), self.record_index]
     }
 
-    /// Returns `false` if a view reset may have dropped the write. Its id must then neither be answered
+    /// Returns `false` if the history may no longer have the write. Its id must then neither be answered
     /// with that outcome nor be executed.
     pub fn is_confirmed(&self) -> bool {
         self.is_confirmed
@@ -102,10 +102,10 @@ pub(super) struct Coverage {
     /// Whether it has skipped records that the replicas had discarded.
     pub has_omissions: bool,
     /// The entries below this record index are not [confirmed](IndexEntry::is_confirmed).
-    unconfirmed_end: u64,
+    pub unconfirmed_end: u64,
     /// The latest time inside a UUIDv7 of that range.
     max_id_time: Timestamp,
-    root: Link,
+    pub root: Link,
 }
 
 impl Coverage {
@@ -176,7 +176,9 @@ pub(super) fn find_entry(
     id: OperationId,
     coverage: Coverage,
 ) -> Result<Option<IndexEntry>, IndexError> {
-    let slots = coverage.root.find_slots(connection, hash_id(id))?;
+    let mut slots = coverage.root.find_slots(connection, hash_id(id))?;
+    // An id whose write was dropped may have been used again.
+    slots.sort_by_key(|slot| slot[1] < coverage.unconfirmed_end);
     for slot in slots.into_iter().filter(|slot| slot[1] >= coverage.start) {
         let entry = (WRITES
             .find_row(connection, slot[1])?

@@ -174,7 +174,9 @@ fn skip_search_only_for_id_beyond_stated_coverage() {
     append_entries(&stale, 0..10, 0);
     append_entries(&current, 10..21, 0);
     let search_id = |record_index| {
-        let search = search_store(&stale, &[Some(build_id(record_index))]).unwrap();
+        let ids = [Some(build_id(record_index))];
+        let search = search_coverage(&stale, &ids);
+        let search = search.unwrap_or_else(|| search_store(&stale, &ids).unwrap());
         (search.end_index, search.entries[0].is_some())
     };
     let expected = [
@@ -339,7 +341,7 @@ fn leave_the_index_directory_to_the_owner_of_its_parent() {
 fn use_more_indexes_than_the_limit_on_open_files_allows_at_once() {
     use rustix::process::{Resource, Rlimit, setrlimit};
 
-    if !enter_own_process("use_more_indexes_than_the_limit_on_open_files_allows_at_once") {
+    if !enter_own_process("tests::use_more_indexes_than_the_limit_on_open_files_allows_at_once") {
         return;
     }
     let limit = Rlimit {
@@ -367,12 +369,12 @@ fn use_more_indexes_than_the_limit_on_open_files_allows_at_once() {
 
 /// Returns `true` in a process that runs only the test `name`. Elsewhere it runs that process, and asserts
 /// that the test passes there.
-fn enter_own_process(name: &str) -> bool {
+pub(super) fn enter_own_process(name: &str) -> bool {
     if std::env::var_os("HAS_OWN_PROCESS").is_some() {
         return true;
     }
     let mut command = std::process::Command::new(std::env::current_exe().unwrap());
-    command.args(["--exact", &format!("id_index::tests::{name}")]);
+    command.args(["--exact", &format!("id_index::{name}")]);
     let output = command.env("HAS_OWN_PROCESS", "1").output().unwrap();
     let stdout = String::from_utf8_lossy(&output.stdout);
     assert!(stdout.contains("1 passed"), "{}: {stdout}", output.status);
@@ -388,11 +390,9 @@ fn truncate_files(directory: &Path) {
     assert!(command.arg("-s0").args(paths).status().unwrap().success());
 }
 
-/// Known issue: SQLite maps the `-shm` file, and its size is checked only between accesses.
 #[test]
-#[should_panic(expected = "SIGBUS")]
 fn survive_a_truncation_during_an_update() {
-    if !enter_own_process("survive_a_truncation_during_an_update") {
+    if !enter_own_process("tests::survive_a_truncation_during_an_update") {
         return;
     }
     rustix::process::setrlimit(
@@ -406,12 +406,15 @@ fn survive_a_truncation_during_an_update() {
     let directory = tempfile::tempdir().unwrap();
     let store = open_store(directory.path());
     append_entries(&store, 0..10, 0);
-    let _ = store.read_snapshot(|connection, _| {
-        truncate_files(directory.path());
-        // The mapping outlives the files, and the crash would leave them behind.
-        fs::remove_dir_all(directory.path())?;
-        Ok(connection.execute_batch("DELETE FROM writes")?)
+    let truncation = std::sync::Once::new();
+    let end_index = store.read_snapshot(|connection, coverage| {
+        truncation.call_once(|| truncate_files(directory.path()));
+        connection.execute_batch("DELETE FROM writes")?;
+        Ok(coverage.end)
     });
+    assert_eq!(end_index.unwrap(), 0);
+    assert_eq!(append_entries(&store, 0..20, 0), 20);
+    assert_eq!(verify_entries(&store, 0, 30), 20);
 }
 
 #[test]

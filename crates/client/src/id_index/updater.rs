@@ -1,7 +1,6 @@
 //! Reads the bank's writes from the history into the index, and decides which of them it keeps.
 
 use std::ops::Range;
-use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -9,10 +8,10 @@ use futures_util::future::try_join_all;
 use heronfield_protocol::{Command, HistoryRange, Page, Timestamp};
 
 use super::IndexError;
+use super::predecessor::{Format, Predecessor};
 use super::store::Store;
 use super::tables::{Anchor, IndexEntry, Update};
-use super::verifier::{Verification, Verifier, is_history_lacking};
-use super::version_1::Version1Index;
+use super::verifier::{AnchorStatus, Verification, Verifier, is_history_lacking};
 use crate::background::run_blocking;
 use crate::{Client, PageReader, QueryError};
 
@@ -59,14 +58,14 @@ impl Updater {
     /// the transactions so far stay.
     pub async fn read_history(&mut self, to: Option<Timestamp>) -> Result<(), IndexError> {
         // These precede the verification, so a reset at any time invalidates the new anchor or the old one.
-        let reset_number = match self.client.read_reset_bounds().await {
+        let reset_number = match self.client.read_reset_number().await {
             // A queue that is full of writes must not stop the index, and a lower bound suffices.
             Err(QueryError::Refused(_)) => 0,
-            bounds => *bounds?.start(),
+            number => number?,
         };
         let range = self.client.find_range(None, None, to).await?;
         self.select_kept_records(&range).await?;
-        let (mut first_read_index, mut predecessor) = (self.first_kept_index, None);
+        let (mut skipped_indexes, mut source) = (0..0, None);
         loop {
             let Verification {
                 coverage,
@@ -77,9 +76,8 @@ impl Updater {
                 if has_reset && to.is_none() {
                     return Err(IndexError::Gap(coverage.end));
                 }
-                return self
-                    .access_path(move |path| Version1Index::remove_predecessor(path, coverage.end))
-                    .await;
+                let store = self.store.clone();
+                return run_blocking(move || store.remove_predecessors()).await;
             }
             if is_anchor_lacking && !self.is_archive_discarded().await {
                 if self.find_required_index(&range).await? <= coverage.end {
@@ -87,9 +85,14 @@ impl Updater {
                 }
                 tracing::warn!("rebuilding the id index, which is older than the archives");
                 let store = self.store.clone();
-                run_blocking(move || store.discard_database(&store.read_coverage()?.0)).await?;
+                run_blocking(move || store.retire_database(&store.read_coverage()?.0)).await?;
                 continue;
             }
+            // A database that has replaced the last one must handle the gap itself.
+            let first_read_index = match skipped_indexes.contains(&coverage.end) {
+                true => skipped_indexes.end.max(self.first_kept_index),
+                false => self.first_kept_index,
+            };
             let anchor = Anchor {
                 timestamp: range.timestamp,
                 record_count: range.record_count,
@@ -113,8 +116,8 @@ impl Updater {
             {
                 Err(IndexError::Query(error)) if is_history_lacking(&error) => {
                     let lacking_index = cursor.end_index.max(start_index);
-                    first_read_index = self
-                        .bridge_gap(&mut cursor, lacking_index, &range, &mut predecessor)
+                    skipped_indexes = self
+                        .bridge_gap(&mut cursor, lacking_index, &range, &mut source)
                         .await?;
                 }
                 result => result?,
@@ -136,18 +139,18 @@ impl Updater {
         Ok(())
     }
 
-    /// Handles archives that lack `lacking_index`. Returns the record index from which to read on.
+    /// Handles archives that lack `lacking_index`. Returns the records to skip.
     ///
-    /// `predecessor` keeps the index of version 1 open between calls.
+    /// `source` keeps a predecessor open between calls.
     async fn bridge_gap(
         &mut self,
         cursor: &mut Cursor,
         lacking_index: u64,
         range: &HistoryRange,
-        predecessor: &mut Option<Arc<Version1Index>>,
-    ) -> Result<u64, IndexError> {
-        // A substitute skips nothing, because the files that it replaces may have those ids.
-        let is_archive_discarded = !self.store.is_substitute() && self.is_archive_discarded().await;
+        source: &mut Option<GapSource>,
+    ) -> Result<Range<u64>, IndexError> {
+        // An index in memory would skip again at every start.
+        let is_archive_discarded = !self.store.is_in_memory() && self.is_archive_discarded().await;
         let next_index = match is_archive_discarded {
             true => self.client.find_range(None, None, None).await?.start_index,
             false => {
@@ -155,37 +158,94 @@ impl Updater {
                 self.find_gap_end(lacking_index..required_index).await?
             }
         };
-        // It has no anchor, so after any reset nothing tells whether it has seen dropped records.
-        if predecessor.is_none() && *self.client.read_reset_bounds().await?.end() == 0 {
-            *predecessor = (self.access_path(Version1Index::open_predecessor).await?).map(Arc::new);
+        let can_skip = next_index > lacking_index;
+        if !(source.as_ref()).is_some_and(|source| source.can_supply(lacking_index, can_skip)) {
+            *source = self.find_source(lacking_index, can_skip, range).await?;
         }
-        if let Some(predecessor) = predecessor
-            && (lacking_index + 1..=range.record_count).contains(&predecessor.record_indexes.end)
-            && !self
-                .differs_from_history(predecessor.last_entry.as_ref())
-                .await?
-        {
-            // It is less reliable, so it replaces no required segment that the archives hold.
+        if let Some(source) = source {
+            // It replaces no required segment that the archives hold.
             let segment_record_count = self.client.get_genesis().parameters.segment_record_count;
-            let end_index = match next_index > lacking_index {
+            let end_index = match can_skip {
                 true => next_index,
                 false => (lacking_index + 1).next_multiple_of(segment_record_count),
             };
-            // Version 1 does not record what it has skipped.
-            cursor.has_omissions |= is_archive_discarded || next_index <= lacking_index;
-            cursor
-                .copy_predecessor(predecessor.clone(), end_index)
-                .await?;
-            return Ok(lacking_index);
+            cursor.has_omissions |= match source.predecessor.format {
+                // Version 1 does not record what it has skipped.
+                Format::Version1(_) => is_archive_discarded || !can_skip,
+                Format::Version2(coverage) => coverage.has_omissions,
+            } || is_archive_discarded
+                && source.unconfirmed_end > lacking_index;
+            (cursor.copy_predecessor(source, end_index.min(range.end_index))).await?;
+            return Ok(0..0);
         }
         if is_archive_discarded {
             tracing::warn!(
                 "the replicas keep no archive, so the id index omits records {lacking_index}..{next_index}"
             );
         }
-        (next_index > lacking_index)
-            .then_some(next_index)
+        can_skip
+            .then_some(cursor.end_index..next_index)
             .ok_or(IndexError::Gap(lacking_index))
+    }
+
+    /// Returns another index that has read `lacking_index`. Fails if one cannot be read, because it may
+    /// have the ids of the gap.
+    async fn find_source(
+        &self,
+        lacking_index: u64,
+        can_skip: bool,
+        range: &HistoryRange,
+    ) -> Result<Option<GapSource>, IndexError> {
+        let store = self.store.clone();
+        for path in run_blocking(move || store.list_predecessor_paths()).await? {
+            let predecessor = run_blocking(move || Predecessor::open_file(&path)).await?;
+            if let Some(predecessor) = predecessor
+                && predecessor.record_indexes.end > lacking_index
+                && let Some(unconfirmed_end) =
+                    self.find_unconfirmed_end(&predecessor, range).await?
+            {
+                let predecessor = Arc::new(predecessor);
+                let source = GapSource {
+                    predecessor: predecessor.clone(),
+                    unconfirmed_end,
+                };
+                if source.can_supply(lacking_index, can_skip)
+                    && run_blocking(move || predecessor.verify_slots()).await?
+                {
+                    return Ok(Some(source));
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns the record index below which the history may lack the entries of `predecessor`, or `None` if
+    /// none of them is from this history.
+    async fn find_unconfirmed_end(
+        &self,
+        predecessor: &Predecessor,
+        range: &HistoryRange,
+    ) -> Result<Option<u64>, QueryError> {
+        let (status, unconfirmed_end) = match &predecessor.format {
+            Format::Version2(coverage) => (
+                self.verifier.find_anchor(coverage.anchor).await?,
+                coverage.unconfirmed_end,
+            ),
+            // It has no anchor, so after any reset nothing tells whether it has seen dropped records.
+            Format::Version1(_) if self.client.read_reset_number().await? > 0 => {
+                (AnchorStatus::LackingAfterReset, 0)
+            }
+            Format::Version1(last_entry) => {
+                let is_foreign = predecessor.record_indexes.end > range.record_count
+                    || self.differs_from_history(last_entry.as_ref()).await?;
+                return Ok((!is_foreign).then_some(0));
+            }
+        };
+        Ok(match status {
+            AnchorStatus::Present | AnchorStatus::Lacking => Some(unconfirmed_end),
+            AnchorStatus::Obsolete | AnchorStatus::LackingAfterReset => Some(u64::MAX),
+            AnchorStatus::Foreign => None,
+        })
     }
 
     /// Returns the start of the first archived segment after the start of `record_indexes`, or else
@@ -210,15 +270,6 @@ impl Updater {
                 return Ok(index);
             }
         }
-    }
-
-    /// Runs `access`, which may block, on the path of the database.
-    async fn access_path<T: Send + 'static>(
-        &self,
-        access: impl FnOnce(&Path) -> Result<T, IndexError> + Send + 'static,
-    ) -> Result<T, IndexError> {
-        let store = self.store.clone();
-        run_blocking(move || access(&store.read_coverage()?.0.path)).await
     }
 
     /// Remembers a positive answer until the next maintenance, since the query may take seconds.
@@ -278,6 +329,21 @@ impl Updater {
     }
 }
 
+/// A predecessor that was compared with the history.
+struct GapSource {
+    predecessor: Arc<Predecessor>,
+    /// Its entries below this record index are not [confirmed](IndexEntry::is_confirmed).
+    unconfirmed_end: u64,
+}
+
+impl GapSource {
+    /// Other records may have replaced unconfirmed ones, so those supply only a gap that could be skipped.
+    fn can_supply(&self, lacking_index: u64, can_skip: bool) -> bool {
+        lacking_index < self.predecessor.record_indexes.end
+            && (can_skip || self.unconfirmed_end <= lacking_index)
+    }
+}
+
 /// The end of an index that is being extended.
 struct Cursor {
     store: Arc<Store>,
@@ -310,13 +376,18 @@ impl Cursor {
         Ok(self.end_index == next_index)
     }
 
-    /// Appends `predecessor` up to `end_index`. Stops early like [`Updater::copy_writes`].
+    /// Appends `source` up to `end_index`. Stops early like [`Updater::copy_writes`].
     async fn copy_predecessor(
         &mut self,
-        predecessor: Arc<Version1Index>,
+        source: &GapSource,
         end_index: u64,
     ) -> Result<(), IndexError> {
+        let predecessor = &source.predecessor;
         let end_index = end_index.min(predecessor.record_indexes.end);
+        if source.unconfirmed_end > self.end_index {
+            self.unconfirmed_end =
+                (source.unconfirmed_end.min(end_index)).max(self.unconfirmed_end);
+        }
         while self.end_index < end_index {
             let (source, start_index) = (predecessor.clone(), self.end_index);
             let (entries, next_index) = run_blocking(move || {

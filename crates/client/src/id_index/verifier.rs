@@ -35,8 +35,12 @@ pub(super) struct Verification {
 
 /// The result of a search for an anchor in the history.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum AnchorStatus {
+pub(super) enum AnchorStatus {
     Present,
+    /// The history differs although it has had no reset, so it has started again from the genesis file.
+    Foreign,
+    /// A reset has dropped it, or the archives lack it and it is too old to be trusted. The writes of the
+    /// index may still be part of the history.
     Obsolete,
     /// The archives lack the records that tell.
     Lacking,
@@ -68,7 +72,7 @@ impl Verifier {
         }
     }
 
-    /// Empties an index of another history.
+    /// Starts a rebuild if the history does not confirm the index.
     pub async fn verify_index(&self) -> Result<Verification, IndexError> {
         loop {
             let store = self.store.clone();
@@ -77,7 +81,7 @@ impl Verifier {
                 0 => AnchorStatus::Present,
                 _ => self.find_anchor(coverage.anchor).await?,
             };
-            if status != AnchorStatus::Obsolete {
+            if !matches!(status, AnchorStatus::Obsolete | AnchorStatus::Foreign) {
                 let has_reset = status == AnchorStatus::LackingAfterReset;
                 match has_reset {
                     true => database.clear_verification(),
@@ -93,11 +97,23 @@ impl Verifier {
                 "rebuilding the id index, which is from another history or older than the archives"
             );
             let store = self.store.clone();
-            run_blocking(move || store.discard_database(&database)).await?;
+            run_blocking(move || match status {
+                AnchorStatus::Foreign => store.discard_database(&database),
+                _ => store.retire_database(&database),
+            })
+            .await?;
         }
     }
 
-    async fn find_anchor(&self, anchor: Anchor) -> Result<AnchorStatus, QueryError> {
+    /// Returns the status of an index that contradicts the history.
+    async fn classify_contradiction(&self) -> Result<AnchorStatus, QueryError> {
+        Ok(match self.client.read_reset_number().await? {
+            0 => AnchorStatus::Foreign,
+            _ => AnchorStatus::Obsolete,
+        })
+    }
+
+    pub async fn find_anchor(&self, anchor: Anchor) -> Result<AnchorStatus, QueryError> {
         let Anchor {
             timestamp,
             record_count,
@@ -114,13 +130,14 @@ impl Verifier {
         let Some(next_block) = next_block else {
             // The records of that block time have expired. If the anchor's have not, they are others.
             let retained = self.client.find_range(None, None, None).await?;
-            // Otherwise the index is kept only if it is needed.
-            let is_obsolete = timestamp < retained.timestamp.saturating_sub(REQUIRED_PERIOD);
-            if is_obsolete || record_count > retained.start_index {
+            if record_count > retained.start_index {
+                return self.classify_contradiction().await;
+            }
+            if timestamp < retained.timestamp.saturating_sub(REQUIRED_PERIOD) {
                 return Ok(AnchorStatus::Obsolete);
             }
             return Ok(
-                match *self.client.read_reset_bounds().await?.end() > reset_number {
+                match self.client.read_reset_number().await? > reset_number {
                     true => AnchorStatus::LackingAfterReset,
                     false => AnchorStatus::Lacking,
                 },
@@ -129,9 +146,9 @@ impl Verifier {
         let first_index = block.map_or(0, |block| block.start_index);
         let is_present = timestamp <= next_block.timestamp
             && (first_index..=next_block.start_index).contains(&record_count);
-        Ok(match is_present {
-            true => AnchorStatus::Present,
-            false => AnchorStatus::Obsolete,
-        })
+        match is_present {
+            true => Ok(AnchorStatus::Present),
+            false => self.classify_contradiction().await,
+        }
     }
 }

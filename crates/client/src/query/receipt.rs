@@ -1,5 +1,5 @@
 //! Receipts. Each replica uses its own newest certificate, so their replies differ, but one that
-//! verifies needs no quorum.
+//! verifies needs no quorum, unless it is from before a view reset, which may have dropped its record.
 
 use heronfield_protocol::{ActivityQuery, Detail, Receipt};
 
@@ -15,12 +15,17 @@ impl Client {
             receipt.record_index == record_index
                 && receipt.verify_proof(committee, parameters).is_ok()
         };
+        let client = self.with_shared_timeout();
+        let reset_number = client.read_reset_number().await?;
+        let is_current = |receipt: &Receipt| {
+            (receipt.certificate.statement.block.view).get_reset_number() >= reset_number
+        };
         let verify_payload = |payload: &[u8]| {
             decode_detail(payload)
                 .ok()
-                .filter(|detail| matches!(detail, Detail::Receipt(receipt) if is_valid(receipt)))
+                .filter(|detail| matches!(detail, Detail::Receipt(receipt) if is_current(receipt) && is_valid(receipt)))
         };
-        match self
+        match client
             .run_query(ActivityQuery::GetReceipt { record_index }, verify_payload)
             .await?
         {

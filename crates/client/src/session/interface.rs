@@ -89,6 +89,8 @@ pub struct Completion<Token> {
     pub result: Result<Bytes, ClientError>,
     /// The request, if `result` may be from a later execution than the first.
     pub(super) repeated_request: Option<Request>,
+    /// The number of the last view reset, as the senders of `result` state it, or 0 without a reply.
+    pub(crate) reset_number: u64,
 }
 
 impl<Token> Completion<Token> {

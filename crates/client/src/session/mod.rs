@@ -29,8 +29,8 @@ use std::time::Duration;
 
 use heronfield_protocol::authenticator::{SessionCredential, SessionKey};
 use heronfield_protocol::{
-    BankId, BankMessage, Digest, Now, PublicKey, RefusalReason, ReplicaIndex, Reply, Request,
-    RequestHeader, Route, SessionId, SigningKey, Timestamp, View,
+    BankId, BankMessage, Digest, Now, PublicKey, RefusalReason, ReplicaIndex, ReplicaSet, Reply,
+    Request, RequestHeader, Route, SessionId, SigningKey, Timestamp, View,
 };
 use parking_lot::Mutex;
 
@@ -38,8 +38,8 @@ use self::in_flight::{Attempt, InFlightBatch, PROBE_DELAY};
 pub use self::interface::{Action, ClusterParameters, Completion, Input, Limits};
 use self::leaders::LeaderTracker;
 use self::pacer::Pacer;
-use self::queue::Batch;
 pub(crate) use self::queue::BatchQueue;
+use self::queue::{Batch, MAX_OPEN_BYTES};
 use self::reply_quorum::ReplyQuorum;
 use self::retry_timer::{MAX_RETRY_INTERVAL, RetryTimer};
 use self::routing::Router;
@@ -165,6 +165,37 @@ impl<Token> Session<Token> {
         self.send_batches(now, actions);
     }
 
+    /// Gives up all requests in flight if they are stuck in the bank's own link, and returns the replicas whose
+    /// connections the driver must then abort. Call it before each [`Self::handle_input`].
+    ///
+    /// A link that suddenly slows down holds a whole window, which may take minutes. Each of those requests
+    /// would arrive after its timeout, and so would each new one behind them. `count_undelivered_bytes`
+    /// includes the socket of a replica's connection, and is called only when a batch times out.
+    pub fn discard_backlog(
+        &mut self,
+        count_undelivered_bytes: impl Fn(ReplicaIndex) -> usize,
+        now: Duration,
+    ) -> ReplicaSet {
+        let has_timed_out = |batch: &InFlightBatch<Token>| {
+            batch.deadline <= now && now - batch.get_first_signing_time() >= self.timeout / 2
+        };
+        if !self.in_flight.iter().any(has_timed_out) {
+            return ReplicaSet::default();
+        }
+        let in_flight_bytes: usize =
+            (self.in_flight.iter().map(InFlightBatch::get_request_bytes)).sum();
+        let min_bytes = MAX_OPEN_BYTES.max(in_flight_bytes / 2);
+        let replicas: ReplicaSet = (self.leaders.get_connected().list_replicas())
+            .filter(|&replica| count_undelivered_bytes(replica) >= min_bytes)
+            .collect();
+        // Faulty replicas may simply not read.
+        if replicas.count_replicas() <= self.get_fault_limit() {
+            return ReplicaSet::default();
+        }
+        (self.in_flight.iter_mut()).for_each(|batch| batch.deadline = now);
+        replicas
+    }
+
     /// Returns the monotonic time of the next [`Input::Tick`], which may be in the past.
     pub fn get_next_deadline(&self) -> Option<Duration> {
         let timers = (self.in_flight.iter()).map(|batch| batch.deadline.min(batch.retry_at));
@@ -194,6 +225,7 @@ impl<Token> Session<Token> {
                 submissions,
                 result: Err(error),
                 repeated_request: None,
+                reset_number: 0,
             })
             .collect()
     }
@@ -323,11 +355,8 @@ impl<Token> Session<Token> {
         if is_newest_attempt {
             batch.record_finished_replica(replica, true, fault_limit, now);
         }
-        if self.in_flight[index]
-            .quorum
-            .add_reply(replica, &reply.payload)
-            <= fault_limit
-        {
+        let answer = (reply.view.get_reset_number(), reply.payload);
+        if batch.quorum.add_reply(replica, &answer) <= fault_limit {
             return;
         }
         let batch = self.in_flight.remove(index);
@@ -336,7 +365,7 @@ impl<Token> Session<Token> {
         // The wait for a new leader is no queue, and neither batches nor broadcasts would shorten it.
         let has_same_leader = !self.leaders.has_changed_since(signed_at);
         if is_broadcast {
-            let repliers = batch.quorum.find_senders(&reply.payload);
+            let repliers = batch.quorum.find_senders(&answer);
             self.router
                 .record_broadcast(repliers, latency, &self.leaders, now);
         } else if has_same_leader && latency < PROBE_DELAY {
@@ -356,7 +385,8 @@ impl<Token> Session<Token> {
         actions.push(Action::Complete(Completion {
             repeated_request: (batch.may_have_repeated()).then(|| batch.attempt.request.clone()),
             submissions: batch.submissions,
-            result: Ok(reply.payload),
+            reset_number: answer.0,
+            result: Ok(answer.1),
         }));
     }
 
@@ -550,5 +580,6 @@ fn push_failure<Token>(
         submissions,
         result: Err(error),
         repeated_request: None,
+        reset_number: 0,
     }));
 }

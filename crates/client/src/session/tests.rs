@@ -391,6 +391,7 @@ fn deliver_rejections_as_outcomes_and_indeterminate_results_as_unknown() {
         let mut delivered = Vec::new();
         let completion = Completion {
             repeated_request: None,
+            reset_number: 0,
             submissions,
             result: Ok(payload.clone().into()),
         };

@@ -1,5 +1,7 @@
 //! Replicas that speak the real transport but order nothing.
 
+mod receipt;
+
 use std::collections::{HashSet, VecDeque};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -55,6 +57,10 @@ pub enum Behavior {
     IgnoresQueries,
     /// Answers `throttled` for this long after its first request, and then nothing.
     ThrottlesFor(Duration),
+    /// Is in the first view after a reset, and answers a query with a receipt of the history after this reset.
+    SendsReceiptOfReset(u32),
+    /// Has no write, and a calendar time that is this far behind the bank's clock.
+    LagsBy(Duration),
 }
 
 pub const ARCHIVED_ID: OperationId = OperationId::from_u128(25);
@@ -65,6 +71,7 @@ type DigestSet = Arc<Mutex<HashSet<Digest>>>;
 
 struct MockReplica {
     behavior: Behavior,
+    genesis: Genesis,
     seen_accounts: HashSet<AccountId>,
     refused_digests: HashSet<Digest>,
     first_subscription_at: Option<Instant>,
@@ -104,6 +111,23 @@ impl MockReplica {
                 detail: Detail::Page(Box::new(page)),
                 ..Outcome::new(ResultCode::Ok, 0)
             };
+        }
+        match (self.behavior, operation) {
+            (Behavior::SendsReceiptOfReset(number), Operation::Query(_)) => {
+                return Outcome {
+                    detail: Detail::Receipt(receipt::build_receipt(&self.genesis, number).into()),
+                    ..Outcome::new(ResultCode::Ok, 0)
+                };
+            }
+            (Behavior::LagsBy(lag), Operation::CheckTime(time))
+                if time.saturating_add(lag) > Timestamp::read_clock() =>
+            {
+                return Outcome::new(ResultCode::Throttled, 0);
+            }
+            (Behavior::LagsBy(_), Operation::GetTransfer { .. }) => {
+                return Outcome::new(ResultCode::NotFound, 0);
+            }
+            _ => {}
         }
         if let Operation::Query(query) = operation {
             return answer_query(*query, self.behavior == Behavior::Lies);
@@ -239,8 +263,10 @@ impl Handler for MockReplica {
                 .map(|operation| self.decide_outcome(operation)),
         );
         // Like a replica, it names no view in the reply to a query.
-        let has_reset = matches!(self.behavior, Behavior::KeepsRecordsAfterReset(_))
-            && !matches!(operations[0], Operation::Query(_));
+        let has_reset = matches!(
+            self.behavior,
+            Behavior::KeepsRecordsAfterReset(_) | Behavior::SendsReceiptOfReset(_)
+        ) && !matches!(operations[0], Operation::Query(_));
         let reply = Reply {
             view: heronfield_protocol::View::for_reset(has_reset.into()),
             request_digest: request.get_digest(),
@@ -320,8 +346,8 @@ impl MockCluster {
     pub fn start_replicas(behaviors: [Behavior; 7]) -> Self {
         let directory = tempfile::tempdir().unwrap();
         let tls_keys = behaviors.map(|_| SigningKey::generate_random());
-        let describe_replica = |tls_key: &SigningKey| GenesisReplica {
-            consensus_key: SigningKey::generate_random().get_public_key(),
+        let describe_replica = |(index, tls_key): (usize, &SigningKey)| GenesisReplica {
+            consensus_key: receipt::build_consensus_key(index).get_public_key(),
             tls_key: tls_key.get_public_key(),
             operator_key: SigningKey::generate_random().get_public_key(),
         };
@@ -331,7 +357,7 @@ impl MockCluster {
                 segment_record_count: 4,
                 ..Parameters::default()
             },
-            tls_keys.iter().map(describe_replica).collect(),
+            tls_keys.iter().enumerate().map(describe_replica).collect(),
             Vec::new(),
         );
         let ignored_queries = DigestSet::default();
@@ -386,6 +412,7 @@ fn start_replica(
     };
     let replica = MockReplica {
         behavior,
+        genesis: genesis.clone(),
         seen_accounts: HashSet::new(),
         refused_digests: HashSet::new(),
         first_subscription_at: None,

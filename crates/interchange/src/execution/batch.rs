@@ -81,9 +81,8 @@ impl<'a> PendingBatch<'a> {
         }
         let mut search = None;
         if let Some(index) = index {
-            let entries = &mut search
-                .insert(index.get_index().search_index(operations).await)
-                .entries;
+            let result = (index.get_index()).search_index(operations, client.get_remaining_time());
+            let entries = &mut search.insert(result.await).entries;
             if entries.iter().any(Option::is_some) {
                 entries.truncate(measure_prefix(operations, |index| {
                     index == 0 || !is_same_run(&entries[index - 1], &entries[index])

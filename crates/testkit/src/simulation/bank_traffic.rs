@@ -116,6 +116,7 @@ impl Simulation {
 
     pub(super) fn run_session(&mut self, bank_index: usize, input: Input) {
         tracing::trace!(time = ?self.now, bank_index, ?input);
+        self.discard_backlog(bank_index);
         let mut actions = Vec::new();
         let bank = &mut self.banks[bank_index];
         bank.session
@@ -137,6 +138,23 @@ impl Simulation {
                     self.banks[bank_index].record_completion(completion, self.now);
                 }
             }
+        }
+    }
+
+    fn discard_backlog(&mut self, bank_index: usize) {
+        let (node, machines) = (self.get_bank_node(bank_index), &self.machines);
+        let list_machines = |replica| {
+            (0..machines.len()).filter(move |&machine| machines[machine].index == replica)
+        };
+        let count_bytes = |replica| {
+            list_machines(replica)
+                .map(|machine| (self.network).count_undelivered_bytes(node, machine, Channel::Bank))
+                .sum()
+        };
+        let now = read_bank_clocks(self.now).monotonic;
+        let replicas = (self.banks[bank_index].session).discard_backlog(count_bytes, now);
+        for machine in replicas.list_replicas().flat_map(list_machines) {
+            self.network.reset_connections(node, machine);
         }
     }
 

@@ -2,14 +2,14 @@
 
 use std::collections::VecDeque;
 use std::io::{BufRead, ErrorKind, Read, Write};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::{Buf, BytesMut};
 use mio::net::TcpStream;
 
 use super::delayed_ack::DelayedAck;
 use super::liveness::Liveness;
-use super::socket::{SocketWriter, read_with_arrival_time};
+use super::socket::{SocketWriter, count_unacknowledged_bytes, read_with_arrival_time};
 use crate::CloseReason;
 use crate::frame::{FrameDecoder, HEADER_SIZE, RETAINED_CAPACITY, encode_header};
 use crate::handshake::Established;
@@ -80,6 +80,15 @@ impl Connection {
 
     pub fn get_queued_size(&self) -> usize {
         self.send_queue.len()
+    }
+
+    pub fn count_undelivered_bytes(&self) -> usize {
+        self.send_queue.len() + count_unacknowledged_bytes(&self.stream)
+    }
+
+    /// Makes closing the socket discard its unsent bytes. If that fails, they are sent as usual.
+    pub fn disable_linger(&self) {
+        let _ = socket2::SockRef::from(&self.stream).set_linger(Some(Duration::ZERO));
     }
 
     pub fn queue_frame(&mut self, payload: &[u8], now: Instant) -> Result<(), CloseReason> {

@@ -106,6 +106,12 @@ impl Connections {
             .map(Connection::get_queued_size)
     }
 
+    /// Like [`Self::get_queued_size`], plus the bytes in the socket and on the path. It costs a system call.
+    pub fn count_undelivered_bytes(&self, id: ConnectionId) -> Option<usize> {
+        self.find_open_connection(id)
+            .map(Connection::count_undelivered_bytes)
+    }
+
     /// Returns the remote end, or `None` if the connection is down.
     pub fn get_peer(&self, id: ConnectionId) -> Option<&Peer> {
         self.find_open_connection(id)
@@ -125,6 +131,14 @@ impl Connections {
     /// follows, and a dialled connection is redialled.
     pub fn close_connection(&mut self, id: ConnectionId) {
         self.finish_operation(id, Err(CloseReason::ClosedLocally));
+    }
+
+    /// Like [`Self::close_connection`], but also drops the bytes in the socket, which frees the link at once.
+    pub fn abort_connection(&mut self, id: ConnectionId) {
+        if let Some(connection) = self.find_open_connection(id) {
+            connection.disable_linger();
+        }
+        self.close_connection(id);
     }
 
     /// Closes the connection permanently, with no further call to the handler.

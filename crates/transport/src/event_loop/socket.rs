@@ -59,6 +59,15 @@ pub(super) fn read_with_arrival_time(
     ))
 }
 
+/// Returns the bytes that were written to `stream` and that the remote end has not acknowledged, or 0 if
+/// the kernel does not say.
+pub(super) fn count_unacknowledged_bytes(stream: &TcpStream) -> usize {
+    let mut byte_count: nix::libc::c_int = 0;
+    // SAFETY: the descriptor is open, and this request writes one `c_int`.
+    unsafe { nix::libc::ioctl(stream.as_raw_fd(), nix::libc::TIOCOUTQ, &raw mut byte_count) };
+    byte_count.try_into().unwrap_or(0)
+}
+
 /// Writes a single record with `send`, which skips the file layer that `writev` goes through.
 pub(super) struct SocketWriter<'a>(pub &'a TcpStream);
 

@@ -77,6 +77,26 @@ impl Network {
         }
     }
 
+    /// Returns the bytes from `sender` that have not left its link.
+    pub fn count_undelivered_bytes(
+        &self,
+        sender: NodeId,
+        receiver: NodeId,
+        channel: Channel,
+    ) -> usize {
+        let route = Route {
+            sender,
+            receiver,
+            channel,
+        };
+        let packets = self
+            .routes
+            .get(&route)
+            .into_iter()
+            .flat_map(|state| &state.queues.unsent_packets);
+        packets.map(|packet| packet.unsent_bytes).sum()
+    }
+
     pub(super) fn send_packet(
         &mut self,
         route: Route,

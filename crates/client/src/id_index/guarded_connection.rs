@@ -14,6 +14,8 @@ use rusqlite::Connection;
 
 use super::IndexError;
 
+const TRUNCATION: IndexError = IndexError::Damaged("a file was truncated");
+
 thread_local! {
     /// Whether the current access of this thread has faulted, or `None` outside an access.
     static HAS_FAULTED: Cell<Option<bool>> = const { Cell::new(None) };
@@ -71,18 +73,15 @@ unsafe extern "C" fn handle_bus_error(
     }
 }
 
-/// Runs `access`, and fails if it has used a truncated mapping. Calls must not be nested.
-fn catch_bus_error<T>(access: impl FnOnce() -> Result<T, IndexError>) -> Result<T, IndexError> {
+/// Runs `access`, and returns `None` if it has used a truncated mapping. Calls must not be nested.
+fn catch_bus_error<T>(access: impl FnOnce() -> T) -> Option<T> {
     LazyLock::force(&HANDLER_INSTALLATION);
     HAS_FAULTED.set(Some(false));
     let result = access();
-    match HAS_FAULTED.take() {
-        Some(true) => Err(IndexError::Damaged("a file was truncated")),
-        _ => result,
-    }
+    (HAS_FAULTED.take() == Some(false)).then_some(result)
 }
 
-/// See the module documentation. The connection is `None` only while it is dropped.
+/// See the module documentation. The connection is `None` after a fault.
 pub(super) struct GuardedConnection(Mutex<Option<Connection>>);
 
 impl GuardedConnection {
@@ -100,17 +99,18 @@ impl GuardedConnection {
         &self,
         access: impl FnOnce(&mut Connection) -> Result<T, IndexError>,
     ) -> Result<T, IndexError> {
-        let mut connection = self.0.lock();
-        catch_bus_error(|| access(connection.as_mut().expect("the connection is open")))
+        let mut slot = self.0.lock();
+        let connection = slot.as_mut().ok_or(TRUNCATION)?;
+        catch_bus_error(|| access(connection)).unwrap_or_else(|| {
+            catch_bus_error(|| *slot = None);
+            Err(TRUNCATION)
+        })
     }
 }
 
 impl Drop for GuardedConnection {
     /// Closing a connection uses the mapping too.
     fn drop(&mut self) {
-        let _ = catch_bus_error(|| {
-            *self.0.get_mut() = None;
-            Ok(())
-        });
+        catch_bus_error(|| *self.0.get_mut() = None);
     }
 }

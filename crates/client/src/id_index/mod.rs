@@ -42,6 +42,8 @@ use crate::background::{run_blocking, run_in_background};
 use crate::timeout::run_with_timeout;
 use crate::{Client, QueryError};
 
+/// More ids than this are looked up outside the async worker threads.
+const MAX_INLINE_ID_COUNT: usize = 16;
 /// The shortest time between two background updates, and between a failed update and the next.
 const MIN_UPDATE_INTERVAL: Duration = Duration::from_millis(250);
 /// Background updates per `min_retention_us`: by default, one in 15 s.
@@ -345,10 +347,10 @@ impl IdIndex {
                 Vec::from_iter(operations.iter().map(get_id)),
             );
             let search = async {
-                if let Some(search) = search_coverage(&store, &ids) {
+                if let Some(search) = search_inline(&store, &ids) {
                     return Ok(search);
                 }
-                // Any read of the files may wait for another process.
+                // Opening or replacing the files may wait for another process.
                 let _permit = self.search_permits.acquire().await;
                 run_blocking(move || search_store(&store, &ids)).await
             };
@@ -376,24 +378,34 @@ fn get_id(operation: &Operation<'_>) -> Option<OperationId> {
     }
 }
 
-/// Returns the result without I/O, if the coverage alone excludes all `ids`.
-fn search_coverage(store: &Store, ids: &[Option<OperationId>]) -> Option<IndexSearch> {
+/// Returns the result if that takes only a few reads of an open, intact database.
+fn search_inline(store: &Store, ids: &[Option<OperationId>]) -> Option<IndexSearch> {
     let coverage = store.get_last_coverage();
-    (ids.iter().flatten().all(|&id| coverage.excludes_id(id))).then(|| IndexSearch {
-        end_index: coverage.end,
-        has_omissions: coverage.has_omissions,
-        entries: vec![None; ids.len()],
-    })
+    if ids.iter().flatten().all(|&id| coverage.excludes_id(id)) {
+        return Some(IndexSearch {
+            end_index: coverage.end,
+            has_omissions: coverage.has_omissions,
+            entries: vec![None; ids.len()],
+        });
+    }
+    let search = |connection: &_, coverage| search_snapshot(connection, coverage, ids);
+    (ids.len() <= MAX_INLINE_ID_COUNT).then(|| store.try_read_snapshot(search))?
 }
 
 fn search_store(store: &Store, ids: &[Option<OperationId>]) -> Result<IndexSearch, IndexError> {
-    store.read_snapshot(|connection, coverage| {
-        let find_entry = |id| tables::find_entry(connection, id, coverage);
-        let entries = ids.iter().map(|id| id.map_or(Ok(None), find_entry));
-        Ok(IndexSearch {
-            end_index: coverage.end,
-            has_omissions: coverage.has_omissions,
-            entries: entries.collect::<Result<_, _>>()?,
-        })
+    store.read_snapshot(|connection, coverage| search_snapshot(connection, coverage, ids))
+}
+
+fn search_snapshot(
+    connection: &rusqlite::Connection,
+    coverage: tables::Coverage,
+    ids: &[Option<OperationId>],
+) -> Result<IndexSearch, IndexError> {
+    let find_entry = |id| tables::find_entry(connection, id, coverage);
+    let entries = ids.iter().map(|id| id.map_or(Ok(None), find_entry));
+    Ok(IndexSearch {
+        end_index: coverage.end,
+        has_omissions: coverage.has_omissions,
+        entries: entries.collect::<Result<_, _>>()?,
     })
 }

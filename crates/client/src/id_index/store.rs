@@ -105,6 +105,16 @@ impl Store {
         self.access_database(|database| database.read_snapshot(&read))
     }
 
+    /// Like [`Self::read_snapshot`], but returns `None` instead of opening or replacing any file.
+    pub fn try_read_snapshot<T>(
+        &self,
+        read: impl Fn(&Connection, Coverage) -> Result<T, IndexError>,
+    ) -> Option<T> {
+        let database = self.database.lock().clone()?;
+        let connections = database.connections.try_lock()?.clone()?;
+        database.read_connections(&connections, read).ok()
+    }
+
     /// Returns the coverage with the database that has it.
     pub fn read_coverage(&self) -> Result<(Arc<Database>, Coverage), IndexError> {
         self.access_database(|database| {
@@ -305,7 +315,15 @@ impl Database {
         &self,
         read: impl Fn(&Connection, Coverage) -> Result<T, IndexError>,
     ) -> Result<T, IndexError> {
-        self.get_connections()?.read_snapshot(|reader, coverage| {
+        self.read_connections(&*self.get_connections()?, read)
+    }
+
+    fn read_connections<T>(
+        &self,
+        connections: &Connections,
+        read: impl Fn(&Connection, Coverage) -> Result<T, IndexError>,
+    ) -> Result<T, IndexError> {
+        connections.read_snapshot(|reader, coverage| {
             *self.last_coverage.lock() = coverage;
             read(reader, coverage)
         })

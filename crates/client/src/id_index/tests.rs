@@ -174,9 +174,7 @@ fn skip_search_only_for_id_beyond_stated_coverage() {
     append_entries(&stale, 0..10, 0);
     append_entries(&current, 10..21, 0);
     let search_id = |record_index| {
-        let ids = [Some(build_id(record_index))];
-        let search = search_coverage(&stale, &ids);
-        let search = search.unwrap_or_else(|| search_store(&stale, &ids).unwrap());
+        let search = search_inline(&stale, &[Some(build_id(record_index))]).unwrap();
         (search.end_index, search.entries[0].is_some())
     };
     let expected = [

@@ -56,6 +56,14 @@ groups:
         expr: heronfield_archive_missing_segments >= (heronfield_archive_missing_segments offset 10m > 0)
         labels: { severity: page }
         annotations: { summary: "The archive of {{ $labels.instance }} has had a gap for 10 minutes that is not being refilled" }
+      - alert: HeronfieldArchiveUnavailable
+        # The same alarm without a gap: the archive is hung, unmounted or too slow.
+        expr: >-
+          heronfield_alarm{kind="archive_incomplete"} == 1
+          unless ignoring (kind) heronfield_archive_missing_segments > 0
+        for: 5m
+        labels: { severity: page }
+        annotations: { summary: "The archive of {{ $labels.instance }} is unavailable or too slow, so its state directory grows" }
       - alert: HeronfieldCheckpointStalled
         expr: >-
           heronfield_stable_checkpoint == heronfield_stable_checkpoint offset 2m

@@ -33,7 +33,9 @@ class Replica:
     start_time: int = 0
     sync_seconds: float = 0.001
     used_disk_bytes: float = 0
-    missing_segment_count: int = 0
+    # None means that the archive is unavailable.
+    missing_segment_count: int | None = 0
+    is_archive_slow: bool = False
     has_alarm: bool = False
     equivocator_count: int = 0
 
@@ -125,6 +127,20 @@ SCENARIOS = [
         lambda _: Replica(missing_segment_count=1),
         {"ArchiveIncomplete": 600},
     ),
+    Scenario(
+        "archive hangs",
+        lambda _: Replica(missing_segment_count=None),
+        {"ArchiveUnavailable": 360},
+    ),
+    Scenario(
+        "archive is slow",
+        lambda _: Replica(is_archive_slow=True),
+        {"ArchiveUnavailable": 360},
+    ),
+    Scenario(
+        "archive hangs briefly",
+        lambda seconds: Replica(missing_segment_count=None if seconds < 120 else 0),
+    ),
     Scenario("alarm", lambda _: Replica(has_alarm=True), {"Alarm": 0}),
     Scenario(
         "equivocation", lambda _: Replica(equivocator_count=1), {"Equivocation": 0}
@@ -159,10 +175,11 @@ def list_samples(replica: Replica, time: int, bounds: list[str]) -> dict[str, fl
         "stable_checkpoint": time if replica.is_checkpointing else healthy_time,
         'directory_free_bytes{directory="wal"}': 1e9,
         'directory_free_bytes{directory="archive"}': 1e12 - replica.used_disk_bytes,
-        "archive_missing_segments": replica.missing_segment_count,
         "equivocating_replicas": replica.equivocator_count,
     }
-    if replica.missing_segment_count:
+    if replica.missing_segment_count is not None:
+        samples["archive_missing_segments"] = replica.missing_segment_count
+    if replica.missing_segment_count != 0 or replica.is_archive_slow:
         samples['alarm{kind="archive_incomplete"}'] = 1
     if replica.has_alarm:
         samples['alarm{kind="fork"}'] = 1

@@ -7,6 +7,7 @@
 //! that was already ready.
 
 mod status;
+mod storage_lag;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -18,6 +19,7 @@ use heronfield_pipeline::{StateCommand, StateEvent};
 use heronfield_protocol::status::{Phase, RecoveryProgress};
 use heronfield_protocol::{BankMessage, Height, Now, PeerMessage, ReplicaIndex, View};
 
+use self::storage_lag::StorageLag;
 use crate::execution_feed::ExecutionFeed;
 use crate::handshake::Handshake;
 use crate::{OrderingAction, OrderingInput, RecoveredLog, WalCommand};
@@ -42,6 +44,7 @@ pub struct OrderingStage {
     announced_checkpoint_number: Option<u64>,
     /// The height of a durable checkpoint that the WAL has not been truncated to.
     truncation_height: Option<Height>,
+    storage_lag: StorageLag,
     state_progress: RecoveryProgress,
     /// The state transfers that were started since the replica was last ready.
     transfer_count: u32,
@@ -68,6 +71,7 @@ impl OrderingStage {
             required_checkpoint_number: 0,
             announced_checkpoint_number: None,
             truncation_height: None,
+            storage_lag: StorageLag::default(),
             state_progress: RecoveryProgress::default(),
             transfer_count: 0,
             alarms: BTreeMap::new(),
@@ -213,6 +217,7 @@ impl OrderingStage {
     }
 
     fn handle_state_event(&mut self, event: StateEvent, now: Now) {
+        self.storage_lag.record_event(&event, now.monotonic);
         match (event, &mut self.feed) {
             (
                 StateEvent::Loaded {

@@ -31,6 +31,11 @@ impl OrderingStage {
                 .alarms
                 .insert("voting_record_lost".to_owned(), text.to_owned());
         }
+        if let Some(text) = (self.feed.as_ref()).and(self.storage_lag.describe_lag(now.monotonic)) {
+            status
+                .alarms
+                .insert("checkpoint_not_stored".to_owned(), text);
+        }
         if self.transfer_count >= STALLED_TRANSFER_COUNT {
             let text = format!(
                 "{} state transfers ended after the next block was evicted; \

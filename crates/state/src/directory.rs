@@ -333,6 +333,17 @@ impl Directory {
         }
     }
 
+    /// Returns whether `file` can be hard-linked into `destination`, and leaves no link there.
+    pub fn can_link_file(&self, file: StateFile, destination: &Self) -> Result<bool, IoError> {
+        let link_path = (destination.path.join("link-probe")).with_extension(TEMPORARY_EXTENSION);
+        match (self.file_system).create_hard_link(&self.get_path(file), &link_path) {
+            Err(error) if error.cause.kind() == ErrorKind::CrossesDevices => Ok(false),
+            // An earlier probe has succeeded and was interrupted.
+            Err(error) if error.cause.kind() != ErrorKind::AlreadyExists => Err(error),
+            _ => self.file_system.remove_file(&link_path).map(|()| true),
+        }
+    }
+
     /// Makes all earlier changes to the directory's entries durable.
     pub fn sync_entries(&self) -> Result<(), IoError> {
         self.file_system.sync_directory(&self.path)

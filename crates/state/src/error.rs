@@ -12,6 +12,22 @@ pub enum StateError {
     /// A write or sync failed. It is never retried.
     #[error(transparent)]
     Io(#[from] IoError),
+    /// Expired segments would fill the state's volume. They are never deleted without a copy.
+    #[error(
+        "{state_path} has only {free_bytes} bytes free and holds {backlog_bytes} bytes of expired \
+         segments, because the archive {archive_path} is unavailable or slower than the ledger; \
+         repair the archive, move it to faster storage or enlarge the volume, then start the replica"
+    )]
+    ArchiveBacklog {
+        /// The state directory.
+        state_path: PathBuf,
+        /// The archive.
+        archive_path: PathBuf,
+        /// The size of the expired segments in the state directory.
+        backlog_bytes: u64,
+        /// The free space of its volume.
+        free_bytes: u64,
+    },
     /// The state directory was written by another version of the software.
     #[error("{path} has format version {version}, but this program supports 1 to {max_version}")]
     FormatVersion {

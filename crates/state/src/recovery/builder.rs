@@ -55,6 +55,8 @@ pub struct StateBuilder {
     has_roots: bool,
     /// When to try next to remove files that `target` does not need.
     next_release: Duration,
+    /// Whether the last attempt has removed none of them.
+    is_release_blocked: bool,
     /// Whether a replay from a verified image has already given a wrong root.
     has_failed_replay: bool,
     /// Each time that peers lack an image, the other one is tried.
@@ -83,6 +85,7 @@ impl StateBuilder {
             replay,
             has_roots: false,
             next_release: Duration::ZERO,
+            is_release_blocked: false,
             has_failed_replay: false,
             unavailable_image_count: 0,
             fetched_image: None,

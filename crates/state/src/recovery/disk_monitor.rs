@@ -50,11 +50,13 @@ impl DiskMonitor {
         self.has_archive_space
     }
 
-    /// Raises, updates or clears the `disk_space` alarm if a check is due.
+    /// Raises, updates or clears the `disk_space` alarm if a check is due. With `has_backlog`,
+    /// expired segments stay in the state directory.
     pub fn check_space(
         &mut self,
         context: &Context,
         summary: &StateSummary,
+        has_backlog: bool,
         now: Duration,
         actions: &mut Vec<StateAction>,
     ) -> Result<(), IoError> {
@@ -67,8 +69,10 @@ impl DiskMonitor {
             context.config.low_disk_bytes,
             self.predict_growth(summary, now),
         );
-        let max_state_growth =
-            (context.parameters.retention_bytes).saturating_sub(summary.history_bytes);
+        let max_state_growth = match has_backlog {
+            true => growth,
+            false => (context.parameters.retention_bytes).saturating_sub(summary.history_bytes),
+        };
         let archive_text = match &context.archive {
             Some(archive) => match describe_shortage(context, &archive.path, reserve + growth) {
                 // That has an alarm of its own.

@@ -9,7 +9,7 @@ use heronfield_storage::IoError;
 use crate::context::Context;
 use crate::directory::{Directory, StateFile};
 use crate::history::Segment;
-use crate::{StateAction, StateCounter};
+use crate::{StateAction, StateCounter, StateError};
 
 /// The files that one step removes.
 const BATCH_FILE_COUNT: usize = 8;
@@ -22,6 +22,8 @@ pub struct Expiry {
     schedule: VecDeque<(Duration, StateSummary)>,
     /// The first stored segment and the older image of the last scheduled state.
     last_bounds: Option<(u64, u64)>,
+    /// Whether the archive was unavailable for the last removal.
+    is_blocked: bool,
 }
 
 impl Expiry {
@@ -44,6 +46,11 @@ impl Expiry {
             .is_some_and(|time| time + MAX_EXPIRY_LAG <= now)
     }
 
+    /// Returns whether expired segments accumulate, because the archive is slow or unavailable.
+    pub fn has_backlog(&self, now: Duration) -> bool {
+        self.is_blocked || self.is_lagging(now)
+    }
+
     /// Removes a few of the files that are due.
     pub fn remove_files(
         &mut self,
@@ -55,10 +62,13 @@ impl Expiry {
             return Ok(());
         };
         let files = list_expired_files(context, &summary)?;
-        match remove_expired_files(context, &summary, &files, FileReuse::AsSpares, actions)? {
-            removed_count if removed_count == files.len() => _ = self.schedule.pop_front(),
-            0 => self.schedule[0].0 = now + context.config.removal_delay,
-            _ => {}
+        let removed_count =
+            remove_expired_files(context, &summary, &files, FileReuse::AsSpares, actions)?;
+        self.is_blocked = removed_count == 0 && !files.is_empty();
+        if removed_count == files.len() {
+            self.schedule.pop_front();
+        } else if self.is_blocked {
+            self.schedule[0].0 = now + context.config.removal_delay;
         }
         Ok(())
     }
@@ -124,27 +134,55 @@ pub fn remove_expired_files(
 }
 
 /// Returns whether the expiry of the segments among `files` frees their space, which it does not if
-/// the archive is on the same volume. Gives the archive the first of them to find out.
-pub fn probe_segment_expiry(
-    context: &Context,
-    summary: &StateSummary,
-    files: &[StateFile],
-) -> Result<bool, IoError> {
+/// the archive is on the same volume. Tries a temporary hard link to find out.
+pub fn probe_segment_expiry(context: &Context, files: &[StateFile]) -> Result<bool, IoError> {
     let Some(archive) = &context.archive else {
         return Ok(true);
     };
-    for &file in files {
-        let StateFile::Segment(number) = file else {
-            continue;
-        };
-        archive_files(context, archive, summary, &[file])?;
-        for name in [file, StateFile::PartialSegment(number)] {
-            if let Some(handle) = archive.open_file(name)? {
-                return Ok(!handle.has_several_links()?);
-            }
+    for &file in files
+        .iter()
+        .filter(|file| matches!(file, StateFile::Segment(_)))
+    {
+        match context.directory.can_link_file(file, archive) {
+            Err(error) if is_unreadable_source(context, file, &error)? => {}
+            result => return result.map(|is_same_volume| !is_same_volume),
         }
     }
     Ok(false)
+}
+
+/// Fails if the segments among the expired `files`, which the archive has not accepted, are about to
+/// fill the state's volume: less is free than they occupy, and than half of `low_disk_bytes`.
+///
+/// Deleting them could lose history, and a full volume would also stop the WAL and an export.
+pub fn check_backlog(
+    context: &Context,
+    list_files: impl FnOnce() -> Result<Vec<StateFile>, IoError>,
+) -> Result<(), StateError> {
+    let (Some(archive), directory) = (&context.archive, &context.directory) else {
+        return Ok(());
+    };
+    let free_bytes = directory.file_system.get_free_space(&directory.path)?;
+    if free_bytes >= context.config.low_disk_bytes / 2 {
+        return Ok(());
+    }
+    let mut backlog_bytes = 0;
+    for file in list_files()? {
+        if let StateFile::Segment(_) = file
+            && let Some(handle) = directory.open_file(file)?
+        {
+            backlog_bytes += handle.get_length()?;
+        }
+    }
+    if free_bytes >= backlog_bytes {
+        return Ok(());
+    }
+    Err(StateError::ArchiveBacklog {
+        state_path: directory.path.clone(),
+        archive_path: archive.path.clone(),
+        backlog_bytes,
+        free_bytes,
+    })
 }
 
 fn archive_files(

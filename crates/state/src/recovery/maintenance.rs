@@ -11,7 +11,7 @@ use super::Resources;
 use super::archive::ArchiveMaintenance;
 use super::archive_schedule::ArchiveSchedule;
 use super::disk_monitor::DiskMonitor;
-use super::expiry::Expiry;
+use super::expiry::{Expiry, check_backlog, list_expired_files};
 use super::repair::Repair;
 use super::scrubber::Scrubber;
 use crate::certified::{CertifiedState, CheckpointWriter};
@@ -19,7 +19,7 @@ use crate::context::Context;
 use crate::directory::StateFile;
 use crate::image::{ImageWriter, NewImage};
 use crate::pacer::Pacer;
-use crate::{StateAction, StateCounter};
+use crate::{StateAction, StateCounter, StateError};
 
 /// See the module documentation.
 pub struct Maintenance {
@@ -144,9 +144,13 @@ impl Maintenance {
         resources: &mut Resources,
         now: Duration,
         actions: &mut Vec<StateAction>,
-    ) -> Result<(), IoError> {
+    ) -> Result<(), StateError> {
         if self.archive_schedule.is_archive_step_next {
             self.advance_archive_jobs(resources, now, actions)?;
+            if self.expiry.has_backlog(now) {
+                let (context, summary) = (&self.context, &self.scrubber.stored_summary);
+                check_backlog(context, || list_expired_files(context, summary))?;
+            }
             self.archive_schedule.is_archive_step_next = false;
             let deadline = self.get_deadline(resources);
             let deadline =
@@ -157,7 +161,7 @@ impl Maintenance {
         self.archive_schedule.start_state_step(now);
         self.advance_state_jobs(resources, now, actions)?;
         if self.archive.is_none() {
-            return self.advance_archive_jobs(resources, now, actions);
+            return Ok(self.advance_archive_jobs(resources, now, actions)?);
         }
         self.archive_schedule.is_archive_step_next = self.get_earliest_archive_step() <= now;
         Ok(())
@@ -217,7 +221,9 @@ impl Maintenance {
             archive.restore_directory(now, actions)?;
         }
         self.expiry.remove_files(&self.context, now, actions)?;
-        let result = (self.disk_monitor).check_space(&self.context, &summary, now, actions);
+        let has_backlog = self.archive.is_some() && self.expiry.has_backlog(now);
+        let result =
+            (self.disk_monitor).check_space(&self.context, &summary, has_backlog, now, actions);
         self.context.tolerate_archive_removal(result)?;
         if let Some(archive) = &mut self.archive {
             archive.set_speed(self.archive_schedule.is_slow, self.expiry.is_lagging(now));

@@ -117,6 +117,10 @@ fn keep_the_stored_state_if_its_expiry_frees_too_little() {
     let state = open_state(&cluster, STATE_PATH, &[]);
     assert_eq!(state.get_checkpoint(), checkpoint);
     state.verify_loadable().unwrap();
+    let first_name = format_segment_name(state.get_first_stored_segment());
+    let mut archived = cluster.replicas[1].list_files(ARCHIVE_PATH, "segment-");
+    archived.retain(|(path, _)| *path >= Path::new(ARCHIVE_PATH).join(&first_name));
+    assert_eq!(archived, [], "the archive has segments of the stored state");
     cluster.replicas[1].disk.set_capacity(None);
     cluster.start_replica(1);
     cluster.wait_until_caught_up(1);

@@ -6,12 +6,12 @@ use heronfield_storage::IoError;
 
 use super::segments::get_window_size;
 use super::{StateBuilder, get_mean_record_size};
-use crate::StateAction;
 use crate::directory::StateFile;
 use crate::recovery::Resources;
 use crate::recovery::expiry::{
-    FileReuse, list_expired_files, probe_segment_expiry, remove_expired_files,
+    FileReuse, check_backlog, list_expired_files, probe_segment_expiry, remove_expired_files,
 };
+use crate::{StateAction, StateError};
 
 impl StateBuilder {
     /// Expires a few of the files that the target does not need if free space is short, and returns
@@ -21,7 +21,7 @@ impl StateBuilder {
         resources: &mut Resources,
         now: Duration,
         actions: &mut Vec<StateAction>,
-    ) -> Result<bool, IoError> {
+    ) -> Result<bool, StateError> {
         let directory = &resources.context.directory;
         if now < self.next_release
             || directory.file_system.get_free_space(&directory.path)?
@@ -44,9 +44,14 @@ impl StateBuilder {
         if removed_count == 0 {
             if expired_count > 0 {
                 context.prepare_archive()?;
+                // A deleted directory exists again now.
+                if std::mem::replace(&mut self.is_release_blocked, true) {
+                    check_backlog(context, || Ok(files))?;
+                }
             }
             self.next_release = now + context.config.removal_delay;
         }
+        self.is_release_blocked &= removed_count == 0;
         Ok(removed_count > 0)
     }
 
@@ -57,7 +62,7 @@ impl StateBuilder {
         files: &[StateFile],
     ) -> Result<bool, IoError> {
         let (context, summary) = (&resources.context, &self.target.summary);
-        let result = probe_segment_expiry(context, summary, files);
+        let result = probe_segment_expiry(context, files);
         match context.tolerate_archive_removal(result)? {
             None => return Ok(false),
             Some(true) => return Ok(true),

@@ -8,6 +8,6 @@ Found by an independent model tester of the operator's tools.
 
 **Fix.** `report` verifies an image and every retained segment, and otherwise omits the state. `approve` repeats that and refuses if the report differs. It renames the checkpoint file of an omitted state: replicas with empty disks would take its certificate as their target.
 
-**Cost.** Both steps read the whole state. States that are each damaged in different pages are all omitted, until an operator copies an intact file.
+**Cost.** Both steps read the whole state. [A later fix](bug-reset-omits-repairable-state.md) combines states that are damaged in different files.
 
 **Tests.** `resume_without_a_stored_state_that_is_damaged`.

@@ -1,5 +1,7 @@
 //! `view-reset`: the three offline steps that resume commits after more than f lost voting records.
 
+mod split_state;
+
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -13,14 +15,15 @@ use heronfield_console::progress::start_spinner;
 use heronfield_files::{Access, create_file};
 use heronfield_interchange::time::format_time;
 use heronfield_ordering::WalStage;
-use heronfield_protocol::{Genesis, ReplicaIndex, SigningKey, Timestamp};
+use heronfield_protocol::{Checkpoint, Genesis, ReplicaIndex, SigningKey, Timestamp};
 use heronfield_replica::{ReplicaConfig, open_data_directory};
-use heronfield_state::{OfflineError, StoredState, withdraw_checkpoint};
-use heronfield_storage::{DataDirectory, OsFileSystem};
+use heronfield_state::{StateInventory, withdraw_checkpoint};
+use heronfield_storage::{DataDirectory, FileSystem, OsFileSystem};
 use heronfield_view_reset::{Plan, Report, ResetApproval, StoppedReplica};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
+use self::split_state::{StatePart, find_complete_state};
 use crate::replica_files::ReplicaFiles;
 
 /// The subcommands of `view-reset`, in the order of the procedure.
@@ -125,6 +128,9 @@ struct ApprovalFile {
     /// not approved may be emptied, so one approver must reach it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     lacks_checkpoint: bool,
+    /// What the approver holds of a state that no single replica has intact.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    state_part: Option<StatePart>,
 }
 
 /// A stopped replica whose data directory stays locked.
@@ -162,8 +168,11 @@ fn write_report(config_path: &Path, report_path: &Path) -> Result<Value> {
     ensure!(!report_path.exists(), "{} exists", report_path.display());
     let files = ReplicaFiles::read_config(config_path)?;
     let locked = LockedReplica::open_replica(config_path)?;
-    let stored = read_loadable_state(&files)?.and_then(|state| state.get_certificate().cloned());
-    let report = (locked.replica).create_report(stored, rand::random(), Timestamp::read_clock())?;
+    let (inventory, loadable) = read_inventory(&files)?;
+    let stored = loadable.and(inventory.get_certificate().cloned());
+    let mut report =
+        (locked.replica).create_report(stored, rand::random(), Timestamp::read_clock())?;
+    report.inventory = inventory;
     let contents = report.sign_report(&files.committee, &locked.tls_key);
     create_file(report_path, Access::Private, contents)
         .with_context(|| format!("cannot create {}", report_path.display()))?;
@@ -175,19 +184,21 @@ fn write_report(config_path: &Path, report_path: &Path) -> Result<Value> {
     }))
 }
 
-/// Returns the stored state, or `None` if the replica could not load it without a peer.
-fn read_loadable_state(files: &ReplicaFiles) -> Result<Option<StoredState>> {
+/// Returns the intact files, and the stored checkpoint if the replica can load it without a peer.
+fn read_inventory(files: &ReplicaFiles) -> Result<(StateInventory, Option<Checkpoint>)> {
     let _spinner = start_spinner("Verifying the state");
-    match files.read_state(&[], |state| state.verify_loadable().map(|()| state)) {
-        Err(error) if matches!(error.downcast_ref(), Some(OfflineError::BadFile(_))) => {
-            tracing::warn!(
-                "the reset cannot start from this replica's {error:#}; to keep that state, run the \
-                 replica together with the others that have data until it has repaired the file, and report again"
-            );
-            Ok(None)
-        }
-        result => result.map(Some),
-    }
+    let file_system: Arc<dyn FileSystem> = Arc::new(OsFileSystem);
+    let (genesis, committee, path) = (&files.genesis, &files.committee, files.get_state_path());
+    let inventory = StateInventory::read_directory(&file_system, genesis, committee, &path)
+        .with_context(|| format!("state in {}", files.directory.display()))?;
+    let loadable = (inventory.find_loadable_checkpoint(genesis, committee)).inspect_err(|name| {
+        tracing::warn!(
+            "{} is missing or does not match the certificate; the reset can start from this \
+             replica's state only if another report has that file",
+            path.join(name).display()
+        )
+    });
+    Ok((inventory, loadable.ok()))
 }
 
 impl PlanArguments {
@@ -231,10 +242,10 @@ fn approve_plan(arguments: &PlanArguments, accepts_loss: bool, path: &Path) -> R
     );
     let locked = LockedReplica::open_replica(&arguments.config)?;
     let files = ReplicaFiles::read_config(&arguments.config)?;
-    let state = read_loadable_state(&files)?;
+    let (inventory, loadable) = read_inventory(&files)?;
     let own_report = reports.iter().find(|report| report.index == locked.index);
     if let Some(report) = own_report {
-        let certificate = state.as_ref().and_then(StoredState::get_certificate);
+        let certificate = loadable.and(inventory.get_certificate());
         ensure!(
             report.stored.as_ref().map(|stored| stored.statement)
                 == certificate.map(|stored| stored.statement),
@@ -242,17 +253,23 @@ fn approve_plan(arguments: &PlanArguments, accepts_loss: bool, path: &Path) -> R
             locked.index
         );
     }
+    let state_part = (plan.split_state.as_ref())
+        .map(|state| StatePart::verify_files(state, &files))
+        .transpose()?;
     let approval = locked.replica.approve_plan(&plan)?;
-    if state.is_none() {
+    if loadable.is_none() {
         // Its checkpoint may be beyond the plan, and recovering replicas would wait for its files.
         withdraw_checkpoint(&OsFileSystem, &files.get_state_path())?;
     }
-    let holds_checkpoint = own_report.zip(state).is_some_and(|(report, state)| {
-        report.has_chain(state.get_checkpoint().block, plan.checkpoint.block)
-    });
+    let holds_checkpoint = own_report
+        .zip(loadable)
+        .is_some_and(|(report, checkpoint)| {
+            report.has_chain(checkpoint.block, plan.checkpoint.block)
+        });
     let content = ApprovalFile {
         approval,
         lacks_checkpoint: !holds_checkpoint,
+        state_part,
     };
     create_json_file(path, Access::Private, &content)?;
     Ok(describe_plan(&plan, &reports))
@@ -264,21 +281,34 @@ fn apply_approvals(paths: &[PathBuf], accepts_loss: bool, config_path: &Path) ->
     let locked = LockedReplica::open_replica(config_path)?;
     // Too few approvals have an error of their own.
     let signers: BTreeSet<_> = files.iter().map(|file| file.approval.signer).collect();
-    let quorum_size = ReplicaFiles::read_config(config_path)?
-        .committee
-        .get_quorum_size();
+    let replica_files = ReplicaFiles::read_config(config_path)?;
+    let quorum_size = replica_files.committee.get_quorum_size();
+    let parts = Vec::from_iter(files.iter().filter_map(|file| file.state_part.as_ref()));
+    let has_holder = files.iter().any(|file| !file.lacks_checkpoint);
+    let split_state = match has_holder {
+        true => None,
+        false => find_complete_state(&parts, &replica_files)?,
+    };
     ensure!(
-        signers.len() < quorum_size || files.iter().any(|file| !file.lacks_checkpoint),
-        "no approver holds the state from which the plan starts; add the approval of one of its \
+        signers.len() < quorum_size || has_holder || split_state.is_some(),
+        "no approver holds the state from which the plan starts, and together they lack a file of it; \
+         add the approval of another of its \
          checkpoint_holders, or approve a plan without their reports and with a higher --reset-number"
     );
     let approvals = files.into_iter().map(|file| file.approval).collect();
-    Ok(json!({ "view": locked.replica.apply_approvals(approvals, accepts_loss)? }))
+    let view = locked.replica.apply_approvals(approvals, accepts_loss)?;
+    if let Some(state) = split_state {
+        // With the same target and its roots, each replica serves its part while it loads.
+        state.sync_intact_files()?;
+        state.install_checkpoint()?;
+    }
+    Ok(json!({ "view": view }))
 }
 
 fn describe_plan(plan: &Plan, reports: &[Report]) -> Value {
-    let is_holder = |report: &&Report| {
-        (report.stored.as_ref()).is_some_and(|stored| stored.statement == plan.checkpoint)
+    let is_holder = |report: &&Report| match &plan.split_state {
+        Some(state) => state.has_part_in(&report.inventory),
+        None => (report.stored.as_ref()).is_some_and(|stored| stored.statement == plan.checkpoint),
     };
     let holders = BTreeSet::from_iter(reports.iter().filter(is_holder).map(|report| report.index));
     json!({
@@ -286,6 +316,7 @@ fn describe_plan(plan: &Plan, reports: &[Report]) -> Value {
         "reset_number": plan.reset_block.view.get_reset_number(),
         "checkpoint": plan.checkpoint.number,
         "checkpoint_holders": holders,
+        "is_state_split": plan.split_state.is_some(),
         "last_height": plan.last_block.height,
         "last_timestamp": format_time(plan.last_timestamp).to_string(),
         "intact_record_count": plan.intact_record_count,

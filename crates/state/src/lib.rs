@@ -46,8 +46,8 @@ pub use history::ReadError;
 pub use internal::InternalMessage;
 pub use message::{MAX_TRANSFER_MESSAGE_BYTES, TransferMessage, TransferRequest};
 pub use offline::{
-    AuditReport, OfflineError, PageHasher, StoredState, format_index_name, format_segment_name,
-    parse_segment_name, withdraw_checkpoint,
+    AuditReport, MissingFiles, OfflineError, PageHasher, SplitState, StateInventory, StoredState,
+    format_index_name, format_segment_name, parse_segment_name, withdraw_checkpoint,
 };
 pub use opening::{
     OpeningState, OpeningWriteError, OpeningWriter, compute_opening_root, share_state_directory,

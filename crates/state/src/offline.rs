@@ -5,6 +5,7 @@
 
 mod audit;
 mod backup;
+mod inventory;
 mod restore_space;
 mod segment_stream;
 mod verification;
@@ -15,9 +16,10 @@ use std::sync::Arc;
 use heronfield_protocol::{
     Checkpoint, Committee, Digest, Genesis, StableCertificate, StateSummary,
 };
-use heronfield_storage::{FileSystem, IoError};
+use heronfield_storage::{FileSystem, IoError, OpenMode};
 
 pub use audit::AuditReport;
+pub use inventory::{MissingFiles, SplitState, StateInventory};
 pub use segment_stream::PageHasher;
 
 use crate::StateError;
@@ -37,6 +39,12 @@ pub enum OfflineError {
     /// A file that the certificate covers is missing or does not match it.
     #[error("{0} is missing or does not match the certificate")]
     BadFile(PathBuf),
+    /// The checkpoint file has been renamed, because a transfer needed the space of its state.
+    #[error(
+        "an unfinished state transfer has removed the stored state from {0}, because free space was \
+         short; repeat the command when the replica is ready, or use another replica or a backup"
+    )]
+    RemovedState(PathBuf),
     /// The destination holds a state that this one does not continue.
     #[error("{0} already holds a newer state or one of another cluster")]
     UnrelatedBackup(PathBuf),
@@ -79,6 +87,8 @@ pub struct StoredState {
     archives: Vec<Directory>,
     certified: CertifiedState,
     sealed_roots: Vec<Digest>,
+    /// Whether a transfer has given up this state, and moves its segments to the archive.
+    is_removed: bool,
 }
 
 impl StoredState {
@@ -91,14 +101,20 @@ impl StoredState {
         archive_paths: &[&Path],
     ) -> Result<Self, OfflineError> {
         let path = state_path.join(StateFile::Checkpoint.get_name());
-        Self::open_checkpoint(
+        let result = Self::open_checkpoint(
             file_system,
             genesis,
             committee,
             state_path,
             archive_paths,
             &path,
-        )
+        );
+        let has_file = |path: &Path| file_system.open_file(path, OpenMode::Read).is_ok();
+        if result.is_err() && !has_file(&path) && has_file(&get_expired_checkpoint_path(state_path))
+        {
+            return Err(OfflineError::RemovedState(state_path.to_owned()));
+        }
+        result
     }
 
     /// Like [`Self::open_directory`], but also accepts the checkpoint of a state that an unfinished
@@ -113,7 +129,7 @@ impl StoredState {
         let open_stored =
             || Self::open_directory(file_system, genesis, committee, state_path, archive_paths);
         match open_stored() {
-            Err(OfflineError::BadFile(_)) => {}
+            Err(OfflineError::BadFile(_) | OfflineError::RemovedState(_)) => {}
             result => return result,
         }
         let path = get_expired_checkpoint_path(state_path);
@@ -161,6 +177,7 @@ impl StoredState {
             archives,
             certified,
             sealed_roots,
+            is_removed: checkpoint_path == get_expired_checkpoint_path(state_path),
         })
     }
 
@@ -182,6 +199,14 @@ impl StoredState {
     /// Returns the number of the oldest segment in the state. All earlier ones belong in an archive.
     pub fn get_first_stored_segment(&self) -> u64 {
         (self.geometry).get_segment_number(self.get_summary().get_first_stored_index())
+    }
+
+    /// Returns the number of segments that belong in an archive: all sealed ones of a removed state.
+    pub fn count_expired_segments(&self) -> u64 {
+        match self.is_removed {
+            true => self.sealed_roots.len() as u64,
+            false => self.get_first_stored_segment(),
+        }
     }
 
     /// Returns whether `contents` are exactly the sealed segment `number`.

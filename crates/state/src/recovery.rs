@@ -27,6 +27,7 @@ pub use checkpoint_poll::POLL_REQUEST_ID;
 pub use downloads::Downloads;
 pub use loader::Loader;
 pub use maintenance::Maintenance;
+pub use segment_task::complete_seal;
 
 use std::sync::Arc;
 

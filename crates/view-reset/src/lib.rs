@@ -21,6 +21,7 @@ use heronfield_protocol::{
 };
 pub use heronfield_safety::ResetApproval;
 use heronfield_safety::{ResetRefusal, ResetSigner, Verified};
+use heronfield_state::StateInventory;
 use heronfield_storage::WalError;
 
 pub use self::plan::{Plan, PlanError};
@@ -85,7 +86,7 @@ impl StoppedReplica {
         }
     }
 
-    /// Reports what survives here. `stored` certifies the state on disk, and `nonce` is random.
+    /// Reports what survives here. `stored` certifies the state on disk if it is intact, and `nonce` is random.
     pub fn create_report(
         mut self,
         stored: Option<StableCertificate>,
@@ -108,6 +109,7 @@ impl StoppedReplica {
             fast_chain: record.get_fast_chain().clone(),
             certificates: self.entry.certificates,
             stored,
+            inventory: StateInventory::default(),
             blocks,
         })
     }

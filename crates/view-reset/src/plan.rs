@@ -1,6 +1,7 @@
 //! Chooses the chain that a view reset keeps. Every replica derives it from the same reports.
 //!
-//! The chain starts at the newest stored state. It passes through the highest certified block that
+//! The chain starts at the newest intact state, or at a newer one whose files are intact on different
+//! replicas if that keeps more blocks. It passes through the highest certified block that
 //! the reported blocks reach, and the fast votes above it, as a view change would. It then follows the
 //! highest valid blocks: their certificates may be among the lost ones, so they may have committed.
 
@@ -14,6 +15,7 @@ use heronfield_protocol::{
     Block, BlockContext, BlockHeader, BlockRef, Checkpoint, Committee, Genesis, Height,
     ReplicaIndex, RulesVersion, Statement, Timestamp, View,
 };
+use heronfield_state::SplitState;
 
 use crate::Report;
 use crate::fast_votes::FastVotes;
@@ -43,6 +45,8 @@ pub enum PlanError {
 pub struct Plan {
     /// The stored state from which the chain continues.
     pub checkpoint: Checkpoint,
+    /// That state, if no single replica has all its files.
+    pub split_state: Option<SplitState>,
     /// The last block that is kept.
     pub last_block: BlockRef,
     /// The timestamp of that block.
@@ -69,11 +73,48 @@ impl Plan {
         reset_number: Option<u32>,
         clock: Timestamp,
     ) -> Result<Self, PlanError> {
-        let report_nonces = collect_nonces(reports, committee.get_quorum_size())?;
+        let derive_from = |checkpoint: Option<Checkpoint>| {
+            Self::derive_from_checkpoint(
+                genesis,
+                committee,
+                reports,
+                checkpoint,
+                reset_number,
+                clock,
+            )
+        };
         let stored = reports.iter().filter_map(|report| report.stored.as_ref());
-        let checkpoint = (stored.map(|stored| stored.statement))
-            .max_by_key(Statement::get_position)
-            .ok_or(PlanError::NoState)?;
+        let intact_checkpoint =
+            (stored.map(|stored| stored.statement)).max_by_key(Statement::get_position);
+        let intact_plan = derive_from(intact_checkpoint);
+        let inventories = Vec::from_iter(reports.iter().map(|report| &report.inventory));
+        let get_position = |checkpoint: Option<Checkpoint>| checkpoint.map(|c| c.get_position());
+        let Some(split_state) = SplitState::find_newest_state(genesis, committee, &inventories)
+            .filter(|state| get_position(state.get_checkpoint()) > get_position(intact_checkpoint))
+        else {
+            return intact_plan;
+        };
+        let split_plan = derive_from(split_state.get_checkpoint())?;
+        // An intact state depends on fewer replicas.
+        Ok(match intact_plan {
+            Ok(plan) if plan.reset_block == split_plan.reset_block => plan,
+            _ => Self {
+                split_state: Some(split_state),
+                ..split_plan
+            },
+        })
+    }
+
+    fn derive_from_checkpoint(
+        genesis: &Genesis,
+        committee: &Committee,
+        reports: &[Report],
+        checkpoint: Option<Checkpoint>,
+        reset_number: Option<u32>,
+        clock: Timestamp,
+    ) -> Result<Self, PlanError> {
+        let report_nonces = collect_nonces(reports, committee.get_quorum_size())?;
+        let checkpoint = checkpoint.ok_or(PlanError::NoState)?;
         let locks = Vec::from_iter(reports.iter().flat_map(list_locks));
         let view_proofs = reports.iter().flat_map(|report| &report.view_proof);
         let last_view = (locks.iter().map(|block| block.view))
@@ -124,6 +165,7 @@ impl Plan {
         blocks.push(reset);
         Ok(Self {
             checkpoint,
+            split_state: None,
             last_block,
             last_timestamp: last_context.timestamp,
             reset_block,

@@ -12,11 +12,12 @@ use heronfield_protocol::{
     Signature, SigningKey, StableCertificate, TimeoutCertificate, Timestamp, decode_value,
     encode_value,
 };
+use heronfield_state::StateInventory;
 
 const DOMAIN: &str = "heronfield/reset-report";
 
 /// The version of the report file. A report serves one reset, so no earlier version is read.
-const FORMAT_VERSION: u32 = 2;
+const FORMAT_VERSION: u32 = 3;
 
 /// One replica's certificates, and its blocks from that of its stored state on.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -32,8 +33,10 @@ pub struct Report {
     pub(crate) high_certificate: Certificate<Prepare>,
     pub(crate) fast_chain: FastChain,
     pub(crate) certificates: LatestCertificates,
-    /// The certificate of the state on the replica's disk.
+    /// The certificate of the state on the replica's disk, if the replica can load it without a peer.
     pub stored: Option<StableCertificate>,
+    /// The intact files on that disk, which may complete a damaged state.
+    pub inventory: StateInventory,
     /// The logged blocks, in any order and on any branch.
     pub blocks: Vec<FullBlock>,
 }
@@ -102,7 +105,8 @@ impl Report {
 
     /// Returns the certificates of checkpoints.
     pub(crate) fn list_stable_certificates(&self) -> impl Iterator<Item = &StableCertificate> {
-        self.stored.iter().chain(&self.certificates.stable)
+        (self.stored.iter().chain(&self.certificates.stable))
+            .chain(self.inventory.get_certificate())
     }
 
     fn verify_certificates(&self, committee: &Committee) -> Result<(), CertificateError> {

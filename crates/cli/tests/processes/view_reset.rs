@@ -3,11 +3,14 @@
 use std::fs;
 
 use heronfield_protocol::status::Phase;
+use heronfield_storage::{FileSystem, OsFileSystem};
 use serde_json::{Value, json};
 
 use crate::support::{CommandResult, Load, TestCluster, flip_bit, wait_until};
 
 const TRANSFER: &str = "transfer --config bank-1/bank.toml --from 1 --to 2";
+const FIRST_SEGMENT: &str = "segment-0000000000";
+const SECOND_SEGMENT: &str = "segment-0000000001";
 
 fn list_names(template: &str, indexes: impl IntoIterator<Item = usize>) -> String {
     let names = indexes.into_iter();
@@ -314,23 +317,38 @@ fn refuse_a_reset_whose_state_no_approver_holds() {
     assert_eq!(cluster.read_balance(2), "1000000010.00");
 }
 
-/// Returns a stopped cluster in which only replicas 5 and 6 have data, each with another damaged segment.
-fn build_damaged_survivors() -> TestCluster {
+/// Returns a stopped cluster in which only replicas 5 and 6 have data, with all that `Load` has saved.
+fn build_survivors() -> (TestCluster, Load) {
     let mut cluster = TestCluster::start_cluster("");
     let load = Load::start_load(&cluster);
+    load.wait_for_transfers(8192);
+    load.stop_transfers();
+    cluster.wait_for_new_checkpoint();
+    let number = cluster.fetch_report().replicas[5].stable_checkpoint;
     for index in [5, 6] {
-        wait_until("the stored checkpoint covers two segments", || {
-            run_audit(&cluster, index).expect_success()["record_count"].as_u64() >= Some(8192)
+        wait_until("the stored checkpoint covers every transfer", || {
+            run_audit(&cluster, index).expect_success()["checkpoint"].as_u64() >= number
         });
     }
-    drop(load);
     cluster.processes.kill_all_replicas();
     remove_data(&cluster, 0..5);
-    for (index, number) in [(5, 0), (6, 1)] {
-        let state = cluster.directory.get_data_directory(index).join("state");
-        flip_bit(&state.join(heronfield_state::format_segment_name(number)));
+    (cluster, load)
+}
+
+/// For each replica index and prefix, damages the files of its state whose names have that prefix.
+fn damage_files<const N: usize>(cluster: &TestCluster, prefixes: [(usize, &str); N]) {
+    for (index, prefix) in prefixes {
+        let state_path = cluster.directory.get_data_directory(index).join("state");
+        let names = OsFileSystem.list_directory(&state_path).unwrap();
+        let is_selected = |name: &&String| name.starts_with(prefix) && !name.ends_with(".tmp");
+        for name in names.iter().filter(is_selected) {
+            // The replicas share the files of the opening state through hard links.
+            let (path, copy_path) = (state_path.join(name), state_path.join("copy"));
+            fs::copy(&path, &copy_path).unwrap();
+            flip_bit(&copy_path);
+            fs::rename(copy_path, path).unwrap();
+        }
     }
-    cluster
 }
 
 fn run_audit(cluster: &TestCluster, index: usize) -> CommandResult {
@@ -339,7 +357,8 @@ fn run_audit(cluster: &TestCluster, index: usize) -> CommandResult {
 
 #[test]
 fn keep_states_that_the_survivors_repair_before_their_reports() {
-    let mut cluster = build_damaged_survivors();
+    let (mut cluster, _) = build_survivors();
+    damage_files(&cluster, [(5, FIRST_SEGMENT), (6, SECOND_SEGMENT)]);
     cluster.start_replicas([5, 6]);
     wait_until("the survivors have repaired each other", || {
         (5..7).all(|index| run_audit(&cluster, index).exit_code == Some(0))
@@ -348,13 +367,50 @@ fn keep_states_that_the_survivors_repair_before_their_reports() {
     let reports = write_reports(&cluster);
     let plan = run_step(&cluster, 0, &format!("plan {reports}")).expect_success();
     assert_ne!(plan["checkpoint_holders"], json!([]));
+    assert_eq!(plan["is_state_split"], false);
 }
 
-/// A known issue: a report claims a state whole or not at all.
+/// Resets the view of `cluster`, whose survivors hold a state only together, and starts it.
+fn resume_from_split_state(cluster: &mut TestCluster, load: Load) {
+    let reports = format!("{} --accept-loss", write_reports(cluster));
+    for index in 0..7 {
+        let plan = approve_reset(cluster, index, &reports);
+        assert_eq!(plan["checkpoint_holders"], json!([5, 6]));
+        assert_eq!(plan["is_state_split"], true);
+    }
+    let apply = |indexes| format!("apply {} --accept-loss", list_names("approval-N", indexes));
+    run_step(cluster, 0, &apply(0..6)).expect_failure("together they lack a file");
+    for index in 0..7 {
+        run_step(cluster, index, &apply(0..7)).expect_success();
+    }
+    cluster.restart_replicas(0..7);
+    load.verify_ledger();
+}
+
 #[test]
-#[should_panic(expected = "no replica has a certified state")]
 fn plan_from_states_that_are_intact_only_together() {
-    let cluster = build_damaged_survivors();
+    let (mut cluster, load) = build_survivors();
+    damage_files(&cluster, [(5, FIRST_SEGMENT), (6, SECOND_SEGMENT)]);
+    resume_from_split_state(&mut cluster, load);
+}
+
+#[test]
+fn resume_from_survivors_without_images_roots_or_a_checkpoint_file() {
+    let (mut cluster, load) = build_survivors();
+    let files = [
+        (5, "image-"),
+        (5, "segment-roots"),
+        (6, "checkpoint"),
+        (6, FIRST_SEGMENT),
+    ];
+    damage_files(&cluster, files);
+    resume_from_split_state(&mut cluster, load);
+}
+
+#[test]
+fn refuse_a_plan_from_a_state_with_a_file_that_no_survivor_has() {
+    let (cluster, _) = build_survivors();
+    damage_files(&cluster, [(5, FIRST_SEGMENT), (6, FIRST_SEGMENT)]);
     let reports = write_reports(&cluster);
-    run_step(&cluster, 0, &format!("plan {reports}")).expect_success();
+    run_step(&cluster, 0, &format!("plan {reports}")).expect_failure("restore a backup");
 }

@@ -7,7 +7,7 @@ use heronfield_protocol::Statement;
 use heronfield_protocol::merkle::compute_root;
 
 use super::{OfflineError, StoredState};
-use crate::certified::{CertifiedState, CheckpointWriter, read_certified_state};
+use crate::certified::{CertifiedState, read_certified_state};
 use crate::directory::{Directory, StateFile};
 use crate::history::{Segment, SegmentTarget};
 use crate::image::{PartialImage, open_image};
@@ -80,12 +80,7 @@ impl StoredState {
             report_progress(number + 1 - numbers.start, numbers.end - numbers.start);
         }
         destination.sync_entries()?;
-        let get_roots = |start| self.sealed_roots[start..].to_vec();
-        CheckpointWriter::default().write_state(
-            destination,
-            &self.certified.to_claim(),
-            get_roots,
-        )?;
+        self.write_checkpoint(destination)?;
         Ok(image_file)
     }
 

@@ -5,15 +5,15 @@ use rayon::iter::{IntoParallelIterator, ParallelIterator};
 
 use super::{OfflineError, StoredState};
 use crate::directory::{Directory, StateFile};
-use crate::history::Segment;
+use crate::history::{Geometry, Segment};
 use crate::image::open_image;
 
 impl StoredState {
     /// Verifies what a replica needs to load this state without a peer: one image and every
     /// retained segment, all in the state directory.
     pub fn verify_loadable(&self) -> Result<(), OfflineError> {
-        let [newer, older] = self.get_summary().images;
-        if !self.has_intact_image(newer)? && !self.has_intact_image(older)? {
+        if !self.has_loadable_image()? {
+            let newer = self.get_summary().images[0];
             return Err(self.report_bad_file(StateFile::Image(newer.record_count)));
         }
         let numbers = self.get_first_stored_segment()..self.get_segment_count();
@@ -32,7 +32,7 @@ impl StoredState {
         for image in images {
             let file = StateFile::Image(image.record_count);
             if files.contains(&file) {
-                if !self.has_intact_image(image)? {
+                if !has_intact_image(&self.directory, self.geometry, image)? {
                     return Err(self.report_bad_file(file));
                 }
                 result = Ok(());
@@ -41,16 +41,11 @@ impl StoredState {
         result
     }
 
-    fn has_intact_image(&self, image: ImageRef) -> Result<bool, OfflineError> {
-        let Some((layout, file)) = open_image(&self.directory, self.geometry, image)? else {
-            return Ok(false);
-        };
-        Ok((0..layout.get_chunk_count()).into_par_iter().all(|index| {
-            (self
-                .directory
-                .read_open_range(&*file, layout.get_chunk_range(index)))
-            .is_ok_and(|bytes| layout.verify_chunk(index, &bytes))
-        }))
+    /// Returns whether one of the two images is intact.
+    pub(super) fn has_loadable_image(&self) -> Result<bool, OfflineError> {
+        let is_intact = |image| has_intact_image(&self.directory, self.geometry, image);
+        let [newer, older] = self.get_summary().images;
+        Ok(is_intact(newer)? || is_intact(older)?)
     }
 
     /// Returns segment `number` if its file in `directory` matches the certificate. Other bytes may
@@ -69,4 +64,19 @@ impl StoredState {
             && (!segment.index.is_sealed() || file.get_length()? == segment.bytes.len() as u64);
         Ok(is_exact.then_some(segment))
     }
+}
+
+/// Returns whether `directory` has `image` with every chunk intact.
+pub(super) fn has_intact_image(
+    directory: &Directory,
+    geometry: Geometry,
+    image: ImageRef,
+) -> Result<bool, OfflineError> {
+    let Some((layout, file)) = open_image(directory, geometry, image)? else {
+        return Ok(false);
+    };
+    Ok((0..layout.get_chunk_count()).into_par_iter().all(|index| {
+        (directory.read_open_range(&*file, layout.get_chunk_range(index)))
+            .is_ok_and(|bytes| layout.verify_chunk(index, &bytes))
+    }))
 }

@@ -59,7 +59,7 @@ impl SegmentTask {
 }
 
 /// A killed process may have left a full segment unsynced, or with the padding of its last write.
-fn complete_seal(directory: &Directory, number: u64, segment: &Segment) -> Result<(), IoError> {
+pub fn complete_seal(directory: &Directory, number: u64, segment: &Segment) -> Result<(), IoError> {
     let name = StateFile::Segment(number);
     match directory.open_file(name)? {
         Some(file) if file.get_length()? == segment.bytes.len() as u64 => file.sync_data(),

@@ -68,6 +68,15 @@ impl Load {
         );
     }
 
+    /// Stops the load, and waits until its last transfers are saved.
+    #[track_caller]
+    pub fn stop_transfers(&self) {
+        self.shared.is_stopped.store(true, Ordering::Relaxed);
+        wait_until("the last transfers are saved", || {
+            self.banks.iter().all(|(_, thread)| thread.is_finished())
+        });
+    }
+
     /// Stops the load and asserts that the ledger holds exactly the saved transfers: each under its
     /// original sequence number, with no gap or repetition, and with the balances that follow.
     pub fn verify_ledger(mut self) {

@@ -1,0 +1,336 @@
+//! Which files of a stopped replica are intact, and the states that several replicas hold together.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use heronfield_protocol::merkle::compute_root;
+use heronfield_protocol::{
+    Checkpoint, Committee, Digest, Genesis, ImageRef, StableCertificate, StateSummary, Statement,
+};
+use heronfield_storage::{FileSystem, IoError};
+use rayon::iter::{IntoParallelIterator, ParallelIterator};
+
+use super::verification::has_intact_image;
+use super::{OfflineError, StoredState, withdraw_checkpoint};
+use crate::certified::{CheckpointWriter, ClaimedState, read_certified_state, read_segment_roots};
+use crate::directory::{Directory, StateFile};
+use crate::history::{Geometry, Segment, SegmentTarget};
+use crate::image::ImageLayout;
+use crate::recovery::complete_seal;
+
+/// The contents of a state directory, by their hashes.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct StateInventory {
+    /// The checkpoint file, if it is intact.
+    claim: Option<ClaimedState>,
+    /// The roots of its sealed segments, or none if `segment-roots` is damaged.
+    certified_roots: Vec<Digest>,
+    /// Whether its open segment is intact.
+    has_open_segment: bool,
+    /// The root of each full segment's file. That of a damaged file matches no certificate.
+    file_roots: BTreeMap<u64, Digest>,
+    /// The images whose chunks all match their manifest.
+    images: BTreeSet<ImageRef>,
+}
+
+/// A certified state of which several replicas each hold a part.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct SplitState {
+    claim: ClaimedState,
+    sealed_roots: Vec<Digest>,
+}
+
+/// The files that a directory lacks in order to load a state.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct MissingFiles {
+    /// Whether neither image is intact.
+    pub lacks_image: bool,
+    /// The numbers of the missing or damaged segments.
+    pub segments: BTreeSet<u64>,
+}
+
+impl StateInventory {
+    /// Hashes every segment and image in `state_path`.
+    pub fn read_directory(
+        file_system: &Arc<dyn FileSystem>,
+        genesis: &Genesis,
+        committee: &Committee,
+        state_path: &Path,
+    ) -> Result<Self, OfflineError> {
+        let directory = Directory::new(Arc::clone(file_system), state_path);
+        let geometry = Geometry::new(&genesis.parameters);
+        let mut inventory = Self::default();
+        let opening = genesis.build_checkpoint(committee);
+        if let Some(state) = read_certified_state(&directory, committee, &opening)? {
+            let target = build_open_target(geometry, &state.summary);
+            inventory.has_open_segment =
+                Segment::read_file(&directory, geometry, target)?.matches_target(target);
+            inventory.certified_roots =
+                read_segment_roots(&directory, target.number, state.summary.sealed_root)?
+                    .unwrap_or_default();
+            inventory.claim = Some(state.to_claim());
+        }
+        let files = match directory.list_files() {
+            Err(error) if error.is_not_found() => Vec::new(),
+            result => result?,
+        };
+        for &file in &files {
+            if let StateFile::Image(record_count) = file
+                && let Some(handle) = directory.open_file(file)?
+                && let Some(layout) = ImageLayout::read_file(&*handle, geometry)
+                && layout.image.record_count == record_count
+                && has_intact_image(&directory, geometry, layout.image)?
+            {
+                inventory.images.insert(layout.image);
+            }
+        }
+        let hash_segment = |file| match file {
+            StateFile::Segment(number) => compute_file_root(&directory, geometry, number)
+                .map(|root| root.map(|root| (number, root)))
+                .transpose(),
+            _ => None,
+        };
+        inventory.file_roots =
+            (files.into_par_iter().filter_map(hash_segment)).collect::<Result<_, _>>()?;
+        Ok(inventory)
+    }
+
+    /// Returns the certificate in the checkpoint file, even if files of its state are damaged.
+    pub fn get_certificate(&self) -> Option<&StableCertificate> {
+        self.claim.as_ref()?.certificate.as_ref()
+    }
+
+    /// Returns the stored checkpoint if the replica can load it without a peer, and otherwise the
+    /// name of a file that is missing or damaged.
+    pub fn find_loadable_checkpoint(
+        &self,
+        genesis: &Genesis,
+        committee: &Committee,
+    ) -> Result<Checkpoint, String> {
+        let claim = (self.claim.as_ref()).ok_or_else(|| StateFile::Checkpoint.get_name())?;
+        let (geometry, summary) = (Geometry::new(&genesis.parameters), &claim.summary);
+        let roots = &self.certified_roots;
+        let missing_file = if are_sealed_roots(geometry, summary, roots) {
+            find_missing_file(geometry, summary, roots, &[self])
+        } else {
+            Some(StateFile::SegmentRoots)
+        };
+        match (missing_file, &claim.certificate) {
+            (Some(file), _) => Err(file.get_name()),
+            (None, Some(certificate)) => Ok(certificate.statement),
+            (None, None) => Ok(genesis.build_checkpoint(committee)),
+        }
+    }
+
+    /// Returns whether the directory has the records of `target`, the open segment of some state.
+    /// Records beyond it are taken as proof of it if one of `inventories` has their certified root.
+    fn covers_open_segment(
+        &self,
+        geometry: Geometry,
+        target: SegmentTarget,
+        inventories: &[&Self],
+    ) -> bool {
+        let own_target = (self.claim.as_ref())
+            .filter(|_| self.has_open_segment)
+            .map(|claim| build_open_target(geometry, &claim.summary));
+        let is_certified = |root| {
+            (inventories.iter())
+                .any(|other| other.certified_roots.get(target.number as usize) == Some(root))
+        };
+        own_target.is_some_and(|own| {
+            own.number == target.number && own.record_count >= target.record_count
+        }) || self
+            .file_roots
+            .get(&target.number)
+            .is_some_and(is_certified)
+    }
+}
+
+impl SplitState {
+    /// Returns the newest state of `inventories` of which each file is intact in one of them.
+    pub fn find_newest_state(
+        genesis: &Genesis,
+        committee: &Committee,
+        inventories: &[&StateInventory],
+    ) -> Option<Self> {
+        let geometry = Geometry::new(&genesis.parameters);
+        let opening = genesis.build_checkpoint(committee);
+        let assemble_state = |holder: &&StateInventory| {
+            let claim = holder.claim.clone()?;
+            let state = claim.clone().verify_certificate(committee, &opening)?;
+            state.certificate.as_ref()?;
+            let sealed_roots = assemble_roots(geometry, &state.summary, holder, inventories)?;
+            find_missing_file(geometry, &state.summary, &sealed_roots, inventories)
+                .is_none()
+                .then_some(Self {
+                    claim,
+                    sealed_roots,
+                })
+        };
+        (inventories.iter().filter_map(assemble_state)).max_by_key(|state| {
+            state
+                .get_checkpoint()
+                .map(|checkpoint| checkpoint.get_position())
+        })
+    }
+
+    /// Returns the checkpoint, or `None` for the opening state.
+    pub fn get_checkpoint(&self) -> Option<Checkpoint> {
+        Some(self.claim.certificate.as_ref()?.statement)
+    }
+
+    /// Returns whether `inventory` has an image or a sealed segment of this state, or its checkpoint.
+    pub fn has_part_in(&self, inventory: &StateInventory) -> bool {
+        let has_root =
+            |(&number, root): (&u64, &Digest)| self.sealed_roots.get(number as usize) == Some(root);
+        inventory.get_certificate().map(|stored| stored.statement) == self.get_checkpoint()
+            || inventory.file_roots.iter().any(has_root)
+            || (self.claim.summary.images.iter()).any(|image| inventory.images.contains(image))
+    }
+
+    /// Verifies the certificate and the roots, and returns this state with the files in `state_path`.
+    pub fn open_directory(
+        &self,
+        file_system: &Arc<dyn FileSystem>,
+        genesis: &Genesis,
+        committee: &Committee,
+        state_path: &Path,
+    ) -> Option<StoredState> {
+        let geometry = Geometry::new(&genesis.parameters);
+        let opening = genesis.build_checkpoint(committee);
+        let certified = self.claim.clone().verify_certificate(committee, &opening)?;
+        are_sealed_roots(geometry, &certified.summary, &self.sealed_roots).then(|| StoredState {
+            committee: committee.clone(),
+            opening,
+            geometry,
+            directory: Directory::new(Arc::clone(file_system), state_path),
+            archives: Vec::new(),
+            certified,
+            sealed_roots: self.sealed_roots.clone(),
+            is_removed: false,
+        })
+    }
+}
+
+impl StoredState {
+    /// Verifies the files of this state, syncs the intact sealed segments, and returns what is missing.
+    pub fn sync_intact_files(&self) -> Result<MissingFiles, OfflineError> {
+        let sync_segment = |number| {
+            let target = self.get_segment_target(number);
+            let segment = Segment::read_file(&self.directory, self.geometry, target)?;
+            let is_intact = segment.matches_target(target);
+            if is_intact && segment.index.is_sealed() {
+                complete_seal(&self.directory, number, &segment)?;
+            }
+            Ok::<_, IoError>((!is_intact).then_some(number))
+        };
+        self.directory.prepare_directory()?;
+        let numbers = list_stored_segments(self.geometry, self.get_summary()).into_par_iter();
+        let segments = (numbers.filter_map(|number| sync_segment(number).transpose()))
+            .collect::<Result<_, _>>()?;
+        self.directory.sync_entries()?;
+        Ok(MissingFiles {
+            lacks_image: !self.has_loadable_image()?,
+            segments,
+        })
+    }
+
+    /// Makes this state the target of the replica's next load, unless its checkpoint file is newer.
+    /// Call [`Self::sync_intact_files`] first.
+    pub fn install_checkpoint(&self) -> Result<(), OfflineError> {
+        let directory = &self.directory;
+        let stored = read_certified_state(directory, &self.committee, &self.opening)?;
+        let position = self.get_checkpoint().get_position();
+        if stored.is_some_and(|stored| stored.checkpoint.get_position() > position) {
+            return Ok(());
+        }
+        directory.prepare_directory()?;
+        withdraw_checkpoint(&*directory.file_system, &directory.path)?;
+        Ok(self.write_checkpoint(directory)?)
+    }
+
+    /// Writes `segment-roots` and the checkpoint file to `destination`.
+    pub(super) fn write_checkpoint(&self, destination: &Directory) -> Result<(), IoError> {
+        let get_roots = |start| self.sealed_roots[start..].to_vec();
+        CheckpointWriter::default().write_state(destination, &self.certified.to_claim(), get_roots)
+    }
+}
+
+/// Returns the root of the file of segment `number`, if it parses as a full segment.
+fn compute_file_root(
+    directory: &Directory,
+    geometry: Geometry,
+    number: u64,
+) -> Result<Option<Digest>, IoError> {
+    let target = SegmentTarget {
+        number,
+        record_count: geometry.get_segment_size(),
+        root: Digest::default(),
+    };
+    let index = Segment::read_file(directory, geometry, target)?.index;
+    Ok(index.is_sealed().then(|| index.compute_root()))
+}
+
+fn build_open_target(geometry: Geometry, summary: &StateSummary) -> SegmentTarget {
+    SegmentTarget {
+        number: geometry.get_segment_number(summary.record_count),
+        record_count: geometry.get_record_offset(summary.record_count),
+        root: summary.open_root,
+    }
+}
+
+fn list_stored_segments(geometry: Geometry, summary: &StateSummary) -> Range<u64> {
+    geometry.get_segment_number(summary.get_first_stored_index())
+        ..summary.record_count.div_ceil(geometry.get_segment_size())
+}
+
+fn are_sealed_roots(geometry: Geometry, summary: &StateSummary, roots: &[Digest]) -> bool {
+    roots.len() as u64 == geometry.get_segment_number(summary.record_count)
+        && compute_root(roots) == summary.sealed_root
+}
+
+/// Returns the sealed roots of `summary`: those that one of `inventories` has stored, continued by
+/// those of the files of `holder`.
+fn assemble_roots(
+    geometry: Geometry,
+    summary: &StateSummary,
+    holder: &StateInventory,
+    inventories: &[&StateInventory],
+) -> Option<Vec<Digest>> {
+    inventories.iter().find_map(|source| {
+        let get_root = |number| {
+            (source.certified_roots.get(number as usize))
+                .or_else(|| holder.file_roots.get(&number))
+                .copied()
+        };
+        let numbers = 0..geometry.get_segment_number(summary.record_count);
+        let roots = numbers.map(get_root).collect::<Option<Vec<_>>>()?;
+        are_sealed_roots(geometry, summary, &roots).then_some(roots)
+    })
+}
+
+/// Returns a file that the state with `summary` needs and that none of `inventories` has.
+fn find_missing_file(
+    geometry: Geometry,
+    summary: &StateSummary,
+    sealed_roots: &[Digest],
+    inventories: &[&StateInventory],
+) -> Option<StateFile> {
+    let has_image = |image| (inventories.iter()).any(|inventory| inventory.images.contains(image));
+    if !summary.images.iter().any(has_image) {
+        return Some(StateFile::Image(summary.images[0].record_count));
+    }
+    let open_target = build_open_target(geometry, summary);
+    let has_segment = |number: u64| {
+        (inventories.iter()).any(|inventory| match sealed_roots.get(number as usize) {
+            Some(root) => inventory.file_roots.get(&number) == Some(root),
+            None => inventory.covers_open_segment(geometry, open_target, inventories),
+        })
+    };
+    list_stored_segments(geometry, summary)
+        .find(|&number| !has_segment(number))
+        .map(StateFile::Segment)
+}

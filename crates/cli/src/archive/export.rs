@@ -17,6 +17,7 @@ use heronfield_storage::{FileSystem, OsFileSystem};
 
 use super::overlap::ensure_separate_storage;
 use super::store::{DirectoryStore, Store};
+use super::store_identity::StoreIdentity;
 use super::verified_objects::VerifiedObjects;
 use super::{CLUSTER_ID_NAME, ExportArguments, Summary, read_intact_segment, write_segment};
 use crate::replica_files::ReplicaFiles;
@@ -30,11 +31,11 @@ pub fn run_export(arguments: &ExportArguments, output: &Output) -> Result<()> {
         heronfield_console::system::ignore_reload_signals()?;
     }
     let files = ReplicaFiles::read_config(&arguments.config)?;
-    let policy = ReplicaConfig::read_file(&arguments.config)?.archive;
+    let config = ReplicaConfig::read_file(&arguments.config)?;
     let store = arguments.store.open_for_export(&files.directory)?;
     let source = format!("{} and in the store", files.get_archive_path().display());
     loop {
-        let result = export_segments(&files, policy, &*store, arguments)
+        let result = export_segments(&files, &config, &*store, arguments)
             .and_then(|summary| summary.print_summary(&source, output));
         let Some(interval) = arguments.follow else {
             return result;
@@ -48,16 +49,19 @@ pub fn run_export(arguments: &ExportArguments, output: &Output) -> Result<()> {
 
 fn export_segments(
     files: &ReplicaFiles,
-    policy: ArchivePolicy,
+    config: &ReplicaConfig,
     store: &dyn Store,
     arguments: &ExportArguments,
 ) -> Result<Summary> {
-    let archive = DirectoryStore(files.get_archive_path());
+    let (archive, policy) = (DirectoryStore(files.get_archive_path()), config.archive);
+    let location = arguments.store.normalize_location()?;
+    let mut identity = StoreIdentity::read_ids(&files.get_state_path(), config.index, location)?;
     if arguments.prune_above.is_some() {
+        identity.verify_store(store)?;
         ensure_separate_storage(store, &archive)?;
     }
     let state = files.read_archive_state()?;
-    let expired_count = state.get_first_stored_segment();
+    let expired_count = state.count_expired_segments();
     let inventory = update_inventory(files, expired_count)?;
     claim_store(store, files)?;
     let versions = store.list_versions()?;
@@ -69,8 +73,12 @@ fn export_segments(
     let summary = state.get_summary();
     let mean_segment_bytes = summary.history_bytes.div_ceil(summary.record_count.max(1))
         * files.genesis.parameters.segment_record_count;
-    // A store without any of the pruned segments is not the one that has them, as when it is unmounted.
-    let is_known_store = pruned.is_empty() || versions.keys().any(|number| pruned.contains(number));
+    // Without a recorded id, only the oldest pruned segment tells the store from a later stand-in.
+    let has_first_pruned = (pruned.first()).is_none_or(|range| versions.contains_key(&range.start));
+    if !identity.is_recorded() && has_first_pruned {
+        identity.record_store(store)?;
+    }
+    let is_known_store = identity.is_recorded();
     let first_kept_number = match arguments.prune_above.filter(|_| is_known_store) {
         Some(limit) => find_first_kept_segment(&archive.0, &numbers, mean_segment_bytes, limit)?,
         None => 0,
@@ -107,6 +115,7 @@ fn export_segments(
         state,
         archive,
         store,
+        identity,
         inventory,
         versions,
         verified,
@@ -142,6 +151,7 @@ struct Export<'a> {
     state: StoredState,
     archive: DirectoryStore,
     store: &'a dyn Store,
+    identity: StoreIdentity,
     inventory: ArchiveInventory,
     /// The listing of the store at the start of the pass.
     versions: BTreeMap<u64, u64>,
@@ -184,6 +194,8 @@ impl Export<'_> {
     }
 
     fn prune_segment(&mut self, number: u64) -> Result<()> {
+        // The store may have been unmounted during this pass.
+        self.identity.verify_store(self.store)?;
         record_pruned_segments(&mut self.inventory, self.files, &[number])?;
         self.archive.remove_object(&format_segment_name(number))?;
         self.archive.remove_object(&format_index_name(number))?;

@@ -1,6 +1,7 @@
 //! `archive`: copies expired history segments to a store, and back from a store or the peers.
 //!
-//! A store is a directory or an S3 prefix with one object per segment and a `cluster-id` object.
+//! A store is a directory or an S3 prefix with one object per segment, a `cluster-id` object and
+//! a `store-id-N` object per replica that exports to it.
 //! No source is trusted: every segment that is read is verified against the replica's certified state.
 
 mod export;
@@ -9,6 +10,7 @@ mod peers;
 mod s3;
 mod status;
 mod store;
+mod store_identity;
 mod verified_objects;
 
 use std::ops::Range;
@@ -159,7 +161,7 @@ impl Summary {
 fn run_fetch(arguments: &FetchArguments, output: &Output) -> Result<()> {
     let files = ReplicaFiles::read_config(&arguments.config)?;
     let state = files.read_archive_state()?;
-    let numbers = arguments.from_segment..state.get_first_stored_segment();
+    let numbers = arguments.from_segment..state.count_expired_segments();
     let Some(options) = &arguments.store else {
         let config = ReplicaConfig::read_file(&arguments.config)?;
         let mut peers = PeerSources::connect_peers(&config, &files.genesis, &files.committee)?;
@@ -212,10 +214,7 @@ fn fetch_segments(
         }
     }
     // A running replica may have expired more segments, and an export may have pruned them.
-    update_inventory(
-        files,
-        files.read_archive_state()?.get_first_stored_segment(),
-    )?;
+    update_inventory(files, files.read_archive_state()?.count_expired_segments())?;
     Ok(summary)
 }
 

@@ -16,6 +16,7 @@ use heronfield_storage::{FileSystem, OpenMode, OsFileSystem, create_directory_du
 
 use super::overlap::{ensure_outside, get_file_id};
 use super::s3::S3Store;
+use super::store_identity::STORE_ID_PREFIX;
 
 /// A flat collection of named objects.
 pub trait Store {
@@ -111,6 +112,14 @@ impl StoreOptions {
         self.open_store()
     }
 
+    /// Returns the URL or the absolute path, without a trailing separator. Links are not resolved,
+    /// because one to a missing mount may lead elsewhere.
+    pub fn normalize_location(&self) -> Result<String> {
+        let path = self.get_directory().map(std::path::absolute).transpose()?;
+        let location = path.map_or(self.location.clone(), |path| path.display().to_string());
+        Ok(location.trim_end_matches('/').to_owned())
+    }
+
     fn get_directory(&self) -> Option<&Path> {
         (!self.location.contains("://")).then(|| Path::new(&self.location))
     }
@@ -123,6 +132,7 @@ pub(crate) fn restrict_store(directory: &Path) {
     let restrict_entries = || {
         let is_dedicated = OsFileSystem.list_directory(directory)?.iter().all(|name| {
             [super::CLUSTER_ID_NAME, "lost+found"].contains(&name.trim_end_matches(".tmp"))
+                || name.starts_with(STORE_ID_PREFIX)
                 || is_segment(name)
         });
         if is_dedicated {

@@ -3,6 +3,7 @@
 mod damaged_copies;
 mod only_copy;
 mod refill;
+mod removed_state;
 
 use std::fs;
 

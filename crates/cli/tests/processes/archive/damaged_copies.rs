@@ -159,6 +159,39 @@ fn prune_nothing_into_an_unmounted_store() {
 }
 
 #[test]
+fn prune_nothing_into_a_mount_point_that_holds_copies_of_the_pruned_segments() {
+    let cluster = build_backup_and_store();
+    let archive = cluster.directory.get_data_directory(0).join("archive");
+    let size = archive.join(FIRST_SEGMENT_NAME).metadata().unwrap().len();
+    let root = cluster.directory.get_root();
+    let swap_store = |hidden_name: &str, visible_name: &str| {
+        fs::rename(root.join("store"), root.join(hidden_name)).unwrap();
+        fs::rename(root.join(visible_name), root.join("store")).unwrap();
+    };
+    let run_export =
+        |options: &str| cluster.run_command(&format!("archive export store {CONFIG} {options}"));
+    fs::create_dir(root.join("mount-point")).unwrap();
+
+    swap_store("disk", "mount-point");
+    run_export("--prune-above 0").expect_failure("not the store of the earlier exports");
+    assert_eq!(fs::read_dir(root.join("store")).unwrap().count(), 0);
+    run_export("").expect_success();
+    swap_store("mount-point", "disk");
+    let summary = run_export(&format!("--prune-above {}", 3 * size)).expect_success();
+    assert_ne!(summary["pruned_count"], 0);
+
+    let expected_numbers = list_segment_numbers(&archive);
+    swap_store("disk", "mount-point");
+    run_export("--prune-above 0").expect_failure("not the store of the earlier exports");
+    assert_eq!(list_segment_numbers(&archive), expected_numbers);
+
+    // The documented way to adopt a replaced store.
+    fs::remove_file(archive.with_file_name("state/export-stores")).unwrap();
+    let summary = run_export("--prune-above 0").expect_success();
+    assert_eq!(summary["pruned_count"], expected_numbers.len());
+}
+
+#[test]
 fn keep_unarchived_segments_in_a_restore() {
     let (mut cluster, load) = start_expiring_cluster();
     cluster.stop_replica(6);

@@ -17,7 +17,7 @@ use heronfield_consensus::{
 };
 use heronfield_pipeline::{StateCommand, StateEvent};
 use heronfield_protocol::status::{Phase, RecoveryProgress};
-use heronfield_protocol::{BankMessage, Height, Now, PeerMessage, ReplicaIndex, View};
+use heronfield_protocol::{BankMessage, BlockRef, Height, Now, PeerMessage, ReplicaIndex, View};
 
 use self::storage_lag::StorageLag;
 use crate::execution_feed::ExecutionFeed;
@@ -42,8 +42,8 @@ pub struct OrderingStage {
     required_checkpoint_number: u64,
     /// The number of the newest certificate that the state stages have been given.
     announced_checkpoint_number: Option<u64>,
-    /// The height of a durable checkpoint that the WAL has not been truncated to.
-    truncation_height: Option<Height>,
+    /// The block of a durable checkpoint that the WAL has not been truncated to.
+    truncation_block: Option<BlockRef>,
     storage_lag: StorageLag,
     state_progress: RecoveryProgress,
     /// The state transfers that were started since the replica was last ready.
@@ -70,7 +70,7 @@ impl OrderingStage {
             is_ready: false,
             required_checkpoint_number: 0,
             announced_checkpoint_number: None,
-            truncation_height: None,
+            truncation_block: None,
             storage_lag: StorageLag::default(),
             state_progress: RecoveryProgress::default(),
             transfer_count: 0,
@@ -123,13 +123,13 @@ impl OrderingStage {
         self.flush_outbox(actions);
         if let Some((record, entry, byte_count)) = self
             .consensus
-            .take_append(self.truncation_height.is_some(), now)
+            .take_append(self.truncation_block.is_some(), now)
         {
             actions.push(OrderingAction::Wal(Box::new(WalCommand {
                 record,
                 entry,
                 byte_count,
-                truncation_height: self.truncation_height.take(),
+                truncation_block: self.truncation_block.take(),
             })));
         }
         let is_leading = self.is_ready && self.consensus.is_leader();
@@ -237,7 +237,7 @@ impl OrderingStage {
                     Some(certificate) => {
                         self.consensus.handle_stored_certificate(certificate, now);
                         self.consensus.skip_to_checkpoint(&checkpoint);
-                        self.truncation_height = Some(checkpoint.block.height);
+                        self.truncation_block = Some(checkpoint.block);
                     }
                     None => self.consensus.handle_local_checkpoint(checkpoint),
                 }
@@ -252,9 +252,7 @@ impl OrderingStage {
             (StateEvent::CheckpointReady(checkpoint), _) => {
                 self.consensus.handle_local_checkpoint(checkpoint);
             }
-            (StateEvent::Durable(checkpoint), _) => {
-                self.truncation_height = Some(checkpoint.block.height)
-            }
+            (StateEvent::Durable(checkpoint), _) => self.truncation_block = Some(checkpoint.block),
             (StateEvent::Unavailable, _) => self.close_feed(now),
             (StateEvent::Progress(progress), _) => self.state_progress = progress,
             (StateEvent::Alarm { kind, text }, _) => match text {

@@ -3,13 +3,14 @@
 //! An append is the encoding of `(APPEND_TAG, VotingRecord, LogEntry)`. Each holds the whole record, so the
 //! newest append alone restores it and truncation can never drop it.
 
+use std::collections::VecDeque;
 use std::path::Path;
 use std::sync::Arc;
 
 use heronfield_consensus::LogEntry;
 use heronfield_protocol::encoding::encode_into;
 use heronfield_protocol::{
-    Committee, DecodeError, Height, PeerMessage, decode_value, encode_value,
+    BlockRef, Committee, DecodeError, Height, PeerMessage, decode_value, encode_value,
 };
 use heronfield_safety::{DurableLog, PendingRecord, VotingRecord};
 use heronfield_storage::{FileSystem, Wal, WalConfig, WalError, WalRecovery};
@@ -37,21 +38,21 @@ pub struct WalCommand {
     pub(crate) record: PendingRecord,
     pub(crate) entry: LogEntry,
     pub(crate) byte_count: usize,
-    /// The height of a checkpoint that has become stable and locally durable.
-    pub(crate) truncation_height: Option<Height>,
+    /// The block of a checkpoint that has become stable and locally durable.
+    pub(crate) truncation_block: Option<BlockRef>,
 }
 
 impl WalCommand {
     /// Returns the height up to which this command discards the log, if it does.
     pub fn get_truncation_height(&self) -> Option<Height> {
-        self.truncation_height
+        self.truncation_block.map(|block| block.height)
     }
 
     fn merge_command(mut self, later: Self) -> Self {
         self.record.merge_record(later.record);
         self.entry.merge_entry(later.entry);
         self.byte_count += later.byte_count;
-        self.truncation_height = self.truncation_height.max(later.truncation_height);
+        self.truncation_block = later.truncation_block.or(self.truncation_block);
         self
     }
 }
@@ -113,10 +114,24 @@ fn decode_append(mut bytes: &[u8]) -> Result<(VotingRecord, LogEntry), WalStageE
     }
 }
 
+/// A block's reset number and height. A lossy view reset continues below the blocks that it drops.
+type ChainPosition = (u64, Height);
+
+fn get_position(block: BlockRef) -> ChainPosition {
+    (block.view.get_reset_number(), block.height)
+}
+
+fn get_max_position(entry: &LogEntry) -> ChainPosition {
+    let positions = (entry.blocks.iter()).map(|full| get_position(full.block.get_ref()));
+    positions.max().unwrap_or_default()
+}
+
 /// The owner of the WAL.
 #[derive(Debug)]
 pub struct WalStage {
     wal: Wal,
+    /// The [`get_max_position`] of each retained append.
+    positions: VecDeque<ChainPosition>,
     buffer: Vec<u8>,
 }
 
@@ -133,6 +148,7 @@ impl WalStage {
             entry: LogEntry::default(),
             had_torn_tail: false,
         };
+        let mut positions = VecDeque::new();
         let wal = match Wal::open_log(Arc::clone(&file_system), directory)? {
             WalRecovery::Intact {
                 wal,
@@ -142,6 +158,7 @@ impl WalStage {
                 for append in appends {
                     let (record, entry) = decode_append(&append.bytes)?;
                     log.record = record;
+                    positions.push_back(get_max_position(&entry));
                     log.entry.merge_entry(entry);
                 }
                 log.had_torn_tail = had_torn_tail;
@@ -150,11 +167,19 @@ impl WalStage {
             WalRecovery::Lost(loss) => {
                 tracing::warn!(%loss, "the voting record is lost");
                 let first_append = encode_value(&(APPEND_TAG, &log.record, &log.entry));
+                positions.push_back(ChainPosition::default());
                 Wal::create_log(file_system, directory, config, &first_append)?
             }
         };
         let buffer = Vec::new();
-        Ok((Self { wal, buffer }, log))
+        Ok((
+            Self {
+                wal,
+                positions,
+                buffer,
+            },
+            log,
+        ))
     }
 
     /// Writes `commands` as one append with one sync. An error is fatal.
@@ -165,9 +190,14 @@ impl WalStage {
         let Some(command) = commands.into_iter().reduce(WalCommand::merge_command) else {
             return Ok(Persisted::default());
         };
-        if let Some(height) = command.truncation_height {
+        if let Some(block) = command.truncation_block {
             // The checkpoint's own block stays, because its calendar time bounds that of its child.
-            self.wal.truncate_through(height.0.saturating_sub(1));
+            self.wal.truncate_while(|height| {
+                let is_obsolete = |position: &mut ChainPosition| {
+                    height <= block.height.0.saturating_sub(1) || *position < get_position(block)
+                };
+                self.positions.pop_front_if(is_obsolete).is_some()
+            });
         }
         let messages = command
             .record
@@ -206,7 +236,12 @@ impl DurableLog for Append<'_> {
     type Error = WalError;
 
     fn append_and_sync(self, record: &VotingRecord) -> Result<(), WalError> {
-        let WalStage { wal, buffer } = self.stage;
+        let WalStage {
+            wal,
+            positions,
+            buffer,
+        } = self.stage;
+        positions.push_back(get_max_position(self.entry));
         buffer.clear();
         encode_into(&(APPEND_TAG, record, self.entry), buffer);
         wal.append_parts(&[buffer], self.entry.get_max_height().0)

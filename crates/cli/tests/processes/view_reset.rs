@@ -1,9 +1,12 @@
 //! The operators' procedure after more than f lost voting records.
 
 use std::fs;
+use std::sync::Arc;
 
+use heronfield_ordering::WalStage;
+use heronfield_protocol::Genesis;
 use heronfield_protocol::status::Phase;
-use heronfield_storage::{FileSystem, OsFileSystem};
+use heronfield_storage::{FileSystem, OsFileSystem, WalConfig};
 use serde_json::{Value, json};
 
 use crate::support::{CommandResult, Load, TestCluster, flip_bit, wait_until};
@@ -45,6 +48,10 @@ fn approve_reset(cluster: &TestCluster, index: usize, arguments: &str) -> Value 
 /// Stops all replicas, resets the view with whatever they have stored, and starts them.
 pub fn reset_view(cluster: &mut TestCluster) {
     cluster.kill_replicas(0..7);
+    reset_stopped_cluster(cluster);
+}
+
+fn reset_stopped_cluster(cluster: &mut TestCluster) {
     let reports = write_reports(cluster);
     for index in 0..7 {
         approve_reset(cluster, index, &format!("{reports} --accept-loss"));
@@ -210,6 +217,43 @@ fn resume_from_one_backup_after_every_disk_is_lost() {
             .run_command(&format!("receipt verify {name} --genesis genesis.json"))
             .expect_success();
     }
+}
+
+#[test]
+fn truncate_the_dropped_blocks_of_a_surviving_wal_after_a_lossy_reset() {
+    let mut cluster = TestCluster::start_cluster("");
+    let wait_until_stored = |cluster: &mut TestCluster| {
+        cluster.wait_for_new_checkpoint();
+        let number = cluster.fetch_report().replicas[0].stable_checkpoint;
+        wait_until("replica 0 stores a new checkpoint", || {
+            run_audit(cluster, 0).expect_success()["checkpoint"].as_u64() >= number
+        });
+    };
+    wait_until_stored(&mut cluster);
+    let config = "--config replica-0/replica.toml";
+    (cluster.run_command(&format!("backup create saved {config}"))).expect_success();
+    Load::start_load(&cluster).wait_for_transfers(20_000);
+    wait_until_stored(&mut cluster);
+    cluster.processes.kill_all_replicas();
+    remove_data(&cluster, 1..7);
+    let data_path = cluster.directory.get_data_directory(0);
+    fs::remove_dir_all(data_path.join("state")).unwrap();
+    (cluster.run_command(&format!("backup restore saved {config}"))).expect_success();
+
+    reset_stopped_cluster(&mut cluster);
+    wait_until_stored(&mut cluster);
+    cluster.wait_for_new_checkpoint();
+    cluster.stop_replica(0);
+    let genesis = Genesis::read_file(&cluster.directory.get_root().join("genesis.json")).unwrap();
+    let (_, log) = WalStage::open_log(
+        Arc::new(OsFileSystem),
+        &data_path.join("wal"),
+        WalConfig::default(),
+        &genesis.build_committee(),
+    )
+    .unwrap();
+    let reset_numbers = (log.entry.blocks.iter()).map(|full| full.block.view.get_reset_number());
+    assert_eq!(reset_numbers.min(), Some(1));
 }
 
 /// Only replica 0 has the newest state, and cannot load it.

@@ -172,7 +172,13 @@ impl Wal {
     /// Performs no I/O. The next append records the truncation and frees the unused segments; after
     /// a crash before that, [`Wal::open_log`] returns the discarded appends again.
     pub fn truncate_through(&mut self, height: u64) {
-        while self.retained_appends.len() > 1 && self.retained_appends[0].height <= height {
+        self.truncate_while(|append_height| append_height <= height);
+    }
+
+    /// Like [`Self::truncate_through`], up to the first append whose height fails `is_obsolete`. That
+    /// is called once per append, oldest first.
+    pub fn truncate_while(&mut self, mut is_obsolete: impl FnMut(u64) -> bool) {
+        while self.retained_appends.len() > 1 && is_obsolete(self.retained_appends[0].height) {
             self.retained_appends.pop_front();
         }
     }

@@ -3,9 +3,10 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use heronfield_protocol::Statement;
 use heronfield_protocol::merkle::compute_root;
+use heronfield_protocol::{StateSummary, Statement};
 
+use super::inventory::list_stored_segments;
 use super::{OfflineError, StoredState};
 use crate::certified::{CertifiedState, read_certified_state};
 use crate::directory::{Directory, StateFile};
@@ -24,20 +25,31 @@ impl StoredState {
         report_progress: impl FnMut(u64, u64),
     ) -> Result<(), OfflineError> {
         let destination = Directory::new(Arc::clone(&self.directory.file_system), path);
-        self.prepare_destination(&destination)?;
+        let earlier = self.prepare_destination(&destination)?;
+        // An interrupted run has left files that neither checkpoint needs.
+        remove_unneeded_files(&destination, |file| {
+            let mut states = earlier.iter().chain([&self.certified]);
+            states.any(|state| self.is_part_of(&state.summary, file))
+        })?;
         let image_file = self.copy_checkpoint(&destination, report_progress)?;
-        let numbers = self.get_first_stored_segment()..self.get_segment_count();
-        for file in destination.list_files()? {
-            let is_obsolete = match file {
-                StateFile::Segment(number) => !numbers.contains(&number),
-                StateFile::Image(_) | StateFile::PartialImage(_) => file != image_file,
-                _ => false,
-            };
-            if is_obsolete {
-                destination.remove_file(file)?;
+        remove_unneeded_files(&destination, |file| match file {
+            StateFile::Image(_) => file == image_file,
+            _ => self.is_part_of(self.get_summary(), file),
+        })
+    }
+
+    /// Returns whether `file` is a segment or an image of the state with `summary`.
+    fn is_part_of(&self, summary: &StateSummary, file: StateFile) -> bool {
+        match file {
+            StateFile::Segment(number) => {
+                list_stored_segments(self.geometry, summary).contains(&number)
             }
+            StateFile::Image(count) => summary
+                .images
+                .iter()
+                .any(|image| image.record_count == count),
+            _ => false,
         }
-        Ok(destination.sync_entries()?)
     }
 
     /// Like [`Self::write_backup`], into a replica's state directory. The replica moves the expired
@@ -57,13 +69,17 @@ impl StoredState {
             .map(drop)
     }
 
-    fn prepare_destination(&self, destination: &Directory) -> Result<(), OfflineError> {
+    /// Returns the state that `destination` holds, which this one must continue.
+    fn prepare_destination(
+        &self,
+        destination: &Directory,
+    ) -> Result<Option<CertifiedState>, OfflineError> {
         destination.prepare_directory()?;
         match read_certified_state(destination, &self.committee, &self.opening)? {
             Some(earlier) if !self.is_extension_of(&earlier)? => {
                 Err(OfflineError::UnrelatedBackup(destination.path.clone()))
             }
-            _ => Ok(()),
+            earlier => Ok(earlier),
         }
     }
 
@@ -150,4 +166,21 @@ impl StoredState {
     fn read_required_segment(&self, number: u64) -> Result<Segment, OfflineError> {
         (self.read_segment(number)?).ok_or_else(|| self.report_bad_file(StateFile::Segment(number)))
     }
+}
+
+/// Removes the segments and images in `directory` for which `is_needed` returns false.
+fn remove_unneeded_files(
+    directory: &Directory,
+    is_needed: impl Fn(StateFile) -> bool,
+) -> Result<(), OfflineError> {
+    for file in directory.list_files()? {
+        if matches!(
+            file,
+            StateFile::Segment(_) | StateFile::Image(_) | StateFile::PartialImage(_)
+        ) && !is_needed(file)
+        {
+            directory.remove_file(file)?;
+        }
+    }
+    Ok(directory.sync_entries()?)
 }

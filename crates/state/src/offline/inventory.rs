@@ -282,7 +282,8 @@ fn build_open_target(geometry: Geometry, summary: &StateSummary) -> SegmentTarge
     }
 }
 
-fn list_stored_segments(geometry: Geometry, summary: &StateSummary) -> Range<u64> {
+/// Returns the numbers of the segments in the state with `summary`.
+pub(super) fn list_stored_segments(geometry: Geometry, summary: &StateSummary) -> Range<u64> {
     geometry.get_segment_number(summary.get_first_stored_index())
         ..summary.record_count.div_ceil(geometry.get_segment_size())
 }

@@ -57,6 +57,40 @@ fn load_a_backup_without_any_peer() {
 }
 
 #[test]
+fn remove_the_files_of_an_interrupted_backup_before_the_next_copy() {
+    let mut cluster = Cluster::start_replicas(4);
+    let backup_path = Path::new("/backup");
+    cluster.run_blocks(150);
+    let state = open_state(&cluster, STATE_PATH, &[]);
+    state.write_backup(backup_path, |_, _| {}).unwrap();
+    let first_files = cluster.replicas[1].list_files("/backup", "");
+
+    cluster.run_blocks(150);
+    let disk = &cluster.replicas[1].disk;
+    let fill_disk = |copied_count, segment_count| {
+        if copied_count + 2 == segment_count {
+            disk.set_capacity(Some(0));
+        }
+    };
+    let state = open_state(&cluster, STATE_PATH, &[]);
+    state.write_backup(backup_path, fill_disk).unwrap_err();
+    disk.set_capacity(None);
+
+    cluster.run_blocks(150);
+    let (replica, state) = (&cluster.replicas[1], open_state(&cluster, STATE_PATH, &[]));
+    let check_files = |copied_count, _| {
+        if copied_count == 1 {
+            // The new image and one segment.
+            let file_count = replica.list_files("/backup", "").len();
+            assert_eq!(file_count, first_files.len() + 2);
+            let earlier = open_state(&cluster, "/backup", &[]);
+            earlier.verify_loadable().unwrap();
+        }
+    };
+    state.write_backup(backup_path, check_files).unwrap();
+}
+
+#[test]
 fn replay_the_archive_from_genesis_and_name_a_damaged_segment() {
     let mut cluster = Cluster::start_replicas(4);
     cluster.run_blocks(300);

@@ -57,15 +57,28 @@ fn export_segments(
     let location = arguments.store.normalize_location()?;
     let mut identity = StoreIdentity::read_ids(&files.get_state_path(), config.index, location)?;
     if arguments.prune_above.is_some() {
-        identity.verify_store(store)?;
         ensure_separate_storage(store, &archive)?;
     }
     let state = files.read_archive_state()?;
     let expired_count = state.count_expired_segments();
     let inventory = update_inventory(files, expired_count)?;
-    claim_store(store, files)?;
+    let store_error = (arguments.prune_above).and_then(|_| identity.verify_store(store).err());
+    if store_error.is_none() {
+        claim_store(store, files)?;
+    }
     let versions = store.list_versions()?;
     let (gaps, pruned) = (inventory.find_gaps(), inventory.find_pruned_segments());
+    let lost_numbers = pruned.iter().cloned().flatten();
+    let initial_summary = Summary {
+        failed_segments: Vec::from_iter(
+            lost_numbers.filter(|number| !versions.contains_key(number)),
+        ),
+        store_error,
+        ..Summary::default()
+    };
+    if initial_summary.store_error.is_some() {
+        return Ok(initial_summary);
+    }
     let mut numbers = BTreeSet::from_iter(inventory.list_archived_segments());
     if policy == ArchivePolicy::Keep {
         numbers.extend(gaps.iter().cloned().flatten());
@@ -99,18 +112,13 @@ fn export_segments(
     let unverified_numbers = Vec::from_iter(listed_numbers.filter(|number| {
         !numbers.contains(number) && (is_exported_gap(number) || !verified.has_segment(*number))
     }));
-    let lost_numbers =
-        (pruned.into_iter().flatten()).filter(|number| !versions.contains_key(number));
 
     let progress = start_item_progress(
         "Exporting segments",
         (numbers.len() + unverified_numbers.len()) as u64,
     );
     let mut export = Export {
-        summary: Summary {
-            failed_segments: lost_numbers.collect(),
-            ..Summary::default()
-        },
+        summary: initial_summary,
         files,
         state,
         archive,

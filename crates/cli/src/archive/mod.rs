@@ -105,6 +105,9 @@ struct Summary {
     /// The error of the first failed copy.
     #[serde(skip)]
     first_error: Option<anyhow::Error>,
+    /// Why an export has not used the store at all.
+    #[serde(skip)]
+    store_error: Option<anyhow::Error>,
 }
 
 impl ArchiveCommand {
@@ -140,6 +143,9 @@ impl Summary {
 
     fn print_summary(&self, source: &str, output: &Output) -> Result<()> {
         output.print_result(self, self.format_counts())?;
+        if let Some(error) = &self.store_error {
+            anyhow::bail!("{error:#}");
+        }
         if let [first_number, ..] = self.failed_segments[..] {
             let (failed_count, name) = (
                 self.failed_segments.len(),

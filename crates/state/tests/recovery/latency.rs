@@ -6,6 +6,7 @@ use heronfield_protocol::Parameters;
 use heronfield_state::StateCounter;
 
 use crate::cluster::Cluster;
+use crate::offline::open_state;
 use crate::replica::Behavior;
 use crate::workload::{ARCHIVE_PATH, STATE_PATH, build_parameters};
 
@@ -225,4 +226,36 @@ fn load_six_empty_disks_from_one_slow_holder() {
             (cluster.replicas.iter()).all(|replica| replica.feed.is_some())
         });
     }
+}
+
+#[test]
+fn converge_in_repeated_transfers_on_a_link_twice_as_fast_as_the_load() {
+    let parameters = Parameters {
+        retention_bytes: 1 << 30,
+        segment_record_count: 1024,
+        ..build_parameters()
+    };
+    let mut cluster = Cluster::start_with(4, parameters, 6_000_000);
+    // About 400 kB/s, of which ordering holds 3 s. The first transfer takes longer.
+    (cluster.chain.operations_per_block, cluster.log_length) = (100, 300);
+    let replica = &mut cluster.replicas[3];
+    replica.network_delay = Duration::from_millis(10);
+    replica.downlink_bytes_per_second = Some(800_000);
+    replica.replace_disk();
+    cluster.run_blocks(50);
+    cluster.start_replica(3);
+    cluster.run_with_timeout(Duration::from_secs(30), |cluster| {
+        let next_height = cluster.chain.blocks.len() as u64 + 1;
+        (cluster.replicas[3].feed).is_some_and(|(_, height)| height == next_height)
+    });
+
+    let replica = &cluster.replicas[3];
+    let repeat_count = replica.get_count(StateCounter::SynchronizedInMemory);
+    assert!(repeat_count > 0);
+    let history_bytes = (open_state(&cluster, STATE_PATH, &[]).get_summary()).history_bytes;
+    assert!(
+        (replica.received_bytes as u64) < history_bytes * 11 / 10,
+        "{} of {history_bytes}",
+        replica.received_bytes
+    );
 }

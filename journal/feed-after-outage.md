@@ -47,4 +47,4 @@ The changes were not measured apart. A feed's latency includes that of the trans
 |---|---|
 | The read budget | Wrong guess: the largest bank had no throttled query in the run above |
 | A cap on the retry timeout | Not built. Each retry is a new request that replicas execute too, and rounds already exceeded 2 s under load |
-| Faster gap reads | Open. On saturated replicas a long gap still closes more slowly than the history grows. One short page also reduces the next rounds to 1, 2 and 4 pages, because buffered pages count towards the limit of 8 |
+| Faster gap reads | [Done later](bug-feed-lags-after-outages.md). On saturated replicas a long gap still closes more slowly than the history grows. One short page also reduces the next rounds to 1, 2 and 4 pages, because buffered pages count towards the limit of 8 |

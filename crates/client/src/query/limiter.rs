@@ -18,6 +18,8 @@ const MAX_QUERIES_PER_KIND: usize = 128;
 pub(crate) struct QueryLimiter {
     semaphores: Mutex<HashMap<Discriminant<ActivityQuery>, Arc<Semaphore>>>,
     throttled_at: Mutex<Option<Instant>>,
+    /// Each round of a page reader in flight holds a clone.
+    round_token: Arc<()>,
 }
 
 impl QueryLimiter {
@@ -27,6 +29,16 @@ impl QueryLimiter {
             .or_insert_with(|| Arc::new(Semaphore::new(MAX_QUERIES_PER_KIND)))
             .clone();
         (semaphore.acquire_owned().await).expect("the semaphore is never closed")
+    }
+
+    /// Returns a token to hold during a round of a page reader.
+    pub(super) fn start_round(&self) -> Arc<()> {
+        Arc::clone(&self.round_token)
+    }
+
+    /// Returns the number of rounds in flight.
+    pub(super) fn count_rounds(&self) -> u32 {
+        Arc::strong_count(&self.round_token) as u32 - 1
     }
 
     pub(super) fn record_throttling(&self) {

@@ -2,6 +2,7 @@
 
 use std::io::{Read, Write};
 use std::net::{Ipv4Addr, TcpStream};
+use std::time::Duration;
 
 use heronfield_client::WriteId;
 use serde_json::json;
@@ -107,6 +108,19 @@ fn refuse_write_with_terms_outside_body() {
         "{result:?}"
     );
     assert_eq!(cluster.read_balance(2), "1000000000.00");
+}
+
+/// The refusal is not read before the whole body is sent, as with most HTTP clients.
+#[test]
+fn deliver_the_refusal_of_a_body_whose_sender_pauses() {
+    let cluster = TestCluster::init_cluster("");
+    let gateway = RawGateway::start_gateway(&cluster);
+    let mut stream = gateway.start_request(&format!("Content-Length: {}", 40 << 20));
+    // The gateway has begun to discard the body when its refusal arrives.
+    stream.peek(&mut [0]).unwrap();
+    std::thread::sleep(Duration::from_millis(1500));
+    stream.write_all(&vec![b' '; 40 << 20]).unwrap();
+    assert_eq!(read_status_code(stream), 413);
 }
 
 #[test]

@@ -21,8 +21,10 @@ pub(super) struct Timeline {
     steady_since: Instant,
     /// The clock offset of the last status that was ready, unless a later one has another cause.
     ready_offset_us: Option<i64>,
-    /// Set while the replica reads the messages that were queued during its pause.
+    /// Set from the end of a pause until the replica has voted while its heartbeats were current.
     resumed_at: Option<Instant>,
+    /// The `voted_height` of the previous status, if its heartbeats were current.
+    current_voted_height: Option<Height>,
 }
 
 impl Timeline {
@@ -34,13 +36,14 @@ impl Timeline {
             steady_since: now,
             ready_offset_us: None,
             resumed_at: None,
+            current_voted_height: None,
         }
     }
 
     /// Records `status`, and corrects it if it describes the time of a pause.
     pub fn record_status(&mut self, status: &mut ReplicaStatus, now: Instant) {
         if now - std::mem::replace(&mut self.published_at, now) >= MIN_PAUSE_DURATION {
-            self.resumed_at = Some(now);
+            (self.resumed_at, self.current_voted_height) = (Some(now), None);
         }
         self.correct_resumption(status, now);
         if status.progress.phase != Phase::Ready || now - self.committed_at >= MIN_STALL_DURATION {
@@ -60,13 +63,22 @@ impl Timeline {
     }
 
     /// Queued heartbeats carry old heights and clocks, so a resumed replica seems current and its
-    /// clock seems ahead by their age.
+    /// clock seems ahead by their age. Current ones show what it lacks, and then it votes only once
+    /// it has caught up.
     fn correct_resumption(&mut self, status: &mut ReplicaStatus, now: Instant) {
         let phase = &mut status.progress.phase;
+        let is_current = *phase == Phase::Ready
+            && self.ready_offset_us.is_some_and(|offset_us| {
+                status.clock_offset_us.saturating_sub(offset_us) <= MAX_OFFSET_CHANGE_US
+            });
+        let previous_height = std::mem::replace(
+            &mut self.current_voted_height,
+            is_current.then_some(status.voted_height),
+        );
+        let has_voted = previous_height.is_some_and(|height| status.voted_height > height);
         if let (Some(resumed_at), Some(offset_us)) = (self.resumed_at, self.ready_offset_us)
             && now - resumed_at < MAX_RESUMPTION_DURATION
-            && (*phase != Phase::Ready
-                || status.clock_offset_us.saturating_sub(offset_us) > MAX_OFFSET_CHANGE_US)
+            && !(is_current && has_voted)
         {
             if matches!(phase, Phase::Ready | Phase::ClockSkewed) {
                 *phase = Phase::CatchingUp;
@@ -94,6 +106,7 @@ mod tests {
         let statuses = times_ms.step_by(100).map(|time_ms| {
             let mut status = ReplicaStatus {
                 height: Height(time_ms),
+                voted_height: Height(time_ms),
                 clock_offset_us: offset_seconds * 1_000_000,
                 ..ReplicaStatus::default()
             };
@@ -114,9 +127,9 @@ mod tests {
         for (times_ms, offset_seconds, expected) in [
             (0..=1000, 0, (Phase::Ready, 0, 0)),
             (26_000..=27_000, 24, (Phase::CatchingUp, 0, 0)),
-            (27_100..=27_100, 0, (Phase::Ready, 0, 0)),
-            (27_200..=27_200, 8, (Phase::Ready, 8, 1)),
-            (27_300..=27_300, 0, (Phase::Ready, 0, 0)),
+            (27_100..=27_200, 0, (Phase::Ready, 0, 0)),
+            (27_300..=27_300, 8, (Phase::Ready, 8, 1)),
+            (27_400..=27_400, 0, (Phase::Ready, 0, 0)),
             (40_000..=50_000, 8, (Phase::Ready, 8, 1)),
         ] {
             let status = record_statuses(&mut timeline, origin, times_ms, offset_seconds);
@@ -125,6 +138,31 @@ mod tests {
                 (status.progress.phase, actual_seconds, status.alarms.len()),
                 expected
             );
+        }
+    }
+
+    #[test]
+    fn report_a_resumed_replica_as_ready_only_after_a_vote_with_current_heartbeats() {
+        let origin = Instant::now();
+        let mut timeline = Timeline::new(origin);
+        for (time_ms, offset_seconds, voted_height, expected_phase) in [
+            (0, 0, 10, Phase::Ready),
+            // It has read no queued heartbeat yet.
+            (15_000, 0, 10, Phase::CatchingUp),
+            (15_100, 15, 20, Phase::CatchingUp),
+            // These votes were for queued proposals.
+            (15_200, 0, 30, Phase::CatchingUp),
+            (15_300, 0, 30, Phase::CatchingUp),
+            (15_400, 0, 900, Phase::Ready),
+        ] {
+            let mut status = ReplicaStatus {
+                voted_height: Height(voted_height),
+                clock_offset_us: offset_seconds * 1_000_000,
+                ..ReplicaStatus::default()
+            };
+            status.progress.phase = Phase::Ready;
+            timeline.record_status(&mut status, origin + Duration::from_millis(time_ms));
+            assert_eq!(status.progress.phase, expected_phase, "time_ms={time_ms}");
         }
     }
 

@@ -1,5 +1,5 @@
 //! Silent divergence without a hook in the product: the process corrupts its own memory, as
-//! faulty RAM would. Needs Linux's `/proc/self/mem`.
+//! faulty RAM would. Needs Linux's `/proc/self/mem` and `/proc/self/pagemap`.
 
 use std::fs::{self, File};
 use std::io;
@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
 use heronfield_ledger::AccountRow;
-use zerocopy::FromBytes;
+use zerocopy::{FromBytes, IntoBytes};
 
 /// The size and alignment of an account row, in memory as in a base image.
 const ROW_SIZE: usize = size_of::<AccountRow>();
@@ -26,7 +26,7 @@ pub(super) fn corrupt_balances() -> io::Result<usize> {
     let mut row_addresses = Vec::new();
     let mut buffer = vec![0; SCAN_SIZE];
     for region in list_heap_regions()? {
-        for address in region.step_by(SCAN_SIZE) {
+        for address in list_used_chunks(region)? {
             // A region can be unmapped at any time.
             let size = memory.read_at(&mut buffer, address).unwrap_or(0);
             let rows = buffer[..size]
@@ -76,6 +76,21 @@ fn parse_row(bytes: &[u8]) -> Option<AccountRow> {
     })
 }
 
+/// Returns the addresses of the chunks of [`SCAN_SIZE`] in `region` that have a page in memory or in
+/// swap. A replica reserves over 24 GiB that it never touches, and reading those takes up to minutes.
+fn list_used_chunks(region: Range<u64>) -> io::Result<Vec<u64>> {
+    const PRESENT_OR_SWAPPED: u64 = 0b11 << 62;
+    let page_size = rustix::param::page_size();
+    let mut entries = vec![0_u64; (region.end - region.start) as usize / page_size];
+    let offset = region.start / page_size as u64 * size_of::<u64>() as u64;
+    File::open("/proc/self/pagemap")?.read_exact_at(entries.as_mut_bytes(), offset)?;
+    let chunks = entries.chunks(SCAN_SIZE / page_size);
+    Ok((chunks.zip(region.step_by(SCAN_SIZE)))
+        .filter(|(entries, _)| entries.iter().any(|entry| entry & PRESENT_OR_SWAPPED != 0))
+        .map(|(_, address)| address)
+        .collect())
+}
+
 /// Returns the writable mappings that no file backs.
 fn list_heap_regions() -> io::Result<Vec<Range<u64>>> {
     let parse_line = |line: &str| {
@@ -91,4 +106,23 @@ fn list_heap_regions() -> io::Result<Vec<Range<u64>>> {
         .lines()
         .filter_map(parse_line)
         .collect())
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn scan_only_the_used_part_of_a_reservation() {
+        const RESERVED_SIZE: usize = 1 << 30;
+        let mut reservation = vec![0_u8; RESERVED_SIZE];
+        *std::hint::black_box(&mut reservation[RESERVED_SIZE / 2]) = 1;
+        let used_address = (&raw const reservation[RESERVED_SIZE / 2]).addr() as u64;
+        let chunk_address = used_address - used_address % SCAN_SIZE as u64;
+        let addresses = list_used_chunks(chunk_address - (1 << 28)..chunk_address + (1 << 28));
+        let addresses = addresses.unwrap();
+        assert!(addresses.contains(&chunk_address));
+        // The write may have faulted in a huge page.
+        assert!(addresses.len() * SCAN_SIZE <= 2 << 20, "{addresses:?}");
+    }
 }

@@ -1,9 +1,11 @@
 //! `chaos`, `check` and `report` as a user runs them.
 
 use std::fs;
+use std::ops::Range;
 use std::path::Path;
 use std::process::Command;
 
+use serde::Deserialize;
 use serde_json::{Value, json};
 
 use crate::harness::{PROGRAM, SMALL_NETWORK, TestSlot};
@@ -63,6 +65,23 @@ fn run_schedule_from_file_and_check_its_records() {
     );
 }
 
+/// Returns the sorted latencies of the calls that were invoked within `period_s`.
+fn read_latencies_ms(directory: &Path, period_s: Range<f64>) -> Vec<f64> {
+    #[derive(Deserialize)]
+    struct HistoryRow {
+        invoke_us: f64,
+        complete_us: f64,
+    }
+    let mut reader = csv::Reader::from_path(directory.join("run/history.csv")).unwrap();
+    let rows = reader.deserialize::<HistoryRow>().map(Result::unwrap);
+    let mut latencies_ms = Vec::from_iter(
+        rows.filter(|row| period_s.contains(&(row.invoke_us / 1e6)))
+            .map(|row| (row.complete_us - row.invoke_us) / 1e3),
+    );
+    latencies_ms.sort_by(f64::total_cmp);
+    latencies_ms
+}
+
 #[test]
 fn report_the_latency_of_degraded_replicas() {
     let slot = TestSlot::acquire_slot();
@@ -79,10 +98,16 @@ fn report_the_latency_of_degraded_replicas() {
     let arguments =
         "report --history run/history.csv --commits run/commits.csv --period 1-2.5 --period 0-600";
     let (is_success, report) = run_testkit(directory, arguments);
-    // A proposal, two rounds of votes and a reply are each delayed.
+    assert!(is_success, "{report}");
+    // Even in a fast commit, the proposal, one round of votes and the reply are each delayed.
+    let shortest_ms = read_latencies_ms(directory, 2.0..f64::MAX)[0];
+    assert!(shortest_ms >= 150.0, "shortest_ms={shortest_ms}");
+    let latencies_ms = read_latencies_ms(directory, 1.0..2.5);
+    let expected_ms = latencies_ms[latencies_ms.len() / 2];
+    let p50_ms = report["periods"][0]["p50_ms"].as_f64().unwrap();
     assert!(
-        is_success && report["periods"][0]["p50_ms"].as_f64() >= Some(200.0),
-        "{report}"
+        p50_ms >= 150.0 && (p50_ms - expected_ms).abs() < 0.001,
+        "expected_ms={expected_ms}: {report}"
     );
     assert!(
         report["periods"][1]["ordered_twice_ratio"].is_number(),

@@ -9,8 +9,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use heronfield_protocol::ReplicaStatus;
 use heronfield_protocol::status::Phase;
+use heronfield_protocol::{ReplicaStatus, View};
 use heronfield_setup::cluster::{ClusterDirectory, ReplicaProcesses, Signal};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -24,6 +24,9 @@ use crate::faulty_replica::{DiskFault, FaultSettings, HarnessPaths};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
 const RECORD_LOST_ALARM: &str = "voting_record_lost";
+/// P5 holds while a round trip plus a sync take up to 400 ms, so delays up to these are not faults.
+pub(super) const MAX_HEALTHY_SEND_DELAY: Duration = Duration::from_millis(150);
+pub(super) const MAX_HEALTHY_SYNC_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) enum ProcessState {
@@ -45,6 +48,10 @@ pub(super) struct ReplicaState {
     pub is_disk_damaged: bool,
     /// Whether this process started from a damaged disk.
     pub may_lose_record: bool,
+    /// Whether it has signed votes for far future views.
+    pub has_flooded: bool,
+    /// Whether it has started since then. Its peers show it those votes, so it may never vote again.
+    pub is_key_unusable: bool,
     /// When the process started, until it is ready.
     pub started_at: Option<Instant>,
     /// The count of committed operations in its latest status.
@@ -69,7 +76,11 @@ pub(super) struct Observations {
     /// The time, the replica and the value of each new count of committed operations.
     pub operation_counts: Vec<(Instant, usize, u64)>,
     pub highest_view: u64,
+    /// A view reset counts as one, however many view numbers it skips.
+    pub view_change_count: u64,
     pub highest_height: u64,
+    /// When a replica's clock was first set ahead.
+    pub clock_advanced_at: Option<Instant>,
     pub violations: Violations,
 }
 
@@ -201,8 +212,10 @@ impl ChaosCluster {
     /// Waits until each of `indexes` is ready and has voted for a block that is not yet committed.
     /// A timeout is recorded as a violation and returned as an error.
     pub fn wait_until_voting(&mut self, indexes: &[usize]) -> Result<()> {
+        let mut indexes = indexes.to_vec();
+        indexes.retain(|&index| !self.replicas[index].is_key_unusable);
         let height = self.get_height();
-        for &index in indexes {
+        for &index in &indexes {
             self.reset_status(index);
         }
         let is_voting = |cluster: &Self, index: usize| {
@@ -210,7 +223,7 @@ impl ChaosCluster {
                 .get_status(index)
                 .is_some_and(|status| status.is_ready && status.voted_height.0 > height)
         };
-        let mut failed_indexes = indexes.to_vec();
+        let mut failed_indexes = indexes.clone();
         self.wait_until(self.recovery_timeout, |cluster| {
             failed_indexes = indexes
                 .iter()
@@ -261,8 +274,9 @@ impl ChaosCluster {
             None => replica.started_at.is_some(),
         };
         replica.process != ProcessState::Running
-            || replica.settings != FaultSettings::default()
+            || has_fault(&replica.settings)
             || (replica.is_disk_damaged && replica.started_at.is_some())
+            || replica.is_key_unusable
             || is_loading
     }
 
@@ -290,7 +304,15 @@ impl ChaosCluster {
         let Some(status) = self.get_status(index) else {
             return;
         };
-        self.observations.highest_view = self.observations.highest_view.max(status.view.0);
+        let previous_view = View(self.observations.highest_view);
+        if status.view > previous_view {
+            let is_reset = status.view.get_reset_number() > previous_view.get_reset_number();
+            self.observations.view_change_count += match is_reset {
+                true => 1,
+                false => status.view.0 - previous_view.0,
+            };
+            self.observations.highest_view = status.view.0;
+        }
         self.observations.highest_height = self.observations.highest_height.max(status.height.0);
         let replica = &mut self.replicas[index];
         let count = status.committed_operation_count;
@@ -352,4 +374,15 @@ impl ChaosCluster {
         }
         Ok(())
     }
+}
+
+/// Returns whether `settings` make a replica faulty, as opposed to distant or slow.
+pub(super) fn has_fault(settings: &FaultSettings) -> bool {
+    let is_healthy = |fault: &DiskFault| matches!(fault, DiskFault::SlowSync(delay) if *delay <= MAX_HEALTHY_SYNC_DELAY);
+    *settings
+        != FaultSettings {
+            send_delay: settings.send_delay.min(MAX_HEALTHY_SEND_DELAY),
+            disk_fault: settings.disk_fault.clone().filter(is_healthy),
+            ..FaultSettings::default()
+        }
 }

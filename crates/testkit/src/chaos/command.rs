@@ -78,6 +78,8 @@ fn run_in_directory(options: &ChaosOptions, root: &Path) -> Result<ChaosReport> 
         program: find_program(is_shipped_binary)?,
         load: options.load.clone(),
         recovery_timeout: Duration::from_secs(options.recovery_timeout),
+        // A given schedule may be meant to overload the cluster.
+        requires_throughput: given_faults.is_none(),
         is_interrupted,
     };
     let ports = PortReservation::reserve_ports()?;
@@ -103,6 +105,7 @@ fn run_in_directory(options: &ChaosOptions, root: &Path) -> Result<ChaosReport> 
             duration,
             replica_count,
             is_shipped_binary,
+            network.topology.one_way_delay_us.is_some() || network.topology.rtt_file.is_some(),
         ),
     )?;
     let faults = read_faults(&path)?;
@@ -116,13 +119,13 @@ fn run_in_directory(options: &ChaosOptions, root: &Path) -> Result<ChaosReport> 
     })
 }
 
-fn find_program(is_shipped_binary: bool) -> Result<PathBuf> {
+pub(super) fn find_program(is_shipped_binary: bool) -> Result<PathBuf> {
     let mut path = std::env::current_exe().context("cannot locate this executable")?;
     if is_shipped_binary {
         path.set_file_name("heronfield");
         ensure!(
             path.is_file(),
-            "--shipped-binary needs {}: build the package heronfield with the same profile",
+            "{} is missing: build the package heronfield with the same profile",
             path.display()
         );
     }

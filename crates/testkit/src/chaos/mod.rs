@@ -20,6 +20,7 @@ mod run;
 mod schedule;
 #[cfg(test)]
 mod tests;
+mod view_reset;
 
 pub use self::cluster::{ChaosCluster, Recovery};
 pub use self::command::{ChaosOptions, run_chaos};

@@ -2,8 +2,8 @@
 //!
 //! A schedule is a series of episodes, each of which ends with every replica ready. In most, at
 //! most f replicas suffer any fault. In the rest, more than f crash, pause or are cut off with
-//! their disks intact, which may stop commits but must not break any other promise. Wrong clocks
-//! come on top of either kind.
+//! their disks intact, which may stop commits but must not break any other promise. Wrong clocks,
+//! long round trips and slow syncs come on top of either kind. A view reset or a flood is an episode of its own.
 
 use std::fmt::{Display, Write};
 use std::ops::Range;
@@ -14,6 +14,7 @@ use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 
+use super::cluster::{MAX_HEALTHY_SEND_DELAY, MAX_HEALTHY_SYNC_DELAY};
 use crate::lies::Lie;
 
 const DISK_PATTERNS: &[&str] = &["", "wal", "state"];
@@ -29,28 +30,47 @@ const CRASH_PATTERNS: &[&str] = &[
 
 struct ScheduleBuilder {
     random: StdRng,
+    /// Draws the delays, the view resets and the flood.
+    extra_random: StdRng,
     replica_count: usize,
     is_shipped_binary: bool,
+    has_injected_delays: bool,
+    /// Whether replica 0 has flooded, and so is one of the f faulty replicas for good.
+    has_flooded: bool,
     offset_ms: u64,
     text: String,
 }
 
-/// Returns the contents of a `faults.csv` that lasts at least `duration`.
+/// Returns the contents of a `faults.csv` that lasts at least `duration`. If the network
+/// `has_injected_delays`, it adds none, because the sum could exceed what P5 assumes.
 pub fn draw_schedule(
     seed: u64,
     duration: Duration,
     replica_count: usize,
     is_shipped_binary: bool,
+    has_injected_delays: bool,
 ) -> String {
     let mut builder = ScheduleBuilder {
         random: StdRng::seed_from_u64(seed),
+        extra_random: StdRng::seed_from_u64(!seed),
         replica_count,
         is_shipped_binary,
+        has_injected_delays,
+        has_flooded: false,
         offset_ms: 0,
         text: "offset_ms,action,target,argument\n".to_owned(),
     };
     while u128::from(builder.offset_ms) < duration.as_millis() {
         builder.add_episode();
+        let may_flood = !is_shipped_binary && replica_count > 4 && !builder.has_flooded;
+        if may_flood && builder.offset_ms > duration.as_millis() as u64 / 2 {
+            builder.add_flood();
+        }
+        if builder.extra_random.random_ratio(1, 16) {
+            for action in ["reset_view", "start", "wait_ready"] {
+                builder.add_row(action, "all", "");
+            }
+        }
     }
     builder.text
 }
@@ -76,6 +96,11 @@ impl ScheduleBuilder {
         if !self.is_shipped_binary && self.random.random_ratio(1, 8) {
             self.add_clock_step();
         }
+        let may_add_delays = !self.is_shipped_binary && !self.has_injected_delays;
+        let has_delays = may_add_delays && self.extra_random.random_ratio(1, 4);
+        if has_delays {
+            self.add_replica_delays();
+        }
         let fault_limit = self.replica_count / 3;
         if fault_limit == 0 || self.random.random_ratio(1, 5) {
             let victim_count = self
@@ -83,7 +108,7 @@ impl ScheduleBuilder {
                 .random_range(fault_limit + 1..=self.replica_count);
             self.add_outage(&indexes[..victim_count]);
         } else {
-            self.add_tolerated_faults(&indexes[..fault_limit]);
+            self.add_tolerated_faults(&indexes[..fault_limit - usize::from(self.has_flooded)]);
         }
         // One episode in eight lasts longer than the 5 s in which commits must resume.
         let is_long = self.random.random_ratio(1, 8);
@@ -100,6 +125,40 @@ impl ScheduleBuilder {
             "wait_ready",
         ] {
             self.add_row(action, "all", "");
+        }
+        if has_delays {
+            self.add_row("delay_sends", "all", "0");
+        }
+    }
+
+    /// The peers store the votes for far future views, and show them to the flooder at every later
+    /// start. It floods alone, because a replica that equivocates would sign them too.
+    fn add_flood(&mut self) {
+        if self.extra_random.random_ratio(1, 16) {
+            self.has_flooded = true;
+            self.add_row("lie", 0, "flood");
+            self.offset_ms += 2000;
+            for action in ["kill", "lie", "start"] {
+                self.add_row(action, 0, "");
+            }
+        }
+    }
+
+    /// Delays the frames and the syncs of all replicas, equally or each by its own time.
+    fn add_replica_delays(&mut self) {
+        for (action, max_delay) in [
+            ("delay_sends", MAX_HEALTHY_SEND_DELAY),
+            ("slow_sync", MAX_HEALTHY_SYNC_DELAY),
+        ] {
+            let max_ms = max_delay.as_millis() as u64;
+            match self.extra_random.random_range(0..3) {
+                0 => self.add_row(action, "all", &max_ms.to_string()),
+                1 => (0..self.replica_count).for_each(|index| {
+                    let delay_ms = self.extra_random.random_range(0..=max_ms);
+                    self.add_row(action, index, &delay_ms.to_string());
+                }),
+                _ => {}
+            }
         }
     }
 
@@ -197,8 +256,7 @@ impl ScheduleBuilder {
                 self.add_delay(2000..3000);
             }
             _ => {
-                // A key that has signed for far future views loses its voting record at every later
-                // start, so its replica would stay faulty beyond this episode.
+                // `add_flood` draws the floods.
                 let lies = Lie::value_variants()
                     .iter()
                     .filter(|lie| **lie != Lie::Flood);

@@ -11,6 +11,7 @@ use std::{fs, panic, thread};
 
 use anyhow::Result;
 use heronfield_bench::{BenchReport, LoadOptions, RunControl, run_bench};
+use heronfield_protocol::Genesis;
 use heronfield_setup::cluster::ClusterDirectory;
 use serde::Serialize;
 
@@ -29,6 +30,8 @@ pub struct ChaosSetup {
     pub load: LoadOptions,
     /// How long a replica may take to vote again once nothing prevents it.
     pub recovery_timeout: Duration,
+    /// Whether the cluster must keep up with the load outside outages.
+    pub requires_throughput: bool,
     /// Setting this ends the run with an error.
     pub is_interrupted: Arc<AtomicBool>,
 }
@@ -86,7 +89,7 @@ pub fn run_scenario(
     let history_path = load.history.insert(setup.get_history_path()).clone();
     let mut cluster = ChaosCluster::new(setup)?;
     cluster.restore_replicas()?;
-    let first_view = cluster.get_view();
+    cluster.observations.view_change_count = 0;
     cluster.observations.recoveries.clear();
 
     let (bench, start) = apply_load(&mut cluster, load, scenario)?;
@@ -95,7 +98,8 @@ pub fn run_scenario(
         recoveries,
         outages,
         operation_counts,
-        highest_view,
+        view_change_count,
+        clock_advanced_at,
         mut violations,
         ..
     } = std::mem::take(&mut cluster.observations);
@@ -104,11 +108,17 @@ pub fn run_scenario(
     write_commits(&root.join("commits.csv"), &operation_counts, start)?;
     let outages_path = root.join("outages.csv");
     write_outages(&outages_path, &outages, start)?;
+    let genesis = Genesis::read_file(&setup.directory.get_genesis_path())?;
+    // Half leaves room for a block time that lags. A clock that is ahead may expire anything.
+    let retained_until_us = (genesis.parameters.min_retention_us / 2)
+        .min(clock_advanced_at.map_or(u64::MAX, |time| (time - start).as_micros() as u64));
     let mut check = check_records(&CheckOptions {
         accounts_file: setup.directory.get_accounts_path(),
         history: history_path,
         messages: Some(message_directory),
         outages: Some(outages_path),
+        require_throughput: setup.requires_throughput,
+        retained_until_us,
     })?;
     if let Some(error) = &bench.verification_error {
         violations.add_violation(ViolationKind::LoadNotVerified, error);
@@ -117,7 +127,7 @@ pub fn run_scenario(
     Ok(ChaosReport {
         bench,
         check,
-        view_changes: highest_view - first_view,
+        view_changes: view_change_count,
         recoveries,
     })
 }

@@ -83,6 +83,8 @@ pub enum Action {
     SetLie(Option<Lie>),
     /// Corrupts balances in memory. The replica counts as faulty until [`Action::WaitReady`].
     Diverge,
+    /// Kills the replicas and runs a lossless view reset on them. They stay down.
+    ResetView,
     /// Suspends the schedule until the replica is ready and has voted again.
     WaitReady,
 }
@@ -137,6 +139,7 @@ impl Action {
                     .context("set_clock needs an offset in seconds")?,
             ),
             ("diverge", "") => Self::Diverge,
+            ("reset_view", "") => Self::ResetView,
             ("wait_ready", "") => Self::WaitReady,
             _ => bail!("there is no action={name:?} with argument={argument:?}"),
         })

@@ -26,6 +26,12 @@ pub struct CheckOptions {
     /// The times in which more than f replicas were faulty, as `chaos` recorded them (outages.csv)
     #[arg(long, value_name = "FILE")]
     pub outages: Option<PathBuf>,
+    /// Require 90% of the offered rate outside the outages
+    #[arg(long)]
+    pub require_throughput: bool,
+    /// The time of the history before which no record can have expired, so that too_old is wrong
+    #[arg(long, value_name = "MICROSECONDS", default_value_t = 0)]
+    pub retained_until_us: u64,
 }
 
 /// The result of all checks.
@@ -80,7 +86,10 @@ pub fn check_records(options: &CheckOptions) -> Result<CheckReport> {
         liveness.outages_us = files::read_outages(path)?;
     }
     let check_history = || -> Result<_> {
-        Ok(files::read_history(&options.accounts_file, &options.history)?.check_calls(&liveness))
+        let mut checker = files::read_history(&options.accounts_file, &options.history)?;
+        checker.requires_throughput = options.require_throughput;
+        checker.retained_until_us = options.retained_until_us;
+        Ok(checker.check_calls(&liveness))
     };
     let check_messages = || match &options.messages {
         Some(directory) => MessageLog::new(directory)

@@ -13,6 +13,16 @@ pub(super) struct TransferCounts {
     pub unresolved_count: u64,
 }
 
+/// Reports each call that was answered `too_old` before `retained_until_us`.
+pub(super) fn check_retention(rows: &[Row], retained_until_us: u64, violations: &mut Violations) {
+    for row in rows {
+        if row.result == Some(CallResult::TooOld) && row.complete_us < retained_until_us {
+            let message = format_args!("{row} precedes retained_until_us={retained_until_us}");
+            violations.add_violation(ViolationKind::WrongResult, message);
+        }
+    }
+}
+
 /// Leaves in `rows` the answered reads and one row per saved transfer, and registers the
 /// unresolved transfers with `model`.
 pub(super) fn merge_attempts(

@@ -4,6 +4,8 @@
 //! waits until its answer. An unanswered one waits until the next transfer is saved, or the
 //! history ends: the history does not say when its client gave up.
 
+use std::cmp::Reverse;
+use std::iter::once;
 use std::ops::Range;
 
 use hashbrown::HashMap;
@@ -100,13 +102,22 @@ pub(super) fn check_bank_liveness(
 
 /// Returns the longest part of `gap_us` that overlaps no outage. An inverted gap is empty.
 fn find_longest_stall(gap_us: Range<u64>, outages_us: &[Range<u64>]) -> Range<u64> {
-    let (mut longest, mut start_us) = (0..0, gap_us.start);
-    for outage in outages_us.iter().chain([&(gap_us.end..u64::MAX)]) {
-        let end_us = outage.start.min(gap_us.end);
-        if end_us.saturating_sub(start_us) > longest.end - longest.start {
-            longest = start_us..end_us;
-        }
-        start_us = start_us.max(outage.end);
-    }
-    longest
+    list_required_periods(gap_us, outages_us)
+        .min_by_key(|period_us| Reverse(period_us.end - period_us.start))
+        .unwrap_or(0..0)
+}
+
+/// Returns the non-empty parts of `range_us` that overlap no outage.
+pub(super) fn list_required_periods(
+    range_us: Range<u64>,
+    outages_us: &[Range<u64>],
+) -> impl Iterator<Item = Range<u64>> {
+    let mut start_us = range_us.start;
+    (outages_us.iter().cloned())
+        .chain(once(range_us.end..u64::MAX))
+        .filter_map(move |outage_us| {
+            let period_us = start_us..outage_us.start.min(range_us.end);
+            start_us = start_us.max(outage_us.end);
+            (!period_us.is_empty()).then_some(period_us)
+        })
 }

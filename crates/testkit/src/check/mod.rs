@@ -23,6 +23,7 @@ mod order;
 mod signatures;
 #[cfg(test)]
 mod tests;
+mod throughput;
 mod violation;
 
 use serde::Serialize;
@@ -42,6 +43,10 @@ pub use self::violation::{Violation, ViolationKind, Violations};
 pub struct HistoryChecker {
     model: Model,
     rows: Vec<Row>,
+    /// Whether the load is within the capacity, so that the cluster must keep up with it.
+    pub requires_throughput: bool,
+    /// No record of the history can have expired before this time, so `too_old` is wrong until then.
+    pub retained_until_us: u64,
 }
 
 /// What [`HistoryChecker::check_calls`] found.
@@ -68,6 +73,8 @@ impl HistoryChecker {
         Self {
             model: Model::new(accounts),
             rows: Vec::new(),
+            requires_throughput: false,
+            retained_until_us: 0,
         }
     }
 
@@ -82,11 +89,17 @@ impl HistoryChecker {
         let Self {
             mut model,
             mut rows,
+            requires_throughput,
+            retained_until_us,
         } = self;
         let mut violations = Violations::default();
         let calls_checked = rows.len() as u64;
         let longest_stall_us = liveness::check_liveness(&mut rows, liveness, &mut violations);
         let longest_bank_stall_us = liveness::check_bank_liveness(&rows, liveness, &mut violations);
+        if requires_throughput {
+            throughput::check_throughput(&rows, liveness, &mut violations);
+        }
+        exactly_once::check_retention(&rows, retained_until_us, &mut violations);
         let transfers = exactly_once::merge_attempts(&mut rows, &mut model, &mut violations);
         order::check_order(
             &mut rows,

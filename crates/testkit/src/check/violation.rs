@@ -35,6 +35,8 @@ pub enum ViolationKind {
     SignatureBeforeSync,
     /// Transfers were waiting and none was saved for too long.
     CommitStall,
+    /// Transfers were saved far more slowly than they were sent.
+    ThroughputCollapse,
     /// An honest replica sent a message that exceeds the frame limit.
     OversizedMessage,
     /// One transfer was saved at two sequence numbers.
@@ -64,7 +66,7 @@ impl ViolationKind {
             Self::ConflictingSignatures => "P3",
             Self::Disagreement => "P1",
             Self::AnswerBeforeReady => "P4",
-            Self::CommitStall | Self::OversizedMessage => "P5",
+            Self::CommitStall | Self::ThroughputCollapse | Self::OversizedMessage => "P5",
             Self::TruncationBeforeStable => "P6",
             Self::SignatureBeforeSync => "P7",
             Self::UnexpectedExit | Self::NotRecovered | Self::LeaderReplaced => "recovery",

@@ -107,6 +107,7 @@ pub fn check_scenario_with_banks(
             ..LoadOptions::default()
         },
         recovery_timeout: TIMEOUT,
+        requires_throughput: false,
         is_interrupted: Arc::default(),
     };
     let report = run_scenario(&setup, |cluster, load| {
@@ -114,6 +115,7 @@ pub fn check_scenario_with_banks(
         scenario(cluster, load)
     });
     let report = report.unwrap();
+    println!("{report}");
     report.check.require_no_violation().unwrap();
     assert!(report.bench.saved_count > 0 && report.check.signatures.signed_messages_checked > 0);
     report

@@ -308,3 +308,86 @@ fn measure_stall_from_end_of_outage() {
         assert_eq!(report.violations.contains_kind(CommitStall), is_violated);
     }
 }
+
+/// Checks 60 s of 100 transfers per second. `answer_transfer` maps the time of an invocation to that of
+/// its answer and the result.
+fn has_throughput_collapse(
+    outages_us: Option<Range<u64>>,
+    answer_transfer: impl Fn(u64) -> (u64, CallResult),
+) -> bool {
+    let mut checker = HistoryChecker::new(create_accounts());
+    checker.requires_throughput = true;
+    for number in 1..=6000 {
+        let invoke_us = number * SECOND_US / 100;
+        let (complete_us, result) = answer_transfer(invoke_us);
+        let time_us = invoke_us..complete_us;
+        checker.add_call(&create_transfer(
+            time_us,
+            number.into(),
+            999,
+            result,
+            number,
+        ));
+    }
+    let options = LivenessOptions {
+        outages_us: Vec::from_iter(outages_us),
+        ..Default::default()
+    };
+    let violations = checker.check_calls(&options).violations;
+    let is_expected = |violation: &Violation| violation.kind == ThroughputCollapse;
+    assert!(violations.iter().all(is_expected), "{violations}");
+    !violations.is_empty()
+}
+
+#[test]
+fn detect_throughput_collapse_without_a_stall() {
+    // From `start_s` on, the cluster needs `percent` of the time between two transfers for each.
+    let slow_down_from = |start_s: u64, percent: u64| {
+        move |invoke_us: u64| {
+            let backlog_us = invoke_us.saturating_sub(start_s * SECOND_US) * (percent - 100) / 100;
+            (invoke_us + backlog_us, InsufficientFunds)
+        }
+    };
+    assert!(!has_throughput_collapse(None, slow_down_from(0, 110)));
+    assert!(has_throughput_collapse(None, slow_down_from(0, 135)));
+    assert!(has_throughput_collapse(None, slow_down_from(50, 3500)));
+    let outage_us = Some(50 * SECOND_US..400 * SECOND_US);
+    assert!(!has_throughput_collapse(
+        outage_us,
+        slow_down_from(50, 3500)
+    ));
+}
+
+#[test]
+fn accept_throughput_with_stalls_below_the_limit() {
+    assert!(!has_throughput_collapse(None, |invoke_us| {
+        (invoke_us.next_multiple_of(4_900_000), InsufficientFunds)
+    }));
+}
+
+#[test]
+fn count_no_too_old_as_throughput() {
+    assert!(has_throughput_collapse(None, |invoke_us| {
+        match invoke_us < 50 * SECOND_US {
+            true => (invoke_us, InsufficientFunds),
+            false => (invoke_us, TooOld),
+        }
+    }));
+}
+
+#[test]
+fn detect_too_old_while_every_record_is_retained() {
+    for call in [
+        create_transfer(2..3, 1, 5, TooOld, 0),
+        create_lookup(2..3, 1, TooOld, 0),
+    ] {
+        for (retained_until_us, is_violated) in [(3, false), (4, true)] {
+            let mut checker = HistoryChecker::new(create_accounts());
+            checker.retained_until_us = retained_until_us;
+            checker.add_call(&create_transfer(0..1, 1, 5, OK, 1));
+            checker.add_call(&call);
+            let violations = checker.check_calls(&LivenessOptions::default()).violations;
+            assert_eq!(violations.contains_kind(WrongResult), is_violated);
+        }
+    }
+}

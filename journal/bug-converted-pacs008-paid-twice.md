@@ -6,8 +6,11 @@
 
 **Cause.** Only the first id with each character was tried under every pair of encodings, and a match stopped only that payment.
 
-**Fix.** Eight ids with each character are sampled, and every pair that matches is then tried for all ids, in CSV too.
+**Fix.** Every id is looked up under every pair of encodings, in CSV too.
 
-**Limit.** If none of the sampled payments was applied, only a first reading as windows-1252 is found.
+**Failed.** Sampling eight ids with each character, and then trying the pairs that matched, missed a file whose first rows were new or had been rejected.
 
-**Test.** `settle_no_payment_of_a_converted_document_again`.
+**Cost.** Submitting 10,000 rows took 12.0 s instead of 5.9 s with ids such as `café-1`, and 15.0 s instead of 4.5 s in Cyrillic; ASCII ids took 1 s in both
+(one run each, dev profile, load average above 300 on 32 cores).
+
+**Tests.** `settle_no_payment_of_a_converted_document_again`, `settle_no_converted_payment_again_after_new_ones`.

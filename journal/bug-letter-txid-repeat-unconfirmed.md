@@ -9,6 +9,7 @@
 **Fix.** An equal `MsgId` confirms the repeat, and text that changes from lower to upper case more than once is no word.
 
 **Open.** A `TxId` of letters in one case, without a digit in `EndToEndId`, stays `PDNG` under another `MsgId` and date. `KEINE` has that
-shape, and confirming it could hide an unpaid payment (`confirm_upper_case_transaction_id_in_another_message`).
+shape, and confirming it could hide an unpaid payment (`confirm_upper_case_transaction_id_in_another_message`). Judging a word by its vowels was
+rejected: senders also write placeholders such as `NOTPRVD`, and a wrong `ACSC` is worse than a `PDNG`.
 
 **Test.** `confirm_repeat_whose_transaction_id_has_only_letters`.

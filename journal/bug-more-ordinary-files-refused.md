@@ -8,7 +8,7 @@
 
 **Fix.** Unrounded decimals must end as a third does. `ADV` marks an advice only in a versioned service, or under the name of a service or type.
 
-**Open.** The titles, columns and references such as `100,101B` are still refused by name. `USD payments`, `Do not upload` and `1,25B`
-have the same shapes, and earlier exemptions of this kind paid rows that were stopped (`ignore_abbreviation_that_equals_a_currency_code`).
+The titles and columns pass since [the allow list](bug-csv-unknown-column-paid.md) replaced the exemptions. After a comma, `24A` is a
+reference, and so is `101B` if the amount would be 100 billion or more.
 
-**Tests.** `accept_reference_number_with_repeated_digits`, `refuse_an_advice_marked_anywhere_in_the_envelope`.
+**Tests.** `ignore_abbreviation_that_equals_a_currency_code`, `accept_plain_titles_of_exports`, `accept_reference_number_with_repeated_digits`, `refuse_an_advice_marked_anywhere_in_the_envelope`.

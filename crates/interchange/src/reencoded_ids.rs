@@ -3,9 +3,9 @@
 //! Two ids can be each other's decoding by chance, as `1-Д` and `1-Ф` are. A match therefore needs equal
 //! terms, and is no proof even then.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashSet};
 
-use encoding_rs::{UTF_8, WINDOWS_1252};
+use encoding_rs::UTF_8;
 use heronfield_client::{CallResult, ClientError};
 use heronfield_protocol::operation::MAX_REFERENCE_BYTES;
 use heronfield_protocol::{
@@ -18,9 +18,7 @@ use crate::identity::{derive_end_to_end_id, derive_id};
 use crate::text::{CODE_PAGES, Encoding};
 
 /// Bounds the memory of the look-ups.
-const CHUNK_ID_COUNT: usize = 2048;
-/// This many uses of each character are looked up under every pair of encodings.
-const SAMPLED_USE_COUNT: usize = 8;
+const CHUNK_ID_COUNT: usize = 256;
 
 /// The encoding of the submitted bytes, and that with which they were decoded.
 type EncodingPair = (&'static Encoding, &'static Encoding);
@@ -37,8 +35,8 @@ pub(crate) struct TextId<'a> {
     pub(crate) accounts: Option<(AccountId, AccountId)>,
     pub(crate) amount: Option<Amount>,
     pub(crate) reference: &'a str,
-    /// Absent if the payment has none, or if another decoding would change it.
-    pub(crate) terms_digest: Option<&'a TermsDigest>,
+    /// The inputs of the terms digest. Absent if the payment has none, or if they do not determine their bytes.
+    pub(crate) digest_fields: Option<&'a [Box<str>]>,
 }
 
 /// The text under which a payment was applied, and the encoding that gave it.
@@ -46,12 +44,10 @@ pub(crate) type Spelling = (String, &'static Encoding);
 
 impl TextId<'_> {
     /// Returns the other ids that the text may have had. The file was decoded with `encoding`, and may
-    /// have been converted from another one after its first submission. `is_selected` chooses among
-    /// the pairs of such a conversion.
+    /// have been converted from another one after its first submission.
     fn list_spellings(
         &self,
         encoding: &'static Encoding,
-        is_selected: impl Fn(EncodingPair) -> bool,
     ) -> BTreeMap<OperationId, (String, Vec<EncodingPair>)> {
         let encodings = || [UTF_8].into_iter().chain(CODE_PAGES);
         // The reader trims the bytes that are white space in `encoding`, such as the last of `à` in UTF-8.
@@ -71,8 +67,7 @@ impl TextId<'_> {
                 continue;
             }
             let is_present = source == encoding;
-            for target in encodings().filter(|&target| is_present || is_selected((source, target)))
-            {
+            for target in encodings() {
                 let message_id = target.decode_without_bom_handling(&message_bytes).0;
                 for &[prefix, suffix] in &paddings[..if is_present { paddings.len() } else { 1 }] {
                     let padded = [prefix, &bytes, suffix].concat();
@@ -89,16 +84,20 @@ impl TextId<'_> {
         spellings
     }
 
-    /// Adds the non-ASCII characters of the id to `use_counts`, and returns whether one is still sampled.
-    fn count_characters(&self, use_counts: &mut HashMap<char, usize>) -> bool {
-        let text = (self.text.chars()).chain(self.message_id.unwrap_or("").chars());
-        let mut is_sample = false;
-        for character in HashSet::<char>::from_iter(text.filter(|next| !next.is_ascii())) {
-            let use_count = use_counts.entry(character).or_default();
-            *use_count += 1;
-            is_sample |= *use_count <= SAMPLED_USE_COUNT;
-        }
-        is_sample
+    /// Returns the terms digest that `source` and `target` give this payment, if that is certain.
+    fn compute_digest(&self, (source, target): EncodingPair) -> Option<TermsDigest> {
+        let decode_field = |field: &str| {
+            let (bytes, _, is_lossy) = source.encode(field);
+            let (text, has_errors) = target.decode_without_bom_handling(&bytes);
+            // A multi-byte code page has several codes for some characters.
+            let is_reversible = field.is_ascii() || source.is_single_byte() || source == UTF_8;
+            (is_reversible && !is_lossy && !has_errors && text.trim() == text)
+                .then(|| text.into_owned())
+        };
+        let fields = self.digest_fields?.iter().map(|field| decode_field(field));
+        let fields: Vec<_> = fields.collect::<Option<_>>()?;
+        let fields = Vec::from_iter(fields.iter().map(String::as_str));
+        Some(TermsDigest::hash_fields(&fields))
     }
 
     fn derive_spelled_id(&self, message_id: &str, text: &str) -> OperationId {
@@ -113,8 +112,8 @@ impl TextId<'_> {
     fn is_applied_as(&self, answer: &CallResult, pair: EncodingPair, encoding: &Encoding) -> bool {
         get_result_code(answer) == Some(ResultCode::Ok)
             && get_stored_write(answer).is_some_and(|write| {
-                let has_same_digest = (self.terms_digest.zip(write.terms_digest.as_ref()))
-                    .is_none_or(|(expected, stored)| stored.has_same_terms(expected));
+                let has_same_digest = (self.compute_digest(pair).zip(write.terms_digest.as_ref()))
+                    .is_none_or(|(expected, stored)| stored.has_same_terms(&expected));
                 let has_same_date = write.created_at == self.created_at;
                 has_same_digest
                     && (write.transfer.as_ref()).map_or(has_same_date, |transfer| {
@@ -173,38 +172,23 @@ pub(crate) async fn find_reencoded_ids(
         return Ok(applied);
     }
     let file_ids = HashSet::<_>::from_iter(file_ids);
-    let mut pairs = HashSet::from_iter(
-        ([UTF_8].into_iter().chain(CODE_PAGES)).map(|source| (source, WINDOWS_1252)),
-    );
-    let mut use_counts = HashMap::<char, usize>::new();
-    // The first pass samples every pair. A file has one pair, so each that matches is then tried for all ids.
-    for is_first_pass in [true, false] {
-        let mut matching_pairs = HashSet::<EncodingPair>::new();
-        for chunk in payments.chunks(CHUNK_ID_COUNT) {
-            let mut spellings = Vec::new();
-            for payment in chunk {
-                let is_sample = is_first_pass && payment.count_characters(&mut use_counts);
-                let is_selected = |pair| is_sample || pairs.contains(&pair);
-                let ids = payment.list_spellings(encoding.unwrap_or(UTF_8), is_selected);
-                let other_ids = ids.into_iter().filter(|(id, _)| !file_ids.contains(id));
-                spellings.extend(other_ids.map(|(id, spelling)| (payment, id, spelling)));
-            }
-            let ids = (spellings.iter()).map(|&(payment, id, _)| (id, payment.created_at));
-            let answers = look_up_ids(client, Vec::from_iter(ids)).await?;
-            for ((payment, _, (text, mut id_pairs)), answer) in spellings.into_iter().zip(&answers)
-            {
-                id_pairs
-                    .retain(|&pair| payment.is_applied_as(answer, pair, encoding.unwrap_or(UTF_8)));
-                if let Some(&(_, target)) = id_pairs.first() {
-                    applied.entry(payment.index).or_insert((text, target));
-                }
-                matching_pairs.extend(id_pairs);
+    let encoding = encoding.unwrap_or(UTF_8);
+    // No sample of the ids would do, since any of the payments may be new, edited or rejected.
+    for chunk in payments.chunks(CHUNK_ID_COUNT) {
+        let mut spellings = Vec::new();
+        for payment in chunk {
+            let ids = payment.list_spellings(encoding).into_iter();
+            let other_ids = ids.filter(|(id, _)| !file_ids.contains(id));
+            spellings.extend(other_ids.map(|(id, spelling)| (payment, id, spelling)));
+        }
+        let ids = (spellings.iter()).map(|&(payment, id, _)| (id, payment.created_at));
+        let answers = look_up_ids(client, Vec::from_iter(ids)).await?;
+        for ((payment, _, (text, pairs)), answer) in spellings.into_iter().zip(&answers) {
+            let is_match = |&pair: &EncodingPair| payment.is_applied_as(answer, pair, encoding);
+            if let Some((_, target)) = pairs.into_iter().find(is_match) {
+                applied.entry(payment.index).or_insert((text, target));
             }
         }
-        if matching_pairs.is_subset(&pairs) {
-            break;
-        }
-        pairs = matching_pairs;
     }
     Ok(applied)
 }

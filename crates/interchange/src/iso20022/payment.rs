@@ -13,7 +13,7 @@ use super::fields::Fields;
 use super::fingerprints::hash_payment;
 use super::party::{PAYEE_ELEMENTS, PAYER_ELEMENTS, find_foreign_member_id};
 use super::schema::PAYMENT_MESSAGE;
-use super::terms::{build_reference, compute_terms_digest, has_ascii_terms};
+use super::terms::{build_reference, compute_terms_digest, list_digest_fields};
 use super::{BusinessTimeZone, Document, Instruction, IsoError, Party, Transaction};
 use crate::table::remove_trailing_zeros;
 
@@ -34,8 +34,10 @@ pub struct Payment {
     /// The digest of the end-to-end id, the parties, their accounts and the remittance information,
     /// with the fingerprint of each element that a pacs.028 can state.
     pub terms_digest: TermsDigest,
-    /// Whether `terms_digest` is the same under every encoding.
-    pub(super) has_ascii_terms: bool,
+    /// Whether the id may depend on the encoding. A trimmed space may be a letter in another.
+    pub(super) has_non_ascii_id: bool,
+    /// The inputs of `terms_digest`, if `has_non_ascii_id` holds and they determine their bytes.
+    pub(super) digest_fields: Option<Box<[Box<str>]>>,
     pub(super) conditions: Box<[Condition]>,
     /// The debited side.
     pub payer: Party,
@@ -137,13 +139,20 @@ fn parse_payment(
     conditions.extend(find_foreign_member_id(header, &payer, &payee)?.map(Condition::from));
     conditions.extend(references.find_ambiguous_id().map(Condition::from));
     let end_to_end_id = references.end_to_end_id.as_deref();
+    let is_transformed = fields.block.has_transformed_text;
+    let has_non_ascii_id = (references.get_id_texts()).is_some_and(|(message_id, text)| {
+        is_transformed || !text.is_ascii() || !message_id.is_none_or(str::is_ascii)
+    });
     let payment = Payment {
         amount,
         currency,
         reference: build_reference(fields.block, end_to_end_id, "RmtInf"),
         terms_digest: compute_terms_digest(fields.block, end_to_end_id)
             .with_fingerprints(hash_payment(fields.block, header.block, &references)),
-        has_ascii_terms: has_ascii_terms(fields.block, end_to_end_id),
+        has_non_ascii_id,
+        digest_fields: (has_non_ascii_id && !is_transformed)
+            .then(|| list_digest_fields(fields.block, end_to_end_id))
+            .map(|fields| fields.into_iter().map(Box::from).collect()),
         payer,
         payee,
         conditions: conditions.as_slice().into(),

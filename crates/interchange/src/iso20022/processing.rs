@@ -10,7 +10,7 @@ use heronfield_protocol::{
 use super::decision::{Denial, decide_payment};
 use super::directory::BankDirectory;
 use super::document::is_word;
-use super::fingerprints::{hash_message, is_redated};
+use super::fingerprints::is_redated;
 use super::passes::{Spellings, execute_transactions};
 use super::refused_ids::record_refusals;
 use super::reused_ids::{record_reused_ids, verify_status_requests};
@@ -150,7 +150,8 @@ pub async fn process_document(
     Ok(statuses)
 }
 
-/// No list has every placeholder, so a repeat under a bare word is confirmed only by an equal `MsgId`.
+/// No list has every placeholder, so a repeat under a bare word is confirmed only if it equals the
+/// settled payment in `MsgId` and in every other element with a fingerprint. Senders reuse a `MsgId` too.
 async fn withhold_ambiguous_repeats(
     client: &IndexedClient,
     transactions: &[Transaction],
@@ -167,11 +168,13 @@ async fn withhold_ambiguous_repeats(
     let answers = client.execute_in_order(&lookups, |_| {}).await;
     for ((transaction, status), answer) in repeats.into_iter().zip(&answers) {
         let digest = get_stored_write(answer).and_then(|write| write.terms_digest.as_ref());
-        let message =
-            (transaction.references.message.as_deref()).filter(|message| !is_word(&message.id));
-        let has_same_message = digest.zip(message).is_some_and(|(digest, message)| {
-            digest.get_fingerprints().contains(&hash_message(message).1)
-        });
+        let has_message_id = (transaction.references.message.as_deref())
+            .is_some_and(|message| !is_word(&message.id));
+        let has_same_message = has_message_id
+            && (digest.zip(transaction.get_payment())).is_some_and(|(digest, payment)| {
+                (payment.terms_digest.get_fingerprints().iter())
+                    .all(|fingerprint| digest.get_fingerprints().contains(fingerprint))
+            });
         if !has_same_message {
             *status = TransactionStatus {
                 status: WriteStatus::Unknown,
@@ -190,11 +193,8 @@ async fn find_reencoded_payments(
 ) -> Result<Spellings, ClientError> {
     let (transactions, now) = (&document.transactions, Timestamp::read_clock());
     let payments = (transactions.iter().enumerate()).filter_map(|(index, transaction)| {
-        let (message_id, text) =
-            (transaction.references.get_id_texts()).filter(|(message_id, text)| {
-                !(text.is_ascii() && message_id.is_none_or(str::is_ascii))
-            })?;
-        let payment = transaction.get_payment()?;
+        let (message_id, text) = transaction.references.get_id_texts()?;
+        let payment = (transaction.get_payment()).filter(|payment| payment.has_non_ascii_id)?;
         let transfer =
             decide_payment(payment, directory, now).map_or_else(|denial| denial.transfer, Some);
         Some(TextId {
@@ -205,7 +205,7 @@ async fn find_reencoded_payments(
             accounts: transfer.map(|transfer| (transfer.debit_account, transfer.credit_account)),
             amount: Some(payment.amount),
             reference: payment.reference.as_str(),
-            terms_digest: payment.has_ascii_terms.then_some(&payment.terms_digest),
+            digest_fields: payment.digest_fields.as_deref(),
         })
     });
     let (payments, file_ids) = (

@@ -51,20 +51,22 @@ fn list_digest_leaves(block: &Block) -> impl Iterator<Item = (&str, &str)> {
         .map(normalize_leaf)
 }
 
-/// Returns whether [`compute_terms_digest`] hashes only ASCII, which every encoding decodes alike.
-pub(super) fn has_ascii_terms(block: &Block, end_to_end_id: Option<&str>) -> bool {
-    end_to_end_id.is_none_or(str::is_ascii)
-        && list_digest_leaves(block).all(|(_, value)| value.is_ascii())
-}
-
-/// Hashes the end-to-end id, the parties, their accounts and the remittance information.
-pub(super) fn compute_terms_digest(block: &Block, end_to_end_id: Option<&str>) -> TermsDigest {
+/// Lists the inputs of [`compute_terms_digest`].
+pub(super) fn list_digest_fields<'a>(
+    block: &'a Block,
+    end_to_end_id: Option<&'a str>,
+) -> Vec<&'a str> {
     let mut leaves = Vec::from_iter(list_digest_leaves(block));
     // The sort is stable, so repeated elements keep their order.
     leaves.sort_by_key(|&(path, _)| path);
     let mut fields = vec![end_to_end_id.unwrap_or_default()];
     fields.extend(leaves.into_iter().flat_map(<[_; 2]>::from));
-    TermsDigest::hash_fields(&fields)
+    fields
+}
+
+/// Hashes the end-to-end id, the parties, their accounts and the remittance information.
+pub(super) fn compute_terms_digest(block: &Block, end_to_end_id: Option<&str>) -> TermsDigest {
+    TermsDigest::hash_fields(&list_digest_fields(block, end_to_end_id))
 }
 
 /// Maps the spellings of one BIC or member id to one leaf.

@@ -34,6 +34,8 @@ pub(super) struct XmlReader<R> {
     pub(super) tag: StartTag,
     /// The text between the two most recent tags.
     pub(super) text: String,
+    /// Whether a non-ASCII character of `text` was written as a character reference.
+    pub(super) has_non_ascii_reference: bool,
 }
 
 #[derive(PartialEq, Eq)]
@@ -69,6 +71,7 @@ impl<R: BufRead> XmlReader<R> {
             depth: 0,
             tag: StartTag::default(),
             text: String::new(),
+            has_non_ascii_reference: false,
         }
     }
 
@@ -79,6 +82,7 @@ impl<R: BufRead> XmlReader<R> {
 
     pub(super) fn read_token(&mut self) -> Result<Token, IsoError> {
         self.text.clear();
+        self.has_non_ascii_reference = false;
         loop {
             // The parser buffers a whole node, so the limit must apply to its input.
             self.reader.get_mut().set_limit(MAX_NODE_BYTES as u64 + 1);
@@ -113,7 +117,12 @@ impl<R: BufRead> XmlReader<R> {
             Ok(Event::Eof) if self.depth == 0 => Ok(Some(Token::EndOfDocument)),
             Ok(Event::Eof) => Err("the document ends before its root element is closed".into()),
             Ok(Event::DocType(_)) => Err("a document type declaration is not allowed".into()),
-            Ok(event) => append_text(&event, &mut self.text).map(|()| None),
+            Ok(event) => {
+                append_text(&event, &mut self.text)?;
+                self.has_non_ascii_reference |= matches!(event, Event::GeneralRef(_))
+                    && self.text.ends_with(|last: char| !last.is_ascii());
+                Ok(None)
+            }
             Err(quick_xml::Error::Encoding(_)) => {
                 Err("the text is not UTF-8, which ISO 20022 requires".into())
             }

@@ -34,6 +34,8 @@ pub struct Cell<'a> {
     pub(crate) may_be_truncated: bool,
     /// Whether no quote or line break follows the value, and no earlier row shows how such a value ends.
     pub(super) is_unterminated: bool,
+    /// Whether the value is ASCII together with its surrounding white space.
+    pub(crate) is_ascii: bool,
     pub(super) separator: u8,
     pub(super) options: &'a TableOptions,
 }
@@ -44,6 +46,7 @@ impl<'a> Cell<'a> {
             self.create_bare_error("the value is not UTF-8; save the file as \"CSV UTF-8\"".into())
         })?;
         self.text = text.trim();
+        self.is_ascii = text.is_ascii();
         Ok(())
     }
 

@@ -9,8 +9,10 @@ use crate::text::{Token, is_currency_sign};
 
 /// Currency codes that are more likely to be a word or a name in free text.
 const HOMOGRAPH_CODES: [&str; 5] = ["ALL", "BOB", "CUP", "SOS", "TOP"];
-/// Codes that are also the name of a company or a department.
-const NAME_CODES: [&str; 2] = ["AMD", "CAD"];
+/// Codes that are also the name of a company or a department, or a common abbreviation.
+const NAME_CODES: [&str; 12] = [
+    "AMD", "BAM", "BSD", "CAD", "CDF", "CVE", "ERN", "MGA", "SDG", "SSP", "SVC", "TMT",
+];
 /// Further codes and symbols that are words or names unless they are in upper case.
 const LOWER_CASE_HOMOGRAPHS: &str = "che cop gel ils mad mop pen php ron rub try ved le ar br db";
 /// The words before a unit, as in `Amounts in EUR`.

@@ -41,7 +41,7 @@ pub enum TableError {
     UndecodableText { row_number: u64, value: String },
     #[error(
         "row {row_number}, column {name}: {value} may state {topic}, but this column is not \
-         supported; remove it if the rows are valid without it{}",
+         supported; if the rows are valid without it, remove it, or name it \"note\" if it only describes them{}",
         suggest_option(topic)
     )]
     UnsupportedColumn {

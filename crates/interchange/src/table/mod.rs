@@ -1,8 +1,8 @@
 //! A streaming reader for CSV tables as spreadsheets save them.
 //!
-//! The header is the first row that names every required column. Rows above it, empty rows and
-//! unknown columns are ignored, unless they may bear on whether, when, to whom or how much money
-//! moves, which their names or the shapes of their values show. Column names match regardless of case, spaces and punctuation.
+//! The header is the first row that names every required column. Empty rows, plain titles and
+//! descriptive columns are ignored. In a table of money, a column that is not known to be descriptive is refused.
+//! Column names match regardless of case, spaces and punctuation.
 //!
 //! The separator is whichever of `,`, `;`, tab and `|` yields a header. Row numbers are those that
 //! a spreadsheet displays. A value that has two plausible readings, or may be truncated, is refused.
@@ -21,9 +21,9 @@
 
 mod amount_notation;
 mod cell;
-mod column_profile;
 mod currency_labels;
 mod currency_mentions;
+mod descriptive_names;
 mod error;
 mod flags;
 mod header;
@@ -205,7 +205,7 @@ impl<R: Read, const N: usize> TableReader<R, N> {
     /// [`TableError::is_confined_to_row`] holds.
     pub fn read_row(&mut self) -> Result<Option<[Cell<'_>; N]>, TableError> {
         if !self.advance_to_row()? {
-            return self.check_whole_columns().map(|()| None);
+            return Ok(None);
         }
         let (cells, check) = self.read_cells_leniently()?;
         check.map(|()| Some(cells))
@@ -219,11 +219,6 @@ impl<R: Read, const N: usize> TableReader<R, N> {
             }
         }
         Ok(false)
-    }
-
-    /// Completes the checks that need all the values of a column.
-    pub(crate) fn check_whole_columns(&self) -> Result<(), TableError> {
-        self.other_columns.check_flag_columns()
     }
 
     /// Returns the cells of the current row, even if the row is ambiguous.
@@ -244,6 +239,7 @@ impl<R: Read, const N: usize> TableReader<R, N> {
             unit: &self.header.units[index],
             may_be_truncated: false,
             is_unterminated: false,
+            is_ascii: true,
             separator: self.header.separator,
             options: &self.options,
         });

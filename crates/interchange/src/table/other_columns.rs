@@ -1,44 +1,29 @@
 //! Checks that the columns that the reader does not interpret state no term of a payment.
 //!
-//! A column is refused if its name suggests such a term, or if a value has the shape of one: a future
-//! date, a flag, a status, an amount or a currency.
+//! The default is refusal. A descriptive name, which [`ColumnKind`] decides, makes a column free text: only a
+//! value that is nothing but a term is refused there. Under any other name, only a code or an address passes.
 
 use std::io::BufRead;
 
 use heronfield_protocol::Currency;
 
-use super::column_profile::ColumnProfile;
 use super::currency_labels::{find_amount_label, split_affixes};
 use super::currency_mentions::{CurrencyMention, is_plain_code};
-use super::flags::{
-    FlagShape, STATUS_TOPIC, classify_flag, has_status_beside_name, has_status_clause,
-    is_homograph, is_listed, is_status,
-};
+use super::descriptive_names::ColumnKind;
+use super::flags::{STATUS_TOPIC, has_status_clause, is_flag, is_instruction};
 use super::header::Header;
 use super::ignored_text::decode_ignored_value;
 use super::number::{NumberError, normalize_decimal, split_sign};
 use super::record::RecordReader;
-use super::scale::states_scale;
 use super::vocabulary::{
-    AMOUNT_TOPIC, CURRENCY_TOPIC, DATE_TOPIC, DIRECTION_TERMS, DIRECTION_TOPIC, PARTY_TOPIC, Words,
-    has_amounts,
+    AMOUNT_TOPIC, CURRENCY_TOPIC, DATE_TOPIC, PARTY_TOPIC, UNKNOWN_TOPIC, Words, has_amounts,
 };
 use super::{Column, TableError};
+use crate::identity::is_placeholder;
 use crate::text::{Quoted, is_currency_sign, split_tokens};
-use crate::time::shapes::{DateContext, FutureDateFinder, is_whole_period};
+use crate::time::shapes::{DateContext, FutureDateFinder, is_period_text};
 
 pub(super) struct OtherColumns(Vec<OtherColumn>);
-
-/// What the name of a column says about its values.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum ColumnKind {
-    /// People, organizations, places or their attributes, which may equal any term, as `AMD` and `Held` do.
-    Name,
-    Text,
-    Identifier,
-    Date,
-    Unknown,
-}
 
 struct OtherColumn {
     field_index: usize,
@@ -46,18 +31,14 @@ struct OtherColumn {
     /// What the name suggests, if that bears on money.
     topic: Option<&'static str>,
     kind: ColumnKind,
-    /// Whether its name admits periods, such as `1` and `Jan 27`.
-    has_periods: bool,
-    /// Whether its name admits the codes of countries or languages, such as `NO`.
-    has_locales: bool,
-    /// Whether the table holds money, so that the shape of a value matters.
+    /// Whether each word of the name is descriptive. `Credit note` may name an amount.
+    is_listed: bool,
+    /// Whether the table holds money, so that the values matter.
     has_amounts: bool,
     /// Whether it has no name and follows a requested column, whose value may overflow into it.
     may_hold_overflow: bool,
-    /// Absent if the dates of this column cannot state when to pay.
+    /// Absent for a table without payments.
     date_finder: Option<FutureDateFinder>,
-    has_payments: bool,
-    profile: ColumnProfile,
     /// The last value that passed, with its row's currency. Most columns repeat their values.
     last_value: (Vec<u8>, Option<Currency>),
 }
@@ -73,26 +54,27 @@ impl OtherColumns {
             (header.names.iter()).any(|name| Words::split_text(name).is_address_part());
         let build_column = |(field_index, name): (usize, &String)| {
             let words = Words::split_text(name);
-            let kind = ColumnKind::classify_name(name, &words);
-            let has_unit = kind == ColumnKind::Unknown && has_amounts(columns) && has_unit(name);
+            let (kind, is_listed) = match name.trim() {
+                // A data frame gives its row numbers no name.
+                "" if field_index == 0 => (ColumnKind::Identifier, false),
+                // `find_column_topic` refuses these where they bear on money.
+                _ if words.equals_any("state type") => (ColumnKind::Name, true),
+                name => ColumnKind::classify_name(name),
+            };
             OtherColumn {
                 field_index,
                 name: match name.as_str() {
                     "" => format!("{} (unnamed)", field_index + 1),
                     name => Quoted(name).to_string(),
                 },
-                topic: (words.find_column_topic(columns, has_address))
-                    .or(has_unit.then_some(AMOUNT_TOPIC)),
+                topic: words.find_column_topic(columns, has_address),
                 kind,
-                has_periods: words.has_period_suffix(),
-                has_locales: words.is_locale_column(),
+                is_listed,
                 has_amounts: has_amounts(columns),
                 may_hold_overflow: name.is_empty()
                     && header.separator == b','
                     && field_index.checked_sub(1).is_some_and(is_requested),
-                date_finder: date_finder.filter(|_| !words.is_period_column()),
-                has_payments: date_finder.is_some(),
-                profile: ColumnProfile::default(),
+                date_finder,
                 last_value: (Vec::new(), None),
             }
         };
@@ -121,108 +103,81 @@ impl OtherColumns {
             }
             let value = decode_ignored_value(bytes, row_number)?;
             if let Some(topic) = column.find_topic(&value, currency) {
-                return Err(column.create_error(row_number, &value, topic));
+                return Err(TableError::UnsupportedColumn {
+                    row_number,
+                    name: column.name.clone(),
+                    value: Quoted(&value).to_string(),
+                    topic,
+                });
             }
-            column.record_value(row_number, &value);
             column.last_value = (bytes.to_vec(), currency);
         }
         Ok(())
-    }
-
-    /// Refuses a value such as `1` or `N`, unless its column shows that it is a count or a code.
-    pub(super) fn check_flag_columns(&self) -> Result<(), TableError> {
-        self.0.iter().try_for_each(|column| {
-            (column.profile.find_unexplained_value()).map_or(Ok(()), |value| {
-                Err(column.create_error(value.row_number, &value.text, value.topic))
-            })
-        })
-    }
-}
-
-impl ColumnKind {
-    fn classify_name(name: &str, words: &Words) -> Self {
-        if name.trim_end().ends_with(['?', '？']) {
-            Self::Unknown
-        } else if words.is_name_column() {
-            Self::Name
-        } else if words.is_text_column() {
-            Self::Text
-        } else if words.is_identifier_column() && !words.has_period_suffix() {
-            Self::Identifier
-        } else if words.is_date_column() {
-            Self::Date
-        } else {
-            Self::Unknown
-        }
     }
 }
 
 impl OtherColumn {
     fn find_topic(&self, value: &str, currency: Option<Currency>) -> Option<&'static str> {
-        let date_context = match self.kind {
-            ColumnKind::Identifier => DateContext::Identifier,
-            ColumnKind::Date => DateContext::Date,
-            _ => DateContext::Value,
-        };
         if self.topic.is_some() {
             self.topic
         } else if self.may_hold_overflow && value.starts_with(|next: char| next.is_ascii_digit()) {
             Some("the digits after an unquoted comma in the previous column")
-        } else if !self.has_amounts || self.is_period(value) {
+        } else if !self.has_amounts || value.is_empty() {
             None
         } else if self.is_other_currency(value, currency) {
             Some(CURRENCY_TOPIC)
-        } else if (self.date_finder)
-            .is_some_and(|finder| finder.contains_future_date(value, date_context))
-        {
+        } else if self.may_state_date(value) {
             Some(DATE_TOPIC)
-        } else if self.is_flag_or_status(value) {
+        } else if (!self.is_listed && is_flag(value))
+            || has_status_clause(value, self.kind == ColumnKind::Name)
+        {
             Some(STATUS_TOPIC)
         } else if self.is_amount(value) {
             Some(AMOUNT_TOPIC)
-        } else if self.has_payments && is_iban(value) {
+        } else if self.date_finder.is_some() && is_iban(value) {
             Some(PARTY_TOPIC)
         } else {
-            self.find_term_topic(value)
+            let is_own_currency = || currency.is_some_and(|currency| currency.as_str() == value);
+            (self.kind == ColumnKind::Unknown && !is_code(value) && !is_own_currency())
+                .then_some(UNKNOWN_TOPIC)
         }
     }
 
-    fn is_period(&self, value: &str) -> bool {
-        self.has_periods && is_whole_period(value)
-    }
-
-    /// Recognizes a short value that would be a scale or a direction in a title.
-    fn find_term_topic(&self, value: &str) -> Option<&'static str> {
-        const MAX_TOKEN_COUNT: usize = 3;
-        let is_checked = matches!(self.kind, ColumnKind::Unknown | ColumnKind::Identifier);
-        if !is_checked || !value.contains(|next: char| !next.is_ascii_digit()) {
-            return None;
-        }
-        let tokens = Vec::from_iter(split_tokens(value).take(MAX_TOKEN_COUNT + 1));
-        // Codes such as `INV-000` are the most common values.
-        let is_code = tokens.iter().any(|token| {
-            token.is_number() && (token.gap == "-" || token.text.contains(|digit| digit > '1'))
-        });
-        if tokens.len() > MAX_TOKEN_COUNT || is_code {
-            return None;
-        }
-        let words = Words::split_text(value);
-        if self.kind == ColumnKind::Unknown && states_scale(&tokens, &words) {
-            Some(AMOUNT_TOPIC)
-        } else {
-            (self.has_payments && words.contains_any(DIRECTION_TERMS)).then_some(DIRECTION_TOPIC)
+    fn may_state_date(&self, value: &str) -> bool {
+        let has_future_date = |context| {
+            (self.date_finder).is_some_and(|finder| finder.contains_future_date(value, context))
+        };
+        match self.kind {
+            ColumnKind::Period => !is_period_text(value) && has_future_date(DateContext::Value),
+            ColumnKind::Date => {
+                // `next Friday` is no past date.
+                let is_readable = value.bytes().filter(u8::is_ascii_digit).count() >= 4
+                    || value.len() == 1
+                    || is_period_text(value)
+                    || is_placeholder(value);
+                has_future_date(DateContext::Date) || (self.date_finder.is_some() && !is_readable)
+            }
+            ColumnKind::Unknown if is_code(value) => has_future_date(DateContext::Value),
+            ColumnKind::Unknown => has_future_date(DateContext::Date),
+            ColumnKind::Identifier => {
+                has_future_date(DateContext::Identifier) && is_instruction(value)
+            }
+            ColumnKind::Note | ColumnKind::Name => {
+                has_future_date(DateContext::Value) && is_instruction(value)
+            }
         }
     }
 
     fn is_other_currency(&self, value: &str, currency: Option<Currency>) -> bool {
         // As in `US$` and `Swiss francs`.
         const MAX_TOKEN_COUNT: usize = 2;
-        let tokens = Vec::from_iter(split_tokens(value).take(MAX_TOKEN_COUNT + 1));
         let is_checked = match self.kind {
             ColumnKind::Name => false,
             ColumnKind::Unknown => true,
-            _ => currency.is_none() || is_plain_code(value),
+            ColumnKind::Note => currency.is_none() || is_plain_code(value),
+            _ => currency.is_none(),
         };
+        let tokens = Vec::from_iter(split_tokens(value).take(MAX_TOKEN_COUNT + 1));
         is_checked
             && (1..=MAX_TOKEN_COUNT).contains(&tokens.len())
             && !tokens.iter().any(|token| token.is_number())
@@ -232,30 +187,7 @@ impl OtherColumn {
             })
     }
 
-    fn is_flag_or_status(&self, value: &str) -> bool {
-        let is_flag = match classify_flag(value) {
-            // The last word of `Released by branch` says little about its values.
-            Some(FlagShape::Boolean | FlagShape::Mark) if self.kind == ColumnKind::Name => {
-                self.name.contains([' ', '_'])
-                    && !self.has_locales
-                    && !Words::split_text(&self.name).ends_with_any("*name by")
-            }
-            Some(FlagShape::Boolean) => self.kind != ColumnKind::Text,
-            Some(FlagShape::Mark) => self.kind == ColumnKind::Unknown,
-            _ => false,
-        };
-        if is_homograph(value) || !value.contains(char::is_alphabetic) {
-            return is_flag && !is_homograph(value);
-        }
-        is_flag
-            || match self.kind {
-                ColumnKind::Name => has_status_beside_name(value),
-                _ => is_status(&Words::split_text(value)) || has_status_clause(value),
-            }
-    }
-
-    /// A negative fraction, or a number with a currency or a percent sign, is an amount under any name. Under an unknown name,
-    /// so is one with decimals, groups or a minus sign.
+    /// A negative fraction, or a number with a currency or a percent sign, is an amount under any name.
     fn is_amount(&self, value: &str) -> bool {
         let is_digit = |character: char| character.is_ascii_digit();
         let digits = value.trim_matches(|character| !is_digit(character));
@@ -269,10 +201,9 @@ impl OtherColumn {
         let is_unknown = self.kind == ColumnKind::Unknown;
         match split_affixes(value) {
             ["", "" | ",-" | "." | ","] => {
-                // Data frame libraries write the integer 7 as `7.0`.
-                let has_marks = digits.trim_end_matches(".0").contains(['.', ',']);
-                let is_negative = split_sign(value).0;
-                (has_marks && is_negative) || (is_unknown && (has_marks || is_negative))
+                let is_text = matches!(self.kind, ColumnKind::Note | ColumnKind::Name);
+                let may_be_amount = split_sign(value).0 || (is_text && !self.is_listed);
+                (is_unknown && digits != "1") || (digits.contains(['.', ',']) && may_be_amount)
             }
             ["", affix] | [affix, ""] if affix.chars().count() <= 4 => {
                 let is_code = find_amount_label(value).is_some_and(|(label, _)| label.len() > 1);
@@ -283,58 +214,23 @@ impl OtherColumn {
             _ => false,
         }
     }
-
-    fn record_value(&mut self, row_number: u64, value: &str) {
-        /// A serial number further ahead is more likely to be any number.
-        const MAX_FUTURE_DAYS: i32 = 180;
-        const MAX_PAST_DAYS: i32 = 800;
-        if !self.has_amounts || (self.kind == ColumnKind::Name && self.has_locales) {
-            return;
-        }
-        if self.is_period(value) {
-            return self.profile.add_value(row_number, value, None);
-        }
-        if self.kind == ColumnKind::Name {
-            // `F` and `1` may be attributes, but they explain no other flag.
-            let topic = match classify_flag(value) {
-                None => None,
-                Some(FlagShape::Short) if !is_listed("0 n no", &value.to_lowercase()) => return,
-                Some(shape) if shape == FlagShape::Mark || is_homograph(value) => return,
-                Some(_) => Some(STATUS_TOPIC),
-            };
-            return self.profile.add_value(row_number, value, topic);
-        }
-        let is_unknown = self.kind == ColumnKind::Unknown;
-        let day_count = (self.date_finder.filter(|_| is_unknown))
-            .and_then(|finder| finder.count_days_to_serial_number(value));
-        let topic = match day_count {
-            Some(1..=MAX_FUTURE_DAYS) => Some(DATE_TOPIC),
-            Some(day_count) if (-MAX_PAST_DAYS..=0).contains(&day_count) => return,
-            _ => match classify_flag(value) {
-                Some(_) if is_unknown => Some(STATUS_TOPIC),
-                Some(_) if self.kind == ColumnKind::Text => None,
-                _ => (is_homograph(value) || ["Y", "N"].contains(&value)).then_some(STATUS_TOPIC),
-            },
-        };
-        self.profile.add_value(row_number, value, topic);
-    }
-
-    fn create_error(&self, row_number: u64, value: &str, topic: &'static str) -> TableError {
-        TableError::UnsupportedColumn {
-            row_number,
-            name: self.name.clone(),
-            value: Quoted(value).to_string(),
-            topic,
-        }
-    }
 }
 
-/// Returns whether a column name ends in a unit, as `Abzug (EUR)` and `Skonto %` do.
-fn has_unit(name: &str) -> bool {
-    let tokens = Vec::from_iter(split_tokens(name));
-    name.contains('%')
-        || (tokens.len().checked_sub(1))
-            .is_some_and(|index| CurrencyMention::parse_token(&tokens, index).is_some())
+/// Recognizes a value that only identifies something: an e-mail address, a URL, a UUID, or a code such as
+/// `INV-1001`. A status, a unit and a payment term, as `x1000` and `NET30` are, have fewer significant digits.
+pub(super) fn is_code(value: &str) -> bool {
+    let digits = String::from_iter(value.chars().filter(char::is_ascii_digit));
+    let is_serial_number = value.starts_with(|first: char| first.is_ascii_uppercase())
+        && value.ends_with(|last: char| last.is_ascii_digit())
+        && value
+            .chars()
+            .all(|next| next.is_ascii_alphanumeric() || "-_/".contains(next))
+        && digits.len() >= 3
+        && !matches!(digits.trim_end_matches('0'), "" | "1");
+    let is_address = value.contains("://") || (value.contains('@') && value.contains('.'));
+    is_serial_number
+        || (is_address && !value.contains(char::is_whitespace))
+        || value.parse::<uuid::fmt::Hyphenated>().is_ok()
 }
 
 /// Recognizes an IBAN by its check digits. A creditor reference, which starts with `RF`, has the same.

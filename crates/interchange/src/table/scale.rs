@@ -1,9 +1,11 @@
 //! Recognizes a title that states the amounts in thousands, millions or minor units.
 
 use super::currency_mentions::{CurrencyMention, is_preposition};
+use super::descriptive_names::ColumnKind;
 use super::flags::is_listed;
 use super::vocabulary::Words;
 use crate::text::{Token, is_currency_sign};
+use crate::time::shapes::is_month_word;
 
 const SCALE_TERMS: &str = "cent cents pence pennies minorunit* implied unitsof factor faktor multiplesof hundreds thousand* \
     million* billion* lakh* crore* tsd mio mrd mln mld tausend* milliers milliard* centimes migliaia \
@@ -15,7 +17,7 @@ const MULTIPLIERS: [&str; 8] = ["k", "m", "t", "b", "mm", "mn", "bn", "md"];
 /// The numerals for 100 and above in Chinese, Japanese and Korean.
 const CJK_MULTIPLIERS: &str = "百千仟万萬億亿백천만억";
 /// Words beside a currency that are known to be no scale.
-const PLAIN_QUALIFIERS: &str = "only wire compte run list file acct all are is nur amount amounts currency payments transfers \
+const PLAIN_QUALIFIERS: &str = "only wire compte run list file acct all are is nur netto brutto net gross amount amounts currency payments transfers \
     account total";
 
 /// `tokens` and `words` are those of the same title.
@@ -37,8 +39,7 @@ pub(super) fn states_scale(tokens: &[Token], words: &Words) -> bool {
 fn follows_identifier(tokens: &[Token], index: usize) -> bool {
     index > 0
         && matches!(tokens[index].gap, " " | ": " | ", ")
-        && Words::split_text(tokens[index - 1].text).is_identifier_column()
-        && !tokens[index - 1].text.starts_with(is_currency_sign)
+        && ColumnKind::classify_name(tokens[index - 1].text).0 == ColumnKind::Identifier
         && !matches!(tokens.get(index + 1), Some(Token { text: "s", .. }))
 }
 
@@ -61,6 +62,7 @@ fn is_unknown_qualifier(tokens: &[Token], index: usize) -> bool {
     if !(token.text.chars().all(char::is_lowercase) || is_abbreviation)
         || token.is_number()
         || is_preposition(token.text)
+        || (is_abbreviation && is_month_word(token.text))
         || is_listed(PLAIN_QUALIFIERS, &token.text.to_lowercase())
         || is_currency(tokens, index)
     {

@@ -111,8 +111,7 @@ fn has_amount_shape(cell: &Cell, text: &str, currency: Option<Currency>) -> bool
         Err(error) => matches!(error, NumberError::Ambiguous(_)),
     };
     // No reference starts with `250.50` or `000`.
-    is_number
-        && (last_part.contains('.') || last_part == ",000" || is_unit(rest, last_part.len() > 2))
+    is_number && (last_part.contains('.') || last_part == ",000" || is_unit(rest, number))
 }
 
 /// Recognizes the decimals of a quotient or a binary float, such as `666667`, among reference numbers.
@@ -125,9 +124,15 @@ fn is_unrounded(fraction: &str) -> bool {
     run.len() >= 6 || (is_rounded_third && digits.len() - run.len() <= MAX_DECIMAL_PLACES)
 }
 
-/// Returns whether `suffix` may be the unit of the number before it: punctuation, a currency, a scale,
-/// or one word in any language. After a single digit, as in `3 chairs`, that word must be short.
-fn is_unit(suffix: &str, has_several_digits: bool) -> bool {
+/// Returns whether `suffix` may be the unit of `number`: punctuation, a currency, a scale, or one word in
+/// any language. After a single digit, as in `3 chairs`, that word must be short.
+fn is_unit(suffix: &str, number: &str) -> bool {
+    let (integer, last_part) = number.rsplit_once(',').unwrap_or_default();
+    let has_several_digits = last_part.len() > 1;
+    // References such as `24A` end so. `1,25B` may be billions, but `100,101B` is no payment.
+    if suffix == "A" || (suffix == "B" && integer.len() > 2) {
+        return false;
+    }
     let tokens = Vec::from_iter(split_tokens(suffix));
     match &tokens[..] {
         [] => true,

@@ -5,19 +5,20 @@ use std::io::BufRead;
 use heronfield_protocol::Currency;
 
 use super::currency_mentions::{CurrencyMention, is_preposition};
-use super::flags::{
-    FlagShape, STATUS_TOPIC, classify_flag, has_status_beside_name, is_homograph, is_status,
-    is_status_title,
-};
+use super::descriptive_names::{ColumnKind, has_descriptive_word};
+use super::flags::{STATUS_TOPIC, is_flag, is_listed, is_status_title};
 use super::ignored_text::decode_ignored_value;
+use super::number::is_digits;
+use super::other_columns::is_code;
 use super::record::RecordReader;
 use super::scale::states_scale;
 use super::vocabulary::{
-    AMOUNT_TOPIC, CURRENCY_TOPIC, DATE_TOPIC, DIRECTION_TERMS, DIRECTION_TOPIC, Words, has_amounts,
+    AMOUNT_TOPIC, CURRENCY_TOPIC, DATE_TOPIC, DIRECTION_TERMS, DIRECTION_TOPIC, UNKNOWN_TOPIC,
+    Words, has_amounts,
 };
 use super::{Cell, Column, TableError};
 use crate::text::{Quoted, Token, split_tokens};
-use crate::time::shapes::{DateContext, FutureDateFinder, is_period_text, is_whole_period};
+use crate::time::shapes::{DateContext, FutureDateFinder, is_month_word, is_period_text};
 
 const UNIT_TOPIC: &str = "the unit of the amounts";
 const DATE_TERMS: &str = "valuedate executiondate settlementdate paymentdate paydate notbefore duedate \
@@ -27,6 +28,19 @@ const DEDUCTION_TERMS: &str = "netof lessfee* feesdeducted deduct abzüglich";
 const UNIT_PREFIXES: &str = "amountsin amountin valuesin figuresin amountsarein statedin expressedin \
     denominatedin beträgein betragin angabenin montantsen importesen importiin valoresem bedragenin \
     kwotyw суммыв 単位 单位 單位 단위";
+
+/// Words that show that a title names the file, its origin or its handling.
+const SUBJECT_TERMS: &str = "payment* transfer* transaction* settlement* remittance* disbursement* payout* \
+    payable* payroll payrun run wage* salar* pension* expense* reimbursement* refund* dividend* bonus* rent* grant* \
+    leave invoice* supplier* vendor* account* amount* balance* total* report* export* extract* list* listing \
+    schedule sheet* table* statement* overview register ledger data upload* rows records entries header \
+    cash wire tax funding sweep day daily weekly monthly columns filter selection template treasury finance* clearing confidential internal prepared produced compiled downloaded \
+    edit reply distribute http* ltd limited inc llc plc corp* co partners gmbh ag kg sa sarl srl spa bv nv ab oy \
+    *zahlung* *überweisung* *liste *lauf *bericht *übersicht gehalt gehälter löhne lieferant* stand seite anzahl \
+    konto vertraulich virement* paiement* règlement* salaire* rapport compte pago* transferencia* nómina* informe \
+    lista* remesa bonific* pagament* stipendi elenco distinta transferência* relatório *betaling* *betalning* overboeking* \
+    overzicht przelew* płatnoś* platb* plateb maksu* ödeme* utalás* plăți платеж* платёж* реестр ведомость отчет отчёт \
+    зарплат* πληρωμ* 支払 振込 一覧 明細 給与 付款 清单 报表 지급 이체 목록";
 
 pub(super) struct Titles {
     /// Absent for a table without payments.
@@ -76,20 +90,11 @@ impl Titles {
             self.currencies.extend(mentions);
         }
         let has_currency = self.currencies.len() > currency_count;
+        let has_colon = title.contains(':');
         let find_label_topic = |&(label, value): &(&str, &str)| {
-            let is_flag = classify_flag(value).is_some_and(|shape| shape != FlagShape::Short)
-                || ["no", "n"]
-                    .iter()
-                    .any(|flag| value.eq_ignore_ascii_case(flag));
             let words = Words::split_text(label);
-            let is_power =
-                ["1000", "1000000"].contains(&value.replace(['.', ',', ' '], "").as_str());
+            let (kind, is_descriptive) = ColumnKind::classify_name(label);
             match words.find_label_topic(columns) {
-                None if words.is_name_column() => {
-                    let is_code = words.is_locale_column() || is_homograph(value);
-                    ((is_flag && !is_code) || has_status_beside_name(value)).then_some(STATUS_TOPIC)
-                }
-                None if is_power && words.is_unit_label() => Some(UNIT_TOPIC),
                 // As in `Service charges: January`.
                 Some(AMOUNT_TOPIC)
                     if value.starts_with(char::is_alphabetic) && is_period_text(value) =>
@@ -102,18 +107,28 @@ impl Titles {
                 {
                     None
                 }
-                None if is_flag || is_status(&Words::split_text(value)) => Some(STATUS_TOPIC),
+                None if !is_descriptive && is_flag(value) => Some(STATUS_TOPIC),
+                // Like a column, a label must be known.
+                None if kind == ColumnKind::Unknown && (has_colon || is_digits(value)) => {
+                    let is_known = words.is_file_label()
+                        || words.ends_with_any(SUBJECT_TERMS)
+                        || label.contains(char::is_numeric)
+                        || (has_subject(label) && label.contains(' '))
+                        || has_subject(value)
+                        || is_code(value);
+                    (!is_known).then_some(UNKNOWN_TOPIC)
+                }
                 topic => topic,
             }
         };
         let is_period = |&(label, value): &(&str, &str)| {
-            let words = Words::split_text(label);
-            (words.is_period_column() && is_period_text(value))
-                || (words.has_period_suffix() && is_whole_period(value))
+            ColumnKind::classify_name(label).0 == ColumnKind::Period && is_period_text(value)
         };
-        let is_period = !labels.is_empty() && labels.iter().all(is_period) && title.contains(':');
+        let is_period = !labels.is_empty() && labels.iter().all(is_period) && has_colon;
+        let is_unknown = !has_colon && is_phrase(&title) && !has_subject(&title);
         let topic = (self.find_text_topic(&title, has_currency, is_period))
-            .or_else(|| labels.iter().find_map(find_label_topic));
+            .or_else(|| labels.iter().find_map(find_label_topic))
+            .or(is_unknown.then_some(UNKNOWN_TOPIC));
         topic.map_or(Ok(()), |topic| {
             Err(TableError::UnsupportedTitle {
                 row_number,
@@ -164,6 +179,33 @@ impl Titles {
     }
 }
 
+/// Returns whether `title` is worded as a statement, as `Under review` and `Still to sign` are. A name has
+/// capitals, and a list is named in two words or in the plural.
+fn is_phrase(title: &str) -> bool {
+    let words = Vec::from_iter(title.split_whitespace());
+    let is_lower_case =
+        |word: &&str| word.starts_with(char::is_lowercase) && word.chars().count() > 3;
+    match &words[..] {
+        [first, _] => {
+            is_preposition(first) || is_listed("under for zur à на", &first.to_lowercase())
+        }
+        [_, rest @ ..] => rest.iter().any(is_lower_case) && !title.ends_with('s'),
+        [] => false,
+    }
+}
+
+/// Returns whether `text` has a word that describes a file: a noun such as `payments`, a month, a year or a currency.
+fn has_subject(text: &str) -> bool {
+    let (words, tokens) = (Words::split_text(text), Vec::from_iter(split_tokens(text)));
+    words.contains_any(SUBJECT_TERMS)
+        || has_descriptive_word(&words)
+        || (tokens.iter().enumerate()).any(|(index, token)| {
+            is_month_word(token.text)
+                || matches!(token.text.parse(), Ok(2000..2100))
+                || CurrencyMention::parse_token(&tokens, index).is_some()
+        })
+}
+
 /// Returns the capitalized words that start `value`, if `label` introduces a name: `Company: Dollar Tree`
 /// states no currency.
 fn find_leading_name<'a>(label: &str, value: &'a str) -> Option<&'a str> {
@@ -178,9 +220,7 @@ fn find_leading_name<'a>(label: &str, value: &'a str) -> Option<&'a str> {
         .take(MAX_WORD_COUNT)
         .take_while(is_capitalized);
     let length = tokens.map(|token| token.gap.len() + token.text.len()).sum();
-    Words::split_text(label)
-        .is_name_column()
-        .then(|| &value[..length])
+    (ColumnKind::classify_name(label).0 == ColumnKind::Name).then(|| &value[..length])
 }
 
 /// Lists the pairs in `Status: final` and in the cells `Status` and `final`.

@@ -1,15 +1,16 @@
 //! What the words in column names and title rows say about money.
 //!
-//! No list of names is complete, so values are also judged by their shape. A name that is missing from
-//! the lists of descriptive columns makes that judgment stricter.
+//! No list of terms is complete. These name the reason for a refusal, and override the allow list of
+//! descriptive names, as in `Status text`.
 
-use std::collections::BTreeMap;
+use std::collections::HashSet;
 
 use heronfield_protocol::Currency;
 
 use super::Column;
 use super::currency_labels::CurrencyLabels;
 use super::flags::{STATUS_TERMS, STATUS_TOPIC};
+use super::number::is_digits;
 use crate::text::is_invisible;
 
 /// The columns whose name may carry a unit, as in `amount (EUR)`.
@@ -18,33 +19,9 @@ pub(super) const AMOUNT_COLUMNS: [&str; 3] = ["amount", "balance", "credit_limit
 pub(super) const CURRENCY_NAMES: &str = "currency currencycode currencyiso isocurrency isocurrencycode ccy \
     ccycode curr cur crncy währung waehrung wahrung devise monnaie moneda divisa moeda waluta";
 /// The ends of column names that are descriptive, whatever terms they contain.
-const DESCRIPTIVE_SUFFIXES: &str = "accountname accountholder accountowner accountmanager approvedby \
+pub(super) const DESCRIPTIVE_SUFFIXES: &str = "accountname accountholder accountowner accountmanager approvedby \
     authorizedby authorisedby approvalid approvalnumber approvaldate incharge chargecode signoff \
     maritalstatus accountdescription accountlabel";
-/// The last words of columns that name a person or an organization.
-const NAME_SUFFIXES: &str = "name by initials customer client supplier vendor company payee \
-    beneficiary recipient payer sender receiver empfänger kunde lieferant department dept team project";
-/// The last words of columns that describe a person or a place.
-const ATTRIBUTE_SUFFIXES: &str = "employee author owner manager staff mitarbeiter firma branch office filiale \
-    division abteilung site location region province county city town ort stadt ville ciudad country land \
-    pays país nationality language sprache langue gender sex geschlecht title titel salutation anrede";
-/// The last words of columns that name the period that is paid for.
-const PERIOD_SUFFIXES: &str = "period month quarter week year *zeitraum periode période *monat quartal woche \
-    *jahr mois mes";
-/// The words of names whose values are codes such as `NO` and `ja`.
-const LOCALE_TERMS: &str = "country land pays país nationality language sprache langue";
-/// The last words of columns of free text.
-const TEXT_SUFFIXES: &str = "note notes comment comments remark remarks description memo info text details \
-    narrative category designation purpose subject address contact other hinweis *bemerkung \
-    kommentar notiz *zweck libellé commentaire concepto descripción descrizione \
-    omschrijving opis uwagi примечание комментарий 備考 摘要 备注 비고";
-/// The last words of columns that number, count or identify something.
-const IDENTIFIER_SUFFIXES: &str = "id no *nr num number *nummer numéro número n nº ref reference code \
-    iban bic type index idx row line pos position seq sequence batch run page item quantity qty count \
-    hours priority level version centre center invoice order po zip postcode phone account zeile \
-    menge *stelle mandant buchungskreis plz postleitzahl rechnung ligne facture factura fattura lp номер 番号 编号 序号 번호";
-const DATE_TERMS: &str = "date* *datum *termin *tag *dag *dato day dt time timestamp fecha data \
-    tarih* *päivä *pvm дата ημερομηνία 日 일 วันที่ تاريخ";
 /// The labels in a title that describe the file and not its payments.
 const FILE_LABELS: &str = "date datum fecha startdate account accountid accountnumber accountno from to \
     type value net gross sent processed";
@@ -55,7 +32,9 @@ pub(super) const DATE_TOPIC: &str = "when to pay";
 pub(super) const CURRENCY_TOPIC: &str = "a currency";
 pub(super) const PARTY_TOPIC: &str = "who pays or is paid";
 pub(super) const DIRECTION_TOPIC: &str = "the direction of an amount";
-pub(super) const DIRECTION_TERMS: &str = "directdebit* reversal* *lastschrift* prélèvement*";
+pub(super) const DIRECTION_TERMS: &str =
+    "directdebit* reversal* *lastschrift* prélèvement* incasso*";
+pub(super) const UNKNOWN_TOPIC: &str = "whether the row is in effect, or another of its terms";
 pub(super) const AMOUNT_TOPIC: &str = "an amount or its unit";
 
 /// A kind of column that would change the meaning of a row, and so must not be ignored.
@@ -120,14 +99,14 @@ const TOPICS: [Topic; 9] = [
             istest testmode ishold holdflag pending confirmed released",
         terms: "*status statut stato estado статус 状態 状态 상태 ステータス approved approval authorized authorised cancel cancelled canceled void voided \
             deleted rejected blocked frozen closed suspended onhold skip ignore exclude excluded \
-            draft dryrun revoked storno",
+            draft dryrun revoked storno cancellation rejection reject exclusion error failure",
         term_pairs: ["payment transfer transaction account", "state"],
     },
     Topic {
         description: "whether to pay",
         scope: &["amount"],
         names: "pay send sent execute executed settled processed type",
-        terms: "paid donotpay donotsend donotprocess duplicate holdid",
+        terms: "paid donotpay donotsend donotprocess duplicate hold stop delay sperr*",
         term_pairs: ["payment transfer transaction txn tx entry", "type"],
     },
     Topic {
@@ -157,22 +136,21 @@ const TOPICS: [Topic; 9] = [
     },
 ];
 
-/// Terms by the first four bytes of their stems.
-pub(super) struct TermIndex(BTreeMap<u32, Vec<&'static str>>);
+/// Terms, for a look-up whose time does not depend on their number.
+pub(super) struct TermSet {
+    terms: HashSet<&'static str>,
+    /// The terms that end in `*`.
+    stems: HashSet<&'static str>,
+}
 
-impl TermIndex {
-    pub(super) fn new(terms: &'static str) -> Self {
-        let mut index = BTreeMap::<_, Vec<_>>::new();
-        for term in terms.split_whitespace() {
-            let key = term.trim_matches('*').as_bytes().first_chunk();
-            index
-                .entry(u32::from_le_bytes(
-                    *key.expect("a stem has at least 4 bytes"),
-                ))
-                .or_default()
-                .push(term);
+impl TermSet {
+    pub(super) fn new(lists: &[&'static str]) -> Self {
+        let terms = (lists.iter().flat_map(|list| list.split_whitespace()))
+            .map(|term| term.trim_start_matches('*'));
+        Self {
+            stems: (terms.clone().filter_map(|term| term.strip_suffix('*'))).collect(),
+            terms: terms.collect(),
         }
-        Self(index)
     }
 }
 
@@ -187,12 +165,14 @@ pub(super) struct Words<'a> {
 
 impl<'a> Words<'a> {
     pub(super) fn split_text(text: &'a str) -> Self {
+        let has_case = |letter: char| letter.is_lowercase() || letter.is_uppercase();
         let (mut joined, mut boundaries, mut previous) = (String::new(), Vec::new(), ' ');
         for character in text.chars().filter(|&character| !is_invisible(character)) {
             if character.is_alphanumeric() {
                 if !previous.is_alphanumeric()
                     || previous.is_numeric() != character.is_numeric()
                     || (previous.is_lowercase() && character.is_uppercase())
+                    || has_case(previous) != has_case(character)
                 {
                     boundaries.push(joined.len());
                 }
@@ -261,57 +241,9 @@ impl<'a> Words<'a> {
         self.contains_any(ADDRESS_TERMS)
     }
 
-    /// Returns whether the values under this name may be periods, such as `1` and `Jan 27`.
-    pub(super) fn has_period_suffix(&self) -> bool {
-        self.ends_with_any(PERIOD_SUFFIXES)
-    }
-
-    /// Returns whether the values under this name are the codes of countries or languages.
-    pub(super) fn is_locale_column(&self) -> bool {
-        self.contains_any(LOCALE_TERMS)
-    }
-
-    /// Returns whether a date under this name describes the period that is paid for, or a birth.
-    /// `Month-end run` is a day of payment.
-    pub(super) fn is_period_column(&self) -> bool {
-        self.ends_with_any("end ending through *zeitraum periode période")
-            || self.contains_any("birth* geburt* dob")
-            || (self.contains_any("period enddate") && !self.contains_any("run month"))
-    }
-
-    pub(super) fn is_name_column(&self) -> bool {
-        (NAME_SUFFIXES.split_whitespace()).any(|suffix| self.joined.ends_with(suffix))
-            || self.ends_with_any(ATTRIBUTE_SUFFIXES)
-            || (self.ends_with_any("code")
-                && (self.contains_any(ATTRIBUTE_SUFFIXES) || self.contains_any(NAME_SUFFIXES)))
-    }
-
-    /// Returns whether the values under this name are free text, or the names of things.
-    pub(super) fn is_text_column(&self) -> bool {
-        self.is_name_column() || self.has_descriptive_suffix() || self.ends_with_any(TEXT_SUFFIXES)
-    }
-
-    /// Returns whether the values under this name number or identify something. A spreadsheet gives its
-    /// row numbers no name.
-    pub(super) fn is_identifier_column(&self) -> bool {
-        self.joined.is_empty()
-            || self.joined.starts_with("unnamed")
-            || self.ends_with_any(IDENTIFIER_SUFFIXES)
-            || self.ends_with_any(PERIOD_SUFFIXES)
-    }
-
-    /// Returns whether a power of ten after this label in a title may be the unit of the amounts.
-    pub(super) fn is_unit_label(&self) -> bool {
-        !(self.is_identifier_column()
-            || self.is_text_column()
-            || self.ends_with_any(FILE_LABEL_SUFFIXES)
-            || self.contains_any(
-                "total number count anzahl rows records payments transfers konto bank",
-            ))
-    }
-
-    pub(super) fn is_date_column(&self) -> bool {
-        self.contains_any(DATE_TERMS) || self.ends_with_any("on at am le")
+    /// Returns whether this label in a title describes the file, as `Total` and `Account` do.
+    pub(super) fn is_file_label(&self) -> bool {
+        self.equals_any(FILE_LABELS) || self.ends_with_any(FILE_LABEL_SUFFIXES)
     }
 
     fn has_descriptive_suffix(&self) -> bool {
@@ -321,10 +253,7 @@ impl<'a> Words<'a> {
     /// Describes what the value after this label in a title may state. Only the last word counts, since
     /// `Refund list: January` is no direction.
     pub(super) fn find_label_topic(&self, columns: &[Column]) -> Option<&'static str> {
-        if self.has_descriptive_suffix()
-            || self.equals_any(FILE_LABELS)
-            || self.ends_with_any(FILE_LABEL_SUFFIXES)
-        {
+        if self.has_descriptive_suffix() || self.is_file_label() {
             return None;
         }
         find_topic(columns, |topic| {
@@ -361,16 +290,34 @@ impl<'a> Words<'a> {
             })
     }
 
-    /// Like [`Self::contains_any`], in a time that does not depend on the number of terms. With
-    /// `is_at_edge`, the term must start or end the text.
-    pub(super) fn contains_indexed(&self, index: &TermIndex, is_at_edge: bool) -> bool {
-        let keys = self.joined.as_bytes().array_windows();
-        let mut terms = keys
-            .filter_map(|key| index.0.get(&u32::from_le_bytes(*key)))
-            .flatten();
-        terms.any(|term| {
-            (self.find_term(term)).any(|(is_start, is_end)| !is_at_edge || is_start || is_end)
-        })
+    /// Returns whether the text consists of numbers and `terms`. Those of four letters or more may form
+    /// compounds, as in `Rechnungsnummer`.
+    pub(super) fn is_covered_by(&self, terms: &TermSet) -> bool {
+        const MAX_TERM_BYTES: usize = 32;
+        let length = self.joined.len();
+        let is_boundary = |offset| self.boundaries.binary_search(&offset).is_ok();
+        let mut is_reached = vec![false; length + 1];
+        is_reached[0] = true;
+        for start in 0..length {
+            if !is_reached[start] {
+                continue;
+            }
+            for end in start + 1..=length.min(start + MAX_TERM_BYTES) {
+                let Some(part) = self.joined.get(start..end) else {
+                    continue;
+                };
+                let is_inflection = !is_boundary(start) && matches!(part, "s" | "n" | "en");
+                let can_match =
+                    part.len() >= 4 || !part.is_ascii() || (is_boundary(start) && is_boundary(end));
+                is_reached[end] |=
+                    is_inflection || is_digits(part) || (can_match && terms.terms.contains(part));
+                if terms.stems.contains(part) {
+                    let index = self.boundaries.partition_point(|&offset| offset < end);
+                    is_reached[self.boundaries[index]] = true;
+                }
+            }
+        }
+        is_reached[length]
     }
 
     pub(super) fn equals_any(&self, terms: &str) -> bool {
@@ -385,11 +332,11 @@ impl<'a> Words<'a> {
         (terms.split_whitespace()).any(|term| self.find_term(term).any(|(_, is_end)| is_end))
     }
 
-    pub(super) fn as_joined(&self) -> &str {
-        &self.joined
+    pub(super) fn starts_with_any(&self, terms: &str) -> bool {
+        (terms.split_whitespace()).any(|term| self.find_term(term).any(|(is_start, _)| is_start))
     }
 
-    fn is_compound(&self, [first_terms, second_terms]: [&str; 2]) -> bool {
+    pub(super) fn is_compound(&self, [first_terms, second_terms]: [&str; 2]) -> bool {
         (first_terms.split_whitespace())
             .filter_map(|first| self.joined.strip_prefix(first))
             .any(|rest| second_terms.split_whitespace().any(|second| second == rest))

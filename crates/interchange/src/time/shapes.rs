@@ -133,12 +133,6 @@ impl FutureDateFinder {
         false
     }
 
-    /// Returns how many days ahead `text` is, if it may be a spreadsheet's serial number of a date.
-    pub(crate) fn count_days_to_serial_number(&self, text: &str) -> Option<i32> {
-        let number = text.parse::<i32>().ok().filter(|_| text.len() == 5)?;
-        Some(number - (self.max_date - SERIAL_NUMBER_EPOCH).get_days())
-    }
-
     /// Reads `20270201` in a title, and `15/02` or `15.02.` in a title or as a whole value. In `01/27` the
     /// current year is no day.
     fn read_short_date(
@@ -375,28 +369,16 @@ pub(crate) fn is_period_text(text: &str) -> bool {
     })
 }
 
-/// Returns whether `text` is a period and no single day: `7`, `01.2027`, `Jan 27` or a range of dates.
-pub(crate) fn is_whole_period(text: &str) -> bool {
-    let tokens = split_date_tokens(text);
-    let parse_number = |token: &Token| token.text.parse::<u16>().ok();
-    let is_part_of_year =
-        |part: &Token, year: &Token| match (parse_number(part), parse_number(year)) {
-            (Some(1..=53), Some(1900..)) | (Some(1..=12), Some(20..=39)) => true,
-            (None, Some(_)) => !part.is_number(),
-            _ => false,
-        };
-    is_period_text(text)
-        && match &tokens[..] {
-            [only] => parse_number(only).is_some_and(|number| matches!(number, 1..=53)),
-            [first, second] => {
-                is_part_of_year(first, second)
-                    || (first.text.len() == 4 && is_part_of_year(second, first))
-            }
-            _ => {
-                let day_count = tokens.iter().filter(|token| token.is_number()).count();
-                day_count >= 4 && !text.contains(':')
-            }
-        }
+/// Returns the words of `text` that are no part of a date, separated by spaces.
+pub(crate) fn remove_date_tokens(text: &str) -> String {
+    let tokens = split_date_tokens(text).into_iter();
+    let words = tokens.filter(|token| !token.is_number() && !is_month_word(token.text));
+    Vec::from_iter(words.map(|token| token.text)).join(" ")
+}
+
+/// Returns whether `word` is the name of a month, or abbreviates one.
+pub(crate) fn is_month_word(word: &str) -> bool {
+    MONTHS_BY_PREFIX.contains_key(word.to_lowercase().as_str())
 }
 
 /// Recognizes the end of a period in `1.-31. Januar` and `period ending 31 January`.

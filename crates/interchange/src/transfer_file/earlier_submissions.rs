@@ -78,7 +78,7 @@ impl TransferFile {
         client: &IndexedClient,
         encoding: Option<&'static Encoding>,
     ) -> Result<(), ClientError> {
-        let rows = (self.rows.iter().enumerate()).filter(|(_, row)| !row.source_id.is_ascii());
+        let rows = (self.non_ascii_id_indexes.iter()).map(|&index| (index, &self.rows[index]));
         let payments = Vec::from_iter(rows.map(|(index, row)| TextId {
             index,
             message_id: None,
@@ -90,7 +90,7 @@ impl TransferFile {
                 RowAmount::Unresolved(_) => None,
             },
             reference: row.reference.as_str(),
-            terms_digest: None,
+            digest_fields: None,
         }));
         let file_ids = self.rows.iter().map(|row| row.id);
         let spellings = find_reencoded_ids(client, encoding, payments, file_ids).await?;

@@ -112,6 +112,8 @@ pub struct TransferFile {
     has_currency_synonym: bool,
     /// The indexes of the rows in which such a column differs from the currency of the debit account.
     foreign_currency_indexes: Vec<usize>,
+    /// The indexes of the rows whose id depends on the encoding. A trimmed space may be a letter in another.
+    non_ascii_id_indexes: Vec<usize>,
     errors: FileErrors,
 }
 
@@ -146,7 +148,6 @@ impl TransferFile {
                 });
             }
         }
-        file.errors.add_check(reader.check_whole_columns());
         if let Some(row) = find_commented_row(&file.rows) {
             file.errors.push_error(TableError::InvalidCell {
                 row_number: row.row_number,
@@ -201,6 +202,9 @@ impl TransferFile {
             let error =
                 id_cell.create_error(format_args!("repeats the id of row {first_row_number}"));
             self.errors.add_check(check.and(Err(error)));
+        }
+        if !id_cell.is_ascii {
+            self.non_ascii_id_indexes.push(self.rows.len());
         }
         self.rows.push(row);
     }

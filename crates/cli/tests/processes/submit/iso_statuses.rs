@@ -466,6 +466,83 @@ fn confirm_repeat_whose_transaction_id_has_only_letters() {
     assert_eq!(cluster.read_balance(2), format_balance(2 * 850));
 }
 
+/// Submits `text`, in which each character stands for the byte of its code point.
+fn submit_bytes(cluster: &TestCluster, text: &str, encoding: &str) -> Option<i32> {
+    let bytes = Vec::from_iter(text.chars().map(|next| next as u8));
+    std::fs::write(cluster.directory.get_root().join("legacy"), bytes).unwrap();
+    let arguments = format!("submit legacy --encoding {encoding} --config bank-1/bank.toml");
+    cluster.run_command(&arguments).exit_code
+}
+
+#[test]
+fn settle_no_converted_payment_again_after_new_ones() {
+    let cluster = TestCluster::start_cluster("");
+    let format_payment = |index: usize| {
+        (IsoPayment::FIRST.format_payment()).replace("TILL01", &format!("Š-{index}"))
+    };
+    // The byte A9 is `Š` in ISO-8859-2.
+    let paid_text = format_payment(12).replace('Š', "\u{a9}");
+    assert_eq!(submit_bytes(&cluster, &paid_text, "koi8-r"), Some(0));
+    let text = format!("<E>{}</E>", String::from_iter((0..=12).map(format_payment)));
+    cluster.expect_status_report(&text, 3, &["PDNG"]);
+    assert_eq!(cluster.read_balance(2), format_balance(13 * 850));
+}
+
+/// The byte A0 is a letter in IBM866 and a space in windows-1251. No decoding changes a character reference.
+#[test]
+fn settle_no_payment_again_whose_party_has_a_space_or_a_character_reference() {
+    let cluster = TestCluster::start_cluster("");
+    let creditors = ["Ann\u{a0}", "\u{e0}\u{a0}", "\u{e0}&#1048;", "\u{e0}\u{e1}"];
+    for (index, creditor) in creditors.into_iter().enumerate() {
+        let text = (IsoPayment::FIRST.format_payment())
+            .replace("TILL01", &format!("\u{e1}\u{e7}\u{e2}-{index}"))
+            .replace("Shop Two", creditor);
+        assert_eq!(submit_bytes(&cluster, &text, "ibm866"), Some(0));
+        let exit_code = submit_bytes(&cluster, &text, "windows-1251");
+        assert_eq!(exit_code, Some(3), "creditor={creditor:?}");
+    }
+    assert_eq!(cluster.read_balance(2), format_balance(4 * 850));
+}
+
+#[test]
+fn pay_no_id_again_whose_only_non_ascii_letter_another_decoding_trims() {
+    let cluster = TestCluster::start_cluster("");
+    let document = (IsoPayment::FIRST.format_payment()).replace("TILL01", "123\u{a0}");
+    let table = "id,created_at,debit_account,credit_account,amount,currency\n\
+        456\u{a0},2026-12-01T09:00:00Z,1,2,8.50,EUR\n";
+    for (text, exit_code) in [(document.as_str(), 3), (table, 1)] {
+        assert_eq!(submit_bytes(&cluster, text, "macintosh"), Some(0));
+        assert_eq!(
+            submit_bytes(&cluster, text, "windows-1251"),
+            Some(exit_code)
+        );
+    }
+    assert_eq!(cluster.read_balance(2), format_balance(2 * 850));
+}
+
+#[test]
+fn confirm_no_other_payment_under_a_placeholder_and_a_reused_message_id() {
+    let cluster = TestCluster::start_cluster("");
+    let format_payment = |created_at, instruction_id: &str| {
+        let payment = IsoPayment {
+            identifier: ("TxId", "KEINE"),
+            end_to_end_id: "NOTPROVIDED",
+            created_at,
+            ..IsoPayment::FIRST
+        };
+        let identifiers = format!("<PmtId><InstrId>{instruction_id}</InstrId>");
+        payment.format_payment().replace("<PmtId>", &identifiers)
+    };
+    let dates = [IsoPayment::FIRST, IsoPayment::REGENERATED].map(|payment| payment.created_at);
+    cluster.expect_status_report(&format_payment(dates[0], "I-1"), 0, &["ACSC"]);
+    for created_at in dates {
+        let text = format_payment(created_at, "I-2");
+        cluster.expect_status_report(&text, 3, &["PDNG", "placeholder"]);
+        cluster.expect_status_report(&format_payment(created_at, "I-1"), 0, &["ACSC"]);
+    }
+    assert_eq!(cluster.read_balance(2), format_balance(850));
+}
+
 /// Submits `first` and `second`, and requires that the latter is `ACSC`.
 fn assert_second_is_confirmed(first: IsoPayment, second: IsoPayment) {
     let cluster = TestCluster::start_cluster("");
@@ -475,9 +552,7 @@ fn assert_second_is_confirmed(first: IsoPayment, second: IsoPayment) {
     assert!(result.is_ok(), "the second payment is not confirmed");
 }
 
-/// Another decoding changes the digest of such a party too.
 #[test]
-#[should_panic(expected = "the second payment is not confirmed")]
 fn settle_payment_that_differs_only_in_a_non_ascii_party() {
     let [first, second] = [("1-Д", "Иван"), ("1-Ф", "Олег")].map(|(id, creditor)| IsoPayment {
         identifier: ("TxId", id),

@@ -125,7 +125,7 @@ fn refuse_filled_column_that_may_bear_on_money() {
 fn ignore_descriptive_columns() {
     let names = "Note|Comment|Description|Department|Cost centre|Invoice date|Invoice number|\
         Beneficiary name|Debit account name|Beneficiary account holder|Designation|Statement text|\
-        Payment reference|Prepared by|Approved by|exported_at|Unnamed: 0|Category|備考|";
+        Payment reference|Prepared by|Approved by|exported_at|Unnamed: 0|Category|備考";
     for name in names.split('|') {
         assert_amount(
             &build_file(&format!("amount,currency,{name}"), "5,EUR,x"),

@@ -1,5 +1,6 @@
 mod amounts;
 mod columns;
+mod exports;
 mod ids;
 mod rows;
 mod shapes;

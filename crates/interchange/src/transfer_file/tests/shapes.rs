@@ -20,7 +20,7 @@ fn build_file(names: &str, values: &str) -> String {
 
 /// Asserts `is_expected` for the result of every case, and reports all that fail.
 #[track_caller]
-fn assert_cases<T: fmt::Debug>(
+pub(super) fn assert_cases<T: fmt::Debug>(
     cases: &str,
     read: impl Fn(&str) -> Result<T, String>,
     is_expected: impl Fn(&Result<T, String>) -> bool,
@@ -35,7 +35,7 @@ fn assert_cases<T: fmt::Debug>(
 }
 
 #[track_caller]
-fn assert_refusals<T: fmt::Debug>(
+pub(super) fn assert_refusals<T: fmt::Debug>(
     cases: &str,
     read: impl Fn(&str) -> Result<T, String>,
     expected: &str,
@@ -48,7 +48,7 @@ fn assert_refusals<T: fmt::Debug>(
 }
 
 /// Reads the case `NAME=VALUE`, in which `^` separates the values of several rows.
-fn read_column(case: &str) -> Result<usize, String> {
+pub(super) fn read_column(case: &str) -> Result<usize, String> {
     let (name, values) = case.split_once('=').unwrap();
     let rows = String::from_iter(
         values
@@ -58,7 +58,7 @@ fn read_column(case: &str) -> Result<usize, String> {
     read_file(build_file(&format!("amount,currency,{name}"), &rows)).map(|rows| rows.len())
 }
 
-fn read_title(title: &str) -> Result<Amount, String> {
+pub(super) fn read_title(title: &str) -> Result<Amount, String> {
     resolve_first_amount(&format!("{title}\n{}", build_file("amount", "5")), "EUR")
 }
 
@@ -161,7 +161,7 @@ fn refuse_flag_status_or_amount_under_any_name() {
         "may state a currency",
     );
     assert_cases(
-        "Abteilung=Einkauf|Kostenstelle=4711|Konto=4711.0|Row=1|Lfd. Nr.=1|Rang=1^2^3|Country=NO|Kraj=NO^DE|\
+        "Abteilung=Einkauf|Kostenstelle=4711|Sachkonto=4711.0|Row=1|Lfd. Nr.=1|Rang=1^2^3|Country=NO|Kraj=NO^DE|\
          Note=Refund for a cancelled order|Payee=Void Ltd|Description=Frozen goods|Version=1.2|Invoice=2026.001|Telefon=+49 30 1234|\
          Beleg=CAD-123|Konto in=EUR|顧客名=山田商事|Description=Rent for February 2999|Email=a@example.com|\
          Description=Cover 01.01.2020 - 31.12.2999|Beleg=INV-2999-02-01|Назначение=Оплата по счету 15",
@@ -352,7 +352,7 @@ fn refuse_split_number_with_any_suffix() {
     let read = |values: &str| read_file(build_file("amount,reference", values)).map(|_| ());
     assert_refusals(
         "12,50 Euro|1, 250.50|1,250/-|1,250.-|33,333333|16,66667|0,30000000000000004|1,250.50 euros|1,250円|\
-         12,50 korun|12,5 eur|1,5k|1,5 million|1,250.50 for the rent|12,50 € net of tax|400,50.00|1,000 in total",
+         12,50 korun|12,5 eur|1,5k|1,25B|1,5 million|1,250.50 for the rent|12,50 € net of tax|400,50.00|1,000 in total",
         read,
         "may continue after the comma",
     );
@@ -403,7 +403,7 @@ fn refuse_money_shape_among_other_values() {
     let serial_number = (date - jiff::civil::date(1899, 12, 30)).get_days();
     let columns = format!("Fällig={serial_number}|Pay by={}", date.strftime("%d/%m"));
     assert_refusals(&columns, read_column, "when to pay");
-    assert!(read_column(&format!("Kunto={serial_number}^10115")).is_ok());
+    assert!(read_column(&format!("Member={serial_number}^10115")).is_ok());
 }
 
 #[test]
@@ -447,16 +447,12 @@ fn refuse_split_amount_with_arbitrary_excess_decimals() {
     assert_refusals("33,1415", read, "may continue after the comma");
 }
 
-/// `Cancelled see email` has the same shape.
 #[test]
-#[should_panic(expected = "may state whether the row is in effect")]
 fn ignore_status_word_that_describes_a_noun() {
     read_column("Description=Cancelled flight refund").unwrap();
 }
 
-/// A description has the same shape.
 #[test]
-#[should_panic(expected = "the row is paid")]
 fn refuse_status_in_unknown_words() {
     assert!(
         read_column("Stage=Awaiting signature").is_err(),
@@ -499,12 +495,14 @@ fn refuse_term_under_name_of_person_or_period() {
 #[test]
 fn accept_reference_number_with_repeated_digits() {
     let read = |values: &str| read_file(build_file("amount,reference", values)).map(|_| ());
-    assert_cases("100,33331|100,13336|100,76496663", read, Result::is_ok);
+    assert_cases(
+        "100,33331|100,13336|100,76496663|100,24A|100,101B",
+        read,
+        Result::is_ok,
+    );
 }
 
-/// `USD payments January` has the same shape.
 #[test]
-#[should_panic(expected = "contradicts the title")]
 fn ignore_abbreviation_that_equals_a_currency_code() {
     let file = build_file("amount,currency", "5,EUR");
     read_file(format!("SSP payments January\n{file}")).unwrap();

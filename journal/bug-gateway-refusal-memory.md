@@ -10,5 +10,8 @@
 
 **Test.** `limit_the_length_of_a_reason`.
 
-**Open.** A parsed pacs.028 is several times larger than its text, by which the gateway counts it
-(`hold_status_requests_in_the_memory_of_their_text`). Its marker look-ups are made in chunks.
+**Sibling.** A parsed pacs.028 is up to 30 times larger than its text, by which alone the gateway counted it. Sixteen concurrent documents of 100,000 requests
+and 4.3 MB took 1,155 MiB. Each transaction now counts for 1 KiB before it is parsed; two are admitted, and take 213 MiB (one run each, dev profile;
+`count_a_document_by_the_memory_of_its_transactions`). Shrinking the parsed form cannot work: a request of 41 bytes has a longer answer.
+
+**Limit.** A document counts for at most 160 MiB beyond its text, so that each one below the size limit is still accepted. One of 700,000 requests took 502 MiB.

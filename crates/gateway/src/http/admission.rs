@@ -125,12 +125,52 @@ pub(super) async fn admit_request(
         super::iso20022::PATH => MAX_XML_BYTES,
         _ => MAX_JSON_BYTES,
     };
-    let (contents, _permit) = admission.budget.read_body(body, max_bytes).await?;
-    if parts.uri.path() != super::iso20022::PATH {
+    let (contents, mut permit) = admission.budget.read_body(body, max_bytes).await?;
+    if parts.uri.path() == super::iso20022::PATH {
+        let byte_count = super::iso20022::estimate_transaction_bytes(&contents);
+        permit.merge(admission.budget.reserve_bytes(byte_count)?);
+    } else {
         admission.array_properties.check_body(&contents)?;
     }
     let mut request = Request::from_parts(parts, Body::from(contents));
     DefaultBodyLimit::disable().apply(&mut request);
     let Ok(response) = router.clone().call(request).await;
     Ok((convert_to_problem(response).await).map(|body| guard.track_body(body)))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::task::{Context, Poll, Waker};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn count_a_document_by_the_memory_of_its_transactions() {
+        const TOKEN: &str = "0123456789abcdef";
+        let router = Router::new().fallback(std::future::pending::<()>);
+        let admission = Arc::new(Admission::new(router, Token::parse_text(TOKEN).unwrap()));
+        let count_admitted_requests = |body: &[u8]| {
+            let start_request = |_| {
+                let request = Request::post(super::super::iso20022::PATH)
+                    .header(header::AUTHORIZATION, format!("Bearer {TOKEN}"))
+                    .body(Body::from(body.to_vec()));
+                Box::pin(admit_request(State(admission.clone()), request.unwrap()))
+            };
+            let mut requests = Vec::from_iter((0..4).map(start_request));
+            let mut context = Context::from_waker(Waker::noop());
+            (requests.iter_mut())
+                .map(|request| request.as_mut().poll(&mut context))
+                .filter(Poll::is_pending)
+                .count()
+        };
+        let build_text = |count| "<TxInf><OrgnlTxId>T-1</OrgnlTxId></TxInf>".repeat(count);
+        for (transaction_count, expected) in [(10_000, 4), (100_000, 2), (700_000, 1)] {
+            let text = build_text(transaction_count);
+            let admitted_count = count_admitted_requests(text.as_bytes());
+            assert_eq!(admitted_count, expected, "{transaction_count}");
+        }
+        let text = build_text(100_000);
+        let utf16 = Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes));
+        assert_eq!(count_admitted_requests(&utf16), 2);
+    }
 }

@@ -77,7 +77,8 @@ impl BodyBudget {
         Ok((contents, permit))
     }
 
-    fn reserve_bytes(&self, byte_count: u32) -> Result<SemaphorePermit<'_>, Problem> {
+    /// Counts `byte_count` against the budget until the permit is dropped.
+    pub(super) fn reserve_bytes(&self, byte_count: u32) -> Result<SemaphorePermit<'_>, Problem> {
         self.0.try_acquire_many(byte_count).map_err(|_| {
             let detail =
                 format!("the requests in progress reach the limit of {MAX_ADMITTED_BYTES} bytes");

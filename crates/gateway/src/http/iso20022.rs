@@ -17,6 +17,23 @@ use super::problem::Problem;
 
 pub(super) const PATH: &str = "/v1/iso20022";
 
+/// The memory of one transaction with its operation, answer and status, however short its text is.
+const TRANSACTION_BYTES: u32 = 1 << 10;
+/// Over half of the gateway's budget, so that a larger document is admitted, but no second one beside it.
+const MAX_RESERVED_BYTES: u32 = 160 << 20;
+
+/// Returns what the transactions in `body` count for, before any of them is parsed.
+pub(super) fn estimate_transaction_bytes(body: &[u8]) -> u32 {
+    // The names `TxInf` and `CdtTrfTxInf` end so, in a start tag and an end tag. UTF-16 adds zero bytes.
+    const NAME_SUFFIX: u64 = u64::from_be_bytes(*b"\0\0\0TxInf");
+    let (mut window, mut tag_count) = (0, 0_u32);
+    for &byte in body.iter().filter(|&&byte| byte != 0) {
+        window = (window << 8 | u64::from(byte)) & 0xff_ffff_ffff;
+        tag_count += u32::from(window == NAME_SUFFIX);
+    }
+    (tag_count.div_ceil(2).saturating_mul(TRANSACTION_BYTES)).min(MAX_RESERVED_BYTES)
+}
+
 impl From<IsoError> for Problem {
     fn from(error: IsoError) -> Self {
         Self::new(StatusCode::UNPROCESSABLE_ENTITY, "invalid_request", error)

@@ -297,17 +297,3 @@ fn report_no_settlement_for_id_of_hold() {
         (WriteStatus::Rejected, Some("AM05"), Some(1))
     );
 }
-
-/// The gateway limits its requests in progress by the length of their bodies.
-#[test]
-#[should_panic(expected = "exceeds body_bytes")]
-fn hold_status_requests_in_the_memory_of_their_text() {
-    let requests = "<TxInf><OrgnlTxId>T-1</OrgnlTxId></TxInf>".repeat(1000);
-    let text = format!("<FIToFIPmtStsReq>{requests}</FIToFIPmtStsReq>");
-    let document = read_document(text.as_bytes(), &BusinessTimeZone::UTC).unwrap();
-    let (parsed_bytes, body_bytes) = (size_of_val(&document.transactions[..]), text.len());
-    assert!(
-        parsed_bytes <= body_bytes,
-        "parsed_bytes={parsed_bytes} exceeds body_bytes={body_bytes}"
-    );
-}

@@ -8,9 +8,10 @@
 The window then stayed at one page or shrank to 250 entries per round. Besides, the span of a request grew after every page with few entries, so for all but the largest banks it soon passed the replicas' limit on a page's cost,
 and each page that ended early held back the following ones.
 
-**Fix.** After a slow round the reader adds a query with an empty page. Only the time beyond its answer counts against the window, multiplied by the client's rounds in flight, because the probe also waits for their pages.
+**Fix.** In the first round of a gap and after a slow round, the reader adds a query with an empty page. Only the time beyond its answer counts against the window, multiplied by the client's rounds in flight, because the probe also waits for their pages.
 A probe that is answered after a page proves nothing. If the pages add under 175 ms, the window grows fourfold. Spans follow the density of entries, and pass a length at which a page ended early only after 32 pages have fitted.
 
-**Cost.** One more query per slow round. A gap still takes some ten rounds, so a feed lags by a multiple of the ledger's latency for as long as that is overloaded.
+**Cost.** Real runs have not shown the gain: a simultaneous pair at 20,000 transfers/s had short gaps, and a feed p99 of 11.5 s before and 14.6 s after (calls: 10.2 and 9.8 s), without the first round's probe. In the model the probe cuts 74 s to under 8 s.
+One more query per gap and per slow round. A gap still takes some ten rounds, so a feed lags by a multiple of the ledger's latency for as long as that is overloaded.
 
 **Tests.** `read_the_gap_of_an_outage_in_few_rounds_while_the_ledger_is_slow` and `keep_rounds_short_on_a_slow_link_while_the_ledger_is_slow`, which drive the window and the spans under a model of the ledger.

@@ -146,7 +146,7 @@ impl Feed {
                 break skip_records_before(live_page, cursor);
             }
             let reader =
-                (self.receiver.get_client()).open_page_reader(None, cursor..live_page.start_index);
+                (self.receiver.get_client()).open_gap_reader(cursor..live_page.start_index);
             self.gap = Some((reader, live_page));
         };
         self.cursor = Some(page.end_index);

@@ -42,6 +42,14 @@ enum Subject {
 }
 
 impl Client {
+    /// Reads the records that the feed has missed. That mostly follows an outage, while the ledger is
+    /// slow, so the first round has a probe too.
+    pub(super) fn open_gap_reader(&self, record_indexes: Range<u64>) -> PageReader {
+        let mut reader = self.open_page_reader(None, record_indexes);
+        reader.window.request_probe();
+        reader
+    }
+
     /// Like [`Self::read_page`], for all of `record_indexes`, which must not reach beyond the history.
     pub fn open_page_reader(
         &self,

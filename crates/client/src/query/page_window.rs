@@ -53,6 +53,11 @@ impl PageWindow {
         self.entry_count.min(MAX_PAGE_ENTRIES)
     }
 
+    /// Makes the next round have a probe.
+    pub(super) fn request_probe(&mut self) {
+        self.needs_probe = true;
+    }
+
     pub(super) fn needs_probe(&self) -> bool {
         self.needs_probe
     }

@@ -8,6 +8,4 @@
 
 **Fix.** Appends are also ordered by reset number. A block from before the durable checkpoint's reset is its ancestor or was dropped, so it is not needed. The numbers come from the blocks, so the format is unchanged.
 
-**Not changed.** The files of a withdrawn state beyond the plan stay in `state` until the new history replaces them. They may be the only record of the dropped transfers, so the operator decides.
-
 **Test.** `truncate_the_dropped_blocks_of_a_surviving_wal_after_a_lossy_reset`.

@@ -110,7 +110,12 @@ fn ensure_separate_backup(backup: &ReplicaFiles, replica: &ReplicaFiles) -> Resu
     let path = backup.get_state_path();
     if path.exists() {
         ensure_outside(&path, &replica.get_state_path())?;
-        ensure_outside(&path, &replica.get_archive_path())?;
+        let archive_path = replica.get_archive_path();
+        // The backup responds, so it is not inside an archive that does not.
+        let probe = (replica.build_timeout_file_system()).get_free_space(&archive_path);
+        if !probe.is_err_and(|error| error.is_unreachable()) {
+            ensure_outside(&path, &archive_path)?;
+        }
     }
     Ok(())
 }

@@ -2,15 +2,17 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use heronfield_protocol::{Committee, Genesis};
 use heronfield_replica::ReplicaConfig;
 use heronfield_state::{OfflineError, StoredState};
-use heronfield_storage::{FileSystem, OsFileSystem};
+use heronfield_storage::{FileSystem, OsFileSystem, TimeoutFileSystem};
 
 /// How often a read is attempted while a running replica replaces the files.
 const ATTEMPT_COUNT: usize = 3;
+const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A data directory or a backup, with the genesis file that authenticates it.
 #[derive(Clone)]
@@ -42,6 +44,15 @@ impl ReplicaFiles {
 
     pub fn get_archive_path(&self) -> PathBuf {
         self.directory.join("archive")
+    }
+
+    /// Returns a file system whose calls on the archive fail instead of hanging.
+    pub fn build_timeout_file_system(&self) -> TimeoutFileSystem {
+        TimeoutFileSystem::new(
+            Arc::new(OsFileSystem),
+            self.get_archive_path(),
+            ARCHIVE_TIMEOUT,
+        )
     }
 
     /// Returns a checkpoint that authenticates the archive, also while a transfer replaces the state.

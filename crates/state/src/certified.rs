@@ -117,6 +117,11 @@ pub fn get_expired_checkpoint_path(state_path: &Path) -> PathBuf {
     (state_path.join(StateFile::Checkpoint.get_name())).with_added_extension("expired")
 }
 
+/// Returns the path that the checkpoint file has after a view reset has given up its state.
+pub fn get_withdrawn_checkpoint_path(state_path: &Path) -> PathBuf {
+    (state_path.join(StateFile::Checkpoint.get_name())).with_added_extension("withdrawn")
+}
+
 /// Removes the file at [`get_expired_checkpoint_path`] durably, if there is one.
 pub fn remove_expired_checkpoint(
     file_system: &dyn FileSystem,

@@ -24,8 +24,8 @@ pub use segment_stream::PageHasher;
 
 use crate::StateError;
 use crate::certified::{
-    CertifiedState, get_expired_checkpoint_path, read_certificate_file, read_segment_roots,
-    remove_expired_checkpoint,
+    CertifiedState, get_expired_checkpoint_path, get_withdrawn_checkpoint_path,
+    read_certificate_file, read_segment_roots, remove_expired_checkpoint,
 };
 use crate::directory::{Directory, StateFile};
 use crate::history::{Geometry, Segment, SegmentIndex, SegmentTarget};
@@ -126,6 +126,9 @@ impl StoredState {
         state_path: &Path,
         archive_paths: &[&Path],
     ) -> Result<Self, OfflineError> {
+        for path in archive_paths {
+            Directory::new(Arc::clone(file_system), path).check_format_versions()?;
+        }
         let open_stored =
             || Self::open_directory(file_system, genesis, committee, state_path, archive_paths);
         match open_stored() {
@@ -166,9 +169,6 @@ impl StoredState {
                     OfflineError::BadFile(directory.get_path(StateFile::SegmentRoots))
                 })?;
         let archives = Vec::from_iter(archive_paths.iter().map(|path| open_directory(path)));
-        archives
-            .iter()
-            .try_for_each(Directory::check_format_versions)?;
         Ok(Self {
             committee: committee.clone(),
             opening,
@@ -259,7 +259,7 @@ impl StoredState {
 pub fn withdraw_checkpoint(file_system: &dyn FileSystem, state_path: &Path) -> Result<(), IoError> {
     remove_expired_checkpoint(file_system, state_path)?;
     let path = state_path.join(StateFile::Checkpoint.get_name());
-    match file_system.rename_file(&path, &path.with_added_extension("withdrawn")) {
+    match file_system.rename_file(&path, &get_withdrawn_checkpoint_path(state_path)) {
         Err(error) if error.is_not_found() => Ok(()),
         result => result.and_then(|()| file_system.sync_directory(state_path)),
     }

@@ -19,7 +19,9 @@ use super::overlap::ensure_separate_storage;
 use super::store::{DirectoryStore, Store};
 use super::store_identity::StoreIdentity;
 use super::verified_objects::VerifiedObjects;
-use super::{CLUSTER_ID_NAME, ExportArguments, Summary, read_intact_segment, write_segment};
+use super::{
+    CLUSTER_ID_NAME, ExportArguments, Summary, lock_archive, read_intact_segment, write_segment,
+};
 use crate::replica_files::ReplicaFiles;
 
 /// After this much reading of listed objects an export records its progress. With `--follow` it also
@@ -53,6 +55,7 @@ fn export_segments(
     store: &dyn Store,
     arguments: &ExportArguments,
 ) -> Result<Summary> {
+    let _lock = lock_archive(files)?;
     let (archive, policy) = (DirectoryStore(files.get_archive_path()), config.archive);
     let location = arguments.store.normalize_location()?;
     let mut identity = StoreIdentity::read_ids(&files.get_state_path(), config.index, location)?;

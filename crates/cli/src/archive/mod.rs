@@ -13,11 +13,12 @@ mod store;
 mod store_identity;
 mod verified_objects;
 
+use std::fs::{File, TryLockError};
 use std::ops::Range;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::{Args, Subcommand};
 use heronfield_console::Output;
@@ -164,8 +165,29 @@ impl Summary {
     }
 }
 
+/// Waits until no other export or fetch works on the replica of `files`, and holds that lock until
+/// the result is dropped. The directory itself is locked, because a full disk must not prevent pruning.
+fn lock_archive(files: &ReplicaFiles) -> Result<File> {
+    let path = files.get_state_path();
+    let lock_directory = || {
+        let directory = File::open(&path)?;
+        match directory.try_lock() {
+            Err(TryLockError::WouldBlock) => {
+                tracing::warn!("waiting for another export or fetch of this replica");
+                directory.lock()?;
+            }
+            // A file system without locks on directories must not prevent every export.
+            Err(error) => tracing::warn!(%error, "cannot exclude other exports of this replica"),
+            Ok(()) => {}
+        }
+        std::io::Result::Ok(directory)
+    };
+    lock_directory().with_context(|| format!("cannot lock {}", path.display()))
+}
+
 fn run_fetch(arguments: &FetchArguments, output: &Output) -> Result<()> {
     let files = ReplicaFiles::read_config(&arguments.config)?;
+    let _lock = lock_archive(&files)?;
     let state = files.read_archive_state()?;
     let numbers = arguments.from_segment..state.count_expired_segments();
     let Some(options) = &arguments.store else {

@@ -2,6 +2,7 @@
 
 mod damaged_copies;
 mod only_copy;
+mod other_tools;
 mod refill;
 mod removed_state;
 

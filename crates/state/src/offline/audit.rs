@@ -39,6 +39,7 @@ impl StoredState {
         seed: HashSeed,
         mut inspect_records: impl FnMut(u64, &[u8]),
     ) -> Result<AuditReport, OfflineError> {
+        (self.archives.iter()).try_for_each(Directory::check_format_versions)?;
         self.verify_images()?;
         let listings = self.archives.iter().map(list_existing_files);
         let listings = listings.collect::<Result<Vec<_>, _>>()?;

@@ -197,7 +197,11 @@ impl ArchiveMaintenance {
         // Later listings leave that to the export, which records a segment before it removes it.
         let has_changed = self.published.is_none() && inventory.forget_present_segments();
         if has_changed || !inventory.has_pruned_list {
-            inventory.record_pruned_segments(&[])?;
+            match inventory.record_pruned_segments(&[]) {
+                // An export has renamed the temporary file meanwhile.
+                Err(error) if error.is_not_found() => {}
+                result => result?,
+            }
         }
         self.access_check.start_pass(&inventory.archived);
         let is_archived = |number: &u64| inventory.archived.contains(number);

@@ -3,7 +3,9 @@
 use std::path::Path;
 
 use heronfield_protocol::Parameters;
-use heronfield_state::{OfflineError, StateCounter, StoredState, format_segment_name};
+use heronfield_state::{
+    OfflineError, StateCounter, StoredState, format_segment_name, withdraw_checkpoint,
+};
 
 use crate::cluster::Cluster;
 use crate::offline::open_state;
@@ -197,4 +199,32 @@ fn restore_a_backup_within_the_volume_of_an_expired_state() {
     backup.restore_state(state_path, None, |_, _| {}).unwrap();
     cluster.start_replica(1);
     cluster.wait_until_caught_up(1);
+}
+
+#[test]
+fn remove_the_dropped_files_of_a_withdrawn_state_only_if_space_is_short() {
+    let mut dropped_cluster = Cluster::start_replicas(4);
+    dropped_cluster.run_blocks(400);
+    dropped_cluster.replicas[1].kill_process();
+    let snapshot = dropped_cluster.replicas[1].disk.take_snapshot();
+    for free_bytes in [0, 1 << 40] {
+        let mut cluster = Cluster::start_replicas(4);
+        cluster.run_blocks(50);
+        cluster.has_load = false;
+        let replica = &mut cluster.replicas[1];
+        replica.replace_disk();
+        replica.config.archive_directory = None;
+        replica.disk.restore_snapshot(&snapshot);
+        (replica.disk).set_free_space(Path::new(STATE_PATH), free_bytes);
+        withdraw_checkpoint(&*replica.disk.mount_file_system(), Path::new(STATE_PATH)).unwrap();
+        let dropped_files =
+            ["segment-0", "image-"].map(|prefix| replica.list_files(STATE_PATH, prefix));
+        cluster.start_replica(1);
+        cluster.wait_until_caught_up(1);
+
+        let files = cluster.replicas[1].list_files(STATE_PATH, "");
+        for file in dropped_files.concat() {
+            assert_eq!(files.contains(&file), free_bytes > 0, "{file:?}");
+        }
+    }
 }

@@ -6,6 +6,7 @@ use heronfield_storage::IoError;
 
 use super::segments::get_window_size;
 use super::{StateBuilder, get_mean_record_size};
+use crate::certified::{get_withdrawn_checkpoint_path, read_certificate_file};
 use crate::directory::StateFile;
 use crate::recovery::Resources;
 use crate::recovery::expiry::{
@@ -28,6 +29,9 @@ impl StateBuilder {
                 >= self.get_required_space(resources)
         {
             return Ok(false);
+        }
+        if self.remove_dropped_files(resources)? {
+            return Ok(true);
         }
         let summary = &self.target.summary;
         let mut files = list_expired_files(&resources.context, summary)?;
@@ -53,6 +57,32 @@ impl StateBuilder {
         }
         self.is_release_blocked &= removed_count == 0;
         Ok(removed_count > 0)
+    }
+
+    /// Removes the files beyond the target of a state that a view reset has withdrawn, and returns
+    /// whether there were any. Their records may not be part of the history, so they are not archived.
+    fn remove_dropped_files(&self, resources: &Resources) -> Result<bool, StateError> {
+        let context = &resources.context;
+        let (directory, record_count) = (&context.directory, self.target.summary.record_count);
+        let last_number = context.geometry.get_segment_number(record_count);
+        let mut files = directory.list_files()?;
+        files.retain(|&file| match file {
+            StateFile::Segment(number) => number > last_number,
+            StateFile::Index(span) => span.get_segment_numbers().start > last_number,
+            StateFile::Image(count) => count > record_count,
+            _ => false,
+        });
+        let path = get_withdrawn_checkpoint_path(&directory.path);
+        if files.is_empty()
+            || read_certificate_file(directory, &path, &context.committee, &context.opening)?
+                .is_none_or(|withdrawn| withdrawn.summary.record_count <= record_count)
+        {
+            return Ok(false);
+        }
+        tracing::warn!("free space is short; the withdrawn state beyond the target is removed");
+        (context.images.write()).retain(|image, _| image.record_count <= record_count);
+        (files.into_iter()).try_for_each(|file| directory.remove_file(file))?;
+        Ok(true)
     }
 
     /// Returns whether the space that the expiry of `files` frees is worth the stored state.

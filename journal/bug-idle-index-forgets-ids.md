@@ -3,7 +3,7 @@
 **Found by** reading, during the fix of [an index that confirmed a dropped payment](bug-stale-index-confirms-dropped-payment.md).
 
 **Showed as.** An index was idle for over seven days, and the operators pruned its last update. It was rebuilt, and its older ids could be paid again under a later date.
-An index that had seen records which a reset dropped lost its pruned ids in the same way.
+An index that had seen records which a reset dropped lost its pruned ids in the same way, and so did an open one whose `-shm` file was deleted or truncated.
 
 **Cause.** An index that the history could not confirm was deleted, although only its outcomes were in doubt.
 
@@ -14,4 +14,4 @@ has caught up. Only an index that contradicts a history without any reset is sti
 
 **Cost.** The space of both indexes during the rebuild.
 
-**Tests.** `keep_the_ids_of_an_idle_index_that_the_archives_lack` and `keep_the_pruned_ids_of_an_index_that_has_seen_dropped_records`.
+**Tests.** `keep_the_ids_of_an_idle_index_that_the_archives_lack` and the two tests `keep_the_pruned_ids_of_an_index_*`.

@@ -256,3 +256,26 @@ fn end_a_call_by_its_timeout_while_a_closed_index_is_locked() {
     assert!(result.is_err(), "result={result:?}");
     assert!(duration < LOCK_TIMEOUT / 2, "duration={duration:?}");
 }
+
+#[test]
+fn keep_the_pruned_ids_of_an_index_whose_shared_memory_is_lost() {
+    for command in [&["rm"][..], &["truncate", "-s0"]] {
+        check_index(Behavior::KeepsRecordsFrom(21), |index| {
+            fill_store(&index.store, 28);
+            let mut path = index.store.read_coverage().unwrap().0.path.clone();
+            path.as_mut_os_string().push("-shm");
+            // Closing the file in this process would release its locks.
+            let mut process = std::process::Command::new(command[0]);
+            assert!(
+                process
+                    .args(&command[1..])
+                    .arg(path)
+                    .status()
+                    .unwrap()
+                    .success()
+            );
+            assert!(block_on(index.advance_index(28, Duration::MAX)));
+            assert_eq!(find_confirmation(index), Some(true), "command={command:?}");
+        });
+    }
+}

@@ -127,7 +127,7 @@ impl Store {
         // Processes that no longer share all files must not write to one of them.
         let current = self.database.lock().clone();
         if let Some(database) = current.filter(|database| database.is_unlinked()) {
-            self.discard_database(&database)?;
+            self.retire_database(&database)?;
         }
         self.access_database(|database| database.apply_update(update))?;
         self.read_snapshot(|_, coverage| Ok(coverage.end))
@@ -142,7 +142,7 @@ impl Store {
         match access(&database) {
             Err(error) if error.is_damage() => {
                 report_damage(&database.path, &error);
-                self.discard_database(&database)?;
+                self.retire_database(&database)?;
             }
             Err(error) if error.is_locked() => {
                 let mut current = self.database.lock();
@@ -215,7 +215,8 @@ impl Store {
         self.close_database(database, remove_files)
     }
 
-    /// Like [`Self::discard_database`], but the next database takes what the archives lack from this one.
+    /// Like [`Self::discard_database`], but the next database takes what the archives lack from this one,
+    /// if its rows are intact.
     pub fn retire_database(&self, database: &Arc<Database>) -> Result<(), IndexError> {
         self.close_database(database, |path| match locate_retired(path) {
             // `database` is an unfinished rebuild of that one.

@@ -89,7 +89,9 @@ impl Model {
     pub(crate) fn execute_write(&mut self, header: &RequestHeader, write: &Write<'_>) -> Outcome {
         let mut created_at = write.created_at;
         if matches!(write.command, Command::Govern(_)) && self.books.rules >= RulesVersion::V3 {
-            created_at = created_at.min(write.id.get_created_at().unwrap_or(created_at));
+            let id_time =
+                (write.id.get_created_at()).filter(|&time| time >= self.get_min_created_at());
+            created_at = created_at.min(id_time.unwrap_or(created_at));
         }
         let verdict = match self.find_write(header.bank_id, write.id, Some(created_at)) {
             Ok(Some(_)) => self.answer_repeat(header, write),

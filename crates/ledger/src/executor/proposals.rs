@@ -14,13 +14,20 @@ use super::repeats::{IdRecord, record_repeat};
 use crate::ApplyError;
 
 /// Returns the date that the horizon must precede for `write` to be new. The time inside a proposal's id
-/// also stops one that left under earlier rules and was then dated later.
+/// also stops one that left under earlier rules and was then dated later. A time before `genesis_time`
+/// is that of no such proposal, but of an id that only resembles a UUIDv7.
 #[inline]
-pub(super) fn get_earliest_date(rules: RulesVersion, write: &Write<'_>) -> Timestamp {
+pub(super) fn get_earliest_date(
+    rules: RulesVersion,
+    genesis_time: Timestamp,
+    write: &Write<'_>,
+) -> Timestamp {
     match write.command {
-        Command::Govern(_) if rules >= RulesVersion::V3 => {
-            (write.id.get_created_at()).map_or(write.created_at, |time| time.min(write.created_at))
-        }
+        Command::Govern(_) if rules >= RulesVersion::V3 => (write
+            .id
+            .get_created_at()
+            .filter(|&time| time >= genesis_time))
+        .map_or(write.created_at, |time| time.min(write.created_at)),
         _ => write.created_at,
     }
 }

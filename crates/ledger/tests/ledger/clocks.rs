@@ -7,7 +7,7 @@ use crate::harness::*;
 
 const DAY_US: u64 = 86_400_000_000;
 
-fn start_ledger(genesis_time: Timestamp) -> TestLedger {
+pub fn start_ledger(genesis_time: Timestamp) -> TestLedger {
     let mut ledger = TestLedger::default();
     ledger.genesis_time = genesis_time;
     ledger.restart_executor(1);

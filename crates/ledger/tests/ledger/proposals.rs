@@ -3,6 +3,7 @@
 use heronfield_protocol::ResultCode::{IdConflict, Ok, ProposalExpired, TooOld};
 use heronfield_protocol::*;
 
+use crate::clocks::start_ledger;
 use crate::harness::*;
 use crate::repeats::{build_ledger, expire_all_records};
 
@@ -141,4 +142,13 @@ fn enact_no_redated_proposal_again_that_left_the_retention_under_version_2() {
     proposal.expires_at = Timestamp(ledger.now.0 + DAY_US);
     assert_eq!(submit_proposal(&mut ledger, &proposal).result, TooOld);
     assert_eq!(ledger.get_balance(1), OPENING_BALANCE + 5);
+}
+
+/// One in 64 random ids has the version and variant of a UUIDv7.
+#[test]
+fn enact_a_proposal_whose_id_has_a_time_before_genesis() {
+    let mut ledger = start_ledger(START_TIME);
+    let mut proposal = build_funding(&mut ledger, 5, DAY_US);
+    proposal.id = OperationId::from_u128(7 << 76 | 2 << 62);
+    assert_eq!(submit_proposal(&mut ledger, &proposal).result, Ok);
 }

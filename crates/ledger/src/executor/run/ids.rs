@@ -32,7 +32,7 @@ impl Runner<'_, '_> {
                 verdict.map(|()| record.answer_repeat(rules, &write))
             }
             Ok(None) => {
-                let created_at = Some(get_earliest_date(rules, &write));
+                let created_at = Some(get_earliest_date(rules, self.genesis_time, &write));
                 match self.check_unused(sender, created_at, operation_index) {
                     Ok(()) => return self.run_new_write(sender, write),
                     Err(result) => Err(result),

@@ -6,12 +6,16 @@
 
 **Cause.** Its write is dated by `CreDtTm`, which the bank's horizon had passed in the meantime.
 
-**Fix.** If such a payment is `too_old` and its message is within the seven days that the id index covers, less an hour, it is
-sent under the current date. The index then answers for an id that was used. Networks without archives are excluded.
+**Fix.** The refusal says to resend with a new `CreDtTm`. The id index answers if the payment was made in the meantime.
+
+**Tried and undone.** A payment that was `too_old` was sent again under the current date if the id index seemed to show that its id
+was unused. That overrode the horizon, the only guard that outlasts every index, and testers broke it seven times:
+[twice](bug-iso-redating-ignores-omissions.md) [early](bug-iso-redated-payment-unconfirmable.md), and then
+[with a double payment and three more](bug-confirmed-repeat-paid-after-redating.md). Each repair would have been another condition on the override.
 
 **Rejected.** Dating the write by its start time would pay again what an earlier release paid under `CreDtTm` and the index has
-pruned.
+pruned. Nor would it help: the start of a settlement day is behind the horizon by the morning.
 
-**Cost.** An older message stays `too_old`.
+**Cost.** The unchanged message stays `too_old` once the horizon has passed it, as in format version 2.
 
-**Test.** `settle_a_future_dated_payment_once_after_the_retention`.
+**Test.** `settle_a_future_dated_payment_once_when_it_is_resent_as_advised`.

@@ -9,5 +9,4 @@ stayed `too_old`.
 
 **Fix.** The write keeps `CreDtTm` as a fingerprint. Cancellations and look-ups get the current date too, if the id index covers theirs.
 
-**Test.** `report_a_redated_payment_under_the_date_of_its_message`. Its first version passed without the fix, because no expired write
-had moved the horizon.
+**Later.** The re-dating was [undone](bug-iso-future-payment-too-old.md), and this fix and its test went with it.

@@ -4,5 +4,5 @@
 - **Symptom:** A network changed from `archive = "discard"` to `"keep"`. A gateway whose index had skipped the first payment settled the identical document again.
 - **Cause:** Sending under the current date depended on the replicas' present policy, not on what the index had read. Unanswered status queries counted as "keep", too.
 - **Fix:** It requires a successful update to the present and an index that has never skipped a record. A required range taken from a file of version 1 counts as skipped, since that format records no omissions.
-- **Cost:** Such an index answers `too_old` for these payments until it is rebuilt from complete archives.
-- **Tests:** `redate_no_payment_after_the_index_has_skipped_records`, `allow_a_later_date_only_with_a_complete_index`.
+- **Later:** The re-dating was [undone](bug-iso-future-payment-too-old.md), and this fix went with it.
+- **Test:** `redate_no_payment_after_the_index_has_skipped_records`.

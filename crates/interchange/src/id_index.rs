@@ -118,11 +118,6 @@ impl IndexedClient {
         self.get_index().save_recent_writes().await
     }
 
-    /// See [`IdIndex::find_min_created_at`].
-    pub(crate) async fn find_min_created_at(&self) -> Option<Timestamp> {
-        (self.get_index().find_min_created_at(self.update_timeout)).await
-    }
-
     /// Handles `index_behind` for a request that stated `end_index`. Returns whether to send it again.
     pub(crate) async fn advance_index(&self, end_index: u64) -> bool {
         (self

@@ -2,6 +2,7 @@
 
 mod csv;
 mod iso20022;
+mod iso_dates;
 mod iso_statuses;
 
 use std::fmt::Write;

@@ -201,25 +201,6 @@ fn ignore_the_reset_number_of_two_liars() {
 }
 
 #[test]
-fn allow_a_later_date_only_with_a_complete_index() {
-    for (first_kept_index, has_version_1, is_allowed) in
-        [(21, false, true), (28, false, false), (28, true, false)]
-    {
-        check_index(Behavior::KeepsRecordsFrom(first_kept_index), |index| {
-            if has_version_1 {
-                write_version_1_index(index);
-            }
-            let min_created_at = block_on(index.find_min_created_at(Duration::MAX));
-            assert_eq!(
-                min_created_at.is_some(),
-                is_allowed,
-                "first_kept_index={first_kept_index}, has_version_1={has_version_1}"
-            );
-        });
-    }
-}
-
-#[test]
 fn end_a_call_by_its_timeout_while_a_closed_index_is_locked() {
     use rustix::process::{Resource, Rlimit, setrlimit};
 

@@ -259,27 +259,6 @@ impl IdIndex {
         }
     }
 
-    /// Returns the earliest `created_at` for which the index lacks no write, so that an id which it does
-    /// not have is unused. Returns `None` if the index cannot be updated within `timeout` or has ever
-    /// skipped a record, or if the replicas keep no archive.
-    pub async fn find_min_created_at(&self, timeout: Duration) -> Option<Timestamp> {
-        // A write may execute before its `created_at`, and the caller needs time to act.
-        const MARGIN: Duration = Duration::from_secs(3600);
-        let range = self.client.find_range(None, None, None).await.ok()?;
-        let check_index = async {
-            let mut state = self.updater.lock().await;
-            // Only an update reveals whether the index has to skip records.
-            if state.updater.is_archive_discarded().await || !state.update_index(None).await {
-                return None;
-            }
-            let store = self.store.clone();
-            let (_, coverage) = run_blocking(move || store.read_coverage()).await.ok()?;
-            (coverage.end >= range.record_count && !coverage.has_omissions).then_some(())
-        };
-        run_with_timeout(timeout, check_index).await??;
-        Some((range.timestamp).saturating_sub(updater::REQUIRED_PERIOD - MARGIN))
-    }
-
     /// Handles `index_behind` for a request that stated `end_index`. Returns whether to send it again.
     pub async fn advance_index(&self, end_index: u64, timeout: Duration) -> bool {
         self.has_expired_records.store(true, Ordering::Relaxed);

@@ -89,7 +89,6 @@ pub(super) fn read_message_conditions(
 pub(super) fn read_payment_conditions(
     fields: Fields,
     header: Fields,
-    created_at: Timestamp,
     conditions: &mut Vec<Condition>,
 ) -> Result<(), IsoError> {
     let reason = find_unsupported_element(fields.block)
@@ -104,7 +103,14 @@ pub(super) fn read_payment_conditions(
             time_zone.resolve_latest(date),
         ));
     }
-    let day = settlement_date.map_or(Day::Containing(created_at), Day::Stated);
+    let day = match settlement_date {
+        Some(date) => Day::Stated(date),
+        // West of UTC, the write's `created_at` may be earlier than this instant.
+        None => Day::Containing(
+            time_zone
+                .resolve_earliest(header.require_element("CreDtTm", header.find_time("CreDtTm")?)?),
+        ),
+    };
     read_time_request(fields, day, conditions)?;
     for path in ["XpryDtTm", "AddtlDtTm/XpryDtTm"] {
         if let Some(time) = fields.find_time(path)? {

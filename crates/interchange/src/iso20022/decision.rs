@@ -3,8 +3,6 @@
 //! A *rejection* is final, and is recorded under the payment's id. A *refusal* records nothing, so
 //! a later or corrected message with the same id can settle.
 
-use std::time::Duration;
-
 use heronfield_protocol::{
     AccountId, BankId, BankName, DirectoryEntry, Reference, ResultCode, Timestamp, Transfer,
 };
@@ -16,9 +14,6 @@ use super::time_zone::Day;
 use super::{Party, Payment, TransactionStatus};
 use crate::execution::WriteStatus;
 use crate::time::format_time;
-
-/// A message that waits longer may be older than the id index reaches when it is due.
-const MAX_UNCHANGED_DELAY: Duration = Duration::from_secs(4 * 24 * 3600);
 
 /// Why a payment is not sent to the ledger.
 #[derive(Debug)]
@@ -67,19 +62,12 @@ fn check_conditions(payment: &Payment, now: Timestamp) -> Result<(), Transaction
         return Err(refuse_payment("NARR", reason));
     }
     let check_start = |name, start| {
-        let is_distant = start > now.saturating_add(MAX_UNCHANGED_DELAY);
+        // By then the bank's horizon may have passed the present `CreDtTm`.
         (now < start).then(|| {
-            let (time, advice) = (
-                format_time(start),
-                if is_distant {
-                    " with a new CreDtTm"
-                } else {
-                    ""
-                },
-            );
+            let time = format_time(start);
             refuse_payment(
                 "DT01",
-                &format!("{name} is in the future; send it again from {time}{advice}"),
+                &format!("{name} is in the future; resend with a new CreDtTm from {time}"),
             )
         })
     };

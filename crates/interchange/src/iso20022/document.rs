@@ -131,11 +131,6 @@ fn check_unique_ids(transactions: &[Transaction]) -> Result<(), IsoError> {
 }
 
 impl Transaction {
-    /// Returns whether this is a payment that was not due when its message was created.
-    pub(super) fn is_future_dated(&self) -> bool {
-        (self.get_payment()).is_some_and(|payment| payment.starts_after(self.created_at))
-    }
-
     /// Returns the terms, unless this is a status request.
     pub fn get_payment(&self) -> Option<&Payment> {
         match &self.instruction {

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use heronfield_protocol::compact::BoundedList;
 use heronfield_protocol::operation::{Fingerprint, MAX_FINGERPRINTS};
-use heronfield_protocol::{Amount, Currency, Digest, StoredWrite, TermsDigest, Timestamp};
+use heronfield_protocol::{Amount, Currency, Digest, StoredWrite, TermsDigest};
 
 use super::block::Block;
 use super::document::{MessageIdentity, References};
@@ -64,20 +64,6 @@ pub(super) fn hash_amount(amount: Amount, currency: Currency) -> Fingerprint {
         &[(currency.as_str(), &amount.0.to_string())],
     )
     .1
-}
-
-/// Hashes `CreDtTm`, for a write that has a later date. A request may drop the fraction of a second.
-pub(super) fn hash_creation_time(time: Timestamp) -> Fingerprint {
-    hash_text("CreDtTm", &format_time(time).as_second().to_string()).1
-}
-
-/// Returns whether `write` comes from a message of `created_at`, and was sent under a later date.
-pub(super) fn is_redated(write: &StoredWrite, created_at: Timestamp) -> bool {
-    (write.terms_digest.as_ref()).is_some_and(|digest| {
-        digest
-            .get_fingerprints()
-            .contains(&hash_creation_time(created_at))
-    })
 }
 
 /// Gives `digest` the fingerprints of the payment in `source`, and `fingerprint`.

@@ -9,11 +9,10 @@ use std::time::{Duration, Instant};
 use heronfield_client::CallResult;
 use heronfield_protocol::{Command, Operation, OperationId, ResultCode, Timestamp};
 
-use super::Transaction;
 use super::decision::{Denial, decide_payment, refuse_payment};
 use super::directory::BankDirectory;
-use super::fingerprints::{add_fingerprint, hash_creation_time};
 use super::processing::{build_lookup, build_operation};
+use super::{Payment, Transaction};
 use crate::execution::get_result_code;
 use crate::id_index::IndexedClient;
 use crate::reencoded_ids::Spelling;
@@ -41,10 +40,8 @@ struct Step<'a> {
 /// The answer to each transaction, and why it was no transfer, if it was denied.
 type Answers<'a> = (Vec<CallResult>, Vec<Option<Box<Denial<'a>>>>);
 
-/// Executes `transactions` under the dates of their messages.
-///
-/// The message of a future-dated payment may be older than the ledger's retention when the payment is
-/// due. If the id index shows that its id is unused, it is sent, cancelled or looked up under the current date.
+/// Executes `transactions` under the dates of their messages. Under any later date, the bank's horizon
+/// would not keep an unchanged message from being paid again.
 pub(super) async fn execute_transactions<'a>(
     client: &IndexedClient,
     directory: &BankDirectory,
@@ -52,38 +49,49 @@ pub(super) async fn execute_transactions<'a>(
     transactions: &'a [Transaction],
     report_progress: impl Fn(usize),
 ) -> Answers<'a> {
-    let all = Vec::from_iter(transactions);
-    let (mut answers, mut denials) =
-        execute_passes(client, directory, spellings, &all, None, report_progress).await;
-    let mut indexes = Vec::from_iter((0..all.len()).filter(|&index| {
-        get_result_code(&answers[index]) == Some(ResultCode::TooOld)
-            && (all[index].is_future_dated() || all[index].get_payment().is_none())
-    }));
-    if !indexes.is_empty()
-        && let Some(min_created_at) = client.find_min_created_at().await
-    {
-        indexes.retain(|&index| all[index].created_at >= min_created_at);
-        let due = Vec::from_iter(indexes.iter().map(|&index| all[index]));
-        let now = Some(Timestamp::read_clock());
-        let (new_answers, new_denials) =
-            execute_passes(client, directory, spellings, &due, now, |_| {}).await;
-        for (index, result) in indexes
-            .into_iter()
-            .zip(new_answers.into_iter().zip(new_denials))
-        {
-            (answers[index], denials[index]) = result;
-        }
-    }
+    let (mut answers, denials) =
+        execute_passes(client, directory, spellings, transactions, report_progress).await;
+    confirm_late_refusals(client, transactions, &mut answers).await;
     (answers, denials)
 }
 
-/// `created_at` replaces the dates of the operations.
+/// A request for a payment whose deadline has passed by the bank's clock can execute until the ledger's
+/// time has passed it too. Only a look-up after that shows that the payment is not settled.
+async fn confirm_late_refusals(
+    client: &IndexedClient,
+    transactions: &[Transaction],
+    answers: &mut [CallResult],
+) {
+    let (now, mut last_deadline) = (Timestamp::read_clock(), None);
+    let (mut refusals, mut lookups) = (Vec::new(), Vec::new());
+    for (transaction, answer) in transactions.iter().zip(answers) {
+        let deadline = transaction.get_payment().and_then(Payment::get_deadline);
+        if deadline.is_some_and(|deadline| deadline < now)
+            && get_result_code(answer) == Some(ResultCode::NotFound)
+        {
+            last_deadline = last_deadline.max(deadline);
+            refusals.push(answer);
+            lookups.push(build_lookup(transaction));
+        }
+    }
+    let Some(deadline) = last_deadline else {
+        return;
+    };
+    let time = deadline.saturating_add(Duration::from_micros(1));
+    let final_answers = match client.get_client().wait_for_ledger_time(time).await {
+        Ok(()) => client.execute_in_order(&lookups, |_| {}).await,
+        Err(error) => vec![Err(error); lookups.len()],
+    };
+    for (answer, final_answer) in refusals.into_iter().zip(final_answers) {
+        *answer = final_answer;
+    }
+}
+
 async fn execute_passes<'a>(
     client: &IndexedClient,
     directory: &BankDirectory,
     spellings: &Spellings,
-    transactions: &[&'a Transaction],
-    created_at: Option<Timestamp>,
+    transactions: &'a [Transaction],
     report_progress: impl Fn(usize),
 ) -> Answers<'a> {
     let (mut answers, mut denials) = (Vec::<CallResult>::new(), Vec::new());
@@ -94,9 +102,6 @@ async fn execute_passes<'a>(
             .filter(|&(index, _)| answers.get(index).is_none_or(Result::is_err))
             .map(|(index, transaction)| decide_step(index, transaction, directory, spellings, now));
         let mut steps = Vec::from_iter(steps);
-        if let Some(created_at) = created_at {
-            (steps.iter_mut()).for_each(|step| redate_operation(&mut step.operation, created_at));
-        }
         let answered_count = transactions.len() - steps.len();
         let min_deadline = Timestamp::read_clock().saturating_add(pass_duration);
         let is_due = |step: &Step| {
@@ -151,20 +156,6 @@ async fn execute_passes<'a>(
     }
 }
 
-/// A transfer keeps its first date as a fingerprint, with which a pacs.028 is compared.
-fn redate_operation(operation: &mut Operation<'_>, new_date: Timestamp) {
-    match operation {
-        Operation::Write(write) => {
-            let fingerprint = hash_creation_time(write.created_at);
-            write.terms_digest = (write.terms_digest.as_ref())
-                .map(|digest| add_fingerprint(digest.clone(), digest, fingerprint));
-            write.created_at = new_date;
-        }
-        Operation::GetTransfer { created_at, .. } => *created_at = new_date,
-        _ => {}
-    }
-}
-
 fn decide_step<'a>(
     index: usize,
     transaction: &'a Transaction,
@@ -176,7 +167,7 @@ fn decide_step<'a>(
     let decision = match (transaction.get_payment(), spellings.get(&id)) {
         (Some(payment), Some((text, encoding))) => {
             let reason = format!(
-                "equal terms were settled as {} under {}",
+                "equal terms were executed as {} under {}",
                 Quoted(text),
                 encoding.name()
             );

@@ -58,12 +58,6 @@ impl Payment {
         deadlines.min()
     }
 
-    /// Returns whether the payment must not settle yet at `time`.
-    pub(super) fn starts_after(&self, time: Timestamp) -> bool {
-        (self.conditions.iter())
-            .any(|condition| matches!(*condition, Condition::NotBefore(_, start) if start > time))
-    }
-
     /// Returns why this message never settles, whatever the time and the directory are.
     pub fn get_refusal(&self) -> Option<&str> {
         self.conditions
@@ -132,8 +126,7 @@ fn parse_payment(
     let (amount, currency) =
         fields.require_element("IntrBkSttlmAmt", fields.find_amount("IntrBkSttlmAmt")?)?;
     let id = fields.require_element("PmtId/EndToEndId", references.derive_id())?;
-    let created_at = message.created_at.unwrap_or_default();
-    read_payment_conditions(fields, header, created_at, &mut conditions)?;
+    read_payment_conditions(fields, header, &mut conditions)?;
     let payer = PAYER_ELEMENTS.read_party(fields, header, currency, &mut conditions)?;
     let payee = PAYEE_ELEMENTS.read_party(fields, header, currency, &mut conditions)?;
     conditions.extend(find_foreign_member_id(header, &payer, &payee)?.map(Condition::from));

@@ -10,7 +10,6 @@ use heronfield_protocol::{
 use super::decision::{Denial, decide_payment};
 use super::directory::BankDirectory;
 use super::document::is_word;
-use super::fingerprints::is_redated;
 use super::passes::{Spellings, execute_transactions};
 use super::refused_ids::record_refusals;
 use super::reused_ids::{record_reused_ids, verify_status_requests};
@@ -144,7 +143,6 @@ pub async fn process_document(
         &mut statuses,
     )
     .await;
-    clear_redated_repeats(client, &document.transactions, &mut statuses).await;
     verify_status_requests(client, &document.transactions, &answers, &mut statuses).await;
     withhold_ambiguous_repeats(client, &document.transactions, &mut statuses).await;
     Ok(statuses)
@@ -217,29 +215,6 @@ async fn find_reencoded_payments(
     Ok(Spellings::from_iter((spellings.into_iter()).map(
         |(index, spelling)| (transactions[index].id, spelling),
     )))
-}
-
-/// The message that settled a payment under a later date is no repeat of another one.
-async fn clear_redated_repeats(
-    client: &IndexedClient,
-    transactions: &[Transaction],
-    statuses: &mut [TransactionStatus],
-) {
-    let (repeats, lookups): (Vec<_>, Vec<_>) = (transactions.iter().zip(statuses))
-        .filter(|(transaction, status)| {
-            status
-                .repeat_of
-                .is_some_and(|time| time > transaction.created_at)
-                && transaction.is_future_dated()
-        })
-        .map(|(transaction, status)| ((transaction, status), build_lookup(transaction)))
-        .unzip();
-    let answers = client.execute_in_order(&lookups, |_| {}).await;
-    for ((transaction, status), answer) in repeats.into_iter().zip(&answers) {
-        if get_stored_write(answer).is_some_and(|write| is_redated(write, transaction.created_at)) {
-            status.repeat_of = None;
-        }
-    }
 }
 
 /// Returns the transfer of `write`, unless its digest shows that it is not for `payment`.

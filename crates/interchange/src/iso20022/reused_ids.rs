@@ -11,7 +11,6 @@ use heronfield_protocol::{
     Timestamp,
 };
 
-use super::fingerprints::is_redated;
 use super::refused_ids::{SLOT_COUNT, derive_refusal_id, matches_other_refusal};
 use super::{Instruction, OriginalTerms, Transaction, TransactionStatus};
 use crate::execution::{WriteStatus, get_result_code, get_stored_write};
@@ -193,9 +192,8 @@ fn verify_settlement(
 ) {
     // A request may drop the fraction of a second.
     let truncated_time = write.created_at.0 - write.created_at.0 % MICROSECONDS_PER_SECOND;
-    let is_other_date = |time: Timestamp| {
-        ![0, write.created_at.0, truncated_time].contains(&time.0) && !is_redated(write, time)
-    };
+    let is_other_date =
+        |time: Timestamp| ![0, write.created_at.0, truncated_time].contains(&time.0);
     let stored = (write.terms_digest.as_ref()).map_or(&[][..], TermsDigest::get_fingerprints);
     let has_other_date = is_other_date(request.created_at)
         || terms.messages.as_ref().is_some_and(|messages| {

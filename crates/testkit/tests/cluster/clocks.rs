@@ -6,6 +6,10 @@ use anyhow::Result;
 use heronfield_client::{BankConfig, Client, Limits, WriteId};
 use heronfield_console::system::run_async;
 use heronfield_interchange::id_index::IndexedClient;
+use heronfield_interchange::iso20022::{
+    BusinessTimeZone, DirectoryCache, process_document, read_document,
+};
+use heronfield_interchange::time::format_time;
 use heronfield_protocol::status::Phase;
 use heronfield_protocol::{
     AccountId, Amount, Command, Hold, Operation, ResultCode, Timestamp, Transfer,
@@ -94,24 +98,8 @@ fn report_not_ready_while_not_voting_or_not_executing() {
 /// delayed until after the look-up, must not execute.
 #[test]
 fn execute_no_expired_request_after_a_lookup_has_answered_not_found() {
-    check_scenario("", |cluster, load| {
-        cluster.inject_steps(&["set_clock -5"], &[0, 1, 2, 3, 4, 5, 6])?;
-        load.stop_load();
-        cluster.wait_for_condition("the end of the load", |_| load.is_finished())?;
-        // Calendar time stands still until the clocks have reached it again.
-        cluster.wait_until(Duration::from_secs(5), |_| false)?;
-
-        let config = BankConfig::load_file(cluster.get_directory().get_bank_config_path(8))?;
-        let limits = Limits {
-            timeout: Duration::from_secs(30),
-            ..Limits::default()
-        };
-        let client = Client::connect_with_limits(&config, limits)?;
-        let index_directory = tempfile::tempdir()?;
-        let indexed_client =
-            IndexedClient::new(client.clone(), vec![index_directory.path().into()], || {
-                false
-            });
+    check_with_slow_ledger(|indexed_client| {
+        let client = indexed_client.get_client();
         for has_index in [false, true] {
             let (write_id, expires_at) = (WriteId::generate_unique(), Timestamp::read_clock());
             let look_up_write = || {
@@ -135,6 +123,67 @@ fn execute_no_expired_request_after_a_lookup_has_answered_not_found() {
                 "has_index={has_index}, answers={answers:?}"
             );
         }
+        Ok(())
+    });
+}
+
+#[test]
+fn execute_no_request_for_a_payment_after_it_is_refused_as_late() {
+    check_with_slow_ledger(|indexed_client| {
+        let deadline = Timestamp::read_clock();
+        let deadline_text = format_time(deadline).to_string();
+        let (date, time) = deadline_text.split_once('T').unwrap();
+        let request = format!(
+            "<IntrBkSttlmDt>{date}</IntrBkSttlmDt><SttlmTmReq><TillTm>{time}</TillTm></SttlmTmReq><ChrgBr>"
+        );
+        let text = include_str!("../../../interchange/tests/fixtures/pacs.008.single.xml")
+            .replace("2026-12-01T09:30:00Z", &deadline_text)
+            .replace(
+                "<TxId>T-1</TxId>",
+                "<UETR>3f1c2a9e-7b4d-4e6a-9c1f-5d8e2b7a4c60</UETR>",
+            )
+            .replace("<MmbId>1", "<MmbId>8")
+            .replace("<ChrgBr>", &request);
+        let document = read_document(text.as_bytes(), &BusinessTimeZone::UTC)?;
+        let statuses = run_async(async {
+            let cache = DirectoryCache::default();
+            Ok(process_document(indexed_client, &cache, &document, |_| {}).await?)
+        })?;
+        assert!(statuses[0].is_refused, "statuses={statuses:?}");
+        // It stands for a request that was sent before the deadline and is still in flight.
+        let write = [Operation::build_write(
+            document.transactions[0].id,
+            deadline,
+            Command::Marker,
+        )];
+        let client = indexed_client.get_client().without_id_index();
+        let answers = pollster::block_on(client.execute_submission(&write, Some(deadline)));
+        assert!(answers[0].is_err(), "answers={answers:?}");
+        Ok(())
+    });
+}
+
+/// Runs `scenario` as bank 8, while the ledger's calendar time is 5 s behind that bank's clock.
+fn check_with_slow_ledger(scenario: impl FnOnce(&IndexedClient) -> Result<()>) {
+    check_scenario("", |cluster, load| {
+        cluster.inject_steps(&["set_clock -5"], &[0, 1, 2, 3, 4, 5, 6])?;
+        load.stop_load();
+        cluster.wait_for_condition("the end of the load", |_| load.is_finished())?;
+        // Calendar time stands still until the clocks have reached it again.
+        cluster.wait_until(Duration::from_secs(5), |_| false)?;
+
+        let config = BankConfig::load_file(cluster.get_directory().get_bank_config_path(8))?;
+        let limits = Limits {
+            timeout: Duration::from_secs(30),
+            ..Limits::default()
+        };
+        let client = Client::connect_with_limits(&config, limits)?;
+        let index_directory = tempfile::tempdir()?;
+        scenario(&IndexedClient::new(
+            client,
+            vec![index_directory.path().into()],
+            || false,
+        ))?;
         cluster.restore_replicas()
     });
 }

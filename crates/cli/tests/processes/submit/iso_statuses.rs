@@ -6,7 +6,6 @@ use heronfield_interchange::time::format_time;
 use heronfield_protocol::Timestamp;
 
 use super::{format_balance, list_values, write_file};
-use crate::exactly_once::expired_ids::{delete_records, expire_records, start_cluster};
 use crate::membership::enact_action;
 use crate::support::{CSV_HEADER, IsoPayment, TestCluster};
 
@@ -262,58 +261,6 @@ fn confirm_no_leading_words_of_a_reference_as_its_end_to_end_id() {
 }
 
 #[test]
-fn settle_a_future_dated_payment_once_after_the_retention() {
-    const DAY: Duration = Duration::from_secs(86_400);
-    let (cluster, now) = (start_cluster("keep"), Timestamp::read_clock());
-    let [yesterday, last_week, two_days_ago] =
-        [1, 8, 2].map(|count| format_time(now.saturating_sub(DAY * count)).to_string());
-    let format_payment = |id, created_at: &str| {
-        let payment = IsoPayment {
-            identifier: ("TxId", id),
-            ..IsoPayment::FIRST
-        };
-        (postpone_payment(payment).replace("2999-01-01", &yesterday[..10]))
-            .replace(payment.created_at, created_at)
-    };
-    let paid = format_payment("T-1", &two_days_ago);
-    cluster.expect_status_report(&paid, 0, &["ACSC"]);
-    let due = format_payment("T-2", &two_days_ago);
-    for _ in 0..2 {
-        expire_records(&cluster);
-        for text in [&paid, &due, &due] {
-            cluster.expect_status_report(text, 0, &["ACSC"]);
-        }
-    }
-    // The index need not reach back to this message.
-    cluster.expect_status_report(&format_payment("T-3", &last_week), 3, &["too_old"]);
-    assert_eq!(cluster.read_balance(2), format_balance(2 * 850));
-}
-
-#[test]
-fn redate_no_payment_after_the_index_has_skipped_records() {
-    let (mut cluster, now) = (start_cluster("discard"), Timestamp::read_clock());
-    let [yesterday, two_days_ago] = [1, 2].map(|count| {
-        format_time(now.saturating_sub(Duration::from_secs(86_400 * count))).to_string()
-    });
-    let payment = (postpone_payment(IsoPayment::FIRST).replace("2999-01-01", &yesterday[..10]))
-        .replace(IsoPayment::FIRST.created_at, &two_days_ago);
-    cluster.expect_status_report(&payment, 0, &["ACSC"]);
-    std::fs::remove_dir_all(cluster.directory.get_root().join("bank-1/id-index")).unwrap();
-    delete_records(&mut cluster);
-    cluster.expect_status_report(&payment, 3, &["too_old"]);
-    cluster.kill_replicas(0..7);
-    for index in 0..7 {
-        let path = cluster.directory.get_replica_config_path(index);
-        let config = std::fs::read_to_string(&path).unwrap();
-        assert!(config.contains("\"discard\""), "{config}");
-        std::fs::write(path, config.replace("\"discard\"", "\"keep\"")).unwrap();
-    }
-    cluster.restart_replicas(0..7);
-    cluster.expect_status_report(&payment, 3, &["too_old"]);
-    assert_eq!(cluster.read_balance(2), format_balance(850));
-}
-
-#[test]
 fn export_no_camt053_with_an_amount_of_19_digits() {
     let cluster = TestCluster::start_cluster("");
     let export_statement = || {
@@ -351,36 +298,6 @@ fn settle_a_document_once_under_any_encoding() {
     cluster.expect_status_report(&converted, 3, &["PDNG", "Dvoøák-1"]);
     submit_file("windows-1252").expect_success();
     assert_eq!(cluster.read_balance(2), format_balance(850));
-}
-
-#[test]
-fn report_a_redated_payment_under_the_date_of_its_message() {
-    const DAY: Duration = Duration::from_secs(86_400);
-    let (cluster, now) = (start_cluster("keep"), Timestamp::read_clock());
-    let [yesterday, created_at, other_date] =
-        [1, 2, 3].map(|count| format_time(now.saturating_sub(DAY * count)).to_string());
-    let payment = IsoPayment::FIRST;
-    let due = (postpone_payment(payment).replace("2999-01-01", &yesterday[..10]))
-        .replace(payment.created_at, &created_at);
-    let format_dated_request = |date: &str| {
-        let date = format!("<OrgnlCreDtTm>{date}</OrgnlCreDtTm></OrgnlGrpInf>");
-        let group = format_group("M-1").replace("</OrgnlGrpInf>", &date);
-        format_request(&group, "<OrgnlTxId>TILL01</OrgnlTxId>")
-    };
-    // Its expiry moves the bank's horizon to `created_at`.
-    cluster.expect_status_report(&due.replace("TILL01", "TILL00"), 0, &["ACSC"]);
-    expire_records(&cluster);
-    cluster.expect_status_report(&format_dated_request(&created_at), 3, &["AG09"]);
-    for text in [&due, &format_dated_request(&created_at), &due] {
-        cluster.expect_status_report(text, 0, &["ACSC"]);
-        let report = cluster.read_file("message.xml.pacs.002.xml");
-        assert!(!report.contains("duplicate"), "{report}");
-    }
-    cluster.expect_status_report(&format_dated_request(&other_date), 3, &["AM05"]);
-    let expiry = format!("<XpryDtTm>{yesterday}</XpryDtTm><ChrgBr>");
-    let expired = due.replace("TILL01", "TILL02").replace("<ChrgBr>", &expiry);
-    cluster.expect_status_report(&expired, 1, &["RJCT", "TM01"]);
-    assert_eq!(cluster.read_balance(2), format_balance(2 * 850));
 }
 
 #[test]

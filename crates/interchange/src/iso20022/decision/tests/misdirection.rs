@@ -152,6 +152,19 @@ fn place_a_time_with_an_offset_on_the_business_day() {
 }
 
 #[test]
+fn put_a_deadline_on_the_local_day_of_creation_under_a_configured_zone() {
+    let time_zone = BusinessTimeZone::select_zone(None, Some("America/Los_Angeles")).unwrap();
+    for (deadline, expected) in [
+        ("23:59:59", SETTLED),
+        ("03:00:00", "rejected: RjctTm 2026-12-01T11:00"),
+    ] {
+        let content = format!("<SttlmTmReq><RjctTm>{deadline}</RjctTm></SttlmTmReq>");
+        let text = append_to_element("CdtTrfTxInf", &content).replace("T09:30:00Z", "T02:30:00");
+        assert_decision_in_zone(&text, &time_zone, expected);
+    }
+}
+
+#[test]
 fn apply_a_header_under_any_name() {
     for name in ["BusinessApplicationHeaderV02", "Header"] {
         for (content, expected) in [

@@ -79,6 +79,38 @@ impl Lane {
         self.record_execution(Height(u64::MAX));
     }
 
+    /// Keeps one window of the oldest due announcements, with their deadlines, and forgets the others. Returns
+    /// them for the leader of the new view. They take no room in the window, which admits their requests again.
+    pub(crate) fn enter_view(&mut self) -> Vec<PeerMessage> {
+        let mut kept_weight = 0;
+        let is_kept = |announcement: &mut Announcement| {
+            let requests = &announcement.requests[announcement.settled_count..];
+            let is_kept = announcement.due_since.is_some()
+                && !requests.is_empty()
+                && kept_weight < self.window.size;
+            if is_kept {
+                kept_weight += requests.iter().map(compute_lane_weight).sum::<usize>();
+            }
+            is_kept
+        };
+        let mut announcements = Vec::from(std::mem::take(&mut self.unsettled));
+        let mut kept = VecDeque::from_iter(announcements.extract_if(.., is_kept));
+        self.unsettled = announcements.into();
+        self.clear_announcements();
+        for announcement in &mut kept {
+            (self.window).release_weight(std::mem::take(&mut announcement.weight));
+            (announcement.requests).drain(..std::mem::take(&mut announcement.settled_count));
+            (announcement.number, announcement.served_peers) =
+                (self.next_number, ReplicaSet::default());
+            self.next_number += 1;
+        }
+        self.unsettled = kept;
+        self.unsettled
+            .iter()
+            .map(Announcement::build_message)
+            .collect()
+    }
+
     /// `requests` must have been added to the window.
     pub(crate) fn announce_requests(
         &mut self,

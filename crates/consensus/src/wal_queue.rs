@@ -49,7 +49,11 @@ impl WalQueue {
     /// Returns whether the next append should wait for the sync in progress. It then holds the commit vote
     /// that follows from that sync's prepare vote, which would otherwise wait for one more sync.
     pub(crate) fn should_defer_append(&self) -> bool {
-        self.appended_bytes > 0 && self.last_sync_time >= SLOW_SYNC_TIME
+        self.appended_bytes > 0 && self.is_slow()
+    }
+
+    pub(crate) fn is_slow(&self) -> bool {
+        self.last_sync_time >= SLOW_SYNC_TIME
     }
 
     /// Returns the blocks of the next append, and the size to pass to [`Self::record_sync`].

@@ -127,6 +127,8 @@ pub struct Proposal {
 pub enum Complaint {
     /// Another replica would be faster. 2f+1 simultaneous complaints end the view, or 2f if few followers are live.
     Slow,
+    /// The same, and the round trip to the leader is over twice the (f+1)-th shortest. 2f simultaneous complaints end the view.
+    Distant,
     /// The leader has missed a deadline. f+1 simultaneous complaints end the view.
     Faulty,
 }

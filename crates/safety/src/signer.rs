@@ -104,6 +104,11 @@ impl Signer {
         self.has_unsaved_changes
     }
 
+    /// Returns whether a statement waits for the next snapshot.
+    pub fn has_withheld_statements(&self) -> bool {
+        !self.withheld.is_empty()
+    }
+
     /// Takes a snapshot of the record with the statements withheld since the last snapshot.
     /// Snapshots must be persisted in order.
     pub fn take_pending_record(&mut self) -> PendingRecord {

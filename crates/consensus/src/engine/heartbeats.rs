@@ -41,8 +41,8 @@ impl Consensus {
         let was_unready = self.peers[sender]
             .report
             .is_some_and(|report| !report.is_ready);
-        if was_unready && heartbeat.is_ready && sender == self.get_leader() {
-            // It has emptied its pool meanwhile.
+        if was_unready && heartbeat.is_ready {
+            // It has emptied its pool meanwhile, and may lead this view or the next.
             for message in self.lane.repeat_announcements(sender) {
                 self.outbox.send_message(sender, message);
             }

@@ -14,6 +14,9 @@ const EXPIRY_MARGIN: Duration = Duration::from_secs(1);
 /// An announcement that no block names is repeated after this time plus three vote delays, which is
 /// before it is late.
 const REPEAT_MARGIN: Duration = Duration::from_millis(100);
+/// A proposal arrives at least a round trip before its block commits. With longer round trips than this, the
+/// lack of one makes a request overdue sooner.
+const PROPOSAL_MARGIN: Duration = Duration::from_millis(100);
 
 /// Returns the check whether a request that was announced at some time has committed or expired.
 fn build_settlement_check(
@@ -48,9 +51,15 @@ impl Consensus {
             .monitor
             .compute_lane_rate(self.lane.window.size, self.vote_delay);
         self.lane.window.add_credit(rate);
+        let view = self.get_view();
+        let unproposed_before = arrived_before + self.round_trip.saturating_sub(PROPOSAL_MARGIN);
+        let is_overdue = |arrived_at, proposed_in| match proposed_in == Some(view) {
+            true => arrived_at < arrived_before,
+            false => arrived_at < unproposed_before,
+        };
         let requests = self
             .pool
-            .take_overdue(arrived_before, &mut self.lane.window, &|request| {
+            .take_overdue(&is_overdue, &mut self.lane.window, &|request| {
                 is_valid_at(request, calendar_time, lifetime)
             });
         // A new leader needs time for the backlog of the view change.
@@ -59,9 +68,7 @@ impl Consensus {
         for request in requests.iter().filter(|_| can_leader_order) {
             let bank_id = request.get_header().bank_id;
             if self.session_keys.has_bank(bank_id)
-                && !self
-                    .pool
-                    .is_proposed_in(&request.get_digest(), self.get_view())
+                && !self.pool.is_proposed_in(&request.get_digest(), view)
             {
                 self.monitor.record_delayed_bank(bank_id);
             }

@@ -20,7 +20,13 @@ impl Consensus {
         is_forced: bool,
         now: Now,
     ) -> Option<(PendingRecord, LogEntry, usize)> {
-        let has_changes = self.signer.has_unsaved_changes() || self.wal_queue.has_unlogged_blocks();
+        // A follower's first vote records its view too, and would have to wait for an earlier sync.
+        let can_await_vote = self.wal_queue.is_slow()
+            && self.is_participating()
+            && !self.is_leader()
+            && !self.signer.has_withheld_statements();
+        let has_changes = self.signer.has_unsaved_changes() && !can_await_vote
+            || self.wal_queue.has_unlogged_blocks();
         if !is_forced && !has_changes || self.wal_queue.should_defer_append() {
             return None;
         }

@@ -48,7 +48,7 @@ impl Consensus {
         let own = self.view.complaint.map(|(complaint, _)| complaint);
         if reports
             .chain(own)
-            .any(|complaint| complaint == Complaint::Slow)
+            .any(|complaint| complaint < Complaint::Faulty)
         {
             (self.peers[self.index].view_change_budget)
                 .charge_cost(VIEW_CHANGE_COST, now.monotonic);
@@ -97,6 +97,7 @@ impl Consensus {
             .saturating_sub(1);
         let slow_count = other_count.clamp(2 * fault_limit, 2 * fault_limit + 1);
         (count_complaints(Complaint::Faulty) > fault_limit
+            || count_complaints(Complaint::Distant) >= 2 * fault_limit
             || count_complaints(Complaint::Slow) >= slow_count)
             .then_some(reason)
     }
@@ -125,6 +126,14 @@ impl Consensus {
         if now < silent_at {
             self.next_observation_at = self.next_observation_at.min(silent_at);
         }
+        let reports = self
+            .peers
+            .list_live(now)
+            .filter_map(|(_, peer)| peer.report);
+        let sync_times = reports
+            .filter(PeerReport::can_vote)
+            .map(|report| report.sync_time);
+        let max_sync_time = sync_times.max().unwrap_or_default();
         let voters = self.peers.list_live(now).filter(|(_, peer)| {
             now < peer.last_heard_at + timeout
                 && peer.report.is_some_and(|report| report.can_vote())
@@ -151,12 +160,19 @@ impl Consensus {
                     .report
                     .is_some_and(|report| report.last_sync_time > vote_delay + SLOW_MARGIN)
         };
+        let leader = &self.peers[self.get_leader()];
         Observation {
             is_leader_silent: !self.is_leader() && now >= silent_at,
-            is_leader_muted: self.peers[self.get_leader()].is_muted(now),
+            is_leader_muted: leader.is_muted(now),
+            // Any two of up to seven replicas have a common one within their references. By the triangle
+            // inequality, the honest replica with the shortest reference is distant from no other.
+            is_leader_distant: leader
+                .round_trip
+                .is_some_and(|mean| mean.min(leader.last_round_trip) > 2 * reference + SLOW_MARGIN),
             has_quorum: voter_count >= 2 * fault_limit,
             is_awaiting_fetches: voters.contains(&(self.get_leader(), true))
                 || fetching_count > 0 && voters.len() - fetching_count <= 2 * fault_limit,
+            max_sync_time,
             due_since,
             is_lane_full: self.lane.window.is_full(),
             round_trip: self.round_trip,

@@ -126,7 +126,6 @@ impl Consensus {
         };
         self.monitor
             .enter_view(self.committee.get_leader(view), view_end);
-        self.lane.clear_announcements();
         self.signer.enter_view(proof);
         tracing::info!(%view, leader = %self.get_leader(), "entered a view");
         self.view = ViewState {
@@ -136,9 +135,12 @@ impl Consensus {
         self.pool.reschedule_all();
         self.tree.drop_abandoned(proof.view);
         self.cancel_undecided_fetches();
-        if !self.is_leader() {
-            // The leader may have missed a timeout that a faulty replica sent only to some.
-            let message = PeerMessage::NewView(Box::new((**proof).clone()));
+        if self.is_leader() {
+            return self.lane.clear_announcements();
+        }
+        // The leader may have missed a timeout that a faulty replica sent only to some.
+        let message = PeerMessage::NewView(Box::new((**proof).clone()));
+        for message in [message].into_iter().chain(self.lane.enter_view()) {
             self.outbox.send_message(self.get_leader(), message);
         }
     }

@@ -1,4 +1,4 @@
-//! Lengthens the views while they end only because their blocks are still being fetched.
+//! Lengthens the views while they end only because their blocks are still being fetched, or synced by a slow voter.
 //!
 //! A faulty leader can claim to fetch, so the first f+1 such views get no extra time. One of them has had
 //! an honest leader. Each further one gets twice as much as the one before.

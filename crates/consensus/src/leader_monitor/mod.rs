@@ -44,16 +44,17 @@ pub(crate) fn compute_silence_timeout(vote_delay: Duration) -> Duration {
 /// Returns the longest time without a commit until f views have failed. Two such views must fit into five seconds
 /// with their view changes and the next view's fetches, which take round trips. But a view must be able to commit: that takes a round
 /// trip and a half, and up to four syncs, because each vote can wait for one in progress.
-fn compute_max_commit_gap(observation: &Observation) -> Duration {
-    let Observation {
-        round_trip,
-        vote_delay,
-        ..
-    } = *observation;
-    let required_time = 3 * round_trip + 4 * vote_delay.saturating_sub(round_trip);
+fn compute_max_commit_gap(round_trip: Duration, sync_time: Duration) -> Duration {
+    let required_time = 3 * round_trip + 4 * sync_time;
     ((1 + BACK_OFF_FACTOR) * PROGRESS_MARGIN)
         .saturating_sub(2 * round_trip)
         .max(required_time)
+}
+
+/// Returns the longest time for which an announcement may be due until f views have failed, so that two censors
+/// fit into five seconds too. A leader that lacks the requests commits them within two round trips.
+fn compute_max_due_time(round_trip: Duration, sync_time: Duration) -> Duration {
+    compute_max_commit_gap(round_trip, Duration::ZERO) + COMMIT_VOTE_COUNT * sync_time
 }
 
 /// Why a view has ended.
@@ -72,10 +73,14 @@ pub(crate) struct Observation {
     pub(crate) is_leader_silent: bool,
     /// Whether the leader is ignored for an invalid signature or proof.
     pub(crate) is_leader_muted: bool,
+    /// Whether the round trip to the leader is over twice the (f+1)-th shortest.
+    pub(crate) is_leader_distant: bool,
     /// Whether 2f peers are ready and not silent.
     pub(crate) has_quorum: bool,
     /// Whether the leader, or a follower that the quorum needs, is fetching uncommitted blocks.
     pub(crate) is_awaiting_fetches: bool,
+    /// The longest sync time of a peer that can vote. The quorum may need it if others withhold their votes.
+    pub(crate) max_sync_time: Duration,
     /// Since when the first announcement is due, on [`LeaderMonitor::get_time`].
     pub(crate) due_since: Option<Duration>,
     pub(crate) is_lane_full: bool,
@@ -98,9 +103,12 @@ pub(crate) struct LeaderMonitor {
     observed_at: Duration,
     entered_at: Duration,
     progress_at: Duration,
+    first_commit_at: Option<Duration>,
     /// When the view started, or the leader last exceeded a limit without the back-off.
     exceeded_at: Duration,
     lateness: Duration,
+    /// When no announcement was last due, or the timers restarted.
+    lane_idle_at: Duration,
     /// When the clock last stood still.
     interrupted_at: Duration,
     /// The view changes since a leader last met the limits. Beyond f of them, the cause is not the leader.
@@ -139,6 +147,7 @@ impl LeaderMonitor {
 
     pub(crate) fn record_commit(&mut self) {
         self.progress_at = self.time;
+        self.first_commit_at.get_or_insert(self.time);
         self.fetch_allowance = FetchAllowance::default();
     }
 
@@ -166,6 +175,7 @@ impl LeaderMonitor {
 
     pub(crate) fn restart_timers(&mut self) {
         (self.progress_at, self.lateness) = (self.time, Duration::ZERO);
+        self.lane_idle_at = self.time;
     }
 
     pub(crate) fn enter_view(&mut self, leader: ReplicaIndex, view_end: ViewEnd) {
@@ -175,6 +185,7 @@ impl LeaderMonitor {
         self.failed_view_count += 1;
         self.requested_view_count += usize::from(view_end == ViewEnd::Request);
         (self.entered_at, self.exceeded_at) = (self.time, self.time);
+        self.first_commit_at = None;
         self.restart_timers();
     }
 
@@ -195,16 +206,20 @@ impl LeaderMonitor {
     ) -> Option<(Complaint, &'static str)> {
         let elapsed = self.time - std::mem::replace(&mut self.observed_at, self.time);
         self.has_quorum = observation.has_quorum;
-        if observation.is_awaiting_fetches {
+        // Three syncs that are this long exceed even the margin of the back-off.
+        let may_await_sync = observation.max_sync_time > observation.vote_delay + PROGRESS_MARGIN;
+        if observation.is_awaiting_fetches || may_await_sync {
             self.fetch_allowance.record_fetch_time(elapsed);
         }
         let commit_delay = COMMIT_VOTE_COUNT * observation.vote_delay
             + self.fetch_allowance.compute_extension(fault_limit);
-        let [commit_excess, lane_excess] =
-            [Some(self.progress_at), observation.due_since].map(|since| {
-                self.time
-                    .saturating_sub(since.unwrap_or(self.time) + commit_delay)
-            });
+        // An announcement from an earlier view is due once this view's leader can propose.
+        let due_since = (observation.due_since.zip(self.first_commit_at))
+            .map(|(since, at)| since.max(at.saturating_sub(2 * observation.vote_delay)));
+        let [commit_excess, lane_excess] = [Some(self.progress_at), due_since].map(|since| {
+            self.time
+                .saturating_sub(since.unwrap_or(self.time) + commit_delay)
+        });
         let delays_banks = (self.slowness).update_delayed_banks(observation.bank_count, self.time);
         for &(peer, is_slow) in &observation.slow_round_trips {
             let is_leader = peer == self.slowness.leader;
@@ -233,9 +248,26 @@ impl LeaderMonitor {
         };
         // Faulty replicas can select the slowest honest vote delay. Their views must still end in time.
         // After f failed views, the leader is honest or the limits were too short.
+        let round_trip = observation.round_trip;
+        let sync_time = observation.vote_delay.saturating_sub(round_trip);
+        let is_exceeded = |since: Duration, limit: Duration| {
+            self.failed_view_count < self.requested_view_count + fault_limit
+                && self.time >= since + limit
+        };
         let is_stalled = commit_excess >= factor * PROGRESS_MARGIN
-            || self.failed_view_count < self.requested_view_count + fault_limit
-                && self.time >= self.progress_at + compute_max_commit_gap(observation);
+            || is_exceeded(
+                self.progress_at,
+                compute_max_commit_gap(round_trip, sync_time),
+            );
+        if observation.due_since.is_none() {
+            self.lane_idle_at = self.time;
+        }
+        // A replica that has lagged needs time to see that its announcements have committed.
+        let is_late = self.lateness >= MAX_LATENESS
+            || due_since.is_some_and(|since| {
+                is_exceeded(since, compute_max_due_time(round_trip, sync_time))
+                    && self.time >= self.lane_idle_at + MAX_LATENESS
+            });
         if is_stalled {
             Some((Complaint::Faulty, "nothing commits"))
         } else if observation.is_leader_muted {
@@ -243,7 +275,7 @@ impl LeaderMonitor {
                 Complaint::Faulty,
                 "it has sent an invalid signature or proof",
             ))
-        } else if self.lateness >= MAX_LATENESS {
+        } else if is_late {
             Some((Complaint::Faulty, "announced requests commit late"))
         } else if observation.is_leader_silent
             && self.is_settled()
@@ -253,8 +285,12 @@ impl LeaderMonitor {
             Some((Complaint::Faulty, "it is silent"))
         } else {
             // The fetches fill the leader's links, and would fill those of its successor.
-            (self.slowness.is_leader_slow() && !self.has_fetch_allowance(fault_limit))
-                .then_some((Complaint::Slow, "it is slow"))
+            let is_slow =
+                self.slowness.is_leader_slow(fault_limit) && !self.has_fetch_allowance(fault_limit);
+            is_slow.then_some(match observation.is_leader_distant {
+                true => (Complaint::Distant, "it is distant"),
+                false => (Complaint::Slow, "it is slow"),
+            })
         }
     }
 }

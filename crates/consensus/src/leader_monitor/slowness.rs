@@ -25,6 +25,8 @@ pub(super) struct SlownessDetector {
     was_slow_as_follower: bool,
     /// For how long a slow leader's successors must still be fast, to show that it was the cause.
     trial_time: Duration,
+    /// The slow leaders since `trial_time` was last zero. Of more than f, one was honest.
+    slow_leader_count: usize,
     /// When each bank last had an overdue request that no block named.
     delayed_banks: HashMap<BankId, Duration>,
     /// The latest time since which over a third of the banks have had such a request.
@@ -42,6 +44,7 @@ impl SlownessDetector {
     pub(super) fn enter_view(&mut self, leader: ReplicaIndex) {
         if self.is_slow_for(SLOW_DURATION / 2) {
             self.trial_time = 4 * SLOW_DURATION;
+            self.slow_leader_count += 1;
         }
         self.leader = leader;
         self.was_slow_as_follower = self.is_slow_for(SLOW_DURATION / 2);
@@ -106,6 +109,7 @@ impl SlownessDetector {
         if !self.is_slow_for(SLOW_DURATION / 4) && !is_lane_full {
             self.was_slow_as_follower = false;
             self.trial_time = self.trial_time.saturating_sub(elapsed);
+            self.slow_leader_count *= usize::from(!self.trial_time.is_zero());
             self.steady_load =
                 smooth_load(self.steady_load, 2 * SLOW_DURATION).min(TOTAL_LANE_WEIGHT as f64);
         }
@@ -117,10 +121,11 @@ impl SlownessDetector {
     }
 
     /// The slow time outlasts its cause by seconds, so the leader must also have looked slow recently.
-    pub(super) fn is_leader_slow(&self) -> bool {
+    pub(super) fn is_leader_slow(&self, fault_limit: usize) -> bool {
         self.is_slow_for(SLOW_DURATION + self.unconfirmed_time)
             && self.fast_times.get(&self.leader) < Some(&(SLOW_DURATION / 2))
-            && (self.was_slow_as_follower || self.trial_time.is_zero() && !self.may_be_overloaded())
+            && (self.was_slow_as_follower
+                || self.slow_leader_count < fault_limit && !self.may_be_overloaded())
     }
 
     fn is_slow_for(&self, duration: Duration) -> bool {
@@ -136,7 +141,7 @@ mod tests {
     const SLOW: bool = true;
 
     /// Each view lists (is_slow, load, tenths of a second) for its leader. Replica 0
-    /// leads first, and replica 2 is always slow.
+    /// leads first, replica 2 is always slow, and f = 1.
     fn is_last_leader_slow(views: &[&[(bool, usize, u32)]]) -> bool {
         let (mut detector, step) = (SlownessDetector::default(), Duration::from_millis(100));
         for (leader, periods) in (0..).map(ReplicaIndex).zip(views) {
@@ -152,7 +157,7 @@ mod tests {
                 }
             }
         }
-        detector.is_leader_slow()
+        detector.is_leader_slow(1)
     }
 
     #[test]

@@ -146,11 +146,11 @@ impl RequestPool {
         });
     }
 
-    /// Returns banks' requests that arrived before `arrived_before`, while `window` has room.
-    /// Each is returned once per view.
+    /// Returns banks' requests that satisfy `is_overdue`, while `window` has room. That takes the arrival time and
+    /// the latest view in which a block named the request. Each is returned once per view.
     pub(crate) fn take_overdue(
         &mut self,
-        arrived_before: Duration,
+        is_overdue: &dyn Fn(Duration, Option<View>) -> bool,
         window: &mut LaneWindow,
         is_valid: &dyn Fn(&Request) -> bool,
     ) -> Vec<Request> {
@@ -158,7 +158,7 @@ impl RequestPool {
         self.serve_queues(Class::Banks, is_valid, |entry, _, arrived_at| {
             if !window.has_room(requests.len(), byte_count) {
                 Selection::Stop
-            } else if arrived_at.max(entry.inserted_at) >= arrived_before {
+            } else if !is_overdue(arrived_at.max(entry.inserted_at), entry.proposed_in) {
                 Selection::Defer
             } else if entry.is_from_bank {
                 window.add_request(&entry.request);

@@ -179,13 +179,8 @@ fn announce_banks_in_turn_however_little_of_the_window_is_free() {
     for (nonce, bank_id) in (0..).zip([1; 40].into_iter().chain([2, 3])) {
         insert_from_bank(&mut pool, &build_request(bank_id, nonce, 1));
     }
-    let requests = (0..19).flat_map(|_| {
-        pool.take_overdue(
-            Duration::from_secs(1),
-            &mut LaneWindow::with_size(1),
-            &|_| true,
-        )
-    });
+    let requests = (0..19)
+        .flat_map(|_| pool.take_overdue(&|_, _| true, &mut LaneWindow::with_size(1), &|_| true));
     let bank_ids = requests.map(|request| request.get_header().bank_id.0);
     assert!(bank_ids.eq([1, 2, 3].into_iter().chain([1; 16])));
 }
@@ -198,11 +193,8 @@ fn announce_a_small_bank_ahead_of_many_banks_with_large_requests() {
     }
     for nonce in 0..100 {
         insert_from_bank(&mut pool, &build_request(1, nonce, 1));
-        let requests = pool.take_overdue(
-            Duration::from_secs(1),
-            &mut LaneWindow::with_size(2 << 10),
-            &|_| true,
-        );
+        let requests =
+            pool.take_overdue(&|_, _| true, &mut LaneWindow::with_size(2 << 10), &|_| true);
         let bank_ids = requests
             .iter()
             .map(|request| request.get_header().bank_id.0);
@@ -264,11 +256,19 @@ fn announce_bank_request_that_leader_sent_first() {
     pool.drop_stale(Timestamp(0), later);
     assert_eq!(pool.get_memory_bytes(), request.get_memory_bytes());
     assert_eq!(
-        pool.take_overdue(later, &mut LaneWindow::with_size(usize::MAX), &|_| true),
+        pool.take_overdue(
+            &|at, _| at < later,
+            &mut LaneWindow::with_size(usize::MAX),
+            &|_| true
+        ),
         [request.into_request()]
     );
     assert_eq!(
-        pool.take_overdue(later, &mut LaneWindow::with_size(usize::MAX), &|_| true),
+        pool.take_overdue(
+            &|at, _| at < later,
+            &mut LaneWindow::with_size(usize::MAX),
+            &|_| true
+        ),
         []
     );
     pool.drop_stale(Timestamp(100), later);

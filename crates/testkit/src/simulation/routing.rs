@@ -257,7 +257,7 @@ impl Simulation {
                 self.requested_view_ends.insert(view);
             }
             if let PeerMessage::Heartbeat(heartbeat) = &message
-                && heartbeat.complaint == Some(Complaint::Slow)
+                && (heartbeat.complaint).is_some_and(|complaint| complaint < Complaint::Faulty)
                 && !self.machines[machine].is_byzantine
             {
                 self.slow_leader_views.insert(heartbeat.view);

@@ -7,7 +7,7 @@ use heronfield_testkit::simulation::{Hardware, Settings};
 
 use crate::cluster::{Cluster, build_settings};
 use crate::false_ancestors::deliver_message;
-use crate::{ALL, SECOND, assert_max_latency, get_follower};
+use crate::{ALL, SECOND, assert_max_latency, get_follower, list_all_except};
 
 const STEP: Duration = Duration::from_millis(10);
 
@@ -182,11 +182,11 @@ fn measure_failover_gap(sync_time_ms: u64) -> Duration {
     gap
 }
 
-/// The view change and the first commit each take up to three syncs of the slow replica.
+/// The view change and the first commit each take up to two syncs of the slow replica.
 #[test]
 fn keep_the_next_leader_while_a_needed_replica_syncs_slowly() {
     let gap = measure_failover_gap(1_500);
-    assert!(gap < 10 * SECOND, "gap={gap:?}");
+    assert!(gap < 6 * SECOND, "gap={gap:?}");
 }
 
 #[test]
@@ -201,14 +201,13 @@ fn replace_the_leader_within_5_s_while_a_needed_sync_takes_1500_ms() {
     assert_max_latency(&[measure_failover_gap(1_500)], 5_000);
 }
 
-/// An open bug: the vote delay counts the fast disks of the two followers that withhold their votes.
-#[test]
-#[should_panic(expected = "the leader was replaced")]
-fn keep_the_leader_while_withheld_votes_make_the_quorum_need_slow_disks() {
+/// Returns the commit gap and the number of view changes within `duration`, while two followers with fast disks
+/// withhold their votes and two others take `sync_time_ms` per sync.
+fn measure_withheld_votes(sync_time_ms: u64, duration: Duration) -> (Duration, u64) {
     let mut cluster = start_cluster(10);
     let view = cluster.get_view();
     let followers = [2, 3, 4, 5].map(|distance| get_follower(&cluster, distance));
-    (followers[2..].iter()).for_each(|&index| set_sync_time(&mut cluster, index, 700));
+    (followers[2..].iter()).for_each(|&index| set_sync_time(&mut cluster, index, sync_time_ms));
     cluster.run_for(2 * SECOND);
     assert_eq!(cluster.get_view(), view);
     cluster.set_link_filter(move |sender, _, message| {
@@ -218,8 +217,23 @@ fn keep_the_leader_while_withheld_votes_make_the_quorum_need_slow_disks() {
         );
         (!is_vote || !followers[..2].contains(&sender)).then_some(Duration::ZERO)
     });
-    let gap = measure_commit_gap(&mut cluster, followers[2], 15 * SECOND);
-    let view_count = cluster.get_view().0 - view.0;
+    let gap = measure_commit_gap(&mut cluster, followers[2], duration);
+    (gap, cluster.get_view().0 - view.0)
+}
+
+/// No view can commit within the limits that follow from the vote delay.
+#[test]
+fn lengthen_the_views_while_withheld_votes_make_the_quorum_need_slow_disks() {
+    let gaps = [1_000, 1_500].map(|ms| measure_withheld_votes(ms, 30 * SECOND));
+    println!("gaps={gaps:?}");
+    assert_max_latency(&gaps.map(|(gap, _)| gap), 8_000);
+}
+
+/// An open bug: the vote delay counts the fast disks of the two followers that withhold their votes.
+#[test]
+#[should_panic(expected = "the leader was replaced")]
+fn keep_the_leader_while_withheld_votes_make_the_quorum_need_slow_disks() {
+    let (gap, view_count) = measure_withheld_votes(700, 15 * SECOND);
     assert!(gap < 5 * SECOND, "gap={gap:?}");
     assert!(
         view_count == 0,
@@ -265,9 +279,27 @@ fn serve_a_bank_within_5_s_under_two_censors_at_180_ms() {
     assert_max_latency(&[measure_censored_latency(180)], 5_000);
 }
 
-/// An open bug: each censor's view takes about 10 round trips.
 #[test]
-#[should_panic(expected = "limit_ms=5000")]
 fn serve_a_bank_within_5_s_under_two_censors_at_380_ms() {
-    assert_max_latency(&[150, 200, 380].map(measure_censored_latency), 5_000);
+    assert_max_latency(
+        &[150, 200, 250, 300, 380].map(measure_censored_latency),
+        5_000,
+    );
+}
+
+/// A bank sends 200 requests of 4 KB per second to the followers only.
+#[test]
+fn keep_the_leader_at_long_round_trips_while_a_bank_withholds_requests_from_it() {
+    for round_trip_ms in [200, 300, 380] {
+        let mut cluster = start_cluster(round_trip_ms);
+        let (view, followers) = (cluster.get_view(), list_all_except(cluster.get_leader()));
+        for step in 0..600 {
+            let payload_bytes = if step % 100 == 0 { 450 << 10 } else { 4_000 };
+            cluster.submit_sized(1, 1, payload_bytes, &followers);
+            cluster.run_for(STEP / 2);
+        }
+        cluster.run_for(3 * SECOND);
+        assert_eq!(cluster.get_view(), view, "round_trip_ms={round_trip_ms}");
+        assert_eq!(cluster.commit_times.len(), 600);
+    }
 }

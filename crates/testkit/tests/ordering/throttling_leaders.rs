@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use heronfield_testkit::lies::Lie;
-use heronfield_testkit::simulation::{LoadReport, Settings};
+use heronfield_testkit::simulation::{LinkConditions, LoadReport, Settings};
 
 use crate::SECOND;
 use crate::monitor_lies::{build_load_settings, measure_lie, start_load};
@@ -85,4 +85,32 @@ fn resume_commits_after_two_faulty_leaders_while_an_honest_follower_is_distant()
     simulation.run_for(4 * SECOND);
     let report = measure_lie(&mut simulation, Lie::WithholdProposals, 0, 8 * SECOND);
     assert!(report.max_commit_gap_ms < 5_000.0, "{report}");
+}
+
+/// Only 2f followers are honest.
+#[test]
+fn replace_a_slow_leader_while_two_followers_never_complain() {
+    let mut simulation = start_load(build_load_settings(7), 50.0);
+    let leader = simulation.get_leader();
+    let conditions = LinkConditions {
+        extra_delay: Duration::from_millis(60),
+        ..LinkConditions::default()
+    };
+    simulation.set_link_conditions(|sender, _| sender == leader, conditions);
+    let report = measure_lie(&mut simulation, Lie::BurstLanes, 2, 5 * SECOND);
+    assert!(
+        report.view_changes > 0,
+        "the slow leader has stayed: {report}"
+    );
+}
+
+#[test]
+fn replace_two_slow_leaders_in_a_row() {
+    let mut simulation = start_load(build_load_settings(7), 200.0);
+    simulation.run_for(2 * SECOND);
+    let report = measure_lie(&mut simulation, Lie::IgnoreBanks, 0, 8 * SECOND);
+    assert!(
+        report.view_changes >= 2,
+        "the second slow leader has stayed: {report}"
+    );
 }

@@ -18,7 +18,7 @@
 Seeds 867, 1506 and 1735 had once failed liveness at an unrecorded commit. They pass at eight commits of that period (1aaaf6b, 10f6592, 25ae6eb, 37c1abb, 6838a0b, 0e638a1, 998aeac, 6781b1c), so their cause is still unknown.
 
 `default-limits` broke no safety check. About one seed in 30 needs over 5 s to answer, nearly always with syncs of 300 ms: a restart takes several, and an honest new leader can lose its
-view before the first commit. `keep_promises_with_default_limits` is expected to fail for that reason. My first version also multiplied slow syncs by the
+view before the first commit. That is [an open bug](bug-slow-syncs-delay-restarts.md). My first version also multiplied slow syncs by the
 simulator's preemption and used WAL segments of 4 MiB. Most of its failures came from that, not from the product.
 
 The tests in `open_bugs.rs` show four more known faults, none of which I tried to fix: a false claim of a lost record ends views, two silent followers keep a slow leader, the second of two slow leaders stays,

@@ -41,12 +41,22 @@ pub fn run_faults_of_seed(profile: Profile, seed: u64) -> Simulation {
     }
     let duration = Duration::from_secs(random.draw_item(&[2, 5, 10]));
     FaultSchedule::new(random.draw_seed(), &simulation).run_faults(&mut simulation, duration);
+    if profile == Profile::ViewReset {
+        simulation.inject_view_reset(&mut random);
+        FaultSchedule::new(random.draw_seed(), &simulation)
+            .run_faults(&mut simulation, duration / 2);
+        simulation.wait_for_loaded_quorum();
+    }
     simulation
 }
 
 /// Runs the simulation that `profile` and `seed` determine.
 pub fn run_seed(profile: Profile, seed: u64) -> SeedReport {
-    let mut simulation = run_faults_of_seed(profile, seed);
+    run_final_checks(run_faults_of_seed(profile, seed))
+}
+
+/// Checks the recovery and the history of a `simulation` whose faults have ended.
+pub fn run_final_checks(mut simulation: Simulation) -> SeedReport {
     let resume_time = simulation.check_commits_resume();
     simulation.check_replicas_recover();
     simulation.check_leader_keeps_view();

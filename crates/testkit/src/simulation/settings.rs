@@ -15,6 +15,7 @@ use super::network::{DialTiming, ETHERNET_PACKET_BYTES, NodeId};
 use super::random::Random;
 
 const MAX_SEGMENTS_PER_SECOND: f64 = 25.0;
+const SEGMENT_RECORD_COUNTS: [u64; 4] = [4, 16, 64, 256];
 
 /// The ranges from which a seed draws its settings.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, ValueEnum)]
@@ -24,6 +25,8 @@ pub enum Profile {
     SmallLimits,
     /// The product's limits, full blocks, and uneven round trips and syncs that add up to at most 400 ms.
     DefaultLimits,
+    /// Like small-limits, with history segments of any size, and a view reset between two periods of faults.
+    ViewReset,
 }
 
 /// Everything about a simulated cluster that is fixed at its start.
@@ -202,7 +205,7 @@ impl Settings {
         let mut settings = Self::new(random.draw_item(&[4, 4, 7]));
         settings.draw_workload(random);
         match profile {
-            Profile::SmallLimits => {
+            Profile::SmallLimits | Profile::ViewReset => {
                 settings.draw_latencies(random);
                 settings.draw_limits(random);
                 settings.draw_transfer_limits(random);
@@ -211,6 +214,9 @@ impl Settings {
                 settings.draw_sites(random);
                 settings.draw_default_limits(random);
             }
+        }
+        if profile == Profile::ViewReset {
+            settings.parameters.segment_record_count = random.draw_item(&SEGMENT_RECORD_COUNTS);
         }
         settings
     }
@@ -250,7 +256,7 @@ impl Settings {
     }
 
     /// Returns the longest round trip between sites plus the hardware's sync time. Either may be absent.
-    pub(super) fn compute_site_delay(&self) -> Duration {
+    pub fn compute_site_delay(&self) -> Duration {
         let max_round_trip = self.site_round_trips.iter().flatten().copied().max();
         let sync_time = self.hardware.map(|hardware| hardware.sync_time);
         max_round_trip.unwrap_or_default() + sync_time.unwrap_or_default()
@@ -298,7 +304,7 @@ impl Settings {
             (self.bank_count + extra_count) as f64 / self.call_interval.as_secs_f64();
         let call_rate = request_rate * self.max_calls_per_submission.div_ceil(2) as f64;
         // A transfer fetches a bounded number of segments per round trip.
-        let mut segment_sizes = vec![4, 16, 64, 256];
+        let mut segment_sizes = Vec::from(SEGMENT_RECORD_COUNTS);
         segment_sizes.retain(|&size| call_rate / size as f64 <= MAX_SEGMENTS_PER_SECOND);
         self.parameters.segment_record_count = random.draw_item(&segment_sizes);
         // The tail must hold the blocks that commit during the last round of a transfer.

@@ -14,12 +14,12 @@ use super::{NodeId, Simulation};
 use crate::check::{CallOperation, HistoryChecker, LivenessOptions, ViolationKind, encode_content};
 
 /// P5: every bank's call is answered within this time once the faults have ended.
-const COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
+pub(super) const COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
 /// The final resends and reads of all banks are answered within this time.
 const FINAL_CALLS_TIMEOUT: Duration = Duration::from_secs(10);
 /// Every honest replica votes again within this time. A lost record waits for a rate-limited view
 /// change.
-const RECOVERY_TIMEOUT: Duration = Duration::from_secs(40);
+pub(super) const RECOVERY_TIMEOUT: Duration = Duration::from_secs(40);
 /// The share of WAL appends after which the synced voting record is read back.
 const PROBE_PROBABILITY: f64 = 0.01;
 
@@ -72,15 +72,16 @@ impl Simulation {
                 .filter(|bank| bank.last_answered_invoke_time >= Some(invoke_time))
                 .count()
         };
-        let has_resumed =
-            self.run_until(COMMIT_TIMEOUT, |cluster| count_answered_banks(cluster) > 0);
+        let has_resumed = self.run_until(self.commit_timeout, |cluster| {
+            count_answered_banks(cluster) > 0
+        });
         let stall = self.now - start_time;
         self.require_progress(
             has_resumed,
             ViolationKind::CommitStall,
             "no bank has an answer",
         );
-        let serves_all_banks = self.run_until(COMMIT_TIMEOUT - stall, |cluster| {
+        let serves_all_banks = self.run_until(self.commit_timeout - stall, |cluster| {
             count_answered_banks(cluster) == cluster.banks.len()
         });
         self.require_progress(

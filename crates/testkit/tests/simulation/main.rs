@@ -8,6 +8,7 @@ mod failover;
 mod liveness;
 mod load;
 mod power_loss;
+mod rejoining;
 mod scenario;
 mod seeds;
 mod state_recovery;

@@ -1,13 +1,17 @@
 //! The fixed set of random seeds.
 
+use heronfield_testkit::lies::Lie;
 use heronfield_testkit::simulation::command::Summary;
-use heronfield_testkit::simulation::{Profile, run_faults_of_seed, run_seed};
+use heronfield_testkit::simulation::{
+    Crash, Hardware, Profile, Settings, Simulation, run_faults_of_seed, run_final_checks, run_seed,
+};
 use rayon::ThreadPoolBuilder;
 use rayon::prelude::*;
 
-use crate::scenario::SECOND;
+use crate::scenario::{SECOND, Scenario};
 
 const SEED_COUNT: u64 = 1_000;
+const VIEW_RESET_SEED_COUNT: u64 = 100;
 const DEFAULT_LIMITS_SEED_COUNT: u64 = 150;
 /// The WALs of one such seed take up to two gigabytes of memory.
 const DEFAULT_LIMITS_THREAD_COUNT: usize = 4;
@@ -23,35 +27,54 @@ fn keep_promises_and_reach_every_recovery_path() {
     );
 }
 
-/// An open bug: about one seed in 30 needs over 5 s, nearly always with syncs of 300 ms.
 #[test]
-#[should_panic(expected = "CommitStall")]
-fn keep_promises_with_default_limits() {
-    let summary = Summary::run_on_threads(
-        Profile::DefaultLimits,
-        0,
-        DEFAULT_LIMITS_SEED_COUNT,
-        DEFAULT_LIMITS_THREAD_COUNT,
-        || {},
-    );
+fn keep_promises_across_view_resets() {
+    let summary = Summary::run_seeds(Profile::ViewReset, 0, VIEW_RESET_SEED_COUNT, || {});
     assert!(summary.failed_seeds.is_empty(), "{summary}");
+    let reset_count = summary.coverage.get_count("view_reset");
+    assert!(reset_count > VIEW_RESET_SEED_COUNT / 2, "{summary}");
 }
 
-/// Finds the violations of safety and the lasting stalls that the expected failure above would hide.
+/// Every seed runs every check. Those with long delays get 15 s to resume, for the open bug below.
 #[test]
 fn keep_safety_and_resume_within_15_s_with_default_limits() {
     let check_seed = |seed| {
         let mut cluster = run_faults_of_seed(Profile::DefaultLimits, seed);
-        cluster.run_for(10 * SECOND);
-        cluster.check_commits_resume();
-        cluster.check_replicas_recover();
-        cluster.check_history();
-        let violations = cluster.get_violations();
-        assert!(violations.is_empty(), "seed={seed}: {violations}");
+        if cluster.get_settings().compute_site_delay() >= SECOND / 5 {
+            cluster.commit_timeout = 15 * SECOND;
+        }
+        let violations = run_final_checks(cluster).violations;
+        (!violations.is_empty()).then(|| format!("seed={seed}: {violations}"))
     };
     let pool = ThreadPoolBuilder::new().num_threads(DEFAULT_LIMITS_THREAD_COUNT);
-    let seeds = (0..DEFAULT_LIMITS_SEED_COUNT / 3).into_par_iter();
-    pool.build().unwrap().install(|| seeds.for_each(check_seed));
+    let seeds = (0..DEFAULT_LIMITS_SEED_COUNT).into_par_iter();
+    let failures: Vec<_> =
+        (pool.build().unwrap()).install(|| seeds.filter_map(check_seed).collect());
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+/// An open bug: loading the state takes up to eight syncs, and each of the three view changes two or more.
+#[test]
+#[should_panic(expected = "commits resumed after")]
+fn resume_within_5_s_after_a_power_loss_and_two_faulty_leaders_with_syncs_of_300_ms() {
+    let hardware = Hardware {
+        sync_time: 3 * SECOND / 10,
+        ..Hardware::default()
+    };
+    let mut cluster = Simulation::start_cluster(Settings::new_for_load(2, hardware), 1);
+    cluster.commit_timeout = 15 * SECOND;
+    cluster.check_commits_resume();
+    cluster.check_replicas_recover();
+    for distance in [1, 2] {
+        cluster.set_lie(cluster.get_follower(distance), Some(Lie::WithholdProposals));
+    }
+    cluster.restart_replicas(cluster.list_machines(), Crash::PowerLoss);
+    let resume_time = cluster.check_commits_resume();
+    cluster.verify_promises();
+    assert!(
+        resume_time <= 5 * SECOND,
+        "commits resumed after {resume_time:?}"
+    );
 }
 
 #[test]

@@ -18,7 +18,8 @@ const SITE_ROUND_TRIPS_MS: [[u64; 7]; 7] = [
 ];
 const WORST_SITE: NodeId = 5;
 
-pub(super) fn list_site_round_trips() -> Vec<Vec<Duration>> {
+/// Returns the round trips between seven unequal sites, of 1 to 70 ms.
+pub fn list_site_round_trips() -> Vec<Vec<Duration>> {
     Vec::from(SITE_ROUND_TRIPS_MS.map(|row| row.map(Duration::from_millis).into()))
 }
 

@@ -12,6 +12,7 @@ use std::time::Duration;
 use clap::{Args, ValueEnum};
 use serde::Serialize;
 
+pub use self::degraded_leader::list_site_round_trips;
 pub use self::summary::CaseSummary;
 use self::trial::Trial;
 pub use self::trial::{CaseReport, Target};

@@ -8,6 +8,7 @@
 
 mod clocks;
 mod injection;
+mod view_reset;
 
 use std::time::Duration;
 

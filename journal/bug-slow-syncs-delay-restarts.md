@@ -1,0 +1,13 @@
+# Commits take over 5 s to resume after restarts with slow syncs (open)
+
+**Found by** random seeds with the product's limits.
+
+**How it shows.** With syncs of 200 or 300 ms on every replica, a few of 150 seeds have no answer within 5 s after their faults. Rarely one with round trips of 380 ms and faulty replicas has none either.
+
+**Cause.** In the seeds that were read, a replica that the quorum needs takes up to eight syncs to load its state, because it rewrites the open segment, the segment roots and the checkpoint file. That is 2.4 s.
+One or two view changes follow. Each takes a sync for the suspects, the timeouts and the new leader's view, and its first commit takes two or three more.
+
+**Not tried.** A start could keep files that are unchanged, but after a failed sync the page cache can show bytes that the disk lacks. A leader could propose once its timeout is durable, if a restart then made it hand over the next view too. That saves one sync.
+
+**Tests.** The expected failure was the whole set of 150 seeds, so it could hide a safety failure in 100 of them and depended on the draws. `keep_safety_and_resume_within_15_s_with_default_limits` now runs every check on all 150, once.
+`resume_within_5_s_after_a_power_loss_and_two_faulty_leaders_with_syncs_of_300_ms` is expected to fail.

@@ -1,4 +1,5 @@
-//! Finds the payments that an earlier submission may have applied under another decoding of their text ids.
+//! Finds the payments that an earlier submission may have applied or rejected under another decoding of their text ids.
+//! A rejection is final, and the bank may have paid under a new id since.
 //!
 //! Two ids can be each other's decoding by chance, as `1-Д` and `1-Ф` are. A match therefore needs equal
 //! terms, and is no proof even then.
@@ -12,7 +13,7 @@ use heronfield_protocol::{
     AccountId, Amount, Operation, OperationId, ResultCode, TermsDigest, Timestamp,
 };
 
-use crate::execution::{get_result_code, get_stored_write};
+use crate::execution::get_stored_write;
 use crate::id_index::IndexedClient;
 use crate::identity::{derive_end_to_end_id, derive_id};
 use crate::text::{CODE_PAGES, Encoding};
@@ -39,7 +40,7 @@ pub(crate) struct TextId<'a> {
     pub(crate) digest_fields: Option<&'a [Box<str>]>,
 }
 
-/// The text under which a payment was applied, and the encoding that gave it.
+/// The text under which a payment was executed, and the encoding that gave it.
 pub(crate) type Spelling = (String, &'static Encoding);
 
 impl TextId<'_> {
@@ -107,29 +108,28 @@ impl TextId<'_> {
         }
     }
 
-    /// Returns whether `answer` is an applied write with the terms that `pair` gives this payment.
+    /// Returns whether `answer` is a write, with any result, that has the terms that `pair` gives this payment.
     /// `encoding` is that of the file.
-    fn is_applied_as(&self, answer: &CallResult, pair: EncodingPair, encoding: &Encoding) -> bool {
-        get_result_code(answer) == Some(ResultCode::Ok)
-            && get_stored_write(answer).is_some_and(|write| {
-                let has_same_digest = (self.compute_digest(pair).zip(write.terms_digest.as_ref()))
-                    .is_none_or(|(expected, stored)| stored.has_same_terms(&expected));
-                let has_same_date = write.created_at == self.created_at;
-                has_same_digest
-                    && (write.transfer.as_ref()).map_or(has_same_date, |transfer| {
-                        let accounts = (transfer.debit_account, transfer.credit_account);
-                        self.accounts.is_none_or(|expected| expected == accounts)
-                            && self
-                                .amount
-                                .is_none_or(|expected| expected == transfer.amount)
-                            && is_decoded_as(
-                                self.reference,
-                                transfer.reference.as_str(),
-                                pair,
-                                encoding,
-                            )
-                    })
-            })
+    fn is_executed_as(&self, answer: &CallResult, pair: EncodingPair, encoding: &Encoding) -> bool {
+        get_stored_write(answer).is_some_and(|write| {
+            let has_same_digest = (self.compute_digest(pair).zip(write.terms_digest.as_ref()))
+                .is_none_or(|(expected, stored)| stored.has_same_terms(&expected));
+            let has_same_date = write.created_at == self.created_at;
+            has_same_digest
+                && (write.transfer.as_ref()).map_or(has_same_date, |transfer| {
+                    let accounts = (transfer.debit_account, transfer.credit_account);
+                    self.accounts.is_none_or(|expected| expected == accounts)
+                        && self
+                            .amount
+                            .is_none_or(|expected| expected == transfer.amount)
+                        && is_decoded_as(
+                            self.reference,
+                            transfer.reference.as_str(),
+                            pair,
+                            encoding,
+                        )
+                })
+        })
     }
 }
 
@@ -159,7 +159,7 @@ fn is_decoded_as(
         || (may_be_truncated(stored) && expected.starts_with(&actual))
 }
 
-/// Returns, by index, those of `payments` whose terms were applied under another spelling. `encoding` is that
+/// Returns, by index, those of `payments` whose terms were executed under another spelling. `encoding` is that
 /// of the file, where `None` is UTF-8, and `file_ids` has the ids of all its payments.
 pub(crate) async fn find_reencoded_ids(
     client: &IndexedClient,
@@ -167,9 +167,9 @@ pub(crate) async fn find_reencoded_ids(
     payments: Vec<TextId<'_>>,
     file_ids: impl Iterator<Item = OperationId>,
 ) -> Result<BTreeMap<usize, Spelling>, ClientError> {
-    let mut applied = BTreeMap::new();
+    let mut executed = BTreeMap::new();
     if payments.is_empty() {
-        return Ok(applied);
+        return Ok(executed);
     }
     let file_ids = HashSet::<_>::from_iter(file_ids);
     let encoding = encoding.unwrap_or(UTF_8);
@@ -184,13 +184,13 @@ pub(crate) async fn find_reencoded_ids(
         let ids = (spellings.iter()).map(|&(payment, id, _)| (id, payment.created_at));
         let answers = look_up_ids(client, Vec::from_iter(ids)).await?;
         for ((payment, _, (text, pairs)), answer) in spellings.into_iter().zip(&answers) {
-            let is_match = |&pair: &EncodingPair| payment.is_applied_as(answer, pair, encoding);
+            let is_match = |&pair: &EncodingPair| payment.is_executed_as(answer, pair, encoding);
             if let Some((_, target)) = pairs.into_iter().find(is_match) {
-                applied.entry(payment.index).or_insert((text, target));
+                executed.entry(payment.index).or_insert((text, target));
             }
         }
     }
-    Ok(applied)
+    Ok(executed)
 }
 
 /// Fails unless each answer is an outcome, `not_found` or `too_old`.

@@ -100,7 +100,7 @@ impl TransferFile {
                 row_number: row.row_number,
                 column_name: "id",
                 reason: format!(
-                    "{} may repeat a payment with equal terms that was applied as {}; if so, submit the original file \
+                    "{} may repeat a payment with equal terms that was applied as {}, or rejected; if so, submit the original file \
                      with --encoding {} to get its results; if it is another payment, give it another id",
                     Quoted(&row.source_id),
                     Quoted(&text),

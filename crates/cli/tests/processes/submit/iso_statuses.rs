@@ -438,6 +438,29 @@ fn pay_no_id_again_whose_only_non_ascii_letter_another_decoding_trims() {
 }
 
 #[test]
+fn settle_no_rejected_payment_under_another_encoding() {
+    let cluster = TestCluster::start_cluster("");
+    let document = (IsoPayment::FIRST.format_payment()).replace("TILL01", "\u{a9}koda-1");
+    let table = "id,created_at,debit_account,credit_account,amount,currency\n\
+        \u{a9}koda-2,2026-12-01T09:00:00Z,1,2,8.50,EUR\n";
+    for (text, exit_code) in [(document.as_str(), 3), (table, 1)] {
+        (cluster.run_command("account block 1 --config bank-1/bank.toml")).expect_success();
+        assert_eq!(submit_bytes(&cluster, text, "windows-1250"), Some(1));
+        (cluster.run_command("account unblock 1 --config bank-1/bank.toml")).expect_success();
+        assert_eq!(submit_bytes(&cluster, text, "iso-8859-2"), Some(exit_code));
+    }
+    // The submitter cancels the id of a payment to a bank that is no member.
+    let document = document.replace("koda-1", "koda-3");
+    let misdirected = document.replace("<MmbId>2<", "<MmbId>999<");
+    assert_eq!(
+        submit_bytes(&cluster, &misdirected, "windows-1250"),
+        Some(1)
+    );
+    assert_eq!(submit_bytes(&cluster, &document, "iso-8859-2"), Some(3));
+    assert_eq!(cluster.read_balance(2), format_balance(0));
+}
+
+#[test]
 fn confirm_no_other_payment_under_a_placeholder_and_a_reused_message_id() {
     let cluster = TestCluster::start_cluster("");
     let format_payment = |created_at, instruction_id: &str| {

@@ -237,14 +237,14 @@ impl Lane {
     pub(crate) fn start_deadlines(
         &mut self,
         peer_count: usize,
-        has_room_after: impl Fn(Height) -> bool,
+        has_room_after: impl Fn(Height, Duration) -> bool,
         is_settled: impl Fn(&Request, Duration) -> bool,
         now: Duration,
     ) -> Option<Duration> {
         let start_deadline = |announcement: &mut Announcement| {
             if announcement.due_since.is_none()
                 && announcement.acknowledging_peers.count_replicas() >= peer_count
-                && has_room_after(announcement.height)
+                && has_room_after(announcement.height, announcement.announced_at)
             {
                 announcement.due_since = Some(now);
             }

@@ -4,6 +4,7 @@ use heronfield_protocol::{Checkpoint, Height, Now, ReplicaIndex, Signed, StableC
 use heronfield_safety::Verified;
 
 use super::Consensus;
+use crate::config::IDLE_BLOCK_INTERVAL;
 
 impl Consensus {
     /// Returns the stable certificate with the highest number.
@@ -73,6 +74,8 @@ impl Consensus {
                 .count_wal_bytes(height.unwrap_or_default(), tip.block.height, tip.offset)
                 > self.config.run_ahead_bytes / 2
         };
+        // A peer that has just become ready has had no proposal to vote for.
+        let first_vote_time = 2 * (IDLE_BLOCK_INTERVAL + self.vote_delay);
         let is_late = |&replica: &ReplicaIndex| {
             let peer = &self.peers[replica];
             let (prepare, checkpoint) = (
@@ -81,6 +84,8 @@ impl Consensus {
             );
             let is_excluded = peer.is_live(now.monotonic)
                 && peer.report.is_some_and(|report| report.is_ready)
+                && (self.unready_times.get(&replica))
+                    .is_none_or(|&at| now.monotonic > at + first_vote_time)
                 && is_old(prepare.map(|vote| vote.statement.0.height));
             !is_excluded && is_old(checkpoint.map(|vote| vote.statement.block.height))
         };

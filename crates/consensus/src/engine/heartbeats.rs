@@ -47,6 +47,12 @@ impl Consensus {
                 self.outbox.send_message(sender, message);
             }
         }
+        if self.peers[sender]
+            .report
+            .is_none_or(|report| !report.is_ready)
+        {
+            self.unready_times.insert(sender, now.monotonic);
+        }
         self.clock.record_report(sender, heartbeat.clocks, now);
         self.peers[sender].report = Some(PeerReport {
             is_ready: heartbeat.is_ready,

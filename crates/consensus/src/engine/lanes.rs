@@ -5,7 +5,7 @@ use std::time::Duration;
 use heronfield_protocol::{Digest, Height, Now, PeerMessage, ReplicaIndex, Request, Timestamp};
 
 use super::Consensus;
-use crate::config::TICK_INTERVAL;
+use crate::config::{IDLE_BLOCK_INTERVAL, TICK_INTERVAL};
 use crate::request_pool::RequestPool;
 use crate::validation::is_valid_at;
 
@@ -115,14 +115,16 @@ impl Consensus {
             && self.is_honest_checkpoint_late(now)
     }
 
-    /// Returns since when the leader must order an announcement. The blocks before it must be within half
-    /// of the run-ahead bound, which stable checkpoints bring about whatever the leader orders later.
+    /// Returns since when the leader must order an announcement. The blocks before it, and the empty ones that any
+    /// leader adds meanwhile, must be within half of the run-ahead bound, whatever else the leader orders later.
     pub(super) fn find_lane_due_time(&mut self, now: Now) -> Option<Duration> {
         let max_bytes = self.config.run_ahead_bytes / 2;
         let is_throttled = self.is_awaiting_checkpoints(now);
         let stable_height = self.get_stable_height();
-        let has_room_after = |height: Height| {
+        let has_room_after = |height: Height, announced_at: Duration| {
             let offset = self.tail.get_offset_after(height);
+            let idle_count = (now.monotonic - announced_at).div_duration_f64(IDLE_BLOCK_INTERVAL);
+            let height = Height(height.0 + idle_count as u64).min(self.tail.get_tip().height);
             !is_throttled || self.tail.count_wal_bytes(stable_height, height, offset) <= max_bytes
         };
         let peer_count = 2 * self.committee.get_fault_limit();

@@ -218,6 +218,9 @@ pub struct Consensus {
     fork_height: Option<Height>,
     committed_operation_count: u64,
 
+    /// When each peer last reported that it was not ready, or had made no report on its connection.
+    unready_times: BTreeMap<ReplicaIndex, Duration>,
+
     next_heartbeat_at: Duration,
     next_observation_at: Duration,
     next_resend_at: Duration,
@@ -287,6 +290,7 @@ impl Consensus {
             behind_since: None,
             fork_height: None,
             committed_operation_count: 0,
+            unready_times: BTreeMap::new(),
             next_heartbeat_at: now.monotonic,
             next_observation_at: now.monotonic,
             next_resend_at: now.monotonic,

@@ -62,3 +62,33 @@ fn run_progress_timer_while_checkpoints_wait_for_excluded_replicas() {
     assert_eq!(cluster.get_view(), view.get_next());
     assert_max_latency(&cluster.run_load(SECOND, &ALL), 42);
 }
+
+/// Checkpoints become stable 45 empty blocks late, and the bound holds 40. No leader could order a request.
+#[test]
+fn keep_the_leader_while_its_empty_blocks_exceed_the_run_ahead_bound() {
+    for has_restart in [false, true] {
+        let mut cluster = Cluster::start_with_window(4);
+        let view = cluster.get_view();
+        let [withholder, late @ ..] = [2, 3, 4].map(|distance| get_follower(&cluster, distance));
+        cluster.checkpoint_withholders = vec![withholder];
+        cluster.set_link_filter(move |sender, receiver, message| {
+            let is_late = (late.contains(&sender) || late.contains(&receiver))
+                && matches!(message, PeerMessage::Checkpoint(_));
+            Some(u32::from(is_late) * 9 * SECOND / 2)
+        });
+        if has_restart {
+            cluster.cut_power(withholder);
+        }
+        cluster.run_for(6 * SECOND);
+        let digest = cluster.submit_request(1, &ALL);
+        cluster.run_for(SECOND);
+        cluster.start_replica(withholder);
+        cluster.run_for(6 * SECOND);
+        assert_eq!(cluster.get_view(), view, "has_restart={has_restart}");
+        assert!(cluster.get_status(withholder).is_ready);
+        assert!(!cluster.commit_times.contains_key(&digest));
+        cluster.set_link_filter(|_, _, _| Some(Duration::ZERO));
+        cluster.run_for(2 * SECOND);
+        assert!(cluster.commit_times.contains_key(&digest));
+    }
+}

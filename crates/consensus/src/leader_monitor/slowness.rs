@@ -182,6 +182,21 @@ mod tests {
         assert!(!is_last_leader_slow(&[&[fast, slow, (FAST, 0, 4)]]));
     }
 
+    /// An open bug: the slow time from a fault that has ended adds to a short stall of the next leader.
+    #[test]
+    #[should_panic(expected = "a stall of 100 ms counts as slow")]
+    fn keep_a_leader_that_stalls_briefly_after_it_was_slow_as_a_follower() {
+        let (mut detector, peer) = (SlownessDetector::default(), ReplicaIndex(1));
+        detector.record_sample(peer, SLOW, Duration::from_millis(1_100));
+        detector.enter_view(peer);
+        detector.record_sample(peer, FAST, Duration::from_millis(700));
+        detector.record_sample(peer, SLOW, Duration::from_millis(100));
+        assert!(
+            !detector.is_leader_slow(1),
+            "a stall of 100 ms counts as slow"
+        );
+    }
+
     #[test]
     fn blame_the_leader_only_if_another_would_be_fast() {
         let (fast, slow) = ((FAST, 5_000_000, 30), (SLOW, 5_000_000, 100));

@@ -56,7 +56,7 @@ view of the checkpoint's block.
   newest certified block is refused. That was not enough: see the [second review](protocol-review.md#second-review). Applying
   a reset as lossless now takes the approvals of f+1 replicas with an intact record.
 
-Left as a limit: after a reset that drops blocks, the state transfer of a starting replica still accepts the dropped
+Left as a limit at first, and [narrowed later](bug-lossy-reset-recertifies-dropped-checkpoint.md): the state transfer of a starting replica accepts the dropped
 checkpoint from a peer that holds that whole state. The replica then stalls, and answers nothing: it executes no block
 whose parent is not its state's last one.
 

@@ -54,6 +54,7 @@ impl StateModel {
                 }
             }
             StateCommand::Stable(certificate) => self.unmatched = Some(certificate),
+            StateCommand::Reset(_) => {}
             StateCommand::Synchronize { .. } => self.is_synchronizing = true,
         }
         let is_reachable = |certificate: &mut StableCertificate| {

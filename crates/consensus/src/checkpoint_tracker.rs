@@ -42,6 +42,10 @@ impl CheckpointTracker {
         self.stable_certificate = Some(certificate);
     }
 
+    pub(crate) fn clear_stable_certificate(&mut self) {
+        self.stable_certificate = None;
+    }
+
     /// Returns whether `checkpoint` ranks above the stable one.
     pub(crate) fn is_new(&self, checkpoint: &Checkpoint) -> bool {
         self.get_stable_certificate()

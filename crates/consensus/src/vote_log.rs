@@ -88,6 +88,10 @@ impl<S: Statement> VoteLog<S> {
         predicate(entry.get()).then(|| entry.remove())
     }
 
+    pub(crate) fn clear_quorums(&mut self) {
+        self.quorums.clear();
+    }
+
     pub(crate) fn retain_highest_quorum(&mut self) {
         while self.quorums.len() > 1 {
             self.quorums.pop_first();

@@ -4,16 +4,16 @@ use std::collections::VecDeque;
 
 use heronfield_consensus::Consensus;
 use heronfield_pipeline::{CommittedBlock, StateCommand};
-use heronfield_protocol::{Checkpoint, Digest, Height, ReplicaIndex};
+use heronfield_protocol::{BlockRef, Checkpoint, Height, ReplicaIndex};
 
 /// The position of execution in one generation of the state.
 #[derive(Debug)]
 pub(crate) struct ExecutionFeed {
     generation: u64,
     next_height: Height,
-    /// The digest of the block before `next_height`, as the state knows it.
-    parent_digest: Digest,
-    /// Whether the committed block at `next_height` has another parent.
+    /// The block before `next_height`, as the state knows it.
+    parent: BlockRef,
+    /// Whether the committed block at `next_height` has another parent, or a view reset has dropped `parent`.
     is_forked: bool,
     executed_height: Height,
     /// The newest stable checkpoint that this generation has matched.
@@ -30,7 +30,7 @@ impl ExecutionFeed {
         Self {
             generation,
             next_height: checkpoint.block.height.get_next(),
-            parent_digest: checkpoint.block.digest,
+            parent: checkpoint.block,
             is_forked: false,
             executed_height: checkpoint.block.height,
             matched: is_certified.then_some(checkpoint),
@@ -108,15 +108,16 @@ impl ExecutionFeed {
         byte_limit: usize,
         replier: Option<ReplicaIndex>,
     ) -> Option<StateCommand> {
-        if self.in_flight_bytes >= byte_limit {
+        self.is_forked |= consensus.is_dropped(&self.parent);
+        if self.is_forked || self.in_flight_bytes >= byte_limit {
             return None;
         }
         let full = consensus.take_for_execution(self.next_height)?;
-        if full.block.parent_digest != self.parent_digest {
+        if full.block.parent_digest != self.parent.digest {
             self.is_forked = true;
             return None;
         }
-        self.parent_digest = full.block.get_digest();
+        self.parent = full.block.get_ref();
         let byte_count = full.get_memory_bytes();
         self.in_flight.push_back(byte_count);
         self.in_flight_bytes += byte_count;

@@ -17,7 +17,9 @@ use heronfield_consensus::{
 };
 use heronfield_pipeline::{StateCommand, StateEvent};
 use heronfield_protocol::status::{Phase, RecoveryProgress};
-use heronfield_protocol::{BankMessage, BlockRef, Height, Now, PeerMessage, ReplicaIndex, View};
+use heronfield_protocol::{
+    BankMessage, BlockRef, Height, Now, PeerMessage, ReplicaIndex, Statement, View,
+};
 
 use self::storage_lag::StorageLag;
 use crate::execution_feed::ExecutionFeed;
@@ -40,8 +42,10 @@ pub struct OrderingStage {
     is_ready: bool,
     /// The number of the newest stable checkpoint that was known when the handshake completed.
     required_checkpoint_number: u64,
-    /// The number of the newest certificate that the state stages have been given.
-    announced_checkpoint_number: Option<u64>,
+    /// The position of the newest certificate that the state stages have been given.
+    announced_position: Option<(u64, u64)>,
+    /// The block of the last [`StateCommand::Reset`].
+    announced_reset_anchor: Option<BlockRef>,
     /// The block of a durable checkpoint that the WAL has not been truncated to.
     truncation_block: Option<BlockRef>,
     storage_lag: StorageLag,
@@ -69,7 +73,8 @@ impl OrderingStage {
             feed: None,
             is_ready: false,
             required_checkpoint_number: 0,
-            announced_checkpoint_number: None,
+            announced_position: None,
+            announced_reset_anchor: None,
             truncation_block: None,
             storage_lag: StorageLag::default(),
             state_progress: RecoveryProgress::default(),
@@ -109,6 +114,7 @@ impl OrderingStage {
 
     /// Runs the timers, votes, commits, and appends the resulting work to `actions`.
     pub fn flush_actions(&mut self, now: Now, actions: &mut Vec<OrderingAction>) {
+        self.announce_reset(actions);
         if self
             .handshake
             .advance_handshake(&mut self.consensus, now.monotonic)
@@ -233,7 +239,10 @@ impl OrderingStage {
                     certificate.is_some(),
                 ));
                 self.is_ready = false;
+                self.alarms.remove("fork");
                 match certificate {
+                    // The feed reports the fork.
+                    _ if self.consensus.is_dropped(&checkpoint.block) => {}
                     Some(certificate) => {
                         self.consensus.handle_stored_certificate(certificate, now);
                         self.consensus.skip_to_checkpoint(&checkpoint);
@@ -271,11 +280,23 @@ impl OrderingStage {
         self.update_readiness(now);
     }
 
+    /// Tells the state stages of a view reset, which may have dropped the required checkpoint.
+    fn announce_reset(&mut self, actions: &mut Vec<OrderingAction>) {
+        if let Some(anchor) = self.consensus.get_reset_anchor()
+            && self.announced_reset_anchor.replace(anchor) != Some(anchor)
+        {
+            if self.consensus.get_stable_certificate().is_none() {
+                (self.required_checkpoint_number, self.announced_position) = (0, None);
+            }
+            actions.push(OrderingAction::State(StateCommand::Reset(anchor)));
+        }
+    }
+
     fn feed_state(&mut self, now: Now, actions: &mut Vec<OrderingAction>) {
         if let Some(stable) = self.consensus.get_stable_certificate()
-            && self.announced_checkpoint_number < Some(stable.statement.number)
+            && self.announced_position < Some(stable.statement.get_position())
         {
-            self.announced_checkpoint_number = Some(stable.statement.number);
+            self.announced_position = Some(stable.statement.get_position());
             actions.push(OrderingAction::State(StateCommand::Stable(stable.clone())));
         }
         let mut fed_height = Height(0);
@@ -294,6 +315,7 @@ impl OrderingStage {
                 tracing::error!("{text}");
                 self.alarms.insert("fork", text);
                 self.close_feed(now);
+                self.state_progress.phase = Phase::NotExecuting;
             } else if feed.get_next_height() < self.consensus.get_tail_start_height() {
                 let generation = feed.get_generation();
                 tracing::info!(height = %feed.get_next_height(), "the next block is gone; transferring state");

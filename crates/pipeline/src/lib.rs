@@ -5,7 +5,9 @@
 //! name the old generation, and the state ignores them.
 
 use heronfield_protocol::status::RecoveryProgress;
-use heronfield_protocol::{Block, Checkpoint, Height, ReplicaIndex, Request, StableCertificate};
+use heronfield_protocol::{
+    Block, BlockRef, Checkpoint, Height, ReplicaIndex, Request, StableCertificate,
+};
 
 /// A committed block with its requests.
 #[derive(Clone, Debug)]
@@ -31,6 +33,8 @@ pub enum StateCommand {
     /// A verified certificate, newer than any sent before in this process. It may be ahead of local
     /// execution, may skip numbers, and is also sent while the state is not loaded.
     Stable(StableCertificate),
+    /// A certified block of the current view reset. No state that it proves dropped may be fetched.
+    Reset(BlockRef),
     /// The next block is no longer available: reach the newest stable certificate by state
     /// transfer, then report [`StateEvent::Loaded`]. No more blocks of this generation follow.
     Synchronize {

@@ -68,6 +68,12 @@ impl BlockRef {
         }
     }
 
+    /// Returns whether this block, which is certified, shows that a view reset has dropped `other`: it is
+    /// from a later reset, and is too low to extend `other`.
+    pub fn proves_dropped(&self, other: &Self) -> bool {
+        self.view.get_reset_number() > other.view.get_reset_number() && self.height <= other.height
+    }
+
     /// Returns the slot of the block.
     pub fn get_slot(&self) -> Slot {
         Slot {

@@ -139,6 +139,7 @@ pub fn route_command(command: StateCommand) -> (StageId, StateInput) {
     let stage_id = match command {
         StateCommand::Execute { .. } | StateCommand::Synchronize { .. } => StageId::Execution,
         StateCommand::Stable(_) => StageId::History,
+        StateCommand::Reset(_) => StageId::Recovery,
     };
     (stage_id, StateInput::Command(command))
 }

@@ -21,6 +21,7 @@ impl Consensus {
     /// Adopts the certificate that the state stages have stored, if it is the newest.
     pub fn handle_stored_certificate(&mut self, certificate: StableCertificate, now: Now) {
         if self.checkpoints.is_new(&certificate.statement)
+            && !self.is_dropped(&certificate.statement.block)
             && let Ok(certificate) = Verified::new(certificate, &self.committee)
         {
             self.adopt_stable_certificate(certificate, now);
@@ -28,9 +29,10 @@ impl Consensus {
     }
 
     pub(super) fn handle_checkpoint_vote(&mut self, vote: Signed<Checkpoint>, now: Now) {
-        if self
-            .record_vote(|consensus| &mut consensus.checkpoints.votes, vote, now)
-            .is_ok()
+        if !self.precedes_reset(&vote.statement.block)
+            && self
+                .record_vote(|consensus| &mut consensus.checkpoints.votes, vote, now)
+                .is_ok()
             && self.checkpoints.is_new(&vote.statement)
         {
             (self.checkpoints.votes).update_quorums(vote.statement);

@@ -107,9 +107,10 @@ impl Consensus {
         mut certificates: LatestCertificates,
         now: Now,
     ) {
-        if sender != self.index {
-            certificates.retain_blocks(|block| !self.precedes_reset(block));
-        }
+        certificates.retain_blocks(|block| match sender == self.index {
+            true => !self.is_dropped(block),
+            false => !self.may_be_dropped(block),
+        });
         if let Some(commit) = certificates
             .commit
             .filter(|commit| self.is_new_commit(&commit.statement.0))

@@ -81,6 +81,7 @@ impl Consensus {
             .filter(FullBlock::has_matching_requests)
             .map(|full| (full.block.get_digest(), full))
             .collect();
+        self.derive_reset_chain(&blocks);
         self.handle_certificates(self.index, log.certificates, now);
         if let Some(stable) = self.get_stable_checkpoint() {
             self.skip_to_checkpoint(&stable);

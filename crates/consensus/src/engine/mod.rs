@@ -5,6 +5,7 @@
 
 mod checkpoints;
 mod committing;
+mod dropped_history;
 mod fast_votes;
 mod fetching;
 mod heartbeats;
@@ -31,10 +32,11 @@ use heronfield_protocol::view_start::{ReportMessage, StartBlocks, ViewStart};
 use heronfield_protocol::{
     BlockRef, Certificate, Commit, Committee, Digest, Evidence, FastVote, Genesis, Height,
     InlineRequests, Now, PeerMessage, Prepare, ReplicaIndex, ReplicaStatus, Signed, SigningKey,
-    Suspect, Timeout, View,
+    Suspect, Timeout, Timestamp, View,
 };
 use heronfield_safety::{Signer, Verified, VotingRecord};
 
+use self::dropped_history::ResetChain;
 use crate::block_clock::BlockClock;
 use crate::block_tree::BlockTree;
 use crate::checkpoint_tracker::CheckpointTracker;
@@ -169,6 +171,7 @@ pub struct Consensus {
     committee: Committee,
     config: ConsensusConfig,
     max_request_lifetime: Duration,
+    genesis_timestamp: Timestamp,
     participation: Participation,
     signer: Signer,
     peers: Peers,
@@ -216,6 +219,8 @@ pub struct Consensus {
     behind_since: Option<Duration>,
     /// The height at which certificates contradict the committed chain. It takes over f faults.
     fork_height: Option<Height>,
+    /// `None` before the first view reset.
+    reset_chain: Option<ResetChain>,
     committed_operation_count: u64,
 
     /// When each peer last reported that it was not ready, or had made no report on its connection.
@@ -252,6 +257,7 @@ impl Consensus {
             index,
             config,
             max_request_lifetime: genesis.parameters.get_max_request_lifetime(),
+            genesis_timestamp: genesis.timestamp,
             participation: Participation::Following,
             signer: Signer::new(index, committee.clone(), consensus_key, record),
             peers: Peers::new(index, &committee),
@@ -289,6 +295,7 @@ impl Consensus {
             stalled_since: None,
             behind_since: None,
             fork_height: None,
+            reset_chain: None,
             committed_operation_count: 0,
             unready_times: BTreeMap::new(),
             next_heartbeat_at: now.monotonic,

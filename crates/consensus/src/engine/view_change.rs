@@ -126,7 +126,11 @@ impl Consensus {
         };
         self.monitor
             .enter_view(self.committee.get_leader(view), view_end);
+        let is_new_reset = view.get_reset_number() > self.get_view().get_reset_number();
         self.signer.enter_view(proof);
+        if is_new_reset {
+            self.enter_reset();
+        }
         tracing::info!(%view, leader = %self.get_leader(), "entered a view");
         self.view = ViewState {
             wal_offset: self.wal_queue.get_end_offset(),

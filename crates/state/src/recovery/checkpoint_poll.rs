@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use heronfield_protocol::{ReplicaIndex, decode_value};
+use heronfield_protocol::{Checkpoint, ReplicaIndex, decode_value};
 
 use crate::certified::{CertifiedState, ClaimedState};
 use crate::context::Context;
@@ -59,19 +59,20 @@ impl CheckpointPoll {
         }));
     }
 
-    /// Returns the state in `payload` if it is valid and its number is at least `min_number`.
+    /// Returns the state in `payload` if it is valid and its checkpoint satisfies `is_candidate`.
     pub fn verify_answer(
         &mut self,
         context: &Context,
         sender: ReplicaIndex,
         payload: &[u8],
-        min_number: u64,
+        is_candidate: impl FnOnce(&Checkpoint) -> bool,
     ) -> Option<CertifiedState> {
         self.awaited_peers.take(&sender)?;
         self.answered_peers.insert(sender);
         let claim: ClaimedState = decode_value(payload).ok()?;
         let certificate = claim.certificate.as_ref();
-        if certificate.map_or(0, |certificate| certificate.statement.number) < min_number {
+        if !is_candidate(certificate.map_or(&context.opening, |certificate| &certificate.statement))
+        {
             return None;
         }
         claim.verify_certificate(&context.committee, &context.opening)

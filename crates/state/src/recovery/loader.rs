@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use heronfield_pipeline::StateEvent;
 use heronfield_protocol::status::Phase;
-use heronfield_protocol::{Height, ReplicaIndex};
+use heronfield_protocol::{BlockRef, Checkpoint, Height, ReplicaIndex, Statement};
 
 use super::Resources;
 use super::builder::{StateBuilder, Step};
@@ -87,18 +87,29 @@ impl Loader {
         context: &Context,
         sender: ReplicaIndex,
         payload: Option<&[u8]>,
+        reset_anchor: Option<BlockRef>,
     ) {
         let Some(payload) = payload else {
             return self.poll.record_empty_answer(sender);
         };
-        let min_number = (self.candidate.as_ref()).map_or(0, |state| state.checkpoint.number + 1);
+        let position = (self.candidate.as_ref()).map(|state| state.checkpoint.get_position());
+        let is_candidate = |checkpoint: &Checkpoint| {
+            Some(checkpoint.get_position()) > position
+                && reset_anchor.is_none_or(|anchor| !anchor.proves_dropped(&checkpoint.block))
+        };
         if let Some(state) = self
             .poll
-            .verify_answer(context, sender, payload, min_number)
+            .verify_answer(context, sender, payload, is_candidate)
         {
             self.candidate = Some(Arc::new(state));
             self.is_blocked = false;
         }
+    }
+
+    /// Forgets a peer's state that `anchor` proves dropped, so that it does not become a target.
+    pub fn discard_dropped_candidate(&mut self, anchor: BlockRef) {
+        (self.candidate)
+            .take_if(|state| self.needs_peers && anchor.proves_dropped(&state.checkpoint.block));
     }
 
     /// Notes that a download has received an answer.

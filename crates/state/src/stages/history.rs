@@ -176,11 +176,13 @@ impl HistoryStage {
     }
 
     fn add_certificate(&mut self, certificate: StableCertificate, actions: &mut Vec<StateAction>) {
+        let number = certificate.statement.number;
+        // A newer certificate has a lower number only if a view reset has dropped the others.
+        self.certificates.split_off(&number);
         // The oldest are the next to match, and the newest matches when execution catches up.
         if self.certificates.len() >= MAX_UNMATCHED_COUNT {
             self.certificates.pop_last();
         }
-        let number = certificate.statement.number;
         self.certificates.insert(number, certificate);
         let has_queue = self.certificates.len() >= MIN_QUEUED_CERTIFICATE_COUNT;
         (self.context.has_queued_certificates).store(has_queue, Ordering::Relaxed);

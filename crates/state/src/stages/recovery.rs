@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use heronfield_protocol::{Now, ReplicaIndex};
+use heronfield_pipeline::StateCommand;
+use heronfield_protocol::{BlockRef, Now, ReplicaIndex};
 
 use crate::context::Context;
 use crate::internal::Message;
@@ -17,6 +18,8 @@ pub struct RecoveryStage {
     mode: Mode,
     /// The generation that the next load opens.
     next_generation: u64,
+    /// The block of the last [`StateCommand::Reset`].
+    reset_anchor: Option<BlockRef>,
 }
 
 enum Mode {
@@ -31,6 +34,7 @@ impl RecoveryStage {
             resources: Resources::new(context),
             mode: Mode::Starting,
             next_generation: 1,
+            reset_anchor: None,
         }
     }
 
@@ -90,7 +94,12 @@ impl RecoveryStage {
         if let Mode::Loading(loader) = &mut self.mode {
             loader.unblock_downloads();
             if request_id == POLL_REQUEST_ID {
-                loader.handle_checkpoint(&self.resources.context, sender, payload.as_deref());
+                loader.handle_checkpoint(
+                    &self.resources.context,
+                    sender,
+                    payload.as_deref(),
+                    self.reset_anchor,
+                );
             }
         }
         if let (Mode::Maintaining(maintenance), Some(payload)) = (&mut self.mode, &payload) {
@@ -113,6 +122,12 @@ impl StateStage for RecoveryStage {
         let now = now.monotonic;
         match input {
             StateInput::Timer => self.advance_recovery(now, actions)?,
+            StateInput::Command(StateCommand::Reset(anchor)) => {
+                self.reset_anchor = Some(anchor);
+                if let Mode::Loading(loader) = &mut self.mode {
+                    loader.discard_dropped_candidate(anchor);
+                }
+            }
             StateInput::Internal(message) => self.handle_message(*message.0, actions),
             StateInput::Peer {
                 sender,

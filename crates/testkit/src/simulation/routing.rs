@@ -144,7 +144,7 @@ impl Simulation {
                     StateCommand::Synchronize { .. } => {
                         self.coverage.count_path("state_synchronization");
                     }
-                    StateCommand::Stable(_) => {}
+                    StateCommand::Stable(_) | StateCommand::Reset(_) => {}
                 }
                 let (stage_id, input) = route_command(command);
                 self.queue_state_input(machine, (stage_id, input), None);

@@ -1,7 +1,10 @@
 //! The operators' steps of a view reset, on the disks of stopped replicas.
 
+use heronfield_consensus::LogEntry;
 use heronfield_ordering::{RecoveredLog, WalStage};
+use heronfield_protocol::peer_message::LatestCertificates;
 use heronfield_protocol::{Committee, Height};
+use heronfield_safety::DurableLog;
 use heronfield_state::StoredState;
 use heronfield_storage::{
     DataDirectory, IoError, create_directory_durably, read_file, replace_file,
@@ -17,12 +20,15 @@ impl Simulation {
         &self.keys.committee
     }
 
-    /// Copies the state of the stopped replica on `source` to the wiped disk of `machine`, as the
+    /// Copies the state of the stopped replica on `source` over that of `machine`, as the
     /// restore of a backup does.
     pub fn copy_state(&mut self, source: NodeId, machine: NodeId) -> Result<(), IoError> {
         let [source_files, files] =
             [source, machine].map(|node| self.machines[node].disk.mount_file_system());
         create_directory_durably(&*files, STATE_PATH.as_ref())?;
+        for (path, _) in self.machines[machine].disk.list_files(STATE_PATH.as_ref()) {
+            files.remove_file(&path)?;
+        }
         for (path, _) in self.machines[source].disk.list_files(STATE_PATH.as_ref()) {
             replace_file(
                 &*files,
@@ -43,6 +49,16 @@ impl Simulation {
         let wal_path = directory.expect("the replica is stopped").get_wal_path();
         WalStage::open_log(file_system, &wal_path, self.settings.wal, &keys.committee)
             .expect("the disk has no faults")
+    }
+
+    /// Replaces the certificates in the WAL of the stopped replica on `machine`.
+    pub fn log_certificates(&self, machine: NodeId, certificates: LatestCertificates) {
+        let (mut wal, log) = self.open_wal(machine);
+        let entry = LogEntry {
+            certificates,
+            ..LogEntry::default()
+        };
+        (wal.build_append(&entry).append_and_sync(&log.record)).expect("the disk has no faults");
     }
 
     /// Opens the WAL and the key of the stopped replica on `machine`.

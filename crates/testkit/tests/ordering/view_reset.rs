@@ -18,14 +18,14 @@ use crate::cluster::Cluster;
 use crate::{ALL, SECOND, assert_max_latency};
 
 /// Stops every replica, erases the disks of the first `lost_count`, and returns all reports.
-fn lose_disks(cluster: &mut Cluster, lost_count: usize) -> Vec<Report> {
+pub fn lose_disks(cluster: &mut Cluster, lost_count: usize) -> Vec<Report> {
     ALL.into_iter().for_each(|index| cluster.cut_power(index));
     (0..lost_count).for_each(|index| cluster.simulation.wipe_disk(index));
     cluster.set_link_filter(|_, _, _| Some(Duration::ZERO));
     Vec::from_iter(ALL.map(|index| cluster.simulation.create_reset_report(index)))
 }
 
-fn approve_plan(cluster: &Cluster, plan: &Plan, indexes: &[usize]) -> Vec<ResetApproval> {
+pub fn approve_plan(cluster: &Cluster, plan: &Plan, indexes: &[usize]) -> Vec<ResetApproval> {
     let approve = |&index| {
         cluster
             .simulation

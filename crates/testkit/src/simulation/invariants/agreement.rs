@@ -155,7 +155,12 @@ impl Invariants {
                 ..
             } => {
                 facts.has_diverged = false;
-                certificate.as_ref().map(|_| checkpoint)
+                // A disk can hold a dropped state. It counts as uncertified, so no answer may come from it.
+                let is_dropped = self.dropped_checkpoints.contains(checkpoint);
+                certificate
+                    .as_ref()
+                    .filter(|_| !is_dropped)
+                    .map(|_| checkpoint)
             }
             StateEvent::Matched(checkpoint) => Some(checkpoint),
             StateEvent::Unavailable => {

@@ -153,6 +153,8 @@ pub struct Invariants {
     pub expiry_checker: ExpiryChecker,
     computed_checkpoints: BTreeMap<u64, Checkpoint>,
     stable_checkpoints: BTreeMap<u64, Checkpoint>,
+    /// The stable checkpoints that a view reset has dropped.
+    dropped_checkpoints: Vec<Checkpoint>,
 }
 
 fn create_outcome_checker(keys: &ClusterKeys, settings: &Settings) -> OutcomeChecker {
@@ -192,6 +194,7 @@ impl Invariants {
             expiry_checker: ExpiryChecker::default(),
             computed_checkpoints: BTreeMap::new(),
             stable_checkpoints: BTreeMap::new(),
+            dropped_checkpoints: Vec::new(),
         }
     }
 
@@ -245,6 +248,8 @@ impl Invariants {
         self.executed_blocks.split_off(&height.get_next());
         self.committed_blocks
             .retain(|_, block| block.height <= height);
+        let stable = self.stable_checkpoints.values();
+        (self.dropped_checkpoints).extend(stable.filter(|stable| stable.block.height > height));
         for checkpoints in [&mut self.computed_checkpoints, &mut self.stable_checkpoints] {
             checkpoints.retain(|_, checkpoint| checkpoint.block.height <= height);
         }

@@ -8,6 +8,7 @@
 
 mod status;
 mod storage_lag;
+mod sync_stall;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -22,6 +23,7 @@ use heronfield_protocol::{
 };
 
 use self::storage_lag::StorageLag;
+use self::sync_stall::SyncStall;
 use crate::execution_feed::ExecutionFeed;
 use crate::handshake::Handshake;
 use crate::{OrderingAction, OrderingInput, RecoveredLog, WalCommand};
@@ -49,6 +51,7 @@ pub struct OrderingStage {
     /// The block of a durable checkpoint that the WAL has not been truncated to.
     truncation_block: Option<BlockRef>,
     storage_lag: StorageLag,
+    sync_stall: SyncStall,
     state_progress: RecoveryProgress,
     /// The state transfers that were started since the replica was last ready.
     transfer_count: u32,
@@ -77,6 +80,7 @@ impl OrderingStage {
             announced_reset_anchor: None,
             truncation_block: None,
             storage_lag: StorageLag::default(),
+            sync_stall: SyncStall::default(),
             state_progress: RecoveryProgress::default(),
             transfer_count: 0,
             alarms: BTreeMap::new(),
@@ -224,6 +228,7 @@ impl OrderingStage {
 
     fn handle_state_event(&mut self, event: StateEvent, now: Now) {
         self.storage_lag.record_event(&event, now.monotonic);
+        self.sync_stall.record_event(&event);
         match (event, &mut self.feed) {
             (
                 StateEvent::Loaded {
@@ -297,6 +302,7 @@ impl OrderingStage {
             && self.announced_position < Some(stable.statement.get_position())
         {
             self.announced_position = Some(stable.statement.get_position());
+            (self.sync_stall).record_stable_checkpoint(stable.statement.number, now.monotonic);
             actions.push(OrderingAction::State(StateCommand::Stable(stable.clone())));
         }
         let mut fed_height = Height(0);

@@ -52,8 +52,10 @@ impl OrderingStage {
         let Some(feed) = &self.feed else {
             return self.state_progress;
         };
-        let ready_phase =
-            (self.is_ready).then(|| self.consensus.find_impairment(now).unwrap_or(Phase::Ready));
+        let stall_phase =
+            (self.sync_stall.is_stalled(now.monotonic)).then_some(Phase::NotExecuting);
+        let impairment = self.consensus.find_impairment(now).or(stall_phase);
+        let ready_phase = (self.is_ready).then_some(impairment.unwrap_or(Phase::Ready));
         let (phase, completed, total) = if self.stop_deadline.is_some() {
             (Phase::Stopping, 0, 0)
         } else if let Some(phase) = ready_phase.filter(|&phase| phase != Phase::CatchingUp) {

@@ -1,6 +1,7 @@
 //! The alarm for a replica that matches checkpoints without storing them.
 
 use heronfield_pipeline::StateEvent;
+use heronfield_protocol::status::Phase;
 
 use crate::cluster::Cluster;
 use crate::{Duration, SECOND};
@@ -29,4 +30,15 @@ fn raise_an_alarm_while_no_matched_checkpoint_is_stored() {
     (0..5).for_each(|index| cluster.cut_power(index));
     cluster.run_for(40 * SECOND);
     assert!(!has_alarm(&cluster, REPLICA_INDEX));
+}
+
+#[test]
+fn report_not_executing_while_the_state_syncs_no_checkpoint() {
+    let mut cluster = Cluster::start_replicas();
+    for (withholders, expected_phase) in [(vec![3], Phase::NotExecuting), (vec![], Phase::Ready)] {
+        cluster.checkpoint_withholders = withholders;
+        cluster.run_for(7 * SECOND);
+        let phases = [3, 4].map(|index| cluster.get_status(index).progress.phase);
+        assert_eq!(phases, [expected_phase, Phase::Ready]);
+    }
 }

@@ -65,7 +65,7 @@ impl CatchUpWindow {
     }
 }
 
-fn count_bytes(requests: &[Request]) -> usize {
+pub(crate) fn count_bytes(requests: &[Request]) -> usize {
     requests
         .iter()
         .map(|request| request.as_bytes().len())

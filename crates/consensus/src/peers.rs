@@ -10,7 +10,7 @@ use crate::inventory::{Inventories, Inventory};
 use crate::joining_window::JoiningWindow;
 
 /// A peer that sends nothing for this long is treated as down.
-const SILENCE_TIMEOUT: Duration = Duration::from_millis(600);
+pub(crate) const SILENCE_TIMEOUT: Duration = Duration::from_millis(600);
 /// A peer that sends an invalid signature is ignored for this long, which bounds wasted verification.
 const MUTE_DURATION: Duration = Duration::from_secs(1);
 /// A peer that leaves a fetch unanswered is asked last for this long.

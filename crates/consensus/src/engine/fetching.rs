@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use heronfield_protocol::{Block, Digest, Now, PeerMessage, ReplicaIndex, Request, View};
+use heronfield_protocol::{Block, Digest, Now, PeerMessage, ReplicaIndex, Request};
 
 use super::Consensus;
 use super::serving::{MAX_HEADER_RESPONSE_BYTES, count_header_bytes};
 use crate::block_tree::{BlockKey, get_key, get_parent_key};
-use crate::fetcher::{Fetch, HeaderPurpose};
+use crate::catch_up_window::count_bytes;
+use crate::fetcher::{Fetch, HeaderPurpose, LinkState};
 
 /// A voting replica waits this long plus half a round trip for the bank's own copy of a body.
 const BODY_GRACE_PERIOD: Duration = Duration::from_millis(8);
@@ -40,16 +41,16 @@ impl Consensus {
         }
         let is_sent_ahead =
             self.accepts_requests_from(proposer) && (!is_decided || !self.is_behind());
-        let holder = (view < self.get_view()).then(|| self.choose_start_holder(key, now));
-        let fetch = if let Some(holder) = holder.flatten() {
-            Fetch::new(now.monotonic, Some(holder))
+        let holders = (view < self.get_view()).then(|| self.list_start_holders(key, now));
+        let fetch = if let Some(holders) = holders.filter(|holders| !holders.is_empty()) {
+            Fetch::new(now.monotonic, holders)
         } else if is_sent_ahead {
             Fetch::new(
                 now.monotonic + BODY_GRACE_PERIOD + self.round_trip / 2,
-                Some(proposer),
+                vec![proposer],
             )
         } else {
-            Fetch::new(now.monotonic, None)
+            Fetch::new(now.monotonic, Vec::new())
         };
         self.fetcher.bodies.insert(key, fetch);
     }
@@ -57,8 +58,8 @@ impl Consensus {
     /// Schedules a fetch of the header at `key` and of its uncommitted ancestors.
     pub(super) fn request_ancestors(&mut self, purpose: HeaderPurpose, key: BlockKey, now: Now) {
         let min_height = self.tail.get_tip().height.get_next();
-        let holder = self.choose_start_holder(key, now);
-        (self.fetcher).request_headers(purpose, key, min_height, holder);
+        let holders = self.list_start_holders(key, now);
+        (self.fetcher).request_headers(purpose, key, min_height, holders);
     }
 
     /// Returns whether this replica's vote or proposal may be needed for the first commit of its view.
@@ -66,28 +67,24 @@ impl Consensus {
         self.view.first_commit_at.is_none() && self.is_participating() && !self.is_behind()
     }
 
-    /// Returns a peer that has logged the chain that a starting view extends: the leader once it has
-    /// proposed, and otherwise a signer of the high certificate that has led none of the last f views.
-    fn choose_start_holder(&self, key: BlockKey, now: Now) -> Option<ReplicaIndex> {
-        let proof = (self.get_record().get_view_proof()).filter(|_| self.is_starting_view())?;
-        let certificate = match &self.view.start {
-            Some(_) if !self.is_leader() => return Some(self.get_leader()),
-            Some((start, _)) => &start.high_certificate,
-            None => &proof.high_certificate,
-        };
-        let has_led = |peer| {
-            let views = (0..=proof.view.0).rev().map(View);
-            (views.take(self.committee.get_fault_limit()))
-                .any(|view| self.committee.get_leader(view) == peer)
+    /// Returns peers that have logged the chain that a starting view extends: the leader once it has
+    /// proposed, and otherwise f+1 signers of the high certificate. One of those is honest, so faulty ones
+    /// cannot delay the view, whichever heights they choose.
+    fn list_start_holders(&self, key: BlockKey, now: Now) -> Vec<ReplicaIndex> {
+        let proof = (self.get_record().get_view_proof()).filter(|_| self.is_starting_view());
+        let certificate = match (&self.view.start, proof) {
+            (_, None) => return Vec::new(),
+            (Some(_), _) if !self.is_leader() => return vec![self.get_leader()],
+            (Some((start, _)), _) => &start.high_certificate,
+            (None, Some(proof)) => &proof.high_certificate,
         };
         let signers = certificate.signatures.iter().map(|&(signer, _)| signer);
-        let holders = Vec::from_iter(signers.filter(|&signer| {
-            self.peers[signer].is_live(now.monotonic)
-                && !has_led(signer)
-                && signer != self.get_leader()
-        }));
-        let index = (key.0.0.wrapping_add(self.index.0.into())).checked_rem(holders.len() as u64)?;
-        Some(holders[index as usize])
+        let mut holders =
+            Vec::from_iter(signers.filter(|&signer| self.peers[signer].is_live(now.monotonic)));
+        let offset = (key.0.0.wrapping_add(self.index.0.into())).checked_rem(holders.len() as u64);
+        holders.rotate_left(offset.unwrap_or_default() as usize);
+        holders.truncate(self.committee.get_fault_limit() + 1);
+        holders
     }
 
     /// Fetches the chain of the high certificate that has opened the view, before a proposal needs it.
@@ -167,7 +164,12 @@ impl Consensus {
         let nodes = (self.fetcher.bodies.keys()).filter_map(|key| self.tree.get_node(key));
         let in_flight_bytes =
             (nodes.map(|node| self.fetcher.window.estimate_weight(&node.block))).sum();
-        self.run_header_fetches(in_flight_bytes + MAX_HEADER_RESPONSE_BYTES, now);
+        let link = LinkState {
+            round_trip: self.round_trip,
+            in_flight_bytes,
+            delivered_bytes: self.fetcher.delivered_bytes,
+        };
+        self.run_header_fetches(link, now);
         let is_verifying = self.peers[self.get_leader()].unverified_bytes > 0;
         self.fetcher.bodies.retain(|key, fetch| {
             let Some(node) = self.tree.get_mut(key) else {
@@ -180,15 +182,7 @@ impl Consensus {
                 // The bodies have probably arrived, and a fetch would only add to the backlog.
                 fetch.postpone_first_attempt(now.monotonic);
             }
-            if fetch.is_due(now.monotonic)
-                && let Some(peer) = fetch.start_attempt(
-                    key.0,
-                    &mut self.peers,
-                    self.round_trip,
-                    in_flight_bytes,
-                    now.monotonic,
-                )
-            {
+            for &peer in fetch.start_attempt(key.0, &mut self.peers, link, now.monotonic) {
                 let request = PeerMessage::GetBodies {
                     block_digest: key.1,
                     indexes: node.list_missing(&mut self.pool),
@@ -199,33 +193,27 @@ impl Consensus {
         });
     }
 
-    fn run_header_fetches(&mut self, in_flight_bytes: usize, now: Now) {
+    fn run_header_fetches(&mut self, mut link: LinkState, now: Now) {
+        link.in_flight_bytes += MAX_HEADER_RESPONSE_BYTES;
         let next_height = self.tail.get_tip().height.get_next();
         self.fetcher.headers.retain(|_, header| {
             header.key.0 >= next_height && self.tree.get_node(&header.key).is_none()
         });
         if let Some((oldest, newest)) = self.tree.get_unlinked_range() {
             self.fetcher
-                .request_headers(HeaderPurpose::OldestGap, oldest, next_height, None);
+                .request_headers(HeaderPurpose::OldestGap, oldest, next_height, Vec::new());
             if newest != oldest {
                 self.fetcher.request_headers(
                     HeaderPurpose::NewestGap,
                     newest,
                     oldest.0.get_next(),
-                    None,
+                    Vec::new(),
                 );
             }
         }
         for header in self.fetcher.headers.values_mut() {
             let (height, digest) = header.key;
-            if header.fetch.is_due(now.monotonic)
-                && let Some(peer) = header.fetch.start_attempt(
-                    height,
-                    &mut self.peers,
-                    self.round_trip,
-                    in_flight_bytes,
-                    now.monotonic,
-                )
+            for &peer in (header.fetch).start_attempt(height, &mut self.peers, link, now.monotonic)
             {
                 let min_height = header.min_height.max(next_height);
                 self.outbox
@@ -257,6 +245,7 @@ impl Consensus {
             byte_count += count_header_bytes(&block);
             self.tree.insert_fetched_header(block);
         }
+        self.fetcher.delivered_bytes += byte_count;
         // A peer that sends a few blocks at a time would make the catch-up arbitrarily slow.
         if expected_key.0 >= min_height && byte_count < MAX_HEADER_RESPONSE_BYTES {
             self.peers[sender].avoid_as_source(now.monotonic);
@@ -287,6 +276,7 @@ impl Consensus {
         fetch.record_answer(sender, now.monotonic);
         let mut requests = node.select_missing(requests);
         if !requests.is_empty() {
+            self.fetcher.delivered_bytes += count_bytes(&requests);
             self.fetcher
                 .window
                 .record_delivery(&requests, now.monotonic);

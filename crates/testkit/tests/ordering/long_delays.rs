@@ -11,7 +11,7 @@ use crate::{ALL, SECOND, assert_max_latency, get_follower, list_all_except};
 
 const STEP: Duration = Duration::from_millis(10);
 
-fn start_cluster(round_trip_ms: u64) -> Cluster {
+pub fn start_cluster(round_trip_ms: u64) -> Cluster {
     let mut cluster = Cluster::start_with_settings(Settings {
         site_round_trips: vec![vec![Duration::from_millis(round_trip_ms)]],
         hardware: Some(Hardware::default()),
@@ -30,7 +30,7 @@ fn set_sync_time(cluster: &mut Cluster, replica: usize, sync_time_ms: u64) {
 }
 
 /// Runs for `duration`, and returns the longest time in which `replica` committed no block.
-fn measure_commit_gap(cluster: &mut Cluster, replica: usize, duration: Duration) -> Duration {
+pub fn measure_commit_gap(cluster: &mut Cluster, replica: usize, duration: Duration) -> Duration {
     let (mut height, mut committed_at) = (cluster.get_status(replica).height, cluster.time);
     let (end_time, mut max_gap) = (cluster.time + duration, Duration::ZERO);
     while cluster.time < end_time {

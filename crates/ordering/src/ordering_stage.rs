@@ -6,6 +6,7 @@
 //! to the head. A handshake that is repeated for a lost voting record asks nothing more of a state
 //! that was already ready.
 
+mod catch_up;
 mod status;
 mod storage_lag;
 mod sync_stall;
@@ -22,6 +23,7 @@ use heronfield_protocol::{
     BankMessage, BlockRef, Height, Now, PeerMessage, ReplicaIndex, Statement, View,
 };
 
+use self::catch_up::CatchUp;
 use self::storage_lag::StorageLag;
 use self::sync_stall::SyncStall;
 use crate::execution_feed::ExecutionFeed;
@@ -53,8 +55,7 @@ pub struct OrderingStage {
     storage_lag: StorageLag,
     sync_stall: SyncStall,
     state_progress: RecoveryProgress,
-    /// The state transfers that were started since the replica was last ready.
-    transfer_count: u32,
+    catch_up: CatchUp,
     alarms: BTreeMap<&'static str, String>,
     next_view_change_request_at: Duration,
     stop_deadline: Option<Duration>,
@@ -82,7 +83,7 @@ impl OrderingStage {
             storage_lag: StorageLag::default(),
             sync_stall: SyncStall::default(),
             state_progress: RecoveryProgress::default(),
-            transfer_count: 0,
+            catch_up: CatchUp::default(),
             alarms: BTreeMap::new(),
             next_view_change_request_at: Duration::ZERO,
             stop_deadline: None,
@@ -128,6 +129,7 @@ impl OrderingStage {
         self.update_readiness(now);
         self.consensus.advance_protocol(now);
         self.feed_state(now, actions);
+        self.observe_lag(now);
         self.request_view_change(now);
         self.announce_leader_change(now, actions);
         self.flush_outbox(actions);
@@ -245,6 +247,8 @@ impl OrderingStage {
                 ));
                 self.is_ready = false;
                 self.alarms.remove("fork");
+                self.catch_up.finish_transfer(now.monotonic);
+                self.consensus.resume_catch_up();
                 match certificate {
                     // The feed reports the fork.
                     _ if self.consensus.is_dropped(&checkpoint.block) => {}
@@ -328,12 +332,25 @@ impl OrderingStage {
                 actions.push(OrderingAction::State(StateCommand::Synchronize {
                     generation,
                 }));
-                self.transfer_count = self.transfer_count.saturating_add(1);
+                if self.catch_up.start_transfer(now.monotonic) {
+                    self.consensus.pause_catch_up();
+                }
                 self.close_feed(now);
             }
         }
         self.consensus
             .evict_committed_blocks(fed_height, self.is_ready);
+    }
+
+    fn observe_lag(&mut self, now: Now) {
+        let Some(feed) = self.feed.as_ref().filter(|_| self.handshake.is_complete()) else {
+            return;
+        };
+        let lag =
+            (self.consensus.get_commit_target_height()).count_since(feed.get_executed_height());
+        let is_catching_up = lag > self.config.window_block_count
+            && (!self.is_ready || self.consensus.find_impairment(now) == Some(Phase::CatchingUp));
+        (self.catch_up).record_lag(is_catching_up.then_some(lag), now.monotonic);
     }
 
     fn update_readiness(&mut self, now: Now) {
@@ -345,11 +362,13 @@ impl OrderingStage {
         if self.is_ready != was_ready {
             tracing::info!(is_ready = self.is_ready, "readiness changed");
         }
-        if self.is_ready {
-            self.transfer_count = 0;
+        if self.is_ready && !was_ready {
+            self.catch_up = CatchUp::default();
         }
         let participation = match (self.is_ready, self.stop_deadline) {
-            (false, _) if self.has_matched_state() => Participation::Joining,
+            (false, _) if self.has_matched_state() && !self.consensus.is_far_behind() => {
+                Participation::Joining
+            }
             (false, _) => Participation::Following,
             (true, None) => Participation::Voting,
             (true, Some(_)) => Participation::Stopping,

@@ -10,8 +10,12 @@ use crate::FullBlock;
 use crate::block_tree::get_key;
 
 /// A replica below the stable checkpoint that commits nothing for this long, plus four round trips,
-/// skips to that checkpoint.
+/// skips to that checkpoint, unless an honest peer holds the next block.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(1);
+/// The same if an honest peer holds the next block, which may be queued on a slow link.
+const HELD_BLOCK_TIMEOUT: Duration = Duration::from_secs(30);
+/// A tip that is older than the stable checkpoint by this much, plus four round trips, is far behind.
+const MAX_JOINING_LAG: Duration = Duration::from_secs(3);
 /// A ready replica is catching up once it has been behind for this long plus two round trips, which is more
 /// than one fetch takes, or if it lacks this many windows.
 const MAX_TIME_BEHIND: Duration = Duration::from_millis(500);
@@ -84,6 +88,29 @@ impl Consensus {
             self.pool.clear_requests();
             self.stalled_since = None;
         }
+    }
+
+    /// Leaves the link to a state transfer that starts now: skips to the stable checkpoint, and fetches
+    /// no bodies of committed blocks until [`Self::resume_catch_up`].
+    pub fn pause_catch_up(&mut self) {
+        self.is_catch_up_paused = true;
+        if let Some(stable) = self.get_stable_checkpoint() {
+            self.skip_to_checkpoint(&stable);
+        }
+    }
+
+    /// Ends the effect of [`Self::pause_catch_up`].
+    pub fn resume_catch_up(&mut self) {
+        (self.is_catch_up_paused, self.stalled_since) = (false, None);
+    }
+
+    /// Returns whether the oldest missing blocks need the whole link. If new blocks took their share
+    /// first, the peers could evict the old ones faster than they are fetched.
+    pub fn is_far_behind(&self) -> bool {
+        self.get_stable_checkpoint().is_some_and(|stable| {
+            let lag = (stable.timestamp).duration_since(self.tail.get_tip_timestamp());
+            self.is_behind() && lag > MAX_JOINING_LAG + 4 * self.round_trip
+        })
     }
 
     /// Returns whether the tip is more than a window below the commit target.
@@ -211,18 +238,25 @@ impl Consensus {
             return;
         };
         let stalled_since = *self.stalled_since.get_or_insert(now.monotonic);
-        let pruned_count = self
-            .peers
-            .list_live(now.monotonic)
-            .filter(|(_, peer)| {
-                peer.report
-                    .is_some_and(|report| report.tail_start > next_height)
-            })
-            .count();
-        // Up to f of these reports may be lies; a lie in the other direction only costs the timeout.
-        if pruned_count >= 2 * self.committee.get_fault_limit()
-            || now.monotonic > stalled_since + CATCH_UP_TIMEOUT + 4 * self.round_trip
-        {
+        let reports = (self.peers.list_live(now.monotonic)).filter_map(|(_, peer)| peer.report);
+        let (mut pruned_count, mut holder_count) = (0, 0);
+        for report in reports {
+            if report.tail_start > next_height {
+                pruned_count += 1;
+            } else if report.is_ready && !report.is_impaired {
+                holder_count += 1;
+            }
+        }
+        // Up to f reports may be lies, so more than f holders include an honest one. No peer's block
+        // extends a tip that is off the committed chain.
+        let fault_limit = self.committee.get_fault_limit();
+        if holder_count > fault_limit && self.fork_height != Some(next_height) {
+            self.next_block_held_at = now.monotonic;
+        }
+        let timeout = CATCH_UP_TIMEOUT + 4 * self.round_trip;
+        let deadline = (stalled_since.max(self.next_block_held_at) + timeout)
+            .min(stalled_since + HELD_BLOCK_TIMEOUT);
+        if pruned_count >= 2 * fault_limit || !self.is_catch_up_paused && now.monotonic > deadline {
             tracing::info!(%next_height, checkpoint = stable.number, "blocks are unavailable; skipping");
             self.skip_to_checkpoint(&stable);
         }

@@ -124,6 +124,9 @@ impl Consensus {
 
     /// Returns the committed blocks whose bodies are to be fetched now.
     fn list_decided_fetches(&mut self) -> Vec<BlockKey> {
+        if self.is_catch_up_paused {
+            return Vec::new();
+        }
         let window = &mut self.fetcher.window;
         let mut free_weight = window.update_size(self.round_trip);
         let mut keys = Vec::new();

@@ -215,6 +215,10 @@ pub struct Consensus {
     commit_target: BlockRef,
     /// Since when the tip has stood still below the stable checkpoint.
     stalled_since: Option<Duration>,
+    /// When more than f peers last reported holding the block after the tip.
+    next_block_held_at: Duration,
+    /// See [`Self::pause_catch_up`].
+    is_catch_up_paused: bool,
     /// Since when the tip has been more than a window below the commit target.
     behind_since: Option<Duration>,
     /// The height at which certificates contradict the committed chain. It takes over f faults.
@@ -293,6 +297,8 @@ impl Consensus {
             fast_certificate: None,
             commit_target: committee.get_genesis_block(),
             stalled_since: None,
+            next_block_held_at: Duration::ZERO,
+            is_catch_up_paused: false,
             behind_since: None,
             fork_height: None,
             reset_chain: None,

@@ -6,9 +6,6 @@ use heronfield_protocol::{Now, ReplicaStatus};
 use super::OrderingStage;
 use crate::execution_feed::ExecutionFeed;
 
-/// A recovery normally needs one state transfer. This many without becoming ready raise an alarm.
-const STALLED_TRANSFER_COUNT: u32 = 4;
-
 impl OrderingStage {
     /// Returns a snapshot for `status` and metrics.
     pub fn get_status(&self, now: Now) -> ReplicaStatus {
@@ -36,13 +33,7 @@ impl OrderingStage {
                 .alarms
                 .insert("checkpoint_not_stored".to_owned(), text);
         }
-        if self.transfer_count >= STALLED_TRANSFER_COUNT {
-            let text = format!(
-                "{} state transfers ended after the next block was evicted; \
-                 raise consensus.catch_up_bytes ({}) or speed up this replica's disk and network",
-                self.transfer_count - 1,
-                self.config.catch_up_bytes
-            );
+        if let Some(text) = self.catch_up.describe_stall(self.config.catch_up_bytes) {
             status.alarms.insert("catch_up_stalled".to_owned(), text);
         }
         status

@@ -1,5 +1,7 @@
 //! Admits requests to the pool, from banks and from peers, and reports them to the leader.
 
+use std::time::Duration;
+
 use heronfield_protocol::authenticator::SessionCredential;
 use heronfield_protocol::bank_message::AddressedMessage;
 use heronfield_protocol::{
@@ -15,6 +17,8 @@ use crate::verification::VERIFICATION_BATCH_SIZE;
 use crate::{VerificationJob, VerificationResult};
 
 const MAX_UNVERIFIED_BYTES: usize = 8 << 20;
+/// A ready replica keeps a request that it has refused for this long.
+const REFUSED_REQUEST_LIFETIME: Duration = Duration::from_secs(5);
 
 impl Consensus {
     /// Admits requests that banks sent on their own connections.
@@ -38,6 +42,10 @@ impl Consensus {
         now: Now,
     ) -> Result<(), (Request, RefusalReason)> {
         if !self.is_participating() {
+            if self.has_valid_authenticator_count(&request) {
+                // A replica that lacks more than a tail skips those blocks.
+                (self.pool.refused).insert_request(&request, self.config.tail_bytes, now.monotonic);
+            }
             return Err((request.into_request(), RefusalReason::NotReady));
         }
         if !self.has_valid_authenticator_count(&request) {
@@ -191,6 +199,9 @@ impl Consensus {
         self.next_pool_scan_at = now.monotonic + TICK_INTERVAL;
         self.pool
             .drop_stale(self.tail.get_calendar_time().min(now.wall), now.monotonic);
+        if self.is_participating() {
+            (self.pool.refused).drop_before(now.monotonic.saturating_sub(REFUSED_REQUEST_LIFETIME));
+        }
         self.announce_overdue_requests(now);
     }
 }

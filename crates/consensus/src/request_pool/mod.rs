@@ -6,6 +6,7 @@
 
 mod batch;
 mod invariants;
+mod refused;
 mod schedule;
 #[cfg(test)]
 pub(crate) mod tests;
@@ -22,6 +23,7 @@ use heronfield_protocol::{
 };
 
 pub(crate) use self::batch::{Batch, BatchRules, Credit};
+use self::refused::RefusedRequests;
 use self::schedule::Schedule;
 use crate::inventory::{MAX_REPORTED_COUNT, get_short_id, is_large_broadcast};
 
@@ -131,6 +133,7 @@ impl Queue {
 pub(crate) struct RequestPool {
     /// The unsent refusals of requests that have expired in the pool.
     pub(crate) expiry_refusals: Vec<AddressedMessage>,
+    pub(crate) refused: RefusedRequests,
     entries: HashMap<Digest, Entry>,
     queues: BTreeMap<Source, Queue>,
     /// The queues with unhandled items, by [`Class`].
@@ -147,6 +150,7 @@ impl RequestPool {
     pub(crate) fn new(capacity_bytes: usize) -> Self {
         Self {
             expiry_refusals: Vec::new(),
+            refused: RefusedRequests::default(),
             entries: HashMap::new(),
             queues: BTreeMap::new(),
             schedules: Default::default(),
@@ -158,7 +162,10 @@ impl RequestPool {
     }
 
     pub(crate) fn clear_requests(&mut self) {
-        *self = Self::new(self.capacity_bytes);
+        *self = Self {
+            refused: std::mem::take(&mut self.refused),
+            ..Self::new(self.capacity_bytes)
+        };
     }
 
     pub(crate) fn get_memory_bytes(&self) -> usize {
@@ -300,7 +307,9 @@ impl RequestPool {
 
     /// Returns the request, and notes that a block of `view` names it.
     pub(crate) fn claim_request(&mut self, digest: &Digest, view: View) -> Option<Request> {
-        let entry = self.entries.get_mut(digest)?;
+        let Some(entry) = self.entries.get_mut(digest) else {
+            return self.refused.get_request(digest).cloned();
+        };
         entry.proposed_in = entry.proposed_in.max(Some(view));
         Some(entry.request.clone())
     }
@@ -321,6 +330,7 @@ impl RequestPool {
     }
 
     pub(crate) fn remove_request(&mut self, digest: &Digest) {
+        self.refused.remove_request(digest);
         let Some(entry) = self.entries.remove(digest) else {
             return;
         };

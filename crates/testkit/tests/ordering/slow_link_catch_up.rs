@@ -190,9 +190,7 @@ fn raise_an_alarm_while_the_link_is_slower_than_the_load() {
     assert!(!has_alarm(&cluster));
 }
 
-/// Open: a replica that is not ready drops the banks' broadcasts, which then cross its link again.
 #[test]
-#[should_panic(expected = "a refused broadcast was sent again")]
 fn complete_blocks_from_refused_broadcasts() {
     let mut cluster = start_cluster(96 << 20);
     cluster.transfer_duration = 5 * SECOND;

@@ -32,6 +32,13 @@ fn start_cluster(tail_bytes: usize) -> Cluster {
     cluster
 }
 
+fn run_load_step(cluster: &mut Cluster, payload_bytes: usize) {
+    let route = Route::build_direct([], REPLICA_COUNT);
+    let request = cluster.build_request(1, 1, payload_bytes, route);
+    cluster.send_request(&request, &[cluster.get_leader()]);
+    cluster.run_for(REQUEST_INTERVAL);
+}
+
 /// Runs the load until `is_done` or `timeout`, and returns `is_done`.
 fn run_load_until(
     cluster: &mut Cluster,
@@ -40,10 +47,7 @@ fn run_load_until(
 ) -> bool {
     let deadline = cluster.time + timeout;
     while !is_done(cluster) && cluster.time < deadline {
-        let route = Route::build_direct([], REPLICA_COUNT);
-        let request = cluster.build_request(1, 1, PAYLOAD_BYTES, route);
-        cluster.send_request(&request, &[cluster.get_leader()]);
-        cluster.run_for(REQUEST_INTERVAL);
+        run_load_step(cluster, PAYLOAD_BYTES);
     }
     is_done(cluster)
 }
@@ -135,6 +139,22 @@ fn catch_up_without_a_transfer_while_the_load_takes_two_thirds_of_the_link() {
         is_ready(cluster)
     }));
     assert_eq!(transfer_count.get(), 0);
+}
+
+/// Open: below 20 Mbit/s, fetches time out while their answers are queued, and are repeated.
+#[test]
+#[should_panic(expected = "the replica is not ready")]
+fn catch_up_under_a_load_of_4_mbit_over_a_link_of_7_mbit() {
+    let mut cluster = start_cluster(96 << 20);
+    let run_steps = |cluster: &mut Cluster, step_count| {
+        (0..step_count).for_each(|_| run_load_step(cluster, PAYLOAD_BYTES / 5));
+    };
+    cluster.link_megabits_per_second[SLOW_INDEX] = Some(7.0);
+    cluster.cut_power(SLOW_INDEX);
+    run_steps(&mut cluster, 240);
+    cluster.start_replica(SLOW_INDEX);
+    run_steps(&mut cluster, 800);
+    assert!(is_ready(&cluster), "the replica is not ready");
 }
 
 #[test]

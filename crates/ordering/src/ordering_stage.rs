@@ -129,8 +129,8 @@ impl OrderingStage {
         self.update_readiness(now);
         self.consensus.advance_protocol(now);
         self.feed_state(now, actions);
-        self.observe_lag(now);
         self.request_view_change(now);
+        self.observe_lag(now);
         self.announce_leader_change(now, actions);
         self.flush_outbox(actions);
         if let Some((record, entry, byte_count)) = self

@@ -9,7 +9,7 @@
 //!
 //! Only the newest [`MAX_RECENT_BYTES`] are in memory. An older page is charged by its size, both to its
 //! bank and to a budget that all banks share. That one refuses nothing: once it is exhausted, the price
-//! of old pages rises until all banks together read no faster than one could.
+//! of old pages rises until all banks together read no faster than [`SHARED_RATE_FACTOR`] banks could.
 //!
 //! A repeat that needs a record is also charged for the bytes that it copies, so that short
 //! operations cannot add long records faster than writes could.
@@ -42,6 +42,8 @@ use crate::{ApplyError, Tables};
 pub const MAX_RECENT_BYTES: u64 = 128 << 20;
 /// A larger page costs proportionally more than one old read.
 const OLD_READ_BYTES: u64 = 8 << 10;
+/// The shared budget pays for the old reads of this many banks.
+const SHARED_RATE_FACTOR: u64 = 2;
 /// The price of an old page doubles this often while the shared debt rises from one budget to two.
 const PRICE_DOUBLING_COUNT: u64 = 8;
 
@@ -257,7 +259,7 @@ impl ReadBudgets {
     }
 
     fn get_shared_debt(&self) -> u64 {
-        self.shared_debt_us.saturating_add(self.shared_cost_us)
+        (self.shared_debt_us).saturating_add(self.shared_cost_us / SHARED_RATE_FACTOR)
     }
 
     pub fn charge_repeat(&mut self, bank_index: u32, byte_count: usize) {

@@ -94,26 +94,42 @@ fn charge_blocks_of_version_2_by_the_count_of_reads() {
     );
 }
 
-#[test]
-fn share_the_rate_of_old_reads_between_banks() {
+/// Lets three banks look up `page_count` old pages each, every 50 ms for ten seconds. Returns the ledger,
+/// and the bytes that it read.
+fn run_old_lookups(page_count: usize) -> (TestLedger, usize) {
     let mut ledger = TestLedger::new(Parameters {
         recent_record_count: 0,
         ..Parameters::default()
     });
     let lookups = [1, 2, 3].map(|bank_id| {
-        let writes = fill_pages(&mut ledger, bank_id, 100);
+        let writes = fill_pages(&mut ledger, bank_id, page_count);
         (bank_id, Vec::from_iter(writes.iter().map(build_lookup)))
     });
     let mut read_bytes = 0;
-    // Ten seconds pay for 50,000 reads.
     for _ in 0..200 {
         ledger.now.0 += 49_000;
         let requests = (lookups.each_ref())
             .map(|(bank_id, operations)| ledger.build_request(*bank_id, operations));
         read_bytes += measure_read_bytes(&mut ledger, &requests);
     }
+    (ledger, read_bytes)
+}
+
+/// Together they need about 6,300 old reads a second, which is more than one bank gets.
+#[test]
+fn answer_every_old_read_of_banks_below_the_shared_rate() {
+    let (ledger, read_bytes) = run_old_lookups(15);
+    let page_bytes = PAGE_RECORD_COUNT * ledger.history.records[0].len();
+    assert_eq!(read_bytes / page_bytes, 200 * 3 * 15);
+    assert!(read_bytes > 60_000 * READ_BYTES, "read_bytes={read_bytes}");
+}
+
+#[test]
+fn share_the_rate_of_old_reads_between_banks() {
+    let (mut ledger, read_bytes) = run_old_lookups(100);
+    // Ten seconds pay for 100,000 reads.
     assert!(
-        (45_000 * READ_BYTES..55_000 * READ_BYTES).contains(&read_bytes),
+        (90_000 * READ_BYTES..110_000 * READ_BYTES).contains(&read_bytes),
         "read_bytes={read_bytes}"
     );
     let result = ledger.submit_command(1, build_transfer_command(1, 2, 1));

@@ -22,6 +22,7 @@ use crate::directory::Directory;
 use crate::history::{Geometry, HistoryStore, SegmentTarget};
 use crate::image::ImageLayout;
 use crate::query::IndexFiles;
+use crate::read_pool::ReadPool;
 use crate::spare_files::SpareFiles;
 
 /// The settings, and the description of what is verified on disk.
@@ -40,6 +41,8 @@ pub struct Context {
     /// The expired segments that the archive is known to lack and not to get from a peer.
     pub unobtainable_segments: RwLock<RangeSet<u64>>,
     pub history: Arc<HistoryStore>,
+    /// For the records that a block needs.
+    pub block_read_pool: ReadPool,
     pub index_files: IndexFiles,
     /// The activity in the newest certified records, which no index file covers yet.
     pub activity_collector: RwLock<Option<ActivityCollector>>,
@@ -83,6 +86,7 @@ impl Context {
                 directory.clone(),
                 archive.clone(),
             ),
+            block_read_pool: ReadPool::new("block_read", &config),
             activity_collector: RwLock::default(),
             archive,
             archive_status: RwLock::default(),

@@ -27,6 +27,7 @@ mod offline;
 mod opening;
 mod pacer;
 mod query;
+mod read_pool;
 mod recovery;
 mod replies;
 mod spare_files;

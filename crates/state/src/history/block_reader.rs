@@ -111,7 +111,8 @@ impl HistoryReader for BlockReader<'_> {
         });
         missing_indexes.sort_unstable();
         let runs = self.list_runs(&missing_indexes, recent_start);
-        let results = self.context.map_all(runs, |run| history.get_batch(run));
+        let results =
+            (self.context.block_read_pool).map_all(&runs, |run| history.get_batch(run.clone()));
         // A failed read is repeated and reported if the record turns out to be needed.
         for batch in results.into_iter().flatten() {
             match batch.get_first_index() >= recent_start {

@@ -1,54 +1,38 @@
 //! The history as queries see it: recent, stored and archived records behind one interface.
 
 use std::ops::Range;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use heronfield_ledger::{Activity, IndexSource, PageSource, Span, Subject};
 use heronfield_protocol::{Digest, Receipt};
-use rayon::iter::{IntoParallelRefIterator, ParallelIterator};
-use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use super::ArchiveReader;
 use super::receipt::build_receipt;
 use crate::context::Context;
 use crate::history::{ReadError, SegmentIndex};
-
-/// The disk reads of one query that overlap.
-const READ_THREAD_COUNT: usize = 8;
+use crate::read_pool::ReadPool;
 
 /// See the module documentation. A missing index of a segment is written when a query needs it.
 #[derive(Debug)]
 pub struct HistorySource {
     pub(super) context: Arc<Context>,
     archive: ArchiveReader,
-    /// Started by the first query. Its threads block on the disk, so it is not the global pool,
-    /// which execution and checkpoints wait for.
-    read_pool: OnceLock<Option<ThreadPool>>,
+    read_pool: ReadPool,
 }
 
 impl HistorySource {
     pub fn new(context: Arc<Context>) -> Self {
         Self {
             archive: ArchiveReader::new(Arc::clone(&context)),
+            read_pool: ReadPool::new("query_read", &context.config),
             context,
-            read_pool: OnceLock::new(),
         }
     }
 
     /// Returns the page table of segment `number`, whether it is stored or archived.
     pub(super) fn get_page_table(&self, number: u64) -> Option<Arc<SegmentIndex>> {
         (self.context.history.get_segment(number)).or_else(|| self.archive.get_page_table(number))
-    }
-
-    /// Returns `None` if the stage may start no thread, or cannot.
-    fn get_read_pool(&self) -> Option<&ThreadPool> {
-        let start_pool = || {
-            let builder = ThreadPoolBuilder::new().num_threads(READ_THREAD_COUNT);
-            builder.thread_name(|_| "query_read".into()).build().ok()
-        };
-        let is_parallel = self.context.config.is_parallel;
-        is_parallel.then(|| self.read_pool.get_or_init(start_pool).as_ref())?
     }
 }
 
@@ -110,9 +94,6 @@ impl PageSource for HistorySource {
     }
 
     fn map_all<T: Sync, R: Send>(&self, items: &[T], function: impl Fn(&T) -> R + Sync) -> Vec<R> {
-        match (items.len() > 1).then(|| self.get_read_pool()).flatten() {
-            Some(pool) => pool.install(|| items.par_iter().map(&function).collect()),
-            None => items.iter().map(function).collect(),
-        }
+        self.read_pool.map_all(items, function)
     }
 }

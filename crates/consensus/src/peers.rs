@@ -13,8 +13,9 @@ use crate::joining_window::JoiningWindow;
 pub(crate) const SILENCE_TIMEOUT: Duration = Duration::from_millis(600);
 /// A peer that sends an invalid signature is ignored for this long, which bounds wasted verification.
 const MUTE_DURATION: Duration = Duration::from_secs(1);
-/// A peer that leaves a fetch unanswered is asked last for this long.
-const AVOID_DURATION: Duration = Duration::from_secs(2);
+/// A peer that leaves a fetch unanswered is asked last for this long, which outlasts the attempts at f
+/// silent peers at the longest round trip.
+const AVOID_DURATION: Duration = Duration::from_secs(6);
 const MAX_ROUND_TRIP_SAMPLE: Duration = Duration::from_secs(1);
 /// A commit takes two vote delays, so with a longer one it cannot resume within five seconds.
 const MAX_DELAY: Duration = Duration::from_millis(2_500);
@@ -134,6 +135,10 @@ impl Peer {
         self.avoided_until = now + AVOID_DURATION;
     }
 
+    pub(crate) fn is_avoided(&self, now: Duration) -> bool {
+        now < self.avoided_until
+    }
+
     /// Keeps a mean. One short sample removes most of the effect of a stall.
     pub(crate) fn record_round_trip(&mut self, sample: Duration) {
         let sample = sample.min(MAX_ROUND_TRIP_SAMPLE);
@@ -216,8 +221,7 @@ impl Peers {
         now: Duration,
     ) -> Option<ReplicaIndex> {
         let is_preferred = |peer: &Peer| {
-            now >= peer.avoided_until
-                && peer.report.is_none_or(|report| report.tail_start <= height)
+            !peer.is_avoided(now) && peer.report.is_none_or(|report| report.tail_start <= height)
         };
         let has_preferred = self.list_live(now).any(|(_, peer)| is_preferred(peer));
         let candidates: Vec<_> = self

@@ -45,9 +45,11 @@ impl Consensus {
         let fetch = if let Some(holders) = holders.filter(|holders| !holders.is_empty()) {
             Fetch::new(now.monotonic, holders)
         } else if is_sent_ahead {
+            // Other peers hold a committed block, so it need not wait for a proposer that withholds bodies.
+            let is_skipped = is_decided && self.peers[proposer].is_avoided(now.monotonic);
             Fetch::new(
                 now.monotonic + BODY_GRACE_PERIOD + self.round_trip / 2,
-                vec![proposer],
+                Vec::from_iter((!is_skipped).then_some(proposer)),
             )
         } else {
             Fetch::new(now.monotonic, Vec::new())

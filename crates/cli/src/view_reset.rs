@@ -198,7 +198,7 @@ fn read_inventory(files: &ReplicaFiles) -> Result<(StateInventory, Option<Checkp
             path.join(name).display()
         )
     });
-    Ok((inventory, loadable.ok()))
+    Ok((inventory, loadable.ok().flatten()))
 }
 
 impl PlanArguments {

@@ -415,8 +415,8 @@ fn keep_states_that_the_survivors_repair_before_their_reports() {
 }
 
 /// Resets the view of `cluster`, whose survivors hold a state only together, and starts it.
-fn resume_from_split_state(cluster: &mut TestCluster, load: Load) {
-    let reports = format!("{} --accept-loss", write_reports(cluster));
+fn resume_from_split_state(cluster: &mut TestCluster, load: Load, options: &str) {
+    let reports = format!("{} {options}", write_reports(cluster));
     for index in 0..7 {
         let plan = approve_reset(cluster, index, &reports);
         assert_eq!(plan["checkpoint_holders"], json!([5, 6]));
@@ -435,7 +435,30 @@ fn resume_from_split_state(cluster: &mut TestCluster, load: Load) {
 fn plan_from_states_that_are_intact_only_together() {
     let (mut cluster, load) = build_survivors();
     damage_files(&cluster, [(5, FIRST_SEGMENT), (6, SECOND_SEGMENT)]);
-    resume_from_split_state(&mut cluster, load);
+    resume_from_split_state(&mut cluster, load, "--accept-loss");
+}
+
+#[test]
+fn report_a_split_state_again_after_an_abandoned_approval() {
+    let (mut cluster, load) = build_survivors();
+    let segment_path =
+        (cluster.directory.get_data_directory(5)).join(format!("state/{FIRST_SEGMENT}.v1"));
+    let intact_bytes = fs::read(&segment_path).unwrap();
+    damage_files(&cluster, [(5, FIRST_SEGMENT), (6, SECOND_SEGMENT)]);
+    let reports = write_reports(&cluster);
+    for index in [5, 6] {
+        let step = format!("approve {reports} --accept-loss --output abandoned-{index}");
+        run_step(&cluster, index, &step).expect_success();
+    }
+    for name in reports.split(' ') {
+        fs::remove_file(cluster.directory.get_root().join(name)).unwrap();
+    }
+    // No start loads a withdrawn checkpoint, even if all of its files are intact.
+    fs::write(&segment_path, intact_bytes).unwrap();
+    let report = run_step(&cluster, 5, "report --output repaired").expect_success();
+    assert_eq!(report["checkpoint"], Value::Null);
+    damage_files(&cluster, [(5, FIRST_SEGMENT)]);
+    resume_from_split_state(&mut cluster, load, "--reset-number 2 --accept-loss");
 }
 
 #[test]
@@ -448,7 +471,7 @@ fn resume_from_survivors_without_images_roots_or_a_checkpoint_file() {
         (6, FIRST_SEGMENT),
     ];
     damage_files(&cluster, files);
-    resume_from_split_state(&mut cluster, load);
+    resume_from_split_state(&mut cluster, load, "--accept-loss");
 }
 
 #[test]

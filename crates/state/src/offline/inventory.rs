@@ -15,7 +15,10 @@ use rayon::iter::{IntoParallelIterator, ParallelIterator};
 
 use super::verification::has_intact_image;
 use super::{OfflineError, StoredState, withdraw_checkpoint};
-use crate::certified::{CheckpointWriter, ClaimedState, read_certified_state, read_segment_roots};
+use crate::certified::{
+    CheckpointWriter, ClaimedState, get_withdrawn_checkpoint_path, read_certificate_file,
+    read_certified_state, read_segment_roots,
+};
 use crate::directory::{Directory, StateFile};
 use crate::history::{Geometry, Segment, SegmentTarget};
 use crate::image::ImageLayout;
@@ -24,8 +27,11 @@ use crate::recovery::complete_seal;
 /// The contents of a state directory, by their hashes.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct StateInventory {
-    /// The checkpoint file, if it is intact.
+    /// The checkpoint file if it is intact, or else the withdrawn one: its reset may have been abandoned.
     claim: Option<ClaimedState>,
+    /// Whether `claim` is not from the file that a start loads. Only the replica itself needs this.
+    #[borsh(skip)]
+    lacks_checkpoint_file: bool,
     /// The roots of its sealed segments, or none if `segment-roots` is damaged.
     certified_roots: Vec<Digest>,
     /// Whether its open segment is intact.
@@ -64,7 +70,13 @@ impl StateInventory {
         let geometry = Geometry::new(&genesis.parameters);
         let mut inventory = Self::default();
         let opening = genesis.build_checkpoint(committee);
-        if let Some(state) = read_certified_state(&directory, committee, &opening)? {
+        let mut state = read_certified_state(&directory, committee, &opening)?;
+        if state.is_none() {
+            inventory.lacks_checkpoint_file = true;
+            let path = get_withdrawn_checkpoint_path(state_path);
+            state = read_certificate_file(&directory, &path, committee, &opening)?;
+        }
+        if let Some(state) = state {
             let target = build_open_target(geometry, &state.summary);
             inventory.has_open_segment =
                 Segment::read_file(&directory, geometry, target)?.matches_target(target);
@@ -103,13 +115,13 @@ impl StateInventory {
         self.claim.as_ref()?.certificate.as_ref()
     }
 
-    /// Returns the stored checkpoint if the replica can load it without a peer, and otherwise the
-    /// name of a file that is missing or damaged.
+    /// Returns the stored checkpoint if the replica can load it without a peer, `None` if its state is
+    /// intact but withdrawn, and otherwise the name of a file that is missing or damaged.
     pub fn find_loadable_checkpoint(
         &self,
         genesis: &Genesis,
         committee: &Committee,
-    ) -> Result<Checkpoint, String> {
+    ) -> Result<Option<Checkpoint>, String> {
         let claim = (self.claim.as_ref()).ok_or_else(|| StateFile::Checkpoint.get_name())?;
         let (geometry, summary) = (Geometry::new(&genesis.parameters), &claim.summary);
         let roots = &self.certified_roots;
@@ -120,8 +132,9 @@ impl StateInventory {
         };
         match (missing_file, &claim.certificate) {
             (Some(file), _) => Err(file.get_name()),
-            (None, Some(certificate)) => Ok(certificate.statement),
-            (None, None) => Ok(genesis.build_checkpoint(committee)),
+            (None, _) if self.lacks_checkpoint_file => Ok(None),
+            (None, Some(certificate)) => Ok(Some(certificate.statement)),
+            (None, None) => Ok(Some(genesis.build_checkpoint(committee))),
         }
     }
 

@@ -2,7 +2,7 @@
 //!
 //! The steps are the same for an intact, an old, a damaged and an empty disk:
 //!
-//! 1. Get the roots of the sealed segments.
+//! 1. Get the roots of the sealed segments, and check that they extend those already certified.
 //! 2. Get one of the target's two base images, unless the tables in memory are close enough.
 //! 3. Verify or fetch each segment in a sliding window, and replay it. The segments after the image
 //!    are interleaved with those before it.
@@ -20,6 +20,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use heronfield_ledger::Tables;
+use heronfield_protocol::merkle::compute_root;
 use heronfield_protocol::{ImageRef, StateSummary};
 use heronfield_storage::{AlignedBuffer, File, IoError};
 
@@ -46,6 +47,8 @@ pub enum Step {
     Advanced,
     /// The target is verified and durable.
     Finished(Box<HistoryWriter>),
+    /// The target lacks a sealed segment of an earlier certified state, which a view reset has dropped.
+    Forked,
 }
 
 /// See the module documentation.
@@ -107,7 +110,12 @@ impl StateBuilder {
         let (context, downloads) = (&*resources.context, &mut resources.downloads);
         let summary = &target.summary;
         tracing::debug!(record_count = summary.record_count, "setting the target");
-        if !(self.replay.as_mut()).is_some_and(|replay| replay.set_target(context, summary)) {
+        let get_reset_number =
+            |state: &CertifiedState| state.checkpoint.block.view.get_reset_number();
+        // A view reset may have dropped records that were replayed for the previous target.
+        if get_reset_number(&target) != get_reset_number(&self.target)
+            || !(self.replay.as_mut()).is_some_and(|replay| replay.set_target(context, summary))
+        {
             self.discard_replay(context);
         }
         let first_number = (context.geometry).get_segment_number(summary.get_first_stored_index());
@@ -185,7 +193,12 @@ impl StateBuilder {
         };
         let context = &resources.context;
         let first_number = context.get_certified_segment_count() as usize;
-        let executed_roots = context.history.get_sealed_roots_from(first_number);
+        let mut all_roots = context.history.get_sealed_roots_from(0);
+        let executed_roots = all_roots.split_off(first_number);
+        all_roots.extend(&roots);
+        if compute_root(&all_roots) != self.target.summary.sealed_root {
+            return Step::Forked;
+        }
         if self.replay.is_some() && !roots.starts_with(&executed_roots) {
             self.discard_executed_state(context, actions);
         }

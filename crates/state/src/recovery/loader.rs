@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use heronfield_pipeline::StateEvent;
-use heronfield_protocol::status::Phase;
+use heronfield_protocol::status::{Phase, RecoveryProgress};
 use heronfield_protocol::{BlockRef, Checkpoint, Height, ReplicaIndex, Statement};
 
 use super::Resources;
@@ -47,6 +47,7 @@ pub struct Loader {
     needs_peers: bool,
     is_blocked: bool,
     has_just_sent: bool,
+    is_forked: bool,
 }
 
 impl Loader {
@@ -107,9 +108,18 @@ impl Loader {
     }
 
     /// Forgets a peer's state that `anchor` proves dropped, so that it does not become a target.
-    pub fn discard_dropped_candidate(&mut self, anchor: BlockRef) {
-        (self.candidate)
-            .take_if(|state| self.needs_peers && anchor.proves_dropped(&state.checkpoint.block));
+    pub fn discard_dropped_candidate(&mut self, context: &Context, anchor: BlockRef) {
+        let is_dropped =
+            |state: &Arc<CertifiedState>| anchor.proves_dropped(&state.checkpoint.block);
+        if self.needs_peers && self.candidate.as_ref().is_some_and(is_dropped) {
+            // A target below the replica's own state would be taken for a fork.
+            self.candidate = context.get_certified().filter(|state| !is_dropped(state));
+        }
+    }
+
+    /// Returns whether the load has ended because the replica's state is not part of the history.
+    pub fn is_forked(&self) -> bool {
+        self.is_forked
     }
 
     /// Notes that a download has received an answer.
@@ -155,6 +165,9 @@ impl Loader {
             None => Step::Blocked,
         };
         self.is_blocked = matches!(step, Step::Blocked) && self.needs_peers;
+        if matches!(step, Step::Forked) {
+            self.report_fork(actions);
+        }
         let Step::Finished(writer) = step else {
             return Ok(None);
         };
@@ -180,7 +193,7 @@ impl Loader {
                 builder.switch_image(resources);
             }
             if let Some(candidate) = &self.candidate
-                && candidate.checkpoint.number > builder.target.checkpoint.number
+                && candidate.checkpoint.get_position() > builder.target.checkpoint.get_position()
             {
                 builder.set_target(resources, Arc::clone(candidate))?;
                 actions.push(StateAction::Count(StateCounter::Retargeted));
@@ -225,6 +238,26 @@ impl Loader {
         };
         let report = self.progress.update_progress(phase, completed, total, now);
         actions.extend(report.map(|report| StateAction::Event(StateEvent::Progress(report))));
+    }
+
+    fn report_fork(&mut self, actions: &mut Vec<StateAction>) {
+        let builder = self.builder.take().expect("the builder has found the fork");
+        let text = format!(
+            "the state has sealed segments that are not in the history of checkpoint {}; \
+             if a view reset dropped them, restart with an empty data directory",
+            builder.target.checkpoint.number
+        );
+        tracing::error!("{text}");
+        self.is_forked = true;
+        self.stall_alarm.clear_alarm(actions);
+        actions.push(StateAction::Event(StateEvent::Alarm {
+            kind: "fork",
+            text: Some(text),
+        }));
+        actions.push(StateAction::Event(StateEvent::Progress(RecoveryProgress {
+            phase: Phase::NotExecuting,
+            ..RecoveryProgress::default()
+        })));
     }
 
     fn finish_load(

@@ -26,6 +26,8 @@ enum Mode {
     Starting,
     Loading(Box<Loader>),
     Maintaining(Box<Maintenance>),
+    /// The files hold a dropped history, perhaps its only record. They stay until an operator removes them.
+    Forked,
 }
 
 impl RecoveryStage {
@@ -45,6 +47,7 @@ impl RecoveryStage {
     ) -> Result<(), StateError> {
         let resources = &mut self.resources;
         match &mut self.mode {
+            Mode::Forked => {}
             Mode::Starting => self.mode = Mode::Loading(Box::new(Loader::from_disk(resources)?)),
             Mode::Maintaining(maintenance) => maintenance.advance_jobs(resources, now, actions)?,
             Mode::Loading(loader) => {
@@ -56,6 +59,9 @@ impl RecoveryStage {
                     self.mode = Mode::Maintaining(Box::new(maintenance));
                     self.next_generation += 1;
                     actions.push(Message::Resume(state).address_to(StageId::Execution));
+                } else if loader.is_forked() {
+                    resources.downloads.cancel_all();
+                    self.mode = Mode::Forked;
                 }
             }
         }
@@ -125,7 +131,7 @@ impl StateStage for RecoveryStage {
             StateInput::Command(StateCommand::Reset(anchor)) => {
                 self.reset_anchor = Some(anchor);
                 if let Mode::Loading(loader) = &mut self.mode {
-                    loader.discard_dropped_candidate(anchor);
+                    loader.discard_dropped_candidate(&self.resources.context, anchor);
                 }
             }
             StateInput::Internal(message) => self.handle_message(*message.0, actions),
@@ -144,6 +150,7 @@ impl StateStage for RecoveryStage {
 
     fn get_deadline(&self) -> Option<Duration> {
         let deadline = match &self.mode {
+            Mode::Forked => return None,
             Mode::Starting => Duration::ZERO,
             Mode::Loading(loader) => loader.get_deadline(),
             Mode::Maintaining(maintenance) => maintenance.get_deadline(&self.resources),

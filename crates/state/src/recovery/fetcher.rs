@@ -62,7 +62,7 @@ struct InFlight {
 struct Need {
     /// The peers that were asked in this round. A round ends when no usable peer is left to ask.
     asked_peers: BTreeSet<ReplicaIndex>,
-    /// The peers that have refused the piece, in any round since it was last found unavailable.
+    /// The peers that have refused the piece or sent another, in any round since it was last found unavailable.
     lacking_peers: BTreeSet<ReplicaIndex>,
     /// The peers at which the request has expired in that time.
     silent_peers: BTreeSet<ReplicaIndex>,
@@ -257,7 +257,9 @@ impl Fetcher {
             return;
         }
         tracing::warn!(%peer, ?request, "peer sent state that does not match the certificate");
-        if self.needed.contains_key(&request) {
+        if let Some(need) = self.needed.get_mut(&request) {
+            // Honest peers have other records at the indexes of those that a view reset has dropped.
+            need.lacking_peers.insert(peer);
             self.queued.insert(request);
         }
         let excluded_until = now + self.timeout * EXCLUSION_FACTOR;

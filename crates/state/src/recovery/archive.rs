@@ -152,11 +152,15 @@ impl ArchiveMaintenance {
             Some(inventory) if now < self.next_listing => inventory,
             _ => self.list_segments(summary, now)?,
         };
-        for (number, error) in self
-            .access_check
-            .open_next_files(&self.archive, &inventory.archived)
-        {
-            self.scrubber.record_error(&self.context, number, &error);
+        for (number, error) in self.access_check.open_next_files(
+            &self.archive,
+            &inventory.archived,
+            self.context.geometry,
+        ) {
+            match error {
+                Some(error) => self.scrubber.record_error(&self.context, number, &error),
+                None => _ = (self.context.index_files.damaged_segments.lock()).insert(number),
+            }
         }
         (self.scrubber).scrub_next(&self.context, &self.archive, &inventory.archived, now);
         downloads.verify_answers(now, actions)?;

@@ -353,6 +353,24 @@ fn report_an_unreadable_segment_without_replacing_it() {
 }
 
 #[test]
+fn refill_an_empty_file_before_the_archive_is_complete() {
+    let mut cluster = start_archiving_cluster(4);
+    let (replica, path) = (&mut cluster.replicas[1], get_segment_path(7));
+    replica.config.scrub_bytes_per_second = 0;
+    let file_system = replica.disk.mount_file_system();
+    (file_system.open_file(&path, heronfield_storage::OpenMode::Create)).unwrap();
+    file_system.sync_directory(Path::new(ARCHIVE_PATH)).unwrap();
+    restart_replica(&mut cluster, 1);
+    cluster.run_until(|cluster| {
+        (cluster.replicas[1].archive.as_ref()).is_some_and(|status| status.is_complete())
+    });
+    assert_eq!(
+        cluster.replicas[1].get_count(StateCounter::ArchiveRefilled),
+        1
+    );
+}
+
+#[test]
 fn refill_a_segment_that_expired_before_its_repair() {
     let mut cluster = start_archiving_cluster(4);
     (0..4).for_each(|index| cluster.replicas[index].behavior = Behavior::Refusing);

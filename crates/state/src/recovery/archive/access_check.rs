@@ -8,6 +8,7 @@ use heronfield_storage::{IoError, OpenMode};
 use rangemap::RangeSet;
 
 use crate::directory::{Directory, StateFile};
+use crate::history::Geometry;
 
 /// The most files that one step opens, which bounds the delay of the stage's other jobs.
 const BATCH_FILE_COUNT: usize = 64;
@@ -62,12 +63,14 @@ impl AccessCheck {
             }
     }
 
-    /// Opens the next few of the `archived` segments. Returns those that are absent or damaged.
+    /// Opens the next few of the `archived` segments. Returns those that are absent or damaged, each
+    /// with its error, or with `None` if the file is too short for its records.
     pub fn open_next_files(
         &mut self,
         archive: &Directory,
         archived: &RangeSet<u64>,
-    ) -> Vec<(u64, IoError)> {
+        geometry: Geometry,
+    ) -> Vec<(u64, Option<IoError>)> {
         let numbers = Vec::from_iter(
             self.list_remaining(archived)
                 .flatten()
@@ -81,10 +84,14 @@ impl AccessCheck {
         for number in numbers {
             self.failures.remove(&number);
             let path = archive.get_path(StateFile::Segment(number));
-            match archive.file_system.open_file(&path, OpenMode::Read) {
+            let file = archive.file_system.open_file(&path, OpenMode::Read);
+            match file.and_then(|file| file.get_length()) {
+                Ok(length) if length < geometry.get_segment_size() => {
+                    lost_segments.push((number, None))
+                }
                 Ok(_) => {}
                 Err(error) if error.is_not_found() || error.is_damage() => {
-                    lost_segments.push((number, error))
+                    lost_segments.push((number, Some(error)))
                 }
                 Err(error) => _ = self.failures.insert(number, error),
             }
@@ -92,7 +99,7 @@ impl AccessCheck {
         if !self.has_completed_pass {
             let absent = lost_segments
                 .iter()
-                .filter(|(_, error)| error.is_not_found());
+                .filter(|(_, error)| error.as_ref().is_some_and(IoError::is_not_found));
             self.absent_count += absent.count() as u64;
             self.has_completed_pass = !self.is_in_progress();
         }

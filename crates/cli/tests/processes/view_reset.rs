@@ -51,7 +51,8 @@ pub fn reset_view(cluster: &mut TestCluster) {
     reset_stopped_cluster(cluster);
 }
 
-fn reset_stopped_cluster(cluster: &mut TestCluster) {
+/// Does [`reset_view`] on stopped replicas.
+pub fn reset_stopped_cluster(cluster: &mut TestCluster) {
     let reports = write_reports(cluster);
     for index in 0..7 {
         approve_reset(cluster, index, &format!("{reports} --accept-loss"));
@@ -471,6 +472,18 @@ fn resume_from_survivors_without_images_roots_or_a_checkpoint_file() {
         (6, FIRST_SEGMENT),
     ];
     damage_files(&cluster, files);
+    resume_from_split_state(&mut cluster, load, "--accept-loss");
+}
+
+#[test]
+fn resume_with_the_open_segment_of_a_survivor_without_a_checkpoint_file() {
+    let (mut cluster, load) = build_survivors();
+    damage_files(&cluster, [(6, "checkpoint")]);
+    let state_path = cluster.directory.get_data_directory(5).join("state");
+    let names = OsFileSystem.list_directory(&state_path).unwrap();
+    for name in names.iter().filter(|name| name.starts_with("segment-0")) {
+        fs::remove_file(state_path.join(name)).unwrap();
+    }
     resume_from_split_state(&mut cluster, load, "--accept-loss");
 }
 

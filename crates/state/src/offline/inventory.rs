@@ -6,7 +6,8 @@ use std::path::Path;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use heronfield_protocol::merkle::compute_root;
+use heronfield_protocol::merkle::{compute_root, compute_subtree_root, hash_leaves};
+use heronfield_protocol::record::take_record;
 use heronfield_protocol::{
     Checkpoint, Committee, Digest, Genesis, ImageRef, StableCertificate, StateSummary, Statement,
 };
@@ -24,6 +25,9 @@ use crate::history::{Geometry, Segment, SegmentTarget};
 use crate::image::ImageLayout;
 use crate::recovery::complete_seal;
 
+/// The open segment of a recent checkpoint is the last file, or one that was sealed since.
+const UNVERIFIED_SEGMENT_COUNT: usize = 2;
+
 /// The contents of a state directory, by their hashes.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct StateInventory {
@@ -36,6 +40,8 @@ pub struct StateInventory {
     certified_roots: Vec<Digest>,
     /// Whether its open segment is intact.
     has_open_segment: bool,
+    /// If not, the hash of each record in the last segments. Another replica's certificate may cover them.
+    record_hashes: BTreeMap<u64, Vec<Digest>>,
     /// The root of each full segment's file. That of a damaged file matches no certificate.
     file_roots: BTreeMap<u64, Digest>,
     /// The images whose chunks all match their manifest.
@@ -99,14 +105,26 @@ impl StateInventory {
                 inventory.images.insert(layout.image);
             }
         }
-        let hash_segment = |file| match file {
-            StateFile::Segment(number) => compute_file_root(&directory, geometry, number)
-                .map(|root| root.map(|root| (number, root)))
-                .transpose(),
+        let numbers = Vec::from_iter(files.into_iter().filter_map(|file| match file {
+            StateFile::Segment(number) => Some(number),
             _ => None,
+        }));
+        if !inventory.has_open_segment {
+            for &number in numbers.iter().rev().take(UNVERIFIED_SEGMENT_COUNT) {
+                let mut bytes = &read_unverified_segment(&directory, geometry, number)?.bytes[..];
+                let records = std::iter::from_fn(|| take_record(&mut bytes).ok());
+                hash_leaves(records, inventory.record_hashes.entry(number).or_default());
+            }
+        }
+        let hash_segment = |number| {
+            read_unverified_segment(&directory, geometry, number)
+                .map(|Segment { index, .. }| {
+                    index.is_sealed().then(|| (number, index.compute_root()))
+                })
+                .transpose()
         };
         inventory.file_roots =
-            (files.into_par_iter().filter_map(hash_segment)).collect::<Result<_, _>>()?;
+            (numbers.into_par_iter().filter_map(hash_segment)).collect::<Result<_, _>>()?;
         Ok(inventory)
     }
 
@@ -153,8 +171,12 @@ impl StateInventory {
             (inventories.iter())
                 .any(|other| other.certified_roots.get(target.number as usize) == Some(root))
         };
+        let hashes = (self.record_hashes.get(&target.number))
+            .and_then(|hashes| hashes.get(..target.record_count as usize));
         own_target.is_some_and(|own| {
             own.number == target.number && own.record_count >= target.record_count
+        }) || hashes.is_some_and(|hashes| {
+            compute_subtree_root(hashes, geometry.segment_height) == target.root
         }) || self
             .file_roots
             .get(&target.number)
@@ -272,19 +294,18 @@ impl StoredState {
     }
 }
 
-/// Returns the root of the file of segment `number`, if it parses as a full segment.
-fn compute_file_root(
+/// Returns the records that parse in the file of segment `number`.
+fn read_unverified_segment(
     directory: &Directory,
     geometry: Geometry,
     number: u64,
-) -> Result<Option<Digest>, IoError> {
+) -> Result<Segment, IoError> {
     let target = SegmentTarget {
         number,
         record_count: geometry.get_segment_size(),
         root: Digest::default(),
     };
-    let index = Segment::read_file(directory, geometry, target)?.index;
-    Ok(index.is_sealed().then(|| index.compute_root()))
+    Segment::read_file(directory, geometry, target)
 }
 
 fn build_open_target(geometry: Geometry, summary: &StateSummary) -> SegmentTarget {

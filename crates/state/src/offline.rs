@@ -209,12 +209,17 @@ impl StoredState {
         }
     }
 
+    /// Returns the certified root of segment `number`, if it is sealed.
+    pub fn get_sealed_root(&self, number: u64) -> Option<Digest> {
+        self.sealed_roots.get(number as usize).copied()
+    }
+
     /// Returns whether `contents` are exactly the sealed segment `number`.
     pub fn verify_segment(&self, number: u64, contents: &[u8]) -> bool {
         let size = self.geometry.get_segment_size();
         let index = SegmentIndex::scan_records(self.geometry, contents, size);
         index.get_byte_count() == contents.len()
-            && self.sealed_roots.get(number as usize) == Some(&index.compute_root())
+            && self.get_sealed_root(number) == Some(index.compute_root())
     }
 
     /// Returns the number of segments, the open one included unless it is empty.

@@ -16,7 +16,7 @@ use heronfield_state::{ArchiveInventory, StoredState, format_index_name, format_
 use heronfield_storage::{FileSystem, OsFileSystem};
 
 use super::overlap::ensure_separate_storage;
-use super::store::{DirectoryStore, Store};
+use super::store::{DirectoryStore, Store, compute_version};
 use super::store_identity::StoreIdentity;
 use super::verified_objects::VerifiedObjects;
 use super::{
@@ -69,7 +69,12 @@ fn export_segments(
     if store_error.is_none() {
         claim_store(store, files)?;
     }
-    let versions = store.list_versions()?;
+    let mut versions = store.list_versions()?;
+    // A lossy view reset changes the certified root of a segment whose object is unchanged.
+    for (&number, version) in &mut versions {
+        let root = state.get_sealed_root(number).unwrap_or_default();
+        *version = compute_version(&format!("{version} {root}"));
+    }
     let (gaps, pruned) = (inventory.find_gaps(), inventory.find_pruned_segments());
     let lost_numbers = pruned.iter().cloned().flatten();
     let initial_summary = Summary {
@@ -164,7 +169,7 @@ struct Export<'a> {
     store: &'a dyn Store,
     identity: StoreIdentity,
     inventory: ArchiveInventory,
-    /// The listing of the store at the start of the pass.
+    /// The listing of the store at the start of the pass. Each version also covers the certified root.
     versions: BTreeMap<u64, u64>,
     verified: VerifiedObjects,
     summary: Summary,

@@ -8,7 +8,10 @@ use heronfield_state::{format_segment_name, parse_segment_name};
 use serde_json::json;
 
 use super::{CONFIG, FIRST_SEGMENT_NAME, count_archived_segments, start_expiring_cluster};
-use crate::support::{BackgroundCommand, PROGRAM, TestCluster, flip_bit, list_entries, wait_until};
+use crate::support::{
+    BackgroundCommand, Load, PROGRAM, TestCluster, flip_bit, list_entries, wait_until,
+};
+use crate::view_reset::reset_stopped_cluster;
 
 fn list_segment_numbers(directory: &Path) -> Vec<u64> {
     let paths = list_entries(directory).into_iter();
@@ -133,6 +136,32 @@ fn replace_or_report_a_damaged_object_of_the_store() {
     wait_until("the segment is refilled", || {
         data.join("archive").join(FIRST_SEGMENT_NAME).exists()
     });
+}
+
+#[test]
+fn replace_verified_objects_that_a_view_reset_has_dropped() {
+    let mut cluster = build_backup_and_store();
+    let export = format!("archive export store {CONFIG}");
+    cluster.run_command(&export).expect_success();
+    let store = cluster.directory.get_root().join("store");
+    let data = cluster.directory.get_data_directory(0);
+    let list_path = data.join("state/verified-objects");
+    let verified_list = fs::read(&list_path).unwrap();
+    for index in 0..7 {
+        fs::remove_dir_all(cluster.directory.get_data_directory(index)).unwrap();
+    }
+    (cluster.run_command(&format!("backup restore backup {CONFIG}"))).expect_success();
+    fs::write(list_path, verified_list).unwrap();
+    reset_stopped_cluster(&mut cluster);
+
+    let name = format_segment_name(*list_segment_numbers(&store).last().unwrap());
+    let archived_path = data.join("archive").join(&name);
+    let load = Load::start_load(&cluster);
+    wait_until("the segment is archived again", || archived_path.exists());
+    drop(load);
+    cluster.processes.kill_all_replicas();
+    cluster.run_command(&export).expect_success();
+    assert!(fs::read(store.join(name)).unwrap() == fs::read(archived_path).unwrap());
 }
 
 #[test]

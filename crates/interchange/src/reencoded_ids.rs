@@ -16,7 +16,7 @@ use heronfield_protocol::{
 use crate::execution::get_stored_write;
 use crate::id_index::IndexedClient;
 use crate::identity::{derive_end_to_end_id, derive_id};
-use crate::text::{CODE_PAGES, Encoding};
+use crate::text::{Encoding, list_encodings};
 
 /// Bounds the memory of the look-ups.
 const CHUNK_ID_COUNT: usize = 256;
@@ -50,7 +50,6 @@ impl TextId<'_> {
         &self,
         encoding: &'static Encoding,
     ) -> BTreeMap<OperationId, (String, Vec<EncodingPair>)> {
-        let encodings = || [UTF_8].into_iter().chain(CODE_PAGES);
         // The reader trims the bytes that are white space in `encoding`, such as the last of `à` in UTF-8.
         let spaces = [&b"\xa0"[..], b"\x85"]
             .into_iter()
@@ -58,26 +57,33 @@ impl TextId<'_> {
         let paddings = spaces.flat_map(|space| [[&b""[..], space], [space, b""]]);
         let paddings = Vec::from_iter([[&b""[..]; 2]].into_iter().chain(paddings));
         let mut spellings = BTreeMap::<_, (_, Vec<_>)>::new();
+        let mut add_spelling = |message_id: &str, text: &str, pair| {
+            let id = self.derive_spelled_id(message_id.trim(), text.trim());
+            let (_, pairs) =
+                (spellings.entry(id)).or_insert_with(|| (text.trim().into(), Vec::new()));
+            pairs.push(pair);
+        };
         for source in [encoding]
             .into_iter()
-            .chain(encodings().filter(|&source| source != encoding))
+            .chain(list_encodings().filter(|&source| source != encoding))
         {
             let (message_bytes, _, is_message_lossy) = source.encode(self.message_id.unwrap_or(""));
             let (bytes, _, is_lossy) = source.encode(self.text);
             if is_lossy || is_message_lossy {
+                // Earlier releases paid ids with `?`. x-user-defined lacks every letter that ASCII lacks.
+                let [message_id, text] = [self.message_id.unwrap_or(""), self.text]
+                    .map(|text| replace_unmappable(text, source));
+                add_spelling(&message_id, &text, (source, source));
                 continue;
             }
             let is_present = source == encoding;
-            for target in encodings() {
+            for target in list_encodings() {
                 let message_id = target.decode_without_bom_handling(&message_bytes).0;
                 for &[prefix, suffix] in &paddings[..if is_present { paddings.len() } else { 1 }] {
                     let padded = [prefix, &bytes, suffix].concat();
                     let (text, has_errors) = target.decode_without_bom_handling(&padded);
                     if !has_errors || padded.len() == bytes.len() {
-                        let id = self.derive_spelled_id(message_id.trim(), text.trim());
-                        let (_, pairs) = (spellings.entry(id))
-                            .or_insert_with(|| (text.trim().into(), Vec::new()));
-                        pairs.push((source, target));
+                        add_spelling(&message_id, &text, (source, target));
                     }
                 }
             }
@@ -133,6 +139,14 @@ impl TextId<'_> {
     }
 }
 
+/// Returns `text` with `?` for each character that `encoding` lacks, as Windows programs save it.
+fn replace_unmappable(text: &str, encoding: &'static Encoding) -> String {
+    text.replace(
+        |character: char| encoding.encode(character.encode_utf8(&mut [0; 4])).2,
+        "?",
+    )
+}
+
 /// Returns whether `reference` may have been stored as `stored` under the encodings `source` and `target`.
 fn is_decoded_as(
     reference: &str,
@@ -146,8 +160,11 @@ fn is_decoded_as(
     // bytes: `reference` does not show which of them were trimmed or were character references.
     let is_ascii_only = is_lossy || has_errors || source == encoding;
     let list_characters = |text: &str| {
-        let is_compared =
-            |next: &char| !next.is_whitespace() && (next.is_ascii() || !is_ascii_only);
+        let is_compared = |next: &char| {
+            !next.is_whitespace()
+                && (next.is_ascii() || !is_ascii_only)
+                && !(is_lossy && *next == '?')
+        };
         String::from_iter(text.chars().filter(is_compared))
     };
     let [expected, actual] =
@@ -205,5 +222,61 @@ pub(crate) async fn look_up_ids(
     match errors.find(|error| error.get_result_code() != Some(ResultCode::TooOld)) {
         Some(error) => Err(*error),
         None => Ok(answers),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the encoding pairs under which the id `text` of a UTF-8 file is looked up as `spelling`.
+    fn find_pairs(text: &str, spelling: &str) -> Vec<EncodingPair> {
+        let payment = TextId {
+            index: 0,
+            message_id: None,
+            text,
+            created_at: Timestamp(0),
+            accounts: None,
+            amount: None,
+            reference: "",
+            digest_fields: None,
+        };
+        let entry = payment.list_spellings(UTF_8).remove(&derive_id(spelling));
+        entry.map_or(Vec::new(), |(_, pairs)| pairs)
+    }
+
+    #[test]
+    fn look_up_id_under_rare_encodings() {
+        for (label, text) in [
+            ("x-mac-cyrillic", "Аренда-1"),
+            ("iso-8859-3", "Ħlas-1"),
+            ("iso-8859-6", "فاتورة-1"),
+            ("iso-8859-8-i", "חשבון‗1"),
+            ("iso-8859-10", "Ŋuolla-1"),
+            ("iso-8859-14", "Dŵr-1"),
+            ("gb18030", "𠮷田-1"),
+            ("iso-2022-jp", "請求書-1"),
+        ] {
+            let encoding = Encoding::for_label(label.as_bytes()).unwrap();
+            let bytes = encoding.encode(text).0;
+            let misdecoded = encoding_rs::WINDOWS_1252.decode(&bytes).0;
+            assert!(!find_pairs(text, &misdecoded).is_empty(), "source={label}");
+            assert!(!find_pairs(&misdecoded, text).is_empty(), "target={label}");
+        }
+    }
+
+    #[test]
+    fn look_up_id_with_question_marks_for_unmappable_letters() {
+        for (text, spelling) in [
+            ("Счет-1", "????-1"),
+            ("Łódź-1", "?ód?-1"),
+            ("Łódź-1", "??d?-1"),
+        ] {
+            let pairs = find_pairs(text, spelling);
+            let is_match =
+                |stored| (pairs.iter()).any(|&pair| is_decoded_as("Аренда 5", stored, pair, UTF_8));
+            assert!(is_match("?????? 5"), "spelling={spelling}");
+            assert!(!is_match("?????? 6"), "spelling={spelling}");
+        }
     }
 }

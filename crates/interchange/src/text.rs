@@ -173,3 +173,21 @@ pub(crate) const CODE_PAGES: [&Encoding; 26] = {
         BIG5,
     ]
 };
+
+/// Lists every encoding that `--encoding` accepts and that decodes an ASCII header. ISO-8859-8-I has the
+/// characters of ISO-8859-8.
+pub(crate) fn list_encodings() -> impl Iterator<Item = &'static Encoding> {
+    use encoding_rs::*;
+    let rare_encodings = [
+        X_MAC_CYRILLIC,
+        ISO_8859_3,
+        ISO_8859_6,
+        ISO_8859_8,
+        ISO_8859_10,
+        ISO_8859_14,
+        GB18030,
+        ISO_2022_JP,
+        X_USER_DEFINED,
+    ];
+    [UTF_8].into_iter().chain(CODE_PAGES).chain(rare_encodings)
+}

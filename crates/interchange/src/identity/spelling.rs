@@ -36,6 +36,10 @@ pub enum SpellingError {
     Decomposed,
     #[error("contains bytes that are invalid in the file's encoding, or were decoded with another")]
     Undecodable,
+    #[error(
+        "contains \"?\", which replaces a character when a file is saved in an encoding that lacks it"
+    )]
+    QuestionMark,
     #[error("is in scientific notation, which may have lost digits; format the column as text")]
     Scientific,
     #[error("is an integer with decimals or thousands separators; format the column as text")]
@@ -52,8 +56,11 @@ pub enum SpellingError {
     CommentMarker,
 }
 
-/// Refuses characters with which two ids look equal but differ.
+/// Refuses characters with which two ids look equal but differ, and those that replace lost characters.
 pub fn check_id_characters(text: &str) -> Result<(), SpellingError> {
+    if text.contains('?') {
+        return Err(SpellingError::QuestionMark);
+    }
     if text.bytes().all(|byte| matches!(byte, b' '..=b'~')) {
         return Ok(());
     }
@@ -78,7 +85,6 @@ pub fn check_id_characters(text: &str) -> Result<(), SpellingError> {
 /// Like [`check_id_characters`], and also refuses the forms in which a spreadsheet exports a cell
 /// that it did not treat as text.
 pub fn check_spreadsheet_id(text: &str) -> Result<(), SpellingError> {
-    check_id_characters(text)?;
     if is_scientific(text) {
         Err(SpellingError::Scientific)
     } else if is_formatted_integer(text.strip_prefix('-').unwrap_or(text)) {
@@ -95,7 +101,7 @@ pub fn check_spreadsheet_id(text: &str) -> Result<(), SpellingError> {
     {
         Err(SpellingError::CommentMarker)
     } else {
-        Ok(())
+        check_id_characters(text)
     }
 }
 

@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 
 use icu_properties::props::{EnumeratedProperty, GeneralCategory};
 
-use super::vocabulary::{TermSet, Words};
+use super::vocabulary::{PAYMENT_DATE_TERMS, TermSet, Words};
 use crate::time::shapes::remove_date_tokens;
 
 pub(super) const STATUS_TOPIC: &str = "whether the row is in effect";
@@ -32,14 +32,29 @@ const COMPLEMENTS: &str = "a by on of in via per until till since as at with fro
     this please see already yesterday today pay due payment payments transfer transfers transactions file \
     batch run row cheque check cash card customer supplier email disputed bitte am ab bis durch zahlen fällig \
     par le por el op door monday tuesday wednesday thursday friday saturday sunday t z pm utc gmt cet 令和 г";
+/// The weekdays and zones of RFC 2822, and other words that accompany only a date.
+const DATE_COMPLEMENTS: &str =
+    "mon tue wed thu fri sat sun ut est edt cst cdt mst mdt pst pdt cest bst for to be";
+/// What ends a sentence or a line inside a clause.
+const PART_SEPARATORS: [&str; 9] = [". ", "?", "。", "、", "\u{2014}", "--", "|", "\n", "\r"];
 /// Yes and no.
 const BOOLEAN_WORDS: &str = "y n no yes true false on off ja nein wahr falsch oui non vrai faux sí sì verdadero \
     falso vero sim não verdadeiro nee waar onwaar nej nei sant falskt kyllä tosi epätosi tak nie prawda \
     fałsz ano áno igen nem igaz hamis evet hayır doğru yanlış ya tidak да нет так ні истина ложь ναι \
     όχι نعم لا כן לא はい いいえ 有 無 有り 無し あり なし 済 未 是 否 예 네 아니오 아니요 ใช่ ไม่ใช่ có không";
 
-static INSTRUCTION_TERMS: LazyLock<TermSet> =
-    LazyLock::new(|| TermSet::new(&[STATUS_TERMS, PROHIBITIONS, WHOLE_STATUSES, COMPLEMENTS]));
+const INSTRUCTION_LISTS: [&str; 4] = [STATUS_TERMS, PROHIBITIONS, WHOLE_STATUSES, COMPLEMENTS];
+static INSTRUCTION_TERMS: LazyLock<TermSet> = LazyLock::new(|| TermSet::new(&INSTRUCTION_LISTS));
+static DATE_INSTRUCTION_TERMS: LazyLock<TermSet> = LazyLock::new(|| {
+    TermSet::new(
+        &[
+            &INSTRUCTION_LISTS[..],
+            &PAYMENT_DATE_TERMS,
+            &[DATE_COMPLEMENTS],
+        ]
+        .concat(),
+    )
+});
 
 /// Returns whether `value` is a word for yes or no, or a symbol such as `✓`.
 pub(super) fn is_flag(value: &str) -> bool {
@@ -56,8 +71,13 @@ pub(super) fn is_flag(value: &str) -> bool {
 
 /// Returns whether `text` has only dates, statuses and their complements. Any other word makes it a
 /// description, as in `Cancelled flight refund`.
-pub(super) fn is_instruction(text: &str) -> bool {
+fn is_instruction(text: &str) -> bool {
     Words::split_text(&remove_date_tokens(text)).is_covered_by(&INSTRUCTION_TERMS)
+}
+
+/// Like [`is_instruction`], and also accepts the words that name a column of payment dates.
+pub(super) fn is_date_instruction(text: &str) -> bool {
+    Words::split_text(&remove_date_tokens(text)).is_covered_by(&DATE_INSTRUCTION_TERMS)
 }
 
 /// Returns whether a clause of `text` is nothing but a status, as in `Invoice 7 (paid)`. If `is_name`,
@@ -66,13 +86,42 @@ pub(super) fn has_status_clause(text: &str, is_name: bool) -> bool {
     let is_name = is_name && !text.contains(['(', '[']);
     let clauses = text.split(['(', ')', '[', ']', ',', ';', ':', '/', '*', '!', '\u{2013}']);
     (clauses.flat_map(|clause| clause.split(" - ")))
-        .filter(|clause| clause.contains(char::is_alphabetic) && is_instruction(clause))
-        .map(Words::split_text)
-        .any(|words| {
-            words.contains_any(STATUS_TERMS)
-                || words.contains_any(PROHIBITIONS)
-                || (!is_name && words.contains_any(WHOLE_STATUSES))
-        })
+        .any(|clause| has_status_part(clause, &PART_SEPARATORS, is_name))
+}
+
+/// Checks `text` before and after the split at each of `separators`, since a line break may also be inside a status.
+fn has_status_part(text: &str, separators: &[&str], is_name: bool) -> bool {
+    if is_status(text, is_name) {
+        return true;
+    }
+    let Some(index) = separators
+        .iter()
+        .position(|separator| text.contains(separator))
+    else {
+        return false;
+    };
+    let mut follows_abbreviation = false;
+    text.split_inclusive(separators[index]).any(|part| {
+        let is_name = is_name || follows_abbreviation;
+        follows_abbreviation = ends_with_abbreviation(part);
+        has_status_part(part, &separators[index + 1..], is_name)
+    })
+}
+
+/// Recognizes `A.` and `Mrs.`, which may precede a name.
+fn ends_with_abbreviation(text: &str) -> bool {
+    let word = text.split_whitespace().next_back().unwrap_or("");
+    word.ends_with('.') && word.starts_with(char::is_uppercase) && word.chars().count() <= 4
+}
+
+fn is_status(text: &str, is_name: bool) -> bool {
+    if !text.contains(char::is_alphabetic) || !is_instruction(text) {
+        return false;
+    }
+    let words = Words::split_text(text);
+    words.contains_any(STATUS_TERMS)
+        || words.contains_any(PROHIBITIONS)
+        || (!is_name && words.contains_any(WHOLE_STATUSES))
 }
 
 pub(super) fn is_listed(terms: &str, word: &str) -> bool {

@@ -10,7 +10,7 @@ use heronfield_protocol::Currency;
 use super::currency_labels::{find_amount_label, split_affixes};
 use super::currency_mentions::{CurrencyMention, is_plain_code};
 use super::descriptive_names::ColumnKind;
-use super::flags::{STATUS_TOPIC, has_status_clause, is_flag, is_instruction};
+use super::flags::{STATUS_TOPIC, has_status_clause, is_date_instruction, is_flag};
 use super::header::Header;
 use super::ignored_text::decode_ignored_value;
 use super::number::{NumberError, normalize_decimal, split_sign};
@@ -160,10 +160,10 @@ impl OtherColumn {
             ColumnKind::Unknown if is_code(value) => has_future_date(DateContext::Value),
             ColumnKind::Unknown => has_future_date(DateContext::Date),
             ColumnKind::Identifier => {
-                has_future_date(DateContext::Identifier) && is_instruction(value)
+                has_future_date(DateContext::Identifier) && is_date_instruction(value)
             }
             ColumnKind::Note | ColumnKind::Name => {
-                has_future_date(DateContext::Value) && is_instruction(value)
+                has_future_date(DateContext::Value) && is_date_instruction(value)
             }
         }
     }

@@ -51,21 +51,30 @@ struct Topic {
     term_pairs: [&'static str; 2],
 }
 
-const TOPICS: [Topic; 9] = [
-    Topic {
-        description: DATE_TOPIC,
-        scope: &["amount"],
-        names: "date datum fecha when due schedule scheduled",
-        terms: "valuta valutadatum wertstellung ausführungsdatum ausführung fälligkeit échéance \
+const PAYMENT_DATE: Topic = Topic {
+    description: DATE_TOPIC,
+    scope: &["amount"],
+    names: "date datum fecha when due schedule scheduled",
+    terms: "valuta valutadatum wertstellung ausführungsdatum ausführung fälligkeit échéance \
             notbefore notafter validfrom validuntil validto expires expiry expiration maturity \
             deadline holduntil recurring recurrence frequency",
-        term_pairs: [
-            "value val valeur valor execution execute exec exctn exécution settlement settle sttlm \
+    term_pairs: [
+        "value val valeur valor execution execute exec exctn exécution settlement settle sttlm \
              due payment pay payout effective scheduled schedule release requested start process \
              processing send transfer",
-            "date dt day time timestamp datetime tm at on after before until fecha",
-        ],
-    },
+        "date dt day time timestamp datetime tm at on after before until fecha",
+    ],
+};
+/// The words that name the date of a payment.
+pub(super) const PAYMENT_DATE_TERMS: [&str; 4] = [
+    PAYMENT_DATE.names,
+    PAYMENT_DATE.terms,
+    PAYMENT_DATE.term_pairs[0],
+    PAYMENT_DATE.term_pairs[1],
+];
+
+const TOPICS: [Topic; 9] = [
+    PAYMENT_DATE,
     Topic {
         description: CURRENCY_TOPIC,
         scope: &["amount", "balance"],

@@ -43,6 +43,14 @@ const MONTH_NAMES: [&str; 12] = [
     "november novembre noviembre novembro listopada noiembrie marraskuuta kasım ноябрь ноября листопада νοεμβρίου",
     "december dezember desember décembre decembre diciembre dezembro dicembre grudzień grudnia joulukuuta aralık декабрь декабря грудень грудня δεκεμβρίου",
 ];
+/// The ASCII abbreviations of months in languages that have no entry in `MONTH_NAMES` and write `led.27`:
+/// Czech, Croatian, Slovenian, Estonian, Lithuanian, Albanian, Azerbaijani, Uzbek and Turkmen.
+const DOTTED_MONTH_ABBREVIATIONS: &str = "led dub srp pro sij velj vlj tra svi kol ruj stu avg jaan veeb juun juul dets \
+    sau saus vas kov bal geg bir lie liep rgp rugp rgs rugs spa spl spal lap lapk grd gru \
+    shk pri qer kor korr gsh gush sht tet dhj yan iyn iyl iyun iyul avq sen noy dek few awg";
+/// After these words, `Jan-27` is a day.
+const DAY_PREFIXES: &str =
+    "on by due until till after before from date value pay execute release send settle scheduled";
 
 static MONTHS_BY_PREFIX: LazyLock<HashMap<&str, i8>> = LazyLock::new(|| {
     let mut months = HashMap::new();
@@ -61,7 +69,7 @@ static MONTHS_BY_PREFIX: LazyLock<HashMap<&str, i8>> = LazyLock::new(|| {
 /// How much of a text's context suggests that it is a date.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum DateContext {
-    /// An identifier: only a date with a four-digit year counts.
+    /// An identifier: only a date with a four-digit year, or such as `09-Mar-27`, counts.
     Identifier,
     /// Any value. As the whole value, `20270201` and `1 Feb` count too.
     Value,
@@ -184,17 +192,51 @@ impl FutureDateFinder {
         }
         let is_reiwa = previous.is_some_and(|token| matches!(token.text, "令和" | "R"));
         let base_year = if is_reiwa { REIWA_BASE_YEAR } else { 2000 };
-        let dates = self.read_full_date(&tokens[index..], base_year, context);
-        if !dates.is_empty() {
-            return Some((3, dates));
+        // A range of days is read as its first day.
+        let is_range = starts_with_day_range(&tokens[index..]);
+        let year_offset = if is_range { 3 } else { 2 };
+        let year =
+            (tokens.get(index + year_offset)).filter(|year| !is_range || year.text.len() == 4);
+        if let Some(&year) = year {
+            let range_start = [tokens[index], tokens[index + 1], year];
+            let date_tokens = if is_range {
+                &range_start
+            } else {
+                &tokens[index..]
+            };
+            let dates = self.read_full_date(date_tokens, base_year, context);
+            if !dates.is_empty() {
+                return Some((year_offset + 1, dates));
+            }
         }
         let is_date_expected = match context {
             DateContext::Identifier => false,
-            DateContext::Value => tokens.len() == 2,
-            DateContext::Title | DateContext::Date => true,
+            DateContext::Date => true,
+            _ if self.is_started_month(previous, tokens[index], tokens[index + 1]) => false,
+            DateContext::Value => tokens.len() == year_offset,
+            DateContext::Title => true,
         };
         let dates = self.read_day_and_month(&tokens[index..], context);
-        (is_date_expected && !dates.is_empty()).then_some((2, dates))
+        (is_date_expected && !dates.is_empty()).then_some((year_offset, dates))
+    }
+
+    /// Recognizes `Jan-27`, as spreadsheets write a month, if that month began in this or the previous
+    /// year and `previous` introduces no day.
+    fn is_started_month(&self, previous: Option<Token>, month: Token, year: Token) -> bool {
+        let follows_day_prefix = previous.is_some_and(|token| {
+            (DAY_PREFIXES.split(' ')).any(|prefix| token.text.eq_ignore_ascii_case(prefix))
+        });
+        if follows_day_prefix || month.is_number() || year.gap != "-" {
+            return false;
+        }
+        match year
+            .text
+            .parse()
+            .map(|year: i16| self.max_date.year() % 100 - year)
+        {
+            Ok(0) => parse_month(month.text).is_some_and(|month| month <= self.max_date.month()),
+            age => age == Ok(1),
+        }
     }
 
     fn read_full_date(&self, tokens: &[Token], base_year: i16, context: DateContext) -> Vec<Date> {
@@ -207,9 +249,11 @@ impl FutureDateFinder {
             .is_some_and(|next| next.is_number() && matches!(next.gap, "-" | "." | "/" | ":"));
         let has_date_gaps =
             !is_numeric || (second.gap == third.gap && (second.gap != " " || has_long_year));
+        let may_be_code =
+            context == DateContext::Identifier && (second.is_number() || second.gap.is_empty());
         if !(has_date_gaps && is_date_gap(second.gap) && is_date_gap(third.gap))
             || (is_numeric && second.gap.contains(','))
-            || (!has_long_year && (continues || context == DateContext::Identifier))
+            || (!has_long_year && (continues || may_be_code))
         {
             return Vec::new();
         }
@@ -324,7 +368,7 @@ impl FutureDateFinder {
 /// cells `2027-01`, `3/4` and `12:30`.
 pub(crate) fn is_spreadsheet_date(text: &str) -> bool {
     const MAX_DATE_BYTES: usize = 48;
-    if text.len() > MAX_DATE_BYTES || text.parse::<u128>().is_ok() {
+    if text.len() > MAX_DATE_BYTES || text.contains('_') || text.parse::<u128>().is_ok() {
         return false;
     }
     let tokens = split_date_tokens(text);
@@ -332,16 +376,22 @@ pub(crate) fn is_spreadsheet_date(text: &str) -> bool {
         !token.is_number()
             && token.text.contains(char::is_lowercase)
             && parse_month(token.text).is_some()
+            // Spreadsheets abbreviate `listopad` as `lis`.
+            && !token.text.eq_ignore_ascii_case("list")
     };
     let has_date_gaps = |tokens: &[Token]| tokens[1..].iter().all(|token| is_date_gap(token.gap));
     match &tokens[..] {
         [first, ..] if !first.gap.is_empty() => false,
         [first, second] if second.gap == "月" => first.is_number() && second.is_number(),
         [first, second] if has_date_gaps(&tokens) && !second.gap.is_empty() => {
-            // Some locales write `led.27`, in a language that has no entry in `MONTH_NAMES`.
+            // Any short word with other letters than ASCII may be a month, as in `úno.27`.
             let is_abbreviation = second.gap == "."
                 && first.text.chars().all(char::is_lowercase)
-                && (3..=4).contains(&first.text.chars().count());
+                && (3..=4).contains(&first.text.chars().count())
+                && (!first.text.is_ascii()
+                    || DOTTED_MONTH_ABBREVIATIONS
+                        .split(' ')
+                        .any(|name| name == first.text));
             let has_long_year =
                 second.gap == " " && second.text.len() == 4 && second.text.starts_with("20");
             ((is_month_name(first) || is_abbreviation)
@@ -349,6 +399,9 @@ pub(crate) fn is_spreadsheet_date(text: &str) -> bool {
                 && second.text.len() == 2)
                 || (is_month_name(first) && has_long_year)
                 || (parse_day(first.text).is_some() && is_month_name(second))
+        }
+        [year, month, _] if year.is_number() && year.text.len() == 4 && month.gap.is_empty() => {
+            false
         }
         [_, _, _, time @ ..] if time.is_empty() || is_time_of_day(time) => {
             let finder = FutureDateFinder::new(Timestamp(0), None);
@@ -381,6 +434,19 @@ pub(crate) fn is_month_word(word: &str) -> bool {
     MONTHS_BY_PREFIX.contains_key(word.to_lowercase().as_str())
 }
 
+/// Recognizes `December 1-31`. The date `Dec-01-31` has equal gaps.
+fn starts_with_day_range(tokens: &[Token]) -> bool {
+    matches!(tokens, [month, start, end, ..]
+        if start.gap.ends_with(' ')
+            && matches!(end.gap.trim(), "-" | "\u{2013}")
+            && is_month_word(month.text)
+            && are_ascending_days(start, end))
+}
+
+fn are_ascending_days(start: &Token, end: &Token) -> bool {
+    (parse_day(start.text).zip(parse_day(end.text))).is_some_and(|(start, end)| start < end)
+}
+
 /// Recognizes the end of a period in `1.-31. Januar` and `period ending 31 January`.
 fn follows_period_start(tokens: &[Token], index: usize) -> bool {
     match &tokens[..index] {
@@ -388,9 +454,7 @@ fn follows_period_start(tokens: &[Token], index: usize) -> bool {
         [.., last] => {
             tokens[index].gap.contains(['-', '\u{2013}'])
                 && matches!(last.gap, "" | " " | ": ")
-                && parse_day(last.text)
-                    .zip(parse_day(tokens[index].text))
-                    .is_some_and(|(start, end)| start < end)
+                && are_ascending_days(last, &tokens[index])
                 && tokens[index].gap != " - "
         }
         [] => false,

@@ -507,3 +507,81 @@ fn ignore_abbreviation_that_equals_a_currency_code() {
     let file = build_file("amount,currency", "5,EUR");
     read_file(format!("SSP payments January\n{file}")).unwrap();
 }
+
+#[test]
+fn refuse_id_with_question_mark() {
+    assert_refusals("????-1|Zam?wienie-1|?ód?-1|caf?", read_id, "contains \"?\"");
+    assert_refusals("#NAME?", read_id, "placeholder");
+}
+
+#[test]
+fn refuse_status_that_is_a_sentence_or_line() {
+    let read_comment = |value: &str| {
+        let text = build_file("amount,currency,Comment", "5.00,EUR,\"VALUE\"");
+        read_file(text.replace("VALUE", value)).map(|rows| rows.len())
+    };
+    assert_refusals(
+        "Do not pay. Wrong account|Cancelled. Wrong account|Wrong ID. Do not pay|Wrong account. On hold|\
+         CANCELLED \u{2014} wrong account|CANCELLED -- wrong account|DO NOT PAY\nwrong account|DO NOT\nPAY|\
+         Wrong account. Do not\r\npay|Duplicate? Ask Bob|取消。口座相違",
+        read_comment,
+        "may state whether the row is in effect",
+    );
+    assert_cases(
+        "Fee of Dr. Held|M. Held|Rent. Paid leave|Inv. 12. Cancelled flight refund|Rent\nJanuary|Rent \u{2014} January",
+        read_comment,
+        Result::is_ok,
+    );
+}
+
+#[test]
+fn refuse_note_that_is_a_labeled_future_date() {
+    let date = jiff::Timestamp::now() + (60 * 24).hours();
+    let cases = date.strftime(
+        "Comment=Value date %F|Comment=Execute on %F|Comment=Scheduled for %F|Comment=Valuta %d.%m.%Y|\
+         Comment=%a, %d %b %Y 09:00:00 GMT|Comment=%a, %d %b %Y 09:00:00 EST|Pay run=%d-%b-%y",
+    );
+    assert_refusals(&cases.to_string(), read_column, "may state when to pay");
+    let cases = date.strftime(
+        "Comment=Value date 2020-12-15|Comment=Deposit for the fair on %F|Invoice=%d%b%y",
+    );
+    assert_cases(&cases.to_string(), read_column, Result::is_ok);
+}
+
+#[test]
+fn distinguish_past_period_from_future_date() {
+    let now = crate::time::parse_time("2027-01-08T09:00:00Z", None).unwrap();
+    let finder = FutureDateFinder::new(now, None);
+    let periods = "December 1-31, 2026|March 1 - 31, 2026|Nov. 1\u{2013}30 2026|Dec 1-31|January 1-31, 2027|Jan-27|Mar-26";
+    let dates = "March 9-27, 2027|Mar 9-27|Mar-09-27|Dec 1-2027|Dec 31-27|Jan 27|Jan-28|Feb-27|27-Jan|Jan-27-2027";
+    for (cases, context, expected) in [
+        (periods, DateContext::Title, false),
+        (periods, DateContext::Value, false),
+        (dates, DateContext::Title, true),
+        (dates, DateContext::Value, true),
+        ("Payroll Jan-27", DateContext::Title, false),
+        (
+            "Execute on Jan-27|Payroll due Jan-27|December 1-31, 2026, run 15 Feb",
+            DateContext::Title,
+            true,
+        ),
+        ("Jan-27", DateContext::Date, true),
+    ] {
+        let read = |text: &str| Ok(finder.contains_future_date(text, context));
+        assert_cases(cases, read, |result| *result == Ok(expected));
+    }
+}
+
+#[test]
+fn accept_id_in_no_date_format_of_spreadsheets() {
+    assert_cases(
+        "inv.10|pay.12|ref.10|list-01|1_2_10|2027_01_05|2027Jan01|Jan_27",
+        read_id,
+        Result::is_ok,
+    );
+    assert_refusals(
+        "dub.27|jaan.27|lis-27|sept-27|01Feb2027",
+        read_id,
+        "is a date or time",
+    );
+}

@@ -161,9 +161,8 @@ fn is_decoded_as(
     let is_ascii_only = is_lossy || has_errors || source == encoding;
     let list_characters = |text: &str| {
         let is_compared = |next: &char| {
-            !next.is_whitespace()
-                && (next.is_ascii() || !is_ascii_only)
-                && !(is_lossy && *next == '?')
+            let may_replace_letter = is_lossy && *next == '?';
+            !next.is_whitespace() && !may_replace_letter && (next.is_ascii() || !is_ascii_only)
         };
         String::from_iter(text.chars().filter(is_compared))
     };

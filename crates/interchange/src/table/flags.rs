@@ -140,9 +140,13 @@ pub(super) fn is_status_title(title: &str, words: &Words) -> bool {
     let lower_case_title = title.to_lowercase();
     let title_words = Vec::from_iter(lower_case_title.split_whitespace());
     let is_negated = (title_words.iter().enumerate()).any(|(index, word)| {
-        let verb = title_words.get(index + 1);
+        let is_any = |word, terms| Words::split_text(word).contains_any(terms);
         is_listed(NEGATIONS, word.trim_start_matches(['(', '[', '*']))
-            && !verb.is_some_and(|verb| Words::split_text(verb).contains_any(HARMLESS_VERBS))
+            && !match title_words[index + 1..] {
+                ["for", noun, ..] => is_any(noun, "distribution circulation publication"),
+                [verb, ..] => is_any(verb, HARMLESS_VERBS),
+                [] => false,
+            }
     });
     has_status_clause(title, false)
         || is_negated

@@ -585,3 +585,13 @@ fn accept_id_in_no_date_format_of_spreadsheets() {
         "is a date or time",
     );
 }
+
+#[test]
+fn accept_title_that_restricts_distribution() {
+    read_title("Confidential - not for distribution").unwrap();
+    assert_refusals(
+        "Draft - not for distribution|Not for release",
+        read_title,
+        "may state whether",
+    );
+}

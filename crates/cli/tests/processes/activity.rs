@@ -1,7 +1,13 @@
 //! Statements, the feed and receipts.
 
 use std::fs;
+use std::pin::pin;
+use std::time::Duration;
 
+use futures_util::future::{Either, join_all, select};
+use heronfield_client::{BankConfig, Client, Limits, WriteId};
+use heronfield_interchange::execution::execute_in_order;
+use heronfield_protocol::Command;
 use heronfield_setup::cluster::Signal;
 use serde_json::{Value, json};
 
@@ -152,6 +158,44 @@ fn verify_receipt_offline_and_refuse_modified_one() {
     cluster
         .run_command(verify)
         .expect_failure("is not at record_index 0");
+}
+
+/// The id index needs these queries, so without them the bank's new payments are `index_behind`.
+#[test]
+fn answer_queries_while_another_client_resends_at_the_read_budget() {
+    let cluster = TestCluster::start_cluster("--parameter recent_read_cost_us=2000");
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let config = BankConfig::load_file(cluster.directory.get_bank_config_path(1)).unwrap();
+    let limits = Limits {
+        timeout: Duration::from_secs(40),
+        ..Limits::default()
+    };
+    let reader = Client::connect_with_limits(&config, limits).unwrap();
+    let markers = (0..32).map(|_| WriteId::generate_unique().build_write(Command::Marker));
+    let mut writes = Vec::from_iter(markers);
+    runtime.block_on(reader.execute_batch(&writes));
+    // In this order, each one costs a whole read.
+    writes.reverse();
+    for is_ordered in [false, true] {
+        let resender = cluster.connect_bank(1);
+        let resend_writes = async |call_count: u32| {
+            for _ in 0..call_count {
+                match is_ordered {
+                    true => execute_in_order(&resender, &writes, |_| {}).await,
+                    false => resender.execute_batch(&writes).await,
+                };
+            }
+        };
+        let resends = pin!(join_all((0..16).map(|_| resend_writes(u32::MAX))));
+        let query = pin!(async {
+            tokio::time::sleep(Duration::from_millis(500)).await;
+            reader.find_range(None, None, None).await
+        });
+        let Either::Left((range, _)) = runtime.block_on(select(query, resends)) else {
+            unreachable!("the resends do not end");
+        };
+        assert!(range.is_ok(), "is_ordered={is_ordered} range={range:?}");
+    }
 }
 
 #[test]

@@ -53,6 +53,9 @@ pub enum Behavior {
     /// Like [`Self::KeepsRecordsFrom`], in the first view after a reset.
     #[allow(dead_code, reason = "only the unit tests of the id index use it")]
     KeepsRecordsAfterReset(u64),
+    /// Answers `throttled` to every query.
+    #[allow(dead_code, reason = "only the unit tests of the id index use it")]
+    ThrottlesQueries,
     /// Counts queries and answers none.
     IgnoresQueries,
     /// Answers `throttled` for this long after its first request, and then nothing.
@@ -122,6 +125,9 @@ impl MockReplica {
             (Behavior::LagsBy(lag), Operation::CheckTime(time))
                 if time.saturating_add(lag) > Timestamp::read_clock() =>
             {
+                return Outcome::new(ResultCode::Throttled, 0);
+            }
+            (Behavior::ThrottlesQueries, Operation::Query(_)) => {
                 return Outcome::new(ResultCode::Throttled, 0);
             }
             (Behavior::LagsBy(_), Operation::GetTransfer { .. }) => {

@@ -165,6 +165,14 @@ impl Store {
                     tracing::warn!(path = %database.path.display(), %error, "cannot write the id index; continuing in the next directory");
                 }
             }
+            // The index exceeds the limit in memory, and a skipped directory may have space again.
+            Err(error)
+                if error.is_write_failure()
+                    && self.skipped_directory_count.swap(0, Ordering::Relaxed) > 0 =>
+            {
+                tracing::warn!("the id index does not fit in memory; trying its directories again");
+                self.discard_database(&database)?;
+            }
             result => return result,
         }
         access(&self.get_database()?)
@@ -373,8 +381,7 @@ mod tests {
                 .apply_update(&build_update(record_indexes, entries, 0))
                 .unwrap()
         };
-        for directory in &directories[..2] {
-            assert_eq!(append_entries(0..10), 10);
+        let fill_volume = |directory: &Path| {
             let database = store.get_database().unwrap();
             assert!(database.path.starts_with(directory));
             // SQLite reports this limit as it does a full volume.
@@ -382,11 +389,19 @@ mod tests {
             (connections.writer)
                 .run_access(|writer| Ok(writer.execute_batch("PRAGMA max_page_count = 1")?))
                 .unwrap();
+        };
+        for directory in &directories[..2] {
+            assert_eq!(append_entries(0..10), 10);
+            fill_volume(directory);
             assert_eq!(append_entries(10..3000), 0);
         }
         assert_eq!(append_entries(0..3000), 3000);
         assert!(store.is_in_memory());
         let reopened = Store::new(directories, "index.sqlite".into());
         assert_eq!(reopened.read_coverage().unwrap().1.end, 10);
+        fill_volume(Path::new(MEMORY_DIRECTORY));
+        assert_eq!(append_entries(3000..6000), 10);
+        assert_eq!(append_entries(10..6000), 6000);
+        assert!(!store.is_in_memory());
     }
 }

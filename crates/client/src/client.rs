@@ -281,9 +281,9 @@ impl Client {
         }
     }
 
-    /// Returns the highest sequence of any outcome so far.
-    pub(crate) fn get_max_sequence(&self) -> u64 {
-        self.state.shared.max_sequence.load(Ordering::Relaxed)
+    /// Returns the highest sequence of any outcome so far, as `(reset_number, sequence)`.
+    pub(crate) fn get_max_sequence(&self) -> (u64, u64) {
+        *self.state.shared.max_sequence.lock()
     }
 
     /// Returns the timeout and the queue size.

@@ -37,8 +37,8 @@ pub(crate) type Callback = Box<dyn FnOnce(&[CallResult]) + Send>;
 pub(crate) struct SharedSession {
     pub queue: Arc<Mutex<BatchQueue<Callback>>>,
     pub request_count: AtomicU64,
-    /// The highest sequence of any outcome that a caller has received.
-    pub max_sequence: AtomicU64,
+    /// The highest `(reset_number, sequence)` of any outcome that a caller has received.
+    pub max_sequence: Mutex<(u64, u64)>,
     /// The reset number in the replies to the batch whose callbacks are running.
     pub reset_number: AtomicU64,
     /// Why each replica is not connected.
@@ -152,11 +152,14 @@ impl NetworkThread {
                 }
                 Action::Complete(completion) => {
                     self.base_latency = client.session.get_base_latency();
-                    (client.shared.reset_number).store(completion.reset_number, Ordering::Relaxed);
+                    let reset_number = completion.reset_number;
+                    (client.shared.reset_number).store(reset_number, Ordering::Relaxed);
                     completion.deliver_results(|callback, results| {
                         let sequences = results.iter().flatten().map(|outcome| outcome.sequence);
-                        (client.shared.max_sequence)
-                            .fetch_max(sequences.max().unwrap_or(0), Ordering::Relaxed);
+                        if let Some(sequence) = sequences.max() {
+                            let mut max_sequence = client.shared.max_sequence.lock();
+                            *max_sequence = (reset_number, sequence).max(*max_sequence);
+                        }
                         callback(results)
                     })
                 }

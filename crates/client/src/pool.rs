@@ -93,7 +93,7 @@ impl ClientPool {
         let shared = Arc::new(SharedSession {
             queue: session.share_queue(),
             request_count: 0.into(),
-            max_sequence: 0.into(),
+            max_sequence: (0, 0).into(),
             reset_number: 0.into(),
             connection_errors: Mutex::new(vec![
                 Some("not connected yet".to_owned());

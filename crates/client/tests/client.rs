@@ -374,3 +374,27 @@ fn answer_a_lookup_while_the_clock_is_ahead_by_more_than_the_timeout() {
         "the look-up has no final answer: {result:?}"
     );
 }
+
+#[test]
+fn keep_feed_records_that_reuse_known_sequences_after_a_reset() {
+    let cluster = MockCluster::start_replicas([ResetsAfterAccountRead; 7]);
+    let client = Client::connect_bank(&cluster.config).unwrap();
+    block_on(client.execute_operation(Operation::GetAccount(AccountId(1000)))).unwrap();
+    let page = block_on(client.open_feed(None).read_page()).unwrap();
+    assert_eq!(page.entries.iterate_records().count(), 2);
+}
+
+/// A leader change may step the block time before the first read.
+#[test]
+fn query_the_block_time_when_a_feed_is_opened() {
+    let cluster = MockCluster::start_replicas([IgnoresQueries; 7]);
+    let client = Client::connect_bank(&cluster.config).unwrap();
+    let (_feed, started_at) = (client.open_feed(None), Instant::now());
+    while cluster.ignored_queries.lock().unwrap().is_empty() {
+        assert!(
+            started_at.elapsed() < Duration::from_secs(10),
+            "no query was sent"
+        );
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}

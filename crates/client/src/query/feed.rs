@@ -9,10 +9,11 @@ use std::ops::Range;
 use std::pin::pin;
 use std::time::{Duration, Instant};
 
-use futures_util::future::{Either, select};
+use futures_channel::oneshot;
+use futures_util::future::{Either, FutureExt, Shared, select};
 use heronfield_protocol::activity::Page;
 use heronfield_protocol::{
-    ActivityQuery, Compact, Detail, Event, ReleaseReason, ReplicaSet, ResultCode,
+    ActivityQuery, Compact, Detail, Event, ReleaseReason, ReplicaSet, ResultCode, Timestamp,
 };
 
 use super::channel::{QueryEvent, QueryReceiver};
@@ -20,6 +21,12 @@ use super::page_reader::PageReader;
 use super::renewal::{RENEWAL_INTERVAL, SILENCE_TIMEOUT};
 use super::{QueryError, decode_detail};
 use crate::Client;
+use crate::background::run_in_background;
+
+/// A query with this latency may have waited for a new leader.
+const LEADER_CHANGE_LATENCY: Duration = Duration::from_secs(1);
+/// How far block time advances when a leader with a slow clock is replaced.
+const MAX_BLOCK_TIME_STEP: Duration = Duration::from_secs(10);
 
 pub(super) fn build_subscription(standby_replicas: ReplicaSet) -> ActivityQuery {
     ActivityQuery::Subscribe {
@@ -51,11 +58,15 @@ pub struct Feed {
     is_cursor_checked: bool,
     /// The reader of missed records, and the live page that follows them.
     gap: Option<(PageReader, Page)>,
-    /// When the feed was opened, if it starts then and not at `cursor` or at its first live page.
-    opened_at: Option<Instant>,
-    /// The writes up to this sequence were answered before `opened_at`.
+    /// When the feed was opened, if it starts then and has no `cursor` yet.
+    start: Option<(Instant, PendingBlockTime)>,
+    /// The writes up to this sequence were answered before the feed was opened.
     known_sequence: u64,
+    /// The reset number under which `known_sequence` was answered.
+    reset_number: u64,
 }
+
+type PendingBlockTime = Shared<oneshot::Receiver<Result<Timestamp, QueryError>>>;
 
 impl Client {
     /// Returns the record indexes from `cursor`, or from the oldest retained record, to the present.
@@ -74,11 +85,19 @@ impl Client {
     /// Opens the feed at the record index `cursor`. The feeds of one client share a subscription.
     ///
     /// Without a cursor it has every record from this call on, whenever it is first read. It may
-    /// also have those of the last round trip, except for writes that this client knows to be older.
+    /// also have those of the last round trip, and of 10 s more if the ledger takes over a second to
+    /// answer, except for writes that this client knows to be older.
     pub fn open_feed(&self, cursor: Option<u64>) -> Feed {
         let mut feed = self.open_live_feed(cursor);
         if cursor.is_none() {
-            (feed.opened_at, feed.known_sequence) = (Some(Instant::now()), self.get_max_sequence());
+            let (client, opened_at) = (self.clone(), Instant::now());
+            let (sender, block_time) = oneshot::channel();
+            // Block time may step before the first read, so it is read now.
+            run_in_background(async move {
+                _ = sender.send(client.find_block_time(opened_at).await);
+            });
+            feed.start = Some((opened_at, block_time.shared()));
+            (feed.reset_number, feed.known_sequence) = self.get_max_sequence();
         }
         feed
     }
@@ -94,29 +113,51 @@ impl Client {
             cursor,
             is_cursor_checked: false,
             gap: None,
-            opened_at: None,
+            start: None,
+            reset_number: 0,
             known_sequence: 0,
         }
     }
 
-    /// Returns a record index at or before the end that the history had at `time`. It uses the
-    /// elapsed time, so an offset between the bank's clock and block time does not matter.
-    async fn find_index_at(&self, time: Instant) -> Result<u64, QueryError> {
-        let client = self.with_shared_timeout();
-        let block_time = client.find_range(None, None, None).await?.timestamp;
-        let from = block_time.saturating_sub(time.elapsed());
-        Ok(client.find_range(None, Some(from), None).await?.start_index)
+    /// Returns a block time at or before that of `time`. It uses the elapsed time, so an offset
+    /// between the bank's clock and block time does not matter.
+    async fn find_block_time(&self, time: Instant) -> Result<Timestamp, QueryError> {
+        let block_time = self.find_range(None, None, None).await?.timestamp;
+        Ok(block_time.saturating_sub(bound_elapsed_block_time(time.elapsed())))
+    }
+}
+
+fn bound_elapsed_block_time(elapsed: Duration) -> Duration {
+    match elapsed < LEADER_CHANGE_LATENCY {
+        true => elapsed,
+        false => elapsed + MAX_BLOCK_TIME_STEP,
     }
 }
 
 impl Feed {
+    /// Sets the cursor of a feed that starts at the time of [`Client::open_feed`].
+    async fn resolve_start(&mut self) -> Result<(), QueryError> {
+        let Some((opened_at, block_time)) = &self.start else {
+            return Ok(());
+        };
+        let client = self.receiver.get_client().with_shared_timeout();
+        let from = match block_time.clone().await {
+            Ok(Ok(time)) => time,
+            _ => client.find_block_time(*opened_at).await?,
+        };
+        let cursor = client.find_range(None, Some(from), None).await?.start_index;
+        // After a reset, other writes may have the known sequences.
+        if self.known_sequence > 0 && client.read_reset_number().await != Ok(self.reset_number) {
+            self.known_sequence = 0;
+        }
+        (self.cursor, self.is_cursor_checked, self.start) = (Some(cursor), true, None);
+        Ok(())
+    }
+
     /// Returns the page that starts where the previous one ended. On a quiet ledger an empty page
     /// arrives every second. After an error, or if the future is dropped, call it again.
     pub async fn read_page(&mut self) -> Result<Page, QueryError> {
-        if let (None, Some(opened_at)) = (self.cursor, self.opened_at) {
-            self.cursor = Some(self.receiver.get_client().find_index_at(opened_at).await?);
-            self.is_cursor_checked = true;
-        }
+        self.resolve_start().await?;
         let page = loop {
             if let Some((reader, live_page)) = &mut self.gap {
                 // Whatever commits without a subscription during this read becomes the next gap.

@@ -56,6 +56,8 @@ pub enum Behavior {
     /// Answers `throttled` to every query.
     #[allow(dead_code, reason = "only the unit tests of the id index use it")]
     ThrottlesQueries,
+    /// Has the history of [`answer_archive_query`], and answers only `GetAccount` as before a view reset.
+    ResetsAfterAccountRead,
     /// Counts queries and answers none.
     IgnoresQueries,
     /// Answers `throttled` for this long after its first request, and then nothing.
@@ -126,6 +128,9 @@ impl MockReplica {
                 if time.saturating_add(lag) > Timestamp::read_clock() =>
             {
                 return Outcome::new(ResultCode::Throttled, 0);
+            }
+            (Behavior::ResetsAfterAccountRead, Operation::Query(query)) => {
+                return answer_archive_query(select_whole_history(*query), 0);
             }
             (Behavior::ThrottlesQueries, Operation::Query(_)) => {
                 return Outcome::new(ResultCode::Throttled, 0);
@@ -209,6 +214,22 @@ fn answer_archive_query(query: ActivityQuery, first_kept_index: u64) -> Outcome 
     }
 }
 
+/// Returns the query by which a feed gets the whole history of [`answer_archive_query`].
+fn select_whole_history(query: ActivityQuery) -> ActivityQuery {
+    match query {
+        ActivityQuery::FindRange { .. } => ActivityQuery::FindRange {
+            account_id: None,
+            from: Some(Timestamp(0)),
+            to: None,
+        },
+        _ => ActivityQuery::ReadWrites {
+            start_index: 0,
+            end_index: 30,
+            max_entry_count: 2,
+        },
+    }
+}
+
 /// The history has 10 records, of which the bank may see none. A liar claims another length.
 fn answer_query(query: ActivityQuery, is_lying: bool) -> Outcome {
     let record_count = if is_lying { 99 } else { 10 };
@@ -269,10 +290,11 @@ impl Handler for MockReplica {
                 .map(|operation| self.decide_outcome(operation)),
         );
         // Like a replica, it names no view in the reply to a query.
-        let has_reset = matches!(
-            self.behavior,
-            Behavior::KeepsRecordsAfterReset(_) | Behavior::SendsReceiptOfReset(_)
-        ) && !matches!(operations[0], Operation::Query(_));
+        let has_reset = match self.behavior {
+            Behavior::KeepsRecordsAfterReset(_) | Behavior::SendsReceiptOfReset(_) => true,
+            Behavior::ResetsAfterAccountRead => !matches!(operations[0], Operation::GetAccount(_)),
+            _ => false,
+        } && !matches!(operations[0], Operation::Query(_));
         let reply = Reply {
             view: heronfield_protocol::View::for_reset(has_reset.into()),
             request_digest: request.get_digest(),

@@ -256,6 +256,15 @@ impl BlockTree {
         Some((*self.unlinked.first()?, *self.unlinked.last()?))
     }
 
+    /// Returns the first height of the lowest gap in the decided headers that reaches `height` or beyond.
+    pub(crate) fn find_gap_start(&self, height: Height) -> Height {
+        let gap_end = self.unlinked.range((height, Digest::default())..).next();
+        let previous = gap_end.and_then(|(end, _)| self.decided.range(..end).next_back());
+        previous
+            .map_or(self.floor, |(&height, _)| height)
+            .get_next()
+    }
+
     /// Drops everything at or below `height`.
     pub(crate) fn raise_floor(&mut self, height: Height) {
         self.floor = height;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use heronfield_protocol::{Block, Digest, Now, PeerMessage, ReplicaIndex, Request};
+use heronfield_protocol::{Block, Digest, Height, Now, PeerMessage, ReplicaIndex, Request};
 
 use super::Consensus;
 use super::serving::{MAX_HEADER_RESPONSE_BYTES, count_header_bytes};
@@ -16,6 +16,9 @@ const BODY_GRACE_PERIOD: Duration = Duration::from_millis(8);
 const MAX_DECIDED_FETCH_COUNT: u64 = 4_096;
 /// No fetch for an uncommitted block starts while this many such fetches are in progress.
 const UNDECIDED_FETCH_COUNT: usize = 32;
+/// The fetch of the newest gap in the headers also covers the gaps that are this many blocks below it. Without
+/// a limit, every late proposal would cost a full response of headers that the replica already has.
+const MAX_GAP_DISTANCE: u64 = 1_024;
 
 impl Consensus {
     /// Completes the block from the pool, or else schedules a fetch of its missing requests.
@@ -205,13 +208,20 @@ impl Consensus {
             header.key.0 >= next_height && self.tree.get_node(&header.key).is_none()
         });
         if let Some((oldest, newest)) = self.tree.get_unlinked_range() {
-            self.fetcher
-                .request_headers(HeaderPurpose::OldestGap, oldest, next_height, Vec::new());
+            let min_height = self.tree.find_gap_start(oldest.0);
+            (self.fetcher).request_headers(
+                HeaderPurpose::OldestGap,
+                oldest,
+                min_height,
+                Vec::new(),
+            );
             if newest != oldest {
-                self.fetcher.request_headers(
+                let height = Height(newest.0.0.saturating_sub(MAX_GAP_DISTANCE));
+                let min_height = self.tree.find_gap_start(height).max(oldest.0.get_next());
+                (self.fetcher).request_headers(
                     HeaderPurpose::NewestGap,
                     newest,
-                    oldest.0.get_next(),
+                    min_height,
                     Vec::new(),
                 );
             }

@@ -225,3 +225,28 @@ fn complete_blocks_from_refused_broadcasts() {
         "a refused broadcast was sent again"
     );
 }
+
+/// Commit votes overtake the leader's proposals, so each new block is briefly a gap in the headers.
+#[test]
+fn fetch_no_backlog_of_headers_again_for_a_late_proposal() {
+    let mut cluster = start_cluster(96 << 20);
+    let leader = cluster.get_leader();
+    let header_count = Rc::new(Cell::new(0));
+    let counter = Rc::clone(&header_count);
+    cluster.set_link_filter(move |sender, receiver, message| match (receiver, message) {
+        (SLOW_INDEX, PeerMessage::Bodies { .. }) => None,
+        (SLOW_INDEX, _) if sender == leader => Some(Duration::from_millis(200)),
+        (SLOW_INDEX, PeerMessage::Blocks { blocks, .. }) => {
+            counter.update(|count| count + blocks.len() as u64);
+            Some(Duration::ZERO)
+        }
+        _ => Some(Duration::ZERO),
+    });
+    restart_after_outage(&mut cluster, 5 * SECOND);
+    run_load_until(&mut cluster, 3 * SECOND, |_| false);
+    let (header_count, height) = (header_count.get(), cluster.get_status(leader).height);
+    assert!(
+        (1..2 * height.0).contains(&header_count),
+        "header_count={header_count}, height={height}"
+    );
+}

@@ -6,10 +6,12 @@
 
 **Cause.** Every printable ASCII id counted as intact. The lost letters cannot be recovered, so no look-up finds the first payment.
 
-**Fix.** An id with `?` is refused like one with U+FFFD, in CSV and in ISO 20022. A single `?` suffices, as in `Zam?wienie-1`. For the opposite order,
+**Fix.** A CSV id with `?` is refused like one with U+FFFD. A single `?` suffices, as in `Zam?wienie-1`. For the opposite order,
 in which an earlier release paid `????-1`, a non-ASCII id is also looked up with `?` for the letters that each encoding lacks.
 
-**Cost.** A new payment whose id has an intended `?` needs another id, or a UETR. An executed one still gets its first outcome.
+**Cost.** A new payment whose id has an intended `?` needs another id. An executed one still gets its first outcome.
+
+**Undone.** At first ISO 20022 refused it too. But `?` is in the character set of interbank messages, and XML writers escape what an encoding lacks.
 
 **Open.** A program that substitutes similar letters (`Lodz` for `Łódź`) leaves no trace in the id.
 

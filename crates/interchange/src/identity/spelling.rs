@@ -56,11 +56,8 @@ pub enum SpellingError {
     CommentMarker,
 }
 
-/// Refuses characters with which two ids look equal but differ, and those that replace lost characters.
+/// Refuses characters with which two ids look equal but differ.
 pub fn check_id_characters(text: &str) -> Result<(), SpellingError> {
-    if text.contains('?') {
-        return Err(SpellingError::QuestionMark);
-    }
     if text.bytes().all(|byte| matches!(byte, b' '..=b'~')) {
         return Ok(());
     }
@@ -100,6 +97,8 @@ pub fn check_spreadsheet_id(text: &str) -> Result<(), SpellingError> {
         .any(|marker| text.starts_with(marker))
     {
         Err(SpellingError::CommentMarker)
+    } else if text.contains('?') {
+        Err(SpellingError::QuestionMark)
     } else {
         check_id_characters(text)
     }

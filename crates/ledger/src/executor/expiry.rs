@@ -30,7 +30,8 @@ pub(super) fn expire_holds_and_keys(recorder: &mut Recorder<'_>) -> Result<(), A
 /// Expires each oldest segment that retention no longer needs, by recording the horizons that rise
 /// and then the new start of the history.
 ///
-/// The state keeps at least `retention_bytes` and at least `min_retention_us` of history.
+/// The state keeps at least `retention_bytes` and at least `min_retention_us` of history, apart from the
+/// operators' records, which never leave.
 pub(super) fn expire_segments(
     recorder: &mut Recorder<'_>,
     parameters: &Parameters,
@@ -55,8 +56,16 @@ pub(super) fn expire_segments(
             .get_oldest_segment()
             .expect("the index covers the retained records");
         let age_us = recorder.timestamp.0.saturating_sub(oldest.last_timestamp.0);
-        let is_surplus = summaries.get_byte_count() - oldest.byte_count
-            >= parameters.retention_bytes
+        // Counting the copies of proposals would let them expire the banks' records, and each other.
+        let count_permanent_bytes = || match context.rules >= RulesVersion::V3 {
+            true => (summaries.get_operator_records().values())
+                .map(|encoded| encoded.len() as u64)
+                .sum(),
+            false => 0,
+        };
+        let is_surplus = (summaries.get_byte_count() - oldest.byte_count)
+            .checked_sub(parameters.retention_bytes)
+            .is_some_and(|surplus_bytes| surplus_bytes >= count_permanent_bytes())
             && age_us >= parameters.min_retention_us
             && (context.rules == RulesVersion::V1
                 || oldest

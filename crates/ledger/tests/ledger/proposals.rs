@@ -152,3 +152,19 @@ fn enact_a_proposal_whose_id_has_a_time_before_genesis() {
     proposal.id = OperationId::from_u128(7 << 76 | 2 << 62);
     assert_eq!(submit_proposal(&mut ledger, &proposal).result, Ok);
 }
+
+#[test]
+fn append_nothing_in_empty_blocks_while_proposals_exceed_the_retention() {
+    let mut ledger = build_ledger();
+    for _ in 0..20 {
+        let proposal = build_funding(&mut ledger, 1, DAY_US);
+        assert_eq!(submit_proposal(&mut ledger, &proposal).result, Ok);
+    }
+    expire_all_records(&mut ledger);
+    let [first_count, second_count] = [1, 2].map(|seed| {
+        ledger.restart_executor(seed);
+        (0..10).for_each(|_| drop(ledger.execute_block(&[])));
+        ledger.follower.get_record_count()
+    });
+    assert_eq!(first_count, second_count);
+}

@@ -14,7 +14,7 @@
 
 **Tried.** The second fix, with slow time only frozen in a commit gap, passed neither of the first two seeds.
 
-**What remains.** Overdue requests less than 350 ms apart count as one delay, so a series of short stalls can count as continuous. Ignoring those that coincide with a slow round trip would let a faulty leader hide that it ignores banks.
+**What remains.** Overdue requests less than 350 ms apart count as one delay, so a series of short stalls can count as continuous. Seed 93002351 still fails at 16b1c0f with the fixes, 0.5 s later, and its trace shows that pattern. Ignoring those that coincide with a slow round trip would let a faulty leader hide that it ignores banks.
 
 **Cost.** A new leader that is slow only intermittently can stay 350 ms longer.
 

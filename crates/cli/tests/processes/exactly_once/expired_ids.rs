@@ -295,11 +295,16 @@ fn execute_no_given_id_while_archives_have_gap() {
             .iter()
             .all(|archive| archive.join("segment-0000000000.v1").exists())
     });
+    // Keeps the files in `to`: a restarted replica may have archived another segment there.
     let rename_archives = |cluster: &mut TestCluster, from: &str, to: &str| {
         cluster.kill_replicas(0..7);
         for archive in &archives {
-            let _ = fs::remove_dir_all(archive.with_file_name(to));
-            fs::rename(archive.with_file_name(from), archive.with_file_name(to)).unwrap();
+            let [source, destination] = [from, to].map(|name| archive.with_file_name(name));
+            fs::create_dir_all(&destination).unwrap();
+            for path in list_entries(&source) {
+                fs::rename(&path, destination.join(path.file_name().unwrap())).unwrap();
+            }
+            fs::remove_dir(source).unwrap();
         }
         cluster.restart_replicas(0..7);
     };

@@ -6,7 +6,7 @@ use std::time::Duration;
 use heronfield_protocol::ResultCode;
 use heronfield_simulated_disk::ReadFault;
 use heronfield_state::{ArchiveInventory, StateCounter, format_index_name, format_segment_name};
-use heronfield_storage::IoOperation;
+use heronfield_storage::{IoOperation, OpenMode};
 
 use crate::cluster::Cluster;
 use crate::damage::{Damage, damage_file};
@@ -352,22 +352,36 @@ fn report_an_unreadable_segment_without_replacing_it() {
     }
 }
 
-#[test]
-fn refill_an_empty_file_before_the_archive_is_complete() {
+/// Truncates an archived segment to `compute_length(file_length)` and restarts its replica without a
+/// scrubber. Asserts that the segment is fetched before the status is complete.
+fn assert_truncated_file_is_refilled(compute_length: fn(u64) -> u64) {
     let mut cluster = start_archiving_cluster(4);
     let (replica, path) = (&mut cluster.replicas[1], get_segment_path(7));
     replica.config.scrub_bytes_per_second = 0;
     let file_system = replica.disk.mount_file_system();
-    (file_system.open_file(&path, heronfield_storage::OpenMode::Create)).unwrap();
-    file_system.sync_directory(Path::new(ARCHIVE_PATH)).unwrap();
+    let file = file_system.open_file(&path, OpenMode::ReadWrite).unwrap();
+    (file.set_length(compute_length(file.get_length().unwrap()))).unwrap();
     restart_replica(&mut cluster, 1);
     cluster.run_until(|cluster| {
         (cluster.replicas[1].archive.as_ref()).is_some_and(|status| status.is_complete())
     });
     assert_eq!(
         cluster.replicas[1].get_count(StateCounter::ArchiveRefilled),
-        1
+        1,
+        "the status is complete with a truncated segment"
     );
+}
+
+#[test]
+fn refill_an_empty_file_before_the_archive_is_complete() {
+    assert_truncated_file_is_refilled(|_| 0);
+}
+
+/// An open bug: the access check detects only a file that has fewer bytes than records.
+#[test]
+#[should_panic(expected = "the status is complete with a truncated segment")]
+fn refill_a_file_without_its_end_before_the_archive_is_complete() {
+    assert_truncated_file_is_refilled(|file_length| file_length / 2);
 }
 
 #[test]

@@ -194,3 +194,21 @@ fn pay_no_id_again_whose_reference_another_decoding_trims() {
     submit_file("windows-1251").expect_failure("was applied as");
     assert_eq!(cluster.read_balance(2), format_balance(500));
 }
+
+/// An open bug: an id without its diacritics is plain ASCII, so nothing identifies it as converted.
+#[test]
+#[should_panic(expected = "the id without diacritics was paid again")]
+fn pay_no_id_again_that_was_saved_without_its_diacritics() {
+    let cluster = TestCluster::start_cluster("");
+    let submit_row =
+        |id: &str| cluster.submit_content("rows.csv", &format!("{HEADER}\n{id},{TERMS},5.00\n"));
+    submit_row("Łódź-1").expect_success();
+    assert_eq!(cluster.read_balance(2), format_balance(500));
+    // Both a refusal and the first outcome are correct.
+    submit_row("Lodz-1");
+    assert_ne!(
+        cluster.read_balance(2),
+        format_balance(1000),
+        "the id without diacritics was paid again"
+    );
+}

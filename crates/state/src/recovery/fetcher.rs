@@ -423,16 +423,16 @@ mod tests {
     #[test]
     fn ask_a_former_liar_only_after_the_other_peers_have_refused() {
         let (peers, timeout) = ([0, 1].map(ReplicaIndex), Duration::from_millis(500));
-        let request = TransferRequest::PageHashes {
-            number: 0,
+        let [earlier_request, request] = [0, 1].map(|number| TransferRequest::PageHashes {
+            number,
             record_count: 1,
-        };
+        });
         let mut fetcher = Fetcher::new(&peers, 0, timeout, 1);
         fetcher.add_request(request);
         fetcher.report_verdict(
             Answer {
                 peer: peers[0],
-                request,
+                request: earlier_request,
             },
             false,
             Duration::ZERO,

@@ -140,22 +140,8 @@ impl Client {
             let submission = Vec::from_iter(indexes.iter().map(|&index| operations[index].clone()));
             self.execute_submission(&submission, None)
         };
-        let is_write = |index: usize| matches!(operations[index], Operation::Write(_));
-        if units.iter().cloned().flatten().any(is_write) {
-            self.wait_for_read_budget().await;
-        }
         let submissions = list_submissions(operations, units).into_iter();
         let results = join_all(submissions.map(execute_submission)).await;
-        let results = Vec::from_iter(results.into_iter().flatten());
-        let mut result_index = 0;
-        for unit in units {
-            // Only the first result tells, because a failed requirement also throttles its dependents.
-            if needs_retry(&results[result_index]) && unit.clone().any(is_write) {
-                self.record_throttled_write();
-                break;
-            }
-            result_index += unit.len();
-        }
-        results
+        results.into_iter().flatten().collect()
     }
 }

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures_channel::oneshot;
 use heronfield_protocol::{
@@ -49,7 +49,6 @@ struct ClientState {
     replicas: Vec<DialOptions>,
     subscription_timer: Mutex<RenewalTimer>,
     query_limiter: QueryLimiter,
-    write_throttled_at: Mutex<Option<Instant>>,
 }
 
 impl Drop for ClientState {
@@ -79,7 +78,6 @@ impl Client {
             replicas,
             subscription_timer: Mutex::default(),
             query_limiter: QueryLimiter::default(),
-            write_throttled_at: Mutex::default(),
         });
         Self {
             state,
@@ -251,10 +249,6 @@ impl Client {
 
     pub(crate) fn get_query_limiter(&self) -> &QueryLimiter {
         &self.state.query_limiter
-    }
-
-    pub(crate) fn get_write_throttling_time(&self) -> &Mutex<Option<Instant>> {
-        &self.state.write_throttled_at
     }
 
     pub(crate) fn get_min_retention(&self) -> Duration {

@@ -47,7 +47,6 @@ mod network_thread;
 mod pool;
 mod query;
 pub mod session;
-mod throttle;
 mod timeout;
 mod write_id;
 

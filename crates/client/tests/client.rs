@@ -7,6 +7,8 @@ use std::task::{Context, Waker};
 use std::time::{Duration, Instant};
 
 use futures_executor::block_on;
+use futures_timer::Delay;
+use futures_util::future::{FutureExt, select};
 use heronfield_client::{
     BankConfig, Client, ClientError, ConfigError, Limits, OutcomeUnknown, QueryError, WriteId,
 };
@@ -84,6 +86,43 @@ fn complete_call_after_reconnect() {
 fn repeat_only_throttled_operations() {
     let cluster = MockCluster::start_replicas([ThrottlesOnce; 7]);
     assert_reads_succeed(&Client::connect_bank(&cluster.config).unwrap(), 10);
+}
+
+/// A write that the client holds back may miss its deadline.
+#[test]
+fn send_a_write_at_once_after_a_throttled_one() {
+    let timeout = Duration::from_secs(600);
+    let cluster = MockCluster::start_replicas([ThrottlesFor(timeout); 7]);
+    let client = connect_with_timeout(&cluster, timeout);
+    let start_write = || {
+        Box::pin(client.execute_operation(WriteId::generate_unique().build_write(Command::Marker)))
+    };
+    block_on(client.execute_submission(&[READ], None));
+    drop(block_on(select(
+        start_write(),
+        Delay::new(Duration::from_millis(200)),
+    )));
+    for _ in 0..20 {
+        std::thread::sleep(Duration::from_millis(50));
+        let request_count = client.get_request_count();
+        // Dropping the future withdraws only a write that has not been queued.
+        start_write().now_or_never();
+        wait_until("the write is sent", || {
+            client.get_request_count() > request_count
+        });
+    }
+}
+
+#[track_caller]
+fn wait_until(description: &str, is_done: impl Fn() -> bool) {
+    let started_at = Instant::now();
+    while !is_done() {
+        assert!(
+            started_at.elapsed() < Duration::from_secs(10),
+            "timeout waiting until {description}"
+        );
+        std::thread::sleep(Duration::from_millis(10));
+    }
 }
 
 #[test]
@@ -389,12 +428,8 @@ fn keep_feed_records_that_reuse_known_sequences_after_a_reset() {
 fn query_the_block_time_when_a_feed_is_opened() {
     let cluster = MockCluster::start_replicas([IgnoresQueries; 7]);
     let client = Client::connect_bank(&cluster.config).unwrap();
-    let (_feed, started_at) = (client.open_feed(None), Instant::now());
-    while cluster.ignored_queries.lock().unwrap().is_empty() {
-        assert!(
-            started_at.elapsed() < Duration::from_secs(10),
-            "no query was sent"
-        );
-        std::thread::sleep(Duration::from_millis(10));
-    }
+    let _feed = client.open_feed(None);
+    wait_until("a query is sent", || {
+        !cluster.ignored_queries.lock().unwrap().is_empty()
+    });
 }

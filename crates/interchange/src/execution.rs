@@ -156,8 +156,6 @@ pub(crate) async fn run_operations(
     let (mut can_use_new_ids, mut update_count) = (true, 0);
     let mut in_flight = VecDeque::<PendingBatch>::new();
     let mut abandoned = AbandonedRequests::default();
-    let is_write = |operation: &Operation| matches!(operation, Operation::Write(_));
-    let has_writes = operations.iter().any(is_write);
     while answers.len() < operations.len() {
         let mut sent_count = answers.len()
             + in_flight
@@ -169,9 +167,6 @@ pub(crate) async fn run_operations(
             && sent_count < operations.len()
             && (in_flight.back()).is_none_or(|batch| batch.marker_id.is_some())
         {
-            if has_writes {
-                client.wait_for_read_budget().await;
-            }
             let required_id = in_flight.back().and_then(|batch| batch.marker_id);
             let unsent = &operations[sent_count..];
             let batch = PendingBatch::submit_prefix(
@@ -233,9 +228,6 @@ pub(crate) async fn run_operations(
         } else if !has_overtaken {
             // The rows of a file that is submitted again exceed the bank's budget of history reads.
             is_throttled = true;
-            if is_write(&operations[answers.len()]) {
-                client.record_throttled_write();
-            }
             tokio::time::sleep(THROTTLE_DELAY).await;
         }
     }

@@ -57,7 +57,7 @@ pub enum Event<'a> {
         /// The index of the oldest record that stays.
         first_retained_index: u64,
     },
-    /// A bank's look-ups and duplicates were charged to its budget of history reads.
+    /// A bank's duplicates were charged to its budget of history reads.
     ReadsCharged {
         /// The bank.
         bank_id: BankId,
@@ -86,6 +86,13 @@ pub enum Event<'a> {
     /// This key can never be added again. The next write revokes it, or it may have been revoked under
     /// earlier rules.
     KeyRevoked(PublicKey),
+    /// Like [`Self::ReadsCharged`], for the bank's look-ups and queries. Earlier rules include them in that.
+    LookupsCharged {
+        /// The bank.
+        bank_id: BankId,
+        /// The block time at which they have no debt.
+        refilled_at: Timestamp,
+    },
 }
 
 implement_compact_enum!(<'a> Event<'a> {
@@ -100,6 +107,7 @@ implement_compact_enum!(<'a> Event<'a> {
     8 => GenesisTimeCorrected(time),
     10 => RequestCharged(digest_prefix),
     11 => KeyRevoked(public_key),
+    12 => LookupsCharged { bank_id, refilled_at },
 });
 
 /// Why a hold ended.

@@ -189,12 +189,22 @@ fn answer_queries_while_another_client_resends_at_the_read_budget() {
         let resends = pin!(join_all((0..16).map(|_| resend_writes(u32::MAX))));
         let query = pin!(async {
             tokio::time::sleep(Duration::from_millis(500)).await;
-            reader.find_range(None, None, None).await
+            let range = reader.find_range(None, None, None).await;
+            // A new index is verified and extended, as in a process that has just started.
+            let directory = cluster
+                .directory
+                .get_root()
+                .join(format!("index-{is_ordered}"));
+            let indexed = reader.with_id_index(vec![directory], || false);
+            let index = indexed.get_id_index().unwrap();
+            (range, index.advance_index(0, limits.timeout).await)
         });
-        let Either::Left((range, _)) = runtime.block_on(select(query, resends)) else {
+        let Either::Left(((range, is_index_used), _)) = runtime.block_on(select(query, resends))
+        else {
             unreachable!("the resends do not end");
         };
         assert!(range.is_ok(), "is_ordered={is_ordered} range={range:?}");
+        assert!(is_index_used, "is_ordered={is_ordered}");
     }
 }
 

@@ -69,17 +69,6 @@ fn answer_from_an_unverifiable_index_only_within_seven_days_and_without_a_reset(
     }
 }
 
-/// Resends that make no pause, such as those of an earlier release, keep all queries throttled.
-#[test]
-#[should_panic(expected = "the complete index is not used")]
-fn use_a_complete_index_while_all_queries_are_throttled() {
-    check_index(Behavior::ThrottlesQueries, |index| {
-        fill_store(&index.store, 30);
-        let is_used = block_on(index.advance_index(0, Duration::from_millis(500)));
-        assert!(is_used, "the complete index is not used");
-    });
-}
-
 /// Writes an index of version 1 beside `index`, by which the bank has no write in the first 28 records.
 fn write_version_1_index(index: &IdIndex) {
     let path = index.store.read_coverage().unwrap().0.path.clone();

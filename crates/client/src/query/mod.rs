@@ -201,8 +201,8 @@ impl Client {
                 Some(QueryEvent::Agreed(payload)) => match decode_detail(&payload) {
                     Err(throttled @ QueryError::Refused(ResultCode::Throttled)) => {
                         (error, receiver) = (throttled, QueryReceiver::register_query(self, false));
-                        let delay = self.get_query_delay().clamp(THROTTLE_DELAY, throttle_delay);
-                        (send_at, retry_timeout) = (Instant::now() + delay, INITIAL_RETRY_TIMEOUT);
+                        (send_at, retry_timeout) =
+                            (Instant::now() + throttle_delay, INITIAL_RETRY_TIMEOUT);
                         throttle_delay = MAX_THROTTLE_DELAY.min(2 * throttle_delay);
                         limiter.record_throttling();
                     }

@@ -53,9 +53,6 @@ pub enum Behavior {
     /// Like [`Self::KeepsRecordsFrom`], in the first view after a reset.
     #[allow(dead_code, reason = "only the unit tests of the id index use it")]
     KeepsRecordsAfterReset(u64),
-    /// Answers `throttled` to every query.
-    #[allow(dead_code, reason = "only the unit tests of the id index use it")]
-    ThrottlesQueries,
     /// Has the history of [`answer_archive_query`], and answers only `GetAccount` as before a view reset.
     ResetsAfterAccountRead,
     /// Counts queries and answers none.
@@ -131,9 +128,6 @@ impl MockReplica {
             }
             (Behavior::ResetsAfterAccountRead, Operation::Query(query)) => {
                 return answer_archive_query(select_whole_history(*query), 0);
-            }
-            (Behavior::ThrottlesQueries, Operation::Query(_)) => {
-                return Outcome::new(ResultCode::Throttled, 0);
             }
             (Behavior::LagsBy(_), Operation::GetTransfer { .. }) => {
                 return Outcome::new(ResultCode::NotFound, 0);

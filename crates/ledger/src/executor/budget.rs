@@ -2,7 +2,10 @@
 //!
 //! Only *confirmed* hits are charged, because false candidates differ from replica to replica. For
 //! the same reason an exhausted budget refuses every operation with an id, without probing. Look-ups
-//! stop at half of the budget, so that they never throttle the bank's writes.
+//! stop at half of the budget, so that they alone never throttle the bank's writes.
+//!
+//! Look-ups and queries have a [`Bucket`] of their own, and only that counts towards their half. Resends
+//! can keep the whole budget exhausted, and new payments need look-ups and the id index's queries.
 //!
 //! A hit is charged for the page that it reads. A resent request repeats consecutive records, which
 //! share pages, so a bank can resend its traffic much faster than it can probe scattered ids.
@@ -18,7 +21,7 @@
 //! beyond a quarter of the budget is recorded, and its copies stop at that quarter. Likewise, the
 //! requests that fill the share of an operator key are recorded, and copies get a share of their own.
 //!
-//! The bucket is one timestamp in the bank's row, changed by a record like any other state. A
+//! A bucket is one timestamp in the bank's row, changed by a record like any other state. A
 //! block's charge of at most one old read is not applied, so ordinary traffic adds few such records.
 //!
 //! The operators share a bank id but do not trust each other, so they have no common budget that
@@ -71,7 +74,25 @@ pub(super) struct Requester<'a> {
     is_copy: bool,
 }
 
-/// One bank's reads in this block.
+/// A part of a bank's debt. Each refills at the speed of block time.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Bucket {
+    /// Writes and their requirements; before version 3, every operation.
+    Main,
+    /// Look-ups and queries.
+    Lookups,
+}
+
+/// The block time that a bank's buckets need to refill, in microseconds.
+#[derive(Clone, Copy)]
+pub(super) struct Debt {
+    /// The sum of both buckets.
+    pub total_us: u64,
+    /// The bucket that look-ups and queries are charged to.
+    lookup_us: u64,
+}
+
+/// What this block adds to one bucket of a bank.
 #[derive(Clone, Copy, Default)]
 struct Charge {
     cost_us: u64,
@@ -88,7 +109,7 @@ pub(super) struct ReadBudgets {
     /// The first of those that is also among the newest [`MAX_RECENT_BYTES`].
     pub first_recent_index: u64,
     /// By the index of the bank's row.
-    charges: BTreeMap<u32, Charge>,
+    charges: BTreeMap<(u32, Bucket), Charge>,
     /// The debt of the shared budget before this block.
     shared_debt_us: u64,
     shared_cost_us: u64,
@@ -124,11 +145,44 @@ impl ReadBudgets {
             (self.first_counted_index).max(summaries.find_suffix_start(MAX_RECENT_BYTES));
     }
 
-    /// Returns the block time that the bank's budget needs to refill, in microseconds.
+    /// Returns the bucket that `operation` is charged to.
     #[inline]
-    pub fn get_debt(&self, tables: &Tables, bank_index: u32) -> u64 {
-        let refilled_at = tables.get_bank(bank_index).reads_refilled_at;
-        let charge = self.charges.get(&bank_index).copied().unwrap_or_default();
+    pub fn select_bucket(&self, operation: &Operation<'_>) -> Bucket {
+        match operation {
+            Operation::GetTransfer { .. } | Operation::Query(_)
+                if self.rules >= RulesVersion::V3 =>
+            {
+                Bucket::Lookups
+            }
+            _ => Bucket::Main,
+        }
+    }
+
+    #[inline]
+    pub fn get_debt(&self, tables: &Tables, bank_index: u32) -> Debt {
+        let main_us = self.get_bucket_debt(tables, bank_index, Bucket::Main);
+        let lookup_us = self.get_bucket_debt(tables, bank_index, Bucket::Lookups);
+        Debt {
+            total_us: main_us.saturating_add(lookup_us),
+            lookup_us: match self.rules >= RulesVersion::V3 {
+                true => lookup_us,
+                false => main_us,
+            },
+        }
+    }
+
+    #[inline]
+    fn get_bucket_debt(&self, tables: &Tables, bank_index: u32, bucket: Bucket) -> u64 {
+        let bank = tables.get_bank(bank_index);
+        let refilled_at = match bucket {
+            Bucket::Main => bank.reads_refilled_at,
+            Bucket::Lookups => bank.lookups_refilled_at,
+        };
+        let charge = self
+            .charges
+            .get(&(bank_index, bucket))
+            .copied()
+            .unwrap_or_default();
         refilled_at
             .saturating_sub(self.timestamp.0)
             .saturating_add(charge.cost_us)
@@ -164,12 +218,12 @@ impl ReadBudgets {
         self.parameters.read_budget_us.div_ceil(COPY_BUDGET_DIVISOR)
     }
 
-    /// Returns whether `operation` may read the history, given the `debt_us` of its bank.
+    /// Returns whether `operation` may read the history, given the `debt` of its bank.
     #[inline]
     pub fn admit_operation(
         &mut self,
         requester: Requester<'_>,
-        debt_us: u64,
+        debt: Debt,
         operation: &Operation<'_>,
     ) -> bool {
         let max_debt_us = match operation {
@@ -187,6 +241,10 @@ impl ReadBudgets {
                 self.parameters.read_budget_us.div_ceil(2)
             }
             _ => return true,
+        };
+        let debt_us = match operation {
+            Operation::GetTransfer { .. } | Operation::Query(_) => debt.lookup_us,
+            _ => debt.total_us,
         };
         match requester.header.bank_id {
             BankId::OPERATORS => self.admit_operator_operation(requester),
@@ -222,9 +280,10 @@ impl ReadBudgets {
         &mut self,
         summaries: &SegmentSummaries,
         bank_index: u32,
+        bucket: Bucket,
         record_index: u64,
     ) {
-        let charge = self.charges.entry(bank_index).or_default();
+        let charge = self.charges.entry((bank_index, bucket)).or_default();
         let is_same_page = (charge.last_record_index.replace(record_index)).is_some_and(|last| {
             last < record_index && last / PAGE_RECORD_COUNT == record_index / PAGE_RECORD_COUNT
         });
@@ -240,7 +299,7 @@ impl ReadBudgets {
         } else {
             self.charge_shared_budget(summaries.get_page_byte_count(record_index))
         };
-        self.add_charge(bank_index, cost_us);
+        self.add_charge(bank_index, bucket, cost_us);
     }
 
     /// Charges an old page of `byte_count` bytes, and returns what its bank pays for it.
@@ -267,32 +326,40 @@ impl ReadBudgets {
             .parameters
             .recent_read_cost_us
             .saturating_mul(byte_count as u64);
-        self.add_charge(bank_index, cost_us / COPIED_BYTES_PER_READ);
+        self.add_charge(bank_index, Bucket::Main, cost_us / COPIED_BYTES_PER_READ);
     }
 
-    pub fn charge_query(&mut self, bank_index: u32) {
+    pub fn charge_query(&mut self, bank_index: u32, bucket: Bucket) {
         self.add_charge(
             bank_index,
+            bucket,
             self.parameters
                 .old_read_cost_us
                 .saturating_mul(QUERY_READ_COUNT),
         );
     }
 
-    fn add_charge(&mut self, bank_index: u32, cost_us: u64) {
-        let charge = self.charges.entry(bank_index).or_default();
+    fn add_charge(&mut self, bank_index: u32, bucket: Bucket, cost_us: u64) {
+        let charge = self.charges.entry((bank_index, bucket)).or_default();
         charge.cost_us = charge.cost_us.saturating_add(cost_us);
     }
 
     pub fn record_charges(&self, recorder: &mut Recorder<'_>) -> Result<(), ApplyError> {
-        for (&bank_index, charge) in &self.charges {
+        for (&(bank_index, bucket), charge) in &self.charges {
             let tables = recorder.get_tables();
             let bank_id = BankId(tables.get_bank(bank_index).bank_id);
             if charge.cost_us > self.parameters.old_read_cost_us && bank_id != BankId::OPERATORS {
-                let debt_us = self.get_debt(tables, bank_index);
-                recorder.record_event(Event::ReadsCharged {
-                    bank_id,
-                    refilled_at: Timestamp(self.timestamp.0.saturating_add(debt_us)),
+                let debt_us = self.get_bucket_debt(tables, bank_index, bucket);
+                let refilled_at = Timestamp(self.timestamp.0.saturating_add(debt_us));
+                recorder.record_event(match bucket {
+                    Bucket::Main => Event::ReadsCharged {
+                        bank_id,
+                        refilled_at,
+                    },
+                    Bucket::Lookups => Event::LookupsCharged {
+                        bank_id,
+                        refilled_at,
+                    },
                 })?;
             }
         }

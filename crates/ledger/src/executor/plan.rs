@@ -64,7 +64,8 @@ impl<'a> BlockPlan<'a> {
                     &self.block.operations[operation_index],
                 )
             {
-                budgets.charge_read(summaries, bank_index, record_index);
+                let bucket = budgets.select_bucket(&self.block.operations[operation_index]);
+                budgets.charge_read(summaries, bank_index, bucket, record_index);
                 record_indexes.push(record_index);
             }
         }
@@ -84,8 +85,8 @@ impl<'a> BlockPlan<'a> {
                 continue;
             };
             let requester = self.budgets.start_request(summaries, &request.content);
-            let initial_debt_us = self.budgets.get_debt(tables, bank_index);
-            let mut debt_us = initial_debt_us;
+            let mut debt = self.budgets.get_debt(tables, bank_index);
+            let initial_debt_us = debt.total_us;
             let Range { start, end } = request.operation_indexes;
             // Nothing is charged without a candidate, a new key or a query, which is alone in its request.
             if end - start > 1
@@ -93,20 +94,21 @@ impl<'a> BlockPlan<'a> {
                 && candidates
                     .peek()
                     .is_none_or(|next| next.operation_index >= end)
-                && self.budgets.is_unrestricted(requester, debt_us)
+                && self.budgets.is_unrestricted(requester, debt.total_us)
             {
                 continue;
             }
             for index in start..end {
                 let (operation, step) =
                     (&self.block.operations[index], &mut self.block.steps[index]);
-                if !self.budgets.admit_operation(requester, debt_us, operation) {
+                let bucket = self.budgets.select_bucket(operation);
+                if !self.budgets.admit_operation(requester, debt, operation) {
                     *step = Step::Throttled;
                 } else if matches!(operation, Operation::Query(query) if self.budgets.is_charged(query))
                     || is_key_addition(operation)
                 {
-                    self.budgets.charge_query(bank_index);
-                    debt_us = self.budgets.get_debt(tables, bank_index);
+                    self.budgets.charge_query(bank_index, bucket);
+                    debt = self.budgets.get_debt(tables, bank_index);
                 }
                 while let Some(candidate) = candidates.next_if(|next| next.operation_index == index)
                 {
@@ -126,19 +128,20 @@ impl<'a> BlockPlan<'a> {
                             continue;
                         }
                         self.budgets
-                            .charge_read(summaries, bank_index, record_index);
+                            .charge_read(summaries, bank_index, bucket, record_index);
                         if let Operation::Write(write) = operation
                             && needs_record(self.context.rules, write.created_at, created_at)
                         {
                             let byte_count = self.found_records.len() - offset;
                             self.budgets.charge_repeat(bank_index, byte_count);
                         }
-                        debt_us = self.budgets.get_debt(tables, bank_index);
+                        debt = self.budgets.get_debt(tables, bank_index);
                     }
                 }
             }
-            if debt_us > initial_debt_us {
-                self.budgets.finish_charged_request(requester, debt_us);
+            if debt.total_us > initial_debt_us {
+                self.budgets
+                    .finish_charged_request(requester, debt.total_us);
             }
         }
         Ok(())

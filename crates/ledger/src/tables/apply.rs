@@ -177,6 +177,13 @@ impl Tables {
                 self.get_bank_mut(bank_id)?.reads_refilled_at = refilled_at.0;
                 Ok(())
             }
+            Event::LookupsCharged {
+                bank_id,
+                refilled_at,
+            } => {
+                self.get_bank_mut(bank_id)?.lookups_refilled_at = refilled_at.0;
+                Ok(())
+            }
         }
     }
 

@@ -78,7 +78,8 @@ pub(crate) struct BankRow {
     pub bic: [u8; 11],
     /// In the operators' row: the time that replaces the genesis timestamp, or 0.
     pub corrected_genesis_time: u64,
-    pub reserved: [u8; 8],
+    /// Like `reads_refilled_at`, for the bank's look-ups and queries.
+    pub lookups_refilled_at: u64,
 }
 
 impl BankRow {

@@ -170,3 +170,57 @@ fn admit_a_subscription_while_resends_exhaust_the_budget() {
         assert_eq!(output.feed_block.is_some(), is_admitted, "rules={rules:?}");
     }
 }
+
+/// Executes one block of `query_count` different queries of bank 1, and returns how many were admitted.
+fn count_admitted_queries(
+    ledger: &mut TestLedger,
+    copies: &[TestRequest],
+    query_count: u64,
+) -> usize {
+    let build_request = |offset| {
+        let query = ActivityQuery::FindRange {
+            account_id: None,
+            from: Some(ledger.now),
+            to: Some(Timestamp(offset)),
+        };
+        ledger.build_request(1, &[Operation::Query(query)])
+    };
+    let requests = [copies, &Vec::from_iter((0..query_count).map(build_request))].concat();
+    ledger.try_execute_block(&requests).unwrap().page_jobs.len()
+}
+
+/// New payments need the queries of the id index, and look-ups if their ids have other spellings.
+#[test]
+fn admit_half_a_budget_of_lookups_and_queries_while_resends_exhaust_the_budget() {
+    for (rules, expected_counts) in [(RulesVersion::V2, [0, 0]), (RulesVersion::V3, [41, 0])] {
+        let mut ledger = TestLedger::new(Parameters {
+            recent_read_cost_us: 10_000,
+            ..Parameters::default()
+        });
+        ledger.rules = rules;
+        let write = ledger.build_write(build_transfer_command(1, 2, 1));
+        ledger.submit_write(1, &write);
+        let outcomes = ledger.submit_operations(1, &vec![Operation::Write(write.clone()); 100]);
+        assert_eq!(outcomes[99].result, ResultCode::Throttled);
+        let outcomes = ledger.submit_operations(1, &vec![build_lookup(&write); 5]);
+        let is_admitted = !list_results(&outcomes).contains(&ResultCode::Throttled);
+        assert_eq!(is_admitted, rules == RulesVersion::V3);
+        let counts = [1, 2].map(|seed| {
+            ledger.restart_executor(seed);
+            count_admitted_queries(&mut ledger, &[], 60)
+        });
+        assert_eq!(counts, expected_counts, "rules={rules:?}");
+        let outcomes = ledger.submit_operations(1, &[build_lookup(&write)]);
+        assert_eq!(list_results(&outcomes), [ResultCode::Throttled]);
+    }
+}
+
+#[test]
+fn admit_new_queries_behind_copies_of_a_query() {
+    let mut ledger = TestLedger::default();
+    let query = Operation::Query(ActivityQuery::GetReceipt { record_index: 0 });
+    let copies = vec![ledger.build_request(1, &[query]); 100];
+    assert_eq!(count_admitted_queries(&mut ledger, &copies, 0), 25);
+    ledger.restart_executor(1);
+    assert_eq!(count_admitted_queries(&mut ledger, &copies, 20), 1 + 20);
+}

@@ -12,7 +12,11 @@ use crate::support::{OPENING_BALANCE, TIMEOUT, TestCluster};
 
 /// Saves `transfer_count` transfers of 3 minor units from account 1 of bank 1 to `credit_account`.
 /// Returns their ids in ledger order.
-fn send_transfers(client: &Client, credit_account: u64, transfer_count: usize) -> Vec<OperationId> {
+pub fn send_transfers(
+    client: &Client,
+    credit_account: u64,
+    transfer_count: usize,
+) -> Vec<OperationId> {
     let transfer = Transfer {
         debit_account: AccountId(1),
         credit_account: AccountId(credit_account),

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use super::QueryCommand;
 use crate::Client;
 
-/// Events are dropped while this many bytes wait for the caller. A feed then reads what it missed.
+/// Replies are dropped while this many bytes wait for the caller. A feed then reads what it missed.
 const MAX_BUFFERED_BYTES: usize = 32 << 20;
 /// What an event costs beyond its payload.
 const EVENT_OVERHEAD_BYTES: usize = 128;
@@ -29,6 +29,8 @@ pub(crate) enum QueryEvent {
     Unconfirmed(Bytes),
     /// This many replicas have answered `too_old`, which describes only their own archives.
     Lacking(usize),
+    /// f+1 replicas have connected anew. This precedes a feed's first page after any view reset.
+    Reconnected,
 }
 
 impl QueryEvent {
@@ -37,7 +39,7 @@ impl QueryEvent {
             Self::Agreed(payload) | Self::Unconfirmed(payload) => {
                 payload.len() + EVENT_OVERHEAD_BYTES
             }
-            Self::Lacking(_) => EVENT_OVERHEAD_BYTES,
+            Self::Lacking(_) | Self::Reconnected => EVENT_OVERHEAD_BYTES,
         }
     }
 }
@@ -51,8 +53,11 @@ pub(crate) struct QuerySender {
 
 impl QuerySender {
     pub(super) fn send_event(&self, event: QueryEvent) {
-        *self.last_event_at.lock() = Instant::now();
-        if self.buffered_bytes.load(Ordering::Relaxed) < MAX_BUFFERED_BYTES {
+        let is_reply = event != QueryEvent::Reconnected;
+        if is_reply {
+            *self.last_event_at.lock() = Instant::now();
+        }
+        if !is_reply || self.buffered_bytes.load(Ordering::Relaxed) < MAX_BUFFERED_BYTES {
             self.buffered_bytes
                 .fetch_add(event.get_memory_bytes(), Ordering::Relaxed);
             // An error means that the caller has gone, and its `Close` command follows.
@@ -102,7 +107,7 @@ impl QueryReceiver {
         &self.client
     }
 
-    /// Returns when the newest event arrived, even if it is unread or was dropped.
+    /// Returns when the newest reply arrived, even if it is unread or was dropped.
     pub(super) fn get_last_event_time(&self) -> Instant {
         *self.last_event_at.lock()
     }

@@ -17,6 +17,7 @@ use heronfield_protocol::{
 };
 
 use super::channel::{QueryEvent, QueryReceiver};
+use super::feed_history::FeedHistory;
 use super::page_reader::PageReader;
 use super::renewal::{RENEWAL_INTERVAL, SILENCE_TIMEOUT};
 use super::{QueryError, decode_detail};
@@ -64,6 +65,7 @@ pub struct Feed {
     known_sequence: u64,
     /// The reset number under which `known_sequence` was answered.
     reset_number: u64,
+    history: FeedHistory,
 }
 
 type PendingBlockTime = Shared<oneshot::Receiver<Result<Timestamp, QueryError>>>;
@@ -116,6 +118,7 @@ impl Client {
             start: None,
             reset_number: 0,
             known_sequence: 0,
+            history: FeedHistory::default(),
         }
     }
 
@@ -156,7 +159,11 @@ impl Feed {
 
     /// Returns the page that starts where the previous one ended. On a quiet ledger an empty page
     /// arrives every second. After an error, or if the future is dropped, call it again.
+    ///
+    /// Shortly after a view reset has replaced records before the cursor, every call fails with
+    /// [`QueryError::InvalidCursor`].
     pub async fn read_page(&mut self) -> Result<Page, QueryError> {
+        self.history.check_comparisons()?;
         self.resolve_start().await?;
         let page = loop {
             if let Some((reader, live_page)) = &mut self.gap {
@@ -191,6 +198,7 @@ impl Feed {
             self.gap = Some((reader, live_page));
         };
         self.cursor = Some(page.end_index);
+        self.history.record_page(&page);
         self.receiver.renew_if_due();
         Ok(skip_known_writes(page, self.known_sequence))
     }
@@ -210,9 +218,11 @@ impl Feed {
         let deadline = Instant::now() + timeout;
         while Instant::now() < deadline {
             let renewal_at = self.receiver.renew_if_due();
-            let Some(QueryEvent::Agreed(payload)) =
-                self.receiver.receive_until(deadline.min(renewal_at)).await
-            else {
+            let event = self.receiver.receive_until(deadline.min(renewal_at)).await;
+            if event == Some(QueryEvent::Reconnected) {
+                self.history.start_comparison(self.receiver.get_client());
+            }
+            let Some(QueryEvent::Agreed(payload)) = event else {
                 continue;
             };
             match decode_detail(&payload) {

@@ -6,6 +6,7 @@
 
 mod channel;
 mod feed;
+mod feed_history;
 mod limiter;
 mod page_reader;
 mod page_window;
@@ -65,8 +66,12 @@ pub enum QueryError {
     /// The replicas agree on a reply that does not answer the query.
     #[error("the reply does not match the query; the SDK and the replicas may differ in version")]
     MalformedReply,
-    /// The cursor of a feed is not from this ledger. Accepting it would hide the records before it.
-    #[error("cursor={cursor} is beyond the end of the history (record_count={record_count})")]
+    /// The cursor of a feed is not from this ledger, or a view reset has replaced records before it.
+    /// Accepting it would hide the records before it.
+    #[error("cursor={cursor} {} (record_count={record_count})", match cursor > record_count {
+        true => "is beyond the end of the history",
+        false => "follows records that a view reset has replaced; resume from before the reset",
+    })]
     InvalidCursor {
         /// The cursor.
         cursor: u64,
@@ -226,7 +231,7 @@ impl Client {
                         break;
                     }
                 }
-                Some(QueryEvent::Lacking(_)) | None => {}
+                Some(QueryEvent::Lacking(_) | QueryEvent::Reconnected) | None => {}
             }
         }
         Err(error)

@@ -101,6 +101,8 @@ pub(crate) struct QueryTable {
     entries: Vec<Entry>,
     sources: FeedSources,
     has_new_sources: bool,
+    /// The replicas that have connected since the last [`QueryEvent::Reconnected`].
+    reconnected_replicas: ReplicaSet,
 }
 
 impl QueryTable {
@@ -116,6 +118,7 @@ impl QueryTable {
             ),
             committee,
             has_new_sources: false,
+            reconnected_replicas: ReplicaSet::default(),
         }
     }
 
@@ -215,6 +218,15 @@ impl QueryTable {
     ) {
         self.sources.set_connected(replica, is_connected);
         self.has_new_sources |= !is_connected && self.sources.replace_disconnected(now);
+        if is_connected
+            && self.reconnected_replicas.insert_replica(replica)
+            && self.reconnected_replicas.count_replicas() > self.committee.get_fault_limit()
+        {
+            self.reconnected_replicas = ReplicaSet::default();
+            if let Some(entry) = self.entries.iter().find(|entry| entry.is_feed) {
+                entry.send_event(&QueryEvent::Reconnected);
+            }
+        }
     }
 
     /// Returns the command that applies a change of the feeds' active replicas.

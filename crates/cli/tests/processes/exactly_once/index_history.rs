@@ -4,15 +4,17 @@ use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
-use heronfield_client::WriteId;
+use heronfield_client::{Feed, QueryError, WriteId};
 use heronfield_interchange::id_index::IndexedClient;
 use heronfield_interchange::time::format_time;
 use heronfield_protocol::{Command, OperationId, Timestamp};
+use pollster::block_on;
 
 use super::expired_ids::{
     FIRST_DATE, ID, LATER_DATE, OTHER_ID, delete_records, expire_records, format_transfer,
     start_cluster, wait_for_segment_removal,
 };
+use crate::sdk_queries::send_transfers;
 use crate::support::{TestCluster, wait_until};
 use crate::view_reset::reset_view;
 
@@ -156,4 +158,47 @@ fn execute_only_new_ids_after_a_reset_on_network_without_archive() {
     let transfer = format_transfer("5b0c7a52-9d3e-4f61-8a27-c4e19f6d0b83", &now);
     cluster.run_command(&transfer).expect_success();
     assert_eq!(cluster.read_balance(2), "1000000002.00");
+}
+
+/// Makes `transfer_count` transfers to `credit_account`, and returns the size of the history.
+fn extend_history(cluster: &TestCluster, credit_account: u64, transfer_count: usize) -> u64 {
+    let client = cluster.connect_bank(1);
+    send_transfers(&client, credit_account, transfer_count);
+    block_on(client.find_feed_range(None)).unwrap().end
+}
+
+/// Reads `feed` up to `end_index`, or to an error that is not transient.
+fn read_feed(feed: &mut Feed, end_index: u64) -> Result<(), QueryError> {
+    let mut result = Ok(());
+    wait_until("the feed has reached end_index or has failed", || {
+        result = block_on(feed.read_page()).map(drop);
+        feed.get_cursor() >= Some(end_index) || result.is_err_and(|error| !error.is_transient())
+    });
+    result
+}
+
+/// Both feeds stay open, and only bank 2 has records that the reset drops. The second history is longer than
+/// the first before they are read again.
+#[test]
+fn end_only_the_feed_whose_records_a_reset_has_replaced() {
+    let mut cluster = TestCluster::start_cluster("");
+    let [mut intact, mut replaced] =
+        [3, 2].map(|bank_id| cluster.connect_bank(bank_id).open_feed(Some(0)));
+    read_feed(&mut intact, extend_history(&cluster, 3, 2)).unwrap();
+    // The reset keeps only what the stored checkpoint or the WAL proves.
+    cluster.wait_for_new_checkpoint();
+    cluster.wait_for_new_checkpoint();
+    copy_data_directories(&mut cluster, "data", "saved");
+    read_feed(&mut replaced, extend_history(&cluster, 2, 3)).unwrap();
+    copy_data_directories(&mut cluster, "saved", "data");
+    reset_view(&mut cluster);
+    read_feed(&mut intact, extend_history(&cluster, 2, 20)).unwrap();
+    let error = read_feed(&mut replaced, u64::MAX).unwrap_err();
+    assert!(
+        error.to_string().contains("a view reset has replaced"),
+        "error={error}"
+    );
+    for _ in 0..2 {
+        read_feed(&mut intact, extend_history(&cluster, 3, 1)).unwrap();
+    }
 }

@@ -433,3 +433,20 @@ fn query_the_block_time_when_a_feed_is_opened() {
         !cluster.ignored_queries.lock().unwrap().is_empty()
     });
 }
+
+/// Known issue: the replies are the same as for writes that were committed 5 s before the call.
+#[test]
+#[should_panic(expected = "the feed lacks the writes")]
+fn start_a_feed_before_writes_that_precede_a_step_of_block_time() {
+    let cluster = MockCluster::start_replicas([StepsBlockTime(Duration::from_secs(5)); 7]);
+    let client = connect_with_timeout(&cluster, Duration::from_secs(600));
+    // A feed whose first query takes a second allows for the step, so that attempt is repeated.
+    loop {
+        let started_at = Instant::now();
+        let page = block_on(client.open_feed(None).read_page()).unwrap();
+        assert!(!page.entries.is_empty(), "the feed lacks the writes");
+        if started_at.elapsed() < Duration::from_secs(1) {
+            break;
+        }
+    }
+}

@@ -55,6 +55,9 @@ pub enum Behavior {
     KeepsRecordsAfterReset(u64),
     /// Has the history of [`answer_archive_query`], and answers only `GetAccount` as before a view reset.
     ResetsAfterAccountRead,
+    /// Has the history of [`answer_archive_query`]. A leader whose clock was this slow has just committed
+    /// its writes, and block time has since caught up.
+    StepsBlockTime(Duration),
     /// Counts queries and answers none.
     IgnoresQueries,
     /// Answers `throttled` for this long after its first request, and then nothing.
@@ -65,6 +68,7 @@ pub enum Behavior {
     LagsBy(Duration),
 }
 
+const DAY_US: u64 = 24 * 3600 * 1_000_000;
 pub const ARCHIVED_ID: OperationId = OperationId::from_u128(25);
 /// The id of a write that is older than the seven days which an index requires.
 pub const OLD_ARCHIVED_ID: OperationId = OperationId::from_u128(13);
@@ -129,6 +133,15 @@ impl MockReplica {
             (Behavior::ResetsAfterAccountRead, Operation::Query(query)) => {
                 return answer_archive_query(select_whole_history(*query), 0);
             }
+            (Behavior::StepsBlockTime(step), Operation::Query(query)) => {
+                let write_time = Timestamp(30 * DAY_US).saturating_sub(step);
+                return match query {
+                    ActivityQuery::FindRange { from, .. } if *from > Some(write_time) => {
+                        answer_archive_query(*query, 0)
+                    }
+                    _ => answer_archive_query(select_whole_history(*query), 0),
+                };
+            }
             (Behavior::LagsBy(_), Operation::GetTransfer { .. }) => {
                 return Outcome::new(ResultCode::NotFound, 0);
             }
@@ -156,7 +169,6 @@ impl MockReplica {
 /// The history has 30 records, one per day, of which the last is retained. The bank's writes are
 /// [`OLD_ARCHIVED_ID`], on day 13, and [`ARCHIVED_ID`], on day 25.
 fn answer_archive_query(query: ActivityQuery, first_kept_index: u64) -> Outcome {
-    const DAY_US: u64 = 24 * 3600 * 1_000_000;
     let (start_index, detail) = match query {
         ActivityQuery::FindRange { from, .. } => {
             let start_index = from.map_or(29, |time| time.0.div_ceil(DAY_US).min(30));

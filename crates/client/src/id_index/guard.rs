@@ -208,8 +208,10 @@ impl<'a> GuardedSubmission<'a> {
             };
             if let Some(entry) = entry {
                 *created_at = entry.decode_write().get_created_at().min(*created_at);
-            } else if search.has_omissions
+            } else if let Some(omitted_at) = search.omitted_at
                 && let Ok(identity) = WriteId::from_parts(id, None)
+                // The margin is for an id that was used before the time inside it.
+                && identity.created_at <= omitted_at.saturating_add(REQUIRED_PERIOD)
                 && (created_at.saturating_sub(REQUIRED_PERIOD)..*created_at)
                     .contains(&identity.created_at)
             {

@@ -260,3 +260,33 @@ fn keep_the_pruned_ids_of_an_index_whose_shared_memory_is_lost() {
         });
     }
 }
+
+/// The index skipped records on day 5. Each id is unused, and dated a day after the time inside it.
+#[test]
+fn refuse_only_the_redated_ids_that_an_omission_may_hide() {
+    let get_day = |day: u64| Timestamp(day * 24 * 3600 * 1_000_000);
+    for (id_day, is_executed) in [(4, false), (12, false), (13, true)] {
+        let cluster = MockCluster::start_replicas([Behavior::HasHorizon(get_day(id_day)); 7]);
+        let directory = cluster.config.key_file.with_file_name("index");
+        let client = Client::connect_bank(&cluster.config).unwrap();
+        let client = client.with_id_index(vec![directory], || true);
+        let index = client.get_id_index().unwrap();
+        let mut update = build_update(0..5, Vec::new(), 0);
+        update.has_omissions = true;
+        (update.anchor.timestamp, update.anchor.record_count) = (get_day(5), 5);
+        index.store.apply_update(&update).unwrap();
+        assert!(block_on(index.advance_index(5, Duration::MAX)));
+        let id = uuid::Builder::from_unix_timestamp_millis(get_day(id_day).0 / 1000, &[0; 10]);
+        let write = Operation::build_write(
+            id.into_uuid().into(),
+            get_day(id_day + 1),
+            Command::CancelId,
+        );
+        let result = block_on(client.execute_operation(write));
+        assert_eq!(
+            result.is_ok(),
+            is_executed,
+            "id_day={id_day} result={result:?}"
+        );
+    }
+}

@@ -136,8 +136,8 @@ pub struct IndexSearch {
     pub end_index: u64,
     /// One per operation.
     pub entries: Vec<Option<IndexEntry>>,
-    /// Whether it has skipped records that the replicas had discarded, and so may lack a used id.
-    pub has_omissions: bool,
+    /// If it has skipped records that the replicas had discarded, it may lack ids used up to this block time.
+    pub omitted_at: Option<Timestamp>,
 }
 
 /// The id index of one bank. [`Client::get_id_index`] returns that of a client.
@@ -343,7 +343,7 @@ impl IdIndex {
         }
         IndexSearch {
             end_index: 0,
-            has_omissions: false,
+            omitted_at: None,
             entries: vec![None; operations.len()],
         }
     }
@@ -363,7 +363,7 @@ fn search_inline(store: &Store, ids: &[Option<OperationId>]) -> Option<IndexSear
     if ids.iter().flatten().all(|&id| coverage.excludes_id(id)) {
         return Some(IndexSearch {
             end_index: coverage.end,
-            has_omissions: coverage.has_omissions,
+            omitted_at: coverage.omitted_at,
             entries: vec![None; ids.len()],
         });
     }
@@ -384,7 +384,7 @@ fn search_snapshot(
     let entries = ids.iter().map(|id| id.map_or(Ok(None), find_entry));
     Ok(IndexSearch {
         end_index: coverage.end,
-        has_omissions: coverage.has_omissions,
+        omitted_at: coverage.omitted_at,
         entries: entries.collect::<Result<_, _>>()?,
     })
 }

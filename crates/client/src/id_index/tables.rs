@@ -99,8 +99,8 @@ pub(super) struct Coverage {
     pub end: u64,
     /// Identifies the history that was read. Its `record_count` is at least `end`.
     pub anchor: Anchor,
-    /// Whether it has skipped records that the replicas had discarded.
-    pub has_omissions: bool,
+    /// If it has skipped records that the replicas had discarded, a block time after all of them.
+    pub omitted_at: Option<Timestamp>,
     /// The entries below this record index are not [confirmed](IndexEntry::is_confirmed).
     pub unconfirmed_end: u64,
     /// The latest time inside a UUIDv7 of that range.
@@ -123,7 +123,7 @@ pub(super) fn read_coverage(connection: &Connection) -> Result<Coverage, IndexEr
         timestamp,
         record_count,
         reset_number,
-        has_omissions,
+        omitted_at,
         max_id_time,
         root,
         unconfirmed_end,
@@ -137,7 +137,7 @@ pub(super) fn read_coverage(connection: &Connection) -> Result<Coverage, IndexEr
             record_count,
             reset_number,
         },
-        has_omissions: has_omissions != 0,
+        omitted_at: (omitted_at != 0).then_some(Timestamp(omitted_at)),
         max_id_time: Timestamp(max_id_time),
         root: Link(root),
         unconfirmed_end,
@@ -149,7 +149,7 @@ fn write_coverage(connection: &Connection, coverage: Coverage) -> Result<(), Ind
         start,
         end,
         anchor,
-        has_omissions,
+        omitted_at,
         max_id_time,
         root,
         unconfirmed_end,
@@ -160,7 +160,7 @@ fn write_coverage(connection: &Connection, coverage: Coverage) -> Result<(), Ind
         anchor.timestamp.0,
         anchor.record_count,
         anchor.reset_number,
-        has_omissions.into(),
+        omitted_at.map_or(0, |time| time.0.max(1)),
         max_id_time.0,
         root.0,
         unconfirmed_end,
@@ -225,7 +225,9 @@ pub(super) fn apply_update(connection: &mut Connection, update: &Update) -> Resu
     {
         return Ok(());
     }
-    coverage.has_omissions |= update.has_omissions;
+    if update.has_omissions {
+        coverage.omitted_at = coverage.omitted_at.max(Some(update.anchor.timestamp));
+    }
     coverage.unconfirmed_end = coverage.unconfirmed_end.max(update.unconfirmed_end);
     coverage.start = coverage.start.max(update.first_kept_index);
     let mut slots = Vec::new();

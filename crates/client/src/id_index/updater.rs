@@ -172,7 +172,7 @@ impl Updater {
             cursor.has_omissions |= match source.predecessor.format {
                 // Version 1 does not record what it has skipped.
                 Format::Version1(_) => is_archive_discarded || !can_skip,
-                Format::Version2(coverage) => coverage.has_omissions,
+                Format::Version2(coverage) => coverage.omitted_at.is_some(),
             } || is_archive_discarded
                 && source.unconfirmed_end > lacking_index;
             (cursor.copy_predecessor(source, end_index.min(range.end_index))).await?;

@@ -15,7 +15,7 @@ use heronfield_protocol::request::{BANK_WINDOW_BYTES, MAX_REQUEST_BYTES};
 use heronfield_protocol::{
     AccountId, ActivityQuery, BankId, BankMessage, Command, Compact, Detail, Digest, Event,
     Genesis, GenesisReplica, Operation, OperationId, Outcome, Parameters, Record, Reply, Request,
-    ResultCode, SigningKey, Timestamp, WriteEvent, encode_value,
+    ResultCode, SigningKey, Timestamp, Write, WriteEvent, encode_value,
 };
 use heronfield_transport::{
     Admission, Authorizer, CloseReason, ConnectionId, ConnectionLimits, Connections, Dialer,
@@ -58,6 +58,9 @@ pub enum Behavior {
     /// Has the history of [`answer_archive_query`]. A leader whose clock was this slow has just committed
     /// its writes, and block time has since caught up.
     StepsBlockTime(Duration),
+    /// Has the history of [`answer_archive_query`], and answers `too_old` to any id dated up to this time.
+    #[allow(dead_code, reason = "only the unit tests of the id index use it")]
+    HasHorizon(Timestamp),
     /// Counts queries and answers none.
     IgnoresQueries,
     /// Answers `throttled` for this long after its first request, and then nothing.
@@ -142,6 +145,14 @@ impl MockReplica {
                     _ => answer_archive_query(select_whole_history(*query), 0),
                 };
             }
+            (Behavior::HasHorizon(_), Operation::Query(query)) => {
+                return answer_archive_query(*query, 0);
+            }
+            (
+                Behavior::HasHorizon(horizon),
+                Operation::Write(Write { created_at, .. })
+                | Operation::GetTransfer { created_at, .. },
+            ) if *created_at <= horizon => return Outcome::new(ResultCode::TooOld, 0),
             (Behavior::LagsBy(_), Operation::GetTransfer { .. }) => {
                 return Outcome::new(ResultCode::NotFound, 0);
             }

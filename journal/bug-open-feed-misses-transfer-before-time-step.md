@@ -1,19 +1,24 @@
-# `open_feed(None)` can miss a transfer before a step of block time (open)
+# `open_feed(None)` could miss a transfer before a step of block time
 
 **Found by** reading, during the [fix of the feed's start](bug-open-feed-skips-saved-transfers.md). It has been shown only on mock replicas.
 
-**Shows as.** A leader with a slow clock commits a transfer after the call but before the feed's first query, and block time then catches up, all within a second. The feed starts after that transfer.
+**Showed as.** A leader with a slow clock commits a transfer after the call but before the feed's first query, and block time then catches up, all within a second. The feed started after that transfer.
 
-**Why it stays.** `open_feed` does not wait, so the feed can only estimate its position at the call, from block time. The replies are the same as if the transfer had been committed
-seconds before the call.
+**Cause.** The call returned before its query was ordered, and the query's latency was taken as a sign of a step. The replies are the same as if the transfer had been committed
+seconds before the call. Also, the margin for a slow query was 10 s, although two leaders' clocks can be 10 s wrong in opposite directions.
 
-| Option | Verdict |
+**Fix.** The call waits up to a second for the query. If it is answered, every later record is at least as new, because block time never decreases. Otherwise the feed starts 20 s earlier.
+
+| Rejected | Why |
 |---|---|
-| Always start 10 s earlier | Every new feed, also of `feed --follow`, would repeat transfers that its bank may have booked |
+| Always start earlier | Every new feed, also of `feed --follow`, would repeat transfers that its bank may have booked |
 | Start earlier only after a gap in the records' times | Every quiet ledger has such gaps |
 | Start earlier only after a view change | A new client does not know the view at the call, and a leader's clock can step within its view |
-| Wait for the query in `open_feed` | It would block the caller's executor for a whole outage, and an `async` call would break programs |
+| Wait without a timeout | It would block the caller's executor for a whole outage |
+| Make the call `async` | It would break programs |
 
-A program that needs an exact start awaits `find_feed_range(None)` and opens the feed at its end.
+**Cost.** `open_feed(None)` blocks its thread for one ordered read, at most for a second. The gateway does not use it.
 
-**Test.** `start_a_feed_before_writes_that_precede_a_step_of_block_time`, which is expected to fail.
+**Limit.** If the query is not answered in that second, and block time then jumps by over 20 s because more than f clocks were wrong, a transfer between the call and the jump is missed.
+
+**Test.** `start_a_feed_before_writes_that_precede_a_step_of_block_time`.

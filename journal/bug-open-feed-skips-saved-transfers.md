@@ -13,6 +13,6 @@
 
 **Cost.** One ordered read per feed.
 
-**Limit.** A transfer [can still be missed](bug-open-feed-misses-transfer-before-time-step.md) if the slow leader commits it ahead of that query, and is replaced within the same second.
+**Sequel.** A transfer [could still be missed](bug-open-feed-misses-transfer-before-time-step.md) if the slow leader committed it ahead of that query, and was replaced within the same second.
 
 **Tests.** `query_the_block_time_when_a_feed_is_opened` and `keep_feed_records_that_reuse_known_sequences_after_a_reset`.

@@ -434,19 +434,24 @@ fn query_the_block_time_when_a_feed_is_opened() {
     });
 }
 
-/// Known issue: the replies are the same as for writes that were committed 5 s before the call.
+/// Another client saves the writes as soon as `open_feed` has returned, under a leader with a slow clock.
 #[test]
-#[should_panic(expected = "the feed lacks the writes")]
 fn start_a_feed_before_writes_that_precede_a_step_of_block_time() {
-    let cluster = MockCluster::start_replicas([StepsBlockTime(Duration::from_secs(5)); 7]);
-    let client = connect_with_timeout(&cluster, Duration::from_secs(600));
-    // A feed whose first query takes a second allows for the step, so that attempt is repeated.
-    loop {
-        let started_at = Instant::now();
-        let page = block_on(client.open_feed(None).read_page()).unwrap();
-        assert!(!page.entries.is_empty(), "the feed lacks the writes");
-        if started_at.elapsed() < Duration::from_secs(1) {
-            break;
-        }
+    for (step_s, query_delay_ms) in [(5, 200), (5, 600_000), (19, 600_000)] {
+        let is_written_first = &*Box::leak(Box::default());
+        let behavior = StepsBlockTime {
+            step: Duration::from_secs(step_s),
+            query_delay: Duration::from_millis(query_delay_ms),
+            is_written_first,
+        };
+        let cluster = MockCluster::start_replicas([behavior; 7]);
+        let mut feed = connect_with_timeout(&cluster, Duration::from_secs(600)).open_feed(None);
+        _ = is_written_first.set(true);
+        let page = block_on(feed.read_page()).unwrap();
+        assert_eq!(
+            page.entries.iterate_records().count(),
+            2,
+            "step_s={step_s} query_delay_ms={query_delay_ms}"
+        );
     }
 }

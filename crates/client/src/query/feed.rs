@@ -7,6 +7,7 @@
 
 use std::ops::Range;
 use std::pin::pin;
+use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use futures_channel::oneshot;
@@ -24,10 +25,10 @@ use super::{QueryError, decode_detail};
 use crate::Client;
 use crate::background::run_in_background;
 
-/// A query with this latency may have waited for a new leader.
-const LEADER_CHANGE_LATENCY: Duration = Duration::from_secs(1);
-/// How far block time advances when a leader with a slow clock is replaced.
-const MAX_BLOCK_TIME_STEP: Duration = Duration::from_secs(10);
+/// How long [`Client::open_feed`] waits for the block time.
+const START_QUERY_TIMEOUT: Duration = Duration::from_secs(1);
+/// How far block time advances when a leader whose clock is 10 s slow is replaced by one that is 10 s fast.
+const MAX_BLOCK_TIME_STEP: Duration = Duration::from_secs(20);
 
 pub(super) fn build_subscription(standby_replicas: ReplicaSet) -> ActivityQuery {
     ActivityQuery::Subscribe {
@@ -59,8 +60,8 @@ pub struct Feed {
     is_cursor_checked: bool,
     /// The reader of missed records, and the live page that follows them.
     gap: Option<(PageReader, Page)>,
-    /// When the feed was opened, if it starts then and has no `cursor` yet.
-    start: Option<(Instant, PendingBlockTime)>,
+    /// Set if the feed starts when it was opened, and has no `cursor` yet.
+    start: Option<FeedStart>,
     /// The writes up to this sequence were answered before the feed was opened.
     known_sequence: u64,
     /// The reset number under which `known_sequence` was answered.
@@ -68,7 +69,13 @@ pub struct Feed {
     history: FeedHistory,
 }
 
-type PendingBlockTime = Shared<oneshot::Receiver<Result<Timestamp, QueryError>>>;
+struct FeedStart {
+    opened_at: Instant,
+    /// The block time at `opened_at`.
+    block_time: Shared<oneshot::Receiver<Result<Timestamp, QueryError>>>,
+    /// How much older than `block_time` a record may be that is saved after [`Client::open_feed`] has returned.
+    margin: Duration,
+}
 
 impl Client {
     /// Returns the record indexes from `cursor`, or from the oldest retained record, to the present.
@@ -86,22 +93,39 @@ impl Client {
 
     /// Opens the feed at the record index `cursor`. The feeds of one client share a subscription.
     ///
-    /// Without a cursor it has every record from this call on, whenever it is first read. It may
-    /// also have those of the last round trip, and of 10 s more if the ledger takes over a second to
-    /// answer, except for writes that this client knows to be older.
+    /// Without a cursor it has every record that is saved after this call, whenever it is first read.
+    /// The call then blocks for one query, at most for a second. The feed may also have the records of
+    /// the last round trip, and of 20 s more if that query takes longer, except for writes that this
+    /// client knows to be older. To avoid blocking, pass the end of [`Self::find_feed_range`].
     pub fn open_feed(&self, cursor: Option<u64>) -> Feed {
         let mut feed = self.open_live_feed(cursor);
         if cursor.is_none() {
-            let (client, opened_at) = (self.clone(), Instant::now());
-            let (sender, block_time) = oneshot::channel();
-            // Block time may step before the first read, so it is read now.
-            run_in_background(async move {
-                _ = sender.send(client.find_block_time(opened_at).await);
-            });
-            feed.start = Some((opened_at, block_time.shared()));
             (feed.reset_number, feed.known_sequence) = self.get_max_sequence();
+            feed.start = Some(self.query_feed_start());
         }
         feed
+    }
+
+    /// Block time never decreases, so no record after an answered query is older than its answer. Without
+    /// that answer, a record and then a step of block time may precede the query.
+    fn query_feed_start(&self) -> FeedStart {
+        let (client, opened_at) = (self.clone(), Instant::now());
+        let (time_sender, block_time) = oneshot::channel();
+        // `block_on` would panic inside the caller's own `block_on`.
+        let (success_sender, success_receiver) = mpsc::channel();
+        run_in_background(async move {
+            let result = client.find_block_time(opened_at).await;
+            _ = success_sender.send(result.is_ok());
+            _ = time_sender.send(result);
+        });
+        FeedStart {
+            opened_at,
+            block_time: block_time.shared(),
+            margin: match success_receiver.recv_timeout(START_QUERY_TIMEOUT) {
+                Ok(true) => Duration::ZERO,
+                _ => MAX_BLOCK_TIME_STEP,
+            },
+        }
     }
 
     /// Like [`Self::open_feed`], but without a cursor the feed starts only during the first
@@ -122,32 +146,26 @@ impl Client {
         }
     }
 
-    /// Returns a block time at or before that of `time`. It uses the elapsed time, so an offset
+    /// Returns the block time at `time`, unless it has stepped since. It uses the elapsed time, so an offset
     /// between the bank's clock and block time does not matter.
     async fn find_block_time(&self, time: Instant) -> Result<Timestamp, QueryError> {
         let block_time = self.find_range(None, None, None).await?.timestamp;
-        Ok(block_time.saturating_sub(bound_elapsed_block_time(time.elapsed())))
-    }
-}
-
-fn bound_elapsed_block_time(elapsed: Duration) -> Duration {
-    match elapsed < LEADER_CHANGE_LATENCY {
-        true => elapsed,
-        false => elapsed + MAX_BLOCK_TIME_STEP,
+        Ok(block_time.saturating_sub(time.elapsed()))
     }
 }
 
 impl Feed {
     /// Sets the cursor of a feed that starts at the time of [`Client::open_feed`].
     async fn resolve_start(&mut self) -> Result<(), QueryError> {
-        let Some((opened_at, block_time)) = &self.start else {
+        let Some(start) = &self.start else {
             return Ok(());
         };
         let client = self.receiver.get_client().with_shared_timeout();
-        let from = match block_time.clone().await {
+        let block_time = match start.block_time.clone().await {
             Ok(Ok(time)) => time,
-            _ => client.find_block_time(*opened_at).await?,
+            _ => client.find_block_time(start.opened_at).await?,
         };
+        let from = block_time.saturating_sub(start.margin);
         let cursor = client.find_range(None, Some(from), None).await?.start_index;
         // After a reset, other writes may have the known sequences.
         if self.known_sequence > 0 && client.read_reset_number().await != Ok(self.reset_number) {

@@ -3,7 +3,7 @@
 mod receipt;
 
 use std::collections::{HashSet, VecDeque};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
 use heronfield_client::{BankConfig, ReplicaEndpoint};
@@ -55,9 +55,14 @@ pub enum Behavior {
     KeepsRecordsAfterReset(u64),
     /// Has the history of [`answer_archive_query`], and answers only `GetAccount` as before a view reset.
     ResetsAfterAccountRead,
-    /// Has the history of [`answer_archive_query`]. A leader whose clock was this slow has just committed
-    /// its writes, and block time has since caught up.
-    StepsBlockTime(Duration),
+    /// Has the history of [`answer_archive_query`], and answers `throttled` to `FindRange` for `query_delay`.
+    /// If `is_written_first` is set before that ends, the writes precede the first `FindRange` and a `step`
+    /// of block time. Otherwise they follow both.
+    StepsBlockTime {
+        step: Duration,
+        query_delay: Duration,
+        is_written_first: &'static OnceLock<bool>,
+    },
     /// Has the history of [`answer_archive_query`], and answers `too_old` to any id dated up to this time.
     #[allow(dead_code, reason = "only the unit tests of the id index use it")]
     HasHorizon(Timestamp),
@@ -136,14 +141,29 @@ impl MockReplica {
             (Behavior::ResetsAfterAccountRead, Operation::Query(query)) => {
                 return answer_archive_query(select_whole_history(*query), 0);
             }
-            (Behavior::StepsBlockTime(step), Operation::Query(query)) => {
-                let write_time = Timestamp(30 * DAY_US).saturating_sub(step);
-                return match query {
-                    ActivityQuery::FindRange { from, .. } if *from > Some(write_time) => {
-                        answer_archive_query(*query, 0)
+            (
+                Behavior::StepsBlockTime {
+                    step,
+                    query_delay,
+                    is_written_first,
+                },
+                Operation::Query(query),
+            ) => {
+                if let ActivityQuery::FindRange { from, .. } = query {
+                    if is_written_first.get().is_none()
+                        && (self.first_request_at).is_none_or(|time| time.elapsed() < query_delay)
+                    {
+                        return Outcome::new(ResultCode::Throttled, 0);
                     }
-                    _ => answer_archive_query(select_whole_history(*query), 0),
-                };
+                    let write_time = match is_written_first.get_or_init(|| false) {
+                        true => Timestamp(30 * DAY_US).saturating_sub(step),
+                        false => Timestamp(30 * DAY_US),
+                    };
+                    if *from > Some(write_time) {
+                        return answer_archive_query(*query, 0);
+                    }
+                }
+                return answer_archive_query(select_whole_history(*query), 0);
             }
             (Behavior::HasHorizon(_), Operation::Query(query)) => {
                 return answer_archive_query(*query, 0);

@@ -10,4 +10,4 @@
 
 **Cost.** Payments are still `index_behind` during the rebuild in memory, which repeats while the volume is full.
 
-**Test.** `continue_in_the_next_directory_if_the_volume_is_full`.
+**Test.** `continue_in_the_next_directory_if_the_volume_is_full`, which fails with `DiskFull` without the return to the directories.

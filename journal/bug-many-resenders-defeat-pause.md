@@ -8,4 +8,4 @@
 
 **Fix.** The pause is removed, and [resends no longer count towards that limit](bug-resends-block-new-payments.md), which also has the cost.
 
-**Test.** `admit_half_a_budget_of_lookups_and_queries_while_resends_exhaust_the_budget`.
+**Test.** `admit_half_a_budget_of_lookups_and_queries_while_resends_exhaust_the_budget`. The run with 200 callers was not repeated; one with 16 callers that make no pause was.

@@ -2,7 +2,7 @@
 
 **Found by** an independent model tester of the clients, as a lead from reading.
 
-**Showed as.** The feed went on from its cursor without an error, and never returned the transfers that reused the indexes before it.
+**Showed as.** The feed went on from its cursor without an error, and so skipped the records that reused the indexes before it.
 
 **Cause.** A page names only record indexes, and a cursor was checked only when the feed was opened.
 
@@ -19,5 +19,7 @@ and the range up to its cursor again, and ends with `InvalidCursor` if they diff
 **Cost.** One ordered read per feed after an outage, and two or more queries on a network that has had a reset. A feed keeps a copy of its last page with entries.
 
 **Limits.** A few pages can precede the error. A stored cursor names no history, so a reopened feed cannot tell; nor can one that has returned no entry, about records before its start.
+By reading, nor may one that is reading missed records from the history during the reset.
 
-**Test.** `end_only_the_feed_whose_records_a_reset_has_replaced`, on replica processes.
+**Test.** `end_only_the_feed_whose_records_a_reset_has_replaced`, on replica processes. Its first version gave both feeds to one bank, and failed:
+an unread feed had buffered the dropped transfers, so it was rightly ended too.

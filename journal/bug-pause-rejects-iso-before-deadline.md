@@ -9,4 +9,4 @@
 **Fix.** The pause is removed, since [the ledger no longer needs it](bug-resends-block-new-payments.md). A payment can still miss a deadline while the ledger itself
 answers `throttled`.
 
-**Test.** `send_a_write_at_once_after_a_throttled_one` in `crates/client/tests/client.rs`.
+**Test.** `send_a_write_at_once_after_a_throttled_one` in `crates/client/tests/client.rs`, which fails with the pause. The run with `RjctTm` was not repeated.

@@ -6,7 +6,7 @@
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
-use heronfield_client::CallResult;
+use heronfield_client::{CallResult, OutcomeUnknown};
 use heronfield_protocol::{Command, Operation, OperationId, ResultCode, Timestamp};
 
 use super::decision::{Denial, decide_payment, refuse_payment};
@@ -118,11 +118,12 @@ async fn execute_passes<'a>(
         let (operations, decisions): (Vec<_>, Vec<_>) = (steps.into_iter())
             .map(|step| (step.operation, (step.index, step.denial)))
             .unzip();
-        let new_answers = client
+        let mut new_answers = client
             .execute_with_deadline(&operations, deadline, |count| {
                 report_progress(answered_count + count)
             })
             .await;
+        repeat_reordered_lookups(client, &operations, &mut new_answers).await;
         let is_complete = new_answers.iter().all(Result::is_ok);
         if new_answers.iter().any(Result::is_ok) {
             progressed_at = Instant::now();
@@ -153,6 +154,23 @@ async fn execute_passes<'a>(
         if !is_complete {
             tokio::time::sleep(CLOCK_TOLERANCE).await;
         }
+    }
+}
+
+/// A resent look-up has no answer if a later write is older than it, as each repeated payment is. A status
+/// needs no position among the writes, so those look-ups are sent again without them.
+async fn repeat_reordered_lookups(
+    client: &IndexedClient,
+    operations: &[Operation<'_>],
+    answers: &mut [CallResult],
+) {
+    let (lookups, reordered_answers): (Vec<_>, Vec<_>) = (operations.iter().zip(answers))
+        .filter(|(_, answer)| **answer == Err(OutcomeUnknown::ReorderedRead.into()))
+        .map(|(lookup, answer)| (lookup.clone(), answer))
+        .unzip();
+    let new_answers = client.execute_in_order(&lookups, |_| {}).await;
+    for (answer, new_answer) in reordered_answers.into_iter().zip(new_answers) {
+        *answer = new_answer;
     }
 }
 

@@ -400,3 +400,24 @@ fn rebuild_index_of_another_history() {
         }
     }
 }
+
+/// The unused id is `index_behind` at first, so the look-ups are sent again before an older write.
+#[test]
+fn report_the_lookups_that_precede_a_repeated_payment() {
+    let cluster = start_cluster("keep");
+    let settled = IsoPayment::FIRST.format_payment();
+    cluster.expect_status_report(&settled, 0, &["ACSC"]);
+    expire_records(&cluster);
+    let refused = IsoPayment {
+        identifier: ("TxId", "TILL02"),
+        ..IsoPayment::REGENERATED
+    };
+    let refused = (refused.format_payment()).replace(
+        "<ChrgBr>",
+        "<IntrBkSttlmDt>2099-01-01</IntrBkSttlmDt><ChrgBr>",
+    );
+    let request = IsoPayment::FIRST.format_status_request(true);
+    let envelope = format!("<E>{refused}{request}{settled}</E>");
+    cluster.expect_status_report(&envelope, 1, &["DT01", "ACSC"]);
+    assert_eq!(cluster.read_balance(2), "1000000008.50");
+}

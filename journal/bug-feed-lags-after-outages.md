@@ -15,3 +15,6 @@ A probe that is answered after a page proves nothing. If the pages add under 175
 One more query per gap and per slow round. A gap still takes some ten rounds, so a feed lags by a multiple of the ledger's latency for as long as that is overloaded.
 
 **Tests.** `read_the_gap_of_an_outage_in_few_rounds_while_the_ledger_is_slow` and `keep_rounds_short_on_a_slow_link_while_the_ledger_is_slow`, which drive the window and the spans under a model of the ledger.
+
+**What remains.** A round has at most eight pages of 4,000 entries. At a ledger latency of 2.5 s that is under 13,000 entries a second, while a bank with a third of the peak load gets 23,000, so its lag grows until the ledger recovers.
+`read_a_gap_faster_than_the_peak_load_appends_while_the_ledger_is_slow` is expected to fail under the same model. Larger rounds were not tried: they add reads to a ledger that is already overloaded.

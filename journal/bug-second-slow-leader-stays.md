@@ -13,4 +13,4 @@ full blocks of valid requests, and the lanes served in time. The padding can be 
 
 **Cost.** A cause that slows every leader without a rise of the load costs f view changes instead of one.
 
-**Test.** `replace_two_slow_leaders_in_a_row` failed before.
+**Test.** `replace_two_slow_leaders_in_a_row` failed before. `replace_a_leader_that_delays_banks_while_a_follower_pads_the_load` is expected to fail: the leader stays, and the p50 is 418 ms instead of 42.

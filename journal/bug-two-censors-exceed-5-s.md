@@ -22,6 +22,9 @@
 **What remains.** By calculation, a first censor that names the request in a block that never commits gains 280 ms at 380 ms, and a second that delays its first commit gains 570 ms.
 Such a pair exceeds 5 s above about 300 ms. Each further cut would take the last spare round trip from an honest leader.
 
+Through the SDK, two plain censors at 380 ms also exceed it: in the simulator a bank got no answer for 5.45 s, and its slowest call took 5.9 s. The table omits the SDK's 500 ms before it broadcasts, and the ways to and from the replicas.
+Of 22 pairs of lies, the worst began with a leader that throttles the lanes, at 6.3 s. `answer_every_call_within_5_s_under_two_censors_at_380_ms` is expected to fail. No further fix was tried.
+
 **Cost.** At 380 ms an honest leader has one round trip to spare instead of four, so a dropped announcement at f+1 followers can end its view. After f such views the longer limit applies.
 
 **Tests.** `serve_a_bank_within_5_s_under_two_censors_at_380_ms` failed before. `keep_the_leader_at_long_round_trips_while_a_bank_withholds_requests_from_it` guards the honest leader.

@@ -282,6 +282,8 @@ impl PageBuffer {
 
 #[cfg(test)]
 mod tests {
+    mod feed_lag;
+
     use std::time::Duration;
 
     use heronfield_protocol::{Compact, Event, Record, Timestamp};

@@ -201,6 +201,12 @@ impl Simulation {
             .set_bandwidth(machine, Some(hardware.megabits_per_second));
     }
 
+    /// Makes each handshake of a bank wait this long for a core, as on a saturated host. The listener serves
+    /// replicas first, so theirs do not wait.
+    pub fn set_bank_handshake_wait(&mut self, wait: Duration) {
+        self.network.bank_handshake_wait = wait;
+    }
+
     /// Limits what `node` sends to all others, and what it receives from them, or removes the limit.
     pub fn set_bandwidth(&mut self, node: NodeId, megabits_per_second: Option<f64>) {
         self.network.medium.set_bandwidth(node, megabits_per_second);

@@ -105,8 +105,10 @@ pub struct Network {
     routes_by_sender: Vec<Vec<Route>>,
     pub medium: Medium,
     dial_timing: DialTiming,
-    /// When each node has finished its handshakes.
-    handshake_end_times: Vec<Duration>,
+    /// When each node has finished its handshakes, and its waits for a core between those of banks.
+    handshake_end_times: Vec<[Duration; 2]>,
+    /// See [`Simulation::set_bank_handshake_wait`](super::Simulation::set_bank_handshake_wait).
+    pub bank_handshake_wait: Duration,
     running_nodes: BTreeSet<NodeId>,
     /// The time since which each (sender, receiver) pair has been cut.
     cut_times: BTreeMap<(NodeId, NodeId), Duration>,
@@ -127,7 +129,8 @@ impl Network {
             routes: HashMap::new(),
             routes_by_sender: vec![Vec::new(); node_count],
             medium: Medium::new(node_count, packet_bytes),
-            handshake_end_times: vec![Duration::ZERO; node_count],
+            handshake_end_times: vec![Default::default(); node_count],
+            bank_handshake_wait: Duration::ZERO,
             dial_timing,
             running_nodes: BTreeSet::new(),
             cut_times: BTreeMap::new(),
@@ -414,9 +417,14 @@ impl Network {
         let mut delay = Duration::ZERO;
         if self.dial_timing == DialTiming::Realistic {
             // TCP, TLS and the hello take a round trip each. Only a machine has many handshakes.
-            let end_time = &mut self.handshake_end_times[route.sender.min(route.receiver)];
+            let [end_time, wait_end_time] =
+                &mut self.handshake_end_times[route.sender.min(route.receiver)];
             *end_time = self.now.max(*end_time) + HANDSHAKE_TIME;
             delay = *end_time - self.now + 5 * self.routes[&route].flow.base_delay;
+            if route.channel == Channel::Bank {
+                *wait_end_time = self.now.max(*wait_end_time) + self.bank_handshake_wait;
+                delay += *wait_end_time - self.now;
+            }
         }
         for route in routes {
             self.get_state(route).connection = Some(self.connection_count);

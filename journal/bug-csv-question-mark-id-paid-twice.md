@@ -13,7 +13,6 @@ in which an earlier release paid `????-1`, a non-ASCII id is also looked up with
 
 **Undone.** At first ISO 20022 refused it too. But `?` is in the character set of interbank messages, and XML writers escape what an encoding lacks.
 
-**Open.** A program that substitutes similar letters (`Lodz` for `Łódź`) leaves no trace in the id.
-The row is paid again, as the expected failure `pay_no_id_again_that_was_saved_without_its_diacritics` shows.
+A program that substitutes similar letters (`Lodz` for `Łódź`) leaves no trace in the id; that has [its own fix](bug-csv-id-without-diacritics-paid-twice.md).
 
 **Tests.** `refuse_id_with_question_mark`, `look_up_id_with_question_marks_for_unmappable_letters`.

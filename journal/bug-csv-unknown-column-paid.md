@@ -27,4 +27,7 @@ Accepting any past date under a name with `date` paid rows with a `Return date`.
 
 **Open.** A title that reads like a name may be a status (`refuse_capitalized_title_that_is_a_status_in_unknown_words`), and so may free text.
 
+**No fix is possible** in the reader while ordinary titles and notes must pass. `Wartet auf Unterschrift` is a status and `Frankfurt am Main` is a place; they have the same shape, and the rest of the file can be
+identical. Only the meaning of the words separates them, in any language or office jargon. A list of statuses pays each omission, and a list of harmless words refuses each new name.
+
 **Tests.** `refuse_other_columns_of_exports`, `accept_descriptive_columns_of_exports`, `refuse_titles_in_unknown_words`, `accept_plain_titles_of_exports`.

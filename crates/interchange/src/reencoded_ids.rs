@@ -7,8 +7,10 @@
 use std::collections::{BTreeMap, HashSet};
 
 use encoding_rs::UTF_8;
+use futures_util::future::join_all;
 use heronfield_client::{CallResult, ClientError};
 use heronfield_protocol::operation::MAX_REFERENCE_BYTES;
+use heronfield_protocol::request::MAX_REQUEST_OPERATIONS;
 use heronfield_protocol::{
     AccountId, Amount, Operation, OperationId, ResultCode, TermsDigest, Timestamp,
 };
@@ -20,6 +22,9 @@ use crate::text::{Encoding, list_encodings};
 
 /// Bounds the memory of the look-ups.
 const CHUNK_ID_COUNT: usize = 256;
+/// Fits in one request even with a `RequireIndex` before each look-up.
+const REQUEST_LOOKUP_COUNT: usize = MAX_REQUEST_OPERATIONS / 2 - 8;
+const IN_FLIGHT_REQUEST_COUNT: usize = 8;
 
 /// The encoding of the submitted bytes, and that with which they were decoded.
 type EncodingPair = (&'static Encoding, &'static Encoding);
@@ -210,18 +215,29 @@ pub(crate) async fn find_reencoded_ids(
 }
 
 /// Fails unless each answer is an outcome, `not_found` or `too_old`.
+///
+/// The requests are unordered. A marker between them would have the present date, and on expiry make
+/// the unsent payments `too_old`.
 pub(crate) async fn look_up_ids(
     client: &IndexedClient,
     ids: impl IntoIterator<Item = (OperationId, Timestamp)>,
 ) -> Result<Vec<CallResult>, ClientError> {
     let build_lookup = |(id, created_at)| Operation::GetTransfer { id, created_at };
     let lookups = Vec::from_iter(ids.into_iter().map(build_lookup));
-    let answers = client.execute_in_order(&lookups, |_| {}).await;
-    let mut errors = answers.iter().filter_map(|answer| answer.as_ref().err());
-    match errors.find(|error| error.get_result_code() != Some(ResultCode::TooOld)) {
-        Some(error) => Err(*error),
-        None => Ok(answers),
+    let mut answers = Vec::with_capacity(lookups.len());
+    for window in lookups.chunks(IN_FLIGHT_REQUEST_COUNT * REQUEST_LOOKUP_COUNT) {
+        let requests = (window.chunks(REQUEST_LOOKUP_COUNT))
+            .map(|request| client.execute_in_order(request, |_| {}));
+        for answer in join_all(requests).await.into_iter().flatten() {
+            match answer {
+                Err(error) if error.get_result_code() != Some(ResultCode::TooOld) => {
+                    return Err(error);
+                }
+                answer => answers.push(answer),
+            }
+        }
     }
+    Ok(answers)
 }
 
 #[cfg(test)]

@@ -147,6 +147,7 @@ async fn submit_csv(
         file.prepare_rows(client.get_client()).await?;
         (file.check_other_encodings(client, arguments.format.encoding)).await?;
         file.check_ignored_currencies(client).await?;
+        file.check_simplified_ids(client).await?;
         match file.get_errors() {
             Some(_) => file.find_earlier_outcomes(client).await.map(Some),
             None => Ok(None),
@@ -163,8 +164,7 @@ async fn submit_csv(
     let answers = match outcomes.zip(file.get_errors()) {
         None => {
             let progress = start_item_progress("Submitting", rows.len() as u64);
-            transfer_file::submit_rows(client, rows, |count| progress.set_position(count as u64))
-                .await
+            (file.submit_checked_rows(client, |count| progress.set_position(count as u64))).await
         }
         Some((EarlierOutcomes::Complete(answers), errors)) => {
             output.print_message(format_args!(

@@ -5,7 +5,8 @@ use std::sync::LazyLock;
 use icu_properties::props::{EnumeratedProperty, GeneralCategory};
 
 use super::vocabulary::{PAYMENT_DATE_TERMS, TermSet, Words};
-use crate::time::shapes::remove_date_tokens;
+use crate::text::{Token, split_tokens};
+use crate::time::shapes::{DAY_PREPOSITIONS, remove_date_tokens};
 
 pub(super) const STATUS_TOPIC: &str = "whether the row is in effect";
 /// Words that say that a payment must not be made.
@@ -35,8 +36,28 @@ const COMPLEMENTS: &str = "a by on of in via per until till since as at with fro
 /// The weekdays and zones of RFC 2822, and other words that accompany only a date.
 const DATE_COMPLEMENTS: &str =
     "mon tue wed thu fri sat sun ut est edt cst cdt mst mdt pst pdt cest bst for to be";
+/// The verbs that order a payment.
+const EXECUTION_VERBS: &str = "pay execute release process submit zahlen ausführen überweisen payer exécuter \
+    pagar pagare betalen";
 /// What ends a sentence or a line inside a clause.
 const PART_SEPARATORS: [&str; 9] = [". ", "?", "。", "、", "\u{2014}", "--", "|", "\n", "\r"];
+/// Labels of a date that does not delay a payment, and the words that may accompany them.
+const END_DATE_LABELS: [&str; 2] = [
+    "expires expiry expiration maturity validuntil validto",
+    "date on at is t z utc",
+];
+/// Subjects, and the statuses that give the reason to pay them, as in `Refund. Duplicate payment`.
+const PAYMENT_REASONS: [(&str, &str); 2] = [
+    (
+        "refund reimbursement repayment",
+        "duplicatepayment duplicatetransfer cancelledbycustomer canceledbycustomer",
+    ),
+    ("invoice inv bill", "unpaid"),
+];
+/// The words that may precede such a subject.
+const SUBJECT_MODIFIERS: &str = "customer supplier partial full overpayment deposit tax fee";
+/// The abbreviations that precede a name, besides initials.
+const HONORIFICS: &str = "mr mrs ms mx dr prof rev capt hr fr fam fa ing mag mme mlle sr sra srta sig dott dhr mevr mw st";
 /// Yes and no.
 const BOOLEAN_WORDS: &str = "y n no yes true false on off ja nein wahr falsch oui non vrai faux sí sì verdadero \
     falso vero sim não verdadeiro nee waar onwaar nej nei sant falskt kyllä tosi epätosi tak nie prawda \
@@ -45,12 +66,13 @@ const BOOLEAN_WORDS: &str = "y n no yes true false on off ja nein wahr falsch ou
 
 const INSTRUCTION_LISTS: [&str; 4] = [STATUS_TERMS, PROHIBITIONS, WHOLE_STATUSES, COMPLEMENTS];
 static INSTRUCTION_TERMS: LazyLock<TermSet> = LazyLock::new(|| TermSet::new(&INSTRUCTION_LISTS));
+static END_DATE_TERMS: LazyLock<TermSet> = LazyLock::new(|| TermSet::new(&END_DATE_LABELS));
 static DATE_INSTRUCTION_TERMS: LazyLock<TermSet> = LazyLock::new(|| {
     TermSet::new(
         &[
             &INSTRUCTION_LISTS[..],
             &PAYMENT_DATE_TERMS,
-            &[DATE_COMPLEMENTS],
+            &[DATE_COMPLEMENTS, EXECUTION_VERBS],
         ]
         .concat(),
     )
@@ -77,16 +99,73 @@ fn is_instruction(text: &str) -> bool {
 
 /// Like [`is_instruction`], and also accepts the words that name a column of payment dates.
 pub(super) fn is_date_instruction(text: &str) -> bool {
-    Words::split_text(&remove_date_tokens(text)).is_covered_by(&DATE_INSTRUCTION_TERMS)
+    let label = remove_date_tokens(text);
+    let words = Words::split_text(&label);
+    let is_end_date =
+        || words.contains_any(END_DATE_LABELS[0]) && words.is_covered_by(&END_DATE_TERMS);
+    words.is_covered_by(&DATE_INSTRUCTION_TERMS) && !is_end_date()
+}
+
+/// Returns whether the lower-case `word` can make a date that of a payment, as `execute` and `due` do.
+pub(crate) fn is_scheduling_word(word: &str) -> bool {
+    (PAYMENT_DATE_TERMS[..3].iter().chain([&EXECUTION_VERBS])).any(|terms| is_listed(terms, word))
+}
+
+/// Returns the part of `text` from a clause that says when to pay, as in `Rent. Pay on 1 March`.
+/// `Pay by 1 March` permits a payment now.
+pub(super) fn find_scheduling_clause(text: &str) -> Option<&str> {
+    let is_any = |token: &Token, terms| is_listed(terms, &token.text.to_lowercase());
+    let mut offset = 0;
+    for (verb, next) in split_tokens(text).zip(split_tokens(text).skip(1)) {
+        offset += verb.gap.len();
+        if !verb.gap.trim_matches(' ').is_empty()
+            && is_any(&verb, EXECUTION_VERBS)
+            && is_any(&next, DAY_PREPOSITIONS)
+        {
+            return Some(&text[offset..]);
+        }
+        offset += verb.text.len();
+    }
+    None
 }
 
 /// Returns whether a clause of `text` is nothing but a status, as in `Invoice 7 (paid)`. If `is_name`,
 /// `Held` and `Skip` are none.
 pub(super) fn has_status_clause(text: &str, is_name: bool) -> bool {
     let is_name = is_name && !text.contains(['(', '[']);
-    let clauses = text.split(['(', ')', '[', ']', ',', ';', ':', '/', '*', '!', '\u{2013}']);
+    let clauses = remove_payment_reason(text)
+        .split(['(', ')', '[', ']', ',', ';', ':', '/', '*', '!', '\u{2013}']);
     (clauses.flat_map(|clause| clause.split(" - ")))
         .any(|clause| has_status_part(clause, &PART_SEPARATORS, is_name))
+}
+
+/// Removes the last part of `text` if it is the reason to pay a subject of [`PAYMENT_REASONS`]. Only a number or a
+/// prepositional phrase may follow that subject, since `Refund refused. Duplicate payment` gives a reason not to pay.
+fn remove_payment_reason(text: &str) -> &str {
+    let is_separator = |next: char| !next.is_alphanumeric() && next != ' ';
+    let Some((subject, status)) = text.trim_end_matches(['.', ')']).rsplit_once(is_separator)
+    else {
+        return text;
+    };
+    let status = Words::split_text(status);
+    let Some((subjects, _)) =
+        (PAYMENT_REASONS.iter()).find(|(_, statuses)| status.equals_any(statuses))
+    else {
+        return text;
+    };
+    let lower_case_subject = subject.to_lowercase();
+    let mut tokens = split_tokens(&lower_case_subject)
+        .skip_while(|token| is_listed(SUBJECT_MODIFIERS, token.text));
+    let words = Words::split_text(subject);
+    let is_reason = tokens
+        .next()
+        .is_some_and(|token| is_listed(subjects, token.text))
+        && (tokens.next())
+            .is_none_or(|token| token.is_number() || is_listed("for of to inv no nr", token.text))
+        && ![STATUS_TERMS, PROHIBITIONS, WHOLE_STATUSES, "not"]
+            .iter()
+            .any(|terms| words.contains_any(terms));
+    if is_reason { subject } else { text }
 }
 
 /// Checks `text` before and after the split at each of `separators`, since a line break may also be inside a status.
@@ -100,18 +179,33 @@ fn has_status_part(text: &str, separators: &[&str], is_name: bool) -> bool {
     else {
         return false;
     };
-    let mut follows_abbreviation = false;
+    let mut previous_part = "";
     text.split_inclusive(separators[index]).any(|part| {
-        let is_name = is_name || follows_abbreviation;
-        follows_abbreviation = ends_with_abbreviation(part);
+        let is_name = is_name || continues_sentence(previous_part, part);
+        previous_part = part;
         has_status_part(part, &separators[index + 1..], is_name)
     })
 }
 
-/// Recognizes `A.` and `Mrs.`, which may precede a name.
-fn ends_with_abbreviation(text: &str) -> bool {
-    let word = text.split_whitespace().next_back().unwrap_or("");
-    word.ends_with('.') && word.starts_with(char::is_uppercase) && word.chars().count() <= 4
+/// Returns whether the period that ends `previous_part` is that of an abbreviation, as in `Prof. Held` and
+/// `Inv. 12`, and unlike `VAT. On hold`.
+fn continues_sentence(previous_part: &str, part: &str) -> bool {
+    let last_word = previous_part.split_whitespace().next_back().unwrap_or("");
+    let Some(word) = last_word
+        .strip_suffix('.')
+        .filter(|word| word.starts_with(char::is_uppercase))
+    else {
+        return false;
+    };
+    if !part.trim_start().starts_with(char::is_uppercase) {
+        return word.chars().count() <= 3;
+    }
+    let is_initials = word.split('.').all(|initial| initial.chars().count() == 1);
+    (is_initials || is_listed(HONORIFICS, &word.to_lowercase()))
+        && split_tokens(part)
+            .filter(|token| !token.is_number())
+            .count()
+            == 1
 }
 
 fn is_status(text: &str, is_name: bool) -> bool {
@@ -124,8 +218,36 @@ fn is_status(text: &str, is_name: bool) -> bool {
         || (!is_name && words.contains_any(WHOLE_STATUSES))
 }
 
-pub(super) fn is_listed(terms: &str, word: &str) -> bool {
+pub(crate) fn is_listed(terms: &str, word: &str) -> bool {
     terms.split_whitespace().any(|term| term == word)
+}
+
+/// Returns whether the negation of `text` says nothing about the payments. It extends to each item of a list
+/// such as `edit, copy or pay`.
+fn is_harmless_restriction(text: &str) -> bool {
+    const HARMLESS_ACTIONS: &str = "edit modify change alter delete remove rename reorder sort move save distribute \
+        forward share copy reply print include disclose reproduce ändern bearbeiten löschen modifier supprimer \
+        distribution circulation publication disclosure reproduction";
+    const CONJUNCTIONS: &str = "or nor and oder noch und ou ni et";
+    let tokens = Vec::from_iter(split_tokens(text).filter(|token| token.text != "for"));
+    let is_conjunction = |token: &Token| is_listed(CONJUNCTIONS, token.text);
+    let mut item_count = 1;
+    // As in `edit this file or pay it`.
+    if (tokens.windows(2))
+        .any(|pair| is_conjunction(&pair[0]) && is_listed(EXECUTION_VERBS, pair[1].text))
+    {
+        return false;
+    }
+    for (index, pair) in tokens.windows(2).enumerate() {
+        if pair.iter().any(is_conjunction) || pair[1].gap.contains(['/', '&']) {
+            item_count = index + 2;
+        } else if !pair[1].gap.contains(',') {
+            break;
+        }
+    }
+    !tokens.is_empty()
+        && (tokens.iter().take(item_count))
+            .all(|token| is_conjunction(token) || is_listed(HARMLESS_ACTIONS, token.text))
 }
 
 /// Returns whether a title may give all rows a status.
@@ -134,19 +256,14 @@ pub(super) fn is_status_title(title: &str, words: &Words) -> bool {
         toapproval forapproval vorläufig* *vorschlag provisoire entwurf brouillon borrador bozza черновик 下書き 草稿 \
         testfile testrun testonly testlauf testdata dryrun simulation specimen forinformation";
     const NEGATIONS: &str = "not never don't nicht niet не pas";
-    /// The verbs whose negation says nothing about the payments.
-    const HARMLESS_VERBS: &str = "edit modify change alter delete remove rename reorder distribute forward \
-        share copy reply print include ändern bearbeiten löschen modifier";
+    const MAX_NEGATED_WORD_COUNT: usize = 16;
     let lower_case_title = title.to_lowercase();
     let title_words = Vec::from_iter(lower_case_title.split_whitespace());
     let is_negated = (title_words.iter().enumerate()).any(|(index, word)| {
-        let is_any = |word, terms| Words::split_text(word).contains_any(terms);
-        is_listed(NEGATIONS, word.trim_start_matches(['(', '[', '*']))
-            && !match title_words[index + 1..] {
-                ["for", noun, ..] => is_any(noun, "distribution circulation publication"),
-                [verb, ..] => is_any(verb, HARMLESS_VERBS),
-                [] => false,
-            }
+        is_listed(NEGATIONS, word.trim_start_matches(['(', '[', '*'])) && {
+            let rest = &title_words[index + 1..];
+            !is_harmless_restriction(&rest[..rest.len().min(MAX_NEGATED_WORD_COUNT)].join(" "))
+        }
     });
     has_status_clause(title, false)
         || is_negated

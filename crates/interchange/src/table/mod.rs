@@ -48,6 +48,7 @@ pub(crate) use cell::{DEFAULT_DECIMAL_PLACES, TRUNCATION_REASON};
 pub(crate) use currency_mentions::CurrencyMention;
 use encoding_rs_io::DecodeReaderBytes;
 pub use error::TableError;
+pub(crate) use flags::{is_listed, is_scheduling_word};
 use header::Header;
 use heronfield_protocol::{Currency, Timestamp};
 use ignored_text::IgnoredText;

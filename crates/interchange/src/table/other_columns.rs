@@ -10,7 +10,9 @@ use heronfield_protocol::Currency;
 use super::currency_labels::{find_amount_label, split_affixes};
 use super::currency_mentions::{CurrencyMention, is_plain_code};
 use super::descriptive_names::ColumnKind;
-use super::flags::{STATUS_TOPIC, has_status_clause, is_date_instruction, is_flag};
+use super::flags::{
+    STATUS_TOPIC, find_scheduling_clause, has_status_clause, is_date_instruction, is_flag,
+};
 use super::header::Header;
 use super::ignored_text::decode_ignored_value;
 use super::number::{NumberError, normalize_decimal, split_sign};
@@ -163,7 +165,13 @@ impl OtherColumn {
                 has_future_date(DateContext::Identifier) && is_date_instruction(value)
             }
             ColumnKind::Note | ColumnKind::Name => {
-                has_future_date(DateContext::Value) && is_date_instruction(value)
+                let is_future_instruction = |text| {
+                    (self.date_finder)
+                        .is_some_and(|finder| finder.contains_future_date(text, DateContext::Note))
+                        && is_date_instruction(text)
+                };
+                is_future_instruction(value)
+                    || find_scheduling_clause(value).is_some_and(is_future_instruction)
             }
         }
     }

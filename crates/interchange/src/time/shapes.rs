@@ -12,6 +12,7 @@ use jiff::civil::Date;
 use jiff::tz::Offset;
 
 use super::{DateOrder, format_time, parse_time};
+use crate::table::{is_listed, is_scheduling_word};
 use crate::text::{Token, normalize_digits, split_tokens};
 
 /// A local time without an offset is read as UTC, and can then be this far in the future.
@@ -44,13 +45,24 @@ const MONTH_NAMES: [&str; 12] = [
     "december dezember desember décembre decembre diciembre dezembro dicembre grudzień grudnia joulukuuta aralık декабрь декабря грудень грудня δεκεμβρίου",
 ];
 /// The ASCII abbreviations of months in languages that have no entry in `MONTH_NAMES` and write `led.27`:
-/// Czech, Croatian, Slovenian, Estonian, Lithuanian, Albanian, Azerbaijani, Uzbek and Turkmen.
+/// Czech, Croatian, Slovenian, Estonian, Lithuanian, Albanian, Azerbaijani, Uzbek, Turkmen, Basque,
+/// Galician, Luxembourgish, Catalan and Latvian.
 const DOTTED_MONTH_ABBREVIATIONS: &str = "led dub srp pro sij velj vlj tra svi kol ruj stu avg jaan veeb juun juul dets \
     sau saus vas kov bal geg bir lie liep rgp rugp rgs rugs spa spl spal lap lapk grd gru \
-    shk pri qer kor korr gsh gush sht tet dhj yan iyn iyl iyun iyul avq sen noy dek few awg";
-/// After these words, `Jan-27` is a day.
-const DAY_PREFIXES: &str =
-    "on by due until till after before from date value pay execute release send settle scheduled";
+    shk pri qer kor korr gsh gush sht tet dhj yan iyn iyl iyun iyul avq sen noy dek few awg \
+    urt ots api eka uzt abu ira urr aza abe xan xul mee gruod lapkr juuli juuni veebr maijs ag";
+/// Only beside a label are `Jan-27` and `Dec 21-27` nothing but periods. A missing label causes a refusal.
+const PERIOD_LABELS: &str =
+    "period month week statement report zeitraum monat période mois periodo período mes";
+/// These label a period too, unless the text is an instruction such as `Release payroll Jan-27`.
+const PERIODIC_PAYMENTS: &str = "payroll salary salaries wages pension pensions rent expenses invoices fees \
+    commission commissions payments transfers transactions gehalt gehälter lohn löhne miete zahlungen paie \
+    salaires loyer paiements nómina nóminas pagos stipendi pagamenti salarissen betalingen";
+/// The prepositions that introduce the day of a payment.
+pub(crate) const DAY_PREPOSITIONS: &str = "on at after from am ab le el op";
+/// Only after one of these is a second date the end of a period.
+const RANGE_CONJUNCTIONS: &str = "to till til until thru through and bis und au à et a al hasta até tot en \
+    do až ile y e la по до έως ως";
 
 static MONTHS_BY_PREFIX: LazyLock<HashMap<&str, i8>> = LazyLock::new(|| {
     let mut months = HashMap::new();
@@ -73,6 +85,8 @@ pub(crate) enum DateContext {
     Identifier,
     /// Any value. As the whole value, `20270201` and `1 Feb` count too.
     Value,
+    /// A note that has no other subject than its date: `Due 1 Feb` counts too.
+    Note,
     /// A title, in which a date without a year counts anywhere.
     Title,
     /// A value that is named as a date: serial numbers, Unix times and `01/02` count too.
@@ -135,7 +149,7 @@ impl FutureDateFinder {
             }
             index += length;
             let has_conjunction = (tokens.get(index))
-                .is_some_and(|token| is_conjunction(token.text) && token.gap == " ");
+                .is_some_and(|token| is_listed(RANGE_CONJUNCTIONS, token.text) && token.gap == " ");
             period_end_limit = index + 1 + usize::from(has_conjunction);
         }
         false
@@ -151,6 +165,7 @@ impl FutureDateFinder {
         context: DateContext,
     ) -> Vec<Date> {
         let is_title = context == DateContext::Title;
+        let is_value = matches!(context, DateContext::Value | DateContext::Note);
         let is_part = |token: &Token| token.is_number() && token.text.len() == 2;
         let is_year = |token: &Token| token.text.parse() == Ok(self.max_date.year() % 100);
         // As in `31/12/26` and `Page 01/02`.
@@ -162,7 +177,7 @@ impl FutureDateFinder {
                 self.read_bare_number(&[Token { gap: "", ..*token }], DateContext::Value)
             }
             [first, second] if is_part(first) && is_part(second) && !follows_number => {
-                let is_date = (is_title || (context == DateContext::Value && index == 0))
+                let is_date = (is_title || (is_value && index == 0))
                     && ((second.gap == "/" && !is_year(second))
                         || (second.gap == "." && text.ends_with('.')));
                 let dates =
@@ -192,7 +207,7 @@ impl FutureDateFinder {
         }
         let is_reiwa = previous.is_some_and(|token| matches!(token.text, "令和" | "R"));
         let base_year = if is_reiwa { REIWA_BASE_YEAR } else { 2000 };
-        // A range of days is read as its first day.
+        // A range of days with a four-digit year is read as its first day.
         let is_range = starts_with_day_range(&tokens[index..]);
         let year_offset = if is_range { 3 } else { 2 };
         let year =
@@ -209,34 +224,35 @@ impl FutureDateFinder {
                 return Some((year_offset + 1, dates));
             }
         }
+        // Without its label, a period keeps its readings as a day.
+        let is_period = match context {
+            DateContext::Identifier | DateContext::Value => true,
+            DateContext::Note | DateContext::Title => is_marked_period(tokens, index),
+            DateContext::Date => false,
+        };
         let is_date_expected = match context {
             DateContext::Identifier => false,
-            DateContext::Date => true,
-            _ if self.is_started_month(previous, tokens[index], tokens[index + 1]) => false,
+            _ if is_period && self.is_current_month(tokens[index], tokens[index + 1]) => false,
             DateContext::Value => tokens.len() == year_offset,
-            DateContext::Title => true,
+            DateContext::Note | DateContext::Title | DateContext::Date => true,
         };
-        let dates = self.read_day_and_month(&tokens[index..], context);
+        let mut dates = self.read_day_and_month(&tokens[index..], context);
+        if is_range && !is_period {
+            // `Sep 5-27` is also a day and its year.
+            let days = self.read_full_date(&tokens[index..index + 3], base_year, context);
+            let max_year = self.max_date.year() + MAX_NUMERIC_YEAR_DISTANCE;
+            dates.extend(days.into_iter().filter(|date| date.year() <= max_year));
+        }
         (is_date_expected && !dates.is_empty()).then_some((year_offset, dates))
     }
 
-    /// Recognizes `Jan-27`, as spreadsheets write a month, if that month began in this or the previous
-    /// year and `previous` introduces no day.
-    fn is_started_month(&self, previous: Option<Token>, month: Token, year: Token) -> bool {
-        let follows_day_prefix = previous.is_some_and(|token| {
-            (DAY_PREFIXES.split(' ')).any(|prefix| token.text.eq_ignore_ascii_case(prefix))
-        });
-        if follows_day_prefix || month.is_number() || year.gap != "-" {
-            return false;
-        }
-        match year
-            .text
-            .parse()
-            .map(|year: i16| self.max_date.year() % 100 - year)
-        {
-            Ok(0) => parse_month(month.text).is_some_and(|month| month <= self.max_date.month()),
-            age => age == Ok(1),
-        }
+    /// Recognizes the current month as spreadsheets write it, `Jan-27`. An earlier month is a future day only
+    /// if it is over half a year ago, and then the day is the nearer reading.
+    fn is_current_month(&self, month: Token, year: Token) -> bool {
+        !month.is_number()
+            && matches!(year.gap, "-" | ".-")
+            && year.text.parse() == Ok(self.max_date.year() % 100)
+            && parse_month(month.text) == Some(self.max_date.month())
     }
 
     fn read_full_date(&self, tokens: &[Token], base_year: i16, context: DateContext) -> Vec<Date> {
@@ -304,7 +320,7 @@ impl FutureDateFinder {
             || second.gap.contains(',')
             || (is_numeric && !is_named && (context != DateContext::Date || tokens.len() > 2))
             || (context == DateContext::Title
-                && (is_word(first) || (is_word(second) && tokens.len() > 2)))
+                && ((is_word(first) && second.gap != "-") || (is_word(second) && tokens.len() > 2)))
         {
             return Vec::new();
         }
@@ -384,14 +400,15 @@ pub(crate) fn is_spreadsheet_date(text: &str) -> bool {
         [first, ..] if !first.gap.is_empty() => false,
         [first, second] if second.gap == "月" => first.is_number() && second.is_number(),
         [first, second] if has_date_gaps(&tokens) && !second.gap.is_empty() => {
-            // Any short word with other letters than ASCII may be a month, as in `úno.27`.
-            let is_abbreviation = second.gap == "."
-                && first.text.chars().all(char::is_lowercase)
-                && (3..=4).contains(&first.text.chars().count())
-                && (!first.text.is_ascii()
-                    || DOTTED_MONTH_ABBREVIATIONS
-                        .split(' ')
-                        .any(|name| name == first.text));
+            // A short word may be a month in any language if it has other letters than ASCII, as in
+            // `úno.27`, or keeps the period of an abbreviation, as in `urt.-27`.
+            let is_abbreviation = first.text.chars().all(char::is_lowercase)
+                && match (second.gap, first.text.chars().count()) {
+                    (".-", 2..=6) => true,
+                    (".", 3..=4) if !first.text.is_ascii() => true,
+                    (".", _) => is_listed(DOTTED_MONTH_ABBREVIATIONS, first.text),
+                    _ => false,
+                };
             let has_long_year =
                 second.gap == " " && second.text.len() == 4 && second.text.starts_with("20");
             ((is_month_name(first) || is_abbreviation)
@@ -432,6 +449,34 @@ pub(crate) fn remove_date_tokens(text: &str) -> String {
 /// Returns whether `word` is the name of a month, or abbreviates one.
 pub(crate) fn is_month_word(word: &str) -> bool {
     MONTHS_BY_PREFIX.contains_key(word.to_lowercase().as_str())
+}
+
+/// Returns whether the date at `index` is marked as a period: by a label, as in `Payroll for Jan-27` and
+/// `Jan-27 payroll`, or as a range over a whole month.
+fn is_marked_period(tokens: &[Token], index: usize) -> bool {
+    const MAX_WORD_DISTANCE: usize = 8;
+    let mut words = (tokens[..index].iter().rev().take(2)).map(|token| token.text.to_lowercase());
+    let next_word = || {
+        tokens[index..]
+            .iter()
+            .skip(1)
+            .take(3)
+            .find(|token| !token.is_number())
+    };
+    let label = match index {
+        0 => next_word().map(|token| token.text.to_lowercase()),
+        _ => words.find(|word| word != "for"),
+    };
+    let label = label.unwrap_or_default();
+    let is_whole_month = matches!(&tokens[index..], [month, start, end, ..]
+        if parse_day(start.text) == Some(1)
+            && parse_day(end.text) >= Some(if parse_month(month.text) == Some(2) { 28 } else { 30 })
+            && !is_listed(DAY_PREPOSITIONS, &label));
+    let mut nearby_tokens =
+        (tokens[index.saturating_sub(MAX_WORD_DISTANCE)..].iter()).take(2 * MAX_WORD_DISTANCE);
+    is_listed(PERIOD_LABELS, &label)
+        || ((is_whole_month || is_listed(PERIODIC_PAYMENTS, &label))
+            && !nearby_tokens.any(|token| is_scheduling_word(&token.text.to_lowercase())))
 }
 
 /// Recognizes `December 1-31`. The date `Dec-01-31` has equal gaps.

@@ -2,6 +2,7 @@
 
 mod amount;
 mod earlier_submissions;
+mod simplified_ids;
 mod submission;
 #[cfg(test)]
 mod tests;
@@ -13,10 +14,11 @@ use std::io::Read;
 pub use amount::{RowAmount, UnresolvedAmount};
 use amount::{TitleCurrency, combine_mentions};
 pub use earlier_submissions::{EarlierOutcomes, UsedIds};
+use heronfield_client::ClientError;
 use heronfield_protocol::{AccountId, OperationId, Reference, Timestamp};
 pub use submission::{read_results, submit_rows, write_results};
 
-use crate::identity::{SpellingError, check_spreadsheet_id, derive_id};
+use crate::identity::{SpellingError, check_spreadsheet_id, convert_homoglyphs, derive_id};
 use crate::table::{Cell, Column, TableError, TableOptions, TableReader};
 use crate::text::Quoted;
 
@@ -114,6 +116,8 @@ pub struct TransferFile {
     foreign_currency_indexes: Vec<usize>,
     /// The indexes of the rows whose id depends on the encoding. A trimmed space may be a letter in another.
     non_ascii_id_indexes: Vec<usize>,
+    /// The answer to each new id, if the id index could not answer [`Self::check_simplified_ids`].
+    new_id_error: Option<ClientError>,
     errors: FileErrors,
 }
 
@@ -194,7 +198,9 @@ impl TransferFile {
             return;
         };
         // The ledger would pay only the first of two rows with one id, even if both were intended.
-        let first_row_number = *row_numbers.entry(row.id).or_insert(row.row_number);
+        // Ids that look equal count as one.
+        let visible_id = convert_homoglyphs(&row.source_id).map_or(row.id, |text| derive_id(&text));
+        let first_row_number = *row_numbers.entry(visible_id).or_insert(row.row_number);
         if first_row_number == row.row_number {
             self.errors.add_check(check);
         } else {

@@ -137,6 +137,24 @@ fn answer_expired_ids_under_later_date_in_files() {
 }
 
 #[test]
+fn pay_no_expired_id_again_without_its_diacritics() {
+    let mut cluster = start_cluster("keep");
+    let submit_ids = |cluster: &TestCluster, ids: &[&str], date: &str| {
+        let rows = String::from_iter(ids.iter().map(|id| format!("{id},{date},1,2,1,\n")));
+        cluster.submit_content("rows.csv", &format!("{CSV_HEADER}{rows}"))
+    };
+    submit_ids(&cluster, &["Łódź-1", "rent-1"], FIRST_DATE).expect_success();
+    expire_records(&cluster);
+    submit_ids(&cluster, &["Lodz-1"], LATER_DATE).expect_failure("differs only in diacritics");
+    submit_ids(&cluster, &["Łódź-1", "rent-1"], FIRST_DATE).expect_success();
+    // With a gap in the index no marker can be excluded, but known ids get their outcomes.
+    delete_records(&mut cluster);
+    let summary = submit_ids(&cluster, &["rent-1", "rent-2"], LATER_DATE).parse_json();
+    assert_eq!(summary["results"], json!({ "ok": 1, "index_behind": 1 }));
+    assert_eq!(cluster.read_balance(2), "1000000002.00");
+}
+
+#[test]
 fn answer_expired_ids_through_old_and_new_gateway() {
     let cluster = start_cluster("keep");
     let terms =

@@ -3,7 +3,7 @@
 use heronfield_interchange::identity::derive_id;
 
 use super::{format_balance, write_file};
-use crate::support::TestCluster;
+use crate::support::{CommandResult, IsoPayment, TestCluster};
 
 const HEADER: &str = "id,created_at,debit_account,credit_account,amount";
 const TERMS: &str = "2026-12-15,1,2";
@@ -195,13 +195,10 @@ fn pay_no_id_again_whose_reference_another_decoding_trims() {
     assert_eq!(cluster.read_balance(2), format_balance(500));
 }
 
-/// An open bug: an id without its diacritics is plain ASCII, so nothing identifies it as converted.
 #[test]
-#[should_panic(expected = "the id without diacritics was paid again")]
 fn pay_no_id_again_that_was_saved_without_its_diacritics() {
     let cluster = TestCluster::start_cluster("");
-    let submit_row =
-        |id: &str| cluster.submit_content("rows.csv", &format!("{HEADER}\n{id},{TERMS},5.00\n"));
+    let submit_row = |id: &str| submit_rows(&cluster, &[(id, 5)]);
     submit_row("Łódź-1").expect_success();
     assert_eq!(cluster.read_balance(2), format_balance(500));
     // Both a refusal and the first outcome are correct.
@@ -209,6 +206,92 @@ fn pay_no_id_again_that_was_saved_without_its_diacritics() {
     assert_ne!(
         cluster.read_balance(2),
         format_balance(1000),
+        "the id without diacritics was paid again"
+    );
+}
+
+/// Submits a file with a row for each id and whole amount of `rows`.
+fn submit_rows(cluster: &TestCluster, rows: &[(&str, u32)]) -> CommandResult {
+    let rows = (rows.iter()).map(|(id, amount)| format!("{id},{TERMS},{amount}.00\n"));
+    cluster.submit_content(
+        "rows.csv",
+        &format!("{HEADER}\n{}", String::from_iter(rows)),
+    )
+}
+
+#[test]
+fn distinguish_payments_whose_ids_differ_in_diacritics() {
+    let cluster = TestCluster::start_cluster("");
+    let ids = [
+        "Łódź-1",
+        "Lodz-2",
+        "Å-3",
+        "Ä-3",
+        "A-3",
+        "Müller-4",
+        "Mueller-5",
+        "Счёт-6",
+    ];
+    let paid_rows = ids.map(|id| (id, 1));
+    submit_rows(&cluster, &paid_rows).expect_success();
+    for id in [
+        "Lodz-1",
+        "Lódz-1",
+        "odz-1",
+        "Łódź-2",
+        "Mueller-4",
+        "Müller-5",
+        "Счет-6",
+    ] {
+        submit_rows(&cluster, &[("new-1", 1), (id, 1)])
+            .expect_failure("differs only in diacritics");
+    }
+    submit_rows(&cluster, &paid_rows).expect_success();
+    assert_eq!(cluster.read_balance(2), format_balance(800));
+    submit_rows(
+        &cluster,
+        &[("Lodz-1", 2), ("Łódź-2", 2), ("Ä-3", 1), ("A-3", 1)],
+    )
+    .expect_success();
+    assert_eq!(cluster.read_balance(2), format_balance(1200));
+}
+
+#[test]
+fn pay_only_one_of_two_ids_that_look_alike() {
+    const GREEK_ID: &str = "\u{3a4}\u{399}\u{39c}-1001";
+    const CYRILLIC_ID: &str = "\u{422}\u{406}\u{41c}-1001";
+    let cluster = TestCluster::start_cluster("");
+    let paid_rows = [(GREEK_ID, 1), ("PAC-1", 1)];
+    submit_rows(&cluster, &paid_rows).expect_success();
+    for row in [
+        ("TIM-1001", 1),
+        (CYRILLIC_ID, 1),
+        ("\u{420}\u{410}\u{421}-1", 2),
+    ] {
+        submit_rows(&cluster, &[row]).expect_failure("letters that look alike");
+    }
+    submit_rows(&cluster, &paid_rows).expect_success();
+    assert_eq!(cluster.read_balance(2), format_balance(200));
+}
+
+/// An open bug: the ledger has only the hash of the first id.
+#[test]
+#[should_panic(expected = "the id without diacritics was paid again")]
+fn pay_no_id_again_whose_diacritics_left_no_marker() {
+    let cluster = TestCluster::start_cluster("");
+    // Like an earlier release, a pacs.008 leaves no marker.
+    let payment = IsoPayment {
+        identifier: ("TxId", "Łódź-1"),
+        ..IsoPayment::FIRST
+    };
+    cluster.expect_status_report(&payment.format_payment(), 0, &["ACSC"]);
+    cluster.submit_content(
+        "converted.xml",
+        &payment.format_payment().replace("Łódź", "Lodz"),
+    );
+    assert_eq!(
+        cluster.read_balance(2),
+        format_balance(850),
         "the id without diacritics was paid again"
     );
 }

@@ -74,14 +74,6 @@ fn refuse_titles_in_unknown_words() {
     );
 }
 
-/// An open bug: the day and its two-digit year are read as a range of days.
-#[test]
-#[should_panic(expected = "the file is paid")]
-fn refuse_title_with_a_future_day_that_resembles_a_period() {
-    let result = read_title("Execute on Sep 5-27");
-    assert!(result.is_err(), "the file is paid");
-}
-
 /// The name of a company has the same shape.
 #[test]
 #[should_panic(expected = "the file is paid")]

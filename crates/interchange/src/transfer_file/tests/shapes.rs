@@ -307,7 +307,7 @@ fn refuse_id_that_is_a_date_or_looks_latin() {
         "is a date or time",
     );
     assert_refusals(
-        "\u{420}\u{410}\u{421}-1|\u{391}\u{392}\u{395}7|INV-\u{410}1|\u{440}\u{430}\u{443}-1",
+        "INV-\u{410}1|\u{391}\u{392}\u{395}7 a",
         read_id,
         "look like Latin",
     );
@@ -552,11 +552,16 @@ fn refuse_note_that_is_a_labeled_future_date() {
 fn distinguish_past_period_from_future_date() {
     let now = crate::time::parse_time("2027-01-08T09:00:00Z", None).unwrap();
     let finder = FutureDateFinder::new(now, None);
-    let periods = "December 1-31, 2026|March 1 - 31, 2026|Nov. 1\u{2013}30 2026|Dec 1-31|January 1-31, 2027|Jan-27|Mar-26";
+    let periods = "December 1-31, 2026|March 1 - 31, 2026|Nov. 1\u{2013}30 2026|Dec 1-31|January 1-31, 2027|\
+        Payroll Jan-27|Rent for Dec-26|Pay period Dec 21-27|Supplier payments Jan-27|\
+        Jan-27 payroll|Paie janv.-27|Nómina ene-27";
     let dates = "March 9-27, 2027|Mar 9-27|Mar-09-27|Dec 1-2027|Dec 31-27|Jan 27|Jan-28|Feb-27|27-Jan|Jan-27-2027";
     for (cases, context, expected) in [
         (periods, DateContext::Title, false),
         (periods, DateContext::Value, false),
+        (periods, DateContext::Note, false),
+        ("Jan-27", DateContext::Value, false),
+        (dates, DateContext::Note, true),
         (dates, DateContext::Title, true),
         (dates, DateContext::Value, true),
         ("Payroll Jan-27", DateContext::Title, false),
@@ -573,6 +578,64 @@ fn distinguish_past_period_from_future_date() {
 }
 
 #[test]
+fn refuse_title_with_a_future_day_that_resembles_a_period() {
+    let now = crate::time::parse_time("2027-01-09T09:00:00Z", None).unwrap();
+    let finder = FutureDateFinder::new(now, None);
+    let cases = "Execute on Sep 5-27|Scheduled for Jan-26|Effective Jan-27|Valuta Jan-26|Payday Jan-26|Jan-27|\
+        Überweisen Sep 5-28|pay on Mar 9-27|Due Mar 5-27|Pay Jan 20-27|Due Mar 5|Sep 5-27 09:00|\
+        Run of 08.12.2026 value 01.03.2027|Release payroll Jan-27|Pay salaries Sep 5-27|Payroll Jan-26|Mar-26|\
+        Gehälter Jan-27 ausführen|Pagar el ene-27|Payments on Dec 1-28";
+    for context in [DateContext::Title, DateContext::Note] {
+        let read = |text: &str| Ok(finder.contains_future_date(text, context));
+        assert_cases(cases, read, |result| *result == Ok(true));
+    }
+}
+
+#[test]
+fn accept_range_over_a_whole_past_month() {
+    let now = crate::time::parse_time("2027-03-02T09:00:00Z", None).unwrap();
+    let finder = FutureDateFinder::new(now, None);
+    let read = |text: &str| Ok(finder.contains_future_date(text, DateContext::Title));
+    assert_cases("Contractors Feb 1-28|February 1-28", read, |result| {
+        *result == Ok(false)
+    });
+    assert_cases("Contractors on Feb 1-28|Release Feb 1-28", read, |result| {
+        *result == Ok(true)
+    });
+}
+
+#[test]
+fn refuse_note_with_a_future_day_and_no_year() {
+    let date = jiff::Timestamp::now() + (60 * 24).hours();
+    let cases = date.strftime("Comment=Due %b %d|Comment=pay on %d %B");
+    assert_refusals(&cases.to_string(), read_column, "may state when to pay");
+    let cases = date.strftime("Comment=Fair of %d %B|Comment=Payment 01/12|Week=Week of %b %d");
+    assert_cases(&cases.to_string(), read_column, Result::is_ok);
+}
+
+#[test]
+fn distinguish_description_from_status_or_payment_date() {
+    let read_note = |value: &str| read_column(&format!("note={value}"));
+    assert_cases(
+        "Refund. Duplicate payment|Refund for order 55. Cancelled by customer|Refund (duplicate payment)|\
+         Customer refund - duplicate payment|Refund to Anna Meier, duplicate transfer|Expires at 2999-06-30T10:00Z|\
+         Invoice 12. Unpaid|Fee of Prof. Held|Fee of J.R. Held|Maturity 2999-06-30|Expires 2999-12-31|Valid until 2999-12-31|\
+         Invoice 7. Pay by 2999-06-30|Rent. Pay on 2020-06-30",
+        read_note,
+        Result::is_ok,
+    );
+    assert_refusals(
+        "Refund. Cancelled|Refund. Do not pay|Refund. Duplicate of 5|Refund denied. Duplicate payment|\
+         Rent. Duplicate payment|Order 55. Cancelled by customer|Refund. On hold. Duplicate payment|Invoice 12. Paid|\
+         No refund. Duplicate payment|Refund to Anna refused. Duplicate payment|Invoice 12 on hold. Unpaid|\
+         Rent. Held|VAT. On hold|Tax. Paid|Plan B. On hold|Rent. Pay on 2999-06-30|Rent (execute on 1 March 2999)|\
+         Pay at maturity 2999-06-30|Due 2999-01-01, expires 2999-12-31",
+        read_note,
+        "may state",
+    );
+}
+
+#[test]
 fn accept_id_in_no_date_format_of_spreadsheets() {
     assert_cases(
         "inv.10|pay.12|ref.10|list-01|1_2_10|2027_01_05|2027Jan01|Jan_27",
@@ -580,7 +643,7 @@ fn accept_id_in_no_date_format_of_spreadsheets() {
         Result::is_ok,
     );
     assert_refusals(
-        "dub.27|jaan.27|lis-27|sept-27|01Feb2027",
+        "dub.27|urt.27|urt.-27|favr.-27|xan.27|veebr.27|jaan.27|lis-27|sept-27|01Feb2027",
         read_id,
         "is a date or time",
     );
@@ -588,9 +651,15 @@ fn accept_id_in_no_date_format_of_spreadsheets() {
 
 #[test]
 fn accept_title_that_restricts_distribution() {
-    read_title("Confidential - not for distribution").unwrap();
+    assert_cases(
+        "Confidential - not for distribution|Do not edit, copy or forward|Do not edit rows or columns|\
+         Not for distribution, Acme Ltd",
+        read_title,
+        Result::is_ok,
+    );
     assert_refusals(
-        "Draft - not for distribution|Not for release",
+        "Draft - not for distribution|Not for release|Payroll not for distribution or payment|\
+         Do not edit, send or print|Do not edit/pay|Do not edit this file or pay it",
         read_title,
         "may state whether",
     );

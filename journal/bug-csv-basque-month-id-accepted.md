@@ -1,0 +1,15 @@
+# An id that a Basque or Galician spreadsheet made a month was accepted
+
+**Found by** an independent model tester of the file formats, as a lead.
+
+**Symptom.** `urt.27` and `xan.27` passed as ids, so a paid `2027-01` could be paid again.
+
+**Cause.** Since the [fix for plain ids](bug-csv-plain-id-taken-for-date.md), an ASCII word must be a listed month, and the list lacked these languages.
+
+**Fix.** It has them, and the gaps that a comparison with the Unicode locale data (CLDR) showed for Catalan, Estonian, Latvian and Lithuanian. Any short word that keeps its period, as in `urt.-27`, is a month.
+
+**Limit.** No shape separates `urt.27` from `inv.27`. The comparison still shows gaps for Kurdish and several minority languages, whose abbreviations (`fan`, `now`, `sal`) are also plain ids.
+
+**Cost.** Ids such as `api.10` are refused.
+
+**Test.** `accept_id_in_no_date_format_of_spreadsheets`.

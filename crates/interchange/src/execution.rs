@@ -1,6 +1,7 @@
 //! Executes any number of operations in order, and classifies what the bank knows about each.
 
 mod batch;
+mod window;
 
 use std::collections::{HashMap, VecDeque};
 use std::time::{Duration, Instant};
@@ -11,6 +12,7 @@ use heronfield_protocol::{Detail, Operation, Outcome, ResultCode, StoredWrite, T
 use serde::Serialize;
 
 use self::batch::PendingBatch;
+use self::window::RequestWindow;
 use crate::id_index::IndexedClient;
 
 const THROTTLED: ClientError =
@@ -18,8 +20,6 @@ const THROTTLED: ClientError =
 const THROTTLE_DELAY: Duration = Duration::from_millis(50);
 /// How long `throttled` may prevent all progress before it is reported.
 const THROTTLE_TIMEOUT: Duration = Duration::from_secs(30);
-/// Enough to fill the SDK's window.
-const MAX_IN_FLIGHT_COUNT: usize = 8;
 /// How often in a row the retention may overtake the id index before `index_behind` is reported.
 const MAX_INDEX_UPDATE_COUNT: u32 = 32;
 
@@ -93,7 +93,8 @@ pub fn get_first_created_at(answer: &CallResult) -> Option<Timestamp> {
 /// The ledger may reorder concurrent requests, and a transfer may spend what an earlier one
 /// received. So each request requires the marker that ends the one in flight before it, and is sent
 /// again if it overtook that. Nothing is executed after an operation that stays unanswered or throttled;
-/// the remaining operations share its error, unless the ledger has answered them.
+/// the remaining operations share its error, unless the ledger has answered them. A request that times out
+/// behind another, or with over 256 operations, is first sent again in parts, so an outage can take two timeouts.
 ///
 /// A `RequireWrite` is repeated like a throttled operation while its write has no outcome. A query or
 /// a `RequireIndex` beside other operations fails the call with `NotSent`.
@@ -152,7 +153,7 @@ pub(crate) async fn run_operations(
     };
     let (mut client, mut is_throttled) = (start_timeout(), false);
     let mut answers = Vec::with_capacity(operations.len());
-    let (mut progressed_at, mut window) = (Instant::now(), MAX_IN_FLIGHT_COUNT);
+    let (mut progressed_at, mut window) = (Instant::now(), RequestWindow::default());
     let (mut can_use_new_ids, mut update_count) = (true, 0);
     let mut in_flight = VecDeque::<PendingBatch>::new();
     let mut abandoned = AbandonedRequests::default();
@@ -163,7 +164,7 @@ pub(crate) async fn run_operations(
                 .map(PendingBatch::get_length)
                 .sum::<usize>();
         // No request can be ordered after one without a marker.
-        while in_flight.len() < window
+        while in_flight.len() < window.request_count
             && sent_count < operations.len()
             && (in_flight.back()).is_none_or(|batch| batch.marker_id.is_some())
         {
@@ -173,6 +174,7 @@ pub(crate) async fn run_operations(
                 &client,
                 index,
                 unsent,
+                window.request_length,
                 required_id,
                 can_use_new_ids,
                 deadline,
@@ -182,7 +184,8 @@ pub(crate) async fn run_operations(
             in_flight.push_back(batch);
         }
         let batch = in_flight.pop_front().expect("an operation is unanswered");
-        let end_index = batch.get_end_index();
+        let (end_index, length) = (batch.get_end_index(), batch.get_length());
+        let (queued_at, is_pipelined) = (batch.queued_at, batch.has_required_write);
         let (mut batch_answers, has_overtaken) = batch.receive_answers(&client).await;
         let is_interruption = |(offset, answer): (usize, &CallResult)| match get_result_code(answer)
         {
@@ -200,7 +203,7 @@ pub(crate) async fn run_operations(
         answers.extend(batch_answers.drain(..answered_count));
         report_progress(answers.len());
         let Some(interruption) = batch_answers.first() else {
-            window = MAX_IN_FLIGHT_COUNT.min(window + 1);
+            window.record_answer(queued_at.elapsed(), client.get_limits().timeout);
             continue;
         };
         // The later requests cannot overtake what is sent again, and repeating them is harmless.
@@ -209,7 +212,7 @@ pub(crate) async fn run_operations(
             abandoned.end_index = abandoned.end_index.max(sent_count);
         }
         in_flight.clear();
-        window = 1;
+        window.request_count = 1;
         let result = get_result_code(interruption);
         let is_time_over = match timeout_scope {
             TimeoutScope::Request => progressed_at.elapsed() >= THROTTLE_TIMEOUT,
@@ -223,6 +226,11 @@ pub(crate) async fn run_operations(
         } else if result.is_none() && is_throttled && timeout_scope == TimeoutScope::Call {
             // The last retry had only the rest of the timeout.
             abandoned.fill_answers(operations, &mut answers, &Err(THROTTLED));
+        } else if is_timeout(interruption)
+            && deadline.is_none_or(|deadline| deadline > Timestamp::read_clock())
+            && window.record_timeout(length, is_pipelined)
+        {
+            progressed_at = Instant::now();
         } else if result.is_none() || is_time_over {
             abandoned.fill_answers(operations, &mut answers, interruption);
         } else if !has_overtaken {
@@ -238,6 +246,16 @@ pub(crate) async fn run_operations(
         false,
     );
     answers
+}
+
+fn is_timeout(answer: &CallResult) -> bool {
+    matches!(
+        answer,
+        Err(ClientError::NotSent(NotSent::Timeout(_))
+            | ClientError::OutcomeUnknown(
+                OutcomeUnknown::Timeout { .. } | OutcomeUnknown::Interrupted(NotSent::Timeout(_))
+            ))
+    )
 }
 
 /// Returns whether `operations` start with a `RequireWrite` on which one of them depends.

@@ -66,6 +66,12 @@ pub enum Behavior {
     /// Has the history of [`answer_archive_query`], and answers `too_old` to any id dated up to this time.
     #[allow(dead_code, reason = "only the unit tests of the id index use it")]
     HasHorizon(Timestamp),
+    /// Answers no request that has more operations than this, as if the bank's link were too slow for it.
+    #[allow(dead_code, reason = "only the tests of ordered execution use it")]
+    AnswersUpTo(usize),
+    /// Answers no request that requires an earlier one, as if that had taken the link for the whole timeout.
+    #[allow(dead_code, reason = "only the tests of ordered execution use it")]
+    IgnoresPipelinedRequests,
     /// Counts queries and answers none.
     IgnoresQueries,
     /// Answers `throttled` for this long after its first request, and then nothing.
@@ -341,6 +347,9 @@ impl Handler for MockReplica {
         let first_request_at = *self.first_request_at.get_or_insert_with(Instant::now);
         match self.behavior {
             Behavior::ThrottlesFor(duration) if first_request_at.elapsed() > duration => {}
+            Behavior::AnswersUpTo(max_count) if operations.len() > max_count => {}
+            Behavior::IgnoresPipelinedRequests
+                if matches!(operations[0], Operation::RequireWrite { .. }) => {}
             Behavior::IgnoresQueries if matches!(operations[0], Operation::Query(_)) => {
                 (self.ignored_queries.lock().unwrap()).insert(request.get_digest());
             }

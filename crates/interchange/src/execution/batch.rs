@@ -2,6 +2,7 @@
 //! keep an expired id from being executed again.
 
 use std::pin::Pin;
+use std::time::Instant;
 
 use heronfield_client::id_index::{IndexEntry, IndexSearch};
 use heronfield_client::{CallResult, Client, ClientError, WriteId};
@@ -56,14 +57,15 @@ pub(super) struct PendingBatch<'a> {
     search: Option<IndexSearch>,
     /// Whether each operation of the request is one of `operations`.
     is_reported: Vec<bool>,
-    has_required_write: bool,
+    pub has_required_write: bool,
+    pub queued_at: Instant,
     /// A row cannot serve as the marker, because an earlier submission may have recorded it.
     pub marker_id: Option<OperationId>,
     answers: Pin<Box<dyn Future<Output = Vec<CallResult>> + Send>>,
 }
 
 impl<'a> PendingBatch<'a> {
-    /// Submits as many of `unsent` as fit, to be executed after the write `required_id`.
+    /// Submits as many of `unsent` as fit, at most `max_length`, to be executed after the write `required_id`.
     ///
     /// A `RequireWrite` of the caller ends the request, and is sent without dependents: those are
     /// sent only after its answer.
@@ -71,11 +73,13 @@ impl<'a> PendingBatch<'a> {
         client: &Client,
         index: Option<&'a IndexedClient>,
         unsent: &'a [Operation<'a>],
+        max_length: usize,
         required_id: Option<OperationId>,
         can_use_new_ids: bool,
         deadline: Option<Timestamp>,
     ) -> Self {
-        let mut operations = &unsent[..measure_prefix(unsent, |index| index == 0)];
+        let mut operations = &unsent[..max_length.min(unsent.len())];
+        operations = &operations[..measure_prefix(operations, |index| index == 0)];
         if let Some(position) = operations.iter().position(is_write_requirement) {
             operations = &operations[..=position];
         }
@@ -141,6 +145,7 @@ impl<'a> PendingBatch<'a> {
             search,
             is_reported,
             has_required_write: required_id.is_some(),
+            queued_at: Instant::now(),
             marker_id: marker.map(|marker| marker.id),
             answers: Box::pin(client.execute_submission(&request, deadline)),
         }

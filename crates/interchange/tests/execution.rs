@@ -1,0 +1,48 @@
+//! Ordered execution against mock replicas that leave some requests unanswered.
+
+#[allow(dead_code, reason = "the SDK's tests use the other behaviors")]
+#[path = "../../client/tests/mock_cluster/mod.rs"]
+mod mock_cluster;
+
+use std::time::Duration;
+
+use heronfield_client::{Client, Limits};
+use heronfield_interchange::execution::execute_in_order;
+use heronfield_protocol::{AccountId, Operation};
+
+use self::mock_cluster::{Behavior, MockCluster};
+
+/// Reads the first `account_count` accounts, and returns those that were answered, in order.
+async fn read_accounts(behavior: Behavior, account_count: u64) -> Vec<u64> {
+    let cluster = MockCluster::start_replicas([behavior; 7]);
+    let limits = Limits {
+        timeout: Duration::from_secs(5),
+        ..Limits::default()
+    };
+    let client = Client::connect_with_limits(&cluster.config, limits).unwrap();
+    let reads = Vec::from_iter((0..account_count).map(|id| Operation::GetAccount(AccountId(id))));
+    let answers = execute_in_order(&client, &reads, |_| {}).await;
+    assert_eq!(answers.len(), reads.len());
+    Vec::from_iter(answers.iter().flatten().map(|outcome| outcome.sequence))
+}
+
+#[tokio::test]
+async fn resend_a_request_that_timed_out_behind_another() {
+    let accounts = read_accounts(Behavior::IgnoresPipelinedRequests, 4200).await;
+    assert!(accounts.into_iter().eq(0..4200));
+}
+
+#[tokio::test]
+async fn split_a_request_that_is_too_long_for_the_timeout() {
+    let accounts = read_accounts(Behavior::AnswersUpTo(300), 500).await;
+    assert!(accounts.into_iter().eq(0..500));
+}
+
+#[tokio::test]
+async fn end_the_call_when_a_short_request_times_out() {
+    assert!(
+        read_accounts(Behavior::AnswersUpTo(0), 500)
+            .await
+            .is_empty()
+    );
+}

@@ -25,5 +25,8 @@ Writes stop when the sum of both debts reaches all of it.
 **Measured** on seven replica processes with `recent_read_cost_us=2000`, once each, while 16 callers resent through a gateway of format version 2, which makes no pause. Before, a new gateway's first payment
 was `index_behind`, and 13 were paid in 12 s. Now 86 of 86 are paid. With 48 more callers that look up, the ledger answered 504 resends and 499 look-ups a second, each bucket's limit. Before, it answered no look-up in that run.
 
+Logged blocks are unaffected: 20,000 random blocks under each of rules versions 1 and 2, with small budgets, copies and queries, gave the same records, replies and state roots as the code of format version 2.
+Over 6,000 of their requests were throttled under each.
+
 **Tests.** `admit_half_a_budget_of_lookups_and_queries_while_resends_exhaust_the_budget`, and on replica processes `answer_queries_while_another_client_resends_at_the_read_budget`.
 The latter has taken over the assertion of the expected failure `use_a_complete_index_while_all_queries_are_throttled`, whose mock replicas imitated the former rule.

@@ -92,11 +92,13 @@ pub struct PeerStatus {
 pub struct ArchiveStatus {
     /// The numbers of the segments that have a file. The last range is the state, and is unbounded.
     pub stored_segments: Vec<Range<u64>>,
+    /// Those of `stored_segments` whose records the running process has verified or written.
+    pub verified_segments: Vec<Range<u64>>,
     /// The numbers of the expired segments that are damaged, or absent without having been pruned.
     pub missing_segments: Vec<Range<u64>>,
     /// The number of all such segments.
     pub missing_count: u64,
-    /// The number of expired segments that are yet to be verified and moved to the archive.
+    /// The number of expired segments that have a file whose records are yet to be verified.
     pub unverified_count: u64,
     /// The number of segments that have left the state.
     pub expired_count: u64,
@@ -123,6 +125,12 @@ impl ArchiveStatus {
         number < self.segment_count
             && (self.stored_segments.iter()).any(|range| range.contains(&number))
             && !self.is_missing(number)
+    }
+
+    /// Returns whether segment `number` is stored and known to be intact.
+    pub fn has_verified_segment(&self, number: u64) -> bool {
+        self.has_segment(number)
+            && (self.verified_segments.iter()).any(|range| range.contains(&number))
     }
 }
 

@@ -29,7 +29,8 @@ pub struct StateConfig {
     pub serve_bytes_per_second: u64,
     /// The limit on fetching the records that a loaded state has missed. A refill is not limited.
     pub catch_up_bytes_per_second: u64,
-    /// The limit on fetching the segments that the archive lacks.
+    /// The limit on fetching the segments that the archive lacks, and again on verifying those that
+    /// this process has not written.
     pub archive_refill_bytes_per_second: u64,
     /// The limit on re-reading files to find damage, for the state and again for the archive.
     /// Zero disables scrubbing.

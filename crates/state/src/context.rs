@@ -40,6 +40,8 @@ pub struct Context {
     pub archive_status: RwLock<Option<ArchiveStatus>>,
     /// The expired segments that the archive is known to lack and not to get from a peer.
     pub unobtainable_segments: RwLock<RangeSet<u64>>,
+    /// The length of each archived segment that this process has verified or written, by its number.
+    pub verified_archive_lengths: RwLock<BTreeMap<u64, u64>>,
     pub history: Arc<HistoryStore>,
     /// For the records that a block needs.
     pub block_read_pool: ReadPool,
@@ -91,6 +93,7 @@ impl Context {
             archive,
             archive_status: RwLock::default(),
             unobtainable_segments: RwLock::default(),
+            verified_archive_lengths: RwLock::default(),
             history,
             directory,
             images: RwLock::default(),

@@ -57,7 +57,7 @@ pub enum ArchiveCommand {
         heronfield archive fetch --peers --config replica.toml"
     )]
     Fetch(FetchArguments),
-    /// Succeed if the running replica's archive has no gap
+    /// Succeed if the running replica's archive is verified and has no gap
     #[command(
         after_help = "Example:\n  heronfield archive status --config replica.toml --wait 86400"
     )]

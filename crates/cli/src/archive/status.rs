@@ -1,4 +1,4 @@
-//! `archive status`: whether the running replica's archive has a gap.
+//! `archive status`: whether the running replica's archive is verified and has no gap.
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -19,7 +19,7 @@ pub struct StatusArguments {
     /// The replica's replica.toml
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
-    /// Wait up to this long for the replica to refill its archive
+    /// Wait up to this long for the replica to verify and refill its archive
     #[arg(long, value_name = "SECONDS", default_value = "0", value_parser = parse_seconds)]
     wait: Duration,
 }
@@ -30,14 +30,18 @@ pub fn run_status(arguments: &StatusArguments, output: &Output) -> Result<()> {
         return output.print_result(&ArchiveStatus::default(), "The replica keeps no archive.");
     }
     let index = usize::from(config.index);
-    let (progress, mut max_missing_count) = (start_item_progress("Refilling segments", 0), 0);
+    let (progress, mut max_pending_count) = (
+        start_item_progress("Verifying and refilling segments", 0),
+        0,
+    );
     let is_complete = |report: &StatusReport| {
         report.replicas[index]
             .get_current_archive()
             .is_some_and(|status| {
-                max_missing_count = status.missing_count.max(max_missing_count);
-                progress.set_length(max_missing_count);
-                progress.set_position(max_missing_count - status.missing_count);
+                let pending_count = status.missing_count + status.unverified_count;
+                max_pending_count = pending_count.max(max_pending_count);
+                progress.set_length(max_pending_count);
+                progress.set_position(max_pending_count - pending_count);
                 status.is_complete()
             })
     };
@@ -57,9 +61,14 @@ pub fn run_status(arguments: &StatusArguments, output: &Output) -> Result<()> {
     );
     output.print_result(status, text)?;
     ensure!(
-        status.is_complete(),
+        status.missing_count == 0,
         "the archive of replica {index} is incomplete (missing_segments={:?}); `archive fetch STORE` supplies what no peer has",
         status.missing_segments
+    );
+    ensure!(
+        status.is_complete(),
+        "replica {index} has not verified its whole archive since it started (unverified_count={}); pass --wait",
+        status.unverified_count
     );
     Ok(())
 }

@@ -139,7 +139,7 @@ fn find_largest_clique(replicas: &[&ReplicaReport], min_size: usize) -> Option<u
     find_largest_clique(&neighbors, size.map_or(min_size, |size| size + 1)).or(size)
 }
 
-/// Statements need f+1 holders. Only a gap counts, because a refill from this replica closes it:
+/// Statements need f+1 holders with a verified copy. Only a gap counts, because a refill from this replica closes it:
 /// what the others have pruned is in their stores, and waiting would not bring it back.
 ///
 /// A running replica without a current listing may hold any segment, and may lack any.
@@ -165,7 +165,9 @@ fn find_endangered_segment(
     // The holders change only at the bounds of a range.
     listings()
         .flat_map(|archive| {
-            let ranges = (archive.stored_segments.iter()).chain(&archive.missing_segments);
+            let ranges = (archive.stored_segments.iter())
+                .chain(&archive.verified_segments)
+                .chain(&archive.missing_segments);
             (ranges.flat_map(|range| [range.start, range.end])).chain([archive.segment_count])
         })
         .chain([0])
@@ -173,7 +175,7 @@ fn find_endangered_segment(
         .find(|&number| {
             let holders = archives
                 .iter()
-                .filter(|archive| archive.has_segment(number));
+                .filter(|archive| archive.has_verified_segment(number));
             own_archive.map_or(is_unlisted(own_replica), |archive| {
                 archive.has_segment(number)
             }) && (has_unlisted_peer || archives.iter().any(|archive| archive.is_missing(number)))
@@ -232,6 +234,7 @@ mod tests {
                 let missing_count = if is_pruned { 0 } else { first_number };
                 replica.archive = Some(ArchiveStatus {
                     stored_segments: std::iter::once(first_number..u64::MAX).collect(),
+                    verified_segments: std::iter::once(first_number..u64::MAX).collect(),
                     missing_segments: std::iter::once(0..missing_count).collect(),
                     missing_count,
                     unverified_count: 0,
@@ -258,6 +261,17 @@ mod tests {
                 verdict.can_stop, expected,
                 "holder_count={holder_count}: {verdict:?}"
             );
+        }
+        // One of four holders has yet to verify segment 2. Only its own verdict counts that copy.
+        let mut report = build_holder_report(4, false);
+        report.replicas[3]
+            .archive
+            .as_mut()
+            .unwrap()
+            .verified_segments = vec![0..2, 3..u64::MAX];
+        for (own_index, spare_count, expected_segment) in [(0, 0, Some(2)), (3, 1, Some(0))] {
+            let verdict = compute_verdict(&report, own_index, spare_count);
+            assert_eq!(verdict.endangered_segment, expected_segment);
         }
     }
 
@@ -288,6 +302,7 @@ mod tests {
         // Replicas 0 to 2 hold segments 0 to 4. Replica 6 lacks them, and the rest have pruned them.
         let build_status = |first_number, missing_count| ArchiveStatus {
             stored_segments: std::iter::once(first_number..u64::MAX).collect(),
+            verified_segments: std::iter::once(first_number..u64::MAX).collect(),
             missing_segments: std::iter::once(0..missing_count).collect(),
             missing_count,
             unverified_count: 0,

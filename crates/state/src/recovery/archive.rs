@@ -1,9 +1,13 @@
 //! Keeps the archive complete: finds absent and damaged segments, reports them and fetches them.
+//!
+//! A file counts as verified only if this process has hashed or written it, and its length has not
+//! changed since: between two starts the archive may have been copied, or have lost unsynced data.
 
 mod access_check;
 mod refill;
 mod scrubber;
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,7 +20,7 @@ use rangemap::RangeSet;
 
 use self::access_check::AccessCheck;
 use self::refill::Refill;
-use self::scrubber::ArchiveScrubber;
+use self::scrubber::{ArchiveScrubber, ScrubResult};
 use super::Downloads;
 use crate::archive_inventory::{ArchiveInventory, build_unit_range};
 use crate::context::Context;
@@ -33,8 +37,14 @@ pub struct ArchiveMaintenance {
     context: Arc<Context>,
     archive: Directory,
     inventory: Option<ArchiveInventory>,
-    /// The expiring segments that may turn out to be incomplete.
-    unverified: Vec<u64>,
+    /// The archived and the expiring segments that are not known to be intact.
+    unverified: RangeSet<u64>,
+    /// The archived ones among them that are not known to be damaged or unreadable, and that
+    /// `verifier` has not tried since the last listing.
+    verification_queue: RangeSet<u64>,
+    /// The segments that were not found. One that the next listing has is a dangling link, and
+    /// any other was pruned or deleted.
+    absent_segments: BTreeSet<u64>,
     next_listing: Duration,
     /// Set while the directory is unavailable.
     next_probe: Option<Duration>,
@@ -45,6 +55,8 @@ pub struct ArchiveMaintenance {
     is_expiry_lagging: bool,
     access_check: AccessCheck,
     scrubber: ArchiveScrubber,
+    /// Reads `verification_queue` at the rate of a refill.
+    verifier: ArchiveScrubber,
     pub refill: Refill,
 }
 
@@ -53,17 +65,22 @@ impl ArchiveMaintenance {
     pub fn new(context: &Arc<Context>, summary: &StateSummary) -> Option<Self> {
         let archive = context.archive.clone()?;
         context.unobtainable_segments.write().clear();
+        let (config, expired_count) = (&context.config, count_expired_segments(context, summary));
+        let create_scrubber = |rate| ArchiveScrubber::new(context, expired_count, rate);
         Some(Self {
             context: Arc::clone(context),
             inventory: None,
-            unverified: Vec::new(),
+            unverified: RangeSet::new(),
+            verification_queue: RangeSet::new(),
+            absent_segments: BTreeSet::new(),
             next_listing: Duration::ZERO,
             next_probe: None,
             has_refilled: false,
             published: None,
             is_expiry_lagging: false,
             access_check: AccessCheck::default(),
-            scrubber: ArchiveScrubber::new(context, count_expired_segments(context, summary)),
+            scrubber: create_scrubber(config.scrub_bytes_per_second),
+            verifier: create_scrubber(config.archive_refill_bytes_per_second),
             refill: Refill::new(Arc::clone(context), archive.clone()),
             archive,
         })
@@ -74,12 +91,10 @@ impl ArchiveMaintenance {
         if let Some(time) = self.next_probe {
             return time;
         }
-        let has_segments =
-            (self.inventory.as_ref()).is_some_and(|inventory| !inventory.archived.is_empty());
         let deadlines = [
-            self.scrubber
-                .get_deadline(&self.context)
-                .filter(|_| has_segments),
+            (self.inventory.as_ref())
+                .and_then(|inventory| self.scrubber.get_deadline(&inventory.archived)),
+            self.verifier.get_deadline(&self.verification_queue),
             (self.access_check.is_in_progress()).then_some(Duration::ZERO),
             self.refill.get_deadline(),
             downloads.get_deadline(),
@@ -124,6 +139,8 @@ impl ArchiveMaintenance {
         if !was_paused {
             (self.inventory, self.published) = (None, None);
             self.access_check = AccessCheck::default();
+            // Another file system may be mounted in its place.
+            self.context.verified_archive_lengths.write().clear();
             *self.context.archive_status.write() = None;
             (self.context.unobtainable_segments.write()).insert(0..u64::MAX);
             let text = format!("{error}; expired segments stay in the state directory");
@@ -152,29 +169,21 @@ impl ArchiveMaintenance {
             Some(inventory) if now < self.next_listing => inventory,
             _ => self.list_segments(summary, now)?,
         };
-        for (number, error) in self.access_check.open_next_files(
-            &self.archive,
-            &inventory.archived,
-            self.context.geometry,
-        ) {
-            match error {
-                Some(error) => self.scrubber.record_error(&self.context, number, &error),
-                None => _ = (self.context.index_files.damaged_segments.lock()).insert(number),
-            }
-        }
-        (self.scrubber).scrub_next(&self.context, &self.archive, &inventory.archived, now);
+        self.check_segments(&inventory.archived, now);
         downloads.verify_answers(now, actions)?;
         let needed = match has_free_space {
             true => self.find_missing_segments(&inventory),
             false => RangeSet::new(),
         };
-        if let Some(number) = self
+        if let Some((number, length)) = self
             .refill
             .advance_refill(downloads, &needed, now, actions)?
         {
             inventory.archived.insert(build_unit_range(number));
             self.scrubber.skip_segment(number);
-            self.scrubber.absent_segments.remove(&number);
+            self.verifier.skip_segment(number);
+            self.absent_segments.remove(&number);
+            self.record_result(number, Ok(Some(length)));
             self.has_refilled = true;
             actions.push(StateAction::Count(StateCounter::ArchiveRefilled));
         }
@@ -184,6 +193,55 @@ impl ArchiveMaintenance {
             self.find_unobtainable_segments(&inventory, now);
         self.inventory = Some(inventory);
         Ok(())
+    }
+
+    /// Does one step of the access check, the verifier and the scrubber.
+    fn check_segments(&mut self, archived: &RangeSet<u64>, now: Duration) {
+        for (number, result) in self.access_check.open_next_files(&self.archive, archived) {
+            let verified_length = self
+                .context
+                .verified_archive_lengths
+                .read()
+                .get(&number)
+                .copied();
+            match result {
+                Ok(length) if verified_length.is_none_or(|expected| expected == length) => {}
+                Ok(_) => self.record_result(number, Ok(None)),
+                Err(error) => self.record_result(number, Err(error)),
+            }
+        }
+        let (context, archive) = (&self.context, &self.archive);
+        let results = [
+            (self.verifier).scrub_next(context, archive, &self.verification_queue, now),
+            self.scrubber.scrub_next(context, archive, archived, now),
+        ];
+        for (number, result) in results.into_iter().flatten() {
+            self.record_result(number, result);
+        }
+    }
+
+    fn record_result(&mut self, number: u64, result: ScrubResult) {
+        let context = &self.context;
+        let damaged_segments = &context.index_files.damaged_segments;
+        self.verification_queue.remove(build_unit_range(number));
+        match result {
+            Ok(Some(length)) => {
+                damaged_segments.lock().remove(&number);
+                context
+                    .verified_archive_lengths
+                    .write()
+                    .insert(number, length);
+                self.unverified.remove(build_unit_range(number));
+            }
+            Err(error) if error.is_not_found() => _ = self.absent_segments.insert(number),
+            Err(error) if !error.is_damage() => {
+                tracing::warn!(%error, "cannot read an archived segment")
+            }
+            _ => {
+                damaged_segments.lock().insert(number);
+                context.verified_archive_lengths.write().remove(&number);
+            }
+        }
     }
 
     fn list_segments(
@@ -213,18 +271,25 @@ impl ArchiveMaintenance {
             archive.remove_file(StateFile::PartialSegment(number))?;
         }
         let mut damaged_segments = context.index_files.damaged_segments.lock();
-        damaged_segments.append(&mut self.scrubber.absent_segments);
+        damaged_segments.append(&mut self.absent_segments);
         damaged_segments.retain(is_archived);
         drop(damaged_segments);
+        let mut verified_lengths = context.verified_archive_lengths.write();
+        verified_lengths.retain(|number, _| is_archived(number));
+        self.unverified = inventory.archived.clone();
+        for &number in verified_lengths.keys() {
+            self.unverified.remove(build_unit_range(number));
+        }
+        drop(verified_lengths);
+        self.verification_queue = self.unverified.clone();
+        for range in self.find_unusable_segments(&inventory) {
+            self.verification_queue.remove(range);
+        }
         let is_unverified = |&number: &u64| {
             (context.history.get_segment(number)).is_none_or(|index| !index.is_sealed())
         };
-        self.unverified = inventory
-            .expiring
-            .iter()
-            .copied()
-            .filter(is_unverified)
-            .collect();
+        let expiring = inventory.expiring.iter().copied().filter(is_unverified);
+        self.unverified.extend(expiring.map(build_unit_range));
         // The spans above the fetched segments need their indexes.
         if std::mem::take(&mut self.has_refilled) {
             context.index_files.report_missing_index();
@@ -241,6 +306,13 @@ impl ArchiveMaintenance {
         missing
     }
 
+    /// Returns the missing segments and those that cannot be opened.
+    fn find_unusable_segments(&self, inventory: &ArchiveInventory) -> RangeSet<u64> {
+        let mut segments = self.find_missing_segments(inventory);
+        segments.extend((self.access_check.failures.keys().copied()).map(build_unit_range));
+        segments
+    }
+
     fn find_unobtainable_segments(
         &self,
         inventory: &ArchiveInventory,
@@ -254,27 +326,28 @@ impl ArchiveMaintenance {
     }
 
     fn build_status(&self, inventory: &ArchiveInventory, summary: &StateSummary) -> ArchiveStatus {
-        let mut missing = self.find_missing_segments(inventory);
-        missing.extend(
-            self.access_check
-                .failures
-                .keys()
-                .copied()
+        let missing = self.find_unusable_segments(inventory);
+        let mut unverified = self.unverified.clone();
+        (missing.iter()).for_each(|range| unverified.remove(range.clone()));
+        let mut stored = inventory.archived.clone();
+        let expiring = inventory.expiring.iter().copied();
+        stored.extend(
+            expiring
+                .filter(|number| !self.unverified.contains(number))
                 .map(build_unit_range),
         );
-        let mut stored = inventory.archived.clone();
-        stored.extend(inventory.expiring.iter().copied().map(build_unit_range));
         stored.insert(inventory.expired_count..u64::MAX);
-        (self.unverified.iter()).for_each(|&number| stored.remove(build_unit_range(number)));
+        let mut verified = stored.clone();
+        (unverified.iter().chain(missing.iter())).for_each(|range| verified.remove(range.clone()));
         ArchiveStatus {
             stored_segments: list_newest_ranges(&stored),
+            verified_segments: list_newest_ranges(&verified),
             missing_segments: list_newest_ranges(&missing),
             expired_count: count_expired_segments(&self.context, summary),
             segment_count: (summary.record_count)
                 .div_ceil(self.context.geometry.get_segment_size()),
-            missing_count: missing.iter().map(|range| range.end - range.start).sum(),
-            unverified_count: self.unverified.len() as u64
-                + self.access_check.count_unchecked(&inventory.archived),
+            missing_count: count_segments(&missing),
+            unverified_count: count_segments(&unverified),
         }
     }
 
@@ -309,6 +382,10 @@ fn count_expired_segments(context: &Context, summary: &StateSummary) -> u64 {
     context
         .geometry
         .get_segment_number(summary.get_first_stored_index())
+}
+
+fn count_segments(numbers: &RangeSet<u64>) -> u64 {
+    numbers.iter().map(|range| range.end - range.start).sum()
 }
 
 fn list_newest_ranges(numbers: &RangeSet<u64>) -> Vec<Range<u64>> {

@@ -237,12 +237,17 @@ fn archive_file(
         .find_segment_target(summary, number)
         .expect("the segment is sealed");
     let index = context.history.get_segment(number);
-    let is_intact = index.is_some_and(|index| index.compute_root() == target.root)
-        || Segment::read_file(&context.directory, context.geometry, target)?.matches_target(target);
-    let name = if is_intact {
-        file
-    } else {
-        StateFile::PartialSegment(number)
+    let intact_length = match index.filter(|index| index.compute_root() == target.root) {
+        Some(index) => Some(index.get_byte_count()),
+        None => {
+            let segment = Segment::read_file(&context.directory, context.geometry, target)?;
+            (segment.matches_target(target)).then_some(segment.bytes.len())
+        }
     };
-    context.directory.share_file(file, archive, name)
+    let Some(length) = intact_length else {
+        return (context.directory).share_file(file, archive, StateFile::PartialSegment(number));
+    };
+    context.directory.share_file(file, archive, file)?;
+    (context.verified_archive_lengths.write()).insert(number, length as u64);
+    Ok(())
 }

@@ -352,36 +352,66 @@ fn report_an_unreadable_segment_without_replacing_it() {
     }
 }
 
-/// Truncates an archived segment to `compute_length(file_length)` and restarts its replica without a
-/// scrubber. Asserts that the segment is fetched before the status is complete.
-fn assert_truncated_file_is_refilled(compute_length: fn(u64) -> u64) {
-    let mut cluster = start_archiving_cluster(4);
-    let (replica, path) = (&mut cluster.replicas[1], get_segment_path(7));
-    replica.config.scrub_bytes_per_second = 0;
-    let file_system = replica.disk.mount_file_system();
-    let file = file_system.open_file(&path, OpenMode::ReadWrite).unwrap();
+fn truncate_file(cluster: &Cluster, path: &Path, compute_length: fn(u64) -> u64) {
+    let file_system = cluster.replicas[1].disk.mount_file_system();
+    let file = file_system.open_file(path, OpenMode::ReadWrite).unwrap();
     (file.set_length(compute_length(file.get_length().unwrap()))).unwrap();
+}
+
+/// Calls `damage_segment` with the path of an archived segment and restarts its replica without a
+/// scrubber. Asserts that the segment is fetched before it counts as verified.
+fn assert_damaged_file_is_refilled(damage_segment: impl FnOnce(&Cluster, &Path)) {
+    let mut cluster = start_archiving_cluster(4);
+    cluster.replicas[1].config.scrub_bytes_per_second = 0;
+    damage_segment(&cluster, &get_segment_path(7));
     restart_replica(&mut cluster, 1);
     cluster.run_until(|cluster| {
-        (cluster.replicas[1].archive.as_ref()).is_some_and(|status| status.is_complete())
+        (cluster.replicas[1].archive.as_ref())
+            .is_some_and(|status| status.is_complete() || status.has_verified_segment(7))
     });
     assert_eq!(
         cluster.replicas[1].get_count(StateCounter::ArchiveRefilled),
         1,
-        "the status is complete with a truncated segment"
+        "the status accepts a damaged segment"
     );
+    wait_for_missing_count(&mut cluster, 1, 0);
 }
 
 #[test]
 fn refill_an_empty_file_before_the_archive_is_complete() {
-    assert_truncated_file_is_refilled(|_| 0);
+    assert_damaged_file_is_refilled(|cluster, path| truncate_file(cluster, path, |_| 0));
 }
 
-/// An open bug: the access check detects only a file that has fewer bytes than records.
 #[test]
-#[should_panic(expected = "the status is complete with a truncated segment")]
 fn refill_a_file_without_its_end_before_the_archive_is_complete() {
-    assert_truncated_file_is_refilled(|file_length| file_length / 2);
+    assert_damaged_file_is_refilled(|cluster, path| {
+        truncate_file(cluster, path, |length| length / 2)
+    });
+}
+
+#[test]
+fn refill_a_damaged_file_of_full_length_before_the_archive_is_complete() {
+    assert_damaged_file_is_refilled(|cluster, path| cluster.replicas[1].disk.flip_bit(path, 800));
+}
+
+#[test]
+fn refill_a_file_that_loses_its_end_after_its_verification() {
+    let mut cluster = Cluster::start_replicas(4);
+    cluster.run_blocks(300);
+    wait_for_missing_count(&mut cluster, 1, 0);
+    truncate_file(&cluster, &get_segment_path(7), |length| length - 1);
+    cluster.run_until(|cluster| cluster.replicas[1].get_count(StateCounter::ArchiveRefilled) == 1);
+}
+
+#[test]
+fn stay_complete_while_segments_expire() {
+    let mut cluster = start_archiving_cluster(4);
+    wait_for_missing_count(&mut cluster, 1, 0);
+    cluster.has_load = true;
+    for _ in 0..300 {
+        cluster.run_blocks(1);
+        assert!(cluster.replicas[1].archive.as_ref().unwrap().is_complete());
+    }
 }
 
 #[test]

@@ -1,5 +1,5 @@
 //! Opens every archived segment after each listing, because a name does not show that the replica
-//! can read the file. The scrubber reaches a file only after days.
+//! can read the file, or that it still has the length at which it was verified.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -8,7 +8,6 @@ use heronfield_storage::{IoError, OpenMode};
 use rangemap::RangeSet;
 
 use crate::directory::{Directory, StateFile};
-use crate::history::Geometry;
 
 /// The most files that one step opens, which bounds the delay of the stage's other jobs.
 const BATCH_FILE_COUNT: usize = 64;
@@ -18,12 +17,8 @@ const BATCH_FILE_COUNT: usize = 64;
 pub struct AccessCheck {
     /// The segments that the current pass has yet to open.
     remaining_numbers: Range<u64>,
-    has_completed_pass: bool,
     /// The number of files that the next step opens.
     batch_size: usize,
-    /// The files that the first pass has not found. The next listing shows whether they are dangling
-    /// links. Later passes do not count them, because an export prunes at any time.
-    absent_count: u64,
     /// The segments that could not be opened, with the cause. That may say nothing about their data.
     pub failures: BTreeMap<u64, IoError>,
 }
@@ -32,7 +27,6 @@ impl AccessCheck {
     /// Starts a pass over a new listing of the `archived` segments, unless one is in progress.
     pub fn start_pass(&mut self, archived: &RangeSet<u64>) {
         self.failures.retain(|number, _| archived.contains(number));
-        self.absent_count = 0;
         if !self.is_in_progress() {
             self.remaining_numbers = 0..archived.last().map_or(0, |range| range.end);
         }
@@ -51,26 +45,13 @@ impl AccessCheck {
         !self.remaining_numbers.is_empty()
     }
 
-    /// Returns the number of `archived` segments that no pass has opened.
-    pub fn count_unchecked(&self, archived: &RangeSet<u64>) -> u64 {
-        self.absent_count
-            + match self.has_completed_pass {
-                true => 0,
-                false => self
-                    .list_remaining(archived)
-                    .map(|range| range.end - range.start)
-                    .sum(),
-            }
-    }
-
-    /// Opens the next few of the `archived` segments. Returns those that are absent or damaged, each
-    /// with its error, or with `None` if the file is too short for its records.
+    /// Opens the next few of the `archived` segments. Returns the length of each, or the error that
+    /// shows it to be absent or damaged.
     pub fn open_next_files(
         &mut self,
         archive: &Directory,
         archived: &RangeSet<u64>,
-        geometry: Geometry,
-    ) -> Vec<(u64, Option<IoError>)> {
+    ) -> Vec<(u64, Result<u64, IoError>)> {
         let numbers = Vec::from_iter(
             self.list_remaining(archived)
                 .flatten()
@@ -80,30 +61,19 @@ impl AccessCheck {
             Some(number) => number + 1,
             None => self.remaining_numbers.end,
         };
-        let mut lost_segments = Vec::new();
+        let mut results = Vec::new();
         for number in numbers {
             self.failures.remove(&number);
             let path = archive.get_path(StateFile::Segment(number));
             let file = archive.file_system.open_file(&path, OpenMode::Read);
             match file.and_then(|file| file.get_length()) {
-                Ok(length) if length < geometry.get_segment_size() => {
-                    lost_segments.push((number, None))
+                Err(error) if !error.is_not_found() && !error.is_damage() => {
+                    self.failures.insert(number, error);
                 }
-                Ok(_) => {}
-                Err(error) if error.is_not_found() || error.is_damage() => {
-                    lost_segments.push((number, Some(error)))
-                }
-                Err(error) => _ = self.failures.insert(number, error),
+                result => results.push((number, result)),
             }
         }
-        if !self.has_completed_pass {
-            let absent = lost_segments
-                .iter()
-                .filter(|(_, error)| error.as_ref().is_some_and(IoError::is_not_found));
-            self.absent_count += absent.count() as u64;
-            self.has_completed_pass = !self.is_in_progress();
-        }
-        lost_segments
+        results
     }
 
     fn list_remaining(&self, archived: &RangeSet<u64>) -> impl Iterator<Item = Range<u64>> {

@@ -133,15 +133,15 @@ impl Refill {
             .or(self.next_poll)
     }
 
-    /// Starts, abandons or completes the download of a `needed` segment. Returns its number once it
-    /// is stored.
+    /// Starts, abandons or completes the download of a `needed` segment. Returns its number and its
+    /// length once it is stored.
     pub fn advance_refill(
         &mut self,
         downloads: &mut Downloads,
         needed: &RangeSet<u64>,
         now: Duration,
         actions: &mut Vec<StateAction>,
-    ) -> Result<Option<u64>, IoError> {
+    ) -> Result<Option<(u64, u64)>, IoError> {
         self.has_changed = false;
         self.poll_peers(!needed.is_empty(), now, actions);
         if (self
@@ -156,7 +156,7 @@ impl Refill {
             let target = download.target;
             let segment = download.finish_download(&self.archive, AlignedBuffer::default())?;
             self.publish_segment(target, &segment)?;
-            return Ok(Some(target.number));
+            return Ok(Some((target.number, segment.bytes.len() as u64)));
         }
         self.abandon_if_stalled(downloads, now);
         if self.current.is_none() {

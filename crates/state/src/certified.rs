@@ -75,6 +75,11 @@ impl ClaimedState {
 }
 
 impl CertifiedState {
+    /// Returns the number of the last view reset before the checkpoint.
+    pub fn get_reset_number(&self) -> u64 {
+        self.checkpoint.block.view.get_reset_number()
+    }
+
     /// Returns the stored and sent form.
     pub fn to_claim(&self) -> ClaimedState {
         ClaimedState {

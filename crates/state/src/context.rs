@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use heronfield_ledger::{ActivityCollector, HashSeed};
-use heronfield_protocol::merkle::MerkleTree;
+use heronfield_protocol::merkle::{MerkleTree, compute_root};
 use heronfield_protocol::status::ArchiveStatus;
 use heronfield_protocol::{
     Checkpoint, Committee, Genesis, ImageRef, Parameters, ReplicaIndex, StateSummary,
@@ -132,7 +132,23 @@ impl Context {
         self.certified.read().clone()
     }
 
-    /// Returns the number of sealed segments in that state.
+    /// Makes the earlier `state` the certified one again, or none if its sealed roots are not known,
+    /// and forgets what was verified against later roots. The files stay.
+    pub fn restore_certified(&self, state: Option<Arc<CertifiedState>>) {
+        *self.certified.write() = state.filter(|state| {
+            let count = self.geometry.get_segment_number(state.summary.record_count);
+            (self.history.get_sealed_roots(0..count as usize))
+                .is_some_and(|roots| compute_root(&roots) == state.summary.sealed_root)
+        });
+        let sealed_count = self.get_certified_segment_count();
+        self.history
+            .remove_segments(|number| number >= sealed_count);
+        self.history.set_sealed_roots(sealed_count as usize, &[]);
+        *self.sealed_tree.write() = Arc::default();
+        (self.verified_archive_lengths.write()).retain(|&number, _| number < sealed_count);
+    }
+
+    /// Returns the number of sealed segments in the newest certified state.
     pub fn get_certified_segment_count(&self) -> u64 {
         let record_count = self
             .get_certified()

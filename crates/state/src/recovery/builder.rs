@@ -110,10 +110,8 @@ impl StateBuilder {
         let (context, downloads) = (&*resources.context, &mut resources.downloads);
         let summary = &target.summary;
         tracing::debug!(record_count = summary.record_count, "setting the target");
-        let get_reset_number =
-            |state: &CertifiedState| state.checkpoint.block.view.get_reset_number();
         // A view reset may have dropped records that were replayed for the previous target.
-        if get_reset_number(&target) != get_reset_number(&self.target)
+        if target.get_reset_number() != self.target.get_reset_number()
             || !(self.replay.as_mut()).is_some_and(|replay| replay.set_target(context, summary))
         {
             self.discard_replay(context);

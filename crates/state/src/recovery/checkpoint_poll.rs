@@ -34,8 +34,17 @@ impl CheckpointPoll {
     /// answered at all. The others may be down, so no further answer can be expected.
     pub fn has_honest_answer(&self, context: &Context) -> bool {
         let fault_limit = context.committee.get_fault_limit();
-        self.answered_peers.len() > fault_limit
-            || self.answered_peers.union(&self.empty_peers).count() >= 2 * fault_limit
+        self.answered_peers.len() > fault_limit || self.count_answers() >= 2 * fault_limit
+    }
+
+    /// Returns whether f peers have answered. With this replica they are more than can have missed a
+    /// view reset, so ordering can learn of any reset from one of them.
+    pub fn has_reset_witness(&self, context: &Context) -> bool {
+        self.count_answers() >= context.committee.get_fault_limit()
+    }
+
+    fn count_answers(&self) -> usize {
+        self.answered_peers.union(&self.empty_peers).count()
     }
 
     /// Records that `sender` has no checkpoint.

@@ -1,7 +1,8 @@
 //! Chooses the targets of a load or a state transfer, and decides when it has caught up.
 //!
-//! Targets come only from certificates and never move backwards. The loader stays on one until it
-//! is complete or peers no longer have a piece of it. The first complete target ends the load: only
+//! Targets come only from certificates and never move behind the replica's own state. The loader
+//! stays on one until it is complete, peers no longer have a piece of it, or a view reset may have
+//! dropped it. The first complete target ends the load: only
 //! ordering knows whether it holds the next block, and it starts another transfer if it does not.
 
 use std::sync::Arc;
@@ -31,6 +32,8 @@ const FIRST_TARGET_TIMEOUT_FACTOR: u32 = 6;
 /// See the module documentation.
 #[derive(Default)]
 pub struct Loader {
+    /// The certified state that the replica had before this load. Only that can be a fork.
+    own_state: Option<Arc<CertifiedState>>,
     /// The newest certified state known.
     candidate: Option<Arc<CertifiedState>>,
     /// The height that the first target should have.
@@ -65,8 +68,10 @@ impl Loader {
         let record_count = stored.summary.record_count;
         resources.synced_segment_count = context.geometry.get_segment_number(record_count);
         resources.stored_summary = Some(stored.summary);
+        let own_state = Some(Arc::new(stored));
         Ok(Self {
-            candidate: Some(Arc::new(stored)),
+            candidate: own_state.clone(),
+            own_state,
             ..Self::default()
         })
     }
@@ -75,6 +80,7 @@ impl Loader {
     pub fn from_suspension(context: &Context, suspension: Suspension) -> Self {
         let parts = suspension.tables.zip(suspension.index);
         Self {
+            own_state: context.get_certified(),
             candidate: context.get_certified(),
             min_height: suspension.min_height,
             replay: parts.map(|(tables, index)| Replay::from_execution(context, tables, index)),
@@ -107,14 +113,41 @@ impl Loader {
         }
     }
 
-    /// Forgets a peer's state that `anchor` proves dropped, so that it does not become a target.
-    pub fn discard_dropped_candidate(&mut self, context: &Context, anchor: BlockRef) {
-        let is_dropped =
-            |state: &Arc<CertifiedState>| anchor.proves_dropped(&state.checkpoint.block);
-        if self.needs_peers && self.candidate.as_ref().is_some_and(is_dropped) {
+    /// Forgets a peer's state that `anchor` proves dropped, as the candidate and as the target.
+    pub fn discard_dropped_states(&mut self, resources: &mut Resources, anchor: BlockRef) {
+        let is_dropped = |state: &CertifiedState| anchor.proves_dropped(&state.checkpoint.block);
+        if self.needs_peers && self.candidate.as_deref().is_some_and(is_dropped) {
             // A target below the replica's own state would be taken for a fork.
-            self.candidate = context.get_certified().filter(|state| !is_dropped(state));
+            self.candidate = self.own_state.clone().filter(|state| !is_dropped(state));
+            // The answers so far have not shown their other checkpoints.
+            (self.poll, self.first_target_deadline) = Default::default();
         }
+        self.abandon_peer_target(resources, is_dropped);
+    }
+
+    /// Starts over from the replica's own state if the target is a peer's and satisfies `should_abandon`.
+    fn abandon_peer_target(
+        &mut self,
+        resources: &mut Resources,
+        should_abandon: impl FnOnce(&CertifiedState) -> bool,
+    ) {
+        if let Some(builder) = &self.builder
+            && !self.is_own_state(&builder.target)
+            && should_abandon(&builder.target)
+        {
+            let checkpoint_number = builder.target.checkpoint.number;
+            tracing::info!(
+                checkpoint_number,
+                "abandoning a target from before a view reset"
+            );
+            resources.downloads.cancel_all();
+            resources.context.restore_certified(self.own_state.clone());
+            (self.builder, self.is_blocked) = (None, false);
+        }
+    }
+
+    fn is_own_state(&self, state: &CertifiedState) -> bool {
+        (self.own_state.as_ref()).is_some_and(|own| own.checkpoint == state.checkpoint)
     }
 
     /// Returns whether the load has ended because the replica's state is not part of the history.
@@ -181,6 +214,14 @@ impl Loader {
         now: Duration,
         actions: &mut Vec<StateAction>,
     ) -> Result<(), StateError> {
+        // A state of a later reset need not extend the target.
+        let reset_number = self
+            .candidate
+            .as_deref()
+            .map(CertifiedState::get_reset_number);
+        self.abandon_peer_target(resources, |target| {
+            Some(target.get_reset_number()) < reset_number
+        });
         let Some(builder) = &mut self.builder else {
             if let Some(target) = self.choose_first_target(&resources.context, now) {
                 self.builder = Some(StateBuilder::new(resources, target, self.replay.take())?);
@@ -203,7 +244,8 @@ impl Loader {
         Ok(())
     }
 
-    /// A faulty peer that answers first could otherwise supply an outdated target to every transfer.
+    /// A faulty peer that answers first could otherwise supply an outdated target to every transfer,
+    /// and one that has missed a view reset a dropped one.
     fn choose_first_target(
         &mut self,
         context: &Context,
@@ -212,9 +254,12 @@ impl Loader {
         let timeout = context.config.request_timeout * FIRST_TARGET_TIMEOUT_FACTOR;
         let deadline = *self.first_target_deadline.get_or_insert(now + timeout);
         let is_trusted = !self.needs_peers || self.poll.has_honest_answer(context);
-        self.candidate.clone().filter(|state| {
-            (is_trusted && state.checkpoint.block.height >= self.min_height) || deadline <= now
-        })
+        self.candidate
+            .clone()
+            .filter(|state| match deadline <= now {
+                true => self.poll.has_reset_witness(context) || self.is_own_state(state),
+                false => is_trusted && state.checkpoint.block.height >= self.min_height,
+            })
     }
 
     fn report_progress(

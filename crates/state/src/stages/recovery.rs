@@ -131,7 +131,7 @@ impl StateStage for RecoveryStage {
             StateInput::Command(StateCommand::Reset(anchor)) => {
                 self.reset_anchor = Some(anchor);
                 if let Mode::Loading(loader) = &mut self.mode {
-                    loader.discard_dropped_candidate(&self.resources.context, anchor);
+                    loader.discard_dropped_states(&mut self.resources, anchor);
                 }
             }
             StateInput::Internal(message) => self.handle_message(*message.0, actions),

@@ -1,18 +1,25 @@
-//! A replica that starts on a state that a view reset has dropped.
+//! A replica that starts on a state that a view reset has dropped, or that a peer offers one.
 
+use heronfield_pipeline::StateCommand;
 use heronfield_protocol::{Parameters, View};
+use heronfield_state::{StateCounter, route_command};
 
 use crate::cluster::Cluster;
+use crate::replica::Behavior;
 use crate::workload::{STATE_PATH, build_parameters};
 
 const KEPT_BLOCK_COUNT: u64 = 10;
 
 /// Returns a cluster whose chain has passed the height of the dropped state of replica 1, which is stopped.
-fn build_reset_cluster(parameters: Parameters, operations_per_block: usize) -> Cluster {
-    let mut dropped_cluster = Cluster::start_with(4, parameters, 0);
+fn build_reset_cluster(
+    replica_count: usize,
+    parameters: Parameters,
+    operations_per_block: usize,
+) -> Cluster {
+    let mut dropped_cluster = Cluster::start_with(replica_count, parameters, 0);
     dropped_cluster.run_blocks(KEPT_BLOCK_COUNT + 40);
     dropped_cluster.replicas[1].kill_process();
-    let mut cluster = Cluster::start_with(4, parameters, 0);
+    let mut cluster = Cluster::start_with(replica_count, parameters, 0);
     cluster.replicas[1].replace_disk();
     (cluster.replicas[1].disk).restore_snapshot(&dropped_cluster.replicas[1].disk.take_snapshot());
     cluster.run_blocks(KEPT_BLOCK_COUNT);
@@ -36,7 +43,7 @@ fn assert_fork_after_start(cluster: &mut Cluster) {
 fn report_a_fork_if_the_target_does_not_extend_the_sealed_segments() {
     // The target has fewer sealed segments, more of them, or has expired all of the dropped ones.
     for operations_per_block in [1, 4, 20] {
-        let mut cluster = build_reset_cluster(build_parameters(), operations_per_block);
+        let mut cluster = build_reset_cluster(4, build_parameters(), operations_per_block);
         assert_fork_after_start(&mut cluster);
         cluster.replicas[1].kill_process();
         assert_fork_after_start(&mut cluster);
@@ -57,7 +64,7 @@ fn remove_last_segments(cluster: &Cluster) {
 
 #[test]
 fn report_a_fork_on_a_damaged_dropped_state_with_a_higher_checkpoint_number() {
-    let mut cluster = build_reset_cluster(build_parameters(), 1);
+    let mut cluster = build_reset_cluster(4, build_parameters(), 1);
     remove_last_segments(&cluster);
     assert_fork_after_start(&mut cluster);
 }
@@ -69,7 +76,7 @@ fn replace_dropped_records_that_are_all_in_the_open_segment() {
         ..build_parameters()
     };
     for (operations_per_block, is_damaged) in [(1, false), (1, true), (4, false), (4, true)] {
-        let mut cluster = build_reset_cluster(parameters, operations_per_block);
+        let mut cluster = build_reset_cluster(4, parameters, operations_per_block);
         if is_damaged {
             remove_last_segments(&cluster);
         }
@@ -81,4 +88,75 @@ fn replace_dropped_records_that_are_all_in_the_open_segment() {
         cluster.has_load = true;
         cluster.wait_until_caught_up(1);
     }
+}
+
+fn set_approver_behavior(cluster: &mut Cluster, behavior: Behavior) {
+    for index in [0, 3, 4, 5, 6] {
+        cluster.replicas[index].behavior = behavior;
+    }
+}
+
+/// Starts replica 1 on its dropped state, and replica 2 on an empty disk. Ordering reaches neither,
+/// and the other replicas answer with `behavior`.
+fn start_emptied_replica(cluster: &mut Cluster, behavior: Behavior) {
+    cluster.replicas[2].replace_disk();
+    set_approver_behavior(cluster, behavior);
+    for index in [1, 2] {
+        cluster.replicas[index].is_connected = false;
+    }
+    cluster.start_replica(1);
+    cluster.run_until(|cluster| cluster.replicas[1].feed.is_some());
+    cluster.start_replica(2);
+}
+
+/// Lets replica 2 reach the committed history, and asserts that it catches up without an alarm.
+fn assert_emptied_replica_rejoins(cluster: &mut Cluster) {
+    set_approver_behavior(cluster, Behavior::Honest);
+    (cluster.replicas[2].is_connected, cluster.has_load) = (true, true);
+    cluster.run_until(|cluster| {
+        let replica = &cluster.replicas[2];
+        assert_eq!(replica.alarms.get("fork"), None);
+        replica.feed.is_some()
+    });
+    cluster.wait_until_caught_up(2);
+    assert_eq!(cluster.replicas[2].alarms.get("state_diverged"), None);
+}
+
+/// Returns a cluster in which replica 2 has fetched a part of the dropped state of replica 1.
+fn start_dropped_transfer(operations_per_block: usize) -> Cluster {
+    let mut cluster = build_reset_cluster(7, build_parameters(), operations_per_block);
+    start_emptied_replica(&mut cluster, Behavior::Refusing);
+    cluster.run_until(|cluster| cluster.replicas[2].get_count(StateCounter::SegmentFetched) > 0);
+    assert_eq!(cluster.replicas[2].feed, None);
+    cluster
+}
+
+#[test]
+fn fetch_no_state_that_only_one_peer_has_offered() {
+    let mut cluster = build_reset_cluster(7, build_parameters(), 4);
+    start_emptied_replica(&mut cluster, Behavior::Silent);
+    cluster.run_blocks(1000);
+    assert_eq!(cluster.replicas[2].feed, None);
+    assert_emptied_replica_rejoins(&mut cluster);
+}
+
+#[test]
+fn replace_an_unfinished_target_by_a_state_of_a_later_reset() {
+    for operations_per_block in [1, 4, 20] {
+        let mut cluster = start_dropped_transfer(operations_per_block);
+        cluster.replicas[1].behavior = Behavior::Refusing;
+        assert_emptied_replica_rejoins(&mut cluster);
+    }
+}
+
+#[test]
+fn abandon_an_unfinished_target_that_a_reset_proves_dropped() {
+    let mut cluster = start_dropped_transfer(4);
+    let anchor = cluster.chain.blocks[KEPT_BLOCK_COUNT as usize]
+        .block
+        .get_ref();
+    cluster.replicas[2].queue_input(route_command(StateCommand::Reset(anchor)));
+    cluster.run_blocks(500);
+    assert_eq!(cluster.replicas[2].feed, None);
+    assert_emptied_replica_rejoins(&mut cluster);
 }

@@ -25,8 +25,8 @@ use crate::history::{Geometry, Segment, SegmentTarget};
 use crate::image::ImageLayout;
 use crate::recovery::complete_seal;
 
-/// The open segment of a recent checkpoint is the last file, or one that was sealed since.
-const UNVERIFIED_SEGMENT_COUNT: usize = 2;
+/// Bounds the hashes of single records in an inventory: nine segments of the default size, 75 MB.
+const MAX_HASHED_RECORD_COUNT: u64 = 9 << 18;
 
 /// The contents of a state directory, by their hashes.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -38,9 +38,8 @@ pub struct StateInventory {
     lacks_checkpoint_file: bool,
     /// The roots of its sealed segments, or none if `segment-roots` is damaged.
     certified_roots: Vec<Digest>,
-    /// Whether its open segment is intact.
-    has_open_segment: bool,
-    /// If not, the hash of each record in the last segments. Another replica's certificate may cover them.
+    /// The hash of each record in the segments after those. This or another replica's certificate may
+    /// end at any of them.
     record_hashes: BTreeMap<u64, Vec<Digest>>,
     /// The root of each full segment's file. That of a damaged file matches no certificate.
     file_roots: BTreeMap<u64, Digest>,
@@ -83,11 +82,9 @@ impl StateInventory {
             state = read_certificate_file(&directory, &path, committee, &opening)?;
         }
         if let Some(state) = state {
-            let target = build_open_target(geometry, &state.summary);
-            inventory.has_open_segment =
-                Segment::read_file(&directory, geometry, target)?.matches_target(target);
+            let sealed_count = geometry.get_segment_number(state.summary.record_count);
             inventory.certified_roots =
-                read_segment_roots(&directory, target.number, state.summary.sealed_root)?
+                read_segment_roots(&directory, sealed_count, state.summary.sealed_root)?
                     .unwrap_or_default();
             inventory.claim = Some(state.to_claim());
         }
@@ -109,12 +106,10 @@ impl StateInventory {
             StateFile::Segment(number) => Some(number),
             _ => None,
         }));
-        if !inventory.has_open_segment {
-            for &number in numbers.iter().rev().take(UNVERIFIED_SEGMENT_COUNT) {
-                let mut bytes = &read_unverified_segment(&directory, geometry, number)?.bytes[..];
-                let records = std::iter::from_fn(|| take_record(&mut bytes).ok());
-                hash_leaves(records, inventory.record_hashes.entry(number).or_default());
-            }
+        for number in inventory.select_uncertified_segments(&directory, geometry, &numbers)? {
+            let mut bytes = &read_unverified_segment(&directory, geometry, number)?.bytes[..];
+            let records = std::iter::from_fn(|| take_record(&mut bytes).ok());
+            hash_leaves(records, inventory.record_hashes.entry(number).or_default());
         }
         let hash_segment = |number| {
             read_unverified_segment(&directory, geometry, number)
@@ -126,6 +121,35 @@ impl StateInventory {
         inventory.file_roots =
             (numbers.into_par_iter().filter_map(hash_segment)).collect::<Result<_, _>>()?;
         Ok(inventory)
+    }
+
+    /// Returns those of the ascending segment `numbers` that have no certified root. If they are too
+    /// many, it keeps the closest to where a checkpoint is likely to end: at the replica's own, at the
+    /// end of `segment-roots`, or in the last file.
+    fn select_uncertified_segments(
+        &self,
+        directory: &Directory,
+        geometry: Geometry,
+        numbers: &[u64],
+    ) -> Result<Vec<u64>, IoError> {
+        let roots_file = directory.open_file(StateFile::SegmentRoots)?;
+        let roots_length = roots_file.and_then(|file| file.get_length().ok());
+        let likely_numbers = [
+            (self.claim.as_ref())
+                .map(|claim| geometry.get_segment_number(claim.summary.record_count)),
+            roots_length.map(|length| length / size_of::<Digest>() as u64),
+            numbers.last().copied(),
+        ];
+        let mut numbers = numbers.to_vec();
+        numbers.retain(|&number| number >= self.certified_roots.len() as u64);
+        numbers.sort_by_key(|number| {
+            (likely_numbers.iter().flatten())
+                .map(|likely| likely.abs_diff(*number))
+                .min()
+        });
+        let max_count = (MAX_HASHED_RECORD_COUNT / geometry.get_segment_size()) as usize;
+        numbers.truncate(max_count.max(likely_numbers.len()));
+        Ok(numbers)
     }
 
     /// Returns the certificate in the checkpoint file, even if files of its state are damaged.
@@ -164,18 +188,13 @@ impl StateInventory {
         target: SegmentTarget,
         inventories: &[&Self],
     ) -> bool {
-        let own_target = (self.claim.as_ref())
-            .filter(|_| self.has_open_segment)
-            .map(|claim| build_open_target(geometry, &claim.summary));
         let is_certified = |root| {
             (inventories.iter())
                 .any(|other| other.certified_roots.get(target.number as usize) == Some(root))
         };
         let hashes = (self.record_hashes.get(&target.number))
             .and_then(|hashes| hashes.get(..target.record_count as usize));
-        own_target.is_some_and(|own| {
-            own.number == target.number && own.record_count >= target.record_count
-        }) || hashes.is_some_and(|hashes| {
+        hashes.is_some_and(|hashes| {
             compute_subtree_root(hashes, geometry.segment_height) == target.root
         }) || self
             .file_roots

@@ -2,11 +2,13 @@
 
 use std::convert::Infallible;
 use std::path::Path;
+use std::time::Duration;
 
 use heronfield_ledger::HashSeed;
 use heronfield_protocol::record::MAX_RECORD_BYTES;
 use heronfield_state::{
-    OfflineError, PageHasher, StoredState, parse_segment_name, share_state_directory,
+    OfflineError, PageHasher, SplitState, StateInventory, StoredState, parse_segment_name,
+    share_state_directory, withdraw_checkpoint,
 };
 
 use crate::cluster::Cluster;
@@ -200,4 +202,61 @@ fn read_a_segment_again_instead_of_buffering_more_than_max_unverified_bytes() {
         assert_eq!(contents.as_ref(), is_accepted.then_some(&intact));
         assert!(responses.is_empty());
     }
+}
+
+/// Replica 2 has the newest checkpoint without its last segment. Replica 1 has that segment and many
+/// later ones, but has stored no checkpoint for a long time.
+fn assert_split_state_is_found(was_withdrawn: bool, has_checkpoint_file: bool) {
+    let mut cluster = Cluster::start_replicas(4);
+    let state_path = Path::new(STATE_PATH);
+    cluster.run_blocks(20);
+    let replica = &mut cluster.replicas[1];
+    replica.kill_process();
+    replica.config.certificate_interval = Duration::from_secs(1000);
+    if was_withdrawn {
+        withdraw_checkpoint(&*replica.disk.mount_file_system(), state_path).unwrap();
+    }
+    cluster.start_replica(1);
+    cluster.run_blocks(50);
+    cluster.replicas[2].kill_process();
+    cluster.run_blocks(30);
+    cluster.replicas[1].kill_process();
+
+    let file_systems = [1, 2].map(|index| cluster.replicas[index].disk.mount_file_system());
+    let (genesis, committee) = (&cluster.genesis, &cluster.committee);
+    let stored =
+        StoredState::open_directory(&file_systems[1], genesis, committee, state_path, &[]).unwrap();
+    let (record_count, segment_size) = (
+        stored.get_summary().record_count,
+        genesis.parameters.segment_record_count,
+    );
+    assert_ne!(record_count % segment_size, 0);
+    let open_name = heronfield_state::format_segment_name(record_count / segment_size);
+    (file_systems[1].remove_file(&state_path.join(open_name))).unwrap();
+    if !has_checkpoint_file {
+        (file_systems[0].remove_file(&state_path.join("checkpoint"))).unwrap();
+    }
+    let inventories = file_systems.map(|file_system| {
+        StateInventory::read_directory(&file_system, genesis, committee, state_path).unwrap()
+    });
+    let state = SplitState::find_newest_state(genesis, committee, &inventories.each_ref());
+    assert_eq!(
+        state.and_then(|state| state.get_checkpoint()),
+        Some(stored.get_checkpoint())
+    );
+}
+
+#[test]
+fn complete_a_state_with_records_beyond_an_older_checkpoint() {
+    assert_split_state_is_found(false, true);
+}
+
+#[test]
+fn complete_a_state_with_records_far_before_the_last_file() {
+    assert_split_state_is_found(false, false);
+}
+
+#[test]
+fn complete_a_state_with_records_beyond_a_checkpoint_that_an_earlier_reset_withdrew() {
+    assert_split_state_is_found(true, false);
 }

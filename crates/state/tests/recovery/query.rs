@@ -184,3 +184,16 @@ fn answer_too_old_for_a_gap_that_no_peer_can_refill() {
         assert_eq!(outcome.result, ResultCode::TooOld);
     }
 }
+
+#[test]
+fn answer_no_too_old_for_the_intact_segments_of_a_holder_with_a_damaged_one() {
+    let mut cluster = start_cluster_with_gaps(3);
+    cluster.has_load = false;
+    // A refill starts with the newest segments.
+    let holder = &cluster.replicas[3];
+    let (path, _) = holder.list_files(ARCHIVE_PATH, "segment-").remove(20);
+    holder.disk.flip_bit(&path, 800);
+    for outcome in run_query(&mut cluster, ActivityQuery::GetReceipt { record_index: 0 }) {
+        assert_eq!(outcome.result, ResultCode::Ok);
+    }
+}

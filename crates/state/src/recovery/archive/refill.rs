@@ -29,7 +29,10 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const FIRST_ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_POLL_ANSWER_BYTES: usize =
     size_of::<u32>() + ArchiveStatus::MAX_RANGE_COUNT * size_of::<Range<u64>>();
-/// The peer that selected a stalled download has no turn for this many request timeouts.
+/// A peer is excluded after this many of its selections in a row have stalled. An honest one may
+/// offer a damaged segment, which says nothing about its others.
+const MAX_STALL_COUNT: u32 = 2;
+/// An excluded peer has no turn, and its offers do not count, for this many request timeouts.
 const EXCLUSION_FACTOR: u32 = 40;
 
 struct Source {
@@ -39,6 +42,8 @@ struct Source {
     awaited_until: Duration,
     /// The peer's last selection. The next is older, so an unobtainable segment blocks no other.
     last_number: u64,
+    /// The number of its selections that have stalled since one was completed.
+    stall_count: u32,
     excluded_until: Duration,
 }
 
@@ -85,6 +90,7 @@ impl Refill {
             stored_segments: Vec::new(),
             awaited_until: Duration::ZERO,
             last_number: u64::MAX,
+            stall_count: 0,
             excluded_until: Duration::ZERO,
         };
         Self {
@@ -153,6 +159,9 @@ impl Refill {
         }
         if let Some(download) = downloads.take_segments().pop() {
             (self.current, self.has_changed) = (None, true);
+            if let Some(source) = self.sources.back_mut() {
+                source.stall_count = 0;
+            }
             let target = download.target;
             let segment = download.finish_download(&self.archive, AlignedBuffer::default())?;
             self.publish_segment(target, &segment)?;
@@ -196,8 +205,11 @@ impl Refill {
         if byte_count > current.byte_count || !downloads.is_active() {
             (current.byte_count, current.last_progress_at) = (byte_count, now);
         } else if now >= current.last_progress_at + downloads.get_stall_timeout() {
-            source.stored_segments.clear();
-            source.excluded_until = now + timeout * EXCLUSION_FACTOR;
+            source.stall_count += 1;
+            if source.stall_count >= MAX_STALL_COUNT {
+                source.stored_segments.clear();
+                source.excluded_until = now + timeout * EXCLUSION_FACTOR;
+            }
             self.current = None;
             downloads.cancel_all();
         }

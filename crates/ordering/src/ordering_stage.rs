@@ -44,8 +44,8 @@ pub struct OrderingStage {
     /// `None` while the state is loading or being transferred.
     feed: Option<ExecutionFeed>,
     is_ready: bool,
-    /// The number of the newest stable checkpoint that was known when the handshake completed.
-    required_checkpoint_number: u64,
+    /// The position of the newest stable checkpoint that was known when the handshake completed.
+    required_position: (u64, u64),
     /// The position of the newest certificate that the state stages have been given.
     announced_position: Option<(u64, u64)>,
     /// The block of the last [`StateCommand::Reset`].
@@ -76,7 +76,7 @@ impl OrderingStage {
             consensus,
             feed: None,
             is_ready: false,
-            required_checkpoint_number: 0,
+            required_position: (0, 0),
             announced_position: None,
             announced_reset_anchor: None,
             truncation_block: None,
@@ -177,9 +177,9 @@ impl OrderingStage {
             );
             let matched = self.feed.as_ref().and_then(ExecutionFeed::get_matched);
             assert!(
-                matched.is_some_and(|matched| matched.number >= self.required_checkpoint_number),
-                "ready at {matched:?}, below required_checkpoint_number={}",
-                self.required_checkpoint_number
+                matched.is_some_and(|matched| matched.get_position() >= self.required_position),
+                "ready at {matched:?}, below required_position={:?}",
+                self.required_position
             );
         }
     }
@@ -224,7 +224,8 @@ impl OrderingStage {
         // every block since. The next certificate that it can match may need this replica's votes.
         if !(self.feed.as_ref()).is_some_and(ExecutionFeed::may_skip_roots) {
             let stable = self.consensus.get_stable_certificate();
-            self.required_checkpoint_number = stable.map_or(0, |stable| stable.statement.number);
+            self.required_position =
+                stable.map_or((0, 0), |stable| stable.statement.get_position());
         }
     }
 
@@ -295,7 +296,7 @@ impl OrderingStage {
             && self.announced_reset_anchor.replace(anchor) != Some(anchor)
         {
             if self.consensus.get_stable_certificate().is_none() {
-                (self.required_checkpoint_number, self.announced_position) = (0, None);
+                (self.required_position, self.announced_position) = ((0, 0), None);
             }
             actions.push(OrderingAction::State(StateCommand::Reset(anchor)));
         }
@@ -380,7 +381,7 @@ impl OrderingStage {
     fn has_matched_state(&self) -> bool {
         self.feed.as_ref().is_some_and(|feed| {
             let matched = feed.get_matched();
-            matched.is_some_and(|matched| matched.number >= self.required_checkpoint_number)
+            matched.is_some_and(|matched| matched.get_position() >= self.required_position)
                 && feed.get_next_height() >= self.consensus.get_tail_start_height()
         })
     }

@@ -172,3 +172,29 @@ fn discard_dropped_certificates_that_arrive_before_the_reset() {
     cluster.run_for(8 * SECOND);
     assert_executing(&mut cluster, &ALL);
 }
+
+/// Replica 0 learns of the dropped checkpoints in its handshake, and is still loading an older state
+/// when it misses the reset.
+#[test]
+fn become_ready_after_a_reset_that_dropped_the_checkpoint_of_the_handshake() {
+    let (mut cluster, _) = commit_after_backup();
+    restore_backup(&mut cluster, &[0]);
+    cluster.transfer_duration = 5 * SECOND;
+    (0..BACKUP_INDEX).for_each(|index| cluster.start_replica(index));
+    cluster.run_for(SECOND);
+    cluster.transfer_duration = Duration::ZERO;
+    for index in 1..BACKUP_INDEX {
+        cluster.cut_power(index);
+        cluster.simulation.wipe_disk(index);
+    }
+    cluster.set_link_filter(|sender, receiver, _| {
+        (sender != 0 && receiver != 0).then_some(Duration::ZERO)
+    });
+    let reports = Vec::from_iter((1..7).map(|index| cluster.simulation.create_reset_report(index)));
+    let plan = cluster.derive_plan(&reports, None).unwrap();
+    (cluster.simulation).forget_blocks_above(plan.last_block.height);
+    complete_reset(&mut cluster, &plan, &ALL[1..]);
+    cluster.set_link_filter(|_, _, _| Some(Duration::ZERO));
+    cluster.run_for(3 * SECOND);
+    assert_executing(&mut cluster, &ALL);
+}

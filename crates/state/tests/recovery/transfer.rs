@@ -63,6 +63,9 @@ fn catch_up_from_any_distance() {
     cluster.run_blocks(10);
     assert!(cluster.replicas[1].get_count(StateCounter::ImageFetched) > 0);
     assert!(cluster.replicas[1].get_count(StateCounter::SynchronizedInMemory) > 0);
+    // Replica 0 stores its certificates at other times, so it may archive the newest segment later.
+    cluster.replicas[1].kill_process();
+    cluster.run_blocks(10);
     for (path, _) in cluster.replicas[1].list_files(ARCHIVE_PATH, "segment-") {
         if path.extension().unwrap() != "partial" {
             let read = |index: usize| read_synced_file(&cluster.replicas[index].disk, &path);

@@ -185,15 +185,28 @@ fn answer_too_old_for_a_gap_that_no_peer_can_refill() {
     }
 }
 
-#[test]
-fn answer_no_too_old_for_the_intact_segments_of_a_holder_with_a_damaged_one() {
+/// Damages the segments `numbers` of the only holder, and asserts that all replicas prove the first record.
+fn assert_receipt_despite_damaged_segments(numbers: std::ops::Range<usize>) {
     let mut cluster = start_cluster_with_gaps(3);
     cluster.has_load = false;
     // A refill starts with the newest segments.
     let holder = &cluster.replicas[3];
-    let (path, _) = holder.list_files(ARCHIVE_PATH, "segment-").remove(20);
-    holder.disk.flip_bit(&path, 800);
+    for (path, _) in &holder.list_files(ARCHIVE_PATH, "segment-")[numbers] {
+        holder.disk.flip_bit(path, 800);
+    }
     for outcome in run_query(&mut cluster, ActivityQuery::GetReceipt { record_index: 0 }) {
         assert_eq!(outcome.result, ResultCode::Ok);
     }
+}
+
+#[test]
+fn answer_no_too_old_for_the_intact_segments_of_a_holder_with_a_damaged_one() {
+    assert_receipt_despite_damaged_segments(20..21);
+}
+
+/// An open bug: two stalled downloads in a row exclude the holder and all its offers.
+#[test]
+#[should_panic(expected = "left: TooOld")]
+fn answer_no_too_old_for_the_intact_segments_of_a_holder_with_two_adjacent_damaged_ones() {
+    assert_receipt_despite_damaged_segments(20..22);
 }

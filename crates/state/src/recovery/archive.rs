@@ -31,6 +31,8 @@ const ALARM_KIND: &str = "archive_incomplete";
 const MIN_LISTING_INTERVAL: Duration = Duration::from_secs(1);
 /// Keeps listing a small fraction of the stage's time: 90 s for an archive of 1 TB.
 const LISTING_INTERVAL_PER_FILE: Duration = Duration::from_millis(1);
+/// The least time between two passes over the damaged segments that no peer offers.
+const DAMAGE_RECHECK_INTERVAL: Duration = Duration::from_secs(10);
 
 /// See the module documentation.
 pub struct ArchiveMaintenance {
@@ -40,8 +42,9 @@ pub struct ArchiveMaintenance {
     /// The archived and the expiring segments that are not known to be intact.
     unverified: RangeSet<u64>,
     /// The archived ones among them that are not known to be damaged or unreadable, and that
-    /// `verifier` has not tried since the last listing.
+    /// `verifier` has not tried since the last listing, and the rest of a pass over damaged ones.
     verification_queue: RangeSet<u64>,
+    next_damage_recheck: Duration,
     /// The segments that were not found. One that the next listing has is a dangling link, and
     /// any other was pruned or deleted.
     absent_segments: BTreeSet<u64>,
@@ -72,6 +75,7 @@ impl ArchiveMaintenance {
             inventory: None,
             unverified: RangeSet::new(),
             verification_queue: RangeSet::new(),
+            next_damage_recheck: Duration::ZERO,
             absent_segments: BTreeSet::new(),
             next_listing: Duration::ZERO,
             next_probe: None,
@@ -281,10 +285,8 @@ impl ArchiveMaintenance {
             self.unverified.remove(build_unit_range(number));
         }
         drop(verified_lengths);
-        self.verification_queue = self.unverified.clone();
-        for range in self.find_unusable_segments(&inventory) {
-            self.verification_queue.remove(range);
-        }
+        self.rebuild_verification_queue(&inventory, now);
+        let context = &self.context;
         let is_unverified = |&number: &u64| {
             (context.history.get_segment(number)).is_none_or(|index| !index.is_sealed())
         };
@@ -297,6 +299,22 @@ impl ArchiveMaintenance {
         let interval = LISTING_INTERVAL_PER_FILE * inventory.file_count as u32;
         self.next_listing = now + interval.max(MIN_LISTING_INTERVAL);
         Ok(inventory)
+    }
+
+    /// Damaged segments that no peer offers are queued periodically, because an operator may have
+    /// replaced their files between two listings.
+    fn rebuild_verification_queue(&mut self, inventory: &ArchiveInventory, now: Duration) {
+        let damaged = &self.find_missing_segments(inventory) & &inventory.archived;
+        let mut rechecked = &damaged & &self.verification_queue;
+        if rechecked.is_empty() && self.next_damage_recheck <= now {
+            rechecked = &damaged & &*self.context.unobtainable_segments.read();
+            self.next_damage_recheck = now + DAMAGE_RECHECK_INTERVAL;
+        }
+        self.verification_queue = self.unverified.clone();
+        for range in self.find_unusable_segments(inventory) {
+            self.verification_queue.remove(range);
+        }
+        self.verification_queue.extend(rechecked);
     }
 
     fn find_missing_segments(&self, inventory: &ArchiveInventory) -> RangeSet<u64> {

@@ -474,3 +474,23 @@ fn stay_complete_while_an_export_prunes() {
         assert!(cluster.replicas[1].archive.as_ref().unwrap().is_complete());
     }
 }
+
+/// The runbook deletes a damaged file and fetches it from a store, which can end before the next listing.
+#[test]
+fn accept_a_damaged_segment_that_is_replaced_between_two_listings() {
+    let mut cluster = start_archiving_cluster(4);
+    for index in [0, 2, 3] {
+        cluster.replicas[index].behavior = Behavior::Silent;
+    }
+    let path = get_segment_path(7);
+    cluster.replicas[1].config.scrub_bytes_per_second = 0;
+    cluster.replicas[1].disk.flip_bit(&path, 800);
+    restart_replica(&mut cluster, 1);
+    wait_for_missing_count(&mut cluster, 1, 1);
+    // The replica has verified the damaged file a second time by then.
+    cluster.run_blocks(1200);
+    cluster.replicas[1].disk.flip_bit(&path, 800);
+    wait_for_missing_count(&mut cluster, 1, 0);
+    let replica = &cluster.replicas[1];
+    assert_eq!(replica.get_count(StateCounter::ArchiveRefilled), 0);
+}

@@ -5,7 +5,7 @@
 - **Causes.** After 3 s the loader took a single peer's checkpoint as its target. And a target became the certified state as soon as its roots had arrived, so the next target was checked against it as if it were the replica's own.
 - **Fix.** Even after the timeout, a peer's checkpoint needs the answers of f peers. At most f replicas have not approved, this one included, so ordering can learn the reset from one of those peers.
   The loader remembers the replica's own state. It returns to it when the reset proves a peer's target dropped, or when a peer shows a state of a later reset. Only the own state can be a fork.
-- **Sibling.** A replica with an older state that the reset had kept took the same path.
+- **On real processes.** The emptied replica raised `fork` before the fix. With it, it was ready together with the approvers, also when one approver had started with it.
 - **What failed.** Requiring f+1 peers ended transfers from the only two reachable ones, which `keep_several_requests_in_flight_to_a_distant_peer` needs.
 - **Cost.** A replica that reaches fewer than f peers starts no transfer.
 - **Limit.** By reading: if the whole transfer ends before ordering has learned the reset from the approver, and no later checkpoint exists yet, the dropped state is stored and raises `fork`.

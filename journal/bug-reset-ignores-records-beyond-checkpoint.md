@@ -1,7 +1,7 @@
 # A view reset ignored the only intact copy of an open segment
 
 - **Found by** a developer's reading of the reset reports, and reproduced in the state crate's tests.
-- **Symptom.** The newest checkpoint lacked its open segment, and another replica had those records. The plan still started from an older state or from none, which loses saved transfers unless a WAL leads on from there.
+- **Symptom.** The newest checkpoint lacked its open segment, and another replica had those records. The reports still gave only an older state or none. By reading, that loses saved transfers unless a WAL leads on from there.
 - **Cause.** A report had record hashes only if its own open segment was unverified, and only for its last two files. So it offered nothing beyond an older checkpoint of its own, beyond
   a `checkpoint.withdrawn` from an earlier reset, or when a kill had left more than two files after the other's checkpoint.
 - **Fix.** A report has the record hashes of every segment for which it has no certified root. Its own open segment is checked by the same rule.

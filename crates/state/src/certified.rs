@@ -144,10 +144,19 @@ pub fn read_segment_roots(
     count: u64,
     sealed_root: Digest,
 ) -> Result<Option<Vec<Digest>>, IoError> {
-    let (mut bytes, length) = (AlignedBuffer::default(), count * size_of::<Digest>() as u64);
-    directory.read_file(StateFile::SegmentRoots, length, &mut bytes)?;
-    let roots: Vec<_> = bytes.as_chunks().0.iter().copied().map(Digest).collect();
+    let roots = read_unverified_roots(directory, count)?;
     Ok((roots.len() as u64 == count && compute_root(&roots) == sealed_root).then_some(roots))
+}
+
+/// Reads up to `max_count` segment roots, which may be damaged.
+pub fn read_unverified_roots(
+    directory: &Directory,
+    max_count: u64,
+) -> Result<Vec<Digest>, IoError> {
+    let max_length = max_count.saturating_mul(size_of::<Digest>() as u64);
+    let mut bytes = AlignedBuffer::default();
+    directory.read_file(StateFile::SegmentRoots, max_length, &mut bytes)?;
+    Ok(bytes.as_chunks().0.iter().copied().map(Digest).collect())
 }
 
 /// Writes the checkpoint file and the segment roots that it depends on.

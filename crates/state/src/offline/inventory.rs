@@ -18,7 +18,7 @@ use super::verification::has_intact_image;
 use super::{OfflineError, StoredState, withdraw_checkpoint};
 use crate::certified::{
     CheckpointWriter, ClaimedState, get_withdrawn_checkpoint_path, read_certificate_file,
-    read_certified_state, read_segment_roots,
+    read_certified_state, read_segment_roots, read_unverified_roots,
 };
 use crate::directory::{Directory, StateFile};
 use crate::history::{Geometry, Segment, SegmentTarget};
@@ -38,8 +38,10 @@ pub struct StateInventory {
     lacks_checkpoint_file: bool,
     /// The roots of its sealed segments, or none if `segment-roots` is damaged.
     certified_roots: Vec<Digest>,
-    /// The hash of each record in the segments after those. This or another replica's certificate may
-    /// end at any of them.
+    /// The rest of `segment-roots`. Another replica's certificate may cover it.
+    unverified_roots: Vec<Digest>,
+    /// The hash of each record in the segments after `certified_roots`. This or another replica's
+    /// certificate may end at any of them.
     record_hashes: BTreeMap<u64, Vec<Digest>>,
     /// The root of each full segment's file. That of a damaged file matches no certificate.
     file_roots: BTreeMap<u64, Digest>,
@@ -88,6 +90,8 @@ impl StateInventory {
                     .unwrap_or_default();
             inventory.claim = Some(state.to_claim());
         }
+        let stored_roots = read_unverified_roots(&directory, u64::MAX)?.into_iter();
+        inventory.unverified_roots = stored_roots.skip(inventory.certified_roots.len()).collect();
         let files = match directory.list_files() {
             Err(error) if error.is_not_found() => Vec::new(),
             result => result?,
@@ -106,7 +110,7 @@ impl StateInventory {
             StateFile::Segment(number) => Some(number),
             _ => None,
         }));
-        for number in inventory.select_uncertified_segments(&directory, geometry, &numbers)? {
+        for number in inventory.select_uncertified_segments(geometry, &numbers) {
             let mut bytes = &read_unverified_segment(&directory, geometry, number)?.bytes[..];
             let records = std::iter::from_fn(|| take_record(&mut bytes).ok());
             hash_leaves(records, inventory.record_hashes.entry(number).or_default());
@@ -126,18 +130,11 @@ impl StateInventory {
     /// Returns those of the ascending segment `numbers` that have no certified root. If they are too
     /// many, it keeps the closest to where a checkpoint is likely to end: at the replica's own, at the
     /// end of `segment-roots`, or in the last file.
-    fn select_uncertified_segments(
-        &self,
-        directory: &Directory,
-        geometry: Geometry,
-        numbers: &[u64],
-    ) -> Result<Vec<u64>, IoError> {
-        let roots_file = directory.open_file(StateFile::SegmentRoots)?;
-        let roots_length = roots_file.and_then(|file| file.get_length().ok());
+    fn select_uncertified_segments(&self, geometry: Geometry, numbers: &[u64]) -> Vec<u64> {
         let likely_numbers = [
             (self.claim.as_ref())
                 .map(|claim| geometry.get_segment_number(claim.summary.record_count)),
-            roots_length.map(|length| length / size_of::<Digest>() as u64),
+            Some((self.certified_roots.len() + self.unverified_roots.len()) as u64),
             numbers.last().copied(),
         ];
         let mut numbers = numbers.to_vec();
@@ -149,7 +146,7 @@ impl StateInventory {
         });
         let max_count = (MAX_HASHED_RECORD_COUNT / geometry.get_segment_size()) as usize;
         numbers.truncate(max_count.max(likely_numbers.len()));
-        Ok(numbers)
+        numbers
     }
 
     /// Returns the certificate in the checkpoint file, even if files of its state are damaged.
@@ -354,9 +351,13 @@ fn assemble_roots(
     holder: &StateInventory,
     inventories: &[&StateInventory],
 ) -> Option<Vec<Digest>> {
-    inventories.iter().find_map(|source| {
+    let mut prefixes = inventories.iter().flat_map(|source| {
+        let stored_roots = [&source.certified_roots[..], &source.unverified_roots].concat();
+        [source.certified_roots.clone(), stored_roots]
+    });
+    prefixes.find_map(|prefix| {
         let get_root = |number| {
-            (source.certified_roots.get(number as usize))
+            (prefix.get(number as usize))
                 .or_else(|| holder.file_roots.get(&number))
                 .copied()
         };

@@ -260,3 +260,25 @@ fn complete_a_state_with_records_far_before_the_last_file() {
 fn complete_a_state_with_records_beyond_a_checkpoint_that_an_earlier_reset_withdrew() {
     assert_split_state_is_found(true, false);
 }
+
+/// The roots of the expired segments cannot be computed from the files of the state.
+#[test]
+fn complete_a_state_with_the_roots_of_a_replica_without_a_checkpoint_file() {
+    let mut cluster = Cluster::start_replicas(4);
+    cluster.run_blocks(300);
+    cluster.has_load = false;
+    cluster.run_blocks(50);
+    let (genesis, committee) = (&cluster.genesis, &cluster.committee);
+    let state_path = Path::new(STATE_PATH);
+    let inventories = [(1, "checkpoint"), (2, "segment-roots")].map(|(index, name)| {
+        cluster.replicas[index].kill_process();
+        let file_system = cluster.replicas[index].disk.mount_file_system();
+        file_system.remove_file(&state_path.join(name)).unwrap();
+        StateInventory::read_directory(&file_system, genesis, committee, state_path).unwrap()
+    });
+    let state = SplitState::find_newest_state(genesis, committee, &inventories.each_ref());
+    assert_eq!(
+        state.and_then(|state| state.get_checkpoint()),
+        Some(inventories[1].get_certificate().unwrap().statement)
+    );
+}

@@ -3,6 +3,7 @@
 //! The ledger refuses an expired id under its first `created_at`. So each id that the index knows is
 //! sent under that date, and a `RequireIndex` makes the ledger check that the index lacks no expired id.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -21,6 +22,8 @@ use crate::network_thread::Callback;
 use crate::session::REQUEST_LIFETIME;
 use crate::{CallResult, Client, ClientError, NotSent, OutcomeUnknown, WriteId};
 
+/// What a waiting submission takes beyond its payload: its task, its callback and the channel of its results.
+const TASK_OVERHEAD_BYTES: usize = 768;
 const INDEX_BEHIND: CallResult = build_refusal(ResultCode::IndexBehind);
 
 const fn build_refusal(result: ResultCode) -> CallResult {
@@ -77,62 +80,94 @@ impl IdIndex {
             return callback(&vec![refusal; operation_count]);
         }
         self.start_background_update(self.get_update_interval());
-        let index = self.clone();
+        let submission = GuardedSubmission {
+            index: self.clone(),
+            client,
+            payload,
+            operation_count,
+            deadline,
+        };
         run_in_background(async move {
-            let mut operations = Vec::new();
-            decode_operations(&payload, operation_count, &mut operations)
-                .expect("it decoded above");
-            let submission = GuardedSubmission {
-                index,
-                client,
-                operations,
-                byte_count: payload.len(),
-                deadline,
+            let results = {
+                let execution = pin!(submission.execute_operations());
+                let byte_count = TASK_OVERHEAD_BYTES + submission.payload.capacity();
+                submission.count_as_waiting(byte_count, execution).await
             };
-            callback(&submission.execute_operations().await);
+            callback(&results);
         });
     }
 }
 
-struct GuardedSubmission<'a> {
+/// A submission spends an outage waiting for its request, so it then holds only its encoded operations.
+/// Every other step has its own allocation.
+struct GuardedSubmission {
     index: Arc<IdIndex>,
     client: Client,
-    operations: Vec<Operation<'a>>,
-    byte_count: usize,
+    payload: Vec<u8>,
+    operation_count: usize,
     deadline: Option<Timestamp>,
 }
 
-impl<'a> GuardedSubmission<'a> {
+impl GuardedSubmission {
+    fn decode_operations(&self) -> Vec<Operation<'_>> {
+        let mut operations = Vec::with_capacity(self.operation_count);
+        decode_operations(&self.payload, self.operation_count, &mut operations)
+            .expect("IdIndex::submit_operations has decoded the payload");
+        operations
+    }
+
     /// If the requirement fails, no operation has had an effect, so sending all again keeps their order.
     async fn execute_operations(&self) -> Vec<CallResult> {
         let mut is_resent = false;
         loop {
-            let search = self.search_index().await;
-            let mut request = vec![Operation::RequireIndex {
-                end_index: search.end_index,
-                dependent_count: self.operations.len() as u32,
-            }];
-            request.extend(self.restore_dates(&search).await);
-            let mut results = self
-                .client
-                .execute_submission(&request, self.deadline)
-                .await;
+            let (end_index, redated_indexes, results) = self.run_step(self.submit_request()).await;
+            let mut results = results.await;
             match results.remove(0) {
                 Err(ClientError::NotSent(NotSent::Size { .. })) => {
-                    return self.execute_without_requirement().await;
+                    return self.run_step(self.execute_without_requirement()).await;
                 }
                 Err(error @ ClientError::NotSent(_)) if is_resent => {
                     return vec![Err(error.mark_as_sent()); results.len()];
                 }
                 INDEX_BEHIND
                     if results.contains(&INDEX_BEHIND)
-                        && self.advance_index(search.end_index).await =>
+                        && self.run_step(self.advance_index(end_index)).await =>
                 {
                     is_resent = true;
                 }
-                _ => return self.record_later_dates(&request[1..], results).await,
+                _ if redated_indexes.is_empty() => return results,
+                _ => {
+                    return (self.run_step(self.record_later_dates(&redated_indexes, results)))
+                        .await;
+                }
             }
         }
+    }
+
+    /// Returns the `end_index` of the requirement, the indexes of the operations with restored dates, and
+    /// the results of the requirement and the operations.
+    async fn submit_request(
+        &self,
+    ) -> (
+        u64,
+        Vec<usize>,
+        impl Future<Output = Vec<CallResult>> + use<>,
+    ) {
+        let search = self.search_index().await;
+        let mut request = self.restore_dates(&search).await;
+        let redated_indexes = self.list_redated_indexes(&request);
+        let requirement = Operation::RequireIndex {
+            end_index: search.end_index,
+            dependent_count: self.operation_count as u32,
+        };
+        request.insert(0, requirement);
+        let results = self.client.execute_submission(&request, self.deadline);
+        (search.end_index, redated_indexes, results)
+    }
+
+    fn list_redated_indexes(&self, sent: &[Operation<'_>]) -> Vec<usize> {
+        let operations = self.decode_operations();
+        Vec::from_iter((0..sent.len()).filter(|&index| operations[index] != sent[index]))
     }
 
     /// For operations that fill a request: the index reads up to the present instead, and the request
@@ -142,14 +177,14 @@ impl<'a> GuardedSubmission<'a> {
         let deadline = self
             .deadline
             .map_or(latest_time, |time| time.min(latest_time));
-        let range = (self.count_as_waiting(self.client.find_range(None, None, None))).await;
+        let range = self.client.find_range(None, None, None).await;
         let Ok(range) = range else {
             let error = OutcomeUnknown::Timeout {
                 timeout: self.client.get_limits().timeout,
                 connected_count: self.client.get_connected_count(),
                 last_refusal: None,
             };
-            return vec![Err(error.into()); self.operations.len()];
+            return vec![Err(error.into()); self.operation_count];
         };
         loop {
             let search = self.search_index().await;
@@ -159,23 +194,26 @@ impl<'a> GuardedSubmission<'a> {
                     .client
                     .execute_submission(&request, Some(deadline))
                     .await;
-                return self.record_later_dates(&request, results).await;
+                let redated_indexes = self.list_redated_indexes(&request);
+                return self.record_later_dates(&redated_indexes, results).await;
             }
             if !self.advance_index(range.record_count - 1).await {
-                return vec![INDEX_BEHIND; self.operations.len()];
+                return vec![INDEX_BEHIND; self.operation_count];
             }
         }
     }
 
     async fn search_index(&self) -> IndexSearch {
         let timeout = self.client.get_remaining_time();
-        (self.count_as_waiting(self.index.search_index(&self.operations, timeout))).await
+        self.index
+            .search_index(&self.decode_operations(), timeout)
+            .await
     }
 
     /// Returns whether to try again with an index that reaches beyond `end_index`.
     async fn advance_index(&self, end_index: u64) -> bool {
         let update = (self.index).advance_index(end_index, self.client.get_remaining_time());
-        let has_advanced = self.count_as_waiting(update).await;
+        let has_advanced = update.await;
         let has_time = !self.client.get_remaining_time().is_zero();
         if !has_time {
             // A rebuild may take longer than any call.
@@ -184,17 +222,23 @@ impl<'a> GuardedSubmission<'a> {
         has_advanced && has_time
     }
 
-    /// Counts the operations towards the limit of the queue while `step` runs.
-    async fn count_as_waiting<T>(&self, step: impl Future<Output = T>) -> T {
-        (self.index.waiting_bytes).fetch_add(self.byte_count, Ordering::Relaxed);
+    /// Moves `step` to the heap, where it and the decoded operations count towards the limit of the queue.
+    fn run_step<F: Future>(&self, step: F) -> impl Future<Output = F::Output> {
+        let byte_count = size_of::<F>() + self.operation_count * size_of::<Operation>();
+        self.count_as_waiting(byte_count, Box::pin(step))
+    }
+
+    /// Counts `byte_count` towards the limit of the queue while `step` runs.
+    async fn count_as_waiting<T>(&self, byte_count: usize, step: impl Future<Output = T>) -> T {
+        (self.index.waiting_bytes).fetch_add(byte_count, Ordering::Relaxed);
         let output = step.await;
-        (self.index.waiting_bytes).fetch_sub(self.byte_count, Ordering::Relaxed);
+        (self.index.waiting_bytes).fetch_sub(byte_count, Ordering::Relaxed);
         output
     }
 
     /// Returns the operations, none of them dated after the first use of its id.
-    async fn restore_dates(&self, search: &IndexSearch) -> Vec<Operation<'a>> {
-        let mut operations = self.operations.clone();
+    async fn restore_dates(&self, search: &IndexSearch) -> Vec<Operation<'_>> {
+        let mut operations = self.decode_operations();
         let (mut lookups, mut unconfirmed_dates) = (Vec::new(), Vec::new());
         for (operation, entry) in operations.iter_mut().zip(&search.entries) {
             let (id, created_at) = match operation {
@@ -231,18 +275,18 @@ impl<'a> GuardedSubmission<'a> {
         operations
     }
 
-    /// A write of `request` that has an outcome under a restored date is still retained. The outcome is
+    /// A write at one of `redated_indexes` that has an outcome under a restored date is still retained. The outcome is
     /// final for the caller's date only once the ledger has recorded that date too.
     async fn record_later_dates(
         &self,
-        request: &[Operation<'_>],
+        redated_indexes: &[usize],
         mut results: Vec<CallResult>,
     ) -> Vec<CallResult> {
-        let mut repeats = Vec::new();
-        for ((operation, sent), result) in self.operations.iter().zip(request).zip(&mut results) {
+        let (operations, mut repeats) = (self.decode_operations(), Vec::new());
+        for (index, (operation, result)) in operations.iter().zip(&mut results).enumerate() {
             if let Operation::Write(write) = operation
                 && result.is_ok()
-                && operation != sent
+                && redated_indexes.binary_search(&index).is_ok()
             {
                 // The record may expire first, and then the write must not execute.
                 let requirement = Operation::RequireWrite {

@@ -153,7 +153,7 @@ pub struct IdIndex {
     search_permits: tokio::sync::Semaphore,
     /// When the last background update ended, or `None` while one runs.
     followed_at: parking_lot::Mutex<Option<Instant>>,
-    /// The size of the submissions that wait for the index.
+    /// The memory of the unanswered submissions that use the index.
     waiting_bytes: AtomicUsize,
 }
 
@@ -166,7 +166,9 @@ impl UpdateState {
     /// Reads the history up to the block time `to`, or else all of it. Returns whether it succeeded.
     async fn update_index(&mut self, to: Option<Timestamp>) -> bool {
         if (self.failed_at).is_none_or(|time| time.elapsed() >= MIN_UPDATE_INTERVAL) {
-            self.failed_at = self.updater.read_history(to).await.err().map(|error| {
+            // The box keeps this state out of every future that waits for the lock.
+            let result = Box::pin(self.updater.read_history(to)).await;
+            self.failed_at = result.err().map(|error| {
                 tracing::warn!(%error, "cannot update the id index");
                 Instant::now()
             });

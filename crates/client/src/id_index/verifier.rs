@@ -68,7 +68,8 @@ impl Verifier {
         let _guard = self.lock.lock().await;
         match self.store.is_verified(max_age) {
             true => Ok(()),
-            false => self.verify_index().await.map(drop),
+            // The box keeps this state out of every future that waits for the lock.
+            false => Box::pin(self.verify_index()).await.map(drop),
         }
     }
 

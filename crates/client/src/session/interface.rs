@@ -18,7 +18,8 @@ use crate::{CallResult, ClientError, OutcomeUnknown};
 pub struct Limits {
     /// The time from a submission until it completes with an error. `Duration::MAX` means no timeout.
     pub timeout: Duration,
-    /// Submissions are refused while this many bytes of operations wait to be sent.
+    /// Submissions are refused while this many bytes of operations wait to be sent. One that needs the id
+    /// index is also refused while the unanswered ones of that kind take this much memory.
     pub max_queued_bytes: usize,
 }
 

@@ -46,7 +46,9 @@ pub enum OfflineError {
     )]
     RemovedState(PathBuf),
     /// The destination holds a state that this one does not continue.
-    #[error("{0} already holds a newer state or one of another cluster")]
+    #[error(
+        "{0} already holds a newer state or one of another cluster, or records that a view reset may have dropped"
+    )]
     UnrelatedBackup(PathBuf),
     /// A restore would fill the volume, even without the expired state.
     #[error(

@@ -6,11 +6,11 @@ use std::sync::Arc;
 use heronfield_protocol::merkle::compute_root;
 use heronfield_protocol::{StateSummary, Statement};
 
-use super::inventory::list_stored_segments;
+use super::inventory::{build_open_target, list_stored_segments};
 use super::{OfflineError, StoredState};
 use crate::certified::{CertifiedState, read_certified_state};
 use crate::directory::{Directory, StateFile};
-use crate::history::{Segment, SegmentTarget};
+use crate::history::Segment;
 use crate::image::{PartialImage, open_image};
 
 impl StoredState {
@@ -26,6 +26,13 @@ impl StoredState {
     ) -> Result<(), OfflineError> {
         let destination = Directory::new(Arc::clone(&self.directory.file_system), path);
         let earlier = self.prepare_destination(&destination)?;
+        // Its open segment is removed even if it has expired, and a view reset may have dropped it.
+        if let Some(earlier) = &earlier
+            && earlier.get_reset_number() != self.certified.get_reset_number()
+            && !self.contains_open_segment(&earlier.summary)?
+        {
+            return Err(OfflineError::UnrelatedBackup(destination.path));
+        }
         // An interrupted run has left files that neither checkpoint needs.
         remove_unneeded_files(&destination, |file| {
             let mut states = earlier.iter().chain([&self.certified]);
@@ -111,17 +118,24 @@ impl StoredState {
         {
             return Ok(false);
         }
-        let target = SegmentTarget {
-            number,
-            record_count: geometry.get_record_offset(summary.record_count),
-            root: summary.open_root,
-        };
         // The copy does not replace an open segment that has expired since.
-        if target.record_count == 0 || number < self.get_first_stored_segment() {
+        Ok(number < self.get_first_stored_segment() || self.contains_open_segment(summary)?)
+    }
+
+    /// Returns whether the open segment of the earlier `summary` is a prefix of this history's.
+    /// That is unknown, and `false`, if it has expired and is in no archive.
+    fn contains_open_segment(&self, summary: &StateSummary) -> Result<bool, OfflineError> {
+        let target = build_open_target(self.geometry, summary);
+        if target.record_count == 0 {
             return Ok(true);
         }
-        let bytes = self.read_required_segment(number)?.bytes;
-        Ok(Segment::scan_bytes(geometry, target, bytes).matches_target(target))
+        let segment = match target.number < self.get_first_stored_segment() {
+            true => self.read_segment(target.number)?,
+            false => Some(self.read_required_segment(target.number)?),
+        };
+        Ok(segment.is_some_and(|segment| {
+            Segment::scan_bytes(self.geometry, target, segment.bytes).matches_target(target)
+        }))
     }
 
     /// Copies the newest image that is on disk, and returns its name.

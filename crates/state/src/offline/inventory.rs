@@ -324,7 +324,7 @@ fn read_unverified_segment(
     Segment::read_file(directory, geometry, target)
 }
 
-fn build_open_target(geometry: Geometry, summary: &StateSummary) -> SegmentTarget {
+pub(super) fn build_open_target(geometry: Geometry, summary: &StateSummary) -> SegmentTarget {
     SegmentTarget {
         number: geometry.get_segment_number(summary.record_count),
         record_count: geometry.get_record_offset(summary.record_count),

@@ -6,14 +6,16 @@ use std::time::Duration;
 
 use heronfield_ledger::HashSeed;
 use heronfield_protocol::record::MAX_RECORD_BYTES;
+use heronfield_protocol::{Parameters, View};
 use heronfield_state::{
     OfflineError, PageHasher, SplitState, StateInventory, StoredState, parse_segment_name,
     share_state_directory, withdraw_checkpoint,
 };
+use heronfield_storage::OpenMode;
 
 use crate::cluster::Cluster;
 use crate::replica::read_synced_file;
-use crate::workload::{ARCHIVE_PATH, STATE_PATH, build_opening_tables};
+use crate::workload::{ARCHIVE_PATH, STATE_PATH, build_opening_tables, build_parameters};
 
 const SEED: HashSeed = HashSeed([1; 16]);
 
@@ -281,4 +283,49 @@ fn complete_a_state_with_the_roots_of_a_replica_without_a_checkpoint_file() {
         state.and_then(|state| state.get_checkpoint()),
         Some(inventories[1].get_certificate().unwrap().statement)
     );
+}
+
+/// Takes a backup after `block_count` blocks of a chain that a view reset cuts after 10, and replaces
+/// it once its open segment has expired.
+fn replace_backup_after_reset(block_count: u64, archives: &[&Path]) -> Result<(), OfflineError> {
+    let parameters = Parameters {
+        segment_record_count: 256,
+        ..build_parameters()
+    };
+    let backup_path = Path::new("/backup");
+    let mut earlier_cluster = Cluster::start_with(4, parameters, 0);
+    earlier_cluster.run_blocks(block_count);
+    let earlier = open_state(&earlier_cluster, STATE_PATH, &[]);
+    assert!((1..256).contains(&earlier.get_summary().record_count));
+    earlier.write_backup(backup_path, |_, _| {}).unwrap();
+
+    let mut cluster = Cluster::start_with(4, parameters, 0);
+    cluster.run_blocks(10);
+    (cluster.chain.view, cluster.chain.operations_per_block) = (View::for_reset(1), 20);
+    cluster.run_blocks(200);
+    let (source, file_system) = (
+        &earlier_cluster.replicas[1],
+        cluster.replicas[1].disk.mount_file_system(),
+    );
+    file_system.create_directory(backup_path).unwrap();
+    for (path, _) in source.list_files("/backup", "") {
+        let file = file_system.open_file(&path, OpenMode::Create).unwrap();
+        (file.write_at(0, &read_synced_file(&source.disk, &path))).unwrap();
+    }
+    let state = open_state(&cluster, STATE_PATH, archives);
+    assert!(state.get_first_stored_segment() > 0);
+    state.write_backup(backup_path, |_, _| {})
+}
+
+#[test]
+fn replace_a_backup_from_before_a_reset_only_if_its_expired_records_were_kept() {
+    let archives = [Path::new(ARCHIVE_PATH)];
+    replace_backup_after_reset(10, &archives).unwrap();
+    for archives in [&archives[..], &[]] {
+        let result = replace_backup_after_reset(20, archives);
+        assert!(
+            matches!(result, Err(OfflineError::UnrelatedBackup(_))),
+            "result={result:?}"
+        );
+    }
 }

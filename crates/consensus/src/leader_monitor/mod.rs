@@ -149,6 +149,7 @@ impl LeaderMonitor {
         self.progress_at = self.time;
         self.first_commit_at.get_or_insert(self.time);
         self.fetch_allowance = FetchAllowance::default();
+        self.slowness.record_commit();
     }
 
     /// Returns whether the views are lengthened for fetches. See [`fetch_allowance`].
@@ -220,18 +221,6 @@ impl LeaderMonitor {
             self.time
                 .saturating_sub(since.unwrap_or(self.time) + commit_delay)
         });
-        let delays_banks = (self.slowness).update_delayed_banks(observation.bank_count, self.time);
-        for &(peer, is_slow) in &observation.slow_round_trips {
-            let is_leader = peer == self.slowness.leader;
-            let is_slow = is_slow || is_leader && !lane_excess.is_zero();
-            match is_leader && delays_banks && !is_slow {
-                true => self.slowness.record_unconfirmed_sample(elapsed),
-                false => self.slowness.record_sample(peer, is_slow, elapsed),
-            }
-        }
-        self.slowness
-            .update_loads(observation.is_lane_full, elapsed);
-
         if observation.is_leader_silent
             || commit_excess > PROGRESS_MARGIN
             || lane_excess > LANE_MARGIN
@@ -242,6 +231,24 @@ impl LeaderMonitor {
         }
         let is_backed_off = self.is_backed_off(fault_limit);
         let factor = if is_backed_off { BACK_OFF_FACTOR } else { 1 };
+        let delays_banks = (self.slowness).update_delayed_banks(observation.bank_count, self.time);
+        for &(peer, is_slow) in &observation.slow_round_trips {
+            let is_leader = peer == self.slowness.leader;
+            // While nothing commits, requests wait whichever replica is the cause. The progress timeout
+            // covers that time, and its complaint ends with the next commit.
+            if is_leader && !is_slow && commit_excess >= factor * PROGRESS_MARGIN {
+                self.slowness.discard_commit_gap();
+                continue;
+            }
+            let is_slow = is_slow || is_leader && !lane_excess.is_zero();
+            match is_leader && delays_banks && !is_slow {
+                true => self.slowness.record_unconfirmed_sample(elapsed),
+                false => self.slowness.record_sample(peer, is_slow, elapsed),
+            }
+        }
+        self.slowness
+            .update_loads(observation.is_lane_full, elapsed);
+
         self.lateness = match lane_excess > factor * LANE_MARGIN {
             true => (self.lateness + elapsed).min(MAX_LATENESS + MAX_COMPLAINT_LAG),
             false => self.lateness.saturating_sub(elapsed),
@@ -330,6 +337,26 @@ mod tests {
             monitor.find_complaint(&observation, 2).is_some()
         });
         assert_eq!(complaining_ticks.last(), Some(510));
+    }
+
+    #[test]
+    fn end_the_complaint_soon_after_one_commit_gap() {
+        let mut monitor = LeaderMonitor::default();
+        let complaining_ticks = (1..1_000).filter(|&tick| {
+            monitor.advance_clock(Duration::from_millis(10 * tick));
+            let is_in_gap = (300..=400).contains(&tick);
+            if !is_in_gap {
+                monitor.record_commit();
+            }
+            let observation = Observation {
+                has_quorum: true,
+                due_since: is_in_gap.then_some(Duration::from_secs(3)),
+                slow_round_trips: vec![(ReplicaIndex(0), (415..425).contains(&tick))],
+                ..Observation::default()
+            };
+            monitor.find_complaint(&observation, 2).is_some()
+        });
+        assert_eq!(complaining_ticks.last(), Some(410));
     }
 
     #[test]

@@ -34,6 +34,8 @@ pub(super) struct SlownessDetector {
     /// The part of the leader's slow time that rests only on earlier overdue requests. The leader may have
     /// recovered since, so it is no reason to complain until further ones confirm it.
     unconfirmed_time: Duration,
+    /// The leader's slow time at the last commit, or at the start of its view.
+    slow_time_at_commit: Duration,
     committed_weight: usize,
     load: f64,
     /// The load while the leader was last fast and the lane not full, up to what the lanes may demand.
@@ -48,6 +50,25 @@ impl SlownessDetector {
         }
         self.leader = leader;
         self.was_slow_as_follower = self.is_slow_for(SLOW_DURATION / 2);
+        // Only a replica that still looks slow starts its view with a complaint.
+        self.limit_slow_time(match self.fast_times.get(&leader) {
+            Some(&Duration::ZERO) => Duration::MAX,
+            _ => SLOW_DURATION / 2,
+        });
+        self.record_commit();
+    }
+
+    pub(super) fn record_commit(&mut self) {
+        self.slow_time_at_commit = *self.slow_times.entry(self.leader).or_default();
+    }
+
+    /// Forgets the leader's slow time since the last commit.
+    pub(super) fn discard_commit_gap(&mut self) {
+        self.limit_slow_time(self.slow_time_at_commit);
+    }
+
+    fn limit_slow_time(&mut self, max_time: Duration) {
+        (self.slow_times.entry(self.leader)).and_modify(|time| *time = max_time.min(*time));
         self.delayed_banks.clear();
         self.unconfirmed_time = Duration::ZERO;
     }
@@ -94,6 +115,11 @@ impl SlownessDetector {
             true => (*slow_time + elapsed).min(2 * SLOW_DURATION),
             false => slow_time.saturating_sub(elapsed / 2),
         };
+        // The excess over the limit of `is_leader_slow` only sustains a complaint, so it ends with the complaint.
+        if *fast_time >= SLOW_DURATION / 2 {
+            let limit = SLOW_DURATION + self.unconfirmed_time * u32::from(peer == self.leader);
+            *slow_time = (*slow_time).min(limit.saturating_sub(*fast_time / 2));
+        }
         if peer == self.leader {
             self.unconfirmed_time = self.unconfirmed_time.min(*slow_time);
         }
@@ -120,7 +146,7 @@ impl SlownessDetector {
         self.load > 1.5 * self.steady_load + MAX_REQUEST_BYTES as f64
     }
 
-    /// The slow time outlasts its cause by seconds, so the leader must also have looked slow recently.
+    /// The slow time outlasts its cause, so the leader must also have looked slow recently.
     pub(super) fn is_leader_slow(&self, fault_limit: usize) -> bool {
         self.is_slow_for(SLOW_DURATION + self.unconfirmed_time)
             && self.fast_times.get(&self.leader) < Some(&(SLOW_DURATION / 2))
@@ -182,9 +208,14 @@ mod tests {
         assert!(!is_last_leader_slow(&[&[fast, slow, (FAST, 0, 4)]]));
     }
 
-    /// An open bug: the slow time from a fault that has ended adds to a short stall of the next leader.
     #[test]
-    #[should_panic(expected = "a stall of 100 ms counts as slow")]
+    fn detect_long_stalls_that_recur_after_each_complaint_has_ended() {
+        let (fast, gap, stall) = ((FAST, 0, 30), (FAST, 0, 5), (SLOW, 0, 3));
+        let periods = [vec![fast], [gap, stall].repeat(10)].concat();
+        assert!(is_last_leader_slow(&[&periods]));
+    }
+
+    #[test]
     fn keep_a_leader_that_stalls_briefly_after_it_was_slow_as_a_follower() {
         let (mut detector, peer) = (SlownessDetector::default(), ReplicaIndex(1));
         detector.record_sample(peer, SLOW, Duration::from_millis(1_100));
@@ -195,6 +226,22 @@ mod tests {
             !detector.is_leader_slow(1),
             "a stall of 100 ms counts as slow"
         );
+    }
+
+    #[test]
+    fn keep_a_leader_that_stalls_briefly_after_a_complaint_has_ended() {
+        let periods = [(FAST, 0, 30), (SLOW, 0, 30), (FAST, 0, 7), (SLOW, 0, 2)];
+        assert!(!is_last_leader_slow(&[&periods]));
+    }
+
+    #[test]
+    fn keep_a_new_leader_that_stalls_just_after_it_has_recovered() {
+        let (mut detector, peer) = (SlownessDetector::default(), ReplicaIndex(1));
+        detector.record_sample(peer, SLOW, Duration::from_millis(700));
+        detector.record_sample(peer, FAST, Duration::from_millis(100));
+        detector.enter_view(peer);
+        detector.record_sample(peer, SLOW, Duration::from_millis(300));
+        assert!(!detector.is_leader_slow(1));
     }
 
     #[test]

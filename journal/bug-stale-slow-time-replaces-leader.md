@@ -13,6 +13,8 @@
 | A follower's slow time counted in full once it led | One that no longer looks slow inherits at most 350 ms |
 
 **Tried.** The second fix, with slow time only frozen in a commit gap, passed neither of the first two seeds.
+A first version of the three fixes was committed and reverted: with four replicas, a leader that was cut off from the banks stayed (`replace_the_leader_only_after_a_lasting_cut_from_the_banks`).
+The trace showed a pause of 600 ms between overdue requests. The second fix then cut 800 ms of slow time to 512, although 325 ms of it were unconfirmed and no complaint had begun. Its limit now includes the unconfirmed time, like that of the complaint.
 
 **What remains.** Overdue requests less than 350 ms apart count as one delay, so a series of short stalls can count as continuous. Seed 93002351 still fails at 16b1c0f with the fixes, 0.5 s later, and its trace shows that pattern. Ignoring those that coincide with a slow round trip would let a faulty leader hide that it ignores banks.
 

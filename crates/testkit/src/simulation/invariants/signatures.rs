@@ -169,6 +169,7 @@ impl Invariants {
             ancestor == last_vote
                 || self.prepare_votes.has_quorum(ancestor.digest)
                 || self.commit_votes.has_quorum(ancestor.digest)
+                || self.fast_votes.has_quorum(ancestor.digest)
         });
         (!is_anchored).then_some("which follows neither its last vote nor a higher certificate")
     }
@@ -181,6 +182,7 @@ impl Invariants {
         (!is_certified).then_some("although neither it nor a descendant in its view has q prepares")
     }
 
+    /// A fast quorum is an anchor for prepares only because of the first rule.
     fn check_fast_vote(&self, facts: &MachineFacts, block: BlockRef) -> Option<&'static str> {
         self.proposed_blocks.get(&block.digest)?;
         if (facts.last_votes.prepare)

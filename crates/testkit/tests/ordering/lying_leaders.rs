@@ -9,12 +9,15 @@ use crate::{SECOND, assert_max_latency};
 
 const STEP: Duration = Duration::from_millis(10);
 
-/// Returns the longest time in which an honest replica commits no block.
-fn measure_commit_gap(lie: Lie, round_trip_ms: u64, bank_count: usize, seed: u64) -> Duration {
-    let settings = Settings {
+fn build_settings(round_trip_ms: u64, bank_count: usize, hardware: Hardware) -> Settings {
+    Settings {
         site_round_trips: vec![vec![Duration::from_millis(round_trip_ms)]],
-        ..Settings::new_for_load(bank_count, Hardware::default())
-    };
+        ..Settings::new_for_load(bank_count, hardware)
+    }
+}
+
+/// Returns the longest time in which an honest replica commits no block.
+fn measure_commit_gap(lie: Lie, settings: Settings, seed: u64) -> Duration {
     let mut cluster = Simulation::start_cluster(settings, seed);
     cluster.run_for(5 * SECOND);
     cluster.set_total_rate(100.0, MONTH_END_EXPONENT);
@@ -36,9 +39,7 @@ fn measure_commit_gap(lie: Lie, round_trip_ms: u64, bank_count: usize, seed: u64
     let violations = cluster.get_violations();
     assert!(violations.is_empty(), "{violations}");
     let view = cluster.get_status(observer).unwrap().view;
-    println!(
-        "{lie:?}, round_trip_ms={round_trip_ms}, seed={seed}: max_gap={max_gap:?}, view={view}"
-    );
+    println!("{lie:?}, seed={seed}: max_gap={max_gap:?}, view={view}");
     assert!(
         view.0 <= first_view.0 + 2,
         "an honest leader was replaced: view={view}"
@@ -48,8 +49,21 @@ fn measure_commit_gap(lie: Lie, round_trip_ms: u64, bank_count: usize, seed: u64
 
 #[track_caller]
 fn assert_commits_resume(lie: Lie, round_trip_ms: u64, bank_count: usize, seed_count: u64) {
-    let gaps = (0..seed_count).map(|seed| measure_commit_gap(lie, round_trip_ms, bank_count, seed));
+    let settings = build_settings(round_trip_ms, bank_count, Hardware::default());
+    let gaps = (0..seed_count).map(|seed| measure_commit_gap(lie, settings.clone(), seed));
     assert_max_latency(&Vec::from_iter(gaps), 5_000);
+}
+
+/// An open bug: two progress timeouts, two view changes and the first commit add up to 5.3 s.
+#[test]
+#[should_panic(expected = "limit_ms=5000")]
+fn resume_within_5_s_after_withheld_proposals_with_syncs_of_280_ms() {
+    let hardware = Hardware {
+        sync_time: Duration::from_millis(280),
+        ..Hardware::default()
+    };
+    let gap = measure_commit_gap(Lie::WithholdProposals, build_settings(100, 6, hardware), 0);
+    assert_max_latency(&[gap], 5_000);
 }
 
 #[test]

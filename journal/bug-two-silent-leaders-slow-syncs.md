@@ -15,7 +15,7 @@
 | 100, 280 | 5.3 s | 5.0 s | 0 |
 | 200, 180 | 5.2 s | 5.0 s | 0 |
 
-Without the change the first two rows keep their first leader until the fault. So the limit cannot be shorter without replacing honest leaders in plain operation, which is worse.
+Without the change the first two rows keep their first leader until the fault; at 380 ms syncs one is replaced either way. So the limit cannot be shorter without replacing honest leaders in plain operation, which is worse.
 A fix needs fewer syncs per view change, which changes what the voting record guarantees after a crash.
 
 **Test.** `resume_within_5_s_after_withheld_proposals_with_syncs_of_280_ms` is expected to fail.

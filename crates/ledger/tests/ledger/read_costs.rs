@@ -38,6 +38,10 @@ fn fill_pages(ledger: &mut TestLedger, bank_id: u32, page_count: usize) -> Vec<W
 fn measure_read_bytes(ledger: &mut TestLedger, requests: &[TestRequest]) -> usize {
     ledger.history.read_count.set(0);
     ledger.execute_block(requests);
+    count_read_bytes(ledger)
+}
+
+fn count_read_bytes(ledger: &TestLedger) -> usize {
     ledger.history.read_count.get() * PAGE_RECORD_COUNT * ledger.history.records[0].len()
 }
 
@@ -95,8 +99,8 @@ fn charge_blocks_of_version_2_by_the_count_of_reads() {
 }
 
 /// Lets three banks look up `page_count` old pages each, every 50 ms for ten seconds. Returns the ledger,
-/// and the bytes that it read.
-fn run_old_lookups(page_count: usize) -> (TestLedger, usize) {
+/// the bytes that it read, and each bank's number of answered look-ups.
+fn run_old_lookups(page_count: usize) -> (TestLedger, usize, [usize; 3]) {
     let mut ledger = TestLedger::new(Parameters {
         recent_record_count: 0,
         ..Parameters::default()
@@ -105,20 +109,28 @@ fn run_old_lookups(page_count: usize) -> (TestLedger, usize) {
         let writes = fill_pages(&mut ledger, bank_id, page_count);
         (bank_id, Vec::from_iter(writes.iter().map(build_lookup)))
     });
-    let mut read_bytes = 0;
+    let mut answer_counts = [0; 3];
+    ledger.history.read_count.set(0);
     for _ in 0..200 {
         ledger.now.0 += 49_000;
         let requests = (lookups.each_ref())
             .map(|(bank_id, operations)| ledger.build_request(*bank_id, operations));
-        read_bytes += measure_read_bytes(&mut ledger, &requests);
+        for (count, outcomes) in answer_counts
+            .iter_mut()
+            .zip(ledger.execute_block(&requests))
+        {
+            let is_answered = |outcome: &&Outcome| outcome.result != ResultCode::Throttled;
+            *count += outcomes.iter().filter(is_answered).count();
+        }
     }
-    (ledger, read_bytes)
+    let read_bytes = count_read_bytes(&ledger);
+    (ledger, read_bytes, answer_counts)
 }
 
 /// Together they need about 6,300 old reads a second, which is more than one bank gets.
 #[test]
 fn answer_every_old_read_of_banks_below_the_shared_rate() {
-    let (ledger, read_bytes) = run_old_lookups(15);
+    let (ledger, read_bytes, _) = run_old_lookups(15);
     let page_bytes = PAGE_RECORD_COUNT * ledger.history.records[0].len();
     assert_eq!(read_bytes / page_bytes, 200 * 3 * 15);
     assert!(read_bytes > 60_000 * READ_BYTES, "read_bytes={read_bytes}");
@@ -126,7 +138,12 @@ fn answer_every_old_read_of_banks_below_the_shared_rate() {
 
 #[test]
 fn share_the_rate_of_old_reads_between_banks() {
-    let (mut ledger, read_bytes) = run_old_lookups(100);
+    let (mut ledger, read_bytes, answer_counts) = run_old_lookups(100);
+    let mean_count = answer_counts.iter().sum::<usize>() / 3;
+    assert!(
+        (answer_counts.iter()).all(|count| count.abs_diff(mean_count) < mean_count / 10),
+        "answer_counts={answer_counts:?}"
+    );
     // Ten seconds pay for 100,000 reads.
     assert!(
         (90_000 * READ_BYTES..110_000 * READ_BYTES).contains(&read_bytes),

@@ -439,9 +439,21 @@ mod tests {
         );
 
         let now = timeout * EXCLUSION_FACTOR;
-        assert_eq!(fetcher.choose_peer(request, false, now), Some(peers[1]));
-        fetcher.send_requests(now, &mut Vec::new());
+        let list_receivers = |fetcher: &mut Fetcher| {
+            let mut actions = Vec::new();
+            fetcher.send_requests(now, &mut actions);
+            Vec::from_iter(actions.iter().filter_map(|action| match action {
+                StateAction::Peer { receiver, .. } => Some(*receiver),
+                _ => None,
+            }))
+        };
+        let window = std::mem::take(&mut fetcher.get_peer(peers[1]).window);
+        assert_eq!(list_receivers(&mut fetcher), []);
+        fetcher.get_peer(peers[1]).window = window;
+        assert_eq!(list_receivers(&mut fetcher), [peers[1]]);
+        assert_eq!(list_receivers(&mut fetcher), []);
         fetcher.accept_response(peers[1], 1, false, now);
-        assert_eq!(fetcher.choose_peer(request, false, now), Some(peers[0]));
+        assert_eq!(fetcher.choose_peer(request, false, now - timeout), None);
+        assert_eq!(list_receivers(&mut fetcher), [peers[0]]);
     }
 }

@@ -13,3 +13,5 @@
 **Cost.** Ids such as `api.10` are refused.
 
 **Test.** `accept_id_in_no_date_format_of_spreadsheets`.
+
+**Later.** The rule for any word before `.-` [refused `inv.-27`](bug-csv-ordinary-file-now-refused.md) and was removed. `refuse_id_that_is_a_month_of_an_unlisted_language` is the expected failure for the limit.

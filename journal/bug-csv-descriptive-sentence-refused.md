@@ -15,3 +15,5 @@ an initial or honorific and one word. A date passes if its whole label names an 
 **Still refused,** as ambiguous: `Start date 2099-02-01`, an invoice number that is a future date (`27-JAN-28`), and reasons in other words.
 
 **Test.** `distinguish_description_from_status_or_payment_date`.
+
+**Undone,** except for the refusal of `VAT. On hold`: the fix [paid stop instructions](bug-csv-stop-instruction-now-paid.md). `accept_harmless_note_that_resembles_an_instruction` is the expected failure.

@@ -12,3 +12,5 @@ An id that also has Latin letters is still refused, and ISO 20022 is unchanged.
 **Cost.** `--dry-run` cannot see an earlier Latin id. `refuse_id_that_is_a_date_or_looks_latin` expected the reader to refuse three such ids; the tests below replace those cases.
 
 **Tests.** `pay_only_one_of_two_ids_that_look_alike`, `accept_id_that_looks_latin_unless_the_file_has_its_latin_spelling`.
+
+**Undone.** The fix [paid such ids twice](bug-csv-latin-looking-id-paid-twice.md). They are refused again; `accept_greek_id_that_looks_latin` is the expected failure.

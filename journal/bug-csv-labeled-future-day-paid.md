@@ -29,3 +29,5 @@ No harmful file is newly accepted. Nine harmless ones are newly refused: eight h
 Five restrictions that name no document, such as `Bitte nicht ändern`, stay refused as unknown phrases. `Invoice 7, due 2030-06-30` stays accepted as a description of the invoice.
 
 **Tests.** `refuse_title_with_a_future_day_that_resembles_a_period`, `refuse_note_with_a_future_day_and_no_year`.
+
+**Later.** The cost was too high, and [the rule was revised](bug-csv-ordinary-file-now-refused.md).

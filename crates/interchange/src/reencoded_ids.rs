@@ -215,17 +215,25 @@ pub(crate) async fn find_reencoded_ids(
 }
 
 /// Fails unless each answer is an outcome, `not_found` or `too_old`.
-///
-/// The requests are unordered. A marker between them would have the present date, and on expiry make
-/// the unsent payments `too_old`.
 pub(crate) async fn look_up_ids(
     client: &IndexedClient,
     ids: impl IntoIterator<Item = (OperationId, Timestamp)>,
 ) -> Result<Vec<CallResult>, ClientError> {
     let build_lookup = |(id, created_at)| Operation::GetTransfer { id, created_at };
     let lookups = Vec::from_iter(ids.into_iter().map(build_lookup));
-    let mut answers = Vec::with_capacity(lookups.len());
-    for window in lookups.chunks(IN_FLIGHT_REQUEST_COUNT * REQUEST_LOOKUP_COUNT) {
+    execute_unordered(client, &lookups).await
+}
+
+/// Fails at an error other than `too_old`.
+///
+/// A marker that orders the requests would have the present date, and on expiry make the unsent
+/// payments `too_old`.
+pub(crate) async fn execute_unordered(
+    client: &IndexedClient,
+    operations: &[Operation<'_>],
+) -> Result<Vec<CallResult>, ClientError> {
+    let mut answers = Vec::with_capacity(operations.len());
+    for window in operations.chunks(IN_FLIGHT_REQUEST_COUNT * REQUEST_LOOKUP_COUNT) {
         let requests = (window.chunks(REQUEST_LOOKUP_COUNT))
             .map(|request| client.execute_in_order(request, |_| {}));
         for answer in join_all(requests).await.into_iter().flatten() {

@@ -164,7 +164,15 @@ async fn submit_csv(
     let answers = match outcomes.zip(file.get_errors()) {
         None => {
             let progress = start_item_progress("Submitting", rows.len() as u64);
-            (file.submit_checked_rows(client, |count| progress.set_position(count as u64))).await
+            let report_progress = |count| progress.set_position(count as u64);
+            let answers = file.submit_checked_rows(client, report_progress).await;
+            if !file.write_missing_markers(client, &answers).await {
+                output.print_message(format_args!(
+                    "warning: some ids of {name} have no marker, and would be paid again without their \
+                     diacritics; submit the unchanged file again"
+                ));
+            }
+            answers
         }
         Some((EarlierOutcomes::Complete(answers), errors)) => {
             output.print_message(format_args!(

@@ -5,8 +5,6 @@
 use icu_normalizer::DecomposingNormalizerBorrowed;
 use icu_properties::props::{EnumeratedProperty, Script};
 
-use super::spelling::convert_homoglyphs;
-
 /// The lower-case Latin letters without a canonical decomposition.
 const BASE_LETTERS: [(char, &str); 12] = [
     ('ł', "l"),
@@ -75,7 +73,7 @@ pub(crate) fn simplify_spelling(text: &str) -> String {
     if text.is_ascii() {
         return text.into();
     }
-    convert_homoglyphs(text).unwrap_or_else(|| remove_diacritics(text, &[], true))
+    remove_diacritics(text, &[], true)
 }
 
 /// Returns whether `text` may be a simplification of another id. A number or a UUID is none.
@@ -121,7 +119,6 @@ mod tests {
             ("Č1", "C1"),
             ("Счёт-1", "Счет-1"),
             ("Τιμολόγιο-1", "Τιμολογιο-1"),
-            ("\u{3a4}\u{399}\u{39c}-1", "TIM-1"),
             ("Заказ-が-한-№1", ""),
             ("invoice-1", ""),
         ] {

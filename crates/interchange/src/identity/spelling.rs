@@ -80,8 +80,7 @@ pub fn check_id_characters(text: &str) -> Result<(), SpellingError> {
 }
 
 /// Like [`check_id_characters`], and also refuses the forms in which a spreadsheet exports a cell
-/// that it did not treat as text. An id without Latin letters passes even if it looks Latin, as the Greek
-/// `ΤΙΜ-1` does: the caller must check that its Latin spelling is unused.
+/// that it did not treat as text.
 pub fn check_spreadsheet_id(text: &str) -> Result<(), SpellingError> {
     if is_scientific(text) {
         Err(SpellingError::Scientific)
@@ -101,14 +100,7 @@ pub fn check_spreadsheet_id(text: &str) -> Result<(), SpellingError> {
     } else if text.contains('?') {
         Err(SpellingError::QuestionMark)
     } else {
-        match check_id_characters(text) {
-            Err(SpellingError::LatinHomoglyphs(_))
-                if !text.contains(|letter: char| letter.is_ascii_alphabetic()) =>
-            {
-                Ok(())
-            }
-            result => result,
-        }
+        check_id_characters(text)
     }
 }
 
@@ -152,30 +144,20 @@ fn is_plausible_original(text: &str) -> bool {
             || words.any(|word| !word.is_ascii() && is_plausible_word(word)))
 }
 
-/// Returns the ASCII text that `text` looks like, if it differs by letters of another alphabet, as the
-/// Cyrillic `РАС-1` does.
-pub(crate) fn convert_homoglyphs(text: &str) -> Option<String> {
-    let convert_letter = |letter: char| {
-        if letter.is_ascii() {
-            return Some(String::from(letter));
-        }
-        let prototype =
-            String::from_iter(unicode_security::skeleton(letter.encode_utf8(&mut [0; 4])));
-        let is_homoglyph = Script::for_char(letter) != Script::Latin
-            && (letter.is_uppercase() || letter.is_lowercase())
-            && prototype.bytes().all(|byte| byte.is_ascii_alphabetic());
-        // The prototype of `I` is `l`.
-        is_homoglyph.then(|| match letter.is_uppercase() {
-            true => prototype.replace('l', "I"),
-            false => prototype,
-        })
-    };
-    (!text.is_ascii()).then(|| text.chars().map(convert_letter).collect())?
-}
-
-/// Returns the first letter of another alphabet if `text` as a whole looks like ASCII.
+/// Returns the first letter of another alphabet if `text` as a whole looks like ASCII, as the Cyrillic
+/// `РАС-1` does.
 fn find_latin_homoglyph(text: &str) -> Option<char> {
-    convert_homoglyphs(text).and(text.chars().find(|character| !character.is_ascii()))
+    let is_homoglyph = |letter: char| {
+        Script::for_char(letter) != Script::Latin
+            && (letter.is_uppercase() || letter.is_lowercase())
+            && unicode_security::skeleton(letter.encode_utf8(&mut [0; 4]))
+                .all(|prototype| prototype.is_ascii_alphabetic())
+    };
+    let mut characters = text.chars().filter(|character| !character.is_ascii());
+    characters
+        .clone()
+        .all(is_homoglyph)
+        .then(|| characters.next())?
 }
 
 /// Finds a character that resembles ASCII and is not how the script of `text` is normally typed.

@@ -6,7 +6,7 @@ use icu_properties::props::{EnumeratedProperty, GeneralCategory};
 
 use super::vocabulary::{PAYMENT_DATE_TERMS, TermSet, Words};
 use crate::text::{Token, split_tokens};
-use crate::time::shapes::{DAY_PREPOSITIONS, remove_date_tokens};
+use crate::time::shapes::{is_month_word, remove_date_tokens};
 
 pub(super) const STATUS_TOPIC: &str = "whether the row is in effect";
 /// Words that say that a payment must not be made.
@@ -39,25 +39,12 @@ const DATE_COMPLEMENTS: &str =
 /// The verbs that order a payment.
 const EXECUTION_VERBS: &str = "pay execute release process submit zahlen ausführen überweisen payer exécuter \
     pagar pagare betalen";
+/// The prepositions that introduce the day of a payment.
+const DAY_PREPOSITIONS: &str = "on at after from am ab le el op";
 /// What ends a sentence or a line inside a clause.
 const PART_SEPARATORS: [&str; 9] = [". ", "?", "。", "、", "\u{2014}", "--", "|", "\n", "\r"];
-/// Labels of a date that does not delay a payment, and the words that may accompany them.
-const END_DATE_LABELS: [&str; 2] = [
-    "expires expiry expiration maturity validuntil validto",
-    "date on at is t z utc",
-];
-/// Subjects, and the statuses that give the reason to pay them, as in `Refund. Duplicate payment`.
-const PAYMENT_REASONS: [(&str, &str); 2] = [
-    (
-        "refund reimbursement repayment",
-        "duplicatepayment duplicatetransfer cancelledbycustomer canceledbycustomer",
-    ),
-    ("invoice inv bill", "unpaid"),
-];
-/// The words that may precede such a subject.
-const SUBJECT_MODIFIERS: &str = "customer supplier partial full overpayment deposit tax fee";
 /// The abbreviations that precede a name, besides initials.
-const HONORIFICS: &str = "mr mrs ms mx dr prof rev capt hr fr fam fa ing mag mme mlle sr sra srta sig dott dhr mevr mw st";
+const HONORIFICS: &str = "mr mrs ms mx dr rev hr fr fam fa ing mag mme sr sra sig dhr mw st";
 /// Yes and no.
 const BOOLEAN_WORDS: &str = "y n no yes true false on off ja nein wahr falsch oui non vrai faux sí sì verdadero \
     falso vero sim não verdadeiro nee waar onwaar nej nei sant falskt kyllä tosi epätosi tak nie prawda \
@@ -66,7 +53,6 @@ const BOOLEAN_WORDS: &str = "y n no yes true false on off ja nein wahr falsch ou
 
 const INSTRUCTION_LISTS: [&str; 4] = [STATUS_TERMS, PROHIBITIONS, WHOLE_STATUSES, COMPLEMENTS];
 static INSTRUCTION_TERMS: LazyLock<TermSet> = LazyLock::new(|| TermSet::new(&INSTRUCTION_LISTS));
-static END_DATE_TERMS: LazyLock<TermSet> = LazyLock::new(|| TermSet::new(&END_DATE_LABELS));
 static DATE_INSTRUCTION_TERMS: LazyLock<TermSet> = LazyLock::new(|| {
     TermSet::new(
         &[
@@ -99,11 +85,7 @@ fn is_instruction(text: &str) -> bool {
 
 /// Like [`is_instruction`], and also accepts the words that name a column of payment dates.
 pub(super) fn is_date_instruction(text: &str) -> bool {
-    let label = remove_date_tokens(text);
-    let words = Words::split_text(&label);
-    let is_end_date =
-        || words.contains_any(END_DATE_LABELS[0]) && words.is_covered_by(&END_DATE_TERMS);
-    words.is_covered_by(&DATE_INSTRUCTION_TERMS) && !is_end_date()
+    Words::split_text(&remove_date_tokens(text)).is_covered_by(&DATE_INSTRUCTION_TERMS)
 }
 
 /// Returns whether the lower-case `word` can make a date that of a payment, as `execute` and `due` do.
@@ -111,9 +93,17 @@ pub(crate) fn is_scheduling_word(word: &str) -> bool {
     (PAYMENT_DATE_TERMS[..3].iter().chain([&EXECUTION_VERBS])).any(|terms| is_listed(terms, word))
 }
 
-/// Returns the part of `text` from a clause that says when to pay, as in `Rent. Pay on 1 March`.
+/// Returns whether a date after the lower-case `word` is a day, as after `on` and `until`.
+pub(crate) fn is_day_prefix(word: &str) -> bool {
+    [DAY_PREPOSITIONS, PAYMENT_DATE_TERMS[3], "by till"]
+        .iter()
+        .any(|terms| is_listed(terms, word))
+}
+
+/// Returns the sentence of `text` from a clause that says when to pay, as in `Rent. Pay on 1 March`.
 /// `Pay by 1 March` permits a payment now.
 pub(super) fn find_scheduling_clause(text: &str) -> Option<&str> {
+    const MAX_DATE_PERIOD_COUNT: usize = 4;
     let is_any = |token: &Token, terms| is_listed(terms, &token.text.to_lowercase());
     let mut offset = 0;
     for (verb, next) in split_tokens(text).zip(split_tokens(text).skip(1)) {
@@ -122,7 +112,18 @@ pub(super) fn find_scheduling_clause(text: &str) -> Option<&str> {
             && is_any(&verb, EXECUTION_VERBS)
             && is_any(&next, DAY_PREPOSITIONS)
         {
-            return Some(&text[offset..]);
+            let clause = &text[offset..];
+            // The period of `1. March` ends no sentence.
+            let is_sentence_end = |&(index, _): &(usize, &str)| {
+                split_tokens(&clause[index..]).next().is_some_and(|next| {
+                    next.text.starts_with(char::is_uppercase) && !is_month_word(next.text)
+                }) && clause[..index].contains(char::is_numeric)
+            };
+            let end = clause
+                .match_indices(". ")
+                .take(MAX_DATE_PERIOD_COUNT)
+                .find(is_sentence_end);
+            return Some(end.map_or(clause, |(index, _)| &clause[..index]));
         }
         offset += verb.text.len();
     }
@@ -133,39 +134,9 @@ pub(super) fn find_scheduling_clause(text: &str) -> Option<&str> {
 /// `Held` and `Skip` are none.
 pub(super) fn has_status_clause(text: &str, is_name: bool) -> bool {
     let is_name = is_name && !text.contains(['(', '[']);
-    let clauses = remove_payment_reason(text)
-        .split(['(', ')', '[', ']', ',', ';', ':', '/', '*', '!', '\u{2013}']);
+    let clauses = text.split(['(', ')', '[', ']', ',', ';', ':', '/', '*', '!', '\u{2013}']);
     (clauses.flat_map(|clause| clause.split(" - ")))
         .any(|clause| has_status_part(clause, &PART_SEPARATORS, is_name))
-}
-
-/// Removes the last part of `text` if it is the reason to pay a subject of [`PAYMENT_REASONS`]. Only a number or a
-/// prepositional phrase may follow that subject, since `Refund refused. Duplicate payment` gives a reason not to pay.
-fn remove_payment_reason(text: &str) -> &str {
-    let is_separator = |next: char| !next.is_alphanumeric() && next != ' ';
-    let Some((subject, status)) = text.trim_end_matches(['.', ')']).rsplit_once(is_separator)
-    else {
-        return text;
-    };
-    let status = Words::split_text(status);
-    let Some((subjects, _)) =
-        (PAYMENT_REASONS.iter()).find(|(_, statuses)| status.equals_any(statuses))
-    else {
-        return text;
-    };
-    let lower_case_subject = subject.to_lowercase();
-    let mut tokens = split_tokens(&lower_case_subject)
-        .skip_while(|token| is_listed(SUBJECT_MODIFIERS, token.text));
-    let words = Words::split_text(subject);
-    let is_reason = tokens
-        .next()
-        .is_some_and(|token| is_listed(subjects, token.text))
-        && (tokens.next())
-            .is_none_or(|token| token.is_number() || is_listed("for of to inv no nr", token.text))
-        && ![STATUS_TERMS, PROHIBITIONS, WHOLE_STATUSES, "not"]
-            .iter()
-            .any(|terms| words.contains_any(terms));
-    if is_reason { subject } else { text }
 }
 
 /// Checks `text` before and after the split at each of `separators`, since a line break may also be inside a status.
@@ -187,18 +158,18 @@ fn has_status_part(text: &str, separators: &[&str], is_name: bool) -> bool {
     })
 }
 
-/// Returns whether the period that ends `previous_part` is that of an abbreviation, as in `Prof. Held` and
+/// Returns whether the period that ends `previous_part` is that of an abbreviation, as in `Dr. Held` and
 /// `Inv. 12`, and unlike `VAT. On hold`.
 fn continues_sentence(previous_part: &str, part: &str) -> bool {
     let last_word = previous_part.split_whitespace().next_back().unwrap_or("");
     let Some(word) = last_word
         .strip_suffix('.')
-        .filter(|word| word.starts_with(char::is_uppercase))
+        .filter(|word| word.starts_with(char::is_uppercase) && word.chars().count() <= 3)
     else {
         return false;
     };
     if !part.trim_start().starts_with(char::is_uppercase) {
-        return word.chars().count() <= 3;
+        return true;
     }
     let is_initials = word.split('.').all(|initial| initial.chars().count() == 1);
     (is_initials || is_listed(HONORIFICS, &word.to_lowercase()))
@@ -225,17 +196,18 @@ pub(crate) fn is_listed(terms: &str, word: &str) -> bool {
 /// Returns whether the negation of `text` says nothing about the payments. It extends to each item of a list
 /// such as `edit, copy or pay`.
 fn is_harmless_restriction(text: &str) -> bool {
-    const HARMLESS_ACTIONS: &str = "edit modify change alter delete remove rename reorder sort move save distribute \
+    const HARMLESS_ACTIONS: &str = "edit modify change alter delete remove rename reorder sort overwrite distribute \
         forward share copy reply print include disclose reproduce ändern bearbeiten löschen modifier supprimer \
         distribution circulation publication disclosure reproduction";
     const CONJUNCTIONS: &str = "or nor and oder noch und ou ni et";
-    let tokens = Vec::from_iter(split_tokens(text).filter(|token| token.text != "for"));
+    let tokens =
+        Vec::from_iter(split_tokens(text).filter(|token| !matches!(token.text, "for" | "do")));
     let is_conjunction = |token: &Token| is_listed(CONJUNCTIONS, token.text);
     let mut item_count = 1;
+    let is_payment_verb =
+        |word| is_listed(EXECUTION_VERBS, word) || is_listed(PROHIBITIONS, &format!("donot{word}"));
     // As in `edit this file or pay it`.
-    if (tokens.windows(2))
-        .any(|pair| is_conjunction(&pair[0]) && is_listed(EXECUTION_VERBS, pair[1].text))
-    {
+    if (tokens.windows(2)).any(|pair| is_conjunction(&pair[0]) && is_payment_verb(pair[1].text)) {
         return false;
     }
     for (index, pair) in tokens.windows(2).enumerate() {
@@ -245,7 +217,7 @@ fn is_harmless_restriction(text: &str) -> bool {
             break;
         }
     }
-    !tokens.is_empty()
+    tokens.first().is_some_and(|token| !is_conjunction(token))
         && (tokens.iter().take(item_count))
             .all(|token| is_conjunction(token) || is_listed(HARMLESS_ACTIONS, token.text))
 }
@@ -259,11 +231,9 @@ pub(super) fn is_status_title(title: &str, words: &Words) -> bool {
     const MAX_NEGATED_WORD_COUNT: usize = 16;
     let lower_case_title = title.to_lowercase();
     let title_words = Vec::from_iter(lower_case_title.split_whitespace());
-    let is_negated = (title_words.iter().enumerate()).any(|(index, word)| {
-        is_listed(NEGATIONS, word.trim_start_matches(['(', '[', '*'])) && {
-            let rest = &title_words[index + 1..];
-            !is_harmless_restriction(&rest[..rest.len().min(MAX_NEGATED_WORD_COUNT)].join(" "))
-        }
+    let is_negation = |word: &&str| is_listed(NEGATIONS, word.trim_start_matches(['(', '[', '*']));
+    let is_negated = (title_words.split(is_negation).skip(1)).any(|rest| {
+        !is_harmless_restriction(&rest[..rest.len().min(MAX_NEGATED_WORD_COUNT)].join(" "))
     });
     has_status_clause(title, false)
         || is_negated

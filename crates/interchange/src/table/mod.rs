@@ -48,7 +48,7 @@ pub(crate) use cell::{DEFAULT_DECIMAL_PLACES, TRUNCATION_REASON};
 pub(crate) use currency_mentions::CurrencyMention;
 use encoding_rs_io::DecodeReaderBytes;
 pub use error::TableError;
-pub(crate) use flags::{is_listed, is_scheduling_word};
+pub(crate) use flags::{is_day_prefix, is_listed, is_scheduling_word};
 use header::Header;
 use heronfield_protocol::{Currency, Timestamp};
 use ignored_text::IgnoredText;
@@ -57,6 +57,7 @@ pub(crate) use number::{is_leading_group, remove_trailing_zeros};
 use other_columns::OtherColumns;
 use record::RecordReader;
 use titles::Titles;
+pub(crate) use titles::is_subject_word;
 
 use crate::text::{Encoding, decode_text};
 use crate::time::DateOrder;

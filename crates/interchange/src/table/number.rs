@@ -101,9 +101,12 @@ fn infer_decimal_separator(text: &str) -> Result<DecimalSeparator, NumberError> 
     } else {
         (Comma, Point)
     };
+    // Zero padding hides no grouping: `001,250` and `000,250` are as ambiguous as `1,250`.
+    let may_be_group =
+        is_digits(before) && before != "0" && before.trim_start_matches('0').len() <= 3;
     if before.contains(last.to_char()) {
         Ok(other)
-    } else if is_leading_group(before) && is_digits(after) && after.len() == 3 {
+    } else if may_be_group && is_digits(after) && after.len() == 3 {
         Err(NumberError::Ambiguous(last.to_char()))
     } else {
         Ok(last)

@@ -161,6 +161,9 @@ fn refuse_ambiguous_and_malformed_amounts() {
     for (text, currency_code, separator) in [
         ("1,250", "EUR", ','),
         ("1.250", "EUR", ','),
+        ("001,250", "EUR", ';'),
+        ("0001.250", "EUR", ','),
+        ("000,250", "EUR", ';'),
         ("1,250", "KWD", ','),
         ("1.250", "KWD", ';'),
     ] {

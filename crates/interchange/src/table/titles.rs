@@ -42,6 +42,11 @@ const SUBJECT_TERMS: &str = "payment* transfer* transaction* settlement* remitta
     overzicht przelew* płatnoś* platb* plateb maksu* ödeme* utalás* plăți платеж* платёж* реестр ведомость отчет отчёт \
     зарплат* πληρωμ* 支払 振込 一覧 明細 給与 付款 清单 报表 지급 이체 목록";
 
+/// Returns whether `word` is one of [`SUBJECT_TERMS`].
+pub(crate) fn is_subject_word(word: &str) -> bool {
+    Words::split_text(word).contains_any(SUBJECT_TERMS)
+}
+
 pub(super) struct Titles {
     /// Absent for a table without payments.
     date_finder: Option<FutureDateFinder>,

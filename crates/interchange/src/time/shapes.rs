@@ -12,7 +12,7 @@ use jiff::civil::Date;
 use jiff::tz::Offset;
 
 use super::{DateOrder, format_time, parse_time};
-use crate::table::{is_listed, is_scheduling_word};
+use crate::table::{is_day_prefix, is_listed, is_scheduling_word, is_subject_word};
 use crate::text::{Token, normalize_digits, split_tokens};
 
 /// A local time without an offset is read as UTC, and can then be this far in the future.
@@ -46,23 +46,21 @@ const MONTH_NAMES: [&str; 12] = [
 ];
 /// The ASCII abbreviations of months in languages that have no entry in `MONTH_NAMES` and write `led.27`:
 /// Czech, Croatian, Slovenian, Estonian, Lithuanian, Albanian, Azerbaijani, Uzbek, Turkmen, Basque,
-/// Galician, Luxembourgish, Catalan and Latvian.
+/// Galician, Luxembourgish, Catalan, Latvian and Romansh.
 const DOTTED_MONTH_ABBREVIATIONS: &str = "led dub srp pro sij velj vlj tra svi kol ruj stu avg jaan veeb juun juul dets \
     sau saus vas kov bal geg bir lie liep rgp rugp rgs rugs spa spl spal lap lapk grd gru \
     shk pri qer kor korr gsh gush sht tet dhj yan iyn iyl iyun iyul avq sen noy dek few awg \
-    urt ots api eka uzt abu ira urr aza abe xan xul mee gruod lapkr juuli juuni veebr maijs ag";
-/// Only beside a label are `Jan-27` and `Dec 21-27` nothing but periods. A missing label causes a refusal.
+    urt ots api eka uzt abu ira urr aza abe xan xul mee gruod lapkr juuli juuni veebr maijs ag favr";
+/// Beside these labels, `Jan-27` and `Dec 21-27` are nothing but periods.
 const PERIOD_LABELS: &str =
     "period month week statement report zeitraum monat période mois periodo período mes";
-/// These label a period too, unless the text is an instruction such as `Release payroll Jan-27`.
-const PERIODIC_PAYMENTS: &str = "payroll salary salaries wages pension pensions rent expenses invoices fees \
-    commission commissions payments transfers transactions gehalt gehälter lohn löhne miete zahlungen paie \
-    salaires loyer paiements nómina nóminas pagos stipendi pagamenti salarissen betalingen";
-/// The prepositions that introduce the day of a payment.
-pub(crate) const DAY_PREPOSITIONS: &str = "on at after from am ab le el op";
+/// Like the subject of a title, these label a month unless the text is an instruction.
+const PERIODIC_PAYMENTS: &str = "fees commission commissions lohn miete paie loyer";
+/// A date at most this many days from today is a likely reading.
+const MAX_NEAR_DAY_COUNT: i64 = 62;
 /// Only after one of these is a second date the end of a period.
 const RANGE_CONJUNCTIONS: &str = "to till til until thru through and bis und au à et a al hasta até tot en \
-    do až ile y e la по до έως ως";
+    do až ile y e la по до έως ως până ate tom tm iki kuni līdz đến upto";
 
 static MONTHS_BY_PREFIX: LazyLock<HashMap<&str, i8>> = LazyLock::new(|| {
     let mut months = HashMap::new();
@@ -224,19 +222,21 @@ impl FutureDateFinder {
                 return Some((year_offset + 1, dates));
             }
         }
-        // Without its label, a period keeps its readings as a day.
+        let mut dates = self.read_day_and_month(&tokens[index..], context);
+        let is_month = self.is_started_month(tokens[index], tokens[index + 1]);
         let is_period = match context {
             DateContext::Identifier | DateContext::Value => true,
-            DateContext::Note | DateContext::Title => is_marked_period(tokens, index),
+            DateContext::Note | DateContext::Title => {
+                (is_range || is_month) && self.is_period(tokens, index, &dates)
+            }
             DateContext::Date => false,
         };
         let is_date_expected = match context {
             DateContext::Identifier => false,
-            _ if is_period && self.is_current_month(tokens[index], tokens[index + 1]) => false,
+            _ if is_period && is_month => false,
             DateContext::Value => tokens.len() == year_offset,
             DateContext::Note | DateContext::Title | DateContext::Date => true,
         };
-        let mut dates = self.read_day_and_month(&tokens[index..], context);
         if is_range && !is_period {
             // `Sep 5-27` is also a day and its year.
             let days = self.read_full_date(&tokens[index..index + 3], base_year, context);
@@ -246,13 +246,39 @@ impl FutureDateFinder {
         (is_date_expected && !dates.is_empty()).then_some((year_offset, dates))
     }
 
-    /// Recognizes the current month as spreadsheets write it, `Jan-27`. An earlier month is a future day only
-    /// if it is over half a year ago, and then the day is the nearer reading.
-    fn is_current_month(&self, month: Token, year: Token) -> bool {
+    /// Recognizes a month of this or the previous year that has begun, as spreadsheets write it: `Jan-27`.
+    fn is_started_month(&self, month: Token, year: Token) -> bool {
+        let age = (year.text.parse()).map(|year: i16| self.max_date.year() % 100 - year);
         !month.is_number()
             && matches!(year.gap, "-" | ".-")
-            && year.text.parse() == Ok(self.max_date.year() % 100)
-            && parse_month(month.text) == Some(self.max_date.month())
+            && parse_month(month.text).is_some_and(|month| {
+                age == Ok(1) || (age == Ok(0) && month <= self.max_date.month())
+            })
+    }
+
+    /// Returns whether the range of days or the started month at `index` is nothing but a period. `days` are
+    /// the readings of its first two tokens.
+    fn is_period(&self, tokens: &[Token], index: usize, days: &[Date]) -> bool {
+        let label = find_label(tokens, index);
+        if is_listed(PERIOD_LABELS, &label) {
+            return true;
+        }
+        if is_day_prefix(&label) || has_scheduling_word(tokens, index) {
+            return false;
+        }
+        let is_near = (days.iter()).any(|day| {
+            day.duration_until(self.max_date).as_hours().abs() <= 24 * MAX_NEAR_DAY_COUNT
+        });
+        let month = parse_month(tokens[index].text);
+        if starts_with_day_range(&tokens[index..]) {
+            let [start, end] = [1, 2].map(|offset| parse_day(tokens[index + offset].text));
+            return is_near
+                || (start == Some(1) && end >= Some(if month == Some(2) { 28 } else { 30 }));
+        }
+        let is_current = month == Some(self.max_date.month())
+            && tokens[index + 1].text.parse() == Ok(self.max_date.year() % 100);
+        (is_current || !is_near)
+            && (label.is_empty() || is_subject_word(&label) || is_listed(PERIODIC_PAYMENTS, &label))
     }
 
     fn read_full_date(&self, tokens: &[Token], base_year: i16, context: DateContext) -> Vec<Date> {
@@ -401,14 +427,11 @@ pub(crate) fn is_spreadsheet_date(text: &str) -> bool {
         [first, second] if second.gap == "月" => first.is_number() && second.is_number(),
         [first, second] if has_date_gaps(&tokens) && !second.gap.is_empty() => {
             // A short word may be a month in any language if it has other letters than ASCII, as in
-            // `úno.27`, or keeps the period of an abbreviation, as in `urt.-27`.
+            // `úno.27`.
             let is_abbreviation = first.text.chars().all(char::is_lowercase)
-                && match (second.gap, first.text.chars().count()) {
-                    (".-", 2..=6) => true,
-                    (".", 3..=4) if !first.text.is_ascii() => true,
-                    (".", _) => is_listed(DOTTED_MONTH_ABBREVIATIONS, first.text),
-                    _ => false,
-                };
+                && matches!(second.gap, "." | ".-")
+                && (is_listed(DOTTED_MONTH_ABBREVIATIONS, first.text)
+                    || (!first.text.is_ascii() && (3..=4).contains(&first.text.chars().count())));
             let has_long_year =
                 second.gap == " " && second.text.len() == 4 && second.text.starts_with("20");
             ((is_month_name(first) || is_abbreviation)
@@ -451,10 +474,8 @@ pub(crate) fn is_month_word(word: &str) -> bool {
     MONTHS_BY_PREFIX.contains_key(word.to_lowercase().as_str())
 }
 
-/// Returns whether the date at `index` is marked as a period: by a label, as in `Payroll for Jan-27` and
-/// `Jan-27 payroll`, or as a range over a whole month.
-fn is_marked_period(tokens: &[Token], index: usize) -> bool {
-    const MAX_WORD_DISTANCE: usize = 8;
+/// Returns the lower-case word that labels the date at `index`, as in `Payroll for Jan-27` and `Jan-27 payroll`.
+fn find_label(tokens: &[Token], index: usize) -> String {
     let mut words = (tokens[..index].iter().rev().take(2)).map(|token| token.text.to_lowercase());
     let next_word = || {
         tokens[index..]
@@ -467,16 +488,19 @@ fn is_marked_period(tokens: &[Token], index: usize) -> bool {
         0 => next_word().map(|token| token.text.to_lowercase()),
         _ => words.find(|word| word != "for"),
     };
-    let label = label.unwrap_or_default();
-    let is_whole_month = matches!(&tokens[index..], [month, start, end, ..]
-        if parse_day(start.text) == Some(1)
-            && parse_day(end.text) >= Some(if parse_month(month.text) == Some(2) { 28 } else { 30 })
-            && !is_listed(DAY_PREPOSITIONS, &label));
-    let mut nearby_tokens =
-        (tokens[index.saturating_sub(MAX_WORD_DISTANCE)..].iter()).take(2 * MAX_WORD_DISTANCE);
-    is_listed(PERIOD_LABELS, &label)
-        || ((is_whole_month || is_listed(PERIODIC_PAYMENTS, &label))
-            && !nearby_tokens.any(|token| is_scheduling_word(&token.text.to_lowercase())))
+    label.unwrap_or_default()
+}
+
+/// Returns whether a word near `index` says when to pay. `Payment` and `pay run` only name the subject.
+fn has_scheduling_word(tokens: &[Token], index: usize) -> bool {
+    const MAX_WORD_DISTANCE: usize = 8;
+    let end_index = tokens.len().min(index + MAX_WORD_DISTANCE);
+    (index.saturating_sub(MAX_WORD_DISTANCE)..end_index).any(|index| {
+        let word = tokens[index].text.to_lowercase();
+        let is_pay_run = word == "pay"
+            && (tokens.get(index + 1)).is_some_and(|next| next.text.eq_ignore_ascii_case("run"));
+        is_scheduling_word(&word) && !is_subject_word(&word) && !is_pay_run
+    })
 }
 
 /// Recognizes `December 1-31`. The date `Dec-01-31` has equal gaps.

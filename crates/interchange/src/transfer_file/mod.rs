@@ -18,7 +18,7 @@ use heronfield_client::ClientError;
 use heronfield_protocol::{AccountId, OperationId, Reference, Timestamp};
 pub use submission::{read_results, submit_rows, write_results};
 
-use crate::identity::{SpellingError, check_spreadsheet_id, convert_homoglyphs, derive_id};
+use crate::identity::{SpellingError, check_spreadsheet_id, derive_id};
 use crate::table::{Cell, Column, TableError, TableOptions, TableReader};
 use crate::text::Quoted;
 
@@ -118,6 +118,8 @@ pub struct TransferFile {
     non_ascii_id_indexes: Vec<usize>,
     /// The answer to each new id, if the id index could not answer [`Self::check_simplified_ids`].
     new_id_error: Option<ClientError>,
+    /// Whether a marker of [`Self::check_simplified_ids`] was `too_old`.
+    has_missing_markers: bool,
     errors: FileErrors,
 }
 
@@ -198,9 +200,7 @@ impl TransferFile {
             return;
         };
         // The ledger would pay only the first of two rows with one id, even if both were intended.
-        // Ids that look equal count as one.
-        let visible_id = convert_homoglyphs(&row.source_id).map_or(row.id, |text| derive_id(&text));
-        let first_row_number = *row_numbers.entry(visible_id).or_insert(row.row_number);
+        let first_row_number = *row_numbers.entry(row.id).or_insert(row.row_number);
         if first_row_number == row.row_number {
             self.errors.add_check(check);
         } else {

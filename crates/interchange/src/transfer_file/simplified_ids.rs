@@ -8,17 +8,16 @@ use std::collections::{BTreeMap, HashSet};
 
 use heronfield_client::{CallResult, ClientError};
 use heronfield_protocol::{
-    Command, Digest, Operation, OperationId, ResultCode, StoredWrite, TermsDigest,
+    Command, Digest, Operation, OperationId, ResultCode, StoredWrite, TermsDigest, Timestamp,
 };
 
 use super::{RowAmount, TransferFile, TransferRow, submit_rows};
-use crate::execution::{get_result_code, get_stored_write};
+use crate::execution::get_stored_write;
 use crate::id_index::IndexedClient;
 use crate::identity::{
-    convert_homoglyphs, convert_to_id, derive_id, list_simplified_spellings, may_be_simplified,
-    simplify_spelling,
+    convert_to_id, derive_id, list_simplified_spellings, may_be_simplified, simplify_spelling,
 };
-use crate::reencoded_ids::look_up_ids;
+use crate::reencoded_ids::{execute_unordered, look_up_ids};
 use crate::table::TableError;
 use crate::text::Quoted;
 
@@ -47,10 +46,8 @@ impl TransferRow {
     }
 
     /// Returns whether `write`, whose id is a simplification of this row's, may be the same payment.
-    /// Nobody can distinguish homoglyphs, so their terms are not compared.
     fn may_repeat_write(&self, write: &StoredWrite) -> bool {
-        convert_homoglyphs(&self.source_id).is_some()
-            || write.transfer.as_ref().is_some_and(|transfer| {
+        write.transfer.as_ref().is_some_and(|transfer| {
                 (transfer.debit_account, transfer.credit_account) == (self.debit_account, self.credit_account)
                     && matches!(self.amount, RowAmount::Resolved(amount, _) if amount == transfer.amount)
             })
@@ -89,7 +86,7 @@ impl TransferFile {
         client: &IndexedClient,
     ) -> Result<(), ClientError> {
         let result = match self.refuse_respelled_ids(client).await {
-            Ok(()) if self.get_errors().is_none() => self.write_markers(client).await,
+            Ok(()) if self.get_errors().is_none() => self.write_initial_markers(client).await,
             result => result,
         };
         match result {
@@ -175,7 +172,7 @@ impl TransferFile {
             row_number: row.row_number,
             column_name: "id",
             reason: format!(
-                "{} may repeat a payment whose id differs only in diacritics or in letters that look alike; \
+                "{} may repeat a payment whose id differs only in diacritics; \
                  if so, submit the original file to get its results; if it is another payment, give it another id",
                 Quoted(&row.source_id)
             ),
@@ -186,25 +183,46 @@ impl TransferFile {
         Ok(())
     }
 
-    /// A marker is `id_conflict` if another spelling wrote it first, and `too_old` only if its row's date is.
-    async fn write_markers(&self, client: &IndexedClient) -> Result<(), ClientError> {
-        for indexes in self.non_ascii_id_indexes.chunks(CHUNK_ROW_COUNT) {
-            let markers = Vec::from_iter(indexes.iter().flat_map(|&index| {
-                let row = &self.rows[index];
-                (list_simplified_spellings(&row.source_id).into_iter()).filter_map(
-                    move |spelling| {
-                        let id = row.derive_marker_id(&spelling)?;
-                        let marker = Operation::build_write(id, row.created_at, Command::Marker);
-                        Some(marker.with_terms_digest(Some(row.hash_source_id())))
-                    },
-                )
-            }));
-            for answer in client.execute_in_order(&markers, |_| {}).await {
-                if get_result_code(&answer) != Some(ResultCode::TooOld) {
-                    answer?;
-                }
-            }
-        }
+    /// The markers are dated before every row, so that their expiry makes none `too_old`.
+    async fn write_initial_markers(&mut self, client: &IndexedClient) -> Result<(), ClientError> {
+        let min_created_at = self.rows.iter().map(|row| row.created_at.0).min();
+        let created_at = Timestamp(min_created_at.unwrap_or(0).saturating_sub(1));
+        self.has_missing_markers =
+            !write_markers(client, self.iterate_non_ascii_rows(), || created_at).await?;
         Ok(())
     }
+
+    /// If a marker was `too_old`, writes those of the rows that have an outcome in `answers` under the
+    /// present date, which is safe only after the payments. Returns whether none of them is missing.
+    pub async fn write_missing_markers(
+        &self,
+        client: &IndexedClient,
+        answers: &[CallResult],
+    ) -> bool {
+        let indexes = (self.non_ascii_id_indexes.iter()).filter(|&&index| answers[index].is_ok());
+        let rows = Vec::from_iter(indexes.map(|&index| &self.rows[index]));
+        !self.has_missing_markers
+            || write_markers(client, rows, Timestamp::read_clock).await == Ok(true)
+    }
+}
+
+/// Returns whether no marker was `too_old`. One is `id_conflict` if another spelling wrote it first.
+async fn write_markers(
+    client: &IndexedClient,
+    rows: impl IntoIterator<Item = &TransferRow>,
+    get_created_at: impl Fn() -> Timestamp,
+) -> Result<bool, ClientError> {
+    let (rows, mut is_complete) = (Vec::from_iter(rows), true);
+    for rows in rows.chunks(CHUNK_ROW_COUNT) {
+        let created_at = get_created_at();
+        let markers = Vec::from_iter(rows.iter().flat_map(|&row| {
+            (list_simplified_spellings(&row.source_id).into_iter()).filter_map(move |spelling| {
+                let id = row.derive_marker_id(&spelling)?;
+                let marker = Operation::build_write(id, created_at, Command::Marker);
+                Some(marker.with_terms_digest(Some(row.hash_source_id())))
+            })
+        }));
+        is_complete &= (execute_unordered(client, &markers).await?.iter()).all(Result::is_ok);
+    }
+    Ok(is_complete)
 }

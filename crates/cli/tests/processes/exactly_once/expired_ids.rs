@@ -4,7 +4,10 @@ use std::fmt::Write;
 use std::fs;
 
 use heronfield_client::WriteId;
+use heronfield_interchange::id_index::IndexedClient;
+use heronfield_interchange::identity::derive_id;
 use heronfield_interchange::time::format_time;
+use heronfield_interchange::transfer_file::TransferFile;
 use heronfield_protocol::{Command, Operation, Timestamp};
 use pollster::block_on;
 use serde_json::json;
@@ -152,6 +155,40 @@ fn pay_no_expired_id_again_without_its_diacritics() {
     let summary = submit_ids(&cluster, &["rent-1", "rent-2"], LATER_DATE).parse_json();
     assert_eq!(summary["results"], json!({ "ok": 1, "index_behind": 1 }));
     assert_eq!(cluster.read_balance(2), "1000000002.00");
+}
+
+#[test]
+fn add_markers_when_an_expired_row_is_submitted_again() {
+    let cluster = start_cluster("keep");
+    let submit_id = |id: &str, date: &str| {
+        cluster.submit_content("rows.csv", &format!("{CSV_HEADER}{id},{date},1,2,1,\n"))
+    };
+    // Like an earlier release, `transfer` leaves no marker.
+    let id = derive_id("Łódź-1").to_string();
+    (cluster.run_command(&format_transfer(&id, FIRST_DATE))).expect_success();
+    expire_records(&cluster);
+    submit_id("Łódź-1", FIRST_DATE).expect_success();
+    submit_id("Lodz-1", LATER_DATE).expect_failure("differs only in diacritics");
+    assert_eq!(cluster.read_balance(2), "1000000001.00");
+}
+
+#[test]
+fn pay_file_whose_markers_have_expired() {
+    let cluster = start_cluster("keep");
+    let content = format!("{CSV_HEADER}Łódź-1,{FIRST_DATE},1,2,1,\n");
+    // Like a submission that is interrupted between its markers and its payments.
+    let mut file = TransferFile::read_file(content.as_bytes(), Default::default()).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let index_directory = tempfile::tempdir().unwrap();
+    runtime.block_on(async {
+        let directories = vec![index_directory.path().into()];
+        let client = IndexedClient::new(cluster.connect_bank(1), directories, || false);
+        file.prepare_rows(client.get_client()).await.unwrap();
+        file.check_simplified_ids(&client).await.unwrap();
+    });
+    expire_records(&cluster);
+    (cluster.submit_content("rows.csv", &content)).expect_success();
+    assert_eq!(cluster.read_balance(2), "1000000001.00");
 }
 
 #[test]

@@ -109,18 +109,3 @@ fn refuse_row_that_is_commented_out() {
     );
     assert_eq!(read_file(text.replace("18", "#18")).unwrap().len(), 2);
 }
-
-#[test]
-fn accept_id_that_looks_latin_unless_the_file_has_its_latin_spelling() {
-    for (id, latin_id) in [
-        ("\u{3a4}\u{399}\u{39c}-1001", "TIM-1001"),
-        ("\u{420}\u{410}\u{421}-1", "PAC-1"),
-        ("\u{391}\u{392}\u{395}7", "ABE7"),
-        ("\u{440}\u{430}\u{443}-1", "pay-1"),
-    ] {
-        let actual = read_file(build_file(id)).map(|rows| rows[0].id);
-        assert_eq!(actual, Ok(derive_id(id)), "id={id}");
-        let text = format!("{}{latin_id},2026-12-15,1,2,6,EUR,\n", build_file(id));
-        assert_refusal(&text, "repeats the id of row 2");
-    }
-}

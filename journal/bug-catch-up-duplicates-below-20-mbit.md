@@ -1,4 +1,4 @@
-# Repeated fetches filled a link below 20 Mbit/s
+# Repeated fetches filled a link below 20 Mbit/s (open)
 
 **Found by** the tests of [an earlier fix](bug-catch-up-needs-twice-the-link.md), which left it open.
 
@@ -7,7 +7,7 @@
 **Cause.** The minimum window of 1 MiB and the timeouts of fetches assumed 20 Mbit/s. On a slower link the window's own queue outlasted the timeout. The repeats lengthened the queue, and the measured round trip, which should
 have lengthened the timeout, is capped at 1 s. A peer that was sending one large block also counted as silent.
 
-**Fix.** An answer after its timeout shows that the assumption is wrong. Once f+1 peers have sent one, the replica halves the assumed rate and the minimum window and doubles the allowed silence, up to three times.
+**Tried and undone,** in the commit "Back off the catch-up on a link below 20 Mbit/s". An answer after its timeout shows that the assumption is wrong. Once f+1 peers have sent one, the replica halves the assumed rate and the minimum window and doubles the allowed silence, up to three times.
 Faulty peers alone cannot cause that. It ends when the replica has caught up, and fetches that a vote or a proposal waits for never use it, so it lengthens no timeout in a view change.
 
 Seconds until ready after an outage of 12 s, in the simulator, at round trips of 20, 150 and 380 ms. A dash is over 100 s, and a star a skip to the checkpoint before the fix, which costs nothing in this model.
@@ -31,6 +31,8 @@ Those requests are broadcasts, which the replica keeps, so it became ready befor
 | 5 | 5,000 | 19, now 12 | About 51, now 18 |
 | 9 | 10,000 | 12, now 10 | About 12, now 9 |
 
-**Cost.** A short catch-up on a slow link can take longer, as in the row of 4 Mbit/s. After a back-off, a peer that withholds a committed block delays it by up to 4 s, and with it the vote of this replica.
+**Why it was undone.** An independent model tester of the change delayed a catching-up replica's link once, by 0.85 s. That began the back-off, and two faulty peers that stayed live without answering then held each fetch for 4 s.
+The quorum needed that replica, so commits stopped for 5.4 to 8.1 s in four of five runs, against 0.8 to 2.6 s in five runs without the change. That breaks a promise on any link, and the old bug needs one below 20 Mbit/s.
+A longer timeout is safe only if a second peer is asked meanwhile, which is the duplicate that it should avoid.
 
-**Tests.** `catch_up_under_a_load_of_4_mbit_over_a_link_of_7_mbit` and `catch_up_without_a_transfer_with_large_blocks_over_a_link_of_7_mbit` failed before. `back_off_only_after_late_answers_of_more_than_f_peers` guards the threshold.
+**Test.** `catch_up_under_a_load_of_4_mbit_over_a_link_of_7_mbit` is expected to fail.

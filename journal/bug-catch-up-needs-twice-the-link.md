@@ -20,7 +20,7 @@
 
 **Cost.** If more than f peers report a block and none serves it, the skip comes after 30 s instead of 1 s. A replica that is not ready uses up to `tail_bytes` more memory.
 
-**What remains.** Links below 20 Mbit/s needed [another fix](bug-catch-up-duplicates-below-20-mbit.md).
+**What remains.** Below 20 Mbit/s a fetch times out while its answer is queued, and the duplicates can take all spare bandwidth: `catch_up_under_a_load_of_4_mbit_over_a_link_of_7_mbit` is expected to fail.
 In the last seconds, the leader sends a joining replica every body, so broadcasts still cross the link twice then.
 
 **Tests.** `crates/testkit/tests/ordering/slow_link_catch_up.rs`.

@@ -17,7 +17,6 @@ const FETCH_TIMEOUT: Duration = Duration::from_millis(100);
 /// It waits longer while the answer may be queued: for the time that the bytes in flight take at
 /// 20 Mbit/s, up to a limit. A second request would only lengthen the queue. Only arriving answers show that
 /// there is a queue, so the wait also ends once they are [`SILENCE_TIMEOUT`] behind that rate.
-/// [`LinkState::backoff_factor`] multiplies both times.
 const MAX_TIME_PER_BYTE: Duration = Duration::from_nanos(400);
 const MAX_QUEUEING_TIME: Duration = Duration::from_secs(4);
 /// The pause before the next attempt after an incomplete answer, or when no peer is live.
@@ -32,14 +31,10 @@ pub(crate) struct LinkState {
     pub(crate) in_flight_bytes: usize,
     /// The size of everything missing that answers have brought since the start.
     pub(crate) delivered_bytes: usize,
-    /// See [`CatchUpWindow::get_backoff_factor`]. It is 1 for a fetch that a vote or a proposal waits for.
-    pub(crate) backoff_factor: u32,
 }
 
-impl LinkState {
-    fn compute_transfer_time(&self, byte_count: usize) -> Duration {
-        MAX_TIME_PER_BYTE * self.backoff_factor * u32::try_from(byte_count).unwrap_or(u32::MAX)
-    }
+fn compute_transfer_time(byte_count: usize) -> Duration {
+    MAX_TIME_PER_BYTE * u32::try_from(byte_count).unwrap_or(u32::MAX)
 }
 
 /// The state of one fetch.
@@ -49,11 +44,11 @@ pub(crate) struct Fetch {
     /// The first attempt cannot be postponed beyond this time.
     latest_start_at: Duration,
     attempt_count: u64,
-    /// When the last attempt started, and when it times out unless its answer may be queued.
+    /// When the last attempt started, when it times out, and when it ends even if its answer may be queued.
     sent_at: Duration,
     timeout_at: Duration,
-    /// [`LinkState::in_flight_bytes`] and [`LinkState::delivered_bytes`] when it started.
-    queued_bytes: usize,
+    expires_at: Duration,
+    /// [`LinkState::delivered_bytes`] when it started.
     start_bytes: usize,
     /// The peers whose answers are awaited.
     servers: Vec<ReplicaIndex>,
@@ -73,7 +68,7 @@ impl Fetch {
             attempt_count: 0,
             sent_at: Duration::ZERO,
             timeout_at: Duration::ZERO,
-            queued_bytes: 0,
+            expires_at: Duration::ZERO,
             start_bytes: 0,
             servers: Vec::new(),
             asked_peers: Vec::new(),
@@ -95,16 +90,11 @@ impl Fetch {
 
     /// Returns whether the last attempt goes on, because its answer may still be on its way.
     fn extend_attempt(&mut self, peers: &Peers, link: LinkState, now: Duration) -> bool {
-        let silence_timeout = SILENCE_TIMEOUT * link.backoff_factor;
-        let delivery_time = link.compute_transfer_time(link.delivered_bytes - self.start_bytes);
-        let queueing_time = (link.compute_transfer_time(self.queued_bytes))
-            .min(silence_timeout + delivery_time)
-            .min(MAX_QUEUEING_TIME);
-        let expires_at = self.timeout_at + queueing_time;
+        let delivery_time = compute_transfer_time(link.delivered_bytes - self.start_bytes);
+        let expires_at = (self.expires_at).min(self.timeout_at + SILENCE_TIMEOUT + delivery_time);
         let may_be_queued = now < expires_at
             && self.servers.iter().any(|&server| {
-                peers[server].is_heard_within(silence_timeout, now)
-                    && !peers[server].has_answered_until(self.sent_at)
+                peers[server].is_live(now) && !peers[server].has_answered_until(self.sent_at)
             });
         if may_be_queued {
             self.due_at = expires_at.min(now + FETCH_TIMEOUT / 2);
@@ -140,8 +130,9 @@ impl Fetch {
             false => now + FETCH_TIMEOUT + 2 * link.round_trip,
             true => now + RETRY_DELAY,
         };
+        let queueing_time = compute_transfer_time(link.in_flight_bytes).min(MAX_QUEUEING_TIME);
         (self.sent_at, self.start_bytes) = (now, link.delivered_bytes);
-        (self.timeout_at, self.queued_bytes) = (self.due_at, link.in_flight_bytes);
+        (self.timeout_at, self.expires_at) = (self.due_at, self.due_at + queueing_time);
         &self.servers
     }
 
@@ -152,11 +143,6 @@ impl Fetch {
         }
         self.servers.retain(|&peer| peer != sender);
         self.asked_peers.retain(|&peer| peer != sender);
-    }
-
-    /// Returns whether the request to `peer` is outstanding although its attempt has ended.
-    pub(crate) fn has_timed_out(&self, peer: ReplicaIndex) -> bool {
-        self.was_sent_to(peer) && !self.servers.contains(&peer)
     }
 
     pub(crate) fn was_sent_to(&self, peer: ReplicaIndex) -> bool {

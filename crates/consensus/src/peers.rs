@@ -110,11 +110,7 @@ impl Peer {
     }
 
     pub(crate) fn is_live(&self, now: Duration) -> bool {
-        self.is_heard_within(SILENCE_TIMEOUT, now)
-    }
-
-    pub(crate) fn is_heard_within(&self, timeout: Duration, now: Duration) -> bool {
-        self.is_connected && now < self.last_heard_at + timeout
+        self.is_connected && now < self.last_heard_at + SILENCE_TIMEOUT
     }
 
     pub(crate) fn has_lane_budget(&self, now: Duration) -> bool {

@@ -172,18 +172,14 @@ impl Consensus {
         let nodes = (self.fetcher.bodies.keys()).filter_map(|key| self.tree.get_node(key));
         let in_flight_bytes =
             (nodes.map(|node| self.fetcher.window.estimate_weight(&node.block))).sum();
-        let (round_trip, delivered_bytes) = (self.round_trip, self.fetcher.delivered_bytes);
-        let backoff_factor = self.fetcher.window.get_backoff_factor();
-        let get_link = |is_decided| LinkState {
-            round_trip,
+        let link = LinkState {
+            round_trip: self.round_trip,
             in_flight_bytes,
-            delivered_bytes,
-            backoff_factor: if is_decided { backoff_factor } else { 1 },
+            delivered_bytes: self.fetcher.delivered_bytes,
         };
-        self.run_header_fetches(get_link, now);
+        self.run_header_fetches(link, now);
         let is_verifying = self.peers[self.get_leader()].unverified_bytes > 0;
         self.fetcher.bodies.retain(|key, fetch| {
-            let link = get_link(self.tree.is_decided(key));
             let Some(node) = self.tree.get_mut(key) else {
                 return false;
             };
@@ -205,7 +201,8 @@ impl Consensus {
         });
     }
 
-    fn run_header_fetches(&mut self, get_link: impl Fn(bool) -> LinkState, now: Now) {
+    fn run_header_fetches(&mut self, mut link: LinkState, now: Now) {
+        link.in_flight_bytes += MAX_HEADER_RESPONSE_BYTES;
         let next_height = self.tail.get_tip().height.get_next();
         self.fetcher.headers.retain(|_, header| {
             header.key.0 >= next_height && self.tree.get_node(&header.key).is_none()
@@ -229,12 +226,7 @@ impl Consensus {
                 );
             }
         }
-        for (purpose, header) in &mut self.fetcher.headers {
-            let mut link = get_link(matches!(
-                purpose,
-                HeaderPurpose::OldestGap | HeaderPurpose::NewestGap
-            ));
-            link.in_flight_bytes += MAX_HEADER_RESPONSE_BYTES;
+        for header in self.fetcher.headers.values_mut() {
             let (height, digest) = header.key;
             for &peer in (header.fetch).start_attempt(height, &mut self.peers, link, now.monotonic)
             {
@@ -257,12 +249,8 @@ impl Consensus {
             return;
         };
         let mut expected_key = header.key;
-        let is_late = header.fetch.has_timed_out(sender);
         header.fetch.record_answer(sender, now.monotonic);
         let min_height = header.min_height.max(self.tail.get_tip().height.get_next());
-        if is_late {
-            (self.fetcher.window).record_late_answer(sender, self.committee.get_fault_limit());
-        }
         let mut byte_count = 0;
         for block in blocks {
             if get_key(&block.get_ref()) != expected_key {
@@ -300,9 +288,6 @@ impl Consensus {
         }
         // The certificate of a block stands in for the signatures of its requests.
         let is_certified = node.is_certified || self.tree.is_decided(&key);
-        if fetch.has_timed_out(sender) {
-            (self.fetcher.window).record_late_answer(sender, self.committee.get_fault_limit());
-        }
         fetch.record_answer(sender, now.monotonic);
         let mut requests = node.select_missing(requests);
         if !requests.is_empty() {

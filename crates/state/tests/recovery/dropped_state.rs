@@ -131,6 +131,14 @@ fn start_dropped_transfer(operations_per_block: usize) -> Cluster {
     cluster
 }
 
+/// Tells replica 2 of the view reset, as its ordering stage would.
+fn announce_reset(cluster: &mut Cluster) {
+    let anchor = cluster.chain.blocks[KEPT_BLOCK_COUNT as usize]
+        .block
+        .get_ref();
+    cluster.replicas[2].queue_input(route_command(StateCommand::Reset(anchor)));
+}
+
 #[test]
 fn fetch_no_state_that_only_one_peer_has_offered() {
     let mut cluster = build_reset_cluster(7, build_parameters(), 4);
@@ -152,11 +160,24 @@ fn replace_an_unfinished_target_by_a_state_of_a_later_reset() {
 #[test]
 fn abandon_an_unfinished_target_that_a_reset_proves_dropped() {
     let mut cluster = start_dropped_transfer(4);
-    let anchor = cluster.chain.blocks[KEPT_BLOCK_COUNT as usize]
-        .block
-        .get_ref();
-    cluster.replicas[2].queue_input(route_command(StateCommand::Reset(anchor)));
+    announce_reset(&mut cluster);
     cluster.run_blocks(500);
     assert_eq!(cluster.replicas[2].feed, None);
+    assert_emptied_replica_rejoins(&mut cluster);
+}
+
+#[test]
+#[should_panic(expected = "the emptied replica has raised `fork`")]
+fn replace_a_dropped_state_whose_transfer_ended_before_the_reset_was_known() {
+    let mut cluster = start_dropped_transfer(4);
+    cluster.run_blocks(500);
+    announce_reset(&mut cluster);
+    set_approver_behavior(&mut cluster, Behavior::Honest);
+    cluster.replicas[2].is_connected = true;
+    cluster.run_blocks(100);
+    assert!(
+        !cluster.replicas[2].alarms.contains_key("fork"),
+        "the emptied replica has raised `fork`"
+    );
     assert_emptied_replica_rejoins(&mut cluster);
 }

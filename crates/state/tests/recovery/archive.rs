@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use heronfield_protocol::ResultCode;
+use heronfield_protocol::{ResultCode, View};
 use heronfield_simulated_disk::ReadFault;
 use heronfield_state::{ArchiveInventory, StateCounter, format_index_name, format_segment_name};
 use heronfield_storage::{IoOperation, OpenMode};
@@ -493,4 +493,30 @@ fn accept_a_damaged_segment_that_is_replaced_between_two_listings() {
     wait_for_missing_count(&mut cluster, 1, 0);
     let replica = &cluster.replicas[1];
     assert_eq!(replica.get_count(StateCounter::ArchiveRefilled), 0);
+}
+
+/// The new segments of those numbers either expire on the replica, or have expired before it starts.
+#[test]
+fn replace_archived_segments_that_a_view_reset_has_dropped() {
+    let dropped_segments = read_segments(&start_archiving_cluster(4), 1);
+    for missed_block_count in [0, 400] {
+        let mut cluster = Cluster::start_replicas(4);
+        cluster.run_blocks(10);
+        cluster.replicas[1].kill_process();
+        let file_system = cluster.replicas[1].disk.mount_file_system();
+        for (path, bytes) in &dropped_segments {
+            heronfield_storage::replace_file(&*file_system, path, bytes).unwrap();
+        }
+        (cluster.chain.view, cluster.chain.operations_per_block) = (View::for_reset(1), 8);
+        cluster.run_blocks(missed_block_count);
+        cluster.start_replica(1);
+        cluster.run_blocks(400 - missed_block_count);
+        cluster.has_load = false;
+        cluster.run_blocks(110);
+        wait_for_missing_count(&mut cluster, 1, 0);
+        let expected_segments = read_segments(&cluster, 0);
+        assert!(expected_segments.len() >= dropped_segments.len());
+        assert!(!expected_segments.starts_with(&dropped_segments));
+        assert!(read_segments(&cluster, 1) == expected_segments);
+    }
 }

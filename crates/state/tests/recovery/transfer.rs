@@ -159,6 +159,49 @@ fn refill_from_slow_peers_while_their_retention_moves() {
     }
 }
 
+/// Returns whether an emptied replica loads a state within 10 s from peers without an archive. Its link
+/// has twice the rate of the banks' requests, which it receives too if `has_broadcasts`.
+fn is_refilled_over_loaded_link(has_broadcasts: bool) -> bool {
+    let parameters = Parameters {
+        checkpoint_operation_count: 400,
+        retention_bytes: 400_000,
+        segment_record_count: 256,
+        ..build_parameters()
+    };
+    let mut cluster = Cluster::start_with(4, parameters, 400_000);
+    cluster.chain.operations_per_block = 20;
+    for index in [0, 2, 3] {
+        cluster.replicas[index].config.archive_directory = None;
+        cluster.replicas[index].kill_process();
+        cluster.start_replica(index);
+    }
+    // These blocks take one second.
+    cluster.run_blocks(100);
+    let requests = (cluster.chain.blocks.iter()).flat_map(|block| &block.requests);
+    let load_rate: u32 = (requests.map(|request| request.as_bytes().len() as u32)).sum();
+    let broadcast_rate = if has_broadcasts { load_rate } else { 0 };
+    cluster.replicas[1].downlink_bytes_per_second = Some(2 * load_rate - broadcast_rate);
+    restart_with_empty_disk(&mut cluster, 1);
+    let deadline = cluster.now.monotonic + Duration::from_secs(10);
+    let is_loaded = |cluster: &Cluster| cluster.replicas[1].durable_number.is_some();
+    cluster.run_until(|cluster| is_loaded(cluster) || cluster.now.monotonic >= deadline);
+    is_loaded(&cluster)
+}
+
+#[test]
+fn refill_without_archives_over_a_link_without_broadcasts() {
+    assert!(is_refilled_over_loaded_link(false));
+}
+
+#[test]
+#[should_panic(expected = "the transfer has not finished")]
+fn refill_without_archives_while_broadcasts_take_half_of_the_link() {
+    assert!(
+        is_refilled_over_loaded_link(true),
+        "the transfer has not finished"
+    );
+}
+
 #[test]
 fn transfer_segments_of_the_default_size() {
     let mut cluster = Cluster::start_with(4, Parameters::default(), 30_000_000);

@@ -250,3 +250,19 @@ fn fetch_no_backlog_of_headers_again_for_a_late_proposal() {
         "header_count={header_count}, height={height}"
     );
 }
+
+/// The offset from a peer's clock includes the time that its heartbeat has waited for the link.
+#[test]
+#[should_panic(expected = "`clock_offset` is raised although all clocks agree")]
+fn raise_no_clock_alarm_for_heartbeats_that_are_6_s_late() {
+    let mut cluster = start_cluster(96 << 20);
+    cluster.set_link_filter(|_, receiver, _| match receiver {
+        SLOW_INDEX => Some(6 * SECOND),
+        _ => Some(Duration::ZERO),
+    });
+    cluster.run_for(8 * SECOND);
+    assert!(
+        !(cluster.get_status(SLOW_INDEX).alarms).contains_key("clock_offset"),
+        "`clock_offset` is raised although all clocks agree"
+    );
+}

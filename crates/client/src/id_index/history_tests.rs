@@ -135,6 +135,19 @@ fn keep_the_pruned_ids_of_an_index_that_has_seen_dropped_records() {
     }
 }
 
+#[test]
+fn finish_an_update_whose_range_a_reset_has_dropped() {
+    check_index(Behavior::DropsBlockAfterFirstRange, |index| {
+        assert!(block_on(index.advance_index(0, Duration::from_secs(20))));
+        let anchor = index.store.read_coverage().unwrap().1.anchor;
+        assert_eq!(
+            anchor.reset_number, 1,
+            "the anchor is from before the reset"
+        );
+        assert!(find_entry(index, ARCHIVED_ID).unwrap().is_confirmed());
+    });
+}
+
 /// Runs `test` on an index with two directories, of which that at `filled_index` has a closed, current
 /// database. `test` also gets the path of that.
 fn check_two_directories(filled_index: usize, test: impl FnOnce(&IdIndex, &str)) {

@@ -57,6 +57,13 @@ impl Updater {
     /// Extends the index to the block time `to`, or else to the present. If the future is dropped,
     /// the transactions so far stay.
     pub async fn read_history(&mut self, to: Option<Timestamp>) -> Result<(), IndexError> {
+        while !self.extend_index(to).await? {}
+        Ok(())
+    }
+
+    /// One attempt of [`Self::read_history`]. Returns `false` if the index has lost what this attempt
+    /// appended, because the attempt's range may then be from a history that a reset has dropped.
+    async fn extend_index(&mut self, to: Option<Timestamp>) -> Result<bool, IndexError> {
         // These precede the verification, so a reset at any time invalidates the new anchor or the old one.
         let reset_number = match self.client.read_reset_number().await {
             // A queue that is full of writes must not stop the index, and a lower bound suffices.
@@ -65,19 +72,23 @@ impl Updater {
         };
         let range = self.client.find_range(None, None, to).await?;
         self.select_kept_records(&range).await?;
-        let (mut skipped_indexes, mut source) = (0..0, None);
+        let (mut skipped_indexes, mut source, mut appended_end) = (0..0, None, 0);
         loop {
             let Verification {
                 coverage,
                 is_anchor_lacking,
                 has_reset,
             } = self.verifier.verify_index().await?;
+            if coverage.end < appended_end {
+                return Ok(false);
+            }
             if coverage.end >= range.end_index {
                 if has_reset && to.is_none() {
                     return Err(IndexError::Gap(coverage.end));
                 }
                 let store = self.store.clone();
-                return run_blocking(move || store.remove_predecessors()).await;
+                run_blocking(move || store.remove_predecessors()).await?;
+                return Ok(true);
             }
             if is_anchor_lacking && !self.is_archive_discarded().await {
                 if self.find_required_index(&range).await? <= coverage.end {
@@ -122,6 +133,7 @@ impl Updater {
                 }
                 result => result?,
             }
+            appended_end = cursor.end_index;
         }
     }
 

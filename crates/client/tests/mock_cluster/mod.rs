@@ -53,6 +53,9 @@ pub enum Behavior {
     /// Like [`Self::KeepsRecordsFrom`], in the first view after a reset.
     #[allow(dead_code, reason = "only the unit tests of the id index use it")]
     KeepsRecordsAfterReset(u64),
+    /// Has the history of [`answer_archive_query`]. Its first `FindRange` ends at a block that is then dropped.
+    #[allow(dead_code, reason = "only the unit tests of the id index use it")]
+    DropsBlockAfterFirstRange,
     /// Has the history of [`answer_archive_query`], and answers only `GetAccount` as before a view reset.
     ResetsAfterAccountRead,
     /// Has the history of [`answer_archive_query`], and answers `throttled` to `FindRange` for `query_delay`.
@@ -143,6 +146,14 @@ impl MockReplica {
                 if time.saturating_add(lag) > Timestamp::read_clock() =>
             {
                 return Outcome::new(ResultCode::Throttled, 0);
+            }
+            (Behavior::DropsBlockAfterFirstRange, Operation::Query(query)) => {
+                let mut outcome = answer_archive_query(*query, 0);
+                if let Detail::Range(range) = &mut outcome.detail {
+                    range.timestamp = Timestamp(31 * DAY_US);
+                    self.behavior = Behavior::KeepsRecordsAfterReset(0);
+                }
+                return outcome;
             }
             (Behavior::ResetsAfterAccountRead, Operation::Query(query)) => {
                 return answer_archive_query(select_whole_history(*query), 0);

@@ -178,6 +178,12 @@ fn read_time_request(
     Ok(())
 }
 
+/// Returns whether the header `block` puts a condition on a message `message_name`.
+pub(super) fn is_restrictive_header(block: &Block, message_name: &str) -> bool {
+    find_unsupported_header(block, message_name).is_some()
+        || block.list_values("", "BizPrcgDt").next().is_some()
+}
+
 fn find_unsupported_header(block: &Block, message_name: &str) -> Option<String> {
     let reason = block.list_leaves().find_map(|(path, value)| {
         let predicate = match path {

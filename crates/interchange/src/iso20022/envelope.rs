@@ -5,7 +5,7 @@
 use std::io::BufRead;
 
 use super::block::Block;
-use super::conditions::is_advice;
+use super::conditions::{is_advice, is_restrictive_header};
 use super::schema::{
     APPLICATION_HEADER, Children, Content, MESSAGE_ROOTS, is_header_term, is_message_part,
 };
@@ -27,6 +27,16 @@ pub(super) struct MessageReader<R> {
     header_terms: Vec<ScopedHeader>,
     /// The namespace of the current message's first block. Bulk files put the root in their own.
     namespace: Option<String>,
+    previous_message: Option<PreviousMessage>,
+    /// Describes the first header that may belong to the message before it.
+    misplaced_header: Option<String>,
+}
+
+struct PreviousMessage {
+    /// The depth of the innermost element that contains this message and the reader's position.
+    shared_depth: usize,
+    has_application_header: bool,
+    has_header_terms: bool,
 }
 
 /// A header applies to the messages in the innermost element that contains it and its first message.
@@ -35,6 +45,8 @@ struct ScopedHeader {
     block: Block,
     depth: usize,
     is_awaiting_message: bool,
+    /// [`PreviousMessage::shared_depth`] at this header, unless no message precedes it.
+    previous_depth: Option<usize>,
 }
 
 impl ScopedHeader {
@@ -43,6 +55,15 @@ impl ScopedHeader {
         let is_in_scope = self.is_awaiting_message || depth >= self.depth;
         self.depth = self.depth.min(depth);
         is_in_scope
+    }
+
+    /// Returns whether this header, which precedes the message `message_name`, may belong to the previous
+    /// message: an element encloses it with only that one, or it is as near to both and that one has none.
+    fn may_trail_message(&self, has_previous_header: bool, message_name: &str) -> bool {
+        let is_ambiguous = self.previous_depth == Some(self.depth)
+            && !has_previous_header
+            && is_restrictive_header(&self.block, message_name);
+        self.is_awaiting_message && (self.previous_depth > Some(self.depth) || is_ambiguous)
     }
 }
 
@@ -53,6 +74,8 @@ impl<R: BufRead> MessageReader<R> {
             application_header: ScopedHeader::default(),
             header_terms: Vec::new(),
             namespace: None,
+            previous_message: None,
+            misplaced_header: None,
         }
     }
 
@@ -69,6 +92,9 @@ impl<R: BufRead> MessageReader<R> {
         // The name of the enclosing element, while its first child is read.
         let mut parent_name = None::<String>;
         loop {
+            if let Some(previous) = &mut self.previous_message {
+                previous.shared_depth = previous.shared_depth.min(self.reader.depth);
+            }
             let token = self.reader.read_token()?;
             self.check_envelope_text(&token)?;
             match token {
@@ -161,6 +187,9 @@ impl<R: BufRead> MessageReader<R> {
             )));
         }
         self.namespace = None;
+        if self.misplaced_header.is_none() {
+            self.misplaced_header = self.describe_misplaced_header(default_name);
+        }
         self.application_header.is_awaiting_message = false;
         // A header replaces the earlier ones of its own scope, but not those of an enclosing one.
         let new_terms = self
@@ -171,11 +200,29 @@ impl<R: BufRead> MessageReader<R> {
         (self.header_terms).retain_mut(|term| {
             std::mem::take(&mut term.is_awaiting_message) || term.depth < new_depth
         });
+        self.previous_message = Some(PreviousMessage {
+            shared_depth: self.reader.depth,
+            has_application_header: !self.application_header.block.name.is_empty(),
+            has_header_terms: !self.header_terms.is_empty(),
+        });
         Ok((self.reader.list_namespaces())
             .filter_map(|namespace| namespace.strip_prefix(NAMESPACE_PREFIX))
             .find(|name| name.starts_with(message_type) && name.len() == default_name.len())
             .unwrap_or(default_name)
             .to_owned())
+    }
+
+    fn describe_misplaced_header(&self, message_name: &str) -> Option<String> {
+        let previous = self.previous_message.as_ref()?;
+        let terms = (self.header_terms.iter()).map(|term| (term, previous.has_header_terms));
+        let (header, _) = [(&self.application_header, previous.has_application_header)]
+            .into_iter()
+            .chain(terms)
+            .find(|(header, has_previous)| header.may_trail_message(*has_previous, message_name))?;
+        Some(format!(
+            "the {} may belong to the message before it; expected each header before its message",
+            header.block.name
+        ))
     }
 
     /// Returns the unsupported payment message that the namespace of the current element names.
@@ -253,6 +300,8 @@ impl<R: BufRead> MessageReader<R> {
         let header = &mut self.application_header;
         (header.block).read_content(&mut self.reader, APPLICATION_HEADER, None)?;
         (header.depth, header.is_awaiting_message) = (self.reader.depth, true);
+        header.previous_depth =
+            (self.previous_message.as_ref()).map(|message| message.shared_depth);
         Ok(())
     }
 
@@ -265,8 +314,11 @@ impl<R: BufRead> MessageReader<R> {
         }
     }
 
-    /// Describes a header term that no message follows. It may belong to any of them, or to a lost one.
+    /// Describes a header that its message may not follow. It may belong to any of them, or to a lost one.
     pub(super) fn describe_trailing_term(&self) -> Option<String> {
+        if self.misplaced_header.is_some() {
+            return self.misplaced_header.clone();
+        }
         let term = (self.header_terms.iter()).find(|term| term.is_awaiting_message)?;
         let (name, _) = term.block.list_leaves().next()?;
         Some(format!(
@@ -284,6 +336,7 @@ impl<R: BufRead> MessageReader<R> {
             block,
             depth: self.reader.depth,
             is_awaiting_message: true,
+            previous_depth: (self.previous_message.as_ref()).map(|message| message.shared_depth),
         });
         Ok(())
     }

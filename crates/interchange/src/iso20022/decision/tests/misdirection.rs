@@ -336,3 +336,39 @@ fn refuse_an_advice_marked_anywhere_in_the_envelope() {
         assert_decision(&format!("{start}{MESSAGE}</E>"), expected);
     }
 }
+
+/// In each layout, `1` and `2` are messages, `H` is the tested header and `P` is a harmless one.
+#[test]
+fn settle_no_message_that_may_own_the_header_after_it() {
+    for (start, end) in [("<AppHdr>", "</AppHdr>"), ("<H>", "</H>")] {
+        let list_settled = |layout: &str, content: &str| {
+            let text = String::from_iter(layout.chars().map(|character| match character {
+                '1' => MESSAGE.to_owned(),
+                '2' => edit_message("T-1", "T-2"),
+                'H' => format!("{start}{content}{end}"),
+                'P' => format!("{start}<BizSvc>PROD</BizSvc>{end}"),
+                other => other.into(),
+            }));
+            let decisions = describe_decisions(&text, 1, &BusinessTimeZone::UTC);
+            assert!(!decisions.starts_with("invalid"), "{decisions}");
+            [decisions.starts_with(SETTLED), decisions.ends_with(SETTLED)]
+        };
+        for content in [
+            "<BizSvc>TEST</BizSvc>",
+            "<BizPrcgDt>2026-12-02T08:00:00Z</BizPrcgDt>",
+        ] {
+            for (layout, expected) in [
+                ("<F><E>1H</E><E>2</E></F>", [false, false]),
+                ("<F><E>P1<T>H</T></E>2</F>", [false, false]),
+                ("<F>1H2</F>", [false, false]),
+                ("<F><E>1</E>H<E>2</E></F>", [false, false]),
+                ("<F>1<E>H2</E></F>", [true, false]),
+                ("<F>P1H2</F>", [true, false]),
+                ("<F><E>P1</E>H2</F>", [true, false]),
+            ] {
+                assert_eq!(list_settled(layout, content), expected, "layout={layout}");
+            }
+        }
+        assert_eq!(list_settled("<F>1P2</F>", ""), [true, true]);
+    }
+}

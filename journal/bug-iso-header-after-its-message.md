@@ -1,0 +1,16 @@
+# A copy was paid if its header followed it and another message came next
+
+**Found by** an independent model tester, as a lead from reading.
+
+**Showed as.** With `<E>message, AppHdr COPY</E><E>message</E>`, `submit` paid the copy and refused the other message. A header under another name did the same.
+
+**Cause.** A header waited for the next message across any end tag. Only a header at the end of the document was seen as misplaced.
+
+**Fix.** The reader compares the innermost element that a header shares with the previous message with the one that it shares with the next. If the former is deeper, every payment is refused.
+So it is if they are the same, the previous message has no header, and the header would refuse or delay a payment.
+
+**Rejected.** Applying the header to the previous message guesses at an order that head.001 does not have. Refusing the whole document would hide payments that an earlier release settled.
+
+**Cost.** A bare message that is directly followed by a copy with its header is refused too. Wrapping the two, or sending them apart, settles it.
+
+**Test.** `settle_no_message_that_may_own_the_header_after_it`.

@@ -6,6 +6,7 @@
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
+use heronfield_client::session::REQUEST_LIFETIME;
 use heronfield_client::{CallResult, OutcomeUnknown};
 use heronfield_protocol::{Command, Operation, OperationId, ResultCode, Timestamp};
 
@@ -96,6 +97,8 @@ async fn execute_passes<'a>(
 ) -> Answers<'a> {
     let (mut answers, mut denials) = (Vec::<CallResult>::new(), Vec::new());
     let (mut pass_duration, mut progressed_at) = (Duration::ZERO, Instant::now());
+    // It is ahead of the bank's clock if that is behind the ledger's time.
+    let mut expired_deadline = Timestamp(0);
     loop {
         let now = Timestamp::read_clock();
         let steps = (transactions.iter().enumerate())
@@ -103,7 +106,8 @@ async fn execute_passes<'a>(
             .map(|(index, transaction)| decide_step(index, transaction, directory, spellings, now));
         let mut steps = Vec::from_iter(steps);
         let answered_count = transactions.len() - steps.len();
-        let min_deadline = Timestamp::read_clock().saturating_add(pass_duration);
+        let min_deadline =
+            (Timestamp::read_clock().max(expired_deadline)).saturating_add(pass_duration);
         let is_due = |step: &Step| {
             step.deadline
                 .is_none_or(|deadline| deadline >= min_deadline)
@@ -139,22 +143,25 @@ async fn execute_passes<'a>(
                 denials.push(denial);
             }
         }
-        let has_expired = deadline.is_some_and(|deadline| {
-            deadline <= Timestamp::read_clock().saturating_add(CLOCK_TOLERANCE)
-        });
-        let can_retry =
-            has_expired && progressed_at.elapsed() < client.get_client().get_limits().timeout;
-        if !(if is_complete {
-            has_postponed
-        } else {
-            can_retry
-        }) {
-            return (answers, denials);
-        }
-        if !is_complete {
-            tokio::time::sleep(CLOCK_TOLERANCE).await;
+        let has_time = progressed_at.elapsed() < client.get_client().get_limits().timeout;
+        match deadline {
+            _ if is_complete && has_postponed => {}
+            Some(deadline) if !is_complete && has_time && has_expired(client, deadline).await => {
+                expired_deadline = expired_deadline.max(deadline);
+                tokio::time::sleep(CLOCK_TOLERANCE).await;
+            }
+            _ => return (answers, denials),
         }
     }
+}
+
+/// Returns whether requests have expired at `deadline`, by the bank's clock or by the ledger's time.
+async fn has_expired(client: &IndexedClient, deadline: Timestamp) -> bool {
+    let (now, check) = (Timestamp::read_clock(), [Operation::CheckTime(deadline)]);
+    deadline <= now.saturating_add(CLOCK_TOLERANCE)
+        || deadline <= now.saturating_add(REQUEST_LIFETIME)
+            && get_result_code(&client.get_client().execute_submission(&check, None).await[0])
+                == Some(ResultCode::Ok)
 }
 
 /// A resent look-up has no answer if a later write is older than it, as each repeated payment is. A status

@@ -163,14 +163,54 @@ fn execute_no_request_for_a_payment_after_it_is_refused_as_late() {
     });
 }
 
+/// By the ledger's time the second payment is late, but not by the bank's clock.
+#[test]
+fn settle_the_other_payments_if_only_the_ledger_has_passed_a_deadline() {
+    check_with_ledger_offset(8, |indexed_client| {
+        let now = Timestamp::read_clock();
+        let deadline = format_time(now.saturating_add(Duration::from_secs(4)));
+        let [first, second, third] = ["T-1", "T-2", "T-3"].map(|id| {
+            include_str!("../../../interchange/tests/fixtures/pacs.008.single.xml")
+                .replace("2026-12-01T09:30:00Z", &format_time(now).to_string())
+                .replace("T-1", id)
+                .replace("<MmbId>1", "<MmbId>8")
+        });
+        let expiry = format!("<XpryDtTm>{deadline}</XpryDtTm><NbOfTxs>");
+        let text = format!(
+            "<E>{first}{}{third}</E>",
+            second.replace("<NbOfTxs>", &expiry)
+        );
+        let document = read_document(text.as_bytes(), &BusinessTimeZone::UTC)?;
+        let statuses = run_async(async {
+            let cache = DirectoryCache::default();
+            Ok(process_document(indexed_client, &cache, &document, |_| {}).await?)
+        })?;
+        let reason_codes = Vec::from_iter(statuses.iter().map(|status| status.reason_code));
+        assert_eq!(
+            reason_codes,
+            [None, Some("TM01"), None],
+            "statuses={statuses:?}"
+        );
+        Ok(())
+    });
+}
+
 /// Runs `scenario` as bank 8, while the ledger's calendar time is 5 s behind that bank's clock.
 fn check_with_slow_ledger(scenario: impl FnOnce(&IndexedClient) -> Result<()>) {
+    check_with_ledger_offset(-5, scenario);
+}
+
+/// Runs `scenario` as bank 8, while the replicas' clocks are `offset_s` ahead of that bank's clock.
+fn check_with_ledger_offset(offset_s: i32, scenario: impl FnOnce(&IndexedClient) -> Result<()>) {
     check_scenario("", |cluster, load| {
-        cluster.inject_steps(&["set_clock -5"], &[0, 1, 2, 3, 4, 5, 6])?;
+        cluster.inject_steps(&[&format!("set_clock {offset_s}")], &[0, 1, 2, 3, 4, 5, 6])?;
         load.stop_load();
         cluster.wait_for_condition("the end of the load", |_| load.is_finished())?;
-        // Calendar time stands still until the clocks have reached it again.
-        cluster.wait_until(Duration::from_secs(5), |_| false)?;
+        // After a backward step, calendar time stands still until the clocks have reached it again.
+        cluster.wait_until(
+            Duration::from_secs(offset_s.min(0).unsigned_abs().into()),
+            |_| false,
+        )?;
 
         let config = BankConfig::load_file(cluster.get_directory().get_bank_config_path(8))?;
         let limits = Limits {

@@ -19,6 +19,9 @@ seconds before the call. Also, the margin for a slow query was 10 s, although tw
 
 **Cost.** `open_feed(None)` blocks its thread for one ordered read, at most for a second. The gateway does not use it.
 
-**Limit.** If the query is not answered in that second, and block time then jumps by over 20 s because more than f clocks were wrong, a transfer between the call and the jump is missed.
+**Still open.** If the query is not answered in that second, a transfer that is saved after the call but dated over 20 s before it is missed. This was thought to need more than f wrong clocks, but an outage suffices:
+a block that was proposed before it keeps its time. On replica processes, three replicas were paused, a transfer was sent, the feed was opened 25 s later, and the replicas were resumed. The feed lacked the transfer;
+after a pause of 2 s it had it (one run each). The replies do not tell when a block was committed, so a start that includes this transfer would also repeat transfers of any age on a quiet ledger. A fix needs
+the commit time in the protocol, or a call that can fail. The expected failure is `start_a_feed_before_writes_that_were_proposed_before_a_long_outage`.
 
 **Test.** `start_a_feed_before_writes_that_precede_a_step_of_block_time`.

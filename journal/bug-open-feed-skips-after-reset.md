@@ -19,7 +19,10 @@ and the range up to its cursor again, and ends with `InvalidCursor` if they diff
 **Cost.** One ordered read per feed after an outage, and two or more queries on a network that has had a reset. A feed keeps a copy of its last page with entries.
 
 **Limits.** A few pages can precede the error. A stored cursor names no history, so a reopened feed cannot tell; nor can one that has returned no entry, about records before its start.
-By reading, nor may one that is reading missed records from the history during the reset.
+
+**Second fix.** A feed that was reading a gap saw the reconnection only after the gap, when its last page was already from the new history. An independent model tester of the SDK showed it skipping 990 saved transfers.
+After each read of a gap the feed now checks a count of reconnections. If that has changed, it starts the comparison and reads the rest of the gap anew, which costs one round of pages.
+Dropping the queued live pages instead would have delayed a feed whenever its client connects. The test is `end_a_feed_that_reads_a_gap_during_a_reset`; without the fix it failed in one of two runs, since a stale live page can reveal the reset by chance.
 
 **Test.** `end_only_the_feed_whose_records_a_reset_has_replaced`, on replica processes. Its first version gave both feeds to one bank, and failed:
 an unread feed had buffered the dropped transfers, so it was rightly ended too.

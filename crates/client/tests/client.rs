@@ -438,20 +438,31 @@ fn query_the_block_time_when_a_feed_is_opened() {
 #[test]
 fn start_a_feed_before_writes_that_precede_a_step_of_block_time() {
     for (step_s, query_delay_ms) in [(5, 200), (5, 600_000), (19, 600_000)] {
-        let is_written_first = &*Box::leak(Box::default());
-        let behavior = StepsBlockTime {
-            step: Duration::from_secs(step_s),
-            query_delay: Duration::from_millis(query_delay_ms),
-            is_written_first,
-        };
-        let cluster = MockCluster::start_replicas([behavior; 7]);
-        let mut feed = connect_with_timeout(&cluster, Duration::from_secs(600)).open_feed(None);
-        _ = is_written_first.set(true);
-        let page = block_on(feed.read_page()).unwrap();
-        assert_eq!(
-            page.entries.iterate_records().count(),
-            2,
-            "step_s={step_s} query_delay_ms={query_delay_ms}"
-        );
+        check_feed_start(step_s, query_delay_ms);
     }
+}
+
+/// A block that was proposed before an outage keeps its time when it commits after the outage.
+#[test]
+#[should_panic(expected = "step_s=25")]
+fn start_a_feed_before_writes_that_were_proposed_before_a_long_outage() {
+    check_feed_start(25, 600_000);
+}
+
+fn check_feed_start(step_s: u64, query_delay_ms: u64) {
+    let is_written_first = &*Box::leak(Box::default());
+    let behavior = StepsBlockTime {
+        step: Duration::from_secs(step_s),
+        query_delay: Duration::from_millis(query_delay_ms),
+        is_written_first,
+    };
+    let cluster = MockCluster::start_replicas([behavior; 7]);
+    let mut feed = connect_with_timeout(&cluster, Duration::from_secs(600)).open_feed(None);
+    _ = is_written_first.set(true);
+    let page = block_on(feed.read_page()).unwrap();
+    assert_eq!(
+        page.entries.iterate_records().count(),
+        2,
+        "step_s={step_s} query_delay_ms={query_delay_ms}"
+    );
 }

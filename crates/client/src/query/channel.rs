@@ -49,6 +49,7 @@ pub(crate) struct QuerySender {
     events: mpsc::UnboundedSender<QueryEvent>,
     buffered_bytes: Arc<AtomicUsize>,
     last_event_at: Arc<Mutex<Instant>>,
+    reconnection_count: Arc<AtomicUsize>,
 }
 
 impl QuerySender {
@@ -56,6 +57,8 @@ impl QuerySender {
         let is_reply = event != QueryEvent::Reconnected;
         if is_reply {
             *self.last_event_at.lock() = Instant::now();
+        } else {
+            self.reconnection_count.fetch_add(1, Ordering::Relaxed);
         }
         if !is_reply || self.buffered_bytes.load(Ordering::Relaxed) < MAX_BUFFERED_BYTES {
             self.buffered_bytes
@@ -73,6 +76,7 @@ pub(super) struct QueryReceiver {
     events: mpsc::UnboundedReceiver<QueryEvent>,
     buffered_bytes: Arc<AtomicUsize>,
     last_event_at: Arc<Mutex<Instant>>,
+    reconnection_count: Arc<AtomicUsize>,
     /// A timer with its deadline. Later deadlines reuse it, because each new one wakes the timer thread.
     timer: Option<(Instant, Delay)>,
 }
@@ -82,11 +86,13 @@ impl QueryReceiver {
     pub(super) fn register_query(client: &Client, is_feed: bool) -> Self {
         let (query_id, buffered_bytes) = (rand::random(), Arc::<AtomicUsize>::default());
         let last_event_at = Arc::new(Mutex::new(Instant::now()));
+        let reconnection_count = Arc::<AtomicUsize>::default();
         let (sender, events) = mpsc::unbounded();
         let sender = QuerySender {
             events: sender,
             buffered_bytes: buffered_bytes.clone(),
             last_event_at: last_event_at.clone(),
+            reconnection_count: reconnection_count.clone(),
         };
         client.send_query_command(QueryCommand::Open {
             query_id,
@@ -99,6 +105,7 @@ impl QueryReceiver {
             events,
             buffered_bytes,
             last_event_at,
+            reconnection_count,
             timer: None,
         }
     }
@@ -110,6 +117,11 @@ impl QueryReceiver {
     /// Returns when the newest reply arrived, even if it is unread or was dropped.
     pub(super) fn get_last_event_time(&self) -> Instant {
         *self.last_event_at.lock()
+    }
+
+    /// Returns the number of [`QueryEvent::Reconnected`] so far, including unread ones.
+    pub(super) fn count_reconnections(&self) -> usize {
+        self.reconnection_count.load(Ordering::Relaxed)
     }
 
     /// Signs `query` and sends it to every replica. Replies to earlier attempts still count.

@@ -58,8 +58,11 @@ pub struct Feed {
     cursor: Option<u64>,
     /// Whether `cursor` is known to be within the history.
     is_cursor_checked: bool,
-    /// The reader of missed records, and the live page that follows them.
-    gap: Option<(PageReader, Page)>,
+    /// The reader of missed records, the live page that follows them, and the number of reconnections
+    /// that are known to precede all pages of that reader.
+    gap: Option<(PageReader, Page, usize)>,
+    /// The number of [`QueryEvent::Reconnected`] that were read from `receiver`.
+    reconnection_count: usize,
     /// Set if the feed starts when it was opened, and has no `cursor` yet.
     start: Option<FeedStart>,
     /// The writes up to this sequence were answered before the feed was opened.
@@ -96,7 +99,8 @@ impl Client {
     /// Without a cursor it has every record that is saved after this call, whenever it is first read.
     /// The call then blocks for one query, at most for a second. The feed may also have the records of
     /// the last round trip, and of 20 s more if that query takes longer, except for writes that this
-    /// client knows to be older. To avoid blocking, pass the end of [`Self::find_feed_range`].
+    /// client knows to be older. During an outage of over 20 s it can miss a record that was proposed
+    /// before the outage. For an exact start without blocking, pass the end of [`Self::find_feed_range`].
     pub fn open_feed(&self, cursor: Option<u64>) -> Feed {
         let mut feed = self.open_live_feed(cursor);
         if cursor.is_none() {
@@ -139,6 +143,7 @@ impl Client {
             cursor,
             is_cursor_checked: false,
             gap: None,
+            reconnection_count: 0,
             start: None,
             reset_number: 0,
             known_sequence: 0,
@@ -184,11 +189,20 @@ impl Feed {
         self.history.check_comparisons()?;
         self.resolve_start().await?;
         let page = loop {
-            if let Some((reader, live_page)) = &mut self.gap {
+            if let Some((reader, live_page, reconnection_count)) = &mut self.gap {
+                let remaining_indexes = reader.get_next_index()..live_page.start_index;
                 // Whatever commits without a subscription during this read becomes the next gap.
                 let renewals = self.receiver.run_renewals();
                 let Either::Left((result, _)) =
                     select(pin!(reader.read_page()), pin!(renewals)).await;
+                // After a view reset, the reader may hold pages of both histories.
+                let current_count = self.receiver.count_reconnections();
+                if std::mem::replace(reconnection_count, current_count) != current_count {
+                    let client = self.receiver.get_client();
+                    self.history.start_comparison(client);
+                    *reader = client.open_gap_reader(remaining_indexes);
+                    continue;
+                }
                 match result? {
                     Some(page) => break page,
                     None => {
@@ -213,7 +227,7 @@ impl Feed {
             }
             let reader =
                 (self.receiver.get_client()).open_gap_reader(cursor..live_page.start_index);
-            self.gap = Some((reader, live_page));
+            self.gap = Some((reader, live_page, self.reconnection_count));
         };
         self.cursor = Some(page.end_index);
         self.history.record_page(&page);
@@ -238,6 +252,7 @@ impl Feed {
             let renewal_at = self.receiver.renew_if_due();
             let event = self.receiver.receive_until(deadline.min(renewal_at)).await;
             if event == Some(QueryEvent::Reconnected) {
+                self.reconnection_count += 1;
                 self.history.start_comparison(self.receiver.get_client());
             }
             let Some(QueryEvent::Agreed(payload)) = event else {

@@ -202,3 +202,25 @@ fn end_only_the_feed_whose_records_a_reset_has_replaced() {
         read_feed(&mut intact, extend_history(&cluster, 3, 1)).unwrap();
     }
 }
+
+/// The feed has returned one page of dropped transfers. It reads the rest of its gap from the second history.
+#[test]
+fn end_a_feed_that_reads_a_gap_during_a_reset() {
+    let mut cluster = TestCluster::start_cluster("");
+    let start_index = extend_history(&cluster, 3, 2);
+    cluster.wait_for_new_checkpoint();
+    cluster.wait_for_new_checkpoint();
+    copy_data_directories(&mut cluster, "data", "saved");
+    let gap_end_index = extend_history(&cluster, 2, 5000);
+    let mut feed = cluster.connect_bank(2).open_feed(Some(start_index));
+    read_feed(&mut feed, start_index + 100).unwrap();
+    assert!(feed.get_cursor() < Some(gap_end_index));
+    copy_data_directories(&mut cluster, "saved", "data");
+    reset_view(&mut cluster);
+    extend_history(&cluster, 2, 6000);
+    let error = read_feed(&mut feed, u64::MAX).unwrap_err();
+    assert!(
+        matches!(error, QueryError::InvalidCursor { .. }),
+        "error={error}"
+    );
+}

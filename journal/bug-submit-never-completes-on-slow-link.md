@@ -21,4 +21,8 @@ at most 256 operations. Otherwise the call goes on with one such request, whose 
 
 **Cost.** In an outage, a call of over 256 operations ends after two timeouts instead of one. The window takes two round trips to reach eight requests; that was not measured.
 
-**Tests.** `resend_a_request_that_timed_out_behind_another`, `split_a_request_that_is_too_long_for_the_timeout` and `keep_the_requests_in_flight_within_the_timeout`.
+**Second fix.** An independent model tester of that change found that at 3 to 4.2 Mbit/s every run still stopped after the first request. The second request had been in flight too briefly for the session to discard
+it, and the short retry timed out behind its bytes. A short request that directly follows abandoned ones is now sent once more, so an outage takes three timeouts. Starting with one request was rejected: by calculation, near 1.5 Mbit/s
+the first request leaves such a backlog too.
+
+**Tests.** `retry_a_short_request_only_if_it_was_queued_behind_abandoned_ones`, `resend_a_request_that_timed_out_behind_another`, `split_a_request_that_is_too_long_for_the_timeout` and `keep_the_requests_in_flight_within_the_timeout`.

@@ -94,7 +94,7 @@ pub fn get_first_created_at(answer: &CallResult) -> Option<Timestamp> {
 /// received. So each request requires the marker that ends the one in flight before it, and is sent
 /// again if it overtook that. Nothing is executed after an operation that stays unanswered or throttled;
 /// the remaining operations share its error, unless the ledger has answered them. A request that times out
-/// behind another, or with over 256 operations, is first sent again in parts, so an outage can take two timeouts.
+/// behind another, or with over 256 operations, is first sent again in parts, so an outage can take three timeouts.
 ///
 /// A `RequireWrite` is repeated like a throttled operation while its write has no outcome. A query or
 /// a `RequireIndex` beside other operations fails the call with `NotSent`.

@@ -19,6 +19,8 @@ pub(super) struct RequestWindow {
     pub request_count: usize,
     /// The limit of the caller's operations in one request.
     pub request_length: usize,
+    /// Whether long or pipelined requests have just timed out. The link may still hold their bytes.
+    may_have_backlog: bool,
 }
 
 impl Default for RequestWindow {
@@ -26,6 +28,7 @@ impl Default for RequestWindow {
         Self {
             request_count: INITIAL_REQUEST_COUNT,
             request_length: MAX_REQUEST_OPERATIONS,
+            may_have_backlog: false,
         }
     }
 }
@@ -33,6 +36,7 @@ impl Default for RequestWindow {
 impl RequestWindow {
     /// Records that a request was answered `latency` after it was queued.
     pub fn record_answer(&mut self, latency: Duration, timeout: Duration) {
+        self.may_have_backlog = false;
         if latency > timeout / 2 {
             self.request_count = self.request_count.div_ceil(2);
         } else if latency < timeout / 4 {
@@ -47,7 +51,8 @@ impl RequestWindow {
     /// `is_pipelined` tells whether the request was queued behind another.
     pub fn record_timeout(&mut self, length: usize, is_pipelined: bool) -> bool {
         (self.request_count, self.request_length) = (1, MIN_REQUEST_LENGTH);
-        is_pipelined || length > MIN_REQUEST_LENGTH
+        let may_leave_backlog = is_pipelined || length > MIN_REQUEST_LENGTH;
+        std::mem::replace(&mut self.may_have_backlog, may_leave_backlog) || may_leave_backlog
     }
 }
 
@@ -56,6 +61,20 @@ mod tests {
     use super::*;
 
     const TIMEOUT: Duration = Duration::from_secs(10);
+
+    #[test]
+    fn retry_a_short_request_only_if_it_was_queued_behind_abandoned_ones() {
+        for (length, is_pipelined) in [(MAX_REQUEST_OPERATIONS, false), (1, true)] {
+            let mut window = RequestWindow::default();
+            assert!(!window.record_timeout(MIN_REQUEST_LENGTH, false));
+            assert!(window.record_timeout(length, is_pipelined));
+            assert!(window.record_timeout(MIN_REQUEST_LENGTH, false));
+            assert!(!window.record_timeout(MIN_REQUEST_LENGTH, false));
+            assert!(window.record_timeout(length, is_pipelined));
+            window.record_answer(TIMEOUT / 3, TIMEOUT);
+            assert!(!window.record_timeout(MIN_REQUEST_LENGTH, false));
+        }
+    }
 
     #[test]
     fn keep_the_requests_in_flight_within_the_timeout() {

@@ -42,12 +42,17 @@ fn open_stalled_stream(gateway: &RawGateway, token: &str) -> TcpStream {
                 .chain(value.as_bytes()),
         );
     }
+    send_http2_request(gateway, &headers).0
+}
+
+/// Sends the HPACK block `headers` with a window of 0. Also returns the flags of the response's headers.
+fn send_http2_request(gateway: &RawGateway, headers: &[u8]) -> (TcpStream, u8) {
     let mut stream = TcpStream::connect((Ipv4Addr::LOCALHOST, gateway.port)).unwrap();
     stream.set_read_timeout(Some(TIMEOUT)).unwrap();
     let request = [
         b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".to_vec(),
         encode_frame(SETTINGS, 0, 0, &[0, 4, 0, 0, 0, 0]),
-        encode_frame(HEADERS, 5, 1, &headers),
+        encode_frame(HEADERS, 5, 1, headers),
     ];
     stream.write_all(&request.concat()).unwrap();
     let mut header = [0; 9];
@@ -60,7 +65,21 @@ fn open_stalled_stream(gateway: &RawGateway, token: &str) -> TcpStream {
             ])
             .unwrap();
     }
-    stream
+    (stream, header[4])
+}
+
+/// The `h2` crate answers above 16 KiB of headers before any handler runs.
+#[test]
+#[should_panic(expected = "the response has no body")]
+fn answer_oversized_http2_headers_with_a_problem_document() {
+    const END_STREAM: u8 = 1;
+    let cluster = TestCluster::init_cluster("");
+    let gateway = RawGateway::start_gateway(&cluster);
+    // `GET`, `http` and `/`, a literal header of 159 bytes, and 110 references to that.
+    let start = [0x82, 0x86, 0x84, 0x40, 1, b'x', 126];
+    let headers = [&start[..], &[b'a'; 126], &[0x80 | 62; 110]].concat();
+    let (_, flags) = send_http2_request(&gateway, &headers);
+    assert_eq!(flags & END_STREAM, 0, "the response has no body");
 }
 
 #[test]

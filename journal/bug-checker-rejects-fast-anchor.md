@@ -11,6 +11,6 @@ A replica on the other chain then prepared a child of 31. No replica signed two 
 If two certified blocks conflicted, that replica left the branch of one through a third certificate, at or above its last vote, which conflicts with that one and is older than the other.
 Repeating this gives ever older pairs, so there is none.
 
-**Fix.** The checker accepts a fast quorum as an anchor. It already checks that each fast vote is covered by the voter's last prepare.
+**Fix.** The checker accepts a fast quorum as an anchor. An independent model reviewer confirmed the argument, and noticed that the checker accepted a fast vote without any prepare in its view. That is now a violation, unless the record was erased.
 
 **Test.** The seed passes with the change. Any change of the protocol redraws it, so it is not kept.

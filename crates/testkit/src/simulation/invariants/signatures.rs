@@ -185,9 +185,10 @@ impl Invariants {
     /// A fast quorum is an anchor for prepares only because of the first rule.
     fn check_fast_vote(&self, facts: &MachineFacts, block: BlockRef) -> Option<&'static str> {
         self.proposed_blocks.get(&block.digest)?;
-        if (facts.last_votes.prepare)
-            .is_some_and(|last| last.view == block.view && !self.is_descendant(last, &block))
-        {
+        let last_vote = (facts.last_votes.prepare).filter(|last| last.view == block.view);
+        // An erasure may restore a record with an older prepare.
+        let may_lack_vote = facts.erased_position.is_some();
+        if !last_vote.map_or(may_lack_vote, |last| self.is_descendant(last, &block)) {
             return Some("which its last prepare vote does not extend");
         }
         let mut ancestors = self

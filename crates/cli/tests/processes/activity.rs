@@ -2,16 +2,21 @@
 
 use std::fs;
 use std::pin::pin;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::future::{Either, join_all, select};
 use heronfield_client::{BankConfig, Client, Limits, WriteId};
-use heronfield_interchange::execution::execute_in_order;
-use heronfield_protocol::Command;
+use heronfield_interchange::execution::{execute_in_order, get_result_code};
+use heronfield_interchange::id_index::IndexedClient;
+use heronfield_interchange::identity::derive_id;
+use heronfield_protocol::{
+    AccountId, Amount, Command, Operation, Reference, ResultCode, Timestamp, Transfer,
+};
 use heronfield_setup::cluster::Signal;
 use serde_json::{Value, json};
 
-use crate::support::{BackgroundCommand, CommandResult, TestCluster};
+use crate::exactly_once::expired_ids::expire_records;
+use crate::support::{BackgroundCommand, CommandResult, TIMEOUT, TestCluster};
 
 const TRANSFER: &str = "transfer --config bank-1/bank.toml --from 1 --to 2";
 
@@ -163,7 +168,11 @@ fn verify_receipt_offline_and_refuse_modified_one() {
 /// The id index needs these queries, so without them the bank's new payments are `index_behind`.
 #[test]
 fn answer_queries_while_another_client_resends_at_the_read_budget() {
-    let cluster = TestCluster::start_cluster("--parameter recent_read_cost_us=2000");
+    let cluster = TestCluster::start_cluster(
+        "--parameter recent_read_cost_us=2000 --retention 200KB --replica-setting archive=\"keep\"",
+    );
+    // From now on, the ledger executes a given id only with a current index.
+    expire_records(&cluster);
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let config = BankConfig::load_file(cluster.directory.get_bank_config_path(1)).unwrap();
     let limits = Limits {
@@ -187,8 +196,16 @@ fn answer_queries_while_another_client_resends_at_the_read_budget() {
             }
         };
         let resends = pin!(join_all((0..16).map(|_| resend_writes(u32::MAX))));
+        let wait_until_throttled = async || {
+            let deadline = Instant::now() + TIMEOUT;
+            let is_throttled = |answer| get_result_code(&answer) == Some(ResultCode::Throttled);
+            while !(resender.execute_submission(&writes, None).await.into_iter()).any(is_throttled)
+            {
+                assert!(Instant::now() < deadline, "no resend is throttled");
+            }
+        };
         let query = pin!(async {
-            tokio::time::sleep(Duration::from_millis(500)).await;
+            wait_until_throttled().await;
             let range = reader.find_range(None, None, None).await;
             // A new index is verified and extended, as in a process that has just started.
             let directory = cluster
@@ -197,7 +214,27 @@ fn answer_queries_while_another_client_resends_at_the_read_budget() {
                 .join(format!("index-{is_ordered}"));
             let indexed = reader.with_id_index(vec![directory], || false);
             let index = indexed.get_id_index().unwrap();
-            (range, index.advance_index(0, limits.timeout).await)
+            let is_index_used = index.advance_index(0, limits.timeout).await;
+            let name = format!("payment-{is_ordered}");
+            let directories = vec![cluster.directory.get_root().join(&name)];
+            let payer = IndexedClient::new(reader.clone(), directories, || false);
+            let transfer = Command::Transfer(Transfer {
+                debit_account: AccountId(1),
+                credit_account: AccountId(2),
+                amount: Amount(1),
+                currency: None,
+                reference: Reference::default(),
+            });
+            let payment =
+                Operation::build_write(derive_id(&name), Timestamp::read_clock(), transfer);
+            let answer = payer.execute_operation(payment).await;
+            assert_eq!(
+                get_result_code(&answer),
+                Some(ResultCode::Ok),
+                "answer={answer:?}"
+            );
+            wait_until_throttled().await;
+            (range, is_index_used)
         });
         let Either::Left(((range, is_index_used), _)) = runtime.block_on(select(query, resends))
         else {

@@ -169,7 +169,7 @@ fn verify_receipt_offline_and_refuse_modified_one() {
 #[test]
 fn answer_queries_while_another_client_resends_at_the_read_budget() {
     let cluster = TestCluster::start_cluster(
-        "--parameter recent_read_cost_us=2000 --retention 200KB --replica-setting archive=\"keep\"",
+        "--parameter recent_read_cost_us=2000 --retention 1MB --replica-setting archive=\"keep\"",
     );
     // From now on, the ledger executes a given id only with a current index.
     expire_records(&cluster);

@@ -6,8 +6,8 @@
 
 **Cause.** The markers had the row's date and were `too_old`, which was ignored.
 
-**Fix.** After a `too_old`, the markers of the answered rows are written after the payments, under the present date. If that fails, `submit` warns.
+**Failed attempt.** The markers were written after the payments, under the present date. Their expiry [made other files `too_old`](bug-csv-present-markers-expire-other-files.md), so this was undone.
 
-**Cost.** When those markers expire, the horizon rises to the time of that submission.
+**Open.** Any date that the ledger accepts for such a marker is later than its row's, and raises the horizon on expiry.
 
-**Test.** `add_markers_when_an_expired_row_is_submitted_again`.
+**Test.** `add_markers_when_an_expired_row_is_submitted_again`, an expected failure.

@@ -188,12 +188,13 @@ impl TransferFile {
         let min_created_at = self.rows.iter().map(|row| row.created_at.0).min();
         let created_at = Timestamp(min_created_at.unwrap_or(0).saturating_sub(1));
         self.has_missing_markers =
-            !write_markers(client, self.iterate_non_ascii_rows(), || created_at).await?;
+            !write_markers(client, self.iterate_non_ascii_rows(), |_| created_at).await?;
         Ok(())
     }
 
-    /// If a marker was `too_old`, writes those of the rows that have an outcome in `answers` under the
-    /// present date, which is safe only after the payments. Returns whether none of them is missing.
+    /// If a marker was `too_old`, writes those of the rows that have an outcome in `answers` under each
+    /// row's `created_at`, which is safe only after the payments. A later date would make other files `too_old`
+    /// on expiry, so an expired row gets none. Returns `false` at any other error.
     pub async fn write_missing_markers(
         &self,
         client: &IndexedClient,
@@ -202,7 +203,9 @@ impl TransferFile {
         let indexes = (self.non_ascii_id_indexes.iter()).filter(|&&index| answers[index].is_ok());
         let rows = Vec::from_iter(indexes.map(|&index| &self.rows[index]));
         !self.has_missing_markers
-            || write_markers(client, rows, Timestamp::read_clock).await == Ok(true)
+            || write_markers(client, rows, |row| row.created_at)
+                .await
+                .is_ok()
     }
 }
 
@@ -210,12 +213,12 @@ impl TransferFile {
 async fn write_markers(
     client: &IndexedClient,
     rows: impl IntoIterator<Item = &TransferRow>,
-    get_created_at: impl Fn() -> Timestamp,
+    get_created_at: impl Fn(&TransferRow) -> Timestamp,
 ) -> Result<bool, ClientError> {
     let (rows, mut is_complete) = (Vec::from_iter(rows), true);
     for rows in rows.chunks(CHUNK_ROW_COUNT) {
-        let created_at = get_created_at();
         let markers = Vec::from_iter(rows.iter().flat_map(|&row| {
+            let created_at = get_created_at(row);
             (list_simplified_spellings(&row.source_id).into_iter()).filter_map(move |spelling| {
                 let id = row.derive_marker_id(&spelling)?;
                 let marker = Operation::build_write(id, created_at, Command::Marker);

@@ -653,9 +653,17 @@ fn accept_harmless_note_that_resembles_an_instruction() {
 #[test]
 #[should_panic(expected = "may state")]
 fn accept_harmless_title_with_an_unlisted_word() {
+    let now = crate::time::parse_time("2027-01-09T09:00:00Z", None).unwrap();
+    let finder = FutureDateFinder::new(now, None);
     assert_cases(
-        "Do not copy or circulate|Payments 01.01.2020 sampai 31.01.2999",
-        read_title,
+        "Do not copy or circulate|Payments 01.01.2020 sampai 31.01.2999|Payment file Jan-27|Payment batch Jan-27|\
+         Payroll file Jan-27|Payroll summary Jan-27|Payroll UK Jan-27|Salary file Jan-27|SEPA batch Jan-27|\
+         Expense claims Jan-27|Pension contributions Jan-27|VAT Jan-27",
+        // `read_title` uses the system clock, and the month must be the current one.
+        |title| match finder.contains_future_date(title, DateContext::Title) {
+            true => Err("may state when to pay on 2027-01-09".into()),
+            false => read_title(title),
+        },
         Result::is_ok,
     );
 }

@@ -22,6 +22,7 @@ and the range up to its cursor again, and ends with `InvalidCursor` if they diff
 
 **Second fix.** A feed that was reading a gap saw the reconnection only after the gap, when its last page was already from the new history. An independent model tester of the SDK showed it skipping 990 saved transfers.
 After each read of a gap the feed now checks a count of reconnections. If that has changed, it starts the comparison and reads the rest of the gap anew, which costs one round of pages.
+That stalled feeds on slow links; see [the correction](bug-feed-gap-restarts-on-reconnect.md).
 Dropping the queued live pages instead would have delayed a feed whenever its client connects. The test is `end_a_feed_that_reads_a_gap_during_a_reset`; without the fix it failed in one of two runs, since a stale live page can reveal the reset by chance.
 
 **Test.** `end_only_the_feed_whose_records_a_reset_has_replaced`, on replica processes. Its first version gave both feeds to one bank, and failed:

@@ -218,6 +218,18 @@ fn renew_a_silent_subscription_while_reading_a_gap() {
     assert_eq!((page.start_index, page.end_index), (4, 10));
 }
 
+#[test]
+fn read_a_gap_although_the_client_reconnects_before_each_page() {
+    let cluster = MockCluster::start_replicas([DisconnectsBeforeEachPage; 7]);
+    let mut feed = Client::connect_bank(&cluster.config)
+        .unwrap()
+        .open_feed(Some(4));
+    let (sender, receiver) = mpsc::channel();
+    std::thread::spawn(move || sender.send(block_on(feed.read_page())));
+    let page = (receiver.recv_timeout(Duration::from_secs(60)).unwrap()).unwrap();
+    assert_eq!((page.start_index, page.end_index), (4, 10));
+}
+
 /// Connects to `lacking_count` replicas without history, `holder_count` that answer after those, and
 /// silent ones.
 fn connect_to_holders(

@@ -188,9 +188,9 @@ impl Feed {
     pub async fn read_page(&mut self) -> Result<Page, QueryError> {
         self.history.check_comparisons()?;
         self.resolve_start().await?;
+        let mut may_precede_reconnection = false;
         let page = loop {
             if let Some((reader, live_page, reconnection_count)) = &mut self.gap {
-                let remaining_indexes = reader.get_next_index()..live_page.start_index;
                 // Whatever commits without a subscription during this read becomes the next gap.
                 let renewals = self.receiver.run_renewals();
                 let Either::Left((result, _)) =
@@ -198,12 +198,11 @@ impl Feed {
                 // After a view reset, the reader may hold pages of both histories.
                 let current_count = self.receiver.count_reconnections();
                 if std::mem::replace(reconnection_count, current_count) != current_count {
-                    let client = self.receiver.get_client();
-                    self.history.start_comparison(client);
-                    *reader = client.open_gap_reader(remaining_indexes);
-                    continue;
+                    self.history.start_comparison(self.receiver.get_client());
+                    reader.discard_buffered_pages();
+                    may_precede_reconnection = true;
                 }
-                match result? {
+                match result.inspect_err(|error| self.history.record_error(*error))? {
                     Some(page) => break page,
                     None => {
                         let page = std::mem::take(live_page);
@@ -231,6 +230,9 @@ impl Feed {
         };
         self.cursor = Some(page.end_index);
         self.history.record_page(&page);
+        if may_precede_reconnection {
+            self.history.start_comparison(self.receiver.get_client());
+        }
         self.receiver.renew_if_due();
         Ok(skip_known_writes(page, self.known_sequence))
     }

@@ -60,7 +60,14 @@ impl FeedHistory {
         });
     }
 
-    /// Fails once any comparison has found a difference.
+    /// Makes `error` permanent if it shows that the history has changed.
+    pub fn record_error(&mut self, error: QueryError) {
+        if let QueryError::InvalidCursor { .. } = error {
+            self.failure.get_or_insert(error);
+        }
+    }
+
+    /// Fails once any comparison or read has found a difference.
     pub fn check_comparisons(&mut self) -> Result<(), QueryError> {
         self.comparisons.retain_mut(|(_, receiver)| {
             let result = receiver.try_recv();

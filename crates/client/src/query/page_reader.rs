@@ -170,6 +170,11 @@ impl PageReader {
         self.pages.remaining_indexes.start
     }
 
+    /// Discards the pages that have not been returned, so that all further pages are requested after this call.
+    pub(super) fn discard_buffered_pages(&mut self) {
+        self.pages.buffered_pages.clear();
+    }
+
     /// Takes the first page, which another query has returned.
     pub(super) fn insert_first_page(&mut self, page: Page) -> Result<(), QueryError> {
         match self.pages.remaining_indexes.clone() {
@@ -254,6 +259,13 @@ impl PageBuffer {
 
     /// Buffers the answer to `span`, and adapts the span length to it.
     fn insert_page(&mut self, span: &Range<u64>, page: Page) -> Result<(), QueryError> {
+        // Replicas limit a span to their history, which only a view reset shortens.
+        if page.end_index <= span.start {
+            return Err(QueryError::InvalidCursor {
+                cursor: self.remaining_indexes.start,
+                record_count: page.end_index,
+            });
+        }
         if page.start_index != span.start || !(span.start + 1..=span.end).contains(&page.end_index)
         {
             return Err(QueryError::MalformedReply);

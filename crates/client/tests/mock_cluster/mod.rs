@@ -44,6 +44,8 @@ pub enum Behavior {
     RefusesFirstCopy,
     /// Ignores `ReadPage` until a subscription arrives at least a second after the first one.
     RequiresRenewal,
+    /// Closes the connection instead of answering the first copy of each `ReadPage`.
+    DisconnectsBeforeEachPage,
     /// Answers `too_old` to everything but a subscription, which needs no history.
     LacksHistory,
     /// Sends its pages over a link that takes this long per record index.
@@ -388,6 +390,14 @@ impl Handler for MockReplica {
                     }
                     connections.send_frame(id, &reply);
                 }
+            }
+            Behavior::DisconnectsBeforeEachPage
+                if matches!(
+                    operations[0],
+                    Operation::Query(ActivityQuery::ReadPage { .. })
+                ) && self.refused_digests.insert(request.get_digest()) =>
+            {
+                connections.close_connection(id);
             }
             Behavior::DropsFirstConnection => {
                 self.behavior = Behavior::Honest;

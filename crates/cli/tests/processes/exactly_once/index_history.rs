@@ -203,9 +203,19 @@ fn end_only_the_feed_whose_records_a_reset_has_replaced() {
     }
 }
 
-/// The feed has returned one page of dropped transfers. It reads the rest of its gap from the second history.
 #[test]
 fn end_a_feed_that_reads_a_gap_during_a_reset() {
+    check_gap_during_reset(6000);
+}
+
+#[test]
+fn end_a_feed_whose_gap_is_beyond_the_history_after_a_reset() {
+    check_gap_during_reset(10);
+}
+
+/// The feed has returned one page of dropped transfers. It reads the rest of its gap from the second history,
+/// which has `transfer_count` transfers in their place.
+fn check_gap_during_reset(transfer_count: usize) {
     let mut cluster = TestCluster::start_cluster("");
     let start_index = extend_history(&cluster, 3, 2);
     cluster.wait_for_new_checkpoint();
@@ -217,7 +227,7 @@ fn end_a_feed_that_reads_a_gap_during_a_reset() {
     assert!(feed.get_cursor() < Some(gap_end_index));
     copy_data_directories(&mut cluster, "saved", "data");
     reset_view(&mut cluster);
-    extend_history(&cluster, 2, 6000);
+    extend_history(&cluster, 2, transfer_count);
     let error = read_feed(&mut feed, u64::MAX).unwrap_err();
     assert!(
         matches!(error, QueryError::InvalidCursor { .. }),

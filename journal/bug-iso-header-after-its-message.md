@@ -9,6 +9,9 @@
 **Fix.** The reader compares the innermost element that a header shares with the previous message with the one that it shares with the next. If the former is deeper, every payment is refused.
 So it is if they are the same, the previous message has no header, and the header would refuse or delay a payment.
 
+**Second fix.** An independent model tester of that fix found two faults. A header of the whole file counted as the previous message's own, so the copy was paid again. Now only a header that directly
+precedes that message in the same element counts. And a past `BizPrcgDt` between two messages refused every payment; it now applies to all of them as a start time. The test failed for each without its fix.
+
 **Rejected.** Applying the header to the previous message guesses at an order that head.001 does not have. Refusing the whole document would hide payments that an earlier release settled.
 
 **Cost.** A bare message that is directly followed by a copy with its header is refused too. Wrapping the two, or sending them apart, settles it.

@@ -69,11 +69,8 @@ pub(super) fn read_message_conditions(
         .or_else(|| find_unsupported_element(header.block));
     let mut conditions = Vec::from_iter(reason.map(Condition::from));
     for block in outer_headers {
-        if let Some(time) = Fields::new(block, header.time_zone).find_time("BizPrcgDt")? {
-            conditions.push(Condition::NotBefore(
-                "BizPrcgDt",
-                header.time_zone.resolve_latest(time),
-            ));
+        if let Some(time) = read_processing_time(block, header.time_zone)? {
+            conditions.push(Condition::NotBefore("BizPrcgDt", time));
         }
     }
     if let Some(time) = header.find_time("XpryDtTm")? {
@@ -178,13 +175,16 @@ fn read_time_request(
     Ok(())
 }
 
-/// Returns whether the header `block` puts a condition on a message `message_name`.
-pub(super) fn is_restrictive_header(block: &Block, message_name: &str) -> bool {
-    find_unsupported_header(block, message_name).is_some()
-        || block.list_values("", "BizPrcgDt").next().is_some()
+/// Returns the time before which the header `block` refuses its payments.
+pub(super) fn read_processing_time(
+    block: &Block,
+    time_zone: &BusinessTimeZone,
+) -> Result<Option<Timestamp>, IsoError> {
+    let time = Fields::new(block, time_zone).find_time("BizPrcgDt")?;
+    Ok(time.map(|time| time_zone.resolve_latest(time)))
 }
 
-fn find_unsupported_header(block: &Block, message_name: &str) -> Option<String> {
+pub(super) fn find_unsupported_header(block: &Block, message_name: &str) -> Option<String> {
     let reason = block.list_leaves().find_map(|(path, value)| {
         let predicate = match path {
             "CpyDplct" if value != "DUPL" => "marks a copy, which moves no money",

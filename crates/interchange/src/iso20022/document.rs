@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use heronfield_protocol::{OperationId, Timestamp};
 
-use super::conditions::Condition;
+use super::conditions::{Condition, read_processing_time};
 use super::envelope::MessageReader;
 use super::fields::Fields;
 use super::payment::read_payments;
@@ -75,7 +75,11 @@ pub fn read_document(
 ) -> Result<Document, IsoError> {
     let mut reader = MessageReader::new(input);
     let mut document = Document::default();
+    let mut processing_time = None;
     while let Some(message_name) = reader.find_message()? {
+        for header in reader.list_ambiguous_headers() {
+            processing_time = processing_time.max(read_processing_time(header, time_zone)?);
+        }
         match message_name.starts_with("pacs.028") {
             true => read_status_requests(&mut reader, time_zone, &mut document)?,
             false => read_payments(&mut reader, &message_name, time_zone, &mut document)?,
@@ -85,7 +89,9 @@ pub fn read_document(
         return Err(IsoError::NoMessage);
     }
     // Unlike a refusal of the document, that of a payment reports an earlier settlement.
-    if let Some(condition) = reader.describe_trailing_term().map(Condition::from) {
+    let condition = (reader.describe_trailing_term().map(Condition::from))
+        .or(processing_time.map(|time| Condition::NotBefore("BizPrcgDt", time)));
+    if let Some(condition) = condition {
         for transaction in &mut document.transactions {
             if let Instruction::Payment(payment) = &mut transaction.instruction {
                 payment.conditions = [&payment.conditions[..], std::slice::from_ref(&condition)]

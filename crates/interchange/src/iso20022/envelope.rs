@@ -5,7 +5,7 @@
 use std::io::BufRead;
 
 use super::block::Block;
-use super::conditions::{is_advice, is_restrictive_header};
+use super::conditions::{find_unsupported_header, is_advice};
 use super::schema::{
     APPLICATION_HEADER, Children, Content, MESSAGE_ROOTS, is_header_term, is_message_part,
 };
@@ -30,13 +30,17 @@ pub(super) struct MessageReader<R> {
     previous_message: Option<PreviousMessage>,
     /// Describes the first header that may belong to the message before it.
     misplaced_header: Option<String>,
+    /// The indexes of [`Self::list_ambiguous_headers`] in [`Self::list_headers`].
+    ambiguous_header_indexes: Vec<usize>,
 }
 
 struct PreviousMessage {
     /// The depth of the innermost element that contains this message and the reader's position.
     shared_depth: usize,
-    has_application_header: bool,
-    has_header_terms: bool,
+    /// The depth of the application header that directly precedes this message. An inherited one has none.
+    application_header_depth: Option<usize>,
+    /// The same for the innermost header term.
+    header_term_depth: Option<usize>,
 }
 
 /// A header applies to the messages in the innermost element that contains it and its first message.
@@ -57,13 +61,9 @@ impl ScopedHeader {
         is_in_scope
     }
 
-    /// Returns whether this header, which precedes the message `message_name`, may belong to the previous
-    /// message: an element encloses it with only that one, or it is as near to both and that one has none.
-    fn may_trail_message(&self, has_previous_header: bool, message_name: &str) -> bool {
-        let is_ambiguous = self.previous_depth == Some(self.depth)
-            && !has_previous_header
-            && is_restrictive_header(&self.block, message_name);
-        self.is_awaiting_message && (self.previous_depth > Some(self.depth) || is_ambiguous)
+    /// Returns the depth of a header that no message has followed yet.
+    fn get_pending_depth(&self) -> Option<usize> {
+        self.is_awaiting_message.then_some(self.depth)
     }
 }
 
@@ -76,6 +76,7 @@ impl<R: BufRead> MessageReader<R> {
             namespace: None,
             previous_message: None,
             misplaced_header: None,
+            ambiguous_header_indexes: Vec::new(),
         }
     }
 
@@ -187,9 +188,14 @@ impl<R: BufRead> MessageReader<R> {
             )));
         }
         self.namespace = None;
-        if self.misplaced_header.is_none() {
-            self.misplaced_header = self.describe_misplaced_header(default_name);
-        }
+        self.check_header_positions(default_name);
+        self.previous_message = Some(PreviousMessage {
+            shared_depth: self.reader.depth,
+            application_header_depth: self.application_header.get_pending_depth(),
+            header_term_depth: (self.header_terms.iter())
+                .filter_map(ScopedHeader::get_pending_depth)
+                .max(),
+        });
         self.application_header.is_awaiting_message = false;
         // A header replaces the earlier ones of its own scope, but not those of an enclosing one.
         let new_terms = self
@@ -200,11 +206,6 @@ impl<R: BufRead> MessageReader<R> {
         (self.header_terms).retain_mut(|term| {
             std::mem::take(&mut term.is_awaiting_message) || term.depth < new_depth
         });
-        self.previous_message = Some(PreviousMessage {
-            shared_depth: self.reader.depth,
-            has_application_header: !self.application_header.block.name.is_empty(),
-            has_header_terms: !self.header_terms.is_empty(),
-        });
         Ok((self.reader.list_namespaces())
             .filter_map(|namespace| namespace.strip_prefix(NAMESPACE_PREFIX))
             .find(|name| name.starts_with(message_type) && name.len() == default_name.len())
@@ -212,17 +213,43 @@ impl<R: BufRead> MessageReader<R> {
             .to_owned())
     }
 
-    fn describe_misplaced_header(&self, message_name: &str) -> Option<String> {
-        let previous = self.previous_message.as_ref()?;
-        let terms = (self.header_terms.iter()).map(|term| (term, previous.has_header_terms));
-        let (header, _) = [(&self.application_header, previous.has_application_header)]
-            .into_iter()
-            .chain(terms)
-            .find(|(header, has_previous)| header.may_trail_message(*has_previous, message_name))?;
-        Some(format!(
-            "the {} may belong to the message before it; expected each header before its message",
-            header.block.name
-        ))
+    /// Records the headers before the message `message_name` that may belong to the previous message: an element
+    /// encloses them with only that one, or they are as near to both and that one has none in the same element.
+    fn check_header_positions(&mut self, message_name: &str) {
+        let Some(previous) = &self.previous_message else {
+            return;
+        };
+        self.ambiguous_header_indexes.clear();
+        let terms = (self.header_terms.iter()).map(|term| (term, previous.header_term_depth));
+        let headers = [(&self.application_header, previous.application_header_depth)];
+        for (index, (header, earlier_header_depth)) in headers.into_iter().chain(terms).enumerate()
+        {
+            if !header.is_awaiting_message {
+                continue;
+            }
+            let depth = Some(header.depth);
+            let is_ambiguous = header.previous_depth == depth && earlier_header_depth < depth;
+            if header.previous_depth > depth
+                || is_ambiguous && find_unsupported_header(&header.block, message_name).is_some()
+            {
+                self.misplaced_header.get_or_insert_with(|| format!(
+                    "the {} may belong to the message before it; expected each header before its message",
+                    header.block.name
+                ));
+            } else if is_ambiguous {
+                self.ambiguous_header_indexes.push(index);
+            }
+        }
+    }
+
+    /// Returns the headers of the current message that may also belong to the previous one.
+    pub(super) fn list_ambiguous_headers(&self) -> Vec<&Block> {
+        let headers = self.list_headers();
+        Vec::from_iter(
+            self.ambiguous_header_indexes
+                .iter()
+                .map(|&index| headers[index]),
+        )
     }
 
     /// Returns the unsupported payment message that the namespace of the current element names.

@@ -337,7 +337,7 @@ fn refuse_an_advice_marked_anywhere_in_the_envelope() {
     }
 }
 
-/// In each layout, `1` and `2` are messages, `H` is the tested header and `P` is a harmless one.
+/// In each layout, `1` to `3` are messages, `H` is the tested header and `P` is a harmless one.
 #[test]
 fn settle_no_message_that_may_own_the_header_after_it() {
     for (start, end) in [("<AppHdr>", "</AppHdr>"), ("<H>", "</H>")] {
@@ -345,6 +345,7 @@ fn settle_no_message_that_may_own_the_header_after_it() {
             let text = String::from_iter(layout.chars().map(|character| match character {
                 '1' => MESSAGE.to_owned(),
                 '2' => edit_message("T-1", "T-2"),
+                '3' => edit_message("T-1", "T-3"),
                 'H' => format!("{start}{content}{end}"),
                 'P' => format!("{start}<BizSvc>PROD</BizSvc>{end}"),
                 other => other.into(),
@@ -362,6 +363,8 @@ fn settle_no_message_that_may_own_the_header_after_it() {
                 ("<F><E>P1<T>H</T></E>2</F>", [false, false]),
                 ("<F>1H2</F>", [false, false]),
                 ("<F><E>1</E>H<E>2</E></F>", [false, false]),
+                ("<F>P<G>3<E>1</E>H<E>2</E></G></F>", [false, false]),
+                ("<F>P<G>1H2</G></F>", [false, false]),
                 ("<F>1<E>H2</E></F>", [true, false]),
                 ("<F>P1H2</F>", [true, false]),
                 ("<F><E>P1</E>H2</F>", [true, false]),
@@ -370,5 +373,7 @@ fn settle_no_message_that_may_own_the_header_after_it() {
             }
         }
         assert_eq!(list_settled("<F>1P2</F>", ""), [true, true]);
+        let past_date = "<BizPrcgDt>2020-12-02T08:00:00Z</BizPrcgDt>";
+        assert_eq!(list_settled("<F>1H2</F>", past_date), [true, true]);
     }
 }

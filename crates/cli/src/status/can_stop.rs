@@ -11,7 +11,7 @@ use heronfield_protocol::Committee;
 use heronfield_replica::ReplicaConfig;
 use serde::Serialize;
 
-use super::{ClusterMonitor, ReplicaReport, ReplicaState, StatusReport};
+use super::{ClusterMonitor, ReplicaReport, StatusReport};
 
 /// The arguments of `replica can-stop`.
 #[derive(Debug, Args)]
@@ -71,7 +71,8 @@ pub fn run_can_stop(arguments: &CanStopArguments, output: &Output) -> Result<()>
     )?;
     if let Some(number) = verdict.endangered_segment {
         bail!(
-            "replica {index} must keep running: too few other replicas hold archived segment {number}{gap_text}"
+            "replica {index} must keep running: too few other replicas hold archived segment {number}{gap_text}; {}",
+            report.summarize_readiness()
         );
     }
     ensure!(
@@ -142,7 +143,8 @@ fn find_largest_clique(replicas: &[&ReplicaReport], min_size: usize) -> Option<u
 /// Statements need f+1 holders with a verified copy. Only a gap counts, because a refill from this replica closes it:
 /// what the others have pruned is in their stores, and waiting would not bring it back.
 ///
-/// A running replica without a current listing may hold any segment, and may lack any.
+/// A replica without a current listing may hold any segment, and may lack any. That includes an
+/// unreachable one, which may only be paused or restarting.
 fn find_endangered_segment(
     committee: &Committee,
     report: &StatusReport,
@@ -150,9 +152,7 @@ fn find_endangered_segment(
     spare_count: usize,
 ) -> Option<u64> {
     let is_unlisted = |replica: &ReplicaReport| {
-        replica.state != ReplicaState::Unreachable
-            && !replica.is_archive_discarded
-            && replica.get_current_archive().is_none()
+        !replica.is_archive_discarded && replica.get_current_archive().is_none()
     };
     let own_replica = &report.replicas[own_index];
     let own_archive = own_replica.get_current_archive();
@@ -189,6 +189,7 @@ mod tests {
     use heronfield_protocol::{ClusterId, PublicKey, ReplicaIndex};
 
     use super::*;
+    use crate::status::ReplicaState;
 
     fn compute_verdict(report: &StatusReport, own_index: usize, spare_count: usize) -> Verdict {
         let committee = Committee::new(ClusterId::default(), vec![PublicKey([0; 32]); 7]);
@@ -322,6 +323,8 @@ mod tests {
             (6, ReplicaState::NotReady, None),
             (6, ReplicaState::Ready, None),
             (0, ReplicaState::NotReady, None),
+            (0, ReplicaState::Unreachable, None),
+            (6, ReplicaState::Unreachable, None),
         ] {
             let mut report = build_report(|_, _| true);
             for replica in &mut report.replicas {

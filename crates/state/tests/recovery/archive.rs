@@ -6,7 +6,9 @@ use std::time::Duration;
 use heronfield_protocol::{ResultCode, View};
 use heronfield_simulated_disk::ReadFault;
 use heronfield_state::{ArchiveInventory, StateCounter, format_index_name, format_segment_name};
-use heronfield_storage::{IoOperation, OpenMode};
+use heronfield_storage::{
+    DataDirectory, Identity, IoOperation, OpenMode, replace_checksummed_file,
+};
 
 use crate::cluster::Cluster;
 use crate::damage::{Damage, damage_file};
@@ -212,6 +214,16 @@ fn refill_no_pruned_segment_whether_or_not_a_list_records_it() {
     file_system
         .remove_file(&Path::new(STATE_PATH).join("pruned-segments"))
         .unwrap();
+    let data_path = Path::new("/");
+    let identity = Identity {
+        cluster_id: [0; 32],
+        replica_index: 1,
+    };
+    replace_checksummed_file(&*file_system, &data_path.join("identity"), 1, &identity).unwrap();
+    // The first process raises the version, and exits before it lists the archive.
+    for _ in 0..2 {
+        DataDirectory::open_for_replica(&*file_system, data_path, identity).unwrap();
+    }
     cluster.start_replica(1);
     let file_system = cluster.replicas[2].disk.mount_file_system();
     ArchiveInventory::read_directories(
@@ -230,6 +242,29 @@ fn refill_no_pruned_segment_whether_or_not_a_list_records_it() {
         wait_for_missing_count(&mut cluster, index, 1);
         wait_for_missing_count(&mut cluster, index, 0);
         assert!(read_segments(&cluster, index) == read_segments(&cluster, 0)[20..]);
+    }
+    let file_system = cluster.replicas[1].disk.mount_file_system();
+    assert!(!DataDirectory::is_version_1_upgrade_pending(&*file_system, data_path).unwrap());
+}
+
+#[test]
+fn refill_a_partially_copied_archive_without_an_intact_pruned_list() {
+    for damage in [Damage::Remove, Damage::FlipFirstBit] {
+        let mut cluster = start_archiving_cluster(4);
+        cluster.replicas[1].kill_process();
+        // The copy has the indexes of the spans of these segments.
+        remove_segments(&cluster, 1, [0, 1, 7, 20]);
+        let list_path = Path::new(STATE_PATH).join("pruned-segments");
+        let disk = &cluster.replicas[1].disk;
+        let list_length = read_synced_file(disk, &list_path).len() as u64;
+        damage_file(disk, &list_path, list_length, damage);
+        cluster.start_replica(1);
+        cluster.run_blocks(300);
+        wait_for_missing_count(&mut cluster, 1, 0);
+        assert!(
+            read_segments(&cluster, 1) == read_segments(&cluster, 0),
+            "damage={damage:?}"
+        );
     }
 }
 

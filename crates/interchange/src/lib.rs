@@ -10,6 +10,7 @@ pub mod id_index;
 pub mod identity;
 pub mod iso20022;
 mod reencoded_ids;
+mod reencoded_terms;
 pub mod statement_export;
 pub mod table;
 pub mod text;

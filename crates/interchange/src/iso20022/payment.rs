@@ -13,7 +13,7 @@ use super::fields::Fields;
 use super::fingerprints::hash_payment;
 use super::party::{PAYEE_ELEMENTS, PAYER_ELEMENTS, find_foreign_member_id};
 use super::schema::PAYMENT_MESSAGE;
-use super::terms::{build_reference, compute_terms_digest, list_digest_fields};
+use super::terms::{build_reference, list_digest_fields};
 use super::{BusinessTimeZone, Document, Instruction, IsoError, Party, Transaction};
 use crate::table::remove_trailing_zeros;
 
@@ -36,7 +36,7 @@ pub struct Payment {
     pub terms_digest: TermsDigest,
     /// Whether the id may depend on the encoding. A trimmed space may be a letter in another.
     pub(super) has_non_ascii_id: bool,
-    /// The inputs of `terms_digest`, if `has_non_ascii_id` holds and they determine their bytes.
+    /// The inputs of `terms_digest`, if they or the id depend on the encoding, and they determine their bytes.
     pub(super) digest_fields: Option<Box<[Box<str>]>>,
     pub(super) conditions: Box<[Condition]>,
     /// The debited side.
@@ -136,16 +136,21 @@ fn parse_payment(
     let has_non_ascii_id = (references.get_id_texts()).is_some_and(|(message_id, text)| {
         is_transformed || !text.is_ascii() || !message_id.is_none_or(str::is_ascii)
     });
+    let digest_fields = list_digest_fields(fields.block, end_to_end_id);
+    let has_non_ascii_text =
+        has_non_ascii_id || !digest_fields.iter().all(|field| field.is_ascii());
     let payment = Payment {
         amount,
         currency,
         reference: build_reference(fields.block, end_to_end_id, "RmtInf"),
-        terms_digest: compute_terms_digest(fields.block, end_to_end_id)
-            .with_fingerprints(hash_payment(fields.block, header.block, &references)),
+        terms_digest: TermsDigest::hash_fields(&digest_fields).with_fingerprints(hash_payment(
+            fields.block,
+            header.block,
+            &references,
+        )),
         has_non_ascii_id,
-        digest_fields: (has_non_ascii_id && !is_transformed)
-            .then(|| list_digest_fields(fields.block, end_to_end_id))
-            .map(|fields| fields.into_iter().map(Box::from).collect()),
+        digest_fields: (has_non_ascii_text && !is_transformed)
+            .then(|| digest_fields.into_iter().map(Box::from).collect()),
         payer,
         payee,
         conditions: conditions.as_slice().into(),

@@ -19,6 +19,7 @@ use crate::execution::{
 };
 use crate::id_index::IndexedClient;
 use crate::reencoded_ids::{TextId, find_reencoded_ids};
+use crate::reencoded_terms::TextTerms;
 use crate::time::check_not_in_future;
 
 /// The content of one `TxInfAndSts`.
@@ -123,6 +124,16 @@ pub async fn process_document(
     let mut statuses = Vec::from_iter(
         (document.transactions.iter().zip(&answers).zip(denials)).map(
             |((transaction, answer), denial)| match (denial, transaction.get_payment()) {
+                (_, Some(payment))
+                    if is_reencoded_payment(
+                        answer,
+                        payment,
+                        transaction.created_at,
+                        &directory,
+                    ) =>
+                {
+                    TransactionStatus::from_answer(answer)
+                }
                 (Some(denial), Some(payment)) => {
                     build_denied_status(*denial, answer.clone(), payment, transaction)
                 }
@@ -215,6 +226,32 @@ async fn find_reencoded_payments(
     Ok(Spellings::from_iter((spellings.into_iter()).map(
         |(index, spelling)| (transactions[index].id, spelling),
     )))
+}
+
+/// Returns whether `answer` is a look-up that has found `payment` under another decoding of its text.
+fn is_reencoded_payment(
+    answer: &CallResult,
+    payment: &Payment,
+    created_at: Timestamp,
+    directory: &BankDirectory,
+) -> bool {
+    let terms = TextTerms {
+        created_at,
+        reference: payment.reference.as_str(),
+        digest_fields: payment.digest_fields.as_deref(),
+    };
+    terms.is_reencoded_write(answer, |stored| {
+        let transfer = decide_payment(payment, directory, Timestamp::read_clock())
+            .map_or_else(|denial| denial.transfer, Some);
+        let reference = stored.reference.clone();
+        transfer.is_some_and(|transfer| {
+            *stored
+                == Transfer {
+                    reference,
+                    ..transfer
+                }
+        })
+    })
 }
 
 /// Returns the transfer of `write`, unless its digest shows that it is not for `payment`.

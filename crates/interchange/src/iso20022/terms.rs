@@ -51,7 +51,7 @@ fn list_digest_leaves(block: &Block) -> impl Iterator<Item = (&str, &str)> {
         .map(normalize_leaf)
 }
 
-/// Lists the inputs of [`compute_terms_digest`].
+/// Lists the inputs of the terms digest: the end-to-end id, the parties, their accounts and the remittance information.
 pub(super) fn list_digest_fields<'a>(
     block: &'a Block,
     end_to_end_id: Option<&'a str>,
@@ -62,11 +62,6 @@ pub(super) fn list_digest_fields<'a>(
     let mut fields = vec![end_to_end_id.unwrap_or_default()];
     fields.extend(leaves.into_iter().flat_map(<[_; 2]>::from));
     fields
-}
-
-/// Hashes the end-to-end id, the parties, their accounts and the remittance information.
-pub(super) fn compute_terms_digest(block: &Block, end_to_end_id: Option<&str>) -> TermsDigest {
-    TermsDigest::hash_fields(&list_digest_fields(block, end_to_end_id))
 }
 
 /// Maps the spellings of one BIC or member id to one leaf.

@@ -3,15 +3,17 @@
 //!
 //! An earlier release may have accepted the file. Its refusal must not suggest that those rows are unpaid.
 
+use std::collections::BTreeSet;
 use std::fmt;
 
 use heronfield_client::{CallResult, ClientError};
-use heronfield_protocol::ResultCode;
+use heronfield_protocol::{ResultCode, Transfer};
 
-use super::{RowAmount, RowId, TransferFile, submit_rows};
+use super::{RowAmount, RowId, TransferFile, TransferRow, submit_rows};
 use crate::execution::{get_result_code, get_stored_write};
 use crate::id_index::IndexedClient;
 use crate::reencoded_ids::{TextId, find_reencoded_ids, look_up_ids};
+use crate::reencoded_terms::TextTerms;
 use crate::table::TableError;
 use crate::text::{Encoding, Quoted};
 
@@ -29,7 +31,9 @@ pub enum EarlierOutcomes {
 /// The rows whose ids earlier submissions have used.
 #[derive(Debug, Default)]
 pub struct UsedIds {
-    applied_row_numbers: Vec<u64>,
+    applied_row_numbers: BTreeSet<u64>,
+    /// These have the id of a payment, but are not known to have its accounts and amount.
+    unconfirmed_row_numbers: BTreeSet<u64>,
     /// The ledger no longer knows whether it has executed these.
     expired_count: usize,
 }
@@ -37,40 +41,90 @@ pub struct UsedIds {
 impl UsedIds {
     /// Returns whether no row has been paid.
     pub fn is_empty(&self) -> bool {
-        self.applied_row_numbers.is_empty() && self.expired_count == 0
+        self.applied_row_numbers.is_empty()
+            && self.unconfirmed_row_numbers.is_empty()
+            && self.expired_count == 0
     }
 }
 
 impl fmt::Display for UsedIds {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (count, expired_count) = (self.applied_row_numbers.len(), self.expired_count);
-        if count > 0 {
-            let listed = self.applied_row_numbers.iter().take(MAX_LISTED_ROW_COUNT);
-            write!(
-                formatter,
-                "an earlier submission has already applied the ids of {count} of its rows (row {}{}); \
+        let (applied, unconfirmed) = (&self.applied_row_numbers, &self.unconfirmed_row_numbers);
+        let mut sentences = Vec::new();
+        if !applied.is_empty() {
+            sentences.push(format!(
+                "an earlier submission has already applied the ids of {} of its rows (row {}); \
                  under other ids they would be paid again",
-                Vec::from_iter(listed.map(u64::to_string)).join(", "),
-                if count > MAX_LISTED_ROW_COUNT {
-                    ", ..."
-                } else {
-                    ""
-                },
-            )?;
+                applied.len(),
+                format_row_numbers(applied),
+            ));
         }
-        if expired_count > 0 {
-            write!(
-                formatter,
-                "{}{expired_count} of its rows are too_old to look up and may have been applied; \
-                 look for them in a statement",
-                if count > 0 { ". " } else { "" },
-            )?;
+        if !unconfirmed.is_empty() {
+            sentences.push(format!(
+                "{} of its rows (row {}) have the id of an earlier payment, but other or unreadable accounts \
+                 or amounts; look up that payment before changing the id",
+                unconfirmed.len(),
+                format_row_numbers(unconfirmed),
+            ));
         }
-        Ok(())
+        if self.expired_count > 0 {
+            sentences.push(format!(
+                "{} of its rows are too_old to look up and may have been applied; look for them in a statement",
+                self.expired_count,
+            ));
+        }
+        formatter.write_str(&sentences.join(". "))
+    }
+}
+
+fn format_row_numbers(row_numbers: &BTreeSet<u64>) -> String {
+    let listed = row_numbers.iter().take(MAX_LISTED_ROW_COUNT);
+    let ellipsis = (row_numbers.len() > MAX_LISTED_ROW_COUNT).then(|| "...".into());
+    Vec::from_iter(listed.map(u64::to_string).chain(ellipsis)).join(", ")
+}
+
+impl TransferRow {
+    fn has_same_movement(&self, transfer: &Transfer<'_>) -> bool {
+        (self.debit_account, self.credit_account)
+            == (transfer.debit_account, transfer.credit_account)
+            && matches!(self.amount, RowAmount::Resolved(amount, currency)
+                if amount == transfer.amount && transfer.currency.is_none_or(|other| other == currency))
     }
 }
 
 impl TransferFile {
+    /// Replaces each `id_conflict` among the `answers` to all rows whose only cause is the encoding of a reference.
+    pub async fn resolve_reencoded_conflicts(
+        &self,
+        client: &IndexedClient,
+        answers: &mut [CallResult],
+    ) {
+        let conflicts = Vec::from_iter(self.rows.iter().zip(answers).filter(|(row, answer)| {
+            get_result_code(answer) == Some(ResultCode::IdConflict)
+                && !row.reference.as_str().is_ascii()
+        }));
+        let ids = Vec::from_iter(conflicts.iter().map(|(row, _)| (row.id, row.created_at)));
+        let lookups = look_up_ids(client, ids).await;
+        for (index, (row, answer)) in conflicts.into_iter().enumerate() {
+            let terms = TextTerms {
+                created_at: row.created_at,
+                reference: row.reference.as_str(),
+                digest_fields: None,
+            };
+            match &lookups {
+                Ok(lookups)
+                    if terms.is_reencoded_write(&lookups[index], |stored| {
+                        row.has_same_movement(stored)
+                    }) =>
+                {
+                    answer.clone_from(&lookups[index])
+                }
+                Ok(_) => {}
+                Err(error) => *answer = Err(*error),
+            }
+        }
+    }
+
     /// Refuses the file if it may have been submitted under another encoding than `encoding`, with which it
     /// was decoded. `None` is UTF-8.
     pub async fn check_other_encodings(
@@ -155,22 +209,31 @@ impl TransferFile {
         };
         if self.has_all_terms() && row_ids.iter().zip(&answers).all(is_executed) {
             // Only a repetition compares the terms of a write that has left the ledger's state.
-            let answers = submit_rows(client, &self.rows, |_| {}).await;
+            let mut answers = submit_rows(client, &self.rows, |_| {}).await;
+            self.resolve_reencoded_conflicts(client, &mut answers).await;
             let is_conflict = |answer| get_result_code(answer) == Some(ResultCode::IdConflict);
             if !answers.iter().any(is_conflict) {
                 return Ok(EarlierOutcomes::Complete(answers));
             }
         }
         let mut used_ids = UsedIds::default();
-        for (row, answer) in row_ids.iter().zip(&answers) {
+        for (index, (row, answer)) in row_ids.iter().zip(&answers).enumerate() {
             match get_result_code(answer) {
-                Some(ResultCode::Ok) => used_ids.applied_row_numbers.push(row.row_number),
+                Some(ResultCode::Ok) => {
+                    let transfer =
+                        get_stored_write(answer).and_then(|write| write.transfer.as_ref());
+                    let row_numbers = match self.rows.get(index).zip(transfer) {
+                        Some((row, transfer)) if row.has_same_movement(transfer) => {
+                            &mut used_ids.applied_row_numbers
+                        }
+                        _ => &mut used_ids.unconfirmed_row_numbers,
+                    };
+                    row_numbers.insert(row.row_number);
+                }
                 Some(ResultCode::TooOld) => used_ids.expired_count += 1,
                 _ => {}
             }
         }
-        used_ids.applied_row_numbers.sort_unstable();
-        used_ids.applied_row_numbers.dedup();
         Ok(EarlierOutcomes::Partial(used_ids))
     }
 }

@@ -64,19 +64,34 @@ fn report_earlier_payments_of_refused_file() {
     let results = cluster.read_file("paid.csv.results.csv");
     assert!(results.contains(",applied,ok,"), "{results}");
 
-    for changed_text in [
-        format!("{text}new-1,{TERMS},7.00,\n"),
-        text.replace("5.00", "6.00"),
-        text.replace("5.00", "5k"),
-        text.replace("12-15", "12-16"),
+    let applied_message = "has already applied the ids of 1 of its rows (row 3)";
+    let conflict_message = "1 of its rows (row 3) have the id of an earlier payment";
+    for (changed_text, expected_message) in [
+        (format!("{text}new-1,{TERMS},7.00,\n"), applied_message),
+        (text.replace("5.00", "6.00"), conflict_message),
+        (text.replace("5.00", "5k"), conflict_message),
+        (text.replace("12-15", "12-16"), applied_message),
     ] {
-        (cluster.submit_content("paid.csv", &changed_text))
-            .expect_failure("has already applied the ids of 1 of its rows (row 3)");
+        (cluster.submit_content("paid.csv", &changed_text)).expect_failure(expected_message);
     }
     (cluster.submit_content("paid.csv", &text.replace("Jan", "Feb")))
         .expect_failure("was refused and nothing was sent");
     assert_eq!(cluster.read_file("paid.csv.results.csv"), results);
     assert_eq!(cluster.read_balance(2), format_balance(500));
+}
+
+#[test]
+fn name_the_rows_of_a_refused_file_whose_ids_paid_other_terms() {
+    let cluster = TestCluster::start_cluster("");
+    let text = format!("{HEADER}\na-1,{TERMS},5.00\na-2,{TERMS},6.00\n");
+    cluster.submit_content("rows.csv", &text).expect_success();
+    let text = format!("{text}a-3,{TERMS},many\n");
+    let result = cluster.submit_content("rows.csv", &text);
+    result.expect_failure("(row 2, 3)");
+    assert!(!format!("{result:?}").contains("look up"), "{result:#?}");
+    let result = cluster.submit_content("rows.csv", &text.replace("6.00", "7.00"));
+    result.expect_failure("has already applied the ids of 1 of its rows (row 2)");
+    result.expect_failure("1 of its rows (row 3) have the id of an earlier payment");
 }
 
 #[test]
@@ -131,7 +146,7 @@ fn report_row_that_was_paid_without_its_currency_column() {
     // Release 0.1 ignored the column `Ccy`.
     (cluster.submit_content("rows.csv", &format!("{HEADER}\na-1,{TERMS},5.00\n"))).expect_success();
     (cluster.submit_content("rows.csv", &format!("{HEADER},Ccy\na-1,{TERMS},5.00,USD\n")))
-        .expect_failure("has already applied the ids of 1 of its rows (row 2)");
+        .expect_failure("1 of its rows (row 2) have the id of an earlier payment");
     assert_eq!(cluster.read_balance(2), format_balance(500));
 }
 

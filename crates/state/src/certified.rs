@@ -14,8 +14,9 @@ use heronfield_storage::{
 use crate::StateError;
 use crate::directory::{Directory, StateFile};
 
-/// Version 2 has the layout of version 1, and marks a state that may hold records of rules version 2.
-const FORMAT_VERSION: u32 = 2;
+/// Every version has the layout of version 1, and marks a state that may hold records of the rules up
+/// to the same version.
+const FORMAT_VERSION: u32 = 3;
 
 /// A [`CertifiedState`] as it is stored and sent, before verification.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -54,6 +54,23 @@ fn raise_version_of_opened_data_directory() {
     assert_eq!(read_version(), 3);
 }
 
+/// A backup has no `identity`, so only this version keeps an older program from reading its records.
+#[test]
+fn mark_backup_with_version_of_data_directory() {
+    let fixture = Fixture::copy_files();
+    let read_version = |name| fs::read(fixture.get_root().join(name)).unwrap()[0];
+    fixture.load_replica();
+    run_command(
+        fixture.get_root(),
+        "backup create backup --config replica.toml",
+    )
+    .expect_success();
+    assert_eq!(
+        read_version("backup/state/checkpoint"),
+        read_version("data/identity")
+    );
+}
+
 #[test]
 fn refuse_unknown_version_in_binary_file() {
     for name in ["identity", "wal/manifest", "state/checkpoint"] {

@@ -17,6 +17,7 @@ as present only if its fences pass. The index stage checks every file once per l
 
 **Cost.** A look-up in an old segment index reads and hashes its page table, 147 kB. After an upgrade, an index of a span with a pruned
 segment cannot be merged again, so a page that reaches into that segment is `too_old`.
+[A later fix](bug-upgrade-discards-pruned-span-indexes.md) limits this to networks that have had a view reset.
 
 **Tests.** `replace_indexes_of_a_dropped_history` and `replace_indexes_that_a_release_wrote_for_another_history` in
 `crates/state/tests/recovery/indexes.rs`.

@@ -47,6 +47,11 @@ pub trait IndexSource {
         false
     }
 
+    /// Returns whether an index of `span`, above level 0, may be used although it covers no root.
+    fn can_use_rootless_index(&self, _span: Span) -> bool {
+        false
+    }
+
     /// Reports that the index of `span` is damaged or outdated, and should be rebuilt.
     fn discard_activity_index(&self, span: Span);
 }

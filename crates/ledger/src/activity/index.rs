@@ -14,7 +14,8 @@
 //!
 //! Every checksum covers the Merkle root of the span's records, so the index of another history
 //! fails them. Those of format versions 1 and 2 cover no root. Such an index of a segment is used only
-//! if [its file has that root](IndexSource::has_matching_page_table), and one of a larger span never.
+//! if [its file has that root](IndexSource::has_matching_page_table), and one of a larger span only
+//! if [the source permits it](IndexSource::can_use_rootless_index).
 //!
 //! In an index without the *lists senders* bit, which format version 1 lacks, the entry of a bank
 //! omits its rejections and markers. Such an index serves only accounts.
@@ -263,9 +264,13 @@ impl<'a, S: IndexSource> IndexCursor<'a, S> {
             })
         };
         let (salt, header) = report_damage(source, span, read_fences())?;
+        let can_omit_root = || match span.level {
+            0 => source.has_matching_page_table(span.number),
+            _ => source.can_use_rootless_index(span),
+        };
         // The file of a larger span stays until it is replaced, because in format version 1 it is
         // the only evidence of pruned segments.
-        if salt.root.is_none() && (span.level > 0 || !source.has_matching_page_table(span.number)) {
+        if salt.root.is_none() && !can_omit_root() {
             return None;
         }
         Some(Self {

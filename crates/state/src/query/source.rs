@@ -49,6 +49,22 @@ impl IndexSource for HistorySource {
         self.context.index_files.has_matching_page_table(number)
     }
 
+    /// Only a view reset replaces certified records, so before the first one an index is of this
+    /// history. It is not used if the archive's listing shows that the span can be merged again, and
+    /// no merge reads it.
+    fn can_use_rootless_index(&self, span: Span) -> bool {
+        let (context, numbers) = (&self.context, span.get_segment_numbers());
+        let is_before_first_reset = context.get_certified().is_some_and(|state| {
+            let sealed_count = context
+                .geometry
+                .get_segment_number(state.summary.record_count);
+            state.get_reset_number() == 0 && numbers.end <= sealed_count
+        });
+        is_before_first_reset
+            && (context.archive_status.read().is_none()
+                || context.unobtainable_segments.read().overlaps(&numbers))
+    }
+
     fn discard_activity_index(&self, span: Span) {
         self.archive.discard_index(span);
     }

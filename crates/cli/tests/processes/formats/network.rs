@@ -208,6 +208,44 @@ fn migrate_id_index_without_archives() {
     assert!(paths.iter().all(is_migrated), "paths={paths:?}");
 }
 
+#[test]
+fn skip_pruned_segments_with_released_span_index_until_a_view_reset() {
+    const FEED: &str = "feed --cursor 0 --config bank-3/bank.toml";
+    let (mut cluster, _) = copy_network("format-2-network");
+    cluster.restart_replicas(0..4);
+    let expected_feed = cluster.run_command(FEED);
+    expected_feed.expect_success();
+    drop(cluster);
+
+    let (mut cluster, _) = copy_network("format-2-network");
+    let run_on_replicas = |cluster: &TestCluster, template: &str| {
+        for index in 0..4 {
+            let command = format!("{template} --config replica-INDEX/replica.toml");
+            let command = command.replace("INDEX", &index.to_string());
+            cluster.run_command(&command).expect_success();
+        }
+    };
+    run_on_replicas(&cluster, "archive export store-INDEX --prune-above 0");
+    cluster.restart_replicas(0..4);
+    let feed = cluster.run_command(FEED);
+    feed.expect_success();
+    assert_eq!(feed.stdout, expected_feed.stdout);
+
+    // Nothing tells that index from one of a history that the reset has dropped.
+    cluster.kill_replicas(0..4);
+    for template in [
+        "view-reset report --output report-INDEX",
+        "view-reset approve report-0 report-1 report-2 report-3 --output approval-INDEX",
+        "view-reset apply approval-0 approval-1 approval-2 approval-3",
+    ] {
+        run_on_replicas(&cluster, template);
+    }
+    cluster.restart_replicas(0..4);
+    wait_until("a checkpoint after the reset is certified", || {
+        cluster.run_command(FEED).stderr.contains("too_old")
+    });
+}
+
 fn rejoin_from_backup_and_exported_archive(fixture_name: &str) {
     const CONFIG: &str = "--config replica-3/replica.toml";
     let (mut cluster, expected) = copy_network(fixture_name);

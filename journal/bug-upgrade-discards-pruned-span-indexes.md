@@ -13,6 +13,8 @@ sealed in a certified state from before the first reset, unless the archive's li
 It is never converted or merged into a new index, whose root would vouch for it after a reset too.
 
 **Limits.** After any view reset, nothing tells that file from one of a dropped history. An index of 0.1.0 omits rejections, so it serves
-statements but no feed. In both cases the page stays `too_old`, and never omits an entry. `archive fetch` lets the replica index the segments again.
+statements but no feed: rejections count towards the end of a feed's page, on which f+1 replicas must agree.
+In both cases the page stays `too_old`, and never omits an entry. `archive fetch` lets the replica index the segments again.
 
-**Test.** `skip_pruned_segments_with_released_span_index_until_a_view_reset`.
+**Tests.** `skip_pruned_segments_with_released_span_index_until_a_view_reset`, and the expected failure
+`skip_pruned_segments_with_span_index_of_format_1`.

@@ -208,6 +208,15 @@ fn migrate_id_index_without_archives() {
     assert!(paths.iter().all(is_migrated), "paths={paths:?}");
 }
 
+/// Runs `template` for each replica, with its index in place of `INDEX`.
+fn run_on_replicas(cluster: &TestCluster, template: &str) {
+    for index in 0..4 {
+        let command = format!("{template} --config replica-INDEX/replica.toml");
+        let command = command.replace("INDEX", &index.to_string());
+        cluster.run_command(&command).expect_success();
+    }
+}
+
 #[test]
 fn skip_pruned_segments_with_released_span_index_until_a_view_reset() {
     const FEED: &str = "feed --cursor 0 --config bank-3/bank.toml";
@@ -218,13 +227,6 @@ fn skip_pruned_segments_with_released_span_index_until_a_view_reset() {
     drop(cluster);
 
     let (mut cluster, _) = copy_network("format-2-network");
-    let run_on_replicas = |cluster: &TestCluster, template: &str| {
-        for index in 0..4 {
-            let command = format!("{template} --config replica-INDEX/replica.toml");
-            let command = command.replace("INDEX", &index.to_string());
-            cluster.run_command(&command).expect_success();
-        }
-    };
     run_on_replicas(&cluster, "archive export store-INDEX --prune-above 0");
     cluster.restart_replicas(0..4);
     let feed = cluster.run_command(FEED);
@@ -244,6 +246,53 @@ fn skip_pruned_segments_with_released_span_index_until_a_view_reset() {
     wait_until("a checkpoint after the reset is certified", || {
         cluster.run_command(FEED).stderr.contains("too_old")
     });
+}
+
+/// An open bug: the end of a feed's page depends on the bank's rejections, which that index omits.
+#[test]
+#[should_panic(expected = "the feed across pruned segments is too_old")]
+fn skip_pruned_segments_with_span_index_of_format_1() {
+    const FEED: &str = "feed --cursor 0 --config bank-3/bank.toml";
+    let (mut cluster, _) = copy_network("format-1-network");
+    run_on_replicas(&cluster, "archive export store-INDEX --prune-above 0");
+    cluster.restart_replicas(0..4);
+    let pruned_feed = cluster.run_command(FEED);
+    run_on_replicas(&cluster, "archive fetch store-INDEX");
+    cluster.run_command(FEED).expect_success();
+    assert!(
+        !pruned_feed.stderr.contains("too_old"),
+        "the feed across pruned segments is too_old"
+    );
+}
+
+/// An open bug: `open_statement` takes the start from the retention, and never probes the archives.
+#[test]
+#[should_panic(expected = "the advised start omits an available entry")]
+fn advise_the_oldest_available_start_of_a_statement() {
+    const STATEMENT: &str = "statement 1 --config bank-1/bank.toml";
+    let (mut cluster, _) = copy_network("format-2-network");
+    cluster.restart_replicas(0..4);
+    let full_statement = cluster.run_command(STATEMENT).expect_success();
+    cluster.kill_replicas(0..4);
+    for index in 0..4 {
+        let archive = cluster.directory.get_data_directory(index).join("archive");
+        fs::remove_file(archive.join("segment-0000000000.v1")).unwrap();
+    }
+    cluster.restart_replicas(0..4);
+    let read_from = |time: &str| cluster.run_command(&format!("{STATEMENT} --from {time}"));
+    let refusal = cluster.run_command(STATEMENT).stderr;
+    let (_, advice) = refusal.split_once("set `from` to ").unwrap();
+    let advised_statement = read_from(advice.split_once(' ').unwrap().0).expect_success();
+    let advised_count = advised_statement["entries"].as_array().unwrap().len();
+    let omitted_entry = get_list(&full_statement, "entries")
+        .iter()
+        .nth_back(advised_count)
+        .unwrap();
+    assert_ne!(
+        read_from(omitted_entry["executed_at"].as_str().unwrap()).exit_code,
+        Some(0),
+        "the advised start omits an available entry: {omitted_entry}"
+    );
 }
 
 fn rejoin_from_backup_and_exported_archive(fixture_name: &str) {
